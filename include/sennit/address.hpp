@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "sennit/export.hpp"
+
+namespace sennit {
+
+/// Where an endpoint lives, on every provider. Plain bytes: copy it to a peer by any means.
+/// It names a place and not a life, so a process that restarts on the same port has the same address.
+struct SENNIT_API Address {
+  std::array<std::uint8_t, 16> ip{};  ///< IPv6, or IPv4 mapped into it (::ffff:a.b.c.d).
+  std::uint16_t port = 0;
+
+  /// Reads "192.0.2.7:4000" or "[2001:db8::7]:4000".
+  static std::optional<Address> parse(std::string_view text);
+  /// `host_order` is the address as a number: 0x7f000001 for 127.0.0.1.
+  static Address ipv4(std::uint32_t host_order, std::uint16_t port);
+
+  bool is_ipv4() const;
+  std::string to_string() const;
+  auto operator<=>(const Address&) const = default;
+};
+
+/// An entry of an address vector. Entries are numbered from 0 as inserted, so in a job `Peer(r)` is rank r.
+enum class Peer : std::uint32_t {};
+
+/// As the source of a receive: any sender.
+inline constexpr Peer kAnyPeer{0xffffffff};
+/// In a completion or event: a peer that is not in the address vector. Its address is given beside it.
+inline constexpr Peer kUnlistedPeer{0xfffffffe};
+
+}  // namespace sennit

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "sennit/address.hpp"
+#include "sennit/fabric.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit {
+
+namespace fabric {
+class AddressVectorState;
+}
+
+/// Numbers the peers of one or more endpoints. Inserting sends nothing: sessions open on first use.
+class SENNIT_API AddressVector {
+ public:
+  explicit AddressVector(Domain& domain);
+  AddressVector(AddressVector&&) noexcept;
+  AddressVector& operator=(AddressVector&&) noexcept;
+  ~AddressVector();
+
+  /// Gives the address the lowest free number. An address that is listed already keeps the number it has.
+  Peer insert(const Address& address);
+  /// Points a number at another address, as when a rank restarts elsewhere. What is pending stays with the old one.
+  Status replace(Peer peer, const Address& address);
+  /// Frees the number. What is pending goes on, and completes with `kUnlistedPeer`.
+  Status remove(Peer peer);
+
+  std::optional<Address> address_of(Peer peer) const;
+  std::optional<Peer> find(const Address& address) const;
+  std::size_t size() const;
+
+ private:
+  friend fabric::Access;
+  std::shared_ptr<fabric::AddressVectorState> state_;
+};
+
+}  // namespace sennit

@@ -1,0 +1,59 @@
+// Remote atomics. Each element is updated with the CPU's own atomic instructions, so remote atomics agree with one
+// another on every route, and with `std::atomic_ref` at the target. A vector is atomic element by element.
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <type_traits>
+
+namespace sennit {
+
+enum class AtomicType : std::uint8_t { i8, u8, i16, u16, i32, u32, i64, u64, f32, f64 };
+
+enum class AtomicOp : std::uint8_t {
+  sum,
+  product,
+  min,
+  max,
+  logical_or,
+  logical_and,
+  logical_xor,
+  bit_or,  ///< The bitwise operations and `masked_swap` are for integers only.
+  bit_and,
+  bit_xor,
+  read,             ///< Needs a result and no operand.
+  write,            ///< With a result, this is a swap.
+  compare_swap,     ///< if (compare == target) target = operand
+  compare_swap_ne,  ///< if (compare != target) ...
+  compare_swap_le,  ///< if (compare <= target) ...
+  compare_swap_lt,
+  compare_swap_ge,
+  compare_swap_gt,
+  masked_swap,  ///< target = (operand & compare) | (target & ~compare)
+  swap = write,
+};
+
+constexpr std::size_t size_of(AtomicType type) {
+  if (type >= AtomicType::f32) return type == AtomicType::f32 ? 4 : 8;
+  return std::size_t{1} << (static_cast<unsigned>(type) / 2);
+}
+
+template <class T>
+  requires std::is_arithmetic_v<T> && (sizeof(T) <= 8)
+constexpr AtomicType atomic_type_of() {
+  if constexpr (std::is_floating_point_v<T>) return sizeof(T) == 4 ? AtomicType::f32 : AtomicType::f64;
+  return static_cast<AtomicType>(2 * std::countr_zero(sizeof(T)) + (std::is_unsigned_v<T> ? 1 : 0));
+}
+
+/// One atomic on `count` elements. `operand` and `compare` are copied by the call; `result` is written later.
+struct Atomic {
+  AtomicOp op = AtomicOp::sum;
+  AtomicType type = AtomicType::u64;
+  std::size_t count = 1;
+  const void* operand = nullptr;
+  const void* compare = nullptr;  ///< For the comparing operations and `masked_swap`.
+  void* result = nullptr;         ///< If set, receives the values from before the operation.
+};
+
+}  // namespace sennit

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <ranges>
+#include <span>
+#include <type_traits>
+
+namespace sennit {
+
+using Bytes = std::span<std::byte>;
+using ConstBytes = std::span<const std::byte>;
+
+/// A view of the memory of one operation: one range of plain values, or a list of byte ranges (scatter-gather).
+/// The memory must last until the operation completes; the list itself only until the call returns.
+template <class Byte>
+class BufferList {
+ public:
+  using Piece = std::span<Byte>;
+
+  BufferList() = default;
+  BufferList(std::conditional_t<std::is_const_v<Byte>, const void*, void*> data, std::size_t size_bytes)
+      : only_(static_cast<Byte*>(data), size_bytes) {}
+
+  /// From a vector, array, span or string: of plain values, or of `Piece`s.
+  template <std::ranges::contiguous_range Range>
+    requires std::is_trivially_copyable_v<std::ranges::range_value_t<Range>>
+  BufferList(Range&& range) {
+    using Value = std::ranges::range_value_t<Range>;
+    if constexpr (std::is_same_v<Value, Piece>) {
+      list_ = range;
+    } else {
+      static_assert(!std::is_same_v<Value, Bytes> && !std::is_same_v<Value, ConstBytes>,
+                    "gather from a list of ConstBytes, and scatter to a list of Bytes");
+      *this = BufferList(std::ranges::data(range), std::ranges::size(range) * sizeof(Value));
+    }
+  }
+
+  /// Never empty, though a piece may be.
+  std::span<const Piece> pieces() const { return list_.empty() ? std::span<const Piece>(&only_, 1) : list_; }
+
+  std::size_t size_bytes() const {
+    std::size_t total = 0;
+    for (const Piece& piece : pieces()) total += piece.size();
+    return total;
+  }
+
+ private:
+  Piece only_;
+  std::span<const Piece> list_;
+};
+
+using Gather = BufferList<const std::byte>;
+using Scatter = BufferList<std::byte>;
+
+/// The bytes of one plain value.
+template <class T>
+  requires std::is_trivially_copyable_v<T>
+auto bytes_of(T& value) {
+  if constexpr (std::is_const_v<T>) {
+    return ConstBytes(std::as_bytes(std::span(&value, 1)));
+  } else {
+    return Bytes(std::as_writable_bytes(std::span(&value, 1)));
+  }
+}
+
+}  // namespace sennit

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "sennit/fabric.hpp"
+#include "sennit/status.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit {
+
+namespace fabric {
+class CounterState;
+}
+
+/// Counts operations that ended, or remote accesses. It must stay in place while anything points at it.
+class SENNIT_API Counter {
+ public:
+  explicit Counter(Domain& domain);
+  Counter(Counter&&) noexcept;
+  Counter& operator=(Counter&&) noexcept;
+  ~Counter();
+
+  /// Successes so far. Makes progress first, as `errors` does.
+  std::uint64_t value();
+  std::uint64_t errors();
+  void add(std::uint64_t successes, std::uint64_t errors = 0);
+  void set_value(std::uint64_t successes);
+  void set_errors(std::uint64_t errors);
+
+  /// Waits until `value() >= threshold`. Returns `timed_out`, or the failure of an operation counted meanwhile.
+  Status wait(std::uint64_t threshold, Duration timeout = kForever);
+  /// For epoll: readable from a change until the next `value`, `errors` or `wait`.
+  int descriptor();
+
+ private:
+  friend fabric::Access;
+  std::shared_ptr<fabric::CounterState> state_;
+};
+
+}  // namespace sennit

@@ -1,0 +1,83 @@
+// The lower seam: something that moves batches of packets, and may lose, repeat, reorder or damage them.
+// Implement `DatagramProvider`, name it in `Fabric::add_provider`, and the shared reliability layer does the rest.
+// Calls on one provider never overlap, though they may come from different threads. None of them may block.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "sennit/address.hpp"
+#include "sennit/buffers.hpp"
+#include "sennit/export.hpp"
+#include "sennit/settings.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit {
+
+struct ProviderLimits {
+  std::size_t packet_bytes = 1472;       ///< The largest packet, at least 512.
+  std::size_t burst_packets = 1;         ///< The most packets in one `Burst`.
+  std::size_t burst_pieces = 1;          ///< The most pieces in one `Burst`.
+  std::size_t send_depth = 64;           ///< The most bursts that may be accepted and not yet finished.
+  std::size_t receive_bytes = 64 << 10;  ///< How much can arrive between two calls of `receive` without a drop.
+  bool needs_registration = false;       ///< Every piece sent must lie in registered memory and carry its key.
+};
+
+/// A provider's name for a range of registered memory.
+enum class MemoryKey : std::uint32_t {};
+
+struct BurstPiece {
+  ConstBytes bytes;
+  MemoryKey key{};
+};
+
+/// Packets for one destination: the pieces joined, then cut every `packet_bytes`. Only the last may be shorter.
+struct Burst {
+  Address to;
+  std::span<const BurstPiece> pieces;
+  std::size_t packet_bytes = 0;
+};
+
+/// Packets from one source, back to back, cut in the same way.
+struct Arrival {
+  Address from;
+  Bytes bytes;
+  std::size_t packet_bytes = 0;
+  /// When they reached this machine, on the monotonic clock, if known. It tells a slow network from a busy receiver.
+  std::optional<Time> at;
+};
+
+class SENNIT_API DatagramProvider {
+ public:
+  virtual ~DatagramProvider() = default;
+
+  virtual Address address() const = 0;
+  virtual ProviderLimits limits() const = 0;
+
+  /// Accepts the first so many bursts and returns that count; the rest are offered again later. A burst that can
+  /// never be sent is accepted and dropped. The lists are read during the call, the bytes until the burst finishes.
+  virtual std::size_t send(std::span<const Burst> bursts) = 0;
+  /// How many accepted bursts are not finished. They finish in order. 0 for a provider that copies in `send`.
+  virtual std::size_t unfinished_sends() { return 0; }
+
+  /// Fills the first so many arrivals and returns that count. Their bytes are the caller's until its next call.
+  virtual std::size_t receive(std::span<Arrival> arrivals) = 0;
+
+  /// Readable when `receive` has something, provided that `prepare_to_sleep` was called since the last `receive`.
+  virtual int wait_descriptor() const = 0;
+  /// Returns false if something has arrived already. The bytes of earlier arrivals go back to the provider.
+  virtual bool prepare_to_sleep() { return true; }
+
+  /// Called only if `needs_registration`. Returns nothing when the provider's limit is reached.
+  virtual std::optional<MemoryKey> register_memory(ConstBytes /*range*/) { return MemoryKey{}; }
+  virtual void deregister_memory(MemoryKey /*key*/) {}
+};
+
+/// Opens a provider for one endpoint, or throws `Error` with the cause and the remedy.
+using ProviderFactory = std::function<std::unique_ptr<DatagramProvider>(const Settings&)>;
+
+}  // namespace sennit

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "sennit/address_vector.hpp"
+#include "sennit/atomic.hpp"
+#include "sennit/buffers.hpp"
+#include "sennit/completion_queue.hpp"
+#include "sennit/limits.hpp"
+#include "sennit/operation.hpp"
+#include "sennit/statistics.hpp"
+
+namespace sennit {
+
+namespace fabric {
+class EndpointState;
+}
+
+struct EndpointOptions {
+  std::optional<Address> address{};  ///< Bind here, not where the settings say. Port 0 is any free one.
+};
+
+/// Where an endpoint reports. Completions for a null queue are dropped; counters still count them.
+struct Bindings {
+  CompletionQueue* send_queue = nullptr;     ///< Sends, reads, writes and atomics.
+  CompletionQueue* receive_queue = nullptr;  ///< Receives, peeks and remote writes with immediate data.
+  Counter* remote_reads = nullptr;           ///< Counts peers' reads and fetching atomics.
+  Counter* remote_writes = nullptr;          ///< Counts peers' writes and other atomics.
+};
+
+struct CloseReport {
+  std::uint64_t undelivered_injects = 0;  ///< Injected and not known to be delivered, since the last `flush`.
+  std::uint64_t canceled = 0;             ///< Other operations that were still pending; each got its completion.
+  std::uint64_t unconfirmed_peers = 0;    ///< Peers that may lack our last acknowledgements.
+
+  bool clean() const { return undelivered_injects == 0 && canceled == 0 && unconfirmed_peers == 0; }
+};
+
+/// A reliable, connectionless endpoint. A call that returns ok has accepted the operation, which then ends in exactly
+/// one completion; any other status means that nothing happened and none will come. No posting call blocks.
+///
+/// A send completes only once its bytes are in the matching receive's buffer, so two peers that each wait for a send
+/// before they post a receive wait for ever. `inject` is the buffered send.
+///
+/// Reads, writes and atomics to one peer take effect in the order posted, except that a read may also see later
+/// writes. They are not ordered against messages; wait for the completion, or set `fence`.
+class SENNIT_API Endpoint {
+ public:
+  Endpoint(Domain& domain, AddressVector& peers, CompletionQueue& queue, const EndpointOptions& options = {});
+  /// In two steps: the endpoint has its address at once, and answers nobody until `enable`.
+  explicit Endpoint(Domain& domain, const EndpointOptions& options = {});
+  void enable(AddressVector& peers, const Bindings& bindings);
+  Endpoint(Endpoint&&) noexcept;
+  Endpoint& operator=(Endpoint&&) noexcept;
+  /// Closes, if `close` was not called.
+  ~Endpoint();
+
+  Address address() const;
+
+  Status send(Peer to, Tag tag, Gather data, const SendOptions& options = {});
+  /// Copies the data and reports no completion, so it claims nothing. A failure shows in `flush` and in an event.
+  Status inject(Peer to, Tag tag, Gather data, const SendOptions& options = {});
+  /// Waits until everything injected so far is delivered. Returns the first failure since the last flush, if any.
+  Status flush(Duration timeout = kForever);
+
+  Status receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options = {});
+  /// Completes with the message that such a receive would get now, or with `no_message`.
+  Status peek(Peer from, Tag tag, PeekAction action = PeekAction::look, const ReceiveOptions& options = {});
+  Status receive_claimed(Claim claim, Scatter buffer, const ReceiveOptions& options = {});
+  Status discard(Claim claim, const ReceiveOptions& options = {});
+  /// Completes the earliest unmatched receive with this context as `canceled`. Returns false if there is none.
+  bool cancel(void* context);
+
+  Status read(Peer from, RemoteAddress source, Scatter buffer, const SendOptions& options = {});
+  Status write(Peer to, RemoteAddress target, Gather data, const SendOptions& options = {});
+  Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options = {});
+
+  template <class T>
+  Status fetch_add(Peer to, RemoteAddress target, std::type_identity_t<T> addend, T& before,
+                   const SendOptions& options = {}) {
+    return atomic(to, target, {.type = atomic_type_of<T>(), .operand = &addend, .result = &before}, options);
+  }
+
+  /// The oldest unread change in a peer's life. Makes progress, and waits for one up to `timeout`.
+  std::optional<PeerEvent> next_event(Duration timeout = Duration::zero());
+  /// The name of the provider that reaches the peer, or nothing if no allowed one does.
+  std::optional<std::string> route(Peer peer);
+  Statistics statistics() const;
+
+  /// Cancels unmatched receives, lets everything else finish, and lingers until peers have our last
+  /// acknowledgements: for at most `linger`, and never beyond 10 s.
+  CloseReport close(Duration linger = std::chrono::seconds(10));
+
+ private:
+  friend fabric::Access;
+  std::shared_ptr<fabric::EndpointState> state_;
+};
+
+}  // namespace sennit

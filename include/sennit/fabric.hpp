@@ -1,0 +1,64 @@
+// The objects, from the top: a Fabric knows the providers; a Domain owns registered memory and drives progress;
+// Endpoints, CompletionQueues, AddressVectors and Counters belong to a domain. All are move-only handles that keep
+// what they depend on alive, and all may be used from several threads at once.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sennit/datagram_provider.hpp"
+#include "sennit/export.hpp"
+#include "sennit/settings.hpp"
+
+namespace sennit {
+
+namespace fabric {
+class FabricState;
+class DomainState;
+struct Access;
+}  // namespace fabric
+
+struct ProviderInfo {
+  std::string name;
+  bool selected = false;                 ///< Endpoints will use it.
+  std::string reason;                    ///< Why not, if not.
+  std::optional<ProviderLimits> limits;  ///< For datagram providers that work here.
+};
+
+class SENNIT_API Fabric {
+ public:
+  explicit Fabric(Settings settings = Settings::from_environment());
+  Fabric(Fabric&&) noexcept;
+  Fabric& operator=(Fabric&&) noexcept;
+  ~Fabric();
+
+  /// Makes a datagram provider of your own available under a name, which `Settings::providers` can then choose.
+  void add_provider(std::string name, ProviderFactory factory);
+  /// Tries every provider, and says why those that will not be used were rejected.
+  std::vector<ProviderInfo> providers() const;
+  const Settings& settings() const;
+
+ private:
+  friend fabric::Access;
+  std::shared_ptr<fabric::FabricState> state_;
+};
+
+/// One lock, one helper thread and one set of memory regions. Threads that must not contend use a domain each.
+class SENNIT_API Domain {
+ public:
+  explicit Domain(Fabric& fabric);
+  Domain(Domain&&) noexcept;
+  Domain& operator=(Domain&&) noexcept;
+  ~Domain();
+
+  /// Does the work that is ready on every endpoint, without blocking. Polling a queue or counter does so too.
+  void progress();
+
+ private:
+  friend fabric::Access;
+  std::shared_ptr<fabric::DomainState> state_;
+};
+
+}  // namespace sennit

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstring>
+#include <memory>
+#include <vector>
+
+#include "sennit/endpoint.hpp"
+
+namespace sennit {
+
+struct JoinOptions {
+  Settings settings = Settings::from_environment();
+  Duration timeout = std::chrono::minutes(2);  ///< Then the ranks that never arrived are named in an `Error`.
+};
+
+/// This process's place in a parallel job, under `sennit run`, mpirun, Slurm or torchrun-style variables.
+/// Without a launcher it is a job of one.
+class SENNIT_API Job {
+ public:
+  /// Returns once every rank's address is known. `Peer(r)` is rank r.
+  static Job join(const JoinOptions& options = {});
+  Job(Job&&) noexcept;
+  Job& operator=(Job&&) noexcept;
+  ~Job();
+
+  int rank() const;
+  int size() const;
+
+  Domain& domain();
+  Endpoint& endpoint();
+  CompletionQueue& queue();
+  AddressVector& peers();
+
+  /// Collectives for set-up. They leave the queue and the tags of the application alone. They throw `Error`, naming
+  /// the rank, if one fails.
+  void barrier();
+  /// Every rank gives the same number of bytes, and gets them all in rank order.
+  std::vector<std::byte> all_gather_bytes(ConstBytes mine);
+
+  template <class T>
+  std::vector<T> all_gather(const T& mine) {
+    const std::vector<std::byte> bytes = all_gather_bytes(bytes_of(mine));
+    std::vector<T> all(size());
+    std::memcpy(static_cast<void*>(all.data()), bytes.data(), bytes.size());
+    return all;
+  }
+
+ private:
+  struct State;
+  explicit Job(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sennit

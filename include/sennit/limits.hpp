@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstddef>
+
+namespace sennit {
+
+/// Fixed limits, the same on every provider. Messages, reads and writes may be of any size.
+struct Limits {
+  static constexpr std::size_t inject_bytes = 16 << 10;  ///< In one `inject`, or one operation with `copy`.
+  static constexpr std::size_t pieces = 16;              ///< In one scatter-gather list.
+  static constexpr std::size_t atomic_bytes = 4 << 10;   ///< In one vector of atomics.
+};
+
+}  // namespace sennit

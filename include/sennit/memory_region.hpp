@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "sennit/buffers.hpp"
+#include "sennit/fabric.hpp"
+#include "sennit/operation.hpp"
+
+namespace sennit {
+
+namespace fabric {
+class RegionState;
+}
+
+/// What peers may do to a region. An atomic needs `write` unless it only reads, and `read` if it fetches.
+enum class Rights : std::uint8_t { none = 0, read = 1, write = 2, read_write = 3 };
+
+struct RegionOptions {
+  Rights rights = Rights::read_write;
+  std::uint64_t base = 0;            ///< The offset by which peers name the first byte; say, its virtual address.
+  std::optional<RegionKey> key{};    ///< A key of your choosing. By default it is random, and so unguessable.
+  Counter* write_counter = nullptr;  ///< Counts the remote writes and atomics that land in it.
+};
+
+/// Memory that peers with its key may access through any endpoint of the domain. Local buffers need not be
+/// registered, but a provider that needs registration sends from those that are without a copy.
+class SENNIT_API MemoryRegion {
+ public:
+  MemoryRegion(Domain& domain, Scatter memory, const RegionOptions& options = {});
+  MemoryRegion(MemoryRegion&&) noexcept;
+  MemoryRegion& operator=(MemoryRegion&&) noexcept;
+  /// A fence: once it returns, no remote operation touches the memory, and those under way fail with `bad_key`.
+  ~MemoryRegion();
+
+  RegionKey key() const;
+  /// The region's first byte, as peers name it.
+  RemoteAddress remote() const;
+  void set_write_counter(Counter* counter);
+
+ private:
+  friend fabric::Access;
+  std::shared_ptr<fabric::RegionState> state_;
+};
+
+}  // namespace sennit

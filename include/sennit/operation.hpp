@@ -1,0 +1,59 @@
+// What can be said about an operation when it is posted.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+namespace sennit {
+
+class Counter;
+
+using Tag = std::uint64_t;
+
+/// Opens one memory region of one incarnation to remote access.
+enum class RegionKey : std::uint64_t {};
+
+/// A place in a peer's registered memory. Plain bytes: send it to whoever should have access.
+struct RemoteAddress {
+  RegionKey key{};
+  std::uint64_t offset = 0;
+
+  RemoteAddress operator+(std::uint64_t bytes) const { return {key, offset + bytes}; }
+};
+
+/// A message that a peek has reserved.
+enum class Claim : std::uint64_t {};
+
+/// For sends, reads, writes and atomics.
+struct SendOptions {
+  void* context = nullptr;              ///< Comes back in the completion.
+  std::optional<std::uint64_t> data{};  ///< Immediate data for the peer's completion (sends and writes).
+  Counter* counter = nullptr;           ///< Counts the operation when it ends.
+  std::uint32_t label = 0;              ///< Comes back in the completion too.
+  bool untagged = false;                ///< A send for the peer's untagged receives; the tag is ignored.
+  bool quiet = false;                   ///< No entry in the queue on success. A failure always gets one.
+  bool copy = false;   ///< Copy the buffer now (at most `Limits::inject_bytes`), yet complete as usual.
+  bool fence = false;  ///< This and later operations to the peer start once all earlier ones to it have completed.
+  bool more = false;   ///< More posts follow at once: this one may wait for them, to share a packet.
+};
+
+struct ReceiveOptions {
+  void* context = nullptr;
+  Tag ignore = 0;  ///< Tag bits that need not match.
+  Counter* counter = nullptr;
+  std::uint32_t label = 0;
+  bool untagged = false;  ///< Matches untagged sends only; tag and `ignore` are not looked at.
+  bool quiet = false;
+  /// Makes an untagged receive a multi-receive: its one buffer takes message after message, each with a completion,
+  /// until fewer than this many bytes are left. The last completion has `buffer_released` set.
+  std::optional<std::size_t> multi_min_free{};
+};
+
+enum class PeekAction : std::uint8_t {
+  look,     ///< Leave the message where it is.
+  claim,    ///< Reserve it for `receive_claimed` or `discard`.
+  discard,  ///< Drop it. Its send succeeds.
+};
+
+}  // namespace sennit

@@ -1,0 +1,7 @@
+// The whole C++ interface.
+#pragma once
+
+#include "sennit/counter.hpp"        // IWYU pragma: export
+#include "sennit/endpoint.hpp"       // IWYU pragma: export
+#include "sennit/job.hpp"            // IWYU pragma: export
+#include "sennit/memory_region.hpp"  // IWYU pragma: export

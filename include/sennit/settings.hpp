@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sennit/export.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit {
+
+/// Everything that can be tuned. Each field is also a variable: `early_bytes` is `SENNIT_EARLY_BYTES`.
+struct SENNIT_API Settings {
+  std::string providers = "shm,udp";  ///< Which may be used: `shm`, and at most one datagram provider.
+  std::string interface;              ///< A name, address or subnet. Empty: the one that routes outwards.
+  std::uint16_t port = 0;             ///< 0: any free one.
+  std::string key;                    ///< The job's secret. Empty: the launcher's, else the user's key file.
+  /// Silence after which a peer is given up. The default leaves slack to both of P4's bounds, 5 s and 10 s.
+  Duration peer_timeout = std::chrono::milliseconds(8500);
+
+  std::size_t send_queue = 32768;       ///< Sends, reads, writes and atomics that an endpoint holds at once.
+  std::size_t receive_queue = 32768;    ///< Posted receives.
+  std::size_t eager_bytes = 256 << 10;  ///< How much of a message may travel before it is matched.
+  std::size_t early_bytes = 6 << 20;    ///< Payload kept of messages that came before their receives.
+  std::size_t early_messages = 32768;   ///< Headers kept of such messages.
+  std::size_t reorder_bytes = 6 << 20;  ///< Data kept that came ahead of a lost packet.
+  std::size_t socket_bytes = 4 << 20;   ///< Socket buffers asked of the kernel, which may give less.
+  std::size_t mtu = 0;                  ///< 0: the interface's.
+  bool offload = true;                  ///< Use segmentation and receive offload where the kernel has them.
+  std::size_t direct_ring = 64;         ///< Descriptors in each ring of the `direct` adapter.
+  double inject_loss = 0;               ///< Percent of outgoing packets dropped on purpose, for trials.
+
+  /// The defaults, changed by `SENNIT_*` variables. Throws `Error` on a bad name or value, and suggests a name.
+  static Settings from_environment();
+  /// Sets one field from text, by its name or its variable's. Throws as above.
+  void set(std::string_view name, std::string_view value);
+
+  struct Description {
+    std::string variable, value, default_value, help;
+  };
+  /// Every setting, for display. The key's value is withheld.
+  std::vector<Description> describe() const;
+};
+
+}  // namespace sennit

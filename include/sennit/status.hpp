@@ -1,0 +1,83 @@
+// How things fail. Set-up throws `Error`; the data path returns and completes with `Status`, and never throws.
+#pragma once
+
+#include <cstdint>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+#include "sennit/export.hpp"
+
+namespace sennit {
+
+enum class Errc : std::uint8_t {
+  ok,
+  try_again,         ///< The endpoint's queue is full. Poll for completions, then repeat the call.
+  invalid_argument,  ///< The call makes no sense as given.
+  unknown_peer,      ///< The peer is not in the address vector.
+  too_large,         ///< Beyond one of `Limits`.
+  truncated,         ///< The receive buffer was smaller than the message. Both sides get this.
+  no_message,        ///< A peek found nothing.
+  canceled,          ///< By `cancel`, or by closing the endpoint.
+  bad_key,           ///< The target has no region with this key.
+  out_of_bounds,     ///< The access does not lie within the region.
+  access_denied,     ///< The region was registered without this right.
+  misaligned,        ///< An atomic's target is not aligned to its type.
+  unsupported,       ///< For example, a bitwise atomic on floating point.
+  no_route,          ///< No allowed provider reaches the peer.
+  peer_unreachable,  ///< The peer stayed silent for the deadline: dead, paused or cut off.
+  peer_restarted,    ///< The peer's address now belongs to a new incarnation.
+  peer_closed,       ///< The peer closed its endpoint.
+  peer_refused,      ///< The peer holds another job key, or disagrees about encryption.
+  session_reset,     ///< The peer is alive but had given us up, as after a long pause or cut.
+  path_drops_data,   ///< The peer answers small packets, but data never arrives: a black-holed MTU.
+  protocol_error,    ///< The peer sent nonsense.
+  timed_out,         ///< A wait ran out of time. The operations it waited for go on.
+  closed,            ///< This endpoint is closed.
+  out_of_resources,  ///< Memory, descriptors or registrations ran out.
+  bad_setting,       ///< A setting is mistyped or out of range.
+  system,            ///< The operating system refused; the message says what.
+};
+
+/// What a failed operation did at its peer.
+enum class Outcome : std::uint8_t { happened, did_not_happen, may_have_happened };
+
+/// The enumerator's name, such as "peer_unreachable".
+SENNIT_API std::string_view name(Errc code);
+/// The cause in a few words and, where there is one, the remedy.
+SENNIT_API std::string_view explain(Errc code);
+/// "happened", "did not happen" or "may have happened".
+SENNIT_API std::string_view explain(Outcome outcome);
+
+class SENNIT_API Error : public std::runtime_error {
+ public:
+  Error(Errc code, const std::string& message) : std::runtime_error(message), code_(code) {}
+  Errc code() const { return code_; }
+
+ private:
+  Errc code_;
+};
+
+class [[nodiscard]] Status {
+ public:
+  constexpr Status() = default;
+  /// A refusal: the operation did not happen.
+  constexpr Status(Errc code) : Status(code, code == Errc::ok ? Outcome::happened : Outcome::did_not_happen) {}
+  constexpr Status(Errc code, Outcome outcome) : code_(code), outcome_(outcome) {}
+
+  constexpr bool ok() const { return code_ == Errc::ok; }
+  constexpr Errc code() const { return code_; }
+  constexpr Outcome outcome() const { return outcome_; }
+  constexpr bool operator==(Errc code) const { return code_ == code; }
+
+  /// Throws `Error` unless ok.
+  void check() const {
+    if (!ok()) throw Error(code_, std::string(explain(code_)));
+  }
+
+ private:
+  Errc code_ = Errc::ok;
+  Outcome outcome_ = Outcome::happened;
+};
+
+}  // namespace sennit

@@ -1,0 +1,16 @@
+sennit_sources(sources .)
+add_library(sennit_objects OBJECT ${sources})
+target_include_directories(sennit_objects PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(sennit_objects PUBLIC fmt::fmt OpenSSL::Crypto PkgConfig::isal Threads::Threads ${CMAKE_DL_LIBS})
+
+# The library with its insides showing, for the simulator, the tools and the unit tests.
+add_library(sennit_internal STATIC)
+target_link_libraries(sennit_internal PUBLIC sennit_objects)
+
+# The library as users get it.
+add_library(sennit SHARED)
+add_library(Sennit::sennit ALIAS sennit)
+target_link_libraries(sennit PRIVATE sennit_objects)
+target_include_directories(sennit PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+target_compile_features(sennit PUBLIC cxx_std_20)
+set_target_properties(sennit PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})

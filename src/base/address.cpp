@@ -1,0 +1,52 @@
+#include "sennit/address.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/byte_order.hpp"
+
+namespace sennit {
+namespace {
+
+constexpr std::array<std::uint8_t, 12> kIpv4Prefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+
+}  // namespace
+
+Address Address::ipv4(std::uint32_t host_order, std::uint16_t port) {
+  Address address{.port = port};
+  std::ranges::copy(kIpv4Prefix, address.ip.begin());
+  store(&address.ip[kIpv4Prefix.size()], htonl(host_order));
+  return address;
+}
+
+bool Address::is_ipv4() const { return std::equal(kIpv4Prefix.begin(), kIpv4Prefix.end(), ip.begin()); }
+
+std::optional<Address> Address::parse(std::string_view text) {
+  const std::size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos) return std::nullopt;
+  Address address;
+  const char* end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, address.port);
+  if (error != std::errc{} || stop != end) return std::nullopt;
+
+  const std::string host(text.substr(0, colon));
+  if (host.starts_with('[') && host.ends_with(']')) {
+    if (inet_pton(AF_INET6, host.substr(1, host.size() - 2).c_str(), address.ip.data()) != 1) return std::nullopt;
+    return address;
+  }
+  in_addr four{};
+  if (inet_pton(AF_INET, host.c_str(), &four) != 1) return std::nullopt;
+  return ipv4(ntohl(four.s_addr), address.port);
+}
+
+std::string Address::to_string() const {
+  if (is_ipv4()) return fmt::format("{}.{}.{}.{}:{}", ip[12], ip[13], ip[14], ip[15], port);
+  std::array<char, INET6_ADDRSTRLEN> host{};
+  inet_ntop(AF_INET6, ip.data(), host.data(), host.size());
+  return fmt::format("[{}]:{}", host.data(), port);
+}
+
+}  // namespace sennit

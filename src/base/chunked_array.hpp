@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+namespace sennit {
+
+/// A sparse array whose elements start value-initialised and never move. Unlike a vector it never doubles, so its
+/// memory is what its elements need.
+template <class T, class Index = std::size_t>
+class ChunkedArray {
+ public:
+  T& operator[](Index index) {
+    if (T* element = find(index)) [[likely]] {
+      return *element;
+    }
+    const std::size_t chunk = static_cast<std::size_t>(index) / kChunk;
+    if (chunk >= chunks_.size()) chunks_.resize(chunk + 1);
+    chunks_[chunk] = std::make_unique<std::array<T, kChunk>>();
+    return *find(index);
+  }
+
+  /// Null if neither this element nor a neighbour was ever touched.
+  T* find(Index index) const {
+    const auto at = static_cast<std::size_t>(index);
+    return at / kChunk < chunks_.size() && chunks_[at / kChunk] ? &(*chunks_[at / kChunk])[at % kChunk] : nullptr;
+  }
+
+  /// Calls `visit(index, element)` for every element that `find` finds. For closing and reports, not for progress.
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (std::size_t at = 0; at < chunks_.size() * kChunk; ++at) {
+      if (T* element = find(static_cast<Index>(at))) visit(static_cast<Index>(at), *element);
+    }
+  }
+
+ private:
+  static constexpr std::size_t kChunk = 64;
+  std::vector<std::unique_ptr<std::array<T, kChunk>>> chunks_;
+};
+
+}  // namespace sennit

@@ -1,0 +1,56 @@
+#pragma once
+
+namespace sennit {
+
+/// A member of `T` through which it joins one list at a time.
+template <class T>
+struct ListHook {
+  T* next = nullptr;      ///< Null for the last.
+  T* previous = nullptr;  ///< The first points at the last. Null while in no list.
+
+  bool linked() const { return previous != nullptr; }
+};
+
+/// A doubly linked list, one pointer in size, that neither owns nor allocates.
+template <class T, ListHook<T> T::* Hook>
+class IntrusiveList {
+ public:
+  bool empty() const { return first_ == nullptr; }
+  T* front() const { return first_; }
+  T* back() const { return first_ ? (first_->*Hook).previous : nullptr; }
+  static T* next(const T& item) { return (item.*Hook).next; }
+
+  void push_back(T& item) { insert_before(nullptr, item); }
+  void push_front(T& item) { insert_before(first_, item); }
+
+  /// A null `place` is the end.
+  void insert_before(T* place, T& item) {
+    if (first_ == nullptr) {
+      item.*Hook = {nullptr, &item};
+      first_ = &item;
+      return;
+    }
+    T*& back_pointer = ((place ? place : first_)->*Hook).previous;
+    item.*Hook = {place, back_pointer};
+    (place == first_ ? first_ : (back_pointer->*Hook).next) = &item;
+    back_pointer = &item;
+  }
+
+  void remove(T& item) {
+    const ListHook<T> hook = item.*Hook;
+    ((hook.next ? hook.next : first_)->*Hook).previous = hook.previous;
+    (&item == first_ ? first_ : (hook.previous->*Hook).next) = hook.next;
+    item.*Hook = {};
+  }
+
+  T* pop_front() {
+    T* item = first_;
+    if (item) remove(*item);
+    return item;
+  }
+
+ private:
+  T* first_ = nullptr;
+};
+
+}  // namespace sennit

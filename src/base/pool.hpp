@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <vector>
+
+namespace sennit {
+
+/// Lends objects that never move. It grows to the most that were ever out at once; the borrower enforces its cap.
+/// An object comes back as it was returned, so that what it has allocated is used again.
+template <class T>
+class Pool {
+ public:
+  T& take() {
+    if (free_.empty()) return all_.emplace_back();
+    T& object = *free_.back();
+    free_.pop_back();
+    return object;
+  }
+  void give_back(T& object) { free_.push_back(&object); }
+  std::size_t lent() const { return all_.size() - free_.size(); }
+
+ private:
+  std::deque<T> all_;
+  std::vector<T*> free_;
+};
+
+}  // namespace sennit

@@ -1,0 +1,64 @@
+// OpenSSL 3 deprecates the plain SHA-256 calls, but its replacements allocate and take locks, and a stranger's flood
+// makes us sign once for each packet.
+#define OPENSSL_SUPPRESS_DEPRECATED
+
+#include "base/secret.hpp"
+
+#include <openssl/crypto.h>
+#include <openssl/sha.h>
+#include <sys/random.h>
+
+#include "base/file_descriptor.hpp"
+
+namespace sennit {
+namespace {
+
+class Sha256 {
+ public:
+  Sha256() { SHA256_Init(&state_); }
+  Sha256& add(ConstBytes bytes) {
+    SHA256_Update(&state_, bytes.data(), bytes.size());
+    return *this;
+  }
+  Digest finish() {
+    Digest digest;
+    SHA256_Final(reinterpret_cast<unsigned char*>(digest.data()), &state_);
+    return digest;
+  }
+
+ private:
+  SHA256_CTX state_{};
+};
+
+Sha256 keyed(const Digest& key, std::byte pad) {
+  std::array<std::byte, SHA256_CBLOCK> block;
+  block.fill(pad);
+  for (std::size_t i = 0; i < key.size(); ++i) block[i] ^= key[i];
+  return Sha256().add(block);
+}
+
+}  // namespace
+
+Secret Secret::from_text(std::string_view text) {
+  return Secret(Sha256().add(std::as_bytes(std::span(text))).finish());
+}
+
+Secret Secret::generate() {
+  Digest bytes;
+  if (getentropy(bytes.data(), bytes.size()) != 0) throw_system_error("draw random bytes");
+  return Secret(bytes);
+}
+
+Digest Secret::sign(std::string_view purpose, std::initializer_list<ConstBytes> parts) const {
+  const std::byte separator{0};
+  Sha256 inner = keyed(bytes_, std::byte{0x36});
+  inner.add(std::as_bytes(std::span(purpose))).add(bytes_of(separator));
+  for (const ConstBytes part : parts) inner.add(part);
+  return keyed(bytes_, std::byte{0x5c}).add(inner.finish()).finish();
+}
+
+bool same_signature(ConstBytes a, ConstBytes b) {
+  return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
+}
+
+}  // namespace sennit

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <initializer_list>
+#include <string_view>
+
+#include "sennit/buffers.hpp"
+
+namespace sennit {
+
+using Digest = std::array<std::byte, 32>;
+
+/// A 256-bit key, such as the job's. It never crosses the wire; what is signed with it does.
+class Secret {
+ public:
+  explicit Secret(const Digest& bytes) : bytes_(bytes) {}
+  static Secret from_text(std::string_view text);
+  /// From the operating system's generator. Not for the protocol core, which is handed its secrets.
+  static Secret generate();
+
+  /// HMAC-SHA-256 of the parts, joined. `purpose` keeps a signature for one use from serving another.
+  Digest sign(std::string_view purpose, std::initializer_list<ConstBytes> parts) const;
+  const Digest& bytes() const { return bytes_; }
+
+ private:
+  Digest bytes_;
+};
+
+/// Compares in time that does not depend on the contents.
+bool same_signature(ConstBytes a, ConstBytes b);
+
+}  // namespace sennit

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "sennit/time.hpp"
+
+namespace sennit {
+
+/// Things to do later, earliest first. Nothing is ever canceled: the owner ignores an entry that has gone stale.
+template <class T>
+class TimerHeap {
+ public:
+  void schedule(Time when, T what) {
+    entries_.push_back({when, what});
+    std::ranges::push_heap(entries_, std::ranges::greater{}, &Entry::when);
+  }
+
+  Time next_deadline() const { return entries_.empty() ? kNever : entries_.front().when; }
+
+  std::optional<T> pop_due(Time now) {
+    if (entries_.empty() || entries_.front().when > now) return std::nullopt;
+    std::ranges::pop_heap(entries_, std::ranges::greater{}, &Entry::when);
+    const T what = entries_.back().what;
+    entries_.pop_back();
+    return what;
+  }
+
+ private:
+  struct Entry {
+    Time when;
+    T what;
+  };
+  std::vector<Entry> entries_;
+};
+
+}  // namespace sennit

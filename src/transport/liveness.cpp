@@ -1,0 +1,60 @@
+#include "transport/liveness.hpp"
+
+namespace sennit {
+namespace {
+
+using std::chrono::milliseconds;
+
+// So that a wall of due checks cannot keep the caller from its packets.
+constexpr int kChecksPerRun = 64;
+
+std::uint32_t ticks(Time time) {
+  return static_cast<std::uint32_t>(std::chrono::duration_cast<milliseconds>(time.time_since_epoch()).count()) | 1U;
+}
+
+Duration between(std::uint32_t earlier, std::uint32_t later) {
+  return milliseconds(static_cast<std::int32_t>(later - earlier));
+}
+
+}  // namespace
+
+void Liveness::watch(PeerIndex peer, Time now) {
+  if (watching(peer)) return;
+  proofs_[peer] = ticks(now);
+  checks_.schedule(now + random_.between(quiet_period() * 3 / 4, quiet_period()), peer);
+}
+
+void Liveness::alive_at(PeerIndex peer, Time then) {
+  if (watching(peer) && between(proofs_[peer], ticks(then)) > Duration::zero()) proofs_[peer] = ticks(then);
+}
+
+void Liveness::run(Time now, Subject& subject) {
+  if (now < checks_.next_deadline()) return;
+  // A check this late means that we were the one who stopped, and peers have had no chance to answer.
+  const bool was_paused = now - checks_.next_deadline() > quiet_period() / 2;
+  if (was_paused) blameless_until_ = now + quiet_period();
+  for (int i = 0; i < kChecksPerRun; ++i) {
+    const auto peer = checks_.pop_due(now);
+    if (!peer) break;
+    check(*peer, now, subject);
+  }
+}
+
+void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
+  const Duration silence = between(proofs_[peer], ticks(now));
+  if (!subject.needs(peer)) {
+    proofs_[peer] = kUnwatched;
+  } else if (silence < quiet_period() * 3 / 4) {
+    checks_.schedule(now - silence + random_.between(quiet_period() * 3 / 4, quiet_period()) + milliseconds(2), peer);
+  } else if (silence >= deadline_ && !just_woke(now)) {
+    proofs_[peer] = kUnwatched;
+    subject.give_up(peer, now);
+  } else {
+    // At 30% loss half of all probes go unanswered. The last third of the deadline alone holds about 50.
+    const Duration gap = silence < deadline_ * 2 / 3 ? deadline_ / 32 : deadline_ / 128;
+    checks_.schedule(now + random_.between(gap / 2, gap), peer);
+    subject.probe(peer, now);
+  }
+}
+
+}  // namespace sennit

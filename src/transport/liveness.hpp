@@ -1,0 +1,58 @@
+// When a silent peer counts as dead (P4). Every transport keeps one of these, and supplies only the probes.
+//
+// A watched peer is left alone while it has proved its life within a quiet period. After that it is probed, more
+// often as the deadline nears, so that heavy loss never looks like death. A peer that nothing waits for drops out
+// of the watch at its next check, and then costs no time at all.
+#pragma once
+
+#include <cstdint>
+
+#include "base/random.hpp"
+#include "base/timer_heap.hpp"
+#include "transport/peer_table.hpp"
+
+namespace sennit {
+
+class Liveness {
+ public:
+  class Subject {
+   public:
+    virtual ~Subject() = default;
+    /// Whether anything depends on the peer.
+    virtual bool needs(PeerIndex peer) const = 0;
+    /// Ask the peer for a sign of life.
+    virtual void probe(PeerIndex peer, Time now) = 0;
+    /// The deadline has passed. The peer is no longer watched.
+    virtual void give_up(PeerIndex peer, Time now) = 0;
+  };
+
+  Liveness(Duration deadline, std::uint64_t seed) : deadline_(deadline), random_(seed) {}
+
+  bool watching(PeerIndex peer) const {
+    const std::uint32_t* proof = proofs_.find(peer);
+    return proof != nullptr && *proof != kUnwatched;
+  }
+  /// Starts the peer's clock, unless it is running.
+  void watch(PeerIndex peer, Time now);
+  /// The peer was alive at `then`: it has answered something that we sent at that time.
+  void alive_at(PeerIndex peer, Time then);
+  /// Probes and gives up as due. Call it after taking in what has arrived.
+  void run(Time now, Subject& subject);
+  Time next_deadline() const { return checks_.next_deadline(); }
+  /// Whether this process has just woken from a pause of its own, and so should blame nobody yet.
+  bool just_woke(Time now) const { return now < blameless_until_; }
+
+ private:
+  static constexpr std::uint32_t kUnwatched = 0;
+
+  void check(PeerIndex peer, Time now, Subject& subject);
+  Duration quiet_period() const { return deadline_ / 6; }
+
+  Duration deadline_;
+  Random random_;
+  PerPeer<std::uint32_t> proofs_;  ///< The last proof of life in wrapping milliseconds, made odd; or `kUnwatched`.
+  TimerHeap<PeerIndex> checks_;    ///< Exactly one entry for each watched peer.
+  Time blameless_until_{};
+};
+
+}  // namespace sennit

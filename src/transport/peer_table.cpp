@@ -1,0 +1,37 @@
+#include "transport/peer_table.hpp"
+
+#include "base/byte_order.hpp"
+#include "base/random.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit {
+
+PeerIndex PeerTable::intern(const Address& address) {
+  if (const auto known = find(address)) return *known;
+  if (size_ == kMaxPeers) throw Error(Errc::out_of_resources, "an address vector holds at most 16,777,216 peers");
+  if (std::size_t{size_} * 4 >= slots_.size() * 3) grow();
+  addresses_[PeerIndex{size_}] = address;
+  slots_[slot_of(address)] = size_;
+  return PeerIndex{size_++};
+}
+
+std::optional<PeerIndex> PeerTable::find(const Address& address) const {
+  const std::uint32_t index = slots_[slot_of(address)];
+  return index == kEmpty ? std::nullopt : std::optional(PeerIndex{index});
+}
+
+std::size_t PeerTable::slot_of(const Address& address) const {
+  const std::uint64_t high = load<std::uint64_t>(address.ip.data());
+  const std::uint64_t low = load<std::uint64_t>(address.ip.data() + 8);
+  const std::size_t mask = slots_.size() - 1;
+  std::size_t slot = mix(mix(high + address.port) ^ low) & mask;
+  while (slots_[slot] != kEmpty && address_of(PeerIndex{slots_[slot]}) != address) slot = (slot + 1) & mask;
+  return slot;
+}
+
+void PeerTable::grow() {
+  slots_.assign(slots_.size() * 2, kEmpty);
+  for (std::uint32_t index = 0; index < size_; ++index) slots_[slot_of(address_of(PeerIndex{index}))] = index;
+}
+
+}  // namespace sennit

@@ -1,0 +1,131 @@
+// The upper seam. A transport gives each peer a session, and in it an ordered stream of records in each direction:
+// every record arrives intact, once and in order, or else the session ends. A record is a short header, which only
+// the client understands, and a payload of any length.
+//
+// The transport pulls. It has no send queue: it asks its client for the next record when it can send one at once,
+// and says how much payload fits. So priorities, packing and push-back are decided once, above every transport, at
+// the last moment; and nothing waits in a stream behind data that cannot move.
+//
+// The transport calls its client only from `receive` and `transmit`. The client may call the methods under "Notes"
+// at any time, also from within those calls.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "sennit/buffers.hpp"
+#include "sennit/status.hpp"
+#include "sennit/time.hpp"
+#include "transport/peer_table.hpp"
+
+namespace sennit {
+
+inline constexpr std::size_t kMaxRecordHeader = 80;
+inline constexpr std::size_t kMaxRecordPayload = (1 << 24) - 1;
+
+struct OutRecord {
+  /// Set by the transport: room for `kMaxRecordHeader` bytes, not aligned, for the client to write the header into.
+  std::byte* header = nullptr;
+  std::size_t header_size = 0;  ///< At least 1.
+  ConstBytes payload;
+  /// If not 0, the payload stays valid until the transport passes this to `released`. Needed with any payload.
+  std::uint64_t loan = 0;
+  /// The payload lies in a region that may be written meanwhile: copy it before checksumming, and never lend it on.
+  bool changing = false;
+};
+
+/// What the client could send to one peer now, given room.
+struct Backlog {
+  std::uint64_t bytes = 0;     ///< Headers and payloads, roughly; 0 exactly when there is nothing.
+  bool only_receipts = false;  ///< Nothing but word that messages were placed, which may ride on a prompt reply.
+};
+
+/// Where the next bytes of a payload go. Good until control returns to the client.
+struct Landing {
+  std::byte* data = nullptr;  ///< Null: skip these bytes.
+  std::size_t size = 0;       ///< At least 1. It may be more or less than is left of the record.
+  /// Bytes may be written here before they are verified, since nobody looks until `landed`. Never so for a region.
+  bool scratch = false;
+};
+
+class TransportClient {
+ public:
+  virtual ~TransportClient() = default;
+
+  virtual Backlog backlog(PeerIndex peer) const = 0;
+  /// Fills in the next record, with at most `payload_room` bytes of payload, or returns false. With no room, only
+  /// urgent records that have no payload are given: receipts, pulls, requests. Called only in an open session.
+  virtual bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) = 0;
+  /// The transport and its device are done with a payload. Comes once for each loan, in any order against the peer's
+  /// answer to the record, and perhaps after `session_ended`. It says nothing about delivery.
+  virtual void released(std::uint64_t loan) = 0;
+
+  /// A record begins. `first` is the start of its payload: all of it, some or none. The header may be nonsense, but
+  /// does not change during the call; `first` may, if the peer is hostile.
+  virtual void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) = 0;
+  /// The rest of the payload follows through these two, before the peer's next record.
+  virtual Landing landing(PeerIndex peer) = 0;
+  virtual void landed(PeerIndex peer, std::size_t size) = 0;
+
+  /// Whether any operation depends on this peer staying alive.
+  virtual bool waiting_on(PeerIndex peer) const = 0;
+  /// `new_life`: we have had a session with another incarnation at this address.
+  virtual void session_opened(PeerIndex peer, bool new_life) = 0;
+  /// The session, or the attempt to open one, is over, and nothing more of it will arrive. The client drops all that
+  /// it had for the peer. A later `request_send` or `watch` tries a new session.
+  virtual void session_ended(PeerIndex peer, Errc reason) = 0;
+};
+
+/// What the caller of `transmit` will do next, which decides what is worth holding back to share a packet.
+enum class Moment : std::uint8_t {
+  posting,    ///< It has posted an operation and may post more. A lone one goes at once.
+  returning,  ///< It is about to hand completions to the application, which may reply.
+  waiting,    ///< It has nothing better to do: hold nothing back.
+};
+
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Notes. They are cheap, may be repeated, and are acted on in the next `transmit`.
+
+  /// The client has records for the peer: open a session if need be, and pull until the backlog is empty.
+  virtual void request_send(PeerIndex peer) = 0;
+  /// Open a session if need be, and end it if the peer falls silent while `waiting_on` holds.
+  /// `request_send` implies this.
+  virtual void watch(PeerIndex peer) = 0;
+  /// End the session. No more of its records are delivered or pulled, and `session_ended` follows with this reason.
+  virtual void abort(PeerIndex peer, Errc reason) = 0;
+
+  // Work. Each call does a bounded slice. Repeat with a fresh time for as long as it returns true.
+
+  /// Takes in what has arrived. Returns whether there was anything.
+  virtual bool receive(Time now) = 0;
+  /// Runs timers, and sends. Returns whether more could be sent at once.
+  virtual bool transmit(Time now, Moment moment) = 0;
+  /// When `transmit(…, waiting)` is next needed if nothing arrives; in the past if something is held back.
+  virtual Time next_deadline() const = 0;
+
+  // Sleeping.
+
+  /// Becomes readable when `receive` has work, provided that `prepare_to_sleep` returned true since the last one.
+  virtual int wait_descriptor() const = 0;
+  virtual bool prepare_to_sleep() = 0;
+
+  // The application's registered memory.
+
+  virtual void memory_registered(ConstBytes range) = 0;
+  /// On return, no `changing` payload in this range is read again, and no device holds the range.
+  virtual void memory_deregistered(ConstBytes range) = 0;
+
+  // Closing.
+
+  /// Opens no more sessions. Sends what the client still has, waits until peers have it, and says goodbye to each,
+  /// which ends the session on both sides with `peer_closed` there and `closed` here.
+  virtual void begin_close() = 0;
+  /// After `begin_close`: how many peers are still owed something. The transport may be destroyed at any time, and
+  /// then touches no payload again; it does not call the client from its destructor.
+  virtual std::size_t lingering_peers() const = 0;
+};
+
+}  // namespace sennit

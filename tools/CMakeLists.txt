@@ -1,0 +1,9 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+sennit_sources(sources sennit)
+add_executable(sennit_tool ${sources})
+set_target_properties(sennit_tool PROPERTIES OUTPUT_NAME sennit)
+target_include_directories(sennit_tool PRIVATE sennit)
+target_compile_definitions(sennit_tool PRIVATE SENNIT_VERSION="${PROJECT_VERSION}")
+target_link_libraries(sennit_tool PRIVATE sennit_internal CLI11::CLI11 nlohmann_json::nlohmann_json)
