@@ -1,0 +1,100 @@
+// The messaging layer's front door: all that `Endpoint` promises, above any `Transport`, with no I/O, clock or thread.
+// docs/messaging.md explains the protocol.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "messaging/pending.hpp"
+#include "messaging/region_table.hpp"
+#include "messaging/sink.hpp"
+#include "sennit/atomic.hpp"
+#include "sennit/endpoint.hpp"
+#include "sennit/settings.hpp"
+#include "sennit/statistics.hpp"
+#include "transport/transport.hpp"
+
+namespace sennit::messaging {
+
+/// Whether a send, write or non-fetching atomic gets a completion.
+enum class Posting : std::uint8_t {
+  normal,
+  inject,  ///< Its data is copied, it reports to no queue, and `flush` waits for it. Its counter still counts it.
+};
+
+/// One endpoint's messaging. Not thread-safe. A posting call only leaves notes with the transport: its caller then
+/// runs `Transport::transmit`, if `take_transmit_due` says so. `SendOptions::more` is that caller's business.
+class Messenger final : public TransportClient {
+ public:
+  /// Copies what it needs of the settings; the others must outlive it.
+  Messenger(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink);
+  /// Reports nothing. The transport must be gone, or never run again: it may hold payloads that die here.
+  ~Messenger() override;
+
+  /// Once, before any other call. With several transports, pass one that forwards each note by its peer.
+  void attach(Transport& transport);
+
+  // Posting: as in `Endpoint`. These never throw; `out_of_resources` means that memory ran out.
+
+  Status send(PeerIndex to, Tag tag, const Gather& data, const SendOptions& options, Posting posting = Posting::normal);
+  Status receive(PeerIndex from, Tag tag, const Scatter& buffer, const ReceiveOptions& options);
+  Status peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options);
+  /// If the message's session has ended since the claim, these two are accepted and fail with the reason.
+  Status receive_claimed(Claim claim, const Scatter& buffer, const ReceiveOptions& options);
+  Status discard(Claim claim, const ReceiveOptions& options);
+  bool cancel(void* context);
+  Status read(PeerIndex from, RemoteAddress source, const Scatter& buffer, const SendOptions& options);
+  Status write(PeerIndex to, RemoteAddress target, const Gather& data, const SendOptions& options,
+               Posting posting = Posting::normal);
+  Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options,
+                Posting posting = Posting::normal);
+
+  /// Whether the transport was left a note since the last call of this. Posting a receive mostly leaves none.
+  bool take_transmit_due();
+
+  // Flushing: take a mark, make progress until `flushed(mark)`, then return `take_inject_failure()`.
+
+  std::uint64_t flush_mark();
+  /// Whether everything that was injected before the mark has ended, one way or the other.
+  bool flushed(std::uint64_t mark) const;
+  /// The first failure of an injected operation since the last call, or ok.
+  Status take_inject_failure();
+
+  // Closing: `begin_close`; progress until `settled`; `Transport::begin_close`; progress until no peer lingers; destroy
+  // the transport; `abandon`. Either wait may be cut short.
+
+  /// Cancels unmatched receives and peeks. From here on posts get `closed`, and peers' unmatched sends `peer_closed`.
+  void begin_close();
+  /// Whether every operation that was accepted has ended.
+  bool settled() const;
+  /// Completes all that is left as `canceled`, without waiting for loans and without calling the transport, which must
+  /// never run again. Fills in all of the report but `unconfirmed_peers`.
+  CloseReport abandon();
+
+  // Looking inside.
+
+  /// A coarse clock for the ages in `pending`. Optional.
+  void set_time(Time now);
+  /// Up to `limit` pending operations and early messages. Takes time in proportion to the queues.
+  std::vector<Pending> pending(std::size_t limit) const;
+
+  // For the transport.
+
+  Backlog backlog(PeerIndex peer) const override;
+  bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) override;
+  void released(std::uint64_t loan) override;
+  void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) override;
+  Landing landing(PeerIndex peer) override;
+  void landed(PeerIndex peer, std::size_t size) override;
+  bool waiting_on(PeerIndex peer) const override;
+  void session_opened(PeerIndex peer, bool new_life) override;
+  /// Reports a `failed` or `closed` event, unless the reason is `closed`, which fails operations as `canceled`.
+  void session_ended(PeerIndex peer, Errc reason) override;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace sennit::messaging
