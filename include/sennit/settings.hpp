@@ -36,6 +36,8 @@ struct SENNIT_API Settings {
   static Settings from_environment();
   /// Sets one field from text, by its name or its variable's. Throws as above.
   void set(std::string_view name, std::string_view value);
+  /// Throws as above if a field that was assigned in code is out of range. `Fabric` does this.
+  void check() const;
 
   struct Description {
     std::string variable, value, default_value, help;

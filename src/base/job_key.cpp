@@ -1,0 +1,79 @@
+#include "base/job_key.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <cstdlib>
+
+#include "base/file_descriptor.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit {
+namespace {
+
+constexpr std::size_t kMaxKeyBytes = 4096;
+
+// Written in full under another name and then linked into place, so that nobody ever reads half a key.
+void make_key_file(const std::filesystem::path& path) {
+  const std::string what = fmt::format("make the key file {} (or set SENNIT_KEY)", path.string());
+  if (mkdir(path.parent_path().c_str(), S_IRWXU) != 0 && errno != EEXIST) throw_system_error(what);
+  std::string draft = path.string() + ".XXXXXX";
+  const FileDescriptor file = own_or_throw(mkostemp(draft.data(), O_CLOEXEC), what);
+  const std::string text = generate_key_text() + '\n';
+  const bool in_place = write(file.get(), text.data(), text.size()) == std::ssize(text) && fsync(file.get()) == 0 &&
+                        (link(draft.c_str(), path.c_str()) == 0 || errno == EEXIST);
+  const int cause = errno;
+  unlink(draft.c_str());
+  errno = cause;
+  if (!in_place) throw_system_error(what);
+}
+
+void require_private(const FileDescriptor& file, const std::string& path) {
+  struct stat facts{};
+  if (fstat(file.get(), &facts) != 0) throw_system_error("examine the key file " + path);
+  if (!S_ISREG(facts.st_mode) || facts.st_uid != geteuid()) {
+    throw Error(Errc::bad_setting, fmt::format("the key file {} is not yours; remove it, or set SENNIT_KEY", path));
+  }
+  if ((facts.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    throw Error(Errc::bad_setting, fmt::format("the key file {0} is open to others; run `chmod 600 {0}`", path));
+  }
+}
+
+}  // namespace
+
+Secret job_key(const Settings& settings) {
+  return Secret::from_text(settings.key.empty() ? read_or_make_key_file(key_file_path()) : settings.key);
+}
+
+std::filesystem::path key_file_path() {
+  if (const char* home = secure_getenv("HOME")) {
+    std::filesystem::path path = std::filesystem::path(home) / ".sennit" / "key";
+    if (access(path.c_str(), F_OK) == 0 || access(home, W_OK) == 0) return path;
+  }
+  return fmt::format("/tmp/sennit-{}/key", geteuid());
+}
+
+std::string read_or_make_key_file(const std::filesystem::path& path) {
+  if (access(path.c_str(), F_OK) != 0) make_key_file(path);
+  const std::string what = "read the key file " + path.string();
+  const FileDescriptor file = own_or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), what);
+  require_private(file, path);
+  std::string text(kMaxKeyBytes, '\0');
+  const ssize_t size = read(file.get(), text.data(), text.size());
+  if (size < 0) throw_system_error(what);
+  text.resize(size);
+  text.erase(text.find_last_not_of(" \t\r\n") + 1);
+  if (text.empty()) throw Error(Errc::bad_setting, fmt::format("the key file {} is empty; remove it", path.string()));
+  return text;
+}
+
+std::string generate_key_text() {
+  const Secret secret = Secret::generate();
+  std::string text;
+  for (const std::byte byte : secret.bytes()) text += fmt::format("{:02x}", static_cast<unsigned>(byte));
+  return text;
+}
+
+}  // namespace sennit

@@ -1,0 +1,189 @@
+// The one table of settings. To add one: a field in sennit/settings.hpp, and a row in `for_each_setting`.
+#include "sennit/settings.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+#include <numeric>
+#include <utility>
+
+#include "base/quantity.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kPrefix = "SENNIT_";
+// Variables that share the prefix and are not settings: the launcher's, and the tests'.
+constexpr std::string_view kForeignPrefixes[] = {"SENNIT_JOB_", "SENNIT_TEST_"};
+
+// The kinds of value. Each reads one from text, shows one, and says what it expects.
+
+struct Text {
+  static std::optional<std::string> parse(std::string_view text) { return std::string(text); }
+  static std::string show(const std::string& value) { return value; }
+  static std::string expected() { return "text"; }
+};
+
+struct Withheld : Text {
+  static std::string show(const std::string& value) { return value.empty() ? "" : "(withheld)"; }
+};
+
+struct Switch {
+  static std::optional<bool> parse(std::string_view text) {
+    if (text == "on" || text == "1" || text == "true" || text == "yes") return true;
+    if (text == "off" || text == "0" || text == "false" || text == "no") return false;
+    return std::nullopt;
+  }
+  static std::string show(bool value) { return value ? "on" : "off"; }
+  static std::string expected() { return "on or off"; }
+};
+
+struct Count {
+  std::uint64_t least, most;
+  bool or_zero = false;
+
+  std::optional<std::uint64_t> parse(std::string_view text) const {
+    const auto value = parse_size(text);
+    return value && ((least <= *value && *value <= most) || (or_zero && *value == 0)) ? value : std::nullopt;
+  }
+  static std::string show(std::uint64_t value) { return std::to_string(value); }
+  std::string expected() const { return fmt::format("{}a number from {} to {}", or_zero ? "0, or " : "", least, most); }
+};
+
+struct Size : Count {
+  static std::string show(std::uint64_t value) { return format_size(value); }
+  std::string expected() const { return fmt::format("a size such as 4M, from {} to {}", show(least), show(most)); }
+};
+
+struct Span {
+  Duration least, most;
+
+  std::optional<Duration> parse(std::string_view text) const {
+    const auto value = parse_duration(text);
+    return value && least <= *value && *value <= most ? value : std::nullopt;
+  }
+  static std::string show(Duration value) { return format_duration(value); }
+  std::string expected() const { return fmt::format("a duration such as 5s, from {} to {}", show(least), show(most)); }
+};
+
+struct Percent {
+  static std::optional<double> parse(std::string_view text) {
+    if (text.ends_with('%')) text.remove_suffix(1);
+    double value = 0;
+    const auto [rest, error] = std::from_chars(text.begin(), text.end(), value);
+    const bool valid = error == std::errc{} && rest == text.end() && value >= 0 && value <= 100;
+    return valid ? std::optional(value) : std::nullopt;
+  }
+  static std::string show(double value) { return fmt::format("{}", value); }
+  static std::string expected() { return "a percentage from 0 to 100"; }
+};
+
+constexpr std::uint64_t kGiB = 1 << 30;
+
+/// Calls `row(name, field, kind, help)` for every setting.
+template <class Row>
+void for_each_setting(Row row) {
+  using S = Settings;
+  row("providers", &S::providers, Text{}, "which may be used: shm, and at most one datagram provider");
+  row("interface", &S::interface, Text{}, "a name, address or subnet; empty: the one that routes outwards");
+  row("port", &S::port, Count{0, 65535}, "the UDP port; 0: any free one");
+  row("key", &S::key, Withheld{}, "the job's secret; empty: the launcher's, else the user's key file");
+  row("peer_timeout", &S::peer_timeout, Span{100ms, 24h}, "silence after which a peer is given up");
+  row("send_queue", &S::send_queue, Count{1, 1 << 24}, "sends, reads, writes and atomics held at once");
+  row("receive_queue", &S::receive_queue, Count{1, 1 << 24}, "posted receives");
+  row("eager_bytes", &S::eager_bytes, Size{{0, kGiB}}, "how much of a message may travel before it is matched");
+  row("early_bytes", &S::early_bytes, Size{{0, 1024 * kGiB}}, "payload kept of messages that came before receives");
+  row("early_messages", &S::early_messages, Count{0, 1 << 24}, "headers kept of such messages");
+  row("reorder_bytes", &S::reorder_bytes, Size{{0, 1024 * kGiB}}, "data kept that came ahead of a lost packet");
+  row("socket_bytes", &S::socket_bytes, Size{{4 << 10, kGiB}}, "socket buffers asked of the kernel");
+  row("mtu", &S::mtu, Count{576, 65535, true}, "the largest IP packet; 0: the interface's");
+  row("offload", &S::offload, Switch{}, "use segmentation and receive offload where the kernel has them");
+  row("direct_ring", &S::direct_ring, Count{8, 4096}, "descriptors in each ring of the direct adapter");
+  row("inject_loss", &S::inject_loss, Percent{}, "percent of outgoing packets dropped on purpose, for trials");
+}
+
+/// "early_bytes" and "SENNIT_EARLY_BYTES" both give the latter.
+std::string variable_of(std::string_view name) {
+  std::string upper(name);
+  std::ranges::transform(upper, upper.begin(), [](unsigned char letter) { return std::toupper(letter); });
+  return upper.starts_with(kPrefix) ? upper : std::string(kPrefix) + upper;
+}
+
+std::size_t edit_distance(std::string_view a, std::string_view b) {
+  std::vector<std::size_t> costs(b.size() + 1);
+  std::iota(costs.begin(), costs.end(), 0);
+  for (const char letter : a) {
+    std::size_t diagonal = costs[0]++;
+    for (std::size_t j = 1; j <= b.size(); ++j) {
+      const std::size_t best = std::min({costs[j] + 1, costs[j - 1] + 1, diagonal + (letter == b[j - 1] ? 0 : 1)});
+      diagonal = std::exchange(costs[j], best);
+    }
+  }
+  return costs.back();
+}
+
+[[noreturn]] void throw_unknown(const std::string& variable) {
+  const std::string typed = variable.substr(kPrefix.size());
+  std::string nearest;
+  std::size_t least = 1 + std::max<std::size_t>(2, typed.size() / 3);
+  for_each_setting([&](std::string_view name, auto...) {
+    const std::string known = variable_of(name);
+    const bool is_part = typed.size() >= 4 && known.find(typed, kPrefix.size()) != std::string::npos;
+    const std::size_t distance = is_part ? 1 : edit_distance(variable, known);
+    if (distance >= least) return;
+    least = distance;
+    nearest = known;
+  });
+  const std::string hint = nearest.empty() ? "`sennit info` lists them" : fmt::format("did you mean {}?", nearest);
+  throw Error(Errc::bad_setting, fmt::format("{} is not a setting; {}", variable, hint));
+}
+
+}  // namespace
+
+Settings Settings::from_environment() {
+  Settings settings;
+  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    const auto begins = [&](std::string_view prefix) { return text.starts_with(prefix); };
+    const std::size_t equals = text.find('=');
+    if (!begins(kPrefix) || std::ranges::any_of(kForeignPrefixes, begins) || equals == std::string_view::npos) continue;
+    settings.set(text.substr(0, equals), text.substr(equals + 1));
+  }
+  return settings;
+}
+
+void Settings::set(std::string_view name, std::string_view value) {
+  const std::string variable = variable_of(name);
+  bool known = false;
+  for_each_setting([&]<class T>(std::string_view row_name, T Settings::* field, auto kind, std::string_view) {
+    if (variable_of(row_name) != variable) return;
+    const auto parsed = kind.parse(value);
+    if (!parsed) throw Error(Errc::bad_setting, fmt::format("{}={}: expected {}", variable, value, kind.expected()));
+    this->*field = static_cast<T>(*parsed);
+    known = true;
+  });
+  if (!known) throw_unknown(variable);
+}
+
+void Settings::check() const {
+  Settings scratch;
+  for_each_setting(
+      [&](std::string_view name, auto field, auto kind, auto) { scratch.set(name, kind.show(this->*field)); });
+}
+
+std::vector<Settings::Description> Settings::describe() const {
+  const Settings defaults;
+  std::vector<Description> all;
+  for_each_setting([&](std::string_view name, auto field, auto kind, std::string_view help) {
+    all.push_back({variable_of(name), kind.show(this->*field), kind.show(defaults.*field), std::string(help)});
+  });
+  return all;
+}
+
+}  // namespace sennit

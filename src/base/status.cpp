@@ -1,0 +1,64 @@
+#include "sennit/status.hpp"
+
+namespace sennit {
+namespace {
+
+struct Texts {
+  std::string_view name, explanation;
+};
+
+Texts texts_of(Errc code) {
+#define SENNIT_CASE(name, explanation) \
+  case Errc::name:                     \
+    return { #name, explanation }
+  switch (code) {
+    SENNIT_CASE(ok, "success");
+    SENNIT_CASE(try_again, "the endpoint's queue is full; poll for completions, then repeat the call");
+    SENNIT_CASE(invalid_argument, "the call makes no sense as given; check its buffers and options");
+    SENNIT_CASE(unknown_peer, "the peer is not in the address vector; insert its address first");
+    SENNIT_CASE(too_large, "the operation is beyond a limit that `sennit info` lists; split it, or use a plain send");
+    SENNIT_CASE(truncated, "the receive buffer was smaller than the message; post a larger one, or peek for the size");
+    SENNIT_CASE(no_message, "no such message has arrived");
+    SENNIT_CASE(canceled, "the operation was canceled, or its endpoint was closed");
+    SENNIT_CASE(bad_key, "the target has no region with this key; it may have been closed, or the target restarted");
+    SENNIT_CASE(out_of_bounds, "the access does not lie within the region; check the offset, size and region base");
+    SENNIT_CASE(access_denied, "the region was registered without this right; register it with wider rights");
+    SENNIT_CASE(misaligned, "the atomic's target is not aligned to its type; use a multiple of the element's size");
+    SENNIT_CASE(unsupported, "this operation does not exist for this type, as with bitwise atomics on floating point");
+    SENNIT_CASE(no_route, "no allowed provider reaches the peer; check its address and SENNIT_PROVIDERS");
+    SENNIT_CASE(peer_unreachable,
+                "the peer stayed silent for the deadline: it is dead, paused or cut off; check that it runs and that "
+                "UDP passes both ways");
+    SENNIT_CASE(peer_restarted, "the peer restarted; new operations reach its new life");
+    SENNIT_CASE(peer_closed, "the peer closed its endpoint");
+    SENNIT_CASE(peer_refused,
+                "the peer holds another job key or disagrees about encryption; give every process the same SENNIT_KEY "
+                "and settings");
+    SENNIT_CASE(session_reset,
+                "the peer is alive but had given this process up, as after a long pause or cut; new operations open a "
+                "new session");
+    SENNIT_CASE(path_drops_data,
+                "the peer answers small packets but data never arrives; set SENNIT_MTU to what the path carries");
+    SENNIT_CASE(protocol_error, "the peer sent nonsense; check that both run the same version");
+    SENNIT_CASE(timed_out, "the wait ran out of time; the operations it waited for go on");
+    SENNIT_CASE(closed, "this endpoint is closed");
+    SENNIT_CASE(out_of_resources, "memory, descriptors or registrations ran out; check `ulimit -a`");
+    SENNIT_CASE(bad_setting, "a setting is mistyped or out of range; `sennit info` lists them");
+    SENNIT_CASE(system, "the operating system refused a request");
+  }
+#undef SENNIT_CASE
+  return {"unknown", "an unknown error"};
+}
+
+}  // namespace
+
+std::string_view name(Errc code) { return texts_of(code).name; }
+
+std::string_view explain(Errc code) { return texts_of(code).explanation; }
+
+std::string_view explain(Outcome outcome) {
+  if (outcome == Outcome::happened) return "happened";
+  return outcome == Outcome::did_not_happen ? "did not happen" : "may have happened";
+}
+
+}  // namespace sennit
