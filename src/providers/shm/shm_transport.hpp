@@ -1,0 +1,38 @@
+// The transport between processes of one machine. docs/shm.md explains how it works.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/secret.hpp"
+#include "sennit/settings.hpp"
+#include "sennit/statistics.hpp"
+#include "transport/transport.hpp"
+
+namespace sennit::shm {
+
+/// Who listens at an address, on this machine and in this network namespace.
+enum class Presence : std::uint8_t {
+  absent,   ///< Nobody. A session ends at once: `no_route`, or `peer_unreachable` if we have met the peer before.
+  ours,     ///< An endpoint that holds our key.
+  foreign,  ///< Somebody else. A session ends with `peer_refused`; prefer any other route, as it may be a squatter.
+};
+
+class LocalTransport : public Transport {
+ public:
+  /// A few system calls that never block, even if the peer is paused. True of this moment only.
+  virtual Presence locate(PeerIndex peer) = 0;
+};
+
+/// Listens at `self`, whose port must not be 0. Returns null if that address is taken, so that a caller who chose
+/// the port itself can try another; throws `Error` on other failures. The client, the table and the statistics must
+/// outlive the transport.
+std::unique_ptr<LocalTransport> make_transport(const Address& self, TransportClient& client, PeerTable& peers,
+                                               Statistics& statistics, const Settings& settings, const Secret& key);
+
+/// Why shared memory cannot work on this machine, or nothing if it can.
+std::optional<std::string> obstacle();
+
+}  // namespace sennit::shm
