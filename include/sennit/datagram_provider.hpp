@@ -57,6 +57,8 @@ class SENNIT_API DatagramProvider {
 
   virtual Address address() const = 0;
   virtual ProviderLimits limits() const = 0;
+  /// The largest packet that the path to `to` is known to carry, if anything is known. It may take some microseconds.
+  virtual std::optional<std::size_t> path_packet_bytes(const Address& /*to*/) { return std::nullopt; }
 
   /// Accepts the first so many bursts and returns that count; the rest are offered again later. A burst that can
   /// never be sent is accepted and dropped. The lists are read during the call, the bytes until the burst finishes.

@@ -1,0 +1,56 @@
+#include "providers/udp/arrival_reader.hpp"
+
+#include <netinet/udp.h>
+
+#include <algorithm>
+
+namespace sennit::udp {
+
+ArrivalReader::ArrivalReader(const Socket& socket) : descriptor_(socket.descriptor()) {
+  for (std::size_t i = 0; i < kBatch; ++i) reset(i);
+}
+
+std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
+  const std::size_t slots = std::min({space.size() / kLargestArrival, arrivals.size(), kBatch});
+  for (std::size_t i = 0; i < slots; ++i) envelopes_[i].slot = {&space[i * kLargestArrival], kLargestArrival};
+  const std::size_t count = std::max(::recvmmsg(descriptor_, messages_.data(), slots, 0, nullptr), 0);
+
+  if (count > 0) clock_.observe_offset(wall_clock_offset());
+  for (std::size_t i = 0; i < count; ++i) {
+    arrivals[i] = describe(i);
+    reset(i);
+  }
+  if (count < slots) clock_.socket_was_empty();
+  return count;
+}
+
+Arrival ArrivalReader::describe(std::size_t index) {
+  const Envelope& envelope = envelopes_[index];
+  const std::size_t size = messages_[index].msg_len;
+  Arrival arrival{.from = to_address(envelope.from.generic),
+                  .bytes = {static_cast<std::byte*>(envelope.slot.iov_base), size},
+                  .packet_bytes = std::max<std::size_t>(size, 1)};
+  msghdr* message = &messages_[index].msg_hdr;
+  for (cmsghdr* note = CMSG_FIRSTHDR(message); note != nullptr; note = CMSG_NXTHDR(message, note)) {
+    if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO) {
+      arrival.packet_bytes = std::max(load<int>(CMSG_DATA(note)), 1);
+    } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
+      const auto stamp = load<timespec>(CMSG_DATA(note));
+      arrival.at = clock_.convert(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec));
+    }
+  }
+  return arrival;
+}
+
+void ArrivalReader::reset(std::size_t index) {
+  Envelope& envelope = envelopes_[index];
+  msghdr& message = messages_[index].msg_hdr;
+  message.msg_name = &envelope.from;
+  message.msg_namelen = sizeof envelope.from;
+  message.msg_iov = &envelope.slot;
+  message.msg_iovlen = 1;
+  message.msg_control = envelope.control;
+  message.msg_controllen = sizeof envelope.control;
+}
+
+}  // namespace sennit::udp

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <ctime>
+
+#include "providers/udp/arrival_clock.hpp"
+#include "providers/udp/socket.hpp"
+#include "providers/udp/socket_address.hpp"
+
+namespace sennit::udp {
+
+/// Takes packets from the kernel, many to a call, with their source, their time and where it merged them.
+class ArrivalReader {
+ public:
+  static constexpr std::size_t kBatch = 16;
+
+  explicit ArrivalReader(const Socket& socket);
+  ArrivalReader(const ArrivalReader&) = delete;
+
+  /// Cuts `space` into slots of `kLargestArrival`, reads an arrival into each while any wait, and returns the count.
+  std::size_t read(Bytes space, std::span<Arrival> arrivals);
+
+ private:
+  /// What a message points to.
+  struct Envelope {
+    SocketAddress from;
+    iovec slot;
+    alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
+  };
+
+  Arrival describe(std::size_t index);
+  void reset(std::size_t index);
+
+  int descriptor_;
+  ArrivalClock clock_{wall_clock_offset()};
+  std::array<mmsghdr, kBatch> messages_{};
+  std::array<Envelope, kBatch> envelopes_{};
+};
+
+}  // namespace sennit::udp

@@ -1,0 +1,110 @@
+#include "providers/udp/burst_sender.hpp"
+
+#include <netinet/udp.h>
+
+#include <cerrno>
+
+#include "providers/burst_cutter.hpp"
+
+namespace sennit::udp {
+namespace {
+
+constexpr std::size_t kBatchMessages = 64;
+constexpr std::size_t kBatchPieces = 1024;
+
+/// What an adapter, a tunnel or an older kernel says to a segmented send. A packet too large for the path says so too.
+bool may_be_refused_offload(int error) {
+  return error == EIO || error == EINVAL || error == EMSGSIZE || error == EOPNOTSUPP;
+}
+
+}  // namespace
+
+BurstSender::BurstSender(const Socket& socket) : descriptor_(socket.descriptor()), segments_(socket.segments()) {
+  messages_.reserve(kBatchMessages);
+  envelopes_.reserve(kBatchMessages);
+  pieces_.reserve(kBatchPieces + kBatchMessages);
+}
+
+std::size_t BurstSender::send(std::span<const Burst> bursts) {
+  std::size_t accepted = 0;
+  while (accepted < bursts.size()) {
+    const Burst& first = bursts[accepted];
+    const std::size_t done = first.pieces.size() > kBatchPieces ? 1
+                             : needs_cutting(first)             ? send_cut(first)
+                                                                : send_whole(bursts.subspan(accepted));
+    if (done == 0) break;
+    accepted += done;
+  }
+  return accepted;
+}
+
+bool BurstSender::needs_cutting(const Burst& burst) const {
+  return !segments_ && size_bytes(burst) > burst.packet_bytes;
+}
+
+std::size_t BurstSender::send_whole(std::span<const Burst> bursts) {
+  for (const Burst& burst : bursts) {
+    const bool full = messages_.size() == kBatchMessages || pieces_.size() + burst.pieces.size() > kBatchPieces;
+    if (full || needs_cutting(burst)) break;
+    msghdr& message = begin_message(burst.to);
+    for (const BurstPiece& piece : burst.pieces) add_piece(message, piece.bytes);
+    if (size_bytes(burst) > burst.packet_bytes) ask_to_segment(message, burst.packet_bytes);
+  }
+  const int sent = flush();
+  return sent > 0 ? sent : recover(bursts.front());
+}
+
+std::size_t BurstSender::recover(const Burst& failed) {
+  if (errno == EAGAIN) return 0;
+  if (!may_be_refused_offload(errno) || size_bytes(failed) <= failed.packet_bytes) return 1;
+  const std::size_t done = send_cut(failed);
+  // The same packets pass one by one, so it was the offload that failed, and it would again.
+  if (cut_burst_went_whole_) segments_ = false;
+  return done;
+}
+
+std::size_t BurstSender::send_cut(const Burst& burst) {
+  for (BurstCutter cutter(burst); !cutter.done() && messages_.size() < kBatchMessages;) {
+    msghdr& message = begin_message(burst.to);
+    cutter.next_packet([&](const BurstPiece& part) { add_piece(message, part.bytes); });
+  }
+  const int packets = static_cast<int>(messages_.size());
+  const int sent = flush();
+  cut_burst_went_whole_ = sent == packets;
+  // Once a part has left, the rest counts as lost: offered again, the burst would repeat that part.
+  return sent < 0 && errno == EAGAIN ? 0 : 1;
+}
+
+msghdr& BurstSender::begin_message(const Address& to) {
+  Envelope& envelope = envelopes_.emplace_back(Envelope{SocketAddress::from(to), {}});
+  msghdr& message = messages_.emplace_back().msg_hdr;
+  message.msg_name = &envelope.to;
+  message.msg_namelen = envelope.to.size();
+  message.msg_iov = pieces_.data() + pieces_.size();
+  return message;
+}
+
+void BurstSender::add_piece(msghdr& message, ConstBytes bytes) {
+  pieces_.push_back({const_cast<std::byte*>(bytes.data()), bytes.size()});
+  ++message.msg_iovlen;
+}
+
+void BurstSender::ask_to_segment(msghdr& message, std::size_t packet_bytes) {
+  message.msg_control = envelopes_.back().control;
+  message.msg_controllen = sizeof envelopes_.back().control;
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  header->cmsg_len = CMSG_LEN(sizeof(std::uint16_t));
+  header->cmsg_level = SOL_UDP;
+  header->cmsg_type = UDP_SEGMENT;
+  store(CMSG_DATA(header), static_cast<std::uint16_t>(packet_bytes));
+}
+
+int BurstSender::flush() {
+  const int sent = ::sendmmsg(descriptor_, messages_.data(), messages_.size(), 0);
+  messages_.clear();
+  envelopes_.clear();
+  pieces_.clear();
+  return sent;
+}
+
+}  // namespace sennit::udp

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <vector>
+
+#include "providers/udp/socket.hpp"
+#include "providers/udp/socket_address.hpp"
+
+namespace sennit::udp {
+
+/// Hands bursts to the kernel in as few calls as it can: many bursts to a call, each cut up by the kernel if it will
+/// and here if it will not. The measurements are in journal/kernel-udp.md.
+class BurstSender {
+ public:
+  explicit BurstSender(const Socket& socket);
+
+  /// As `DatagramProvider::send`. It stops early only when the socket's buffer is full.
+  std::size_t send(std::span<const Burst> bursts);
+
+ private:
+  /// What a message points to, besides its pieces.
+  struct Envelope {
+    SocketAddress to;
+    alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(std::uint16_t))];
+  };
+
+  // Each returns how many bursts, from the first, are done with. None means that the socket is full.
+  std::size_t send_whole(std::span<const Burst> bursts);
+  std::size_t recover(const Burst& failed);
+  std::size_t send_cut(const Burst& burst);
+
+  bool needs_cutting(const Burst& burst) const;
+  msghdr& begin_message(const Address& to);
+  void add_piece(msghdr& message, ConstBytes bytes);
+  void ask_to_segment(msghdr& message, std::size_t packet_bytes);
+  int flush();
+
+  int descriptor_;
+  bool segments_;
+  bool cut_burst_went_whole_ = false;
+  // Reserved once and never outgrown, since messages point into them.
+  std::vector<mmsghdr> messages_;
+  std::vector<Envelope> envelopes_;
+  std::vector<iovec> pieces_;
+};
+
+}  // namespace sennit::udp

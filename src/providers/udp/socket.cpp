@@ -1,0 +1,108 @@
+#include "providers/udp/socket.hpp"
+
+#include <fmt/core.h>
+#include <netinet/udp.h>
+
+#include <algorithm>
+#include <bit>
+#include <cerrno>
+#include <climits>
+
+#include "providers/udp/socket_address.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit::udp {
+namespace {
+
+constexpr std::size_t kLargestMtu = 9000;  // Loopback allows more, but then one lost packet is a whole burst.
+constexpr std::size_t kSmallestPacket = 512;
+constexpr std::size_t kLargestBurstBytes = 65507;  // What fits one IPv4 datagram.
+constexpr std::size_t kLargestBurstPackets = 64;   // UDP_MAX_SEGMENTS before Linux 6.9.
+constexpr std::size_t kLargestBurstPieces = 256;
+
+int family_of(const Address& address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
+std::size_t header_bytes(const Address& address) { return (address.is_ipv4() ? 20 : 40) + sizeof(udphdr); }
+
+std::size_t choose_packet_bytes(const Interface& interface, std::size_t wanted_mtu) {
+  const std::size_t mtu = std::min({interface.mtu, wanted_mtu == 0 ? interface.mtu : wanted_mtu, kLargestMtu});
+  const std::size_t least = kSmallestPacket + header_bytes(interface.address);
+  if (mtu < least) {
+    throw Error(Errc::bad_setting,
+                fmt::format("an MTU of {} on {} is too small: raise it, or SENNIT_MTU, to {} or more", mtu,
+                            interface.name, least));
+  }
+  return mtu - header_bytes(interface.address);
+}
+
+/// The kernel charges a packet for the whole block that holds it, and frees up to a quarter of the buffer late.
+std::size_t payload_that_fits(std::size_t buffer_bytes, std::size_t packet_bytes) {
+  constexpr std::size_t kInBlockOverhead = 448, kPacketRecord = 256;
+  const std::size_t charge = std::bit_ceil(packet_bytes + kInBlockOverhead) + kPacketRecord;
+  return std::max<std::size_t>(buffer_bytes * 3 / 4 / charge, 1) * packet_bytes;
+}
+
+int read_option(int descriptor, int level, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  return ::getsockopt(descriptor, level, name, &value, &size) == 0 ? value : 0;
+}
+
+}  // namespace
+
+Socket::Socket(const Settings& settings)
+    : interface_(choose_interface(list_interfaces(), settings.interface)),
+      descriptor_(own_or_throw(::socket(family_of(interface_.address), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                               "open a UDP socket")) {
+  limits_.packet_bytes = choose_packet_bytes(interface_, settings.mtu);
+  limits_.burst_packets = std::min(kLargestBurstBytes / limits_.packet_bytes, kLargestBurstPackets);
+  limits_.burst_pieces = kLargestBurstPieces;
+  limits_.receive_bytes = payload_that_fits(size_buffers(settings.socket_bytes), limits_.packet_bytes);
+  segments_ = settings.offload && set_option(SOL_UDP, UDP_SEGMENT, 0);
+  merges_ = settings.offload && set_option(SOL_UDP, UDP_GRO, 1);
+  set_option(SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  forbid_fragments();
+  bind(settings.port);
+}
+
+void Socket::bind(std::uint16_t port) {
+  const Address wanted{interface_.address.ip, port};
+  SocketAddress local = SocketAddress::from(wanted);
+  socklen_t size = local.size();
+  if (::bind(descriptor(), &local.generic, size) != 0) {
+    if (errno != EADDRINUSE) throw_system_error(fmt::format("bind to {}", wanted.to_string()));
+    throw Error(Errc::system,
+                fmt::format("{} is in use: choose another SENNIT_PORT, or 0 for any free one", wanted.to_string()));
+  }
+  if (::getsockname(descriptor(), &local.generic, &size) != 0) throw_system_error("learn the socket's port");
+  address_ = to_address(local.generic);
+}
+
+void Socket::forbid_fragments() {
+  const bool done = interface_.address.is_ipv4() ? set_option(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
+                                                 : set_option(IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
+  if (!done) throw_system_error("forbid IP fragments");
+}
+
+std::size_t Socket::size_buffers(std::size_t wanted_bytes) {
+  const int bytes = static_cast<int>(std::min<std::size_t>(wanted_bytes, INT_MAX / 2));
+  set_option(SOL_SOCKET, SO_SNDBUF, bytes);
+  set_option(SOL_SOCKET, SO_RCVBUF, bytes);
+  return read_option(descriptor(), SOL_SOCKET, SO_RCVBUF);
+}
+
+bool Socket::set_option(int level, int name, int value) {
+  return ::setsockopt(descriptor(), level, name, &value, sizeof value) == 0;
+}
+
+std::optional<std::size_t> Socket::path_packet_bytes(const Address& to) const {
+  // Only a connected socket can be asked.
+  const FileDescriptor probe(::socket(family_of(to), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const SocketAddress remote = SocketAddress::from(to);
+  if (!probe || ::connect(probe.get(), &remote.generic, remote.size()) != 0) return std::nullopt;
+  const std::size_t mtu =
+      to.is_ipv4() ? read_option(probe.get(), IPPROTO_IP, IP_MTU) : read_option(probe.get(), IPPROTO_IPV6, IPV6_MTU);
+  if (mtu <= header_bytes(to)) return std::nullopt;
+  return std::min(mtu - header_bytes(to), limits_.packet_bytes);
+}
+
+}  // namespace sennit::udp

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "base/file_descriptor.hpp"
+#include "providers/udp/interface.hpp"
+#include "sennit/datagram_provider.hpp"
+
+namespace sennit::udp {
+
+/// The most that one read returns, once the kernel has merged packets.
+inline constexpr std::size_t kLargestArrival = 64 << 10;
+
+/// A bound kernel UDP socket that never blocks and never fragments, and what the kernel granted it.
+class Socket {
+ public:
+  /// Binds where the settings say, or throws `Error` with the remedy.
+  explicit Socket(const Settings& settings);
+
+  int descriptor() const { return descriptor_.get(); }
+  const Interface& interface() const { return interface_; }
+  const Address& address() const { return address_; }
+  const ProviderLimits& limits() const { return limits_; }
+  /// The kernel cuts a burst into packets for us.
+  bool segments() const { return segments_; }
+  /// The kernel joins arriving packets for us.
+  bool merges() const { return merges_; }
+  /// As `DatagramProvider::path_packet_bytes`.
+  std::optional<std::size_t> path_packet_bytes(const Address& to) const;
+
+ private:
+  void bind(std::uint16_t port);
+  void forbid_fragments();
+  std::size_t size_buffers(std::size_t wanted_bytes);
+  bool set_option(int level, int name, int value);
+
+  Interface interface_;
+  FileDescriptor descriptor_;
+  Address address_;
+  ProviderLimits limits_;
+  bool segments_ = false;
+  bool merges_ = false;
+};
+
+}  // namespace sennit::udp

@@ -1,0 +1,41 @@
+#include "providers/udp/udp_provider.hpp"
+
+#include "providers/udp/arrival_reader.hpp"
+#include "providers/udp/burst_sender.hpp"
+#include "providers/udp/socket.hpp"
+
+namespace sennit::udp {
+namespace {
+
+/// Small enough to stay in the cache between the kernel's copy and ours. Only the pages that packets reach are
+/// resident.
+constexpr std::size_t kReceiveSpace = 8 * kLargestArrival;
+
+class UdpProvider final : public DatagramProvider {
+ public:
+  explicit UdpProvider(const Settings& settings) : socket_(settings) {}
+
+  Address address() const override { return socket_.address(); }
+  ProviderLimits limits() const override { return socket_.limits(); }
+  std::optional<std::size_t> path_packet_bytes(const Address& to) override { return socket_.path_packet_bytes(to); }
+
+  std::size_t send(std::span<const Burst> bursts) override { return sender_.send(bursts); }
+  std::size_t receive(std::span<Arrival> arrivals) override {
+    return reader_.read({space_.get(), kReceiveSpace}, arrivals);
+  }
+  int wait_descriptor() const override { return socket_.descriptor(); }
+
+ private:
+  Socket socket_;
+  BurstSender sender_{socket_};
+  ArrivalReader reader_{socket_};
+  std::unique_ptr<std::byte[]> space_ = std::make_unique_for_overwrite<std::byte[]>(kReceiveSpace);
+};
+
+}  // namespace
+
+std::unique_ptr<DatagramProvider> make_provider(const Settings& settings) {
+  return std::make_unique<UdpProvider>(settings);
+}
+
+}  // namespace sennit::udp
