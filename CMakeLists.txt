@@ -14,7 +14,9 @@ find_package(fmt REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
 add_subdirectory(src)
+add_subdirectory(night)
 add_subdirectory(tools)
+add_subdirectory(bench)
 
 if(SENNIT_TESTS)
   enable_testing()

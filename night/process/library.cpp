@@ -1,0 +1,50 @@
+#include "night/process/library.hpp"
+
+#include <sys/mman.h>
+
+#include <ctime>
+#include <new>
+
+#include "base/clock.hpp"
+#include "night/process/usage.hpp"
+
+namespace sennit::night {
+namespace {
+
+/// A fixed amount of work, not of time: it takes longer on a core that is shared.
+void burn(Duration work) {
+  const Duration end = cpu_time(CLOCK_THREAD_CPUTIME_ID) + work;
+  for (Duration left = work; left > Duration::zero(); left = end - cpu_time(CLOCK_THREAD_CPUTIME_ID)) {
+    const Time until = now() + left;
+    while (now() < until) {
+    }
+  }
+}
+
+}  // namespace
+
+Library::~Library() {
+  for (const Bytes mapping : mappings_) munmap(mapping.data(), mapping.size());
+}
+
+Bytes Library::allocate(std::size_t size_bytes) {
+  void* memory = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  return mappings_.emplace_back(static_cast<std::byte*>(memory), size_bytes);
+}
+
+std::size_t Library::allocated_bytes() const {
+  std::size_t total = 0;
+  for (const Bytes mapping : mappings_) total += mapping.size();
+  return total;
+}
+
+void Library::advance(std::vector<Finished>& finished) {
+  finished.clear();
+  if (!computing_) return wait(finished);
+  burn(computing_->first);
+  finished.push_back({computing_->second, 0});
+  computing_.reset();
+}
+
+}  // namespace sennit::night

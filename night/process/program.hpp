@@ -1,0 +1,28 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <string>
+
+#include "night/process/report.hpp"
+
+namespace sennit::night {
+
+/// The night as a real process's program, the same for every library: parse, join, `run`, `print`.
+class Program {
+ public:
+  /// Adds the flags. Construct it before joining: time and memory are measured from here.
+  explicit Program(CLI::App& app);
+
+  const Options& options() const { return options_; }
+  Report run(std::string library_name, Library& library) const;
+  /// Prints on rank 0, and returns the exit status.
+  int print(const Report& report) const;
+
+ private:
+  Options options_;
+  bool json_ = false;
+  Time began_;
+  std::uint64_t bytes_before_joining_;
+};
+
+}  // namespace sennit::night

@@ -1,0 +1,91 @@
+#include "night/process/report.hpp"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "night/process/arguments.hpp"
+
+namespace sennit::night {
+namespace {
+
+constexpr double kMebibyte = 1 << 20;
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+double milliseconds(Duration duration) { return 1e3 * seconds(duration); }
+double gigabytes(const Totals& totals) { return static_cast<double>(totals.tally.bytes) / 1e9; }
+
+std::uint64_t count(const Library::Counters& counters, std::string_view name) {
+  const auto found = std::ranges::find(counters, name, &Library::Counters::value_type::first);
+  return found == counters.end() ? 0 : found->second;
+}
+
+/// The counters named `route_*` say how many ranks used that provider.
+std::string routes(const Library::Counters& counters) {
+  constexpr std::string_view kPrefix = "route_";
+  std::string text;
+  for (const auto& [name, ranks] : counters) {
+    if (!name.starts_with(kPrefix) || ranks == 0) continue;
+    text += fmt::format("{}{} ({} ranks)", text.empty() ? "" : ", ", name.substr(kPrefix.size()), ranks);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string Report::json() const {
+  nlohmann::ordered_json fields = {
+      {"library", library},
+      {"pattern", pattern_name(options.pattern)},
+      {"ranks", place.ranks},
+      {"steps", options.steps},
+      {"step_bytes", options.step_bytes},
+      {"seed", options.seed},
+      {"wrong", totals.tally.wrong},
+      {"wall_s", seconds(steps.wall)},
+      {"p50_step_ms", milliseconds(steps.p50)},
+      {"p99_step_ms", milliseconds(steps.p99)},
+      {"slowest_step_ms", milliseconds(steps.slowest)},
+      {"slowest_step", steps.slowest_step},
+      {"bytes", totals.tally.bytes},
+      {"messages", totals.tally.messages},
+      {"reads", totals.tally.reads},
+      {"writes", totals.tally.writes},
+      {"atomics", totals.tally.atomics},
+      {"cpu_s", seconds(totals.cpu)},
+      {"computing_s", seconds(totals.tally.computing)},
+      {"cpu_s_per_gb", seconds(totals.cpu) / gigabytes(totals)},
+      {"join_s", seconds(totals.longest_join)},
+      {"peak_memory_bytes", totals.peak_bytes},
+      {"library_peak_bytes", totals.library_peak_bytes},
+      {"library_mean_bytes", totals.library_bytes / place.ranks},
+  };
+  if (busiest_port_bytes) fields["busiest_port_bytes"] = *busiest_port_bytes;
+  for (const auto& [name, value] : counters) fields[name] = value;
+  return fields.dump();
+}
+
+std::string Report::text() const {
+  const Tally& tally = totals.tally;
+  std::string text = fmt::format("{} on {}: {} ranks, {} steps, seed {}\n", pattern_name(options.pattern), library,
+                                 place.ranks, options.steps, options.seed);
+  text +=
+      fmt::format("  wall     {:.3f} s, after {:.2f} s to join\n", seconds(steps.wall), seconds(totals.longest_join));
+  text +=
+      fmt::format("  step     median {:.2f} ms, 99th percentile {:.2f} ms, slowest {:.2f} ms (step {})\n",
+                  milliseconds(steps.p50), milliseconds(steps.p99), milliseconds(steps.slowest), steps.slowest_step);
+  text += fmt::format("  moved    {:.2f} GB in {} messages, {} reads, {} writes and {} atomics\n", gigabytes(totals),
+                      tally.messages, tally.reads, tally.writes, tally.atomics);
+  text += fmt::format("  CPU      {:.2f} s for each GB\n", seconds(totals.cpu) / gigabytes(totals));
+  text += fmt::format("  memory   at most {:.1f} MiB a process, and {:.1f} MiB for the library\n",
+                      totals.peak_bytes / kMebibyte, totals.library_peak_bytes / kMebibyte);
+  if (!counters.empty()) {
+    text += fmt::format("  routes   {}\n", routes(counters));
+    text += fmt::format("  packets  {} sent, {} of them retransmissions; {} sessions failed\n",
+                        count(counters, "packets_sent"), count(counters, "retransmissions"),
+                        count(counters, "sessions_failed"));
+  }
+  return text + fmt::format("  wrong    {}{}", tally.wrong, tally.wrong == 0 ? " (every byte was checked)" : "");
+}
+
+}  // namespace sennit::night

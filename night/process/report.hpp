@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "night/process/totals.hpp"
+#include "night/step_summary.hpp"
+
+namespace sennit::night {
+
+/// How a run went. docs/night.md explains each figure.
+struct Report {
+  std::string library;
+  Options options;
+  Place place;
+  StepSummary steps;  ///< As this rank saw them.
+  Totals totals;
+  Library::Counters counters;
+  std::optional<std::uint64_t> busiest_port_bytes;
+
+  /// One line.
+  std::string json() const;
+  std::string text() const;
+};
+
+}  // namespace sennit::night

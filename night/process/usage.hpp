@@ -1,0 +1,29 @@
+// What the operating system says that this process has used.
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+#include <fstream>
+#include <string>
+
+#include "sennit/time.hpp"
+
+namespace sennit::night {
+
+inline Duration cpu_time(clockid_t clock = CLOCK_PROCESS_CPUTIME_ID) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+/// The most memory that has been resident at once, shared pages and code included.
+inline std::uint64_t peak_resident_bytes() {
+  std::ifstream status("/proc/self/status");
+  std::uint64_t kibibytes = 0;
+  for (std::string word; status >> word && word != "VmHWM:";) {
+  }
+  status >> kibibytes;
+  return kibibytes << 10;
+}
+
+}  // namespace sennit::night

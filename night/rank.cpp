@@ -1,0 +1,79 @@
+#include "night/rank.hpp"
+
+#include <utility>
+
+#include "night/plan/computing.hpp"
+#include "night/traffic/all_reduce.hpp"
+#include "night/traffic/patterns.hpp"
+
+namespace sennit::night {
+
+class Rank::Steps {
+ public:
+  Steps(const Options& options, Place place, Backend& backend)
+      : desk_(options, place), sum_(desk_), activities_(make_activities(desk_)) {
+    desk_.open(backend);
+    for (const auto& activity : activities_) activity->publish(0);
+    times_.reserve(options.steps);
+  }
+
+  void start(Time now) {
+    step_began_ = now;
+    begin_step();
+  }
+
+  void complete(Token token, std::size_t size_bytes, Time now) {
+    --desk_.pending;
+    dispatch(Desk::channel_of(token), Desk::index_of(token), size_bytes);
+    if (over()) return;
+    if (!sum_.contributed() && desk_.pending == sum_.listening()) sum_.contribute();
+    if (sum_.finished()) end_step(now);
+  }
+
+  bool over() const { return desk_.step() == desk_.options.warmup_steps + desk_.options.steps; }
+  const Desk& desk() const { return desk_; }
+  const std::vector<Duration>& times() const { return times_; }
+
+ private:
+  void begin_step() {
+    sum_.prepare();
+    for (const auto& activity : activities_) activity->prepare();
+    for (const auto& activity : activities_) activity->publish(desk_.step() + 1);
+    desk_.compute(computing_time(desk_.options, desk_.place.rank, desk_.step()));
+  }
+
+  void dispatch(Channel channel, std::size_t index, std::size_t size_bytes) {
+    if (channel == Channel::sum) return sum_.complete(index, size_bytes);
+    for (const auto& activity : activities_) {
+      if (channel == Channel::computing) activity->exchange();
+      if (channel == activity->channel()) activity->complete(index, size_bytes);
+    }
+  }
+
+  void end_step(Time now) {
+    for (const auto& activity : activities_) activity->settle();
+    const Duration took = now - std::exchange(step_began_, now);
+    if (desk_.step() >= desk_.options.warmup_steps) times_.push_back(took);
+    desk_.next_step();
+    if (!over()) begin_step();
+  }
+
+  Desk desk_;
+  AllReduce sum_;
+  Activities activities_;
+  Time step_began_;
+  std::vector<Duration> times_;
+};
+
+Rank::Rank(const Options& options, Place place, Backend& backend)
+    : steps_(std::make_unique<Steps>(options, place, backend)) {}
+Rank::~Rank() = default;
+
+void Rank::start(Time now) { steps_->start(now); }
+void Rank::complete(Token token, std::size_t size_bytes, Time now) { steps_->complete(token, size_bytes, now); }
+bool Rank::done() const { return steps_->over() && steps_->desk().pending == 0; }
+std::uint32_t Rank::steps_done() const { return steps_->desk().step(); }
+const Tally& Rank::tally() const { return steps_->desk().tally(); }
+const std::vector<Duration>& Rank::step_times() const { return steps_->times(); }
+
+}  // namespace sennit::night

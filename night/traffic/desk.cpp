@@ -1,0 +1,70 @@
+#include "night/traffic/desk.hpp"
+
+#include <algorithm>
+
+#include "night/contents.hpp"
+
+namespace sennit::night {
+namespace {
+
+constexpr std::size_t kCacheLineBytes = 64;
+constexpr std::uint32_t kDetails = 32;
+constexpr std::uint32_t kStepsTold = 64;  // Ranks are never more than a step apart.
+static_assert((static_cast<std::uint32_t>(Channel::chain) + 1) * kStepsTold * kDetails < kTagLimit);
+
+}  // namespace
+
+Slots Desk::reserve(std::size_t& used_bytes, std::size_t count, std::size_t size_bytes) {
+  const Slots slots{used_bytes, size_bytes, (size_bytes + kCacheLineBytes - 1) / kCacheLineBytes * kCacheLineBytes};
+  used_bytes = slots.offset(count);
+  return slots;
+}
+
+void Desk::open(Backend& backend) {
+  backend_ = &backend;
+  window_ = backend.allocate_window(std::max(window_bytes_, kCacheLineBytes));
+  buffers_ = backend.allocate_buffers(buffer_bytes_);
+}
+
+Bytes Desk::window(const Slots& slots, std::size_t slot) const {
+  return window_.subspan(slots.offset(slot), slots.size_bytes);
+}
+
+Bytes Desk::buffer(const Slots& slots, std::size_t slot) const {
+  return buffers_.subspan(slots.offset(slot), slots.size_bytes);
+}
+
+void Desk::next_step() {
+  if (++step_ == options.warmup_steps) tally_ = {.wrong = tally_.wrong};
+}
+
+std::uint32_t Desk::tag(Channel channel, int detail) const {
+  return (static_cast<std::uint32_t>(channel) * kStepsTold + step_ % kStepsTold) * kDetails + detail;
+}
+
+void Desk::post(const Request& request) {
+  using enum Request::Kind;
+  if (request.kind != receive) tally_.bytes += request.buffer.size();
+  tally_.messages += request.kind == send;
+  tally_.reads += request.kind == read;
+  tally_.writes += request.kind == write;
+  tally_.atomics += request.kind == fetch_add;
+  ++pending;
+  backend_->post(request);
+}
+
+void Desk::compute(Duration duration) {
+  tally_.computing += duration;
+  ++pending;
+  backend_->compute(duration, token(Channel::computing, 0));
+}
+
+void Desk::check(Bytes received, std::size_t expected_bytes, std::uint64_t key) {
+  if (options.flip_bit && !bit_flipped_ && place.rank == place.ranks - 1 && step_ >= options.steps / 2) {
+    received[key % received.size()] ^= std::byte{1} << (key >> 61);
+    bit_flipped_ = true;
+  }
+  expect(received.size() == expected_bytes && holds(received, key));
+}
+
+}  // namespace sennit::night

@@ -1,0 +1,41 @@
+#include "night/traffic/image_gather.hpp"
+
+#include "night/contents.hpp"
+#include "night/plan/mix.hpp"
+
+namespace sennit::night {
+namespace {
+
+constexpr int kRoot = 0;
+
+bool gathers(std::uint32_t step) { return (step + 1) % Mix::kGatherPeriod == 0; }
+
+}  // namespace
+
+ImageGather::ImageGather(Desk& desk)
+    : Activity(desk, Channel::gather),
+      shares_(desk.reserve_buffers(rank() == kRoot ? ranks() : 1, Mix(desk.options, ranks()).share_bytes)) {}
+
+void ImageGather::prepare() {
+  if (rank() != kRoot || !gathers(desk_.step())) return;
+  for (int from = 1; from < ranks(); ++from) receive(from, desk_.buffer(shares_, from), from);
+}
+
+void ImageGather::exchange() {
+  if (!gathers(desk_.step())) return;
+  const Bytes share = desk_.buffer(shares_, 0);
+  fill(share, desk_.dice(Draw::share, desk_.step(), rank()));
+  if (rank() != kRoot) send(kRoot, share, 0);
+}
+
+void ImageGather::complete(std::size_t index, std::size_t size_bytes) {
+  if (rank() == kRoot)
+    desk_.check(desk_.buffer(shares_, index), size_bytes, desk_.dice(Draw::share, desk_.step(), index));
+}
+
+void ImageGather::for_each_arrival(int rank, std::uint32_t step, const Arrival& visit) const {
+  if (rank != kRoot || !gathers(step)) return;
+  for (int from = 1; from < ranks(); ++from) visit(from, shares_.size_bytes);
+}
+
+}  // namespace sennit::night
