@@ -3,3 +3,4 @@ include(GoogleTest)
 
 sennit_test_folder(base)
 sennit_test_folder(night sennit_night)
+sennit_test_folder(shm)

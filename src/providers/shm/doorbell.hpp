@@ -1,0 +1,73 @@
+// How endpoints get each other's attention: a flag in the lobby for a session that is not being polled, and a datagram
+// for an endpoint that sleeps. One socket rings every peer, so a session holds no descriptor.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "providers/shm/layout.hpp"
+#include "providers/shm/local_socket.hpp"
+#include "providers/shm/segment.hpp"
+
+namespace sennit::shm {
+
+/// An endpoint's own lobby and bell.
+class Doorbell {
+ public:
+  explicit Doorbell(Life life);
+
+  const FileDescriptor& lobby_file() const { return lobby_file_; }
+  const FileDescriptor& socket() const { return socket_; }
+
+  bool any_flag() const { return lobby_.groups.load(std::memory_order_relaxed) != 0; }
+  /// Lowers every raised flag, and calls `visit(flag)` for each.
+  template <class Visit>
+  void take_flags(Visit visit) {
+    for (std::uint64_t groups = lobby_.groups.exchange(0); groups != 0; groups &= groups - 1) {
+      const auto group = static_cast<std::uint32_t>(std::countr_zero(groups));
+      for (std::uint64_t flags = lobby_.flags[group].exchange(0); flags != 0; flags &= flags - 1) {
+        visit(group * 64 + static_cast<std::uint32_t>(std::countr_zero(flags)));
+      }
+    }
+  }
+
+  /// Asks to be rung. Look for work once more afterwards: a peer may have missed this.
+  void announce_sleep();
+  /// Returns whether a sleep had been announced.
+  bool end_sleep() {
+    if (!asleep_) [[likely]] {
+      return false;
+    }
+    lobby_.sleep.store(0, std::memory_order_relaxed);
+    asleep_ = false;
+    return true;
+  }
+  /// Empties the socket, so that it is no longer readable.
+  void silence();
+
+ private:
+  FileDescriptor lobby_file_;
+  Segment memory_;
+  Lobby& lobby_;
+  FileDescriptor socket_;
+  std::uint64_t sleeps_ = 0;
+  bool asleep_ = false;
+};
+
+void raise_flag(Lobby& lobby, std::uint32_t flag);
+
+/// Rings other endpoints' bells.
+class Ringer {
+ public:
+  Ringer();
+
+  /// Returns false if that life is over.
+  bool ring(Life life);
+  /// Whether a datagram socket has this name. Its holder notices nothing.
+  bool exists(const SocketName& name);
+
+ private:
+  FileDescriptor socket_;
+};
+
+}  // namespace sennit::shm

@@ -1,0 +1,92 @@
+#include "providers/shm/handshake.hpp"
+
+namespace sennit::shm {
+
+Introduction::~Introduction() {
+  if (session.as<SessionMemory>() == nullptr) return;
+  auto open = static_cast<std::uint32_t>(Ending::none);
+  our_side().ending.compare_exchange_strong(open, static_cast<std::uint32_t>(Ending::reset));
+  our_side().notices.fetch_add(1);
+}
+
+Introduction Introduction::to_self(const Identity& self) {
+  Introduction introduction;
+  introduction.address = self.address;
+  introduction.life = self.life;
+  FileDescriptor file;
+  introduction.session = Segment::create(sizeof(SessionMemory), Access::read_write, file);
+  introduction.lobby = Segment::map(self.lobby_file, sizeof(Lobby), Access::read_write);
+  introduction.outbox = Segment::map(self.outbox_file, kOutboxBytes, Access::read_only);
+  return introduction;
+}
+
+Handshake::Handshake(const Identity& self, FileDescriptor socket)
+    : self_(self), socket_(std::move(socket)), callee_(self.address), expected_(Kind::hello) {
+  introduction_.ours = 1;
+}
+
+Handshake::Handshake(const Identity& self, FileDescriptor socket, const Address& callee)
+    : self_(self), socket_(std::move(socket)), callee_(callee), expected_(Kind::challenge) {
+  introduction_.theirs = 1;
+  say(Kind::hello);  // If it fails, the socket soon reads as broken.
+}
+
+Handshake::Step Handshake::advance() {
+  Greeting greeting;
+  std::vector<FileDescriptor> files;
+  const Arrival arrival = receive_with_files(socket_, bytes_of(greeting), files);
+  if (arrival != Arrival::message) return arrival == Arrival::broken ? Step::broken : Step::waiting;
+  if (greeting.version != kLayoutVersion || greeting.kind != expected_ ||
+      !same_signature(greeting.signature, signature_of(greeting))) {
+    // Unsigned and empty: a stranger gets nothing to guess the key against.
+    const Greeting refusal{.kind = Kind::refusal};
+    send_with_files(socket_, bytes_of(refusal), {});
+    return Step::refused;
+  }
+  last_signature_ = greeting.signature;
+  introduction_.address = greeting.from;
+  introduction_.life = greeting.life;
+  return answer(greeting, files);
+}
+
+Handshake::Step Handshake::answer(const Greeting& greeting, const std::vector<FileDescriptor>& files) {
+  if (greeting.kind == Kind::hello) {
+    expected_ = Kind::offer;
+    return say(Kind::challenge) ? Step::waiting : Step::broken;
+  }
+  if (greeting.kind == Kind::challenge) {
+    expected_ = Kind::acceptance;
+    FileDescriptor file;
+    introduction_.session = Segment::create(sizeof(SessionMemory), Access::read_write, file);
+    const bool sent = say(Kind::offer, {self_.lobby_file.get(), self_.outbox_file.get(), file.get()});
+    return sent ? Step::waiting : Step::broken;
+  }
+  map_peer(files);
+  return greeting.kind == Kind::offer ? Step::offered : Step::accepted;
+}
+
+void Handshake::map_peer(const std::vector<FileDescriptor>& files) {
+  const bool with_session = expected_ == Kind::offer;
+  if (files.size() != (with_session ? 3 : 2)) throw Error(Errc::protocol_error, "a peer sent too little memory");
+  introduction_.lobby = Segment::map(files[0], sizeof(Lobby), Access::read_write);
+  introduction_.outbox = Segment::map(files[1], kOutboxBytes, Access::read_only);
+  if (with_session) introduction_.session = Segment::map(files[2], sizeof(SessionMemory), Access::read_write);
+}
+
+bool Handshake::accept() { return say(Kind::acceptance, {self_.lobby_file.get(), self_.outbox_file.get()}); }
+
+void Handshake::stop_listening() { shutdown(socket_.get(), SHUT_RD); }
+
+Digest Handshake::signature_of(const Greeting& greeting) const {
+  static_assert(std::has_unique_object_representations_v<Greeting>);
+  const ConstBytes content = bytes_of(greeting).first(offsetof(Greeting, signature));
+  return self_.key.sign("shm greeting", {bytes_of(callee_), last_signature_, content});
+}
+
+bool Handshake::say(Kind kind, std::initializer_list<int> files) {
+  Greeting greeting{.kind = kind, .from = self_.address, .life = self_.life, .nonce = Secret::generate().bytes()};
+  last_signature_ = greeting.signature = signature_of(greeting);
+  return send_with_files(socket_, bytes_of(greeting), files);
+}
+
+}  // namespace sennit::shm

@@ -1,0 +1,103 @@
+// One connection's way to a session. Neither side parts with memory until the other has signed its fresh nonce.
+//
+//   caller                          answerer
+//   hello      (nonce)        ->
+//                             <-    challenge (nonce), or refusal
+//   offer      + its lobby, its outbox, the session's memory  ->
+//                             <-    acceptance + its lobby, its outbox
+//
+// Every greeting is signed over the address that was called and the greeting before it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "providers/shm/layout.hpp"
+#include "providers/shm/local_socket.hpp"
+#include "providers/shm/segment.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit::shm {
+
+/// What an endpoint shows of itself.
+struct Identity {
+  Address address;
+  Life life;
+  Secret key;
+  const FileDescriptor& lobby_file;
+  const FileDescriptor& outbox_file;
+};
+
+/// What a handshake yields. If it is dropped unused, the peer finds the session reset.
+struct Introduction {
+  Introduction() = default;
+  Introduction(Introduction&&) = default;
+  Introduction& operator=(Introduction&&) = default;
+  ~Introduction();
+
+  /// For a session of an endpoint with itself, which reads the very ring that it writes. Throws `Error`.
+  static Introduction to_self(const Identity& self);
+
+  Side& our_side() const { return (*session.as<SessionMemory>())[ours]; }
+  Side& their_side() const { return (*session.as<SessionMemory>())[theirs]; }
+
+  Address address;
+  Life life{};
+  Segment session, lobby, outbox;  ///< The last two are the peer's.
+  std::size_t ours = 0, theirs = 0;
+};
+
+class Handshake {
+ public:
+  enum class Step : std::uint8_t {
+    waiting,
+    offered,   ///< A caller has proved itself: `accept`, or hang up.
+    accepted,  ///< Our call was accepted.
+    refused,   ///< The other side holds another key, or speaks another version.
+    broken,
+  };
+
+  /// Answers a connection.
+  Handshake(const Identity& self, FileDescriptor socket);
+  /// Calls on a connection to this address.
+  Handshake(const Identity& self, FileDescriptor socket, const Address& callee);
+
+  /// Reads and answers the next greeting, if it has come. Throws `Error` if memory cannot be made or mapped.
+  Step advance();
+  /// Returns false if the caller has hung up, and so will never use the session.
+  bool accept();
+  /// After this the other side cannot accept, so one more `advance` gives the last word.
+  void stop_listening();
+
+  /// Whether the other side has shown a valid signature yet.
+  bool credible() const { return expected_ != Kind::hello; }
+  const FileDescriptor& socket() const { return socket_; }
+  Introduction& introduction() { return introduction_; }
+
+ private:
+  enum class Kind : std::uint16_t { hello, challenge, offer, acceptance, refusal };
+
+  struct Greeting {
+    std::uint16_t version = kLayoutVersion;
+    Kind kind{};
+    Address from;
+    std::uint16_t unused = 0;
+    Life life{};
+    Digest nonce{};
+    Digest signature{};
+  };
+
+  Digest signature_of(const Greeting& greeting) const;
+  bool say(Kind kind, std::initializer_list<int> files = {});
+  Step answer(const Greeting& greeting, const std::vector<FileDescriptor>& files);
+  void map_peer(const std::vector<FileDescriptor>& files);
+
+  const Identity& self_;
+  FileDescriptor socket_;
+  Address callee_;
+  Kind expected_;
+  Digest last_signature_{};
+  Introduction introduction_;
+};
+
+}  // namespace sennit::shm

@@ -1,0 +1,63 @@
+// What lies in shared memory. The other side may hold anything in it at any moment: read each value once, and check it.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+namespace sennit::shm {
+
+/// Raised with every change to this file, to the frames of ring.hpp and record.hpp, or to the handshake.
+inline constexpr std::uint16_t kLayoutVersion = 1;
+
+inline constexpr std::size_t kCacheLine = 64;
+/// Processors fetch lines in pairs, so words with different writers are kept this far apart.
+inline constexpr std::size_t kApart = 2 * kCacheLine;
+
+// The sizes are weighed in journal/shm-rings.md.
+inline constexpr std::size_t kRingBytes = 15 << 10;
+inline constexpr std::size_t kMaxFrameBytes = 4864;
+inline constexpr std::size_t kBlockBytes = 32 << 10;
+inline constexpr std::size_t kBlocks = 64;
+inline constexpr std::size_t kOutboxBytes = kBlocks * kBlockBytes;
+
+/// One side's half of a session. Only that side writes it, so its death at any instruction leaves nothing locked.
+struct Side {
+  // Seldom written, and so always in the other side's cache.
+  alignas(kApart) std::atomic<std::uint32_t> notices;  ///< Raised to probe, and after `ending` is set.
+  std::atomic<std::uint32_t> echo;                     ///< The other side's `notices`, as last seen.
+  std::atomic<std::uint32_t> ending;                   ///< An `Ending`.
+  std::atomic<std::uint32_t> polling;                  ///< This side looks at the session without being flagged.
+  std::atomic<std::uint32_t> wants_room;               ///< This side must be told when `consumed` moves.
+  std::atomic<std::uint32_t> flag;                     ///< The session's flag in this side's lobby.
+
+  alignas(kApart) std::atomic<std::uint64_t> consumed;  ///< How far this side has read the other's ring.
+
+  /// A frame never wraps: one that starts near the end runs on into the slack.
+  alignas(kApart) std::array<std::byte, kRingBytes + kMaxFrameBytes> ring;
+};
+
+enum class Ending : std::uint32_t {
+  none,
+  goodbye,  ///< What is in the ring still counts.
+  reset,    ///< It does not.
+};
+
+/// Made afresh for each session, so nothing of an old one can appear in it. The side that dialed comes first.
+using SessionMemory = std::array<Side, 2>;
+
+/// Where all of an endpoint's peers ask for its attention. Any of them can garble it, so it holds only hints, and a
+/// probe repeats whatever was wiped.
+struct Lobby {
+  static constexpr std::uint32_t kFlags = 64 * 64;
+
+  alignas(kApart) std::atomic<std::uint64_t> sleep;   ///< 0 while awake; else it numbers the present sleep.
+  alignas(kApart) std::atomic<std::uint64_t> groups;  ///< One bit for each word of `flags` that may have any set.
+  alignas(kApart) std::array<std::atomic<std::uint64_t>, 64> flags;
+};
+
+static_assert(std::atomic<std::uint64_t>::is_always_lock_free);
+static_assert(sizeof(SessionMemory) == 40 << 10);
+
+}  // namespace sennit::shm

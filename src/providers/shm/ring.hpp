@@ -1,0 +1,104 @@
+// A stream of frames from one writer to one reader. A frame starts on a cache line, with a word that holds its size and
+// the lap of the ring. That word is stored last, and is the very word that the reader polls: so a small frame costs one
+// cache miss, and a frame whose writer died halfway does not exist.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+
+#include "providers/shm/layout.hpp"
+#include "sennit/buffers.hpp"
+
+namespace sennit::shm {
+
+inline constexpr std::size_t kFrameWordBytes = sizeof(std::uint32_t);
+inline constexpr std::size_t kMaxFrameBody = kMaxFrameBytes - kFrameWordBytes;
+
+/// Where the next frame starts. Writer and reader each keep their own, so the other cannot lead them out of the ring.
+class RingCursor {
+ public:
+  explicit RingCursor(Side& writer) : ring_(writer.ring.data()) {}
+
+  std::uint64_t position() const { return position_; }
+  std::byte* body() const { return ring_ + offset_ + kFrameWordBytes; }
+  std::atomic_ref<std::uint32_t> word() const {
+    return std::atomic_ref(*reinterpret_cast<std::uint32_t*>(ring_ + offset_));
+  }
+  std::uint32_t word_for(std::size_t body_size) const { return lap_ << 16 | static_cast<std::uint32_t>(body_size); }
+  /// The size of the body that `word` announces here, or 0 if it is left from an earlier lap.
+  std::size_t announced_by(std::uint32_t word) const { return word >> 16 == lap_ ? word & 0xffff : 0; }
+
+  void pass(std::size_t body_size) {
+    const std::size_t lines = (kFrameWordBytes + body_size + kCacheLine - 1) / kCacheLine;
+    const std::size_t step = std::min(lines * kCacheLine, kRingBytes - offset_);
+    position_ += step;
+    offset_ += static_cast<std::uint32_t>(step);
+    if (offset_ < kRingBytes) return;
+    offset_ = 0;
+    lap_ = (lap_ + 1) & 0xffff;
+  }
+
+ private:
+  std::byte* ring_;
+  std::uint64_t position_ = 0;
+  std::uint32_t offset_ = 0;
+  std::uint32_t lap_ = 0;
+};
+
+class RingWriter {
+ public:
+  RingWriter(Side& writer, const Side& reader) : cursor_(writer), consumed_(reader.consumed) {}
+
+  /// Whether a frame of any size fits. It looks at the reader's cache line only when it must.
+  bool has_room() { return fits() || (reader_moved() && fits()); }
+  /// Whether the reader has moved since it was last looked at.
+  bool reader_moved() {
+    const std::uint64_t before = known_consumed_;
+    known_consumed_ = consumed_.load(std::memory_order_acquire);
+    return known_consumed_ != before;
+  }
+  bool all_read() const { return consumed_.load(std::memory_order_acquire) == position(); }
+
+  std::uint64_t position() const { return cursor_.position(); }
+  /// Room for `kMaxFrameBody` bytes, if `has_room`.
+  std::byte* body() const { return cursor_.body(); }
+
+  void publish(std::size_t body_size) {
+    const RingCursor frame = cursor_;
+    cursor_.pass(body_size);
+    // Old bytes where the next frame will start could pass for its word. Only we write them, so looking is cheap.
+    if (cursor_.announced_by(cursor_.word().load(std::memory_order_relaxed)) != 0) [[unlikely]] {
+      cursor_.word().store(0, std::memory_order_relaxed);
+    }
+    frame.word().store(frame.word_for(body_size), std::memory_order_release);
+  }
+
+ private:
+  bool fits() const { return position() - known_consumed_ <= kRingBytes - kMaxFrameBytes; }
+
+  RingCursor cursor_;
+  const std::atomic<std::uint64_t>& consumed_;
+  std::uint64_t known_consumed_ = 0;
+};
+
+class RingReader {
+ public:
+  RingReader(Side& writer, Side& reader) : cursor_(writer), consumed_(reader.consumed) {}
+
+  /// The size of the next frame's body, or 0 if there is none yet. A size above `kMaxFrameBody` is nonsense.
+  std::size_t next_size() const { return cursor_.announced_by(cursor_.word().load(std::memory_order_acquire)); }
+  const std::byte* body() const { return cursor_.body(); }
+
+  /// Gives the frame, and the blocks that it named, back to the writer.
+  void consume(std::size_t body_size) {
+    cursor_.pass(body_size);
+    consumed_.store(cursor_.position(), std::memory_order_release);
+  }
+
+ private:
+  RingCursor cursor_;
+  std::atomic<std::uint64_t>& consumed_;
+};
+
+}  // namespace sennit::shm

@@ -1,0 +1,218 @@
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include <list>
+
+#include "base/clock.hpp"
+#include "base/random.hpp"
+#include "providers/shm/layout.hpp"
+#include "shm/station.hpp"
+
+namespace sennit::shm {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Duration kShortTimeout = 600ms;
+
+bool delivers(Station& from, Station& to, std::size_t size) {
+  Station::Log& log = to.log(from.address());
+  const std::uint64_t goal = log.received + size;
+  from.send(to.address(), size);
+  return run_until({&from, &to}, [&] { return log.received == goal; }) && log.wrong == 0;
+}
+
+bool ends(Station& station, const Address& peer) {
+  return run_until({&station}, [&] { return !station.log(peer).endings.empty(); });
+}
+
+bool rung(Station& station) {
+  pollfd wait{station.transport().wait_descriptor(), POLLIN, 0};
+  return poll(&wait, 1, 0) == 1;
+}
+
+void fall_asleep(Station& station) {
+  ASSERT_TRUE(run_until({&station}, [&] { return station.transport().prepare_to_sleep() && !rung(station); }));
+}
+
+TEST(Session, CarriesEverySizeInOrderBothWays) {
+  Station a, b;
+  Random random(2);
+  std::uint64_t total = 0;
+  for (int i = 0; i < 5000; ++i) {
+    const std::size_t size = random.below(std::size_t{1} << random.below(19));
+    a.send(b.address(), size);
+    b.send(a.address(), size);
+    total += size;
+  }
+  Station::Log &at_a = a.log(b.address()), &at_b = b.log(a.address());
+  ASSERT_TRUE(run_until({&a, &b}, [&] { return at_a.received == total && at_b.received == total; }));
+  EXPECT_EQ(at_a.wrong + at_b.wrong, 0U);
+}
+
+TEST(Session, ReachesItself) {
+  Station a;
+  EXPECT_TRUE(delivers(a, a, 3 * kOutboxBytes));
+}
+
+TEST(Session, CrossedCallsOpenOneSessionWhateverTheInterleaving) {
+  Random random(3);
+  for (int trial = 0; trial < 200; ++trial) {
+    Station a, b;
+    a.send(b.address(), 10);
+    b.send(a.address(), 10);
+    Station::Log &at_a = a.log(b.address()), &at_b = b.log(a.address());
+    for (int i = 0; i < 12; ++i) (random.chance(0.5) ? a : b).step();
+    ASSERT_TRUE(run_until({&a, &b}, [&] { return at_a.received == 10 && at_b.received == 10; }));
+    ASSERT_EQ(at_a.opened + at_b.opened, 2);
+    ASSERT_EQ(at_a.endings.size() + at_b.endings.size(), 0U);
+  }
+}
+
+TEST(Session, LocatesPeers) {
+  Station a, b, stranger({.key = "another key"});
+  EXPECT_EQ(a.transport().locate(a.index_of(b.address())), Presence::ours);
+  EXPECT_EQ(a.transport().locate(a.index_of(stranger.address())), Presence::foreign);
+  EXPECT_EQ(a.transport().locate(a.index_of(fresh_address())), Presence::absent);
+  EXPECT_THROW(Station({.address = a.address()}), Error);
+  EXPECT_EQ(obstacle(), std::nullopt);
+}
+
+TEST(Session, NobodyThereIsNoRoute) {
+  Station a;
+  const Address nobody = fresh_address();
+  a.send(nobody, 1);
+  ASSERT_TRUE(ends(a, nobody));
+  EXPECT_THAT(a.log(nobody).endings, ElementsAre(Errc::no_route));
+}
+
+TEST(Session, AnotherKeyIsRefusedAndLeavesNoTrace) {
+  Station a, stranger({.key = "another key"});
+  stranger.send(a.address(), 1);
+  ASSERT_TRUE(run_until({&a, &stranger}, [&] { return !stranger.log(a.address()).endings.empty(); }));
+  EXPECT_THAT(stranger.log(a.address()).endings, ElementsAre(Errc::peer_refused));
+  EXPECT_EQ(a.known_peers(), 0U);
+}
+
+TEST(Session, APeerPausedFromTheStartTimesOutAndIsReachableLater) {
+  Station a({.peer_timeout = kShortTimeout}), b;
+  a.send(b.address(), 1);
+  ASSERT_TRUE(ends(a, b.address()));
+  EXPECT_THAT(a.log(b.address()).endings, ElementsAre(Errc::peer_unreachable));
+  EXPECT_TRUE(delivers(a, b, 100));
+}
+
+TEST(Session, ManyPausedPeersDoNotKeepACallFromAHealthyOne) {
+  Station a({.peer_timeout = 1h}), b;
+  std::list<Station> paused(100);
+  for (Station& peer : paused) a.send(peer.address(), 1);
+  EXPECT_TRUE(delivers(a, b, 100));
+}
+
+TEST(Session, AnIdlePeerThatAnswersIsNotDead) {
+  Station a({.peer_timeout = kShortTimeout}), b;
+  a.await(b.address());
+  const Time end = now() + 3 * kShortTimeout;
+  run_until({&a, &b}, [&] { return now() > end; });
+  EXPECT_THAT(a.log(b.address()).endings, IsEmpty());
+}
+
+TEST(Session, AfterALongPauseNothingOldArrivesAndANewSessionOpens) {
+  Station a({.peer_timeout = kShortTimeout}), b;
+  ASSERT_TRUE(delivers(a, b, 1));
+  a.send(b.address(), 100);
+  ASSERT_TRUE(ends(a, b.address()));
+  ASSERT_TRUE(ends(b, a.address()));
+  EXPECT_THAT(b.log(a.address()).endings, ElementsAre(Errc::session_reset));
+  EXPECT_EQ(b.log(a.address()).received, 1U);
+  EXPECT_TRUE(delivers(a, b, 100));
+  EXPECT_EQ(a.log(b.address()).new_lives, 0);
+}
+
+TEST(Session, AReaderPausedInMidCopyStillFindsItsBytes) {
+  Station a({.peer_timeout = kShortTimeout}), b, c;
+  ASSERT_TRUE(delivers(a, b, 1));
+  b.before_copy = [&] {
+    ASSERT_TRUE(ends(a, b.address()));
+    EXPECT_TRUE(delivers(a, c, 4 * kOutboxBytes));
+  };
+  a.send(b.address(), kBlockBytes);
+  a.step();
+  ASSERT_TRUE(ends(b, a.address()));
+  EXPECT_EQ(b.log(a.address()).received, 1 + kBlockBytes);
+  EXPECT_EQ(b.log(a.address()).wrong, 0U);
+}
+
+TEST(Session, PausedPeersThatHoldEveryBlockStarveNobody) {
+  Station a({.peer_timeout = 1h}), b;
+  std::list<Station> paused(12);
+  for (Station& peer : paused) {
+    ASSERT_TRUE(delivers(a, peer, 1));
+    a.send(peer.address(), kOutboxBytes);
+  }
+  EXPECT_TRUE(delivers(a, b, kOutboxBytes));
+}
+
+TEST(Session, ANewLifeIsRecognised) {
+  Station a;
+  const Address address = fresh_address();
+  for (int life = 0; life < 3; ++life) {
+    Station b({.address = address});
+    ASSERT_TRUE(delivers(b, a, 100));
+    EXPECT_EQ(a.log(address).new_lives, life);
+  }
+}
+
+TEST(Session, WhatWasSentBeforeAGoodbyeOutlivesTheSender) {
+  Station b;
+  const Address address = fresh_address();
+  {
+    Station a({.address = address});
+    a.send(b.address(), 2 * kOutboxBytes);
+    a.transport().begin_close();
+    ASSERT_TRUE(run_until({&a, &b}, [&] { return a.transport().lingering_peers() == 0; }));
+    EXPECT_THAT(a.log(b.address()).endings, ElementsAre(Errc::closed));
+  }
+  ASSERT_TRUE(ends(b, address));
+  EXPECT_THAT(b.log(address).endings, ElementsAre(Errc::peer_closed));
+  EXPECT_EQ(b.log(address).received, 2 * kOutboxBytes);
+}
+
+TEST(Session, AnAbortStopsDeliveryAtOnce) {
+  Station a, b;
+  ASSERT_TRUE(delivers(a, b, 1));
+  b.before_copy = [&] { b.transport().abort(b.index_of(a.address()), Errc::protocol_error); };
+  a.send(b.address(), 1, 100);
+  ASSERT_TRUE(run_until({&a, &b}, [&] { return !a.log(b.address()).endings.empty(); }));
+  EXPECT_THAT(b.log(a.address()).endings, ElementsAre(Errc::protocol_error));
+  EXPECT_EQ(b.log(a.address()).received, 2U);
+}
+
+TEST(Sleep, ASleepingReaderIsRung) {
+  Station a, b;
+  ASSERT_TRUE(delivers(a, b, 1));
+  for (const int idle_polls : {0, 100000}) {
+    for (int i = 0; i < idle_polls; ++i) b.step();
+    fall_asleep(b);
+    a.send(b.address(), 1);
+    a.step();
+    EXPECT_TRUE(rung(b));
+    EXPECT_TRUE(b.transport().receive(now()));
+  }
+}
+
+TEST(Sleep, AWriterThatWaitsForRoomIsRung) {
+  for (const std::size_t size : {std::size_t{100}, kBlockBytes}) {
+    Station a, b;
+    ASSERT_TRUE(delivers(a, b, 1));
+    a.send(b.address(), size, 1000);
+    fall_asleep(a);
+    b.step();
+    EXPECT_TRUE(rung(a));
+  }
+}
+
+}  // namespace
+}  // namespace sennit::shm

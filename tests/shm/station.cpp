@@ -1,0 +1,106 @@
+#include "shm/station.hpp"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/byte_order.hpp"
+#include "base/clock.hpp"
+#include "base/random.hpp"
+
+namespace sennit::shm {
+namespace {
+
+constexpr std::size_t kPeriod = 65521;
+constexpr std::size_t kLongestRecord = 1 << 20;
+
+// The bytes of every stream, from this position on.
+ConstBytes stream(std::uint64_t position, std::size_t size) {
+  static const std::vector<std::byte> pattern = [] {
+    std::vector<std::byte> bytes(kPeriod + kLongestRecord);
+    for (std::size_t i = 0; i < bytes.size(); ++i) bytes[i] = static_cast<std::byte>(mix(i % kPeriod));
+    return bytes;
+  }();
+  return ConstBytes(pattern).subspan(position % kPeriod, std::min(size, kLongestRecord));
+}
+
+}  // namespace
+
+Address fresh_address() {
+  Address address{.port = 1};
+  std::memcpy(address.ip.data(), Secret::generate().bytes().data(), address.ip.size());
+  return address;
+}
+
+Station::Station() : Station(Options{}) {}
+
+Station::Station(const Options& options)
+    : address_(options.address),
+      transport_(make_transport(address_, *this, peers_, statistics_, Settings{.peer_timeout = options.peer_timeout},
+                                Secret::from_text(options.key))) {
+  if (!transport_) throw Error(Errc::system, "the address is taken");
+}
+
+void Station::send(const Address& peer, std::size_t size, int count) {
+  log(peer).to_send.insert(log(peer).to_send.end(), count, size);
+  transport_->request_send(index_of(peer));
+}
+
+void Station::await(const Address& peer) {
+  log(peer).awaited = true;
+  transport_->watch(index_of(peer));
+}
+
+void Station::step() {
+  transport_->receive(now());
+  transport_->transmit(now(), Moment::waiting);
+}
+
+Backlog Station::backlog(PeerIndex peer) const { return {logs_.contains(peer) ? logs_.at(peer).to_send.size() : 0}; }
+
+bool Station::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) {
+  Log& log = logs_[peer];
+  if (log.to_send.empty() || payload_room == 0) return false;
+  store(record.header, log.sent);
+  record.header_size = sizeof log.sent;
+  record.payload = stream(log.sent, std::min(log.to_send.front(), payload_room));
+  record.loan = 1;
+  log.sent += record.payload.size();
+  if ((log.to_send.front() -= record.payload.size()) == 0) log.to_send.pop_front();
+  return true;
+}
+
+void Station::record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) {
+  if (before_copy) before_copy();
+  Log& log = logs_[peer];
+  const ConstBytes expected = stream(log.next, payload_size);
+  const bool right = header.size() == sizeof log.next && load<std::uint64_t>(header.data()) == log.next &&
+                     first.size() == expected.size() && std::memcmp(first.data(), expected.data(), first.size()) == 0;
+  log.wrong += !right;
+  log.next += payload_size;
+  log.received += payload_size;
+}
+
+void Station::session_opened(PeerIndex peer, bool new_life) {
+  ++logs_[peer].opened;
+  logs_[peer].new_lives += new_life;
+}
+
+void Station::session_ended(PeerIndex peer, Errc reason) {
+  Log& log = logs_[peer];
+  log.endings.push_back(reason);
+  log.to_send.clear();
+  log.sent = log.next = 0;
+  log.awaited = false;
+}
+
+bool run_until(const std::vector<Station*>& stations, const std::function<bool()>& done) {
+  const Time limit = now() + std::chrono::seconds(50);
+  for (int round = 1; !done(); ++round) {
+    if (now() > limit) return false;
+    for (Station* station : stations) station->step();
+    if (round % 256 == 0) std::this_thread::sleep_for(std::chrono::microseconds(500));
+  }
+  return true;
+}
+
+}  // namespace sennit::shm
