@@ -2,6 +2,9 @@ sennit_sources(sources .)
 add_library(sennit_objects OBJECT ${sources})
 target_include_directories(sennit_objects PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(sennit_objects PUBLIC fmt::fmt OpenSSL::Crypto PkgConfig::isal Threads::Threads ${CMAKE_DL_LIBS})
+# Only its header: libpmix is loaded at run time, under the launchers that have it.
+pkg_check_modules(pmix REQUIRED pmix)
+target_include_directories(sennit_objects SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})
 
 # The library with its insides showing, for the simulator, the tools and the unit tests.
 add_library(sennit_internal STATIC)

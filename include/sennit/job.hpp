@@ -32,7 +32,7 @@ class SENNIT_API Job {
   AddressVector& peers();
 
   /// Collectives for set-up. They leave the queue and the tags of the application alone. They throw `Error`, naming
-  /// the rank, if one fails.
+  /// the rank, if one fails, and go on throwing until `refresh` finds it back. One thread at a time may call these.
   void barrier();
   /// Every rank gives the same number of bytes, and gets them all in rank order.
   std::vector<std::byte> all_gather_bytes(ConstBytes mine);
@@ -44,6 +44,12 @@ class SENNIT_API Job {
     std::memcpy(static_cast<void*>(all.data()), bytes.data(), bytes.size());
     return all;
   }
+
+  /// Asks the rendezvous which ranks have restarted and rejoined since the last call, and returns them. Their entries
+  /// in `peers` are brought up to date, and collectives start afresh with the next one, which is the restarted rank's
+  /// first. A rank that restarts on the same machine gets its old address, so messages reach it even without this.
+  /// Throws `Error` if the rendezvous is gone; nothing else needs it once the job has started.
+  std::vector<int> refresh();
 
  private:
   struct State;

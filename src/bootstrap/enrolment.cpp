@@ -1,0 +1,133 @@
+#include "bootstrap/enrolment.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "bootstrap/rank_tree.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How often the relay looks for its machine's ranks. Those that come in one period share a message.
+constexpr Duration kRelayPeriod = 20ms;
+constexpr Duration kRetryPause = 100ms;
+// A live peer takes a message, and the library gives up on a dead one, within this time.
+constexpr Duration kPeerPatience = 10s;
+
+template <class Expected>
+Expected open_answer(const Letter& letter) {
+  auto answer = decode_answer(*letter.message);
+  if (const auto* refusal = answer ? std::get_if<Refusal>(&*answer) : nullptr) {
+    throw Error(refusal->code, "cannot join the job: " + refusal->text);
+  }
+  if (!answer || !std::holds_alternative<Expected>(*answer)) {
+    throw Error(Errc::protocol_error,
+                "the rendezvous's answer makes no sense: do all ranks run one version of Sennit?");
+  }
+  return std::get<Expected>(std::move(*answer));
+}
+
+}  // namespace
+
+Enrolment::Enrolment(Mailbox& mailbox, const Address& root, const Member& self, Request::Kind kind)
+    : mailbox_(mailbox), root_(root), self_(self), kind_(kind), unreported_{self} {
+  mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(self.job_size));
+}
+
+void Enrolment::use_relay(Domain& domain) {
+  relay_ = Relay::try_open(domain, root_);
+  if (relay_) return;
+  mailbox_.expect(Relay::address_for(root_), kConfirmationTag, 0);
+  mailbox_.send(Relay::address_for(root_), kRequestTag, encode(Request{.members = std::exchange(unreported_, {})}));
+}
+
+Roster Enrolment::run(Time deadline) {
+  if (auto roster = work_until(deadline)) return std::move(*roster);
+  if (std::ranges::count(unreported_, self_) > 0) throw_unanswered();
+  mailbox_.send(root_, kRequestTag, encode(Request{.kind = Request::Kind::give_up, .members = {self_}}));
+  if (auto roster = work_until(now() + kPeerPatience)) return std::move(*roster);
+  throw_unanswered();
+}
+
+std::optional<Roster> Enrolment::work_until(Time deadline) {
+  while (now() < deadline) {
+    if (relay_) std::ranges::copy(relay_->collect(), std::back_inserter(unreported_));
+    report();
+    const bool must_look_again = relay_ || (in_flight_ == 0 && !unreported_.empty());
+    const auto letter =
+        mailbox_.next(Channel::rendezvous, must_look_again ? std::min(deadline, now() + kRelayPeriod) : deadline);
+    if (!letter) continue;
+    if (letter->received(kAnswerTag)) {
+      if (letter->status.ok()) return accept(*letter);
+      mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(self_.job_size));
+    }
+    if (letter->sent(kRequestTag) && letter->peer == root_) report_ended(letter->status);
+    // The relay has failed us, so go to the rendezvous directly.
+    if (letter->received(kConfirmationTag) && !letter->status.ok()) unreported_.push_back(self_);
+  }
+  return std::nullopt;
+}
+
+void Enrolment::report() {
+  if (in_flight_ > 0 || unreported_.empty() || now() < retry_at_) return;
+  in_flight_ = std::min(unreported_.size(), Request::kMaxMembers);
+  const Request request{.kind = kind_, .members = {unreported_.data(), unreported_.data() + in_flight_}};
+  mailbox_.send(root_, kRequestTag, encode(request));
+}
+
+void Enrolment::report_ended(Status status) {
+  const std::span reported(unreported_.data(), std::exchange(in_flight_, 0));
+  if (status == Errc::peer_refused) {
+    throw Error(status.code(), fmt::format("cannot join the job: the rendezvous at {} holds another key, or disagrees "
+                                           "about encryption: give every machine the same SENNIT_KEY or key file",
+                                           root_.to_string()));
+  }
+  if (!status.ok()) {
+    retry_at_ = now() + kRetryPause;
+    return;
+  }
+  for (const Member& member : reported) {
+    if (member != self_) relay_->confirm(member);
+  }
+  unreported_.erase(unreported_.begin(), unreported_.begin() + std::ssize(reported));
+}
+
+Roster Enrolment::accept(const Letter& letter) {
+  auto roster = open_answer<Roster>(letter);
+  if (roster.seats.size() != self_.job_size) throw Error(Errc::protocol_error, "the roster is of another job");
+  // The roster may overtake the receipt for our last report.
+  if (relay_) report_ended(Errc::ok);
+  if (roster.pass_on) {
+    const RankTree tree(roster.seats);
+    for (const Rank child : tree.children(self_.rank)) {
+      mailbox_.send(roster.seats[child].control(), kAnswerTag, letter.message);
+    }
+    mailbox_.finish_sending(Channel::rendezvous, now() + kPeerPatience);
+  }
+  return roster;
+}
+
+void Enrolment::throw_unanswered() const {
+  throw Error(Errc::timed_out,
+              fmt::format("cannot join the job: no answer from the rendezvous at {}, so rank 0 never arrived, or has "
+                          "left, or a firewall blocks that UDP port (try `sennit doctor`)",
+                          root_.to_string()));
+}
+
+Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const Member& self, std::uint32_t epoch) {
+  mailbox.expect(root, kAnswerTag, max_answer_bytes(self.job_size));
+  mailbox.send(root, kRequestTag, encode(Request{Request::Kind::refresh, epoch, {self}}));
+  while (true) {
+    const auto letter = mailbox.next(Channel::rendezvous, kNever);
+    if (!letter || !letter->received(kAnswerTag)) continue;
+    if (letter->status.ok()) return open_answer<Rejoined>(*letter);
+    throw Error(letter->status.code(),
+                fmt::format("cannot ask the rendezvous at {}: {}", root.to_string(), explain(letter->status.code())));
+  }
+}
+
+}  // namespace sennit::bootstrap

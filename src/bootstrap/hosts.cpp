@@ -1,0 +1,58 @@
+#include "bootstrap/hosts.hpp"
+
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <algorithm>
+#include <memory>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "providers/udp/interface.hpp"
+#include "providers/udp/socket_address.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+constexpr Duration kLookupPause = std::chrono::milliseconds(500);
+
+bool is_loopback(const Address& address) {
+  return address.is_ipv4() ? address.ip[12] == 127 : address.ip == Address::parse("[::1]:0")->ip;
+}
+
+std::optional<Address> look_up(const std::string& host, const Address& own) {
+  const addrinfo hints{.ai_family = own.is_ipv4() ? AF_INET : AF_INET6, .ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(host.c_str(), nullptr, &hints, &found) != 0) return std::nullopt;
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, freeaddrinfo);
+  const Address address = udp::to_address(*found->ai_addr);
+  // Debian lists a machine's own name as 127.0.1.1, where no other machine could reach it.
+  return is_loopback(address) ? own : address;
+}
+
+}  // namespace
+
+Address resolve_root(const std::string& host_and_port, const Address& own, Time deadline) {
+  if (const auto literal = Address::parse(host_and_port)) return *literal;
+  const std::size_t colon = host_and_port.rfind(':');
+  const auto port = colon == std::string::npos ? std::nullopt : Address::parse("0.0.0.0" + host_and_port.substr(colon));
+  if (!port) throw Error(Errc::bad_setting, fmt::format("the rendezvous must be HOST:PORT, not '{}'", host_and_port));
+
+  const std::string host = host_and_port.substr(0, colon);
+  while (true) {
+    if (const auto address = look_up(host, own)) return {address->ip, port->port};
+    if (now() >= deadline) {
+      throw Error(Errc::timed_out, fmt::format("cannot find the rendezvous: no host is called '{}'", host));
+    }
+    std::this_thread::sleep_for(kLookupPause);
+  }
+}
+
+bool is_this_machine(const Address& address) {
+  return is_loopback(address) || std::ranges::any_of(udp::list_interfaces(), [&](const udp::Interface& interface) {
+           return interface.address.ip == address.ip;
+         });
+}
+
+}  // namespace sennit::bootstrap

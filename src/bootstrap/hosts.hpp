@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+
+#include "sennit/address.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::bootstrap {
+
+/// Looks up "HOST:PORT" for a process whose endpoints are at `own`. It keeps trying until the deadline, since a
+/// Kubernetes pod's name appears only some time after the pod. Throws `Error`.
+Address resolve_root(const std::string& host_and_port, const Address& own, Time deadline);
+
+/// Whether the IP address is one of this machine's.
+bool is_this_machine(const Address& address);
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,142 @@
+// Joining, in order: the launcher says who we are and where the rendezvous is; we report our address there; the
+// roster comes down the tree of ranks. All of it, and the collectives, use a second endpoint in the job's domain,
+// which shares its thread and keeps the application's queue, tags, events and counters to the application.
+#include "sennit/job.hpp"
+
+#include "bootstrap/collectives.hpp"
+#include "bootstrap/enrolment.hpp"
+#include "bootstrap/hosts.hpp"
+#include "bootstrap/launch.hpp"
+#include "bootstrap/pmix.hpp"
+#include "bootstrap/rendezvous.hpp"
+
+namespace sennit {
+
+using namespace bootstrap;
+
+struct Job::State {
+  State(Settings settings, const Launch& launch)
+      : rank(launch.rank), size(launch.size), fabric(std::move(settings)), domain(fabric) {}
+
+  void find_root(const Launch& launch, Pmix* pmix, Time deadline);
+  void enrol(Time deadline);
+  void take_back(const Address& address);
+  Member self() const { return {rank, size, {address, control->address().port}}; }
+
+  Rank rank;
+  std::uint32_t size;
+  Fabric fabric;
+  Domain domain;
+  std::optional<Rendezvous> rendezvous;
+  std::optional<Mailbox> control;  ///< This and the rest of the machinery are absent in a job without a rendezvous.
+  std::optional<Collectives> collectives;
+  AddressVector peers{domain};
+  CompletionQueue queue{domain};
+  Endpoint endpoint{domain};
+  Address address = endpoint.address();
+  Address root;
+  Roster roster{.seats = {Seat{address}}};
+};
+
+void Job::State::find_root(const Launch& launch, Pmix* pmix, Time deadline) {
+  if (!launch.root.empty()) {
+    root = resolve_root(launch.root, address, deadline);
+    if (launch.hosts_root) rendezvous.emplace(domain, root, size);
+  } else if (launch.hosts_root) {
+    root = rendezvous.emplace(domain, Address{address.ip}, size).address();
+    pmix->publish_root(root);
+  } else {
+    root = pmix->await_root(deadline);
+  }
+}
+
+void Job::State::enrol(Time deadline) {
+  control.emplace(domain, Address{address.ip});
+  collectives.emplace(*control, rank);
+  Enrolment arrival(*control, root, self(), Request::Kind::arrive);
+  if (!is_this_machine(root)) arrival.use_relay(domain);
+  roster = arrival.run(deadline);
+
+  const bool restarted = roster.seats[rank] != self().seat;
+  if (restarted) {
+    take_back(roster.seats[rank].address);
+    roster = Enrolment(*control, root, self(), Request::Kind::rejoin).run(deadline);
+  }
+  collectives->reset(roster, restarted ? std::optional(rank) : std::nullopt);
+}
+
+/// At its old address a restarted rank is reachable at once, and nobody needs to be told.
+void Job::State::take_back(const Address& old_address) {
+  if (old_address == address || old_address.ip != address.ip) return;
+  try {
+    endpoint = Endpoint(domain, {.address = old_address});
+    address = old_address;
+  } catch (const Error&) {
+    return;  // The port has been taken since. The others learn the new one from `refresh`.
+  }
+}
+
+Job Job::join(const JoinOptions& options) {
+  const Time deadline = deadline_after(now(), options.timeout);
+  Launch launch = read_launch(process_environment);
+  const std::unique_ptr<Pmix> pmix = launch.pmix ? Pmix::connect() : nullptr;
+  if (pmix) {
+    launch = {.rank = pmix->rank(),
+              .size = pmix->size(),
+              .root = process_environment(kRootVariable),
+              .hosts_root = pmix->rank() == 0,
+              .key = launch.key};
+  } else if (launch.pmix && launch.root.empty()) {
+    throw Error(Errc::unsupported, "the launcher speaks PMIx, but libpmix.so.2 is not here: install libpmix2");
+  }
+
+  Settings settings = options.settings;
+  if (settings.key.empty()) settings.key = launch.key;
+  auto state = std::make_unique<State>(std::move(settings), launch);
+  if (launch.size > 1) {
+    state->find_root(launch, pmix.get(), deadline);
+    state->enrol(deadline);
+  }
+  for (const Seat& seat : state->roster.seats) state->peers.insert(seat.address);
+  if (state->peers.size() != launch.size) {
+    throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
+  }
+  state->endpoint.enable(state->peers, {.send_queue = &state->queue, .receive_queue = &state->queue});
+  return Job(std::move(state));
+}
+
+Job::Job(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Job::Job(Job&&) noexcept = default;
+Job& Job::operator=(Job&&) noexcept = default;
+Job::~Job() = default;
+
+int Job::rank() const { return static_cast<int>(state_->rank); }
+int Job::size() const { return static_cast<int>(state_->size); }
+Domain& Job::domain() { return state_->domain; }
+Endpoint& Job::endpoint() { return state_->endpoint; }
+CompletionQueue& Job::queue() { return state_->queue; }
+AddressVector& Job::peers() { return state_->peers; }
+
+void Job::barrier() { all_gather_bytes({}); }
+
+std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine) {
+  return state_->collectives ? state_->collectives->all_gather(mine) : Message(mine.begin(), mine.end());
+}
+
+std::vector<int> Job::refresh() {
+  State& job = *state_;
+  if (!job.control) return {};
+  const Rejoined rejoined = ask_who_rejoined(*job.control, job.root, job.self(), job.roster.epoch);
+  std::vector<int> ranks;
+  for (const Member& member : rejoined.members) {
+    Seat& seat = job.roster.seats.at(member.rank);
+    if (seat.address != member.seat.address) job.peers.replace(Peer(member.rank), member.seat.address).check();
+    seat = member.seat;
+    ranks.push_back(static_cast<int>(member.rank));
+  }
+  job.roster.epoch = rejoined.epoch;
+  if (!ranks.empty()) job.collectives->reset(job.roster, ranks.back());
+  return ranks;
+}
+
+}  // namespace sennit

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "base/clock.hpp"
+#include "bootstrap/messages.hpp"
+#include "sennit/endpoint.hpp"
+
+namespace sennit::bootstrap {
+
+/// The top half of a tag. One mailbox serves both users, and each sees only its own letters.
+enum class Channel : std::uint32_t { rendezvous, collectives };
+
+constexpr Tag tag_on(Channel channel, std::uint32_t number) { return static_cast<Tag>(channel) << 32 | number; }
+
+inline constexpr Tag kRequestTag = tag_on(Channel::rendezvous, 0);
+inline constexpr Tag kAnswerTag = tag_on(Channel::rendezvous, 1);
+inline constexpr Tag kConfirmationTag = tag_on(Channel::rendezvous, 2);
+
+/// How one send or receive ended.
+struct Letter {
+  Operation operation = Operation::send;
+  Tag tag = 0;
+  std::optional<Address> peer;  ///< As it was posted.
+  Status status;
+  std::shared_ptr<Message> message;
+
+  bool received(Tag with) const { return operation == Operation::receive && tag == with; }
+  bool sent(Tag with) const { return operation == Operation::send && tag == with; }
+};
+
+/// An endpoint that names peers by address and owns the buffers of its operations, so that its user may walk away
+/// from them, as by an exception.
+class Mailbox {
+ public:
+  Mailbox(Domain& domain, const Address& address);
+  ~Mailbox();
+
+  Address address() const { return endpoint_.address(); }
+  void send(const Address& to, Tag tag, std::shared_ptr<Message> message);
+  void send(const Address& to, Tag tag, Message message) {
+    send(to, tag, std::make_shared<Message>(std::move(message)));
+  }
+  /// Posts a receive. If it names a sender, it fails when that one does.
+  void expect(std::optional<Address> from, Tag tag, std::size_t max_bytes);
+  /// Nothing at the deadline, or after `interrupt`.
+  std::optional<Letter> next(Channel channel, Time deadline);
+  /// Drops the channel's letters until every send has ended.
+  void finish_sending(Channel channel, Time deadline);
+  /// May be called from any thread.
+  void interrupt() { queue_.interrupt(); }
+
+ private:
+  void post_waiting();
+  Status post(Letter& letter, std::uint32_t label);
+  void complete(const Completion& completion);
+  bool sending() const;
+
+  std::deque<Letter> waiting_;  ///< For room in the endpoint's queue.
+  std::map<std::uint32_t, Letter> posted_;
+  std::deque<Letter> ended_;
+  std::uint32_t next_label_ = 0;
+  AddressVector peers_;
+  CompletionQueue queue_;
+  Endpoint endpoint_;
+};
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,90 @@
+// What ranks and the rendezvous say to each other. These travel as ordinary Sennit messages, so only holders of the
+// job's key can send one. Decoding trusts nothing all the same, and does no I/O.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "sennit/address.hpp"
+#include "sennit/buffers.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit::bootstrap {
+
+using Rank = std::uint32_t;
+using Message = std::vector<std::byte>;
+
+/// Where a rank's two endpoints are: the application's, and beside it the one for the rendezvous and collectives.
+struct Seat {
+  Address address;
+  std::uint16_t control_port = 0;
+
+  Address control() const { return {address.ip, control_port}; }
+  bool operator==(const Seat&) const = default;
+};
+
+struct Member {
+  Rank rank = 0;
+  std::uint32_t job_size = 0;  ///< As this rank was told it.
+  Seat seat;
+
+  bool operator==(const Member&) const = default;
+};
+
+/// To the rendezvous, or to the machine's relay. Answers go straight to each member's control endpoint.
+struct Request {
+  enum class Kind : std::uint8_t {
+    arrive,   ///< Answered, through the tree of ranks, once all have arrived.
+    rejoin,   ///< A restarted rank takes this seat.
+    give_up,  ///< The member has waited long enough, and asks who is missing.
+    refresh,  ///< Who has rejoined since `epoch`?
+  };
+  static constexpr std::size_t kMaxMembers = 64;
+  static constexpr std::size_t kMaxBytes = 2048;
+
+  Kind kind = Kind::arrive;
+  std::uint32_t epoch = 0;
+  std::vector<Member> members;
+
+  bool operator==(const Request&) const = default;
+};
+
+/// Every rank's seat. Neighbouring ranks on one machine share its IP address, so a rank costs 4 bytes.
+struct Roster {
+  std::uint32_t epoch = 0;  ///< How many times a rank has rejoined.
+  bool pass_on = false;     ///< The receiver sends it on down the tree.
+  std::vector<Seat> seats;
+
+  bool operator==(const Roster&) const = default;
+};
+
+struct Rejoined {
+  std::uint32_t epoch = 0;
+  std::vector<Member> members;
+
+  bool operator==(const Rejoined&) const = default;
+};
+
+struct Refusal {
+  static constexpr std::size_t kMaxText = 1000;
+
+  Errc code = Errc::invalid_argument;
+  std::string text;
+
+  bool operator==(const Refusal&) const = default;
+};
+
+using Answer = std::variant<Roster, Rejoined, Refusal>;
+
+Message encode(const Request& request);
+Message encode(const Answer& answer);
+std::optional<Request> decode_request(ConstBytes bytes);
+std::optional<Answer> decode_answer(ConstBytes bytes);
+
+/// Room for any answer in a job of this size.
+constexpr std::size_t max_answer_bytes(std::size_t job_size) { return 2 * Refusal::kMaxText + 28 * job_size; }
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "bootstrap/messages.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::bootstrap {
+
+/// A connection to the launcher's PMIx server. It carries one fact, the rendezvous's address: a PMIx fence could
+/// trade all addresses, but it cannot say who is missing, and knows nothing of restarts.
+class Pmix {
+ public:
+  /// Null if this machine has no libpmix, which is loaded only now. Throws `Error` if the server does not answer.
+  static std::unique_ptr<Pmix> connect();
+  ~Pmix();
+
+  Rank rank() const;
+  std::uint32_t size() const;
+  /// By rank 0.
+  void publish_root(const Address& root);
+  /// By the others.
+  Address await_root(Time deadline) const;
+
+ private:
+  struct Client;
+  explicit Pmix(std::unique_ptr<Client> client);
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace sennit::bootstrap

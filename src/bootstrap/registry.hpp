@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "bootstrap/messages.hpp"
+
+namespace sennit::bootstrap {
+
+/// All that the rendezvous knows and decides: requests in, replies out, no I/O.
+class Registry {
+ public:
+  struct Reply {
+    Address to;
+    Answer answer;
+  };
+
+  explicit Registry(std::uint32_t job_size) : seats_(job_size) {}
+
+  std::vector<Reply> handle(const Request& request);
+  /// Unless the job has started, tells those who are waiting which ranks never came, and forgets them.
+  std::vector<Reply> abandon();
+
+ private:
+  bool started() const { return arrived_ == seats_.size(); }
+  bool seated(Rank rank) const { return seats_[rank] != Seat{}; }
+  void admit(const Member& member, std::vector<Reply>& replies);
+  std::optional<Answer> answer_late(const Request& request, const Member& member);
+  std::string missing() const;
+
+  std::vector<Seat> seats_;
+  std::size_t arrived_ = 0;
+  std::uint32_t epoch_ = 0;
+  std::map<Rank, std::uint32_t> rejoined_in_;  ///< The epoch that each rank's latest life began.
+};
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,31 @@
+#include "bootstrap/rendezvous.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+constexpr int kPostedReceives = 32;
+constexpr Duration kLastWordsPatience = std::chrono::seconds(2);
+
+}  // namespace
+
+Rendezvous::Rendezvous(Domain& domain, const Address& address, std::uint32_t job_size)
+    : mailbox_(domain, address), registry_(job_size), thread_([this](const std::stop_token& stop) { serve(stop); }) {}
+
+void Rendezvous::serve(const std::stop_token& stop) {
+  const std::stop_callback wake(stop, [this] { mailbox_.interrupt(); });
+  for (int i = 0; i < kPostedReceives; ++i) mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
+  while (!stop.stop_requested()) {
+    const auto letter = mailbox_.next(Channel::rendezvous, kNever);
+    if (!letter || !letter->received(kRequestTag)) continue;
+    mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
+    if (const auto request = decode_request(*letter->message)) send(registry_.handle(*request));
+  }
+  send(registry_.abandon());
+  mailbox_.finish_sending(Channel::rendezvous, now() + kLastWordsPatience);
+}
+
+void Rendezvous::send(const std::vector<Registry::Reply>& replies) {
+  for (const Registry::Reply& reply : replies) mailbox_.send(reply.to, kAnswerTag, encode(reply.answer));
+}
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,28 @@
+// The meeting place of a job: one endpoint at an address that all ranks know. It only trades addresses. Being an
+// ordinary Sennit endpoint, it admits only holders of the key, repairs losses, and needs no descriptor for a peer.
+#pragma once
+
+#include <thread>
+
+#include "bootstrap/mailbox.hpp"
+#include "bootstrap/registry.hpp"
+
+namespace sennit::bootstrap {
+
+/// Serves from a thread of its own for as long as it exists.
+class Rendezvous {
+ public:
+  Rendezvous(Domain& domain, const Address& address, std::uint32_t job_size);
+
+  Address address() const { return mailbox_.address(); }
+
+ private:
+  void serve(const std::stop_token& stop);
+  void send(const std::vector<Registry::Reply>& replies);
+
+  Mailbox mailbox_;
+  Registry registry_;
+  std::jthread thread_;
+};
+
+}  // namespace sennit::bootstrap
