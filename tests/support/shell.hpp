@@ -1,0 +1,39 @@
+#pragma once
+
+#include <sys/wait.h>
+
+#include <array>
+#include <cstdio>
+#include <ostream>
+#include <string>
+
+namespace sennit::test {
+
+struct ShellResult {
+  int status = -1;
+  std::string output;  ///< Standard output and standard error together.
+
+  friend std::ostream& operator<<(std::ostream& out, const ShellResult& result) {
+    return out << "exit status " << result.status << ", output:\n" << result.output;
+  }
+};
+
+/// Runs a bash script to its end, or for `limit_seconds`. The programs of this build come first in its PATH.
+inline ShellResult shell(const std::string& script, int limit_seconds = 240) {
+  std::string quoted;
+  for (const char letter : script) quoted += letter == '\'' ? std::string("'\\''") : std::string(1, letter);
+  const std::string command = "PATH='" SENNIT_BUILD_DIR "/bin:" SENNIT_BUILD_DIR "/tests':$PATH timeout -k 5 " +
+                              std::to_string(limit_seconds) + " bash -c '" + quoted + "' </dev/null 2>&1";
+  ShellResult result;
+  FILE* pipe = popen(command.c_str(), "r");
+  if (pipe == nullptr) return result;
+  std::array<char, 4096> chunk{};
+  while (const std::size_t size = std::fread(chunk.data(), 1, chunk.size(), pipe)) {
+    result.output.append(chunk.data(), size);
+  }
+  const int status = pclose(pipe);
+  if (WIFEXITED(status)) result.status = WEXITSTATUS(status);
+  return result;
+}
+
+}  // namespace sennit::test
