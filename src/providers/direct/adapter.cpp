@@ -1,0 +1,124 @@
+#include "providers/direct/adapter.hpp"
+
+#include <fmt/core.h>
+#include <poll.h>
+#include <pthread.h>
+
+#include <array>
+#include <csignal>
+
+#include "base/clock.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit::direct {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Of the order that registration costs on real adapters.
+constexpr Duration kRegistrationCost = 20us;
+constexpr Duration kCostPerPage = 50ns;
+constexpr std::size_t kPageBytes = 4096;
+
+// See journal/direct-adapter.md.
+constexpr Duration kSpinTime = 40us;
+constexpr unsigned kMostSleepsBetweenSpins = 128;
+constexpr int kArrivalsPerTurn = 16;
+
+std::size_t checked_depth(std::size_t depth) {
+  if (depth >= Adapter::kSmallestRing) return depth;
+  throw Error(Errc::bad_setting, fmt::format("SENNIT_DIRECT_RING must be {} or more", Adapter::kSmallestRing));
+}
+
+/// Locks ahead of the device, which would otherwise take the lock again and again while the host is still waking.
+std::unique_lock<std::mutex> lock_first(std::mutex& lock, std::atomic<bool>& wanted) {
+  wanted = true;
+  std::unique_lock held(lock);
+  wanted = false;
+  return held;
+}
+
+}  // namespace
+
+Adapter::Adapter(const Settings& settings)
+    : port_(settings),
+      sends_(port_, keys_, checked_depth(settings.direct_ring)),
+      receives_(port_, keys_, settings.direct_ring),
+      device_([this] { run_device(); }) {}
+
+Adapter::~Adapter() {
+  stopping_ = true;
+  doorbell_.raise();
+  device_.join();
+}
+
+std::optional<MemoryKey> Adapter::register_memory(ConstBytes range) {
+  const Time done = now() + kRegistrationCost + kCostPerPage * (range.size() / kPageBytes);
+  while (now() < done) continue;
+  const auto held = lock_first(keys_lock_, host_wants_keys_);
+  return keys_.add(range);
+}
+
+void Adapter::deregister_memory(MemoryKey key) {
+  const auto held = lock_first(keys_lock_, host_wants_keys_);
+  keys_.remove(key);
+}
+
+bool Adapter::arm_interrupt() {
+  interrupt_.arm();
+  return !sends_.has_completion() && !receives_.has_completion();
+}
+
+void Adapter::run_device() {
+  ::pthread_setname_np(::pthread_self(), "sennit-adapter");
+  sigset_t all;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+
+  // A spin that finds nothing may have kept the very thread that it waited for off the core, so spins grow rare
+  // until one succeeds.
+  unsigned sleeps_between_spins = 0, sleeps_since_spin = 0;
+  while (!stopping_) {
+    if (work()) continue;
+    if (sleeps_since_spin >= sleeps_between_spins) {
+      sleeps_since_spin = 0;
+      const bool found = spin_for_work();
+      sleeps_between_spins = found ? 0 : std::min(2 * sleeps_between_spins + 1, kMostSleepsBetweenSpins);
+      if (found) continue;
+    }
+    sleep();
+    ++sleeps_since_spin;
+  }
+  while (sends_.has_work() && sends_.run()) continue;
+}
+
+bool Adapter::work() {
+  while (host_wants_keys_) std::this_thread::yield();
+  const std::lock_guard held(keys_lock_);
+  const bool sent = sends_.run();
+  if (sent) interrupt_.raise();
+  int arrivals = 0;
+  for (; arrivals < kArrivalsPerTurn; ++arrivals) {
+    const ReceiveEngine::Outcome outcome = receives_.run();
+    if (outcome == ReceiveEngine::Outcome::idle) break;
+    if (outcome == ReceiveEngine::Outcome::completed) interrupt_.raise();
+  }
+  return sent || arrivals > 0;
+}
+
+bool Adapter::spin_for_work() {
+  for (const Time end = now() + kSpinTime; now() < end;) {
+    if (work()) return true;
+  }
+  return false;
+}
+
+void Adapter::sleep() {
+  doorbell_.arm();
+  const short port_events = sends_.has_work() ? POLLIN | POLLOUT : POLLIN;
+  std::array<pollfd, 2> watched{{{doorbell_.descriptor(), POLLIN, 0}, {port_.descriptor(), port_events, 0}}};
+  if (!stopping_) ::poll(watched.data(), watched.size(), -1);
+  doorbell_.disarm();
+}
+
+}  // namespace sennit::direct

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+
+#include "providers/direct/descriptors.hpp"
+
+namespace sennit::direct {
+
+/// The adapter's record of registered memory.
+class KeyTable {
+ public:
+  explicit KeyTable(std::size_t capacity) : capacity_(capacity) {}
+
+  /// Returns nothing when the table is full. Keys are not reused until all 2^32 have had a turn, and none is 0.
+  std::optional<MemoryKey> add(ConstBytes range) {
+    if (ranges_.size() == capacity_) return std::nullopt;
+    while (++last_key_ == 0 || !ranges_.emplace(MemoryKey{last_key_}, range).second) continue;
+    return MemoryKey{last_key_};
+  }
+  void remove(MemoryKey key) { ranges_.erase(key); }
+
+  Verdict check(ConstBytes buffer, MemoryKey key) const {
+    const auto found = ranges_.find(key);
+    if (found == ranges_.end()) return Verdict::bad_key;
+    const ConstBytes range = found->second;
+    const auto offset =
+        reinterpret_cast<std::uintptr_t>(buffer.data()) - reinterpret_cast<std::uintptr_t>(range.data());
+    return offset <= range.size() && buffer.size() <= range.size() - offset ? Verdict::ok : Verdict::out_of_range;
+  }
+
+ private:
+  std::size_t capacity_;
+  std::uint32_t last_key_ = 0;
+  std::unordered_map<MemoryKey, ConstBytes> ranges_;
+};
+
+}  // namespace sennit::direct

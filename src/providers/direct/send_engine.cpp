@@ -1,0 +1,68 @@
+#include "providers/direct/send_engine.hpp"
+
+#include "providers/burst_cutter.hpp"
+
+namespace sennit::direct {
+namespace {
+
+/// After sending this much the device turns to its receives, so that acknowledgements do not wait behind a full ring.
+constexpr std::size_t kTurnBytes = 32 << 10;
+
+}  // namespace
+
+SendEngine::SendEngine(const udp::Socket& port, const KeyTable& keys, std::size_t depth)
+    : keys_(keys), limits_(port.limits()), descriptors_(depth), completions_(depth), credits_(depth), sender_(port) {}
+
+bool SendEngine::post(const Burst& burst) {
+  if (credits_ == 0) return false;
+  --credits_;
+  SendDescriptor& descriptor = *descriptors_.vacancy();
+  descriptor.to = burst.to;
+  descriptor.pieces.assign(burst.pieces.begin(), burst.pieces.end());
+  descriptor.packet_bytes = burst.packet_bytes;
+  descriptors_.publish();
+  return true;
+}
+
+std::optional<Verdict> SendEngine::poll() {
+  const Verdict* completion = completions_.peek();
+  if (completion == nullptr) return std::nullopt;
+  const Verdict verdict = *completion;
+  completions_.pop();
+  ++credits_;
+  return verdict;
+}
+
+bool SendEngine::run() {
+  batch_.clear();
+  Verdict verdict = Verdict::ok;
+  for (std::size_t bytes = 0; bytes < kTurnBytes; bytes += size_bytes(batch_.back())) {
+    const SendDescriptor* next = descriptors_.peek(batch_.size());
+    if (next == nullptr || (verdict = check(*next)) != Verdict::ok) break;
+    batch_.push_back({next->to, next->pieces, next->packet_bytes});
+  }
+  const std::size_t sent = sender_.send(batch_);
+  for (std::size_t i = 0; i < sent; ++i) complete(Verdict::ok);
+  const bool refused = sent == batch_.size() && verdict != Verdict::ok;
+  if (refused) complete(verdict);
+  return sent > 0 || refused;
+}
+
+Verdict SendEngine::check(const SendDescriptor& descriptor) const {
+  std::size_t bytes = 0;
+  for (const BurstPiece& piece : descriptor.pieces) {
+    if (const Verdict verdict = keys_.check(piece.bytes, piece.key); verdict != Verdict::ok) return verdict;
+    bytes += piece.bytes.size();
+  }
+  const bool within_limits = descriptor.pieces.size() <= limits_.burst_pieces &&
+                             descriptor.packet_bytes <= limits_.packet_bytes &&
+                             bytes <= descriptor.packet_bytes * limits_.burst_packets;
+  return within_limits ? Verdict::ok : Verdict::malformed;
+}
+
+void SendEngine::complete(Verdict verdict) {
+  descriptors_.pop();
+  completions_.push(verdict);
+}
+
+}  // namespace sennit::direct
