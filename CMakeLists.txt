@@ -17,6 +17,7 @@ add_subdirectory(src)
 add_subdirectory(night)
 add_subdirectory(tools)
 add_subdirectory(bench)
+add_subdirectory(examples/provider)
 
 if(SENNIT_TESTS)
   enable_testing()

@@ -1,3 +1,5 @@
+add_subdirectory(limits)
+
 # The night over the rivals, for bench/compare. Each is built only where its library is installed.
 pkg_check_modules(openmpi QUIET IMPORTED_TARGET ompi-c)
 if(openmpi_FOUND)

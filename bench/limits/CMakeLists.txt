@@ -1,0 +1,3 @@
+add_executable(limits limits.cpp)
+target_compile_options(limits PRIVATE -O2 -fno-builtin-memcpy)
+target_link_libraries(limits PRIVATE PkgConfig::isal)

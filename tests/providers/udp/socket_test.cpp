@@ -1,0 +1,56 @@
+#include "providers/udp/socket.hpp"
+
+#include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/socket.h>
+
+#include <cstdlib>
+
+#include "providers/datagram/packets.hpp"
+#include "providers/udp/udp_provider.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit::test {
+namespace {
+
+TEST(UdpSocket, PacketsFollowTheMtu) {
+  Settings settings = on_loopback();
+  EXPECT_EQ(udp::Socket(settings).limits().packet_bytes, 1472u);
+  settings.mtu = 0;
+  EXPECT_EQ(udp::Socket(settings).limits().packet_bytes, 8972u);
+  settings.mtu = 300;
+  EXPECT_THAT([&] { udp::Socket{settings}; }, testing::ThrowsMessage<Error>(testing::HasSubstr("SENNIT_MTU")));
+}
+
+TEST(UdpSocket, CutsBurstsItselfWhenTheKernelStopsDoingSo) {
+  const auto sender = udp::make_provider(on_loopback()), receiver = udp::make_provider(on_loopback());
+  // Without checksums the kernel refuses to segment, as it does on some adapters and tunnels.
+  const int on = 1;
+  ASSERT_EQ(::setsockopt(sender->wait_descriptor(), SOL_SOCKET, SO_NO_CHECK, &on, sizeof on), 0);
+  for (int round = 0; round < 2; ++round) {
+    const std::string text = random_text(20500, round);
+    send_text(*sender, receiver->address(), text, 1000, 777);
+    EXPECT_EQ(collect(*receiver, 21), cut(text, 1000));
+  }
+}
+
+TEST(UdpSocket, NeverFragmentsAndReportsANarrowPath) {
+  std::thread([] {
+    if (::unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "needs root, for a network namespace";
+    ASSERT_EQ(std::system("ip link set lo up && ip route add local 127.0.0.9 dev lo table local mtu lock 1000"), 0);
+    Settings narrow = on_loopback();
+    narrow.interface = "127.0.0.9";
+    const auto sender = udp::make_provider(on_loopback()), receiver = udp::make_provider(narrow);
+    EXPECT_EQ(sender->path_packet_bytes(receiver->address()), 972u);
+    EXPECT_EQ(sender->path_packet_bytes(sender->address()), 1472u);
+
+    const std::string fits = random_text(972 * 3);
+    send_text(*sender, receiver->address(), random_text(973 * 3), 973);
+    send_text(*sender, receiver->address(), random_text(973), 973);
+    send_text(*sender, receiver->address(), fits, 972);
+    EXPECT_EQ(collect(*receiver, 3), cut(fits, 972));
+  }).join();
+}
+
+}  // namespace
+}  // namespace sennit::test
