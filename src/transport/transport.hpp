@@ -6,7 +6,7 @@
 // and says how much payload fits. So priorities, packing and push-back are decided once, above every transport, at
 // the last moment; and nothing waits in a stream behind data that cannot move.
 //
-// The transport calls its client only from `receive` and `transmit`. The client may call the methods under "Notes"
+// The transport calls its client only from `receive` and `transmit`. The client may leave `TransportNotes`
 // at any time, also from within those calls.
 #pragma once
 
@@ -83,11 +83,10 @@ enum class Moment : std::uint8_t {
   waiting,    ///< It has nothing better to do: hold nothing back.
 };
 
-class Transport {
+/// All that a client says to its transport. Notes are cheap, may be repeated, and are acted on in the next `transmit`.
+class TransportNotes {
  public:
-  virtual ~Transport() = default;
-
-  // Notes. They are cheap, may be repeated, and are acted on in the next `transmit`.
+  virtual ~TransportNotes() = default;
 
   /// The client has records for the peer: open a session if need be, and pull until the backlog is empty.
   virtual void request_send(PeerIndex peer) = 0;
@@ -96,7 +95,10 @@ class Transport {
   virtual void watch(PeerIndex peer) = 0;
   /// End the session. No more of its records are delivered or pulled, and `session_ended` follows with this reason.
   virtual void abort(PeerIndex peer, Errc reason) = 0;
+};
 
+class Transport : public TransportNotes {
+ public:
   // Work. Each call does a bounded slice. Repeat with a fresh time for as long as it returns true.
 
   /// Takes in what has arrived. Returns whether there was anything.
