@@ -24,6 +24,7 @@ class SENNIT_API AddressVector {
   /// Gives the address the lowest free number. An address that is listed already keeps the number it has.
   Peer insert(const Address& address);
   /// Points a number at another address, as when a rank restarts elsewhere. What is pending stays with the old one.
+  /// Refused if the address is listed under another number.
   Status replace(Peer peer, const Address& address);
   /// Frees the number. What is pending goes on, and completes with `kUnlistedPeer`.
   Status remove(Peer peer);

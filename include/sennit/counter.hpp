@@ -28,7 +28,8 @@ class SENNIT_API Counter {
   void set_value(std::uint64_t successes);
   void set_errors(std::uint64_t errors);
 
-  /// Waits until `value() >= threshold`. Returns `timed_out`, or the failure of an operation counted meanwhile.
+  /// Waits until `value() >= threshold`. Returns `timed_out`, or the failure of an operation that was counted
+  /// meanwhile, or earlier and not yet seen by `errors` or `wait`. Errors added by hand show as `canceled`.
   Status wait(std::uint64_t threshold, Duration timeout = kForever);
   /// For epoll: readable from a change until the next `value`, `errors` or `wait`.
   int descriptor();

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <new>
+#include <utility>
+
+#include "sennit/status.hpp"
+
+namespace sennit::fabric {
+
+/// How the public handles reach one another's state.
+struct Access {
+  template <class Handle>
+  static const auto& state(const Handle& handle) {
+    return handle.state_;
+  }
+};
+
+/// Runs a step of set-up, which throws `Error` and nothing else.
+template <class Step>
+decltype(auto) setting_up(Step step) {
+  // Made beforehand: when it is needed, there may be no memory for its text.
+  static const Error out_of_memory(Errc::out_of_resources, "out of memory");
+  try {
+    return step();
+  } catch (const std::bad_alloc&) {
+    throw Error(out_of_memory);
+  }
+}
+
+template <class State, class... Arguments>
+std::shared_ptr<State> make_state(Arguments&&... arguments) {
+  return setting_up([&] { return std::make_shared<State>(std::forward<Arguments>(arguments)...); });
+}
+
+}  // namespace sennit::fabric

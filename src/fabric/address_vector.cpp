@@ -1,0 +1,90 @@
+#include "sennit/address_vector.hpp"
+
+#include "fabric/access.hpp"
+#include "fabric/address_vector_state.hpp"
+
+namespace sennit::fabric {
+
+Peer AddressVectorState::insert(const Address& address) {
+  const PeerIndex index = table_.intern(address);
+  Peer& number = numbers_[index].value;
+  if (number != kUnlistedPeer) return number;
+  const Peer lowest = free_numbers_.empty() ? Peer{numbers_given_} : free_numbers_.top();
+  indexes_[lowest].value = index;
+  if (free_numbers_.empty()) {
+    ++numbers_given_;
+  } else {
+    free_numbers_.pop();
+  }
+  return number = lowest;
+}
+
+Status AddressVectorState::replace(Peer peer, const Address& address) try {
+  const std::optional<PeerIndex> old_index = index_of(peer);
+  if (!old_index) return Errc::unknown_peer;
+  const PeerIndex index = table_.intern(address);
+  Peer& number = numbers_[index].value;
+  if (number != kUnlistedPeer && number != peer) return Errc::invalid_argument;
+  numbers_[*old_index] = {};
+  number = peer;
+  indexes_[peer].value = index;
+  return {};
+} catch (const std::exception&) {
+  return Errc::out_of_resources;
+}
+
+Status AddressVectorState::remove(Peer peer) try {
+  const std::optional<PeerIndex> index = index_of(peer);
+  if (!index) return Errc::unknown_peer;
+  free_numbers_.push(peer);
+  numbers_[*index] = {};
+  indexes_[peer] = {};
+  return {};
+} catch (const std::bad_alloc&) {
+  return Errc::out_of_resources;
+}
+
+}  // namespace sennit::fabric
+
+namespace sennit {
+
+AddressVector::AddressVector(Domain& domain)
+    : state_(fabric::make_state<fabric::AddressVectorState>(fabric::Access::state(domain))) {}
+AddressVector::AddressVector(AddressVector&&) noexcept = default;
+AddressVector& AddressVector::operator=(AddressVector&&) noexcept = default;
+AddressVector::~AddressVector() = default;
+
+Peer AddressVector::insert(const Address& address) {
+  const auto locked = state_->lock();
+  return fabric::setting_up([&] { return state_->insert(address); });
+}
+
+Status AddressVector::replace(Peer peer, const Address& address) {
+  const auto locked = state_->lock();
+  return state_->replace(peer, address);
+}
+
+Status AddressVector::remove(Peer peer) {
+  const auto locked = state_->lock();
+  return state_->remove(peer);
+}
+
+std::optional<Address> AddressVector::address_of(Peer peer) const {
+  const auto locked = state_->lock();
+  const std::optional<PeerIndex> index = state_->index_of(peer);
+  return index ? std::optional(state_->table().address_of(*index)) : std::nullopt;
+}
+
+std::optional<Peer> AddressVector::find(const Address& address) const {
+  const auto locked = state_->lock();
+  const std::optional<PeerIndex> index = state_->table().find(address);
+  const Peer peer = index ? state_->number_of(*index) : kUnlistedPeer;
+  return peer == kUnlistedPeer ? std::nullopt : std::optional(peer);
+}
+
+std::size_t AddressVector::size() const {
+  const auto locked = state_->lock();
+  return state_->size();
+}
+
+}  // namespace sennit

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <queue>
+#include <vector>
+
+#include "fabric/domain_state.hpp"
+#include "transport/peer_table.hpp"
+
+namespace sennit::fabric {
+
+/// The application's numbers for peers, beside the library's own indexes. An address that was removed, or that only
+/// ever sent to us, has an index and no number.
+class AddressVectorState : public InDomain {
+ public:
+  using InDomain::InDomain;
+
+  PeerTable& table() { return table_; }
+
+  Peer insert(const Address& address);
+  Status replace(Peer peer, const Address& address);
+  Status remove(Peer peer);
+  std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
+
+  std::optional<PeerIndex> index_of(Peer peer) const {
+    const Entry<PeerIndex>* entry = indexes_.find(peer);
+    return entry != nullptr && entry->value != kNoIndex ? std::optional(entry->value) : std::nullopt;
+  }
+  /// `kUnlistedPeer` if it has no number.
+  Peer number_of(PeerIndex index) const {
+    const Entry<Peer>* entry = numbers_.find(index);
+    return entry != nullptr ? entry->value : kUnlistedPeer;
+  }
+
+ private:
+  static constexpr PeerIndex kNoIndex{static_cast<std::uint32_t>(kUnlistedPeer)};
+  template <class Id>
+  struct Entry {
+    Id value{static_cast<std::uint32_t>(kUnlistedPeer)};
+  };
+
+  PeerTable table_;
+  ChunkedArray<Entry<PeerIndex>, Peer> indexes_;
+  PerPeer<Entry<Peer>> numbers_;
+  std::uint32_t numbers_given_ = 0;
+  std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,77 @@
+// A lock that costs its usual holder no atomic instruction.
+//
+// An atomic instruction waits for the stores before it, and after a send over shared memory those are on their way to
+// another core. So the first thread to take the lock many times in a row becomes its favourite, for good, and then
+// enters by a plain store and a plain load. Anyone else takes a mutex, withdraws the privilege, and has the kernel
+// order the favourite's two accesses (membarrier). Another streak earns the privilege back. See journal/progress.md.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+
+namespace sennit::fabric {
+
+class BiasedLock {
+ public:
+  BiasedLock();
+
+  void lock() {
+    if (favourite_.load(std::memory_order_relaxed) == __builtin_thread_pointer()) [[likely]] {
+      favourite_inside_.store(1, std::memory_order_relaxed);
+      std::atomic_signal_fence(std::memory_order_seq_cst);
+      if (privileged_.load(std::memory_order_acquire)) [[likely]] {
+        return;
+      }
+      leave_as_favourite();
+    }
+    lock_mutex();
+  }
+
+  void unlock() {
+    if (!mutex_held_) [[likely]] {
+      leave_as_favourite();
+    } else {
+      mutex_held_ = false;
+      mutex_.unlock();
+    }
+  }
+
+  /// For a holder that stays long: if somebody waits, lets one in and then takes the lock again.
+  void let_others_in() {
+    if (contenders_.load(std::memory_order_relaxed) != 0) [[unlikely]] {
+      step_aside();
+    }
+  }
+
+ private:
+  void leave_as_favourite() {
+    favourite_inside_.store(0, std::memory_order_release);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    if (!privileged_.load(std::memory_order_relaxed)) [[unlikely]] {
+      wake_withdrawer();
+    }
+  }
+  void wake_withdrawer();
+  void lock_mutex();
+  void withdraw_privilege();
+  void count_streak();
+  void step_aside();
+
+  std::atomic<void*> favourite_ = nullptr;
+  std::atomic<std::uint32_t> favourite_inside_ = 0;  ///< Also a futex.
+  std::atomic<bool> privileged_ = false;
+  std::atomic<bool> withdrawing_ = false;
+  std::atomic<std::uint32_t> contenders_ = 0;
+  std::atomic<std::uint32_t> turns_ = 0;  ///< How often the lock was taken through the mutex.
+
+  // The holder's.
+  bool mutex_held_ = false;
+  void* last_holder_ = nullptr;
+  std::uint32_t streak_ = 0;
+
+  const bool can_bias_;
+  std::mutex mutex_;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "fabric/fabric_state.hpp"
+#include "fabric/progress.hpp"
+#include "messaging/region_table.hpp"
+
+namespace sennit::fabric {
+
+/// What a domain's objects share. `progress` is also the lock over all of them.
+class DomainState {
+ public:
+  explicit DomainState(std::shared_ptr<FabricState> owner) : fabric(std::move(owner)) {}
+
+  const std::shared_ptr<FabricState> fabric;
+  messaging::RegionTable regions;
+  Progress progress;
+};
+
+/// A base for the state of whatever belongs to a domain, and keeps it alive.
+class InDomain {
+ public:
+  explicit InDomain(std::shared_ptr<DomainState> domain) : domain_(std::move(domain)) {}
+
+  DomainState& domain() const { return *domain_; }
+  Progress& progress() const { return domain_->progress; }
+  std::scoped_lock<Progress> lock() const { return std::scoped_lock(progress()); }
+
+ private:
+  const std::shared_ptr<DomainState> domain_;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,93 @@
+#include "sennit/endpoint.hpp"
+
+#include "fabric/access.hpp"
+#include "fabric/endpoint_state.hpp"
+
+namespace sennit {
+
+using fabric::Access;
+using messaging::Messenger;
+
+Endpoint::Endpoint(Domain& domain, const EndpointOptions& options)
+    : state_(fabric::make_state<fabric::EndpointState>(Access::state(domain), options)) {}
+
+Endpoint::Endpoint(Domain& domain, AddressVector& peers, CompletionQueue& queue, const EndpointOptions& options)
+    : Endpoint(domain, options) {
+  enable(peers, {.send_queue = &queue, .receive_queue = &queue});
+}
+
+void Endpoint::enable(AddressVector& peers, const Bindings& bindings) {
+  fabric::setting_up([&] { state_->enable(Access::state(peers), bindings); });
+}
+
+Endpoint::Endpoint(Endpoint&&) noexcept = default;
+Endpoint& Endpoint::operator=(Endpoint&&) noexcept = default;
+Endpoint::~Endpoint() = default;
+
+Address Endpoint::address() const { return state_->address(); }
+
+Status Endpoint::send(Peer to, Tag tag, Gather data, const SendOptions& options) {
+  return state_->post_to(
+      to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.send(peer, tag, data, options); });
+}
+
+Status Endpoint::inject(Peer to, Tag tag, Gather data, const SendOptions& options) {
+  return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
+    return messenger.send(peer, tag, data, options, messaging::Posting::inject);
+  });
+}
+
+Status Endpoint::flush(Duration timeout) { return state_->flush(timeout); }
+
+Status Endpoint::receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options) {
+  return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
+    return messenger.receive(peer, tag, buffer, options);
+  });
+}
+
+Status Endpoint::peek(Peer from, Tag tag, PeekAction action, const ReceiveOptions& options) {
+  return state_->post_to(
+      from, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.peek(peer, tag, action, options); });
+}
+
+Status Endpoint::receive_claimed(Claim claim, Scatter buffer, const ReceiveOptions& options) {
+  return state_->post(options, [&](Messenger& messenger) { return messenger.receive_claimed(claim, buffer, options); });
+}
+
+Status Endpoint::discard(Claim claim, const ReceiveOptions& options) {
+  return state_->post(options, [&](Messenger& messenger) { return messenger.discard(claim, options); });
+}
+
+bool Endpoint::cancel(void* context) {
+  const auto call = [&](Messenger& messenger) -> Status {
+    return messenger.cancel(context) ? Errc::ok : Errc::no_message;
+  };
+  return state_->post(ReceiveOptions{}, call).ok();
+}
+
+Status Endpoint::read(Peer from, RemoteAddress source, Scatter buffer, const SendOptions& options) {
+  return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
+    return messenger.read(peer, source, buffer, options);
+  });
+}
+
+Status Endpoint::write(Peer to, RemoteAddress target, Gather data, const SendOptions& options) {
+  return state_->post_to(
+      to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.write(peer, target, data, options); });
+}
+
+Status Endpoint::atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) {
+  return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
+    return messenger.atomic(peer, target, atomic, options);
+  });
+}
+
+std::optional<PeerEvent> Endpoint::next_event(Duration timeout) { return state_->next_event(timeout); }
+
+std::optional<std::string> Endpoint::route(Peer peer) { return state_->route(peer); }
+
+Statistics Endpoint::statistics() const { return state_->statistics(); }
+
+CloseReport Endpoint::close(Duration linger) { return state_->close(linger); }
+
+}  // namespace sennit

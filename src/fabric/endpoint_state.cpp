@@ -1,0 +1,59 @@
+#include "fabric/endpoint_state.hpp"
+
+namespace sennit::fabric {
+
+EndpointState::EndpointState(std::shared_ptr<DomainState> owner, const EndpointOptions& options)
+    : InDomain(std::move(owner)), port_(*domain().fabric, options) {}
+
+EndpointState::~EndpointState() { close(kForever); }
+
+void EndpointState::enable(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings) {
+  const auto locked = lock();
+  if (stack_ || closed_unused_) throw Error(Errc::invalid_argument, "the endpoint was enabled or closed before");
+  if (&peers->domain() != &domain()) {
+    throw Error(Errc::invalid_argument, "an endpoint's address vector must belong to its own domain");
+  }
+  stack_.emplace(port_, std::move(peers), bindings, statistics_);
+  progress().posted();
+}
+
+Status EndpointState::flush(Duration timeout) {
+  const auto locked = lock();
+  if (health() != Errc::ok) return health();
+  messaging::Messenger& messenger = stack_->messenger();
+  const std::uint64_t mark = messenger.flush_mark();
+  const auto flushed = [&] { return messenger.flushed(mark); };
+  if (messenger.take_transmit_due()) progress().posted();
+  return flushed() || progress().wait(flushed, timeout) ? messenger.take_inject_failure() : Errc::timed_out;
+}
+
+std::optional<PeerEvent> EndpointState::next_event(Duration timeout) {
+  const auto locked = lock();
+  if (!stack_) return std::nullopt;
+  const auto over = [this] { return stack_->reporter().has_event() || health() != Errc::ok; };
+  if (!over()) progress().wait(over, timeout);
+  return stack_->reporter().take_event();
+}
+
+std::optional<std::string> EndpointState::route(Peer peer) {
+  const auto locked = lock();
+  const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().index_of(peer) : std::nullopt;
+  const Route route = index ? stack_->router().route_of(*index) : Route::none;
+  if (route == Route::none) return std::nullopt;
+  return route == Route::shm ? std::string(kShmName) : port_.provider_name();
+}
+
+Statistics EndpointState::statistics() const {
+  const auto locked = lock();
+  return statistics_;
+}
+
+CloseReport EndpointState::close(Duration linger) {
+  const auto locked = lock();
+  if (stack_) return stack_->close(linger);
+  closed_unused_ = true;
+  port_.release();
+  return {};
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+
+#include "fabric/access.hpp"
+#include "fabric/counter_state.hpp"
+#include "fabric/port.hpp"
+#include "fabric/stack.hpp"
+#include "sennit/counter.hpp"
+
+namespace sennit::fabric {
+
+/// An endpoint through its life: bound, enabled, closed. Each method takes the domain's lock.
+class EndpointState : public InDomain {
+ public:
+  EndpointState(std::shared_ptr<DomainState> owner, const EndpointOptions& options);
+  ~EndpointState();
+
+  void enable(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
+  const Address& address() const { return port_.address(); }
+
+  /// Runs `call(messenger)`, which returns a `Status`, and then sends what that has queued.
+  template <class Options, class Call>
+  Status post(const Options& options, Call call) {
+    const auto locked = lock();
+    if (const Errc refusal = refusal_of(options.counter); refusal != Errc::ok) [[unlikely]] {
+      return refusal;
+    }
+    const Status status = call(stack_->messenger());
+    if (stack_->messenger().take_transmit_due()) progress().posted(more_follows(options));
+    if (status == Errc::try_again) [[unlikely]] {
+      progress().poll([] { return false; });  // Or a caller who only injects would wait for the helper.
+    }
+    return status;
+  }
+
+  /// As `post`, for `call(messenger, index)`.
+  template <class Options, class Call>
+  Status post_to(Peer peer, const Options& options, Call call) {
+    return post(options, [&](messaging::Messenger& messenger) -> Status {
+      if (std::is_same_v<Options, ReceiveOptions> && peer == kAnyPeer) return call(messenger, messaging::kAnySource);
+      const std::optional<PeerIndex> index = stack_->peers().index_of(peer);
+      if (!index) return Errc::unknown_peer;
+      return stack_->router().admits(*index) ? call(messenger, *index) : Errc::no_route;
+    });
+  }
+
+  Status flush(Duration timeout);
+  std::optional<PeerEvent> next_event(Duration timeout);
+  std::optional<std::string> route(Peer peer);
+  Statistics statistics() const;
+  CloseReport close(Duration linger);
+
+ private:
+  static bool more_follows(const SendOptions& options) { return options.more; }
+  static bool more_follows(const ReceiveOptions& /*options*/) { return false; }
+
+  Errc health() const {
+    if (stack_) return stack_->health();
+    return closed_unused_ ? Errc::closed : Errc::invalid_argument;
+  }
+  Errc refusal_of(const Counter* counter) const {
+    return counter != nullptr && &Access::state(*counter)->domain() != &domain() ? Errc::invalid_argument : health();
+  }
+
+  Port port_;
+  Statistics statistics_;
+  std::optional<Stack> stack_;
+  bool closed_unused_ = false;
+};
+
+}  // namespace sennit::fabric

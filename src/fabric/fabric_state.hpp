@@ -1,0 +1,51 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/secret.hpp"
+#include "sennit/fabric.hpp"
+
+namespace sennit::fabric {
+
+inline constexpr std::string_view kShmName = "shm";
+
+struct NamedFactory {
+  std::string name;
+  ProviderFactory open;
+};
+
+/// What `Settings::providers` comes to on this machine. At least one of the two is set.
+struct Selection {
+  bool shm = false;
+  std::optional<NamedFactory> datagrams;
+};
+
+/// The settings, the job's key and the providers that have names.
+class FabricState {
+ public:
+  explicit FabricState(Settings settings);
+
+  const Settings& settings() const { return settings_; }
+  const Secret& key() const { return key_; }
+
+  void add_provider(NamedFactory factory);
+  /// Throws `Error` if the settings name an unknown provider, or only ones that cannot work.
+  Selection select() const;
+  std::vector<ProviderInfo> survey() const;
+
+ private:
+  std::vector<NamedFactory> factories() const;
+  bool wants(std::string_view name) const;
+  ProviderInfo judge(std::string name, std::optional<std::string> obstacle) const;
+
+  const Settings settings_;
+  const std::vector<std::string> wanted_;
+  const Secret key_;
+  mutable std::mutex mutex_;
+  std::vector<NamedFactory> factories_;
+};
+
+}  // namespace sennit::fabric

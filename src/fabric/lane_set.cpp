@@ -1,0 +1,174 @@
+#include "fabric/lane_set.hpp"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/clock.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+using namespace std::chrono_literals;
+
+// See journal/progress.md for these.
+constexpr Duration kQuietAfter = 2ms;        // A costly lane counts as busy this long after its last traffic,
+constexpr Duration kCheapQuietAfter = 50us;  // and a cheap one this long.
+constexpr Duration kFullPassInterval = 20us;
+constexpr std::size_t kMostLanesAlwaysAwake = 8;
+constexpr int kMostWakesPerPass = 64;
+
+}  // namespace
+
+bool Watchlist::sleep_until(Time deadline) {
+  const timespec timeout = to_timespec(std::max(deadline - now(), Duration::zero()));
+  ppoll(entries_.data(), size_, deadline == kNever ? nullptr : &timeout, nullptr);
+  return entries_[0].revents != 0;
+}
+
+Lane::Lane(LaneSet& set, Transport& transport, Cost cost, OnFailure on_failure)
+    : set_(set),
+      transport_(transport),
+      on_failure_(std::move(on_failure)),
+      descriptor_(transport.wait_descriptor()),
+      cost_(cost) {
+  if (set.awake_.capacity() <= set.by_descriptor_.size()) set.awake_.reserve(2 * set.by_descriptor_.size() + 1);
+  set.by_descriptor_[descriptor_] = this;
+  noted();
+}
+
+Lane::~Lane() {
+  noted();
+  set_.by_descriptor_.erase(descriptor_);
+  std::erase(set_.awake_, this);
+}
+
+LaneSet::LaneSet() : epoll_(own_or_throw(epoll_create1(EPOLL_CLOEXEC), "make an epoll descriptor")) {}
+
+// A transport that throws has stopped halfway, so its endpoint is given up. The domain's others go on.
+template <class Visit>
+void LaneSet::for_each_awake(Visit visit) {
+  for (std::size_t at = 0; at < awake_.size(); ++at) {
+    Errc failure = Errc::out_of_resources;
+    try {
+      visit(*awake_[at]);
+      continue;
+    } catch (const std::bad_alloc&) {
+    } catch (const Error& error) {
+      failure = error.code();
+    } catch (const std::exception&) {
+      failure = Errc::system;
+    }
+    const Lane::OnFailure on_failure = awake_[at]->on_failure_;
+    on_failure(failure);
+    at = ~std::size_t{0};  // The list has changed: start again.
+  }
+}
+
+bool LaneSet::receive(Time now) {
+  const bool full_pass = now >= next_full_pass_ || now > busy_until_;
+  if (full_pass) {
+    next_full_pass_ = now + kFullPassInterval;
+    if (awake_.size() > kMostLanesAlwaysAwake) let_doze(now, kCheapQuietAfter);
+    if (awake_.size() < by_descriptor_.size()) wake_the_called(now);
+  }
+  bool traffic = false;
+  for_each_awake([&](Lane& lane) {
+    const bool cheap = lane.cost_ == Lane::Cost::memory;
+    lane.polled_ = cheap || full_pass || now < lane.last_traffic_ + kQuietAfter;
+    if (!lane.polled_ || !lane.transport_.receive(now)) return;
+    traffic = true;
+    lane.last_traffic_ = now;
+    busy_until_ = std::max(busy_until_, now + (cheap ? kCheapQuietAfter : kQuietAfter));
+  });
+  return traffic;
+}
+
+bool LaneSet::transmit(Time now, Moment moment) {
+  bool more = false;
+  for_each_awake([&](Lane& lane) {
+    if (!std::exchange(lane.noted_, false) && !lane.polled_) return;
+    // Datagrams carry timestamps, and taking in a batch of them takes a while.
+    if (lane.cost_ == Lane::Cost::system_call && lane.last_traffic_ >= clock_) now = read_clock();
+    lane.polled_ = true;
+    if (!lane.transport_.transmit(now, moment)) return;
+    more = lane.noted_ = true;
+  });
+  return more;
+}
+
+bool LaneSet::transmit_posted() {
+  bool left = false;
+  for_each_awake([&](Lane& lane) {
+    if (!std::exchange(lane.noted_, false)) return;
+    const bool cheap = lane.cost_ == Lane::Cost::memory;
+    const Time now = cheap ? recent_time() : read_clock();
+    if (!cheap) lane.last_traffic_ = now;  // An answer is on its way.
+    left |= lane.transport_.transmit(now, Moment::posting) || lane.transport_.next_deadline() <= now;
+  });
+  return left;
+}
+
+bool LaneSet::holding_back(Time now) const {
+  return std::ranges::any_of(awake_,
+                             [&](Lane* lane) { return lane->polled_ && lane->transport_.next_deadline() <= now; });
+}
+
+std::optional<Time> LaneSet::prepare_to_sleep(Time now, Watchlist& watched) {
+  next_full_pass_ = now;
+  if (awake_.size() > kMostLanesAlwaysAwake) let_doze(now, Duration::zero());
+  // Left awake are only those with work to do, or that epoll had no room for.
+  if (awake_.size() + 2 > Watchlist::kCapacity) return std::nullopt;
+  bool ready = true;
+  Time deadline = alarms_.next_deadline();
+  for_each_awake([&](Lane& lane) {
+    deadline = std::min(deadline, lane.transport_.next_deadline());
+    ready = ready && !lane.noted_ && deadline > now && lane.transport_.prepare_to_sleep();
+  });
+  if (!ready) return std::nullopt;
+  if (awake_.size() < by_descriptor_.size()) watched.add(epoll_.get());
+  for (const Lane* lane : awake_) watched.add(lane->descriptor_);
+  return deadline;
+}
+
+Time LaneSet::read_clock() { return clock_ = sennit::now(); }
+
+Time LaneSet::recent_time() { return coarse_now() > clock_ ? read_clock() : clock_; }
+
+void LaneSet::wake(Lane& lane) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, lane.descriptor_, nullptr);
+  awake_.push_back(&lane);
+  lane.awake_ = true;
+}
+
+void LaneSet::wake_the_called(Time now) {
+  const auto call = [&](int descriptor) {
+    const auto found = by_descriptor_.find(descriptor);
+    if (found == by_descriptor_.end()) return;
+    if (found->second->alarm_ <= now) found->second->alarm_ = kNever;
+    found->second->noted();
+  };
+  std::array<epoll_event, kMostWakesPerPass> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  for (int i = 0; i < count; ++i) call(events[i].data.fd);
+  for (int i = 0; i < kMostWakesPerPass; ++i) {
+    const auto due = alarms_.pop_due(now);
+    if (!due) break;
+    call(*due);
+  }
+}
+
+void LaneSet::let_doze(Time now, Duration quiet_for) {
+  for_each_awake([&](Lane& lane) {
+    if (lane.noted_ || now < lane.last_traffic_ + quiet_for) return;
+    const Time deadline = lane.transport_.next_deadline();
+    if (deadline <= now || !lane.transport_.prepare_to_sleep()) return;
+    if (deadline < lane.alarm_) alarms_.schedule(lane.alarm_ = deadline, lane.descriptor_);
+    epoll_event interest{.events = EPOLLIN, .data = {.fd = lane.descriptor_}};
+    if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, lane.descriptor_, &interest) == 0) lane.awake_ = lane.polled_ = false;
+  });
+  std::erase_if(awake_, [](Lane* lane) { return !lane->awake_; });
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,126 @@
+// The transports of a domain's endpoints, each of them a lane, and which of them a pass looks at.
+//
+// A few lanes all stay awake, and every pass polls them. The exception is a lane whose polling costs a system call:
+// while it is quiet and another lane is busy, it is polled only now and then. Where there are many lanes, the quiet
+// ones doze: their descriptors and deadlines are watched together, at one system call for all. Only those are in
+// the epoll set, because a socket pays for being in one with every packet.
+#pragma once
+
+#include <poll.h>
+
+#include <array>
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "base/file_descriptor.hpp"
+#include "base/timer_heap.hpp"
+#include "transport/transport.hpp"
+
+namespace sennit::fabric {
+
+class LaneSet;
+
+/// The descriptors of one sleep.
+class Watchlist {
+ public:
+  static constexpr std::size_t kCapacity = 32;
+
+  explicit Watchlist(int first) { add(first); }
+  void add(int descriptor) { entries_[size_++] = {descriptor, POLLIN, 0}; }
+  /// Returns whether the first is readable.
+  bool sleep_until(Time deadline);
+
+ private:
+  std::array<pollfd, kCapacity> entries_{};
+  std::size_t size_ = 0;
+};
+
+/// A transport's membership in a `LaneSet`.
+class Lane {
+ public:
+  enum class Cost : std::uint8_t { memory, system_call };
+  /// Called when the transport or its client has thrown. It must destroy the lane.
+  using OnFailure = std::function<void(Errc)>;
+
+  Lane(LaneSet& set, Transport& transport, Cost cost, OnFailure on_failure);
+  Lane(const Lane&) = delete;
+  Lane& operator=(const Lane&) = delete;
+  ~Lane();
+
+  Transport& transport() const { return transport_; }
+  /// The transport, for whoever leaves it something to do: it is run at the next opportunity.
+  inline Transport& noted();
+
+ private:
+  friend LaneSet;
+
+  LaneSet& set_;
+  Transport& transport_;
+  const OnFailure on_failure_;
+  const int descriptor_;
+  const Cost cost_;
+  bool awake_ = false;
+  bool noted_ = false;
+  bool polled_ = false;  ///< In this pass.
+  Time last_traffic_{};
+  Time alarm_ = kNever;  ///< Its earliest entry among the set's alarms.
+};
+
+class LaneSet {
+ public:
+  LaneSet();
+
+  /// Takes in what has arrived, and returns whether there was anything.
+  bool receive(Time now);
+  /// Runs the lanes that the last `receive` polled and those with notes. Returns whether more could be sent at once.
+  bool transmit(Time now, Moment moment);
+  /// Runs only the lanes with notes. Returns whether anything is left for later.
+  bool transmit_posted();
+  /// Whether a lane that the last `transmit` ran wants another at once.
+  bool holding_back(Time now) const;
+
+  /// Adds the descriptors to sleep on, and returns when the next pass is due if they stay silent. Returns nothing if
+  /// it is due now.
+  std::optional<Time> prepare_to_sleep(Time now, Watchlist& watched);
+
+  /// Calls `visit(transport)` for every lane, dozing or not.
+  template <class Visit>
+  void for_each_transport(Visit visit) const {
+    for (const auto& [descriptor, lane] : by_descriptor_) visit(lane->transport());
+  }
+
+  /// A fresh reading of the clock.
+  Time read_clock();
+  /// The last reading, unless that is more than a few milliseconds old. It is several times cheaper.
+  Time recent_time();
+
+ private:
+  friend Lane;
+
+  void wake(Lane& lane);
+  void wake_the_called(Time now);
+  void let_doze(Time now, Duration quiet_for);
+  template <class Visit>
+  void for_each_awake(Visit visit);
+
+  FileDescriptor epoll_;
+  std::unordered_map<int, Lane*> by_descriptor_;
+  std::vector<Lane*> awake_;  ///< With room for all, so that waking never allocates.
+  TimerHeap<int> alarms_;     ///< The descriptors of dozing lanes, by deadline.
+  Time clock_{};
+  Time busy_until_{};  ///< Until then, some lane counts as busy.
+  Time next_full_pass_{};
+};
+
+Transport& Lane::noted() {
+  noted_ = true;
+  if (!awake_) [[unlikely]] {
+    set_.wake(*this);
+  }
+  return transport_;
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,28 @@
+#include "fabric/port.hpp"
+
+#include "base/byte_order.hpp"
+#include "providers/loss/injected_loss.hpp"
+
+namespace sennit::fabric {
+
+Port::Port(const FabricState& fabric, const EndpointOptions& options)
+    : selection_(fabric.select()), settings_(fabric.settings()) {
+  if (options.address) {
+    settings_.interface = udp::host_text(*options.address);
+    settings_.port = options.address->port;
+  }
+  if (!selection_.datagrams) {
+    address_ = placeholder_.emplace(settings_).address();
+    return;
+  }
+  const auto seed = load<std::uint64_t>(Secret::generate().bytes().data());
+  provider_ = with_injected_loss(selection_.datagrams->open(settings_), settings_.inject_loss, seed);
+  address_ = provider_->address();
+}
+
+void Port::release() {
+  provider_.reset();
+  placeholder_.reset();
+}
+
+}  // namespace sennit::fabric

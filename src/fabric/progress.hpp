@@ -1,0 +1,99 @@
+// Who runs a domain's transports, and when. docs/progress.md has the whole picture.
+//
+// The caller's thread does, while it is in the library. Of the threads that wait, one is the driver: it spins, then
+// sleeps on the transports' own descriptors. The others follow: each sleeps until what it waits for has come, or the
+// driver has left. With no caller about, the helper thread stands in.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <optional>
+
+#include "base/intrusive_list.hpp"
+#include "fabric/biased_lock.hpp"
+#include "fabric/helper_thread.hpp"
+#include "fabric/lane_set.hpp"
+#include "fabric/ready_flag.hpp"
+#include "fabric/spin_policy.hpp"
+#include "fabric/takeover_timer.hpp"
+
+namespace sennit::fabric {
+
+/// A borrowed predicate: whether a caller has what it came for. It is asked under the lock, by any thread.
+class Goal {
+ public:
+  template <class Predicate>
+  Goal(const Predicate& predicate)
+      : predicate_(&predicate), ask_([](const void* self) { return (*static_cast<const Predicate*>(self))(); }) {}
+
+  bool met() const { return ask_(predicate_); }
+
+ private:
+  const void* predicate_;
+  bool (*ask_)(const void*);
+};
+
+/// Also the domain's lock, which all else here needs. Unlocking wakes the waiters whose goals were met meanwhile.
+class Progress {
+ public:
+  Progress();
+  ~Progress();
+
+  void lock() { lock_.lock(); }
+  void unlock() {
+    if (driver_ != nullptr || !followers_.empty()) [[unlikely]] {
+      rouse_waiters();
+    }
+    lock_.unlock();
+  }
+
+  LaneSet& lanes() { return lanes_; }
+
+  /// After lanes were left notes. With `more`, they may wait for the next call.
+  void posted(bool more = false);
+  /// A bounded slice of work. Once the goal is met, what a reply could carry is held back for one.
+  void poll(Goal goal);
+  /// Makes progress until the goal is met, and returns whether it was in time.
+  bool wait(Goal goal, Duration timeout);
+  /// The caller is about to sleep elsewhere.
+  void hand_over();
+  /// Before a lane goes. A thread that sleeps on a socket keeps its port bound, even once it is closed.
+  void recall_watchers();
+
+ private:
+  struct Follower {
+    Goal goal;
+    std::condition_variable_any turn{};
+    ListHook<Follower> hook{};
+  };
+  struct Pass {
+    bool busy;       ///< Something arrived, or more can be sent.
+    bool satisfied;  ///< The goal is met.
+  };
+
+  Pass pass(Time now, Goal goal);
+  void leave(Time now, bool with_results);
+  bool drive(Goal goal, Time& now, Time deadline);
+  void sleep_as_driver(Time now, Time deadline);
+  void follow(Goal goal, Time deadline);
+  void rouse_waiters();
+  void run_helper();
+  bool stand_in(Watchlist& watched);
+
+  BiasedLock lock_;
+  LaneSet lanes_;
+  TakeoverTimer takeover_;
+  SpinPolicy spin_;
+
+  const Goal* driver_ = nullptr;  ///< The driver's goal, while there is a driver.
+  bool driver_asleep_ = false;
+  bool lanes_stirred_ = false;  ///< They were run since the driver prepared its sleep, which may have undone that.
+  ReadyFlag driver_bell_;
+  IntrusiveList<Follower, &Follower::hook> followers_;
+
+  std::atomic<int> watchers_ = 0;  ///< Threads that sleep on the lanes' descriptors.
+  bool stopping_ = false;
+  std::optional<HelperThread> helper_;
+};
+
+}  // namespace sennit::fabric

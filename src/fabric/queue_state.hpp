@@ -1,0 +1,45 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "fabric/domain_state.hpp"
+#include "fabric/ready_flag.hpp"
+#include "sennit/completion.hpp"
+
+namespace sennit::fabric {
+
+/// A completion queue's entries. Its callers hold the domain's lock.
+class QueueState : public InDomain {
+ public:
+  using InDomain::InDomain;
+
+  void push(const Completion& completion) noexcept {
+    if (entries_.size() == entries_.capacity() && !make_room()) [[unlikely]] {
+      ++lost_;
+    } else {
+      entries_.push_back(completion);
+    }
+    ready_.raise();
+  }
+
+  std::size_t poll(std::span<Completion> out);
+  std::size_t wait(std::span<Completion> out, Duration timeout);
+  void interrupt();
+  int descriptor() { return ready_.descriptor(); }
+  std::size_t size() const { return entries_.size() - first_ + lost_; }
+
+ private:
+  bool make_room() noexcept;
+  std::size_t take(std::span<Completion> out);
+
+  std::vector<Completion> entries_;  ///< Not a ring: a queue that keeps up then stays in the same few cache lines.
+  std::size_t first_ = 0;
+  std::size_t lost_ = 0;  ///< Completions that there was no memory for. Each is reported as a bare failure.
+  ReadyFlag ready_;
+  std::uint32_t waiters_ = 0;
+  std::uint32_t interrupts_ = 0;
+  bool interrupt_next_ = false;
+};
+
+}  // namespace sennit::fabric

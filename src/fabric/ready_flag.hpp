@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/eventfd.h>
+
+#include "base/file_descriptor.hpp"
+
+namespace sennit::fabric {
+
+/// A boolean that can be slept on: its descriptor is readable while it is raised. Until somebody asks for the
+/// descriptor there is none, and changes cost no system call.
+class ReadyFlag {
+ public:
+  void raise() {
+    if (!std::exchange(raised_, true) && event_) eventfd_write(event_.get(), 1);
+  }
+
+  void lower() {
+    eventfd_t count = 0;
+    if (std::exchange(raised_, false) && event_) eventfd_read(event_.get(), &count);
+  }
+
+  int descriptor() {
+    if (!event_)
+      event_ = own_or_throw(eventfd(raised_ ? 1 : 0, EFD_CLOEXEC | EFD_NONBLOCK), "make an event descriptor");
+    return event_.get();
+  }
+
+ private:
+  FileDescriptor event_;
+  bool raised_ = false;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,70 @@
+#include "fabric/reporter.hpp"
+
+#include "fabric/access.hpp"
+#include "sennit/counter.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+// An application need not read events, so the oldest make way. This holds one for each peer of the largest job.
+constexpr std::size_t kMostEvents = 1 << 17;
+
+template <class Handle>
+auto bound(const Handle* handle, const DomainState& domain) -> std::remove_cvref_t<decltype(Access::state(*handle))> {
+  if (handle == nullptr) return nullptr;
+  if (&Access::state(*handle)->domain() != &domain) {
+    throw Error(Errc::invalid_argument, "an endpoint's queues and counters must belong to its own domain");
+  }
+  return Access::state(*handle);
+}
+
+bool is_outgoing(Operation operation) {
+  return operation == Operation::send || operation == Operation::read || operation == Operation::write ||
+         operation == Operation::atomic;
+}
+
+}  // namespace
+
+Reporter::Reporter(AddressVectorState& peers, const Bindings& bindings)
+    : peers_(peers),
+      send_queue_(bound(bindings.send_queue, peers.domain())),
+      receive_queue_(bound(bindings.receive_queue, peers.domain())),
+      remote_reads_(bound(bindings.remote_reads, peers.domain())),
+      remote_writes_(bound(bindings.remote_writes, peers.domain())) {}
+
+void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
+  if (completion.status == Errc::canceled) completion.status = {cancel_cause_, completion.status.outcome()};
+  if (counter != nullptr) Access::state(*counter)->count(completion.status);
+  QueueState* queue = is_outgoing(completion.operation) ? send_queue_.get() : receive_queue_.get();
+  if (!enqueue || queue == nullptr) return;
+  if (peer != messaging::kAnySource) {
+    completion.peer = peers_.number_of(peer);
+    if (completion.peer == kUnlistedPeer || !completion.status.ok())
+      completion.address = peers_.table().address_of(peer);
+  }
+  queue->push(completion);
+}
+
+void Reporter::accessed(messaging::RemoteAccess access, Counter* region_counter) {
+  CounterState* counter = access == messaging::RemoteAccess::read ? remote_reads_.get() : remote_writes_.get();
+  if (counter != nullptr) counter->count({});
+  if (region_counter != nullptr) Access::state(*region_counter)->count({});
+}
+
+void Reporter::peer_changed(PeerEvent& event, PeerIndex peer) try {
+  event.peer = peers_.number_of(peer);
+  event.address = peers_.table().address_of(peer);
+  if (events_.size() == kMostEvents) events_.pop_front();
+  events_.push_back(event);
+} catch (const std::bad_alloc&) {
+  // The operations that failed with the peer have told the same story.
+}
+
+std::optional<PeerEvent> Reporter::take_event() {
+  if (events_.empty()) return std::nullopt;
+  const PeerEvent event = events_.front();
+  events_.pop_front();
+  return event;
+}
+
+}  // namespace sennit::fabric

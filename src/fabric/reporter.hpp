@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "fabric/address_vector_state.hpp"
+#include "fabric/counter_state.hpp"
+#include "fabric/queue_state.hpp"
+#include "messaging/sink.hpp"
+#include "sennit/endpoint.hpp"
+
+namespace sennit::fabric {
+
+/// Takes what a messenger reports to the endpoint's queues, counters and events, naming peers as the application does.
+class Reporter final : public messaging::Sink {
+ public:
+  /// Throws `Error` if something belongs to another domain than `peers`.
+  Reporter(AddressVectorState& peers, const Bindings& bindings);
+
+  void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) override;
+  void accessed(messaging::RemoteAccess access, Counter* region_counter) override;
+  void peer_changed(PeerEvent& event, PeerIndex peer) override;
+
+  /// From now on, what would end as `canceled` ends with this.
+  void blame(Errc cause) { cancel_cause_ = cause; }
+
+  bool has_event() const { return !events_.empty(); }
+  std::optional<PeerEvent> take_event();
+
+ private:
+  AddressVectorState& peers_;
+  const std::shared_ptr<QueueState> send_queue_, receive_queue_;
+  const std::shared_ptr<CounterState> remote_reads_, remote_writes_;
+  std::deque<PeerEvent> events_;
+  Errc cancel_cause_ = Errc::canceled;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,101 @@
+#include "fabric/router.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+constexpr std::uint8_t bit(Route route) { return static_cast<std::uint8_t>(route); }
+
+}  // namespace
+
+Router::Router(TransportClient& client, const PeerTable& peers, const Address& self)
+    : client_(client),
+      peers_(peers),
+      ipv4_(self.is_ipv4()),
+      gates_{Gate(*this, Route::shm), Gate(*this, Route::datagram)} {}
+
+void Router::attach(Lane* shm_lane, shm::LocalTransport* locator, Lane* datagram_lane) {
+  shm_lane_ = shm_lane;
+  locator_ = locator;
+  datagram_lane_ = datagram_lane;
+}
+
+Route Router::route_of(PeerIndex peer) const {
+  if (const Record* record = records_.find(peer); record && record->route != Route::none) return record->route;
+  const shm::Presence presence = locator_ != nullptr ? locator_->locate(peer) : shm::Presence::absent;
+  if (presence == shm::Presence::ours) return Route::shm;
+  if (datagrams_reach(peer)) return Route::datagram;
+  return presence == shm::Presence::foreign ? Route::shm : Route::none;
+}
+
+// A note cannot be refused. Without a route it goes to a transport that will end the attempt with an error.
+Route Router::choose(PeerIndex peer) const {
+  const Route route = route_of(peer);
+  if (route != Route::none) return route;
+  return shm_lane_ != nullptr ? Route::shm : Route::datagram;
+}
+
+bool Router::datagrams_reach(PeerIndex peer) const {
+  return datagram_lane_ != nullptr && peers_.address_of(peer).is_ipv4() == ipv4_;
+}
+
+bool Router::is_local(PeerIndex peer) const {
+  return locator_ != nullptr && locator_->locate(peer) == shm::Presence::ours;
+}
+
+void Router::abort(PeerIndex peer, Errc reason) {
+  if (const Route route = records_[peer].route; route != Route::none) lane_of(route).noted().abort(peer, reason);
+}
+
+void Router::opened(PeerIndex peer, Route route, bool new_life) {
+  Record& record = records_[peer];
+  record.dismissed &= ~bit(route);
+  if (route == Route::datagram && is_local(peer)) {
+    dismiss(peer, Route::datagram);
+    if (record.route == Route::shm) return;
+    record.route = Route::shm;
+    watch(peer);  // Even with nothing pending: the peer may be unable to start a session there itself.
+    return repeat_notes(peer);
+  }
+  if (record.route != route && record.open != 0) {
+    // A connection may wait in shared memory long after its maker has died.
+    if (route == Route::shm && !is_local(peer)) return dismiss(peer, Route::shm);
+    dismiss(peer, record.route);
+    record.route = route;
+    client_.session_ended(peer, Errc::peer_restarted);
+  } else if (record.route != route && record.route != Route::none) {
+    dismiss(peer, record.route);
+  }
+  new_life |= record.last_opened != Route::none && record.last_opened != route;
+  record.route = record.last_opened = route;
+  record.open = 1;
+  client_.session_opened(peer, new_life);
+  repeat_notes(peer);
+}
+
+void Router::ended(PeerIndex peer, Route route, Errc reason) {
+  Record& record = records_[peer];
+  const bool our_doing = (record.dismissed & bit(route)) != 0;
+  record.dismissed &= ~bit(route);
+  if (record.route != route) return;
+  if (our_doing) return repeat_notes(peer);  // They were meant for a new session, and went with the old.
+  record.route = Route::none;
+  const bool refused_for_shm = record.open == 0 && route == Route::datagram && reason == Errc::session_reset;
+  if (refused_for_shm && is_local(peer)) return repeat_notes(peer);
+  record.open = 0;
+  client_.session_ended(peer, reason);
+}
+
+void Router::dismiss(PeerIndex peer, Route route) {
+  records_[peer].dismissed |= bit(route);
+  lane_of(route).noted().abort(peer, Errc::session_reset);
+}
+
+void Router::repeat_notes(PeerIndex peer) {
+  if (client_.backlog(peer).bytes != 0) {
+    request_send(peer);
+  } else if (client_.waiting_on(peer)) {
+    watch(peer);
+  }
+}
+
+}  // namespace sennit::fabric

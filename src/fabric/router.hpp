@@ -1,0 +1,114 @@
+// One messenger above two transports: which of them serves each peer.
+//
+// A peer has one route at a time, chosen when it is first needed and again after each session. Shared memory wins if
+// the peer listens there. Only the route's session, or attempt at one, is visible to the client; the other transport's
+// is dismissed unheard.
+//
+// Two endpoints of one machine may still start on different routes, when one was not yet listening as the other
+// chose. If both sessions opened, one would have to fail with data in it. So a datagram session is refused, by both
+// sides and before it carries anything, whenever the peer can be reached through shared memory. If sessions meet all
+// the same, the older is of a life that has ended. See journal/routes.md.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "fabric/lane_set.hpp"
+#include "providers/shm/shm_transport.hpp"
+
+namespace sennit::fabric {
+
+enum class Route : std::uint8_t { none, shm, datagram };
+
+class Router final : public TransportNotes {
+ public:
+  Router(TransportClient& client, const PeerTable& peers, const Address& self);
+
+  /// What the transport of a route is to call.
+  TransportClient& gate(Route route) { return gates_[route == Route::datagram ? 1 : 0]; }
+  /// Either may be null.
+  void attach(Lane* shm_lane, shm::LocalTransport* locator, Lane* datagram_lane);
+
+  /// The route in use, or that a session would take now.
+  Route route_of(PeerIndex peer) const;
+  /// Whether to accept an operation. A peer that we have met always is: its absence is a failure, not a lack of route.
+  bool admits(PeerIndex peer) const {
+    const Record* record = records_.find(peer);
+    return (record != nullptr && (record->route != Route::none || record->last_opened != Route::none)) ||
+           datagrams_reach(peer) || route_of(peer) != Route::none;
+  }
+
+  void request_send(PeerIndex peer) override { lane_for(peer).noted().request_send(peer); }
+  void watch(PeerIndex peer) override { lane_for(peer).noted().watch(peer); }
+  void abort(PeerIndex peer, Errc reason) override;
+
+ private:
+  struct Record {
+    Route route : 2 = Route::none;
+    Route last_opened : 2 = Route::none;
+    std::uint8_t open : 1 = 0;
+    std::uint8_t dismissed : 2 = 0;  ///< The routes, as bits, whose next `session_ended` we caused ourselves.
+  };
+  static_assert(sizeof(Record) == 1);
+
+  /// Lets a transport reach the client only about the peers that it serves.
+  class Gate final : public TransportClient {
+   public:
+    Gate(Router& router, Route route) : router_(router), client_(router.client_), route_(route) {}
+
+    Backlog backlog(PeerIndex peer) const override { return serves(peer) ? client_.backlog(peer) : Backlog{}; }
+    bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) override {
+      return serves(peer) && client_.next_record(peer, payload_room, record);
+    }
+    void released(std::uint64_t loan) override { client_.released(loan); }
+    void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) override {
+      if (serves(peer)) client_.record_arrived(peer, header, payload_size, first);
+    }
+    Landing landing(PeerIndex peer) override {
+      return serves(peer) ? client_.landing(peer) : Landing{.size = kMaxRecordPayload};
+    }
+    void landed(PeerIndex peer, std::size_t size) override {
+      if (serves(peer)) client_.landed(peer, size);
+    }
+    bool waiting_on(PeerIndex peer) const override { return serves(peer) && client_.waiting_on(peer); }
+    void session_opened(PeerIndex peer, bool new_life) override { router_.opened(peer, route_, new_life); }
+    void session_ended(PeerIndex peer, Errc reason) override { router_.ended(peer, route_, reason); }
+
+   private:
+    bool serves(PeerIndex peer) const {
+      const Record* record = router_.records_.find(peer);
+      return record != nullptr && record->route == route_;
+    }
+
+    Router& router_;
+    TransportClient& client_;
+    const Route route_;
+  };
+
+  Lane& lane_of(Route route) const { return route == Route::shm ? *shm_lane_ : *datagram_lane_; }
+  Lane& lane_for(PeerIndex peer) {
+    Record& record = records_[peer];
+    if (record.route == Route::none) [[unlikely]] {
+      record.route = choose(peer);
+    }
+    return lane_of(record.route);
+  }
+  Route choose(PeerIndex peer) const;
+  bool datagrams_reach(PeerIndex peer) const;
+  bool is_local(PeerIndex peer) const;
+  void opened(PeerIndex peer, Route route, bool new_life);
+  void ended(PeerIndex peer, Route route, Errc reason);
+  void dismiss(PeerIndex peer, Route route);
+  void repeat_notes(PeerIndex peer);
+
+  TransportClient& client_;
+  const PeerTable& peers_;
+  const bool ipv4_;
+  Lane* shm_lane_ = nullptr;
+  Lane* datagram_lane_ = nullptr;
+  shm::LocalTransport* locator_ = nullptr;
+  PerPeer<Record> records_;
+  std::array<Gate, 2> gates_;
+};
+
+}  // namespace sennit::fabric

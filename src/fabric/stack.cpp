@@ -1,0 +1,100 @@
+#include "fabric/stack.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/clock.hpp"
+#include "reliable/reliable_transport.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Under the promised 10 s by enough for a late wake-up and for taking everything apart.
+constexpr Duration kLongestLinger = 9700ms;
+
+}  // namespace
+
+Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindings& bindings, Statistics& statistics)
+    : port_(port),
+      peers_(std::move(peers)),
+      reporter_(*peers_, bindings),
+      messenger_(port.settings(), statistics, peers_->domain().regions, reporter_),
+      router_(messenger_, peers_->table(), port.address()) {
+  if (port.allows_shm()) open_shm(statistics);
+  if (port.provider() != nullptr) open_datagrams(statistics);
+  router_.attach(shm_ ? &*shm_lane_ : nullptr, shm_.get(), datagrams_ ? &*datagram_lane_ : nullptr);
+}
+
+void Stack::open_shm(Statistics& statistics) {
+  shm_ = shm::make_transport(port_.address(), router_.gate(Route::shm), peers_->table(), statistics, port_.settings(),
+                             peers_->domain().fabric->key());
+  if (shm_) return join(shm_lane_, *shm_, Lane::Cost::memory);
+  if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
+  throw Error(Errc::system, fmt::format("another process listens in shared memory as {}; choose another port",
+                                        port_.address().to_string()));
+}
+
+void Stack::open_datagrams(Statistics& statistics) {
+  const reliable::Options options{
+      .settings = port_.settings(), .job_key = peers_->domain().fabric->key(), .life = Secret::generate()};
+  datagrams_ =
+      reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics, options);
+  join(datagram_lane_, *datagrams_, Lane::Cost::system_call);
+}
+
+void Stack::join(std::optional<Lane>& lane, Transport& transport, Lane::Cost cost) {
+  peers_->domain().regions.for_each([&](const messaging::Region& region) {
+    for (const Bytes piece : region.pieces) {
+      if (!piece.empty()) transport.memory_registered(piece);
+    }
+  });
+  lane.emplace(peers_->progress().lanes(), transport, cost, [this](Errc cause) { stop(cause); });
+}
+
+CloseReport Stack::close(Duration linger) {
+  Progress& progress = peers_->progress();
+  const auto stopped = [this] { return health_ != Errc::ok; };
+  if (std::exchange(closing_, true) && !stopped()) progress.wait(stopped, kForever);
+  if (stopped()) return report_;
+
+  linger = std::clamp(linger, Duration::zero(), kLongestLinger);
+  const Time deadline = now() + linger;
+  try {
+    messenger_.begin_close();
+    progress.posted();
+    // A send that is never matched must leave time for the goodbyes.
+    progress.wait([&] { return stopped() || messenger_.settled(); }, linger * 9 / 10);
+    if (shm_lane_) shm_lane_->noted().begin_close();
+    if (datagram_lane_) datagram_lane_->noted().begin_close();
+    progress.posted();
+    progress.wait([&] { return lingering_peers() == 0; }, deadline - now());
+  } catch (const std::bad_alloc&) {
+    stop(Errc::out_of_resources);
+  }
+  stop(Errc::closed);
+  return report_;
+}
+
+std::size_t Stack::lingering_peers() const {
+  return (shm_ ? shm_->lingering_peers() : 0) + (datagrams_ ? datagrams_->lingering_peers() : 0);
+}
+
+void Stack::stop(Errc cause) {
+  if (health_ != Errc::ok) return;
+  health_ = cause;
+  const std::size_t unconfirmed = cause == Errc::closed ? lingering_peers() : 0;
+  peers_->progress().recall_watchers();
+  shm_lane_.reset();
+  datagram_lane_.reset();
+  shm_.reset();
+  datagrams_.reset();
+  port_.release();
+  if (cause != Errc::closed) reporter_.blame(cause);
+  report_ = messenger_.abandon();
+  report_.unconfirmed_peers = unconfirmed;
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "fabric/port.hpp"
+#include "fabric/reporter.hpp"
+#include "fabric/router.hpp"
+#include "messaging/messenger.hpp"
+
+namespace sennit::fabric {
+
+/// The layers of an enabled endpoint, wired together: messenger, router, transports. Needs the domain's lock.
+class Stack {
+ public:
+  Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindings& bindings, Statistics& statistics);
+  Stack(const Stack&) = delete;
+  Stack& operator=(const Stack&) = delete;
+
+  const AddressVectorState& peers() const { return *peers_; }
+  Reporter& reporter() { return reporter_; }
+  messaging::Messenger& messenger() { return messenger_; }
+  const Router& router() const { return router_; }
+
+  /// Ok while the transports run, and afterwards why they do not.
+  Errc health() const { return health_; }
+  /// Closes as `Endpoint::close` says, or returns the report of whatever did so before.
+  CloseReport close(Duration linger);
+
+ private:
+  void open_shm(Statistics& statistics);
+  void open_datagrams(Statistics& statistics);
+  void join(std::optional<Lane>& lane, Transport& transport, Lane::Cost cost);
+  std::size_t lingering_peers() const;
+  void stop(Errc cause);
+
+  Port& port_;
+  const std::shared_ptr<AddressVectorState> peers_;
+  Errc health_ = Errc::ok;
+  bool closing_ = false;
+  Reporter reporter_;
+  messaging::Messenger messenger_;
+  Router router_;
+  std::unique_ptr<shm::LocalTransport> shm_;
+  std::unique_ptr<Transport> datagrams_;
+  std::optional<Lane> shm_lane_, datagram_lane_;
+  CloseReport report_;
+};
+
+}  // namespace sennit::fabric
