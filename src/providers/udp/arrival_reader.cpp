@@ -13,7 +13,7 @@ ArrivalReader::ArrivalReader(const Socket& socket) : descriptor_(socket.descript
 std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
   const std::size_t slots = std::min({space.size() / kLargestArrival, arrivals.size(), kBatch});
   for (std::size_t i = 0; i < slots; ++i) envelopes_[i].slot = {&space[i * kLargestArrival], kLargestArrival};
-  const std::size_t count = std::max(::recvmmsg(descriptor_, messages_.data(), slots, 0, nullptr), 0);
+  const std::size_t count = fill(slots);
 
   if (count > 0) clock_.observe_offset(wall_clock_offset());
   for (std::size_t i = 0; i < count; ++i) {
@@ -22,6 +22,13 @@ std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
   }
   if (count < slots) clock_.socket_was_empty();
   return count;
+}
+
+std::size_t ArrivalReader::fill(std::size_t slots) {
+  if (slots != 1) return std::max(::recvmmsg(descriptor_, messages_.data(), slots, 0, nullptr), 0);
+  const ssize_t size = ::recvmsg(descriptor_, &messages_[0].msg_hdr, 0);
+  messages_[0].msg_len = size;
+  return size < 0 ? 0 : 1;
 }
 
 Arrival ArrivalReader::describe(std::size_t index) {

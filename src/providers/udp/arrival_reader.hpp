@@ -14,7 +14,7 @@ namespace sennit::udp {
 /// Takes packets from the kernel, many to a call, with their source, their time and where it merged them.
 class ArrivalReader {
  public:
-  static constexpr std::size_t kBatch = 16;
+  static constexpr std::size_t kBatch = 8;
 
   explicit ArrivalReader(const Socket& socket);
   ArrivalReader(const ArrivalReader&) = delete;
@@ -30,6 +30,7 @@ class ArrivalReader {
     alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
   };
 
+  std::size_t fill(std::size_t slots);
   Arrival describe(std::size_t index);
   void reset(std::size_t index);
 

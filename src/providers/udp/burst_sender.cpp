@@ -17,6 +17,15 @@ bool may_be_refused_offload(int error) {
   return error == EIO || error == EINVAL || error == EMSGSIZE || error == EOPNOTSUPP;
 }
 
+/// As `sendmmsg` for one message, by the cheapest call that will do.
+int send_one(int descriptor, const msghdr& message) {
+  const bool plain = message.msg_iovlen == 1 && message.msg_control == nullptr;
+  const ssize_t sent = plain ? ::sendto(descriptor, message.msg_iov->iov_base, message.msg_iov->iov_len, 0,
+                                        static_cast<const sockaddr*>(message.msg_name), message.msg_namelen)
+                             : ::sendmsg(descriptor, &message, 0);
+  return sent < 0 ? -1 : 1;
+}
+
 }  // namespace
 
 BurstSender::BurstSender(const Socket& socket) : descriptor_(socket.descriptor()), segments_(socket.segments()) {
@@ -100,7 +109,8 @@ void BurstSender::ask_to_segment(msghdr& message, std::size_t packet_bytes) {
 }
 
 int BurstSender::flush() {
-  const int sent = ::sendmmsg(descriptor_, messages_.data(), messages_.size(), 0);
+  const int sent = messages_.size() == 1 ? send_one(descriptor_, messages_.front().msg_hdr)
+                                         : ::sendmmsg(descriptor_, messages_.data(), messages_.size(), 0);
   messages_.clear();
   envelopes_.clear();
   pieces_.clear();

@@ -9,7 +9,8 @@ namespace {
 
 /// Small enough to stay in the cache between the kernel's copy and ours. Only the pages that packets reach are
 /// resident.
-constexpr std::size_t kReceiveSpace = 8 * kLargestArrival;
+constexpr std::size_t kReceiveSpace = ArrivalReader::kBatch * kLargestArrival;
+constexpr std::size_t kEmptyReadsOfASpin = 3;
 
 class UdpProvider final : public DatagramProvider {
  public:
@@ -21,7 +22,15 @@ class UdpProvider final : public DatagramProvider {
 
   std::size_t send(std::span<const Burst> bursts) override { return sender_.send(bursts); }
   std::size_t receive(std::span<Arrival> arrivals) override {
-    return reader_.read({space_.get(), kReceiveSpace}, arrivals);
+    // A caller that spins will meet the next packet alone, and asking for a second would only delay it.
+    const bool spinning = empty_reads_ >= kEmptyReadsOfASpin;
+    const std::size_t count = reader_.read({space_.get(), spinning ? kLargestArrival : kReceiveSpace}, arrivals);
+    empty_reads_ = count == 0 ? empty_reads_ + 1 : 0;
+    return count;
+  }
+  bool prepare_to_sleep() override {
+    empty_reads_ = 0;
+    return true;
   }
   int wait_descriptor() const override { return socket_.descriptor(); }
 
@@ -29,6 +38,7 @@ class UdpProvider final : public DatagramProvider {
   Socket socket_;
   BurstSender sender_{socket_};
   ArrivalReader reader_{socket_};
+  std::size_t empty_reads_ = 0;
   std::unique_ptr<std::byte[]> space_ = std::make_unique_for_overwrite<std::byte[]>(kReceiveSpace);
 };
 
