@@ -29,8 +29,9 @@ struct SENNIT_API Settings {
   std::size_t socket_bytes = 4 << 20;   ///< Socket buffers asked of the kernel, which may give less.
   std::size_t mtu = 0;                  ///< 0: the interface's.
   bool offload = true;                  ///< Use segmentation and receive offload where the kernel has them.
-  std::size_t direct_ring = 64;         ///< Descriptors in each ring of the `direct` adapter.
-  double inject_loss = 0;               ///< Percent of outgoing packets dropped on purpose, for trials.
+  bool attach = true;  ///< Let `shm` read large messages straight from the sender, where the kernel allows it.
+  std::size_t direct_ring = 64;  ///< Descriptors in each ring of the `direct` adapter.
+  double inject_loss = 0;        ///< Percent of outgoing packets dropped on purpose, for trials.
 
   /// The defaults, changed by `SENNIT_*` variables. Throws `Error` on a bad name or value, and suggests a name.
   static Settings from_environment();

@@ -17,17 +17,6 @@ using testing::IsEmpty;
 
 constexpr Duration kShortTimeout = 600ms;
 
-bool delivers(Station& from, Station& to, std::size_t size) {
-  Station::Log& log = to.log(from.address());
-  const std::uint64_t goal = log.received + size;
-  from.send(to.address(), size);
-  return run_until({&from, &to}, [&] { return log.received == goal; }) && log.wrong == 0;
-}
-
-bool ends(Station& station, const Address& peer) {
-  return run_until({&station}, [&] { return !station.log(peer).endings.empty(); });
-}
-
 bool rung(Station& station) {
   pollfd wait{station.transport().wait_descriptor(), POLLIN, 0};
   return poll(&wait, 1, 0) == 1;

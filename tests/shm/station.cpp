@@ -35,7 +35,8 @@ Station::Station() : Station(Options{}) {}
 
 Station::Station(const Options& options)
     : address_(options.address),
-      transport_(make_transport(address_, *this, peers_, statistics_, Settings{.peer_timeout = options.peer_timeout},
+      transport_(make_transport(address_, *this, peers_, statistics_,
+                                Settings{.peer_timeout = options.peer_timeout, .attach = options.attach},
                                 Secret::from_text(options.key))) {
   if (!transport_) throw Error(Errc::system, "the address is taken");
 }
@@ -62,22 +63,31 @@ bool Station::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& r
   if (log.to_send.empty() || payload_room == 0) return false;
   store(record.header, log.sent);
   record.header_size = sizeof log.sent;
-  record.payload = stream(log.sent, std::min(log.to_send.front(), payload_room));
+  record.payload = stream(log.sent, std::min(log.to_send.front(), std::max(payload_room, record.fetch_room)));
   record.loan = 1;
+  ++loans_;
   log.sent += record.payload.size();
   if ((log.to_send.front() -= record.payload.size()) == 0) log.to_send.pop_front();
   return true;
 }
 
-void Station::record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) {
+void Station::record_arrived(PeerIndex peer, ConstBytes header, std::size_t, ConstBytes first) {
   if (before_copy) before_copy();
   Log& log = logs_[peer];
-  const ConstBytes expected = stream(log.next, payload_size);
-  const bool right = header.size() == sizeof log.next && load<std::uint64_t>(header.data()) == log.next &&
-                     first.size() == expected.size() && std::memcmp(first.data(), expected.data(), first.size()) == 0;
-  log.wrong += !right;
-  log.next += payload_size;
-  log.received += payload_size;
+  log.wrong += header.size() != sizeof log.next || load<std::uint64_t>(header.data()) != log.next;
+  check(log, first);
+}
+
+Landing Station::landing(PeerIndex) { return {landing_.data(), landing_.size(), scratch}; }
+
+void Station::landed(PeerIndex peer, std::size_t size) { check(logs_[peer], ConstBytes(landing_).first(size)); }
+
+void Station::check(Log& log, ConstBytes arrived) {
+  const ConstBytes expected = stream(log.next, arrived.size());
+  log.wrong += arrived.size() != expected.size() ||
+               (!arrived.empty() && std::memcmp(arrived.data(), expected.data(), arrived.size()) != 0);
+  log.next += arrived.size();
+  log.received += arrived.size();
 }
 
 void Station::session_opened(PeerIndex peer, bool new_life) {
@@ -101,6 +111,17 @@ bool run_until(const std::vector<Station*>& stations, const std::function<bool()
     if (round % 256 == 0) std::this_thread::sleep_for(std::chrono::microseconds(500));
   }
   return true;
+}
+
+bool delivers(Station& from, Station& to, std::size_t size) {
+  Station::Log& log = to.log(from.address());
+  const std::uint64_t goal = log.received + size;
+  from.send(to.address(), size);
+  return run_until({&from, &to}, [&] { return log.received == goal; }) && log.wrong == 0;
+}
+
+bool ends(Station& station, const Address& peer) {
+  return run_until({&station}, [&] { return !station.log(peer).endings.empty(); });
 }
 
 }  // namespace sennit::shm

@@ -19,6 +19,7 @@ class Station : TransportClient {
     Address address = fresh_address();
     std::string key = "the job's key";
     Duration peer_timeout = Settings().peer_timeout;
+    bool attach = false;
   };
 
   /// What has happened with one peer.
@@ -38,6 +39,9 @@ class Station : TransportClient {
   LocalTransport& transport() { return *transport_; }
   PeerIndex index_of(const Address& peer) { return peers_.intern(peer); }
   std::uint32_t known_peers() const { return peers_.size(); }
+  const Statistics& statistics() const { return statistics_; }
+  int loans() const { return loans_; }
+  ConstBytes landing_place() const { return landing_; }
   Log& log(const Address& peer) { return logs_[index_of(peer)]; }
 
   void send(const Address& peer, std::size_t size, int count = 1);
@@ -45,18 +49,23 @@ class Station : TransportClient {
   void step();
   /// Called in `record_arrived`, before the payload is looked at.
   std::function<void()> before_copy;
+  /// What landings say of themselves.
+  bool scratch = true;
 
  private:
   Backlog backlog(PeerIndex peer) const override;
   bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) override;
-  void released(std::uint64_t) override {}
+  void released(std::uint64_t) override { --loans_; }
   void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) override;
-  Landing landing(PeerIndex) override { return {.size = 1}; }
-  void landed(PeerIndex, std::size_t) override {}
+  Landing landing(PeerIndex peer) override;
+  void landed(PeerIndex peer, std::size_t size) override;
   bool waiting_on(PeerIndex peer) const override { return logs_.contains(peer) && logs_.at(peer).awaited; }
   void session_opened(PeerIndex peer, bool new_life) override;
   void session_ended(PeerIndex peer, Errc reason) override;
+  static void check(Log& log, ConstBytes arrived);
 
+  std::vector<std::byte> landing_ = std::vector<std::byte>(100000);
+  int loans_ = 0;
   Address address_;
   PeerTable peers_;
   Statistics statistics_;
@@ -66,5 +75,10 @@ class Station : TransportClient {
 
 /// Steps the stations until `done`. Returns false if that takes absurdly long. A station left out is as if paused.
 bool run_until(const std::vector<Station*>& stations, const std::function<bool()>& done);
+
+/// Sends this much, and returns whether it arrived intact.
+bool delivers(Station& from, Station& to, std::size_t size);
+/// Steps the station alone until a session with the peer has ended.
+bool ends(Station& station, const Address& peer);
 
 }  // namespace sennit::shm

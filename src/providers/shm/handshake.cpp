@@ -4,8 +4,8 @@ namespace sennit::shm {
 
 Introduction::~Introduction() {
   if (session.as<SessionMemory>() == nullptr) return;
-  auto open = static_cast<std::uint32_t>(Ending::none);
-  our_side().ending.compare_exchange_strong(open, static_cast<std::uint32_t>(Ending::reset));
+  Ending open = Ending::none;
+  our_side().ending.compare_exchange_strong(open, Ending::reset);
   our_side().notices.fetch_add(1);
 }
 
@@ -62,6 +62,7 @@ Handshake::Step Handshake::answer(const Greeting& greeting, const std::vector<Fi
     return sent ? Step::waiting : Step::broken;
   }
   map_peer(files);
+  if (self_.may_attach) introduction_.peer_memory = PeerMemory::attach(socket_, greeting.life, greeting.life_address);
   return greeting.kind == Kind::offer ? Step::offered : Step::accepted;
 }
 
@@ -85,6 +86,7 @@ Digest Handshake::signature_of(const Greeting& greeting) const {
 
 bool Handshake::say(Kind kind, std::initializer_list<int> files) {
   Greeting greeting{.kind = kind, .from = self_.address, .life = self_.life, .nonce = Secret::generate().bytes()};
+  if (files.size() != 0 && self_.may_attach) greeting.life_address = reinterpret_cast<std::uintptr_t>(&self_.life);
   last_signature_ = greeting.signature = signature_of(greeting);
   return send_with_files(socket_, bytes_of(greeting), files);
 }

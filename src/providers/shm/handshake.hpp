@@ -14,6 +14,7 @@
 
 #include "providers/shm/layout.hpp"
 #include "providers/shm/local_socket.hpp"
+#include "providers/shm/peer_memory.hpp"
 #include "providers/shm/segment.hpp"
 #include "sennit/status.hpp"
 
@@ -24,6 +25,7 @@ struct Identity {
   Address address;
   Life life;
   Secret key;
+  bool may_attach;
   const FileDescriptor& lobby_file;
   const FileDescriptor& outbox_file;
 };
@@ -44,6 +46,7 @@ struct Introduction {
   Address address;
   Life life{};
   Segment session, lobby, outbox;  ///< The last two are the peer's.
+  std::optional<PeerMemory> peer_memory;
   std::size_t ours = 0, theirs = 0;
 };
 
@@ -83,6 +86,7 @@ class Handshake {
     Address from;
     std::uint16_t unused = 0;
     Life life{};
+    std::uint64_t life_address = 0;  ///< Where the sender keeps `life`; told only to a peer that has proved itself.
     Digest nonce{};
     Digest signature{};
   };

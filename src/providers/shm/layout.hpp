@@ -6,6 +6,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "sennit/status.hpp"
+
 namespace sennit::shm {
 
 /// Raised with every change to this file, to the frames of ring.hpp and record.hpp, or to the handshake.
@@ -22,26 +24,29 @@ inline constexpr std::size_t kBlockBytes = 32 << 10;
 inline constexpr std::size_t kBlocks = 64;
 inline constexpr std::size_t kOutboxBytes = kBlocks * kBlockBytes;
 
+enum class Ending : std::uint32_t {
+  none,
+  goodbye,  ///< What is in the ring still counts.
+  reset,    ///< It does not.
+};
+
+constexpr Errc reason_for(Ending ending) { return ending == Ending::goodbye ? Errc::peer_closed : Errc::session_reset; }
+
 /// One side's half of a session. Only that side writes it, so its death at any instruction leaves nothing locked.
 struct Side {
   // Seldom written, and so always in the other side's cache.
   alignas(kApart) std::atomic<std::uint32_t> notices;  ///< Raised to probe, and after `ending` is set.
   std::atomic<std::uint32_t> echo;                     ///< The other side's `notices`, as last seen.
-  std::atomic<std::uint32_t> ending;                   ///< An `Ending`.
-  std::atomic<std::uint32_t> polling;                  ///< This side looks at the session without being flagged.
-  std::atomic<std::uint32_t> wants_room;               ///< This side must be told when `consumed` moves.
-  std::atomic<std::uint32_t> flag;                     ///< The session's flag in this side's lobby.
+  std::atomic<Ending> ending;
+  std::atomic<std::uint32_t> polling;     ///< This side looks at the session without being flagged.
+  std::atomic<std::uint32_t> wants_room;  ///< This side must be told when `consumed` moves.
+  std::atomic<std::uint32_t> fetches;     ///< This side can read the other's private memory.
+  std::atomic<std::uint32_t> flag;        ///< The session's flag in this side's lobby.
 
   alignas(kApart) std::atomic<std::uint64_t> consumed;  ///< How far this side has read the other's ring.
 
   /// A frame never wraps: one that starts near the end runs on into the slack.
   alignas(kApart) std::array<std::byte, kRingBytes + kMaxFrameBytes> ring;
-};
-
-enum class Ending : std::uint32_t {
-  none,
-  goodbye,  ///< What is in the ring still counts.
-  reset,    ///< It does not.
 };
 
 /// Made afresh for each session, so nothing of an old one can appear in it. The side that dialed comes first.

@@ -1,14 +1,11 @@
-// One open session: records into our ring and out of the peer's, and the signals that go with them.
+// One open session: its two streams, and the signals about attention, life and death that go with them.
 #pragma once
 
 #include <cstdint>
 
 #include "providers/shm/doorbell.hpp"
-#include "providers/shm/handshake.hpp"
-#include "providers/shm/outbox.hpp"
-#include "providers/shm/ring.hpp"
-#include "sennit/statistics.hpp"
-#include "transport/transport.hpp"
+#include "providers/shm/record_reader.hpp"
+#include "providers/shm/record_writer.hpp"
 
 namespace sennit::shm {
 
@@ -25,22 +22,20 @@ class Link {
   Link(PeerIndex peer, Introduction introduction, const Context& context);
 
   PeerIndex peer() const { return peer_; }
-  Life life() const { return memory_.life; }
 
   // Records.
 
-  /// Pulls a bounded number of records from the client. Returns whether more could be pulled at once.
-  bool send();
-  /// Whether the client has records that wait for the peer to make room.
-  bool blocked() const { return blocked_; }
-  /// Whether it is worth trying to `send` again.
-  bool unblock();
-  /// Whether the peer has yet to read something of ours.
-  bool unread() const { return !writer_.all_read(); }
-
-  bool has_news() const { return reader_.next_size() != 0 || has_notice(); }
+  RecordWriter& writer() { return writer_; }
+  /// Returns whether more could be sent at once.
+  bool send() { return writer_.send(verdict_); }
+  bool has_news() const { return reader_.has_frame() || has_notice(); }
   /// Gives the client a bounded number of records, and answers probes.
-  void receive();
+  void receive() {
+    if (has_notice()) [[unlikely]] {
+      take_notice();
+    }
+    reader_.receive(verdict_);
+  }
   /// Gives the client all that a peer who will write no more has left.
   void receive_rest();
 
@@ -51,10 +46,11 @@ class Link {
     return theirs_.polling.load(std::memory_order_relaxed) != 0 && lobby_.sleep.load(std::memory_order_relaxed) == 0;
   }
   bool peer_wants_room() const { return theirs_.wants_room.load(std::memory_order_relaxed) != 0; }
-  void signal();
-  void set_polling(bool polling) { ours_.polling.store(polling, std::memory_order_relaxed); }
-  /// Before we look away: asks for a signal when there is room, if we are blocked.
-  void ask_for_room();
+  /// Flags and wakes the peer as needed, if it has anything to do.
+  void signal_if_owed();
+  void set_polling(bool polling) { publish(ours_.polling, polling); }
+  /// Before we look away, and after we are back: whether we need a signal when the peer has read something.
+  void want_room(bool wanted) { publish(ours_.wants_room, wanted); }
 
   // Life and death.
 
@@ -74,29 +70,27 @@ class Link {
   bool holds_blocks();
 
  private:
+  // A store would take the line out of the peer's cache even if it changed nothing.
+  static void publish(std::atomic<std::uint32_t>& word, bool value) {
+    if (word.load(std::memory_order_relaxed) != value) word.store(value, std::memory_order_relaxed);
+  }
   bool has_notice() const { return theirs_.notices.load(std::memory_order_acquire) != notices_seen_; }
   void take_notice();
-  void receive_frames(std::size_t most);
-  bool deliver(ConstBytes frame);
-  std::size_t payload_room();
-  std::size_t write_record(std::byte* at, std::size_t room, bool& urgent);
   void notify();
+  void wake();
 
-  const Context context_;
   const PeerIndex peer_;
   Introduction memory_;
+  Ringer& ringer_;
   Side& ours_;
   Side& theirs_;
   Lobby& lobby_;
-  RingWriter writer_;
-  RingReader reader_;
-  Outbox::Account account_;
   std::uint32_t notices_seen_ = 0;
   std::uint32_t notices_sent_ = 0;
-  Time probed_at_{};
   Errc verdict_ = Errc::ok;
-  bool blocked_ = false;
-  bool asked_for_room_ = false;
+  RecordReader reader_;
+  RecordWriter writer_;
+  Time probed_at_{};
 };
 
 }  // namespace sennit::shm

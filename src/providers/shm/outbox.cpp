@@ -12,14 +12,14 @@ Outbox::Account::~Account() {
   while (!empty()) return_oldest();
 }
 
-std::uint32_t Outbox::Account::place(ConstBytes payload, std::uint64_t frame) {
+std::size_t Outbox::Account::place(ConstBytes payload, std::uint64_t frame) {
   if (empty() || filled_ + payload.size() > kBlockBytes) borrow();
   Block& block = *held_.back();
   block.last_frame = frame;
   const std::size_t offset = static_cast<std::size_t>(&block - outbox_.blocks_.data()) * kBlockBytes + filled_;
   std::memcpy(outbox_.memory_.as<std::byte>() + offset, payload.data(), payload.size());
   filled_ += (payload.size() + kCacheLine - 1) / kCacheLine * kCacheLine;
-  return static_cast<std::uint32_t>(offset);
+  return offset;
 }
 
 void Outbox::Account::settle() {

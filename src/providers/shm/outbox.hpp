@@ -49,7 +49,7 @@ class Outbox::Account {
   /// Whether `place` can take up to `kBlockBytes`.
   bool has_room() { return may_borrow() || make_room(); }
   /// Copies a payload for the frame at this position, and returns its offset in the outbox.
-  std::uint32_t place(ConstBytes payload, std::uint64_t frame);
+  std::size_t place(ConstBytes payload, std::uint64_t frame);
   /// Gives back what the reader has passed.
   void settle();
   bool empty() const { return count_ == 0; }

@@ -15,6 +15,9 @@ namespace sennit::shm {
 inline constexpr std::size_t kFrameWordBytes = sizeof(std::uint32_t);
 inline constexpr std::size_t kMaxFrameBody = kMaxFrameBytes - kFrameWordBytes;
 
+/// How many frames one call writes or reads, before other sessions get their turn.
+inline constexpr std::size_t kFramesAtOnce = 32;
+
 /// Where the next frame starts. Writer and reader each keep their own, so the other cannot lead them out of the ring.
 class RingCursor {
  public:
@@ -51,13 +54,14 @@ class RingWriter {
   RingWriter(Side& writer, const Side& reader) : cursor_(writer), consumed_(reader.consumed) {}
 
   /// Whether a frame of any size fits. It looks at the reader's cache line only when it must.
-  bool has_room() { return fits() || (reader_moved() && fits()); }
-  /// Whether the reader has moved since it was last looked at.
-  bool reader_moved() {
-    const std::uint64_t before = known_consumed_;
-    known_consumed_ = consumed_.load(std::memory_order_acquire);
-    return known_consumed_ != before;
+  bool has_room() {
+    if (!fits()) look_at_reader();
+    return fits();
   }
+  void look_at_reader() { known_consumed_ = consumed_.load(std::memory_order_acquire); }
+  std::uint64_t known_consumed() const { return known_consumed_; }
+  /// Whether the reader has moved since it was last looked at.
+  bool reader_moved() const { return consumed_.load(std::memory_order_relaxed) != known_consumed_; }
   bool all_read() const { return consumed_.load(std::memory_order_acquire) == position(); }
 
   std::uint64_t position() const { return cursor_.position(); }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/byte_order.hpp"
-#include "providers/shm/link.hpp"
+#include "providers/shm/attention.hpp"
 #include "providers/shm/switchboard.hpp"
 #include "transport/liveness.hpp"
 
@@ -14,8 +14,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Idle sessions are polled this many times in all before they must raise a flag: the more there are, the sooner.
-constexpr std::size_t kIdlePolls = 16384;
 // How often a busy endpoint spends a system call on looking for new callers.
 constexpr Duration kListenGap = 250us;
 // Traffic is reported as a proof of life no more often than this.
@@ -32,7 +30,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
         peers_(peers),
         statistics_(statistics),
         doorbell_(life),
-        self_{self, life, key, doorbell_.lobby_file(), outbox_.file()},
+        self_{self, life, key, settings.attach, doorbell_.lobby_file(), outbox_.file()},
         switchboard_(self_, std::move(listener), doorbell_.socket(), peers, *this),
         marker_(bind_local_socket(SOCK_DGRAM, SocketName::marker(self, key))),
         liveness_(settings.peer_timeout, static_cast<std::uint64_t>(life)) {
@@ -69,18 +67,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   bool receive(Time now) override {
     const bool slept = doorbell_.end_sleep();
     if (doorbell_.any_flag()) doorbell_.take_flags([this](std::uint32_t flag) { heat_flagged(flag); });
-    bool any = false;
-    for (std::size_t i = 0; i < hot_.size();) {
-      Record& record = *hot_[i];
-      if (poll(record, now)) {
-        any = true;
-      } else if (++record.idle_polls * hot_.size() > kIdlePolls && cool(record)) {
-        hot_[i] = hot_.back();
-        hot_.pop_back();
-        continue;
-      }
-      ++i;
-    }
+    bool any = attention_.poll([&](AttendedLink& link) { take_in(link, now); });
     if (now >= next_listen_ || (slept && !any)) [[unlikely]] {
       any |= listen(now);
     }
@@ -94,25 +81,16 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     serving_.swap(noted_);
     for (const PeerIndex peer : serving_) serve(peer, now);
     serving_.clear();
-    if (moment == Moment::waiting) confirm_signals();
+    if (moment == Moment::waiting) attention_.confirm_announcements();
     return !noted_.empty();
   }
 
-  Time next_deadline() const override { return noted_.empty() && unconfirmed_.empty() ? next_chores_ : Time{}; }
+  Time next_deadline() const override { return noted_.empty() ? next_chores_ : Time{}; }
   int wait_descriptor() const override { return switchboard_.wait_descriptor(); }
 
-  bool prepare_to_sleep() override {
-    confirm_signals();
-    for (Record* record : hot_) {
-      if (record->link) record->link->ask_for_room();
-    }
-    doorbell_.announce_sleep();
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-    return !doorbell_.any_flag() && std::ranges::none_of(hot_, [this](Record* record) { return has_work(*record); }) &&
-           noted_.empty();
-  }
+  bool prepare_to_sleep() override { return noted_.empty() && attention_.prepare_to_sleep(doorbell_); }
 
-  // Payloads are copied the moment they are pulled, so no memory of the application's is ever held.
+  // A `changing` payload is copied the moment it is pulled, and there is no device.
   void memory_registered(ConstBytes) override {}
   void memory_deregistered(ConstBytes) override {}
 
@@ -127,14 +105,11 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
 
  private:
   struct Record {
-    std::unique_ptr<Link> link;
+    std::unique_ptr<AttendedLink> link;
     Life last_life{};
     Time next_proof{};
-    std::uint32_t idle_polls = 0;
     Errc abort_reason = Errc::ok;
     bool noted = false;
-    bool hot = false;
-    bool unconfirmed = false;
     bool may_call_while_closing = false;
   };
 
@@ -150,15 +125,18 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     if (!record.link) [[unlikely]] {
       return serve_without_link(record, peer, now);
     }
-    Link& link = *record.link;
+    AttendedLink& link = *record.link;
     if (!liveness_.watching(peer)) start_watch(peer, now);
     const bool more = link.send();
     // The client's notes during `send` were about records that it has since been asked for.
     record.noted = false;
-    announce(record);
+    attention_.announce(link);
     if (more) note(record, peer);
-    if (link.blocked()) heat(record);
-    if (closing_ && !more && !link.blocked()) link.condemn(Errc::closed);
+    if (link.writer().stalled()) {
+      attention_.heat(link);
+    } else if (closing_ && !more) {
+      link.condemn(Errc::closed);
+    }
     if (link.verdict() != Errc::ok) end_session(peer, link.verdict());
   }
 
@@ -182,89 +160,28 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     }
   }
 
-  // A fence here would stall each message until the reader's cache had let go of its line. So a peer that seems to be
-  // polling is believed for now, and looked at again, behind one fence for all, when we have nothing better to do.
-  void announce(Record& record) {
-    if (!record.link->peer_attentive()) {
-      std::atomic_thread_fence(std::memory_order_seq_cst);
-      signal_if_owed(*record.link);
-    } else {
-      confirm_later(record);
-    }
-  }
-
-  void confirm_later(Record& record) {
-    if (!std::exchange(record.unconfirmed, true)) unconfirmed_.push_back(&record);
-  }
-
-  void confirm_signals() {
-    if (unconfirmed_.empty()) return;
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-    for (Record* record : unconfirmed_) {
-      record->unconfirmed = false;
-      if (record->link && !record->link->peer_attentive()) signal_if_owed(*record->link);
-    }
-    unconfirmed_.clear();
-  }
-
-  static void signal_if_owed(Link& link) {
-    if (link.unread() || link.peer_wants_room()) link.signal();
-  }
-
   // Receiving.
 
-  bool poll(Record& record, Time now) {
-    Link* link = record.link.get();
-    if (link == nullptr || !has_work(record)) return false;
-    record.idle_polls = 0;
-    link->receive();
-    if (link->peer_wants_room()) link->signal();
-    confirm_later(record);
-    if (now >= record.next_proof) {
-      liveness_.alive_at(link->peer(), now);
+  void take_in(AttendedLink& link, Time now) {
+    link.receive();
+    attention_.announce(link);
+    Record& record = records_[link.peer()];
+    if (now >= record.next_proof) [[unlikely]] {
+      liveness_.alive_at(link.peer(), now);
       record.next_proof = now + kProofGap;
     }
-    if (link->verdict() != Errc::ok) end_session(link->peer(), link->verdict());
-    return true;
-  }
-
-  bool has_work(Record& record) {
-    Link* link = record.link.get();
-    if (link == nullptr) return false;
-    if (!link->unblock()) return link->has_news();
-    note(record, link->peer());
-    return true;
-  }
-
-  void heat(Record& record) {
-    if (!record.link) return;
-    record.link->set_polling(true);
-    record.idle_polls = 0;
-    if (!std::exchange(record.hot, true)) hot_.push_back(&record);
+    if (link.writer().stalled() || link.verdict() != Errc::ok) note(record, link.peer());
   }
 
   void heat_flagged(std::uint32_t flag) {
     for (std::uint32_t index = flag; index < peers_.size(); index += Lobby::kFlags) {
-      if (Record* record = records_.find(PeerIndex{index})) heat(*record);
+      const Record* record = records_.find(PeerIndex{index});
+      if (record != nullptr && record->link) attention_.heat(*record->link);
     }
-  }
-
-  bool cool(Record& record) {
-    if (record.link) {
-      record.link->ask_for_room();
-      record.link->set_polling(false);
-      std::atomic_thread_fence(std::memory_order_seq_cst);
-      if (has_work(record)) {
-        heat(record);
-        return false;
-      }
-    }
-    record.hot = false;
-    return true;
   }
 
   bool listen(Time now) {
-    confirm_signals();
+    attention_.confirm_announcements();
     const bool any = switchboard_.listen(now);
     next_listen_ = switchboard_.in_conversation(now) ? now : now + kListenGap;
     next_chores_ = std::min(next_chores_, switchboard_.next_deadline());
@@ -284,12 +201,12 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
       end_session(peer, record.link->verdict());
     }
     record.last_life = introduction.life;
-    record.link = std::make_unique<Link>(peer, std::move(introduction), context_);
+    record.link = std::make_unique<AttendedLink>(peer, std::move(introduction), context_);
     record.link->condemn(record.abort_reason);
     ++links_;
     ++statistics_.sessions_opened;
     liveness_.alive_at(peer, now);
-    heat(record);
+    attention_.heat(*record.link);
     note(record, peer);
     client_.session_opened(peer, new_life);
   }
@@ -303,15 +220,20 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     Record& record = records_[peer];
     record.abort_reason = Errc::ok;
     switchboard_.cancel(peer);
-    if (std::unique_ptr<Link> link = std::move(record.link)) {
-      --links_;
-      link->end(reason == Errc::closed ? Ending::goodbye : Ending::reset);
-      if (link->holds_blocks()) retired_.push_back(std::move(link));
-      next_chores_ = Time{};
-    }
+    if (record.link) retire(std::move(record.link), reason == Errc::closed ? Ending::goodbye : Ending::reset);
     if (reason != Errc::closed && reason != Errc::peer_closed) ++statistics_.sessions_failed;
     record.noted = false;  // What was asked of the old session must not open a new one.
     client_.session_ended(peer, reason);
+  }
+
+  void retire(std::unique_ptr<AttendedLink> link, Ending ending) {
+    --links_;
+    attention_.forget(*link);
+    link->end(ending);
+    link->writer().recall_loans();
+    if (!link->holds_blocks()) return;
+    retired_.push_back(std::move(link));
+    next_chores_ = Time{};
   }
 
   // Timers.
@@ -331,14 +253,15 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   }
 
   bool needs(PeerIndex peer) const override {
-    const Link* link = records_.find(peer)->link.get();
-    return link ? link->unread() || link->blocked() || client_.waiting_on(peer) : switchboard_.calling(peer);
+    Link* link = records_.find(peer)->link.get();
+    return link ? link->writer().unread() || link->writer().stalled() || client_.waiting_on(peer)
+                : switchboard_.calling(peer);
   }
 
   void probe(PeerIndex peer, Time now) override {
     Record& record = records_[peer];
     if (!record.link) return;
-    heat(record);  // In case the peer's flag was wiped.
+    attention_.heat(*record.link);  // In case the peer's flag was wiped.
     const std::optional<Time> answered = record.link->answered_probe();
     if (answered) liveness_.alive_at(peer, *answered);
     if (record.link->probe(now)) return;
@@ -363,9 +286,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   const Link::Context context_{client_, statistics_, outbox_, ringer_};
 
   PerPeer<Record> records_;
-  std::vector<std::unique_ptr<Link>> retired_;  ///< Ended, but their peers may be paused in mid-copy.
+  std::vector<std::unique_ptr<AttendedLink>> retired_;  ///< Ended, but their peers may be paused in mid-copy.
   std::vector<PeerIndex> noted_, serving_;
-  std::vector<Record*> hot_, unconfirmed_;
+  Attention attention_;
   std::size_t links_ = 0;
   Time next_listen_{};
   Time next_chores_ = kNever;

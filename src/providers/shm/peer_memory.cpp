@@ -1,0 +1,27 @@
+#include "providers/shm/peer_memory.hpp"
+
+#include <sys/uio.h>
+
+namespace sennit::shm {
+
+std::optional<PeerMemory> PeerMemory::attach(const FileDescriptor& socket, Life life, std::uint64_t life_address) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
+  // Another user could make us read, with our rights, a process that it may not, or stall us on a page of its own.
+  if (peer.pid == 0 || peer.uid != geteuid()) return std::nullopt;
+  const PeerMemory memory(peer.pid, life, life_address);
+  return memory.read(0, {}) ? std::optional(memory) : std::nullopt;
+}
+
+// One call reads from one address space, so the life vouches for the bytes.
+bool PeerMemory::read(std::uint64_t address, Bytes into) const {
+  Life found{};
+  const iovec here[] = {{into.data(), into.size()}, {&found, sizeof found}};
+  const iovec there[] = {{reinterpret_cast<void*>(address), into.size()},
+                         {reinterpret_cast<void*>(life_address_), sizeof found}};
+  const ssize_t size = process_vm_readv(process_, here, 2, there, 2, 0);
+  return size == static_cast<ssize_t>(into.size() + sizeof found) && found == life_;
+}
+
+}  // namespace sennit::shm

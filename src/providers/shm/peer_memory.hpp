@@ -1,0 +1,31 @@
+// Reading a peer's private memory with cross-memory attach. Nobody ever writes to another's.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "providers/shm/local_socket.hpp"
+
+namespace sennit::shm {
+
+class PeerMemory {
+ public:
+  /// The memory of the process at the other end of `socket`, which keeps `life` at `life_address`. Nothing if that is
+  /// another user's, or in another namespace of processes, or if the kernel forbids us to read it.
+  static std::optional<PeerMemory> attach(const FileDescriptor& socket, Life life, std::uint64_t life_address);
+
+  /// Returns false if the bytes could not be read, or came from another process that has inherited the number.
+  bool read(std::uint64_t address, Bytes into) const;
+
+ private:
+  PeerMemory(pid_t process, Life life, std::uint64_t life_address)
+      : process_(process), life_(life), life_address_(life_address) {}
+
+  pid_t process_;
+  Life life_;
+  std::uint64_t life_address_;
+};
+
+}  // namespace sennit::shm

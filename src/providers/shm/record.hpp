@@ -1,0 +1,37 @@
+// A frame's body is one or more records, each of them a `RecordWord`, the client's header, and then either the payload
+// or a `Reference` to it.
+#pragma once
+
+#include <cstdint>
+
+namespace sennit::shm {
+
+enum class Place : std::uint32_t {
+  ring,
+  outbox,  ///< The reference is an offset.
+  sender,  ///< The reference is an address in the sender's private memory.
+};
+
+using Reference = std::uint64_t;
+
+class RecordWord {
+ public:
+  static constexpr std::size_t kMaxPayload = (1 << 23) - 1;
+
+  RecordWord() = default;
+  RecordWord(std::size_t header_size, Place place, std::size_t payload_size)
+      : bits_(static_cast<std::uint32_t>(payload_size << 9 | static_cast<std::size_t>(place) << 7 | header_size)) {}
+
+  std::size_t header_size() const { return bits_ & 0x7f; }
+  Place place() const { return Place{bits_ >> 7 & 3}; }
+  std::size_t payload_size() const { return bits_ >> 9; }
+  /// What the record takes of its frame.
+  std::size_t size() const {
+    return sizeof bits_ + header_size() + (place() == Place::ring ? payload_size() : sizeof(Reference));
+  }
+
+ private:
+  std::uint32_t bits_ = 0;
+};
+
+}  // namespace sennit::shm

@@ -1,0 +1,102 @@
+#include "providers/shm/record_reader.hpp"
+
+#include <cstring>
+
+#include "base/byte_order.hpp"
+
+namespace sennit::shm {
+namespace {
+
+constexpr std::size_t kBytesAtOnce = 1 << 20;
+constexpr std::size_t kStagingBytes = 8 << 10;
+
+// Without the fence the compiler might check one reading of the peer's memory and use another.
+template <class T>
+T load_once(const std::byte* from) {
+  const T value = load<T>(from);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  return value;
+}
+
+}  // namespace
+
+RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics, const Introduction& memory)
+    : peer_(peer),
+      client_(client),
+      statistics_(statistics),
+      memory_(memory),
+      ring_(memory.their_side(), memory.our_side()) {}
+
+void RecordReader::receive(Errc& verdict) {
+  std::size_t bytes = 0;
+  for (std::size_t frames = 0; frames < kFramesAtOnce && bytes < kBytesAtOnce && verdict == Errc::ok; ++frames) {
+    const std::size_t size = ring_.next_size();
+    if (size == 0) return;
+    if (size > kMaxFrameBody) {
+      verdict = Errc::protocol_error;
+      return;
+    }
+    bytes += deliver({ring_.body(), size}, verdict);
+    ring_.consume(size);
+  }
+}
+
+std::size_t RecordReader::deliver(ConstBytes frame, Errc& verdict) {
+  std::size_t bytes = 0;
+  while (!frame.empty() && verdict == Errc::ok) {
+    const auto word = frame.size() < sizeof(RecordWord) ? RecordWord() : load_once<RecordWord>(frame.data());
+    if (word.header_size() == 0 || word.header_size() > kMaxRecordHeader || word.size() > frame.size()) {
+      verdict = Errc::protocol_error;
+      break;
+    }
+    std::array<std::byte, kMaxRecordHeader> copy;
+    std::memcpy(copy.data(), frame.data() + sizeof word, word.header_size());
+    const ConstBytes header(copy.data(), word.header_size());
+    const std::byte* rest = frame.data() + sizeof word + header.size();
+    const std::size_t size = word.payload_size();
+    const Reference reference = word.place() == Place::ring ? 0 : load_once<Reference>(rest);
+
+    if (word.place() == Place::ring) {
+      client_.record_arrived(peer_, header, size, {rest, size});
+    } else if (word.place() == Place::outbox && reference <= kOutboxBytes && size <= kOutboxBytes - reference) {
+      client_.record_arrived(peer_, header, size, {memory_.outbox.as<std::byte>() + reference, size});
+    } else if (word.place() == Place::sender && memory_.peer_memory) {
+      client_.record_arrived(peer_, header, size, {});
+      fetch(reference, size, verdict);
+    } else {
+      verdict = Errc::protocol_error;
+    }
+    statistics_.shm_bytes_received += header.size() + size;
+    bytes += size;
+    frame = frame.subspan(word.size());
+  }
+  return bytes;
+}
+
+void RecordReader::fetch(Reference address, std::size_t size, Errc& verdict) {
+  statistics_.shm_bytes_fetched += size;
+  while (size != 0 && verdict == Errc::ok) {
+    const Landing landing = client_.landing(peer_);
+    const bool staged = landing.data != nullptr && !landing.scratch;
+    const std::size_t piece = std::min({size, landing.size, staged ? kStagingBytes : size});
+    std::array<std::byte, kStagingBytes> staging;
+    if (landing.data != nullptr) verdict = fetch_piece(address, {staged ? staging.data() : landing.data, piece});
+    if (verdict != Errc::ok) return;
+    if (staged) std::memcpy(landing.data, staging.data(), piece);
+    client_.landed(peer_, piece);
+    address += piece;
+    size -= piece;
+  }
+}
+
+// We may have been paused for any time in mid-copy. The sender ends the session before it lets go of the buffer, so
+// the bytes are good exactly if the session is still open after the copy.
+Errc RecordReader::fetch_piece(Reference address, Bytes into) const {
+  const bool read = memory_.peer_memory->read(address, into);
+  std::atomic_thread_fence(std::memory_order_acquire);
+  const Ending ending = memory_.their_side().ending.load(std::memory_order_relaxed);
+  if (ending != Ending::none) return reason_for(ending);
+  return read ? Errc::ok : Errc::peer_unreachable;
+}
+
+}  // namespace sennit::shm

@@ -1,0 +1,103 @@
+#include "providers/shm/record_writer.hpp"
+
+#include <cstring>
+#include <limits>
+
+#include "base/byte_order.hpp"
+
+namespace sennit::shm {
+namespace {
+
+// These are weighed in journal/shm-rings.md and journal/shm-large-payloads.md.
+// A payload up to this size always travels in the ring.
+constexpr std::size_t kSmallPayload = 512;
+// A frame takes no further record once it is this long, so that the reader can start.
+constexpr std::size_t kFullFrame = 448;
+// What a session that can get no block puts in its ring.
+constexpr std::size_t kMaxRingPayload = kMaxFrameBody - kFullFrame - sizeof(RecordWord) - kMaxRecordHeader;
+// One fetch keeps the reader from its other peers for about 0.1 ms.
+constexpr std::size_t kMaxFetch = 1 << 20;
+static_assert(kMaxFetch <= RecordWord::kMaxPayload);
+
+}  // namespace
+
+RecordWriter::RecordWriter(PeerIndex peer, TransportClient& client, Statistics& statistics, Outbox& outbox, Side& ours,
+                           const Side& theirs)
+    : peer_(peer),
+      client_(client),
+      statistics_(statistics),
+      theirs_(theirs),
+      ring_(ours, theirs),
+      account_(outbox, theirs) {}
+
+bool RecordWriter::send(const Errc& verdict) {
+  if (stalled()) ring_.look_at_reader();
+  blocked_ = false;
+  for (std::size_t frames = 0; frames < kFramesAtOnce; ++frames) {
+    const bool has_room = ring_.has_room();
+    if (loan_count_ != 0) release_loans_before(ring_.known_consumed());
+    const std::size_t room = has_room ? payload_room() : 0;
+    const std::size_t fetch_room = room != 0 && theirs_.fetches.load(std::memory_order_relaxed) ? kMaxFetch : 0;
+    std::size_t size = 0;
+    bool full = false;
+    while (has_room && !full && verdict == Errc::ok) {
+      std::byte* at = ring_.body() + size;
+      OutRecord record{.header = at + sizeof(RecordWord), .fetch_room = fetch_room};
+      if (!client_.next_record(peer_, room, record)) break;
+      const RecordWord word = write_record(at, record, room);
+      size += word.size();
+      full = size >= kFullFrame || word.place() != Place::ring;
+    }
+    if (size != 0) ring_.publish(size);
+    if (full) continue;
+    blocked_ = room == 0 && client_.backlog(peer_).bytes != 0;
+    return false;
+  }
+  return true;
+}
+
+// Blocks that we hold will come back, and are worth waiting for. If other sessions hold them all, they may not.
+std::size_t RecordWriter::payload_room() {
+  if (loan_count_ == kMostLoans) return 0;
+  if (account_.has_room()) return kBlockBytes;
+  return account_.empty() ? kMaxRingPayload : 0;
+}
+
+RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, std::size_t room) {
+  const ConstBytes payload = record.payload;
+  std::byte* rest = record.header + record.header_size;
+  Place place = Place::ring;
+  if (payload.size() > room) {
+    place = Place::sender;
+    store(rest, Reference{reinterpret_cast<std::uintptr_t>(payload.data())});
+    loans_[(first_loan_ + loan_count_++) % kMostLoans] = {ring_.position(), record.loan};
+  } else if (payload.size() > kSmallPayload && room == kBlockBytes) {
+    place = Place::outbox;
+    store(rest, Reference{account_.place(payload, ring_.position())});
+  } else if (!payload.empty()) {
+    std::memcpy(rest, payload.data(), payload.size());
+  }
+  const RecordWord word(record.header_size, place, payload.size());
+  store(at, word);
+  statistics_.shm_bytes_sent += record.header_size + payload.size();
+  if (record.loan != 0 && place != Place::sender) client_.released(record.loan);
+  return word;
+}
+
+void RecordWriter::release_loans_before(std::uint64_t position) {
+  while (loan_count_ != 0 && loans_[first_loan_].frame < position) {
+    const std::uint64_t token = loans_[first_loan_].token;
+    first_loan_ = (first_loan_ + 1) % kMostLoans;
+    --loan_count_;
+    client_.released(token);
+  }
+}
+
+void RecordWriter::recall_loans() { release_loans_before(std::numeric_limits<std::uint64_t>::max()); }
+
+bool RecordWriter::holds_blocks() {
+  account_.settle();
+  return !account_.empty();
+}
+
+}  // namespace sennit::shm
