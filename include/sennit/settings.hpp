@@ -17,6 +17,7 @@ struct SENNIT_API Settings {
   std::string interface;              ///< A name, address or subnet. Empty: the one that routes outwards.
   std::uint16_t port = 0;             ///< 0: any free one.
   std::string key;                    ///< The job's secret. Empty: the launcher's, else the user's key file.
+  bool encrypt = false;               ///< AES-GCM on every packet. Both ends must agree.
   /// Silence after which a peer is given up. The default leaves slack to both of P4's bounds, 5 s and 10 s.
   Duration peer_timeout = std::chrono::milliseconds(8500);
 

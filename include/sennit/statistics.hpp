@@ -14,6 +14,25 @@ namespace sennit {
   X(bytes_sent, "bytes in packets sent")                                                           \
   X(bytes_received, "bytes in packets received")                                                   \
   X(retransmissions, "packets that repeated data")                                                 \
+  X(probes, "probes sent because an answer was overdue")                                           \
+  X(liveness_probes, "probes sent to quiet peers")                                                 \
+  X(grants, "grants issued to waiting senders")                                                    \
+  X(grants_repeated, "reminders of a grant that went unused")                                      \
+  X(grants_taken_back, "grants that stayed unused, and were given to others")                      \
+  X(budget_cuts, "times that congestion cut the budget for grants")                                \
+  X(packets_overtaken, "packets that came late without being lost")                                \
+  X(packets_shrunk, "times that packets were made smaller because large ones vanished")            \
+  X(offset_wraps, "packets in which the stream offset wrapped")                                    \
+  X(hellos_repeated, "handshake packets sent again")                                               \
+  X(sessions_doubted, "sessions checked because the peer seemed not to hold them")                 \
+  X(sessions_replaced, "open sessions replaced by a newer one")                                    \
+  X(dropped_corrupt, "packets with a bad checksum or tag")                                         \
+  X(dropped_malformed, "packets that made no sense")                                               \
+  X(dropped_foreign, "hellos without the job's key, or at odds about encryption")                  \
+  X(dropped_stale_hello, "hellos that answered no current challenge")                              \
+  X(dropped_no_session, "packets for no open session, as from an old life")                        \
+  X(dropped_duplicate, "packets whose data had arrived before")                                    \
+  X(dropped_no_room, "packets ahead of a loss for which there was no room")                        \
   X(shm_bytes_sent, "bytes sent through shared memory")                                            \
   X(shm_bytes_received, "bytes received through shared memory")                                    \
   X(shm_bytes_fetched, "of those, bytes read straight from the sender's memory")                   \

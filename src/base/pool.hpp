@@ -20,6 +20,12 @@ class Pool {
   void give_back(T& object) { free_.push_back(&object); }
   std::size_t lent() const { return all_.size() - free_.size(); }
 
+  /// Calls `visit(object)` for every object, lent or not.
+  template <class Visit>
+  void for_each(Visit visit) {
+    for (T& object : all_) visit(object);
+  }
+
  private:
   std::deque<T> all_;
   std::vector<T*> free_;

@@ -94,6 +94,7 @@ void for_each_setting(Row row) {
   row("interface", &S::interface, Text{}, "a name, address or subnet; empty: the one that routes outwards");
   row("port", &S::port, Count{0, 65535}, "the UDP port; 0: any free one");
   row("key", &S::key, Withheld{}, "the job's secret; empty: the launcher's, else the user's key file");
+  row("encrypt", &S::encrypt, Switch{}, "AES-GCM on every packet, for networks where others can read or alter them");
   row("peer_timeout", &S::peer_timeout, Span{100ms, 24h}, "silence after which a peer is given up");
   row("send_queue", &S::send_queue, Count{1, 1 << 24}, "sends, reads, writes and atomics held at once");
   row("receive_queue", &S::receive_queue, Count{1, 1 << 24}, "posted receives");

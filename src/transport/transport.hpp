@@ -120,7 +120,7 @@ class Transport : public TransportNotes {
   // The application's registered memory.
 
   virtual void memory_registered(ConstBytes range) = 0;
-  /// On return, no `changing` payload in this range is read again, and no device holds the range.
+  /// On return, no `changing` payload in this range is read again.
   virtual void memory_deregistered(ConstBytes range) = 0;
 
   // Closing.

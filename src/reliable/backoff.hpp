@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/random.hpp"
+
+namespace sennit::reliable {
+
+/// A timer that waits longer each time it goes unanswered. Its jitter keeps a thousand senders that lost a packet in
+/// the same instant from trying again in the same instant.
+class Backoff {
+ public:
+  static constexpr Duration kLongest = std::chrono::milliseconds(200);
+
+  /// At 30% loss half of all tries fail, so doubling would make the mean wait grow without bound. It is for
+  /// silence that may be a crowd's doing.
+  enum class Pace : std::uint8_t { gentle = 1, doubling = 2 };
+
+  void start(Time now, Duration first_wait, Random& random) {
+    const Duration wait = std::min(first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2, kLongest);
+    deadline_ = now + random.between(wait, wait + wait / 2);
+  }
+  void stop() { deadline_ = kNever; }
+  void answered() { level_ = 0; }
+
+  /// If the deadline has passed, stops the timer, lengthens the next wait and returns true.
+  bool expire(Time now, Pace pace) {
+    if (now < deadline_) return false;
+    stop();
+    level_ = std::min(level_ + static_cast<int>(pace), kHighestLevel);
+    return true;
+  }
+
+  bool running() const { return deadline_ != kNever; }
+  Time deadline() const { return deadline_; }
+  /// Two levels double the wait.
+  int level() const { return level_; }
+
+ private:
+  static constexpr int kHighestLevel = 28;
+
+  Time deadline_ = kNever;
+  int level_ = 0;
+};
+
+}  // namespace sennit::reliable

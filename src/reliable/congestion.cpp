@@ -1,0 +1,62 @@
+#include "reliable/congestion.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sennit::reliable {
+namespace {
+
+using std::chrono::microseconds;
+
+// All from journal/congestion.md.
+constexpr double kFirstBudget = 64 << 10;
+constexpr double kLeastPackets = 6;
+constexpr double kCut = 0.7;
+constexpr double kGrowthWhenEmpty = 1.0 / 8;  // Of the budget, for each budget that arrives.
+constexpr double kPacketsWhenQueued = 0.5;    // Likewise. With `kCut`, the same share as Reno takes.
+constexpr Duration kQueueDelay = microseconds(50);
+constexpr Duration kDelayPerPacket = microseconds(5);  // A burst waits for itself.
+constexpr double kGapMemoryPackets = 512;
+constexpr double kLeastGapRate = 0.02;
+constexpr double kChance = 1e-4;
+
+}  // namespace
+
+Congestion::Congestion(std::size_t packet_bytes, std::size_t most_bytes)
+    : packet_bytes_(static_cast<double>(packet_bytes)),
+      least_(kLeastPackets * packet_bytes_),
+      most_(std::max(least_, static_cast<double>(most_bytes))),
+      budget_(std::clamp(kFirstBudget, least_, most_)) {}
+
+bool Congestion::met_queue(Duration delay, std::size_t packets) {
+  return delay > kQueueDelay + static_cast<std::int64_t>(packets) * kDelayPerPacket;
+}
+
+bool Congestion::saw_gap(std::size_t packets) {
+  const double loss = std::max(gap_rate_, kLeastGapRate);
+  gap_rate_ += 1 / kGapMemoryPackets;
+  return packets > 1 && std::pow(loss, static_cast<double>(packets - 1)) < kChance;
+}
+
+void Congestion::arrived(std::size_t bytes, std::size_t packets, bool met_queue) {
+  gap_rate_ *= kGapMemoryPackets / (kGapMemoryPackets + static_cast<double>(packets));
+  const auto size = static_cast<double>(bytes);
+  if (settling_ > 0) {
+    settling_ -= size;
+    return;
+  }
+  if (growth_left_ <= 0) return;
+  growth_left_ -= size;
+  const double when_empty = starting_ ? 1 : kGrowthWhenEmpty;
+  budget_ = std::min(most_, budget_ + size * (met_queue ? kPacketsWhenQueued * packet_bytes_ / budget_ : when_empty));
+}
+
+bool Congestion::overflowed() {
+  if (settling_ > 0) return false;
+  starting_ = false;
+  settling_ = budget_;
+  budget_ = std::max(least_, budget_ * kCut);
+  return true;
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,92 @@
+#include "reliable/grants.hpp"
+
+#include <algorithm>
+
+namespace sennit::reliable {
+namespace {
+
+// A waiter's place is the clock plus its size, up to a point, times a weight. So the largest is passed by at most
+// their product in bytes of later, smaller ones.
+constexpr std::uint64_t kLargestSizeRanked = 1 << 20;
+constexpr std::uint64_t kSizeWeight = 16;
+constexpr std::uint64_t kLargestQuantum = 256 << 10;
+
+}  // namespace
+
+std::uint64_t Credit::expected() const {
+  const wire::Offset end = wants_more() ? limit : demand;
+  const std::uint64_t bytes = end > arrived ? end - arrived : 0;
+  return wants_more() && bytes < kCrumbBytes ? 0 : bytes;
+}
+
+std::uint64_t Grants::quantum() const {
+  return std::clamp<std::uint64_t>(congestion_.budget() / 4, packet_, kLargestQuantum);
+}
+
+std::uint64_t Grants::worth_granting(const Credit& credit) const {
+  if (credit.stalled || !credit.wants_more() || credit.ceiling <= credit.limit) return 0;
+  // Twice the crumb, so that a backlog that was counted a little short still fits.
+  const std::uint64_t wanted = credit.demand - credit.limit + 2 * kCrumbBytes;
+  // One busy sender must not hold the whole budget while others could use it.
+  const std::uint64_t share =
+      queue_.size() > (credit.place != 0 ? 1 : 0) ? congestion_.budget() / 2 : congestion_.budget();
+  const std::uint64_t room =
+      std::min(share - std::min<std::uint64_t>(share, credit.counted), credit.ceiling - credit.limit);
+  return room >= std::min(wanted, quantum()) ? std::min(wanted, room) : 0;
+}
+
+void Grants::update(Credit& credit) {
+  if (!credit.active) ++senders_;
+  credit.active = true;
+  in_flight_ -= credit.counted;
+  credit.counted = credit.stalled ? 0 : credit.expected();
+  in_flight_ += credit.counted;
+
+  if (credit.wants_more()) congestion_.wanted();
+  if (credit.place != 0 || worth_granting(credit) == 0) return;
+  credit.place = granted_ + std::min(credit.demand - credit.limit, kLargestSizeRanked) * kSizeWeight;
+  queue_.push_back({credit.place, &credit});
+  std::ranges::push_heap(queue_, std::ranges::greater{}, &Waiter::place);
+}
+
+void Grants::leave_queue() {
+  const Waiter first = queue_.front();
+  if (first.credit->place == first.place) first.credit->place = 0;
+  std::ranges::pop_heap(queue_, std::ranges::greater{}, &Waiter::place);
+  queue_.pop_back();
+}
+
+Credit* Grants::grant_next() {
+  for (; !queue_.empty(); leave_queue()) {
+    Credit& credit = *queue_.front().credit;
+    const std::uint64_t worth = credit.place == queue_.front().place ? worth_granting(credit) : 0;
+    if (worth == 0) continue;
+    const std::uint64_t free = congestion_.budget() - std::min(congestion_.budget(), in_flight_);
+    if (free < std::min(worth, quantum())) return nullptr;
+
+    std::uint64_t bytes = std::min(worth, free);
+    if (credit.limit + bytes < credit.demand && bytes > packet_) bytes -= bytes % packet_;
+    credit.limit += bytes;
+    granted_ += bytes;
+    leave_queue();
+    update(credit);
+    return &credit;
+  }
+  return nullptr;
+}
+
+wire::Offset Grants::announce(Credit& credit) const {
+  if (credit.active && !credit.wants_more()) {
+    const std::uint64_t share = congestion_.budget() / senders_ / (queue_.empty() ? 1 : 2);
+    credit.limit = std::max(credit.demand, std::min(credit.ceiling, credit.demand + (share < packet_ ? 0 : share)));
+  }
+  return credit.limit;
+}
+
+void Grants::forget(Credit& credit) {
+  in_flight_ -= credit.counted;
+  if (credit.active) --senders_;
+  credit = {};
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,140 @@
+#include "reliable/greeter.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+using wire::Kind;
+
+constexpr Duration kRebuffCost = std::chrono::microseconds(500);
+constexpr Duration kRebuffCredit = 64 * kRebuffCost;
+// A hello is answered by the peer's thread and not by its network, and that may be asleep.
+constexpr Duration kAnswerTime = std::chrono::microseconds(500);
+
+}  // namespace
+
+void Greeter::greet(PeerIndex peer, Time now) {
+  Link& link = links_.of(peer, now);
+  commons_.sessions.start_greeting(peer);
+  // The attempt gets a whole deadline, whatever is left of the last session's.
+  commons_.liveness.watch(peer, now);
+  commons_.liveness.alive_at(peer, now);
+  repeat(link, now);
+}
+
+void Greeter::repeat(Link& link, Time now) {
+  send(commons_.sessions.hello_to(link.peer, link.hello_stamp, now));
+  link.courtesy.start(now, link.out.round_trip().overdue() + kAnswerTime, commons_.weather.random);
+  links_.arm(link, now);
+}
+
+void Greeter::take(const Address& from, ConstBytes packet, Time now) {
+  Statistics& statistics = commons_.statistics;
+  if (packet.size() < wire::kPrefixBytes || wire::kind_of(packet) > Kind::refusal) {
+    ++statistics.dropped_malformed;
+    return;
+  }
+  const Kind kind = wire::kind_of(packet);
+  const bool has_checksum = kind != Kind::session || !commons_.cipher;
+  if (has_checksum && !wire::checksum_holds(packet)) {
+    ++statistics.dropped_corrupt;
+  } else if (kind == Kind::session) {
+    ++statistics.dropped_no_session;
+    rebuff(from, Kind::no_session, wire::id_of(packet), now);
+  } else if (kind == Kind::hello) {
+    take_hello(from, packet, now);
+  } else if (kind == Kind::no_session) {
+    take_no_session(from, wire::id_of(packet), now);
+  } else if (const auto peer = commons_.sessions.greeted_with(wire::id_of(packet))) {
+    links_.doom(*peer, Errc::peer_refused);
+  }
+}
+
+void Greeter::take_hello(const Address& from, ConstBytes packet, Time now) {
+  const auto hello = wire::verify(packet, commons_.options.job_key);
+  if (!hello || hello->encrypted != commons_.cipher.has_value()) {
+    ++commons_.statistics.dropped_foreign;
+    rebuff(from, Kind::refusal, wire::id_of(packet), now);
+    return;
+  }
+  if (hello->to != commons_.provider.address()) {
+    ++commons_.statistics.dropped_stale_hello;
+    return;
+  }
+  const PeerIndex peer = commons_.peers.intern(hello->from);
+  const Session& session = commons_.sessions[peer];
+  if (session.doom != Errc::ok) links_.end_session(peer, session.doom);
+  if (closing_ && session.state == Session::State::closed) return;
+
+  switch (commons_.sessions.judge(peer, *hello, now)) {
+    case Sessions::Verdict::ignore:
+      ++commons_.statistics.dropped_stale_hello;
+      break;
+    case Sessions::Verdict::answer:
+      send(commons_.sessions.answer_to(peer, *hello, now));
+      break;
+    case Sessions::Verdict::open:
+      open(peer, *hello, now);
+      break;
+    case Sessions::Verdict::confirmed:
+      confirmed(links_.of(peer, now), now);
+      break;
+    case Sessions::Verdict::reconfirm:
+      send(commons_.sessions.hello_to(peer, hello->stamp, now));
+      break;
+  }
+}
+
+void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
+  const Session& session = commons_.sessions[peer];
+  const bool new_life = session.peer_incarnation != 0 && session.peer_incarnation != hello.incarnation;
+  if (session.state == Session::State::open) {
+    ++commons_.statistics.sessions_replaced;
+    links_.end_session(peer, new_life ? Errc::peer_restarted : Errc::session_reset);
+    if (closing_) return;
+  }
+  commons_.sessions.open(peer, hello);
+  Link& link = links_.of(peer, now);
+  links_.rewind(link, now);
+  link.hello_stamp = hello.stamp;
+  link.courtesy.answered();
+  commons_.liveness.alive_at(peer, now);
+  if (hello.holds_open()) {
+    confirmed(link, now);
+  } else {
+    repeat(link, now);
+  }
+  commons_.agenda.look_at(link);
+  ++commons_.statistics.sessions_opened;
+  commons_.client.session_opened(peer, new_life);
+}
+
+void Greeter::confirmed(Link& link, Time now) {
+  if (link.goodbyes_left == 0) link.courtesy = {};
+  link.in.owe(Urgency::soon, now);
+  commons_.agenda.look_at(link);
+}
+
+void Greeter::take_no_session(const Address& from, std::uint64_t session_id, Time now) {
+  const auto peer = commons_.peers.find(from);
+  const Session* session = peer ? commons_.sessions.all().find(*peer) : nullptr;
+  if (!session || !session->usable() || Sessions::outgoing_id(*session) != session_id) return;
+  Link& link = links_.of(*peer, now);
+  if (link.goodbyes_left != 0) {
+    links_.doom(*peer, Errc::closed);
+  } else if (!link.courtesy.running()) {
+    ++commons_.statistics.sessions_doubted;
+    repeat(link, now);
+  }
+}
+
+void Greeter::send(const wire::Hello& hello) {
+  commons_.outbox.send_or_drop(hello.to, wire::sign(hello, commons_.options.job_key));
+}
+
+void Greeter::rebuff(const Address& to, Kind kind, std::uint64_t id, Time now) {
+  if (rebuffs_paid_until_ > now + kRebuffCredit) return;
+  rebuffs_paid_until_ = std::max(rebuffs_paid_until_, now) + kRebuffCost;
+  commons_.outbox.send_or_drop(to, wire::make_rebuff(kind, id));
+}
+
+}  // namespace sennit::reliable

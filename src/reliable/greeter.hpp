@@ -1,0 +1,35 @@
+#pragma once
+
+#include "reliable/links.hpp"
+
+namespace sennit::reliable {
+
+/// Carries out the handshake that `Sessions` judges, and deals with every packet that belongs to no open session.
+/// A stranger's packet allocates nothing, and draws at most a rebuff: a smaller packet, at a bounded rate.
+class Greeter {
+ public:
+  Greeter(Commons& commons, Links& links) : commons_(commons), links_(links) {}
+
+  /// Starts an attempt at a session.
+  void greet(PeerIndex peer, Time now);
+  /// Sends the link's greeting or confirmation, and sets the timer that repeats it.
+  void repeat(Link& link, Time now);
+  void take(const Address& from, ConstBytes packet, Time now);
+  /// From now on, opens only the sessions that we are asking for.
+  void turn_away_newcomers() { closing_ = true; }
+
+ private:
+  void take_hello(const Address& from, ConstBytes packet, Time now);
+  void take_no_session(const Address& from, std::uint64_t session_id, Time now);
+  void open(PeerIndex peer, const wire::Hello& hello, Time now);
+  void confirmed(Link& link, Time now);
+  void send(const wire::Hello& hello);
+  void rebuff(const Address& to, wire::Kind kind, std::uint64_t id, Time now);
+
+  Commons& commons_;
+  Links& links_;
+  Time rebuffs_paid_until_{};
+  bool closing_ = false;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,144 @@
+#include "reliable/intake.hpp"
+
+#include <utility>
+
+namespace sennit::reliable {
+
+Intake::Intake(Commons& commons, Links& links, PeerIndex peer, std::vector<wire::Range>& range_storage, Time arrived,
+               Time now)
+    : commons_(commons),
+      links_(links),
+      link_(links.of(peer, now)),
+      reader_(commons.client, peer, link_.in.position, link_.session->doom),
+      range_storage_(range_storage),
+      arrived_(arrived),
+      now_(now) {}
+
+bool Intake::unseal(Bytes& packet) {
+  if (!commons_.cipher) return wire::checksum_holds(packet);
+  if (!commons_.cipher->decrypt(commons_.sessions.incoming_key(*link_.session), packet)) return false;
+  packet = packet.first(packet.size() - wire::Cipher::kTrailerBytes);
+  return true;
+}
+
+void Intake::take(Bytes packet) {
+  if (!link_.session->usable()) return;
+  if (!unseal(packet)) {
+    ++commons_.statistics.dropped_corrupt;
+    return;
+  }
+  wire::SessionPacket parsed;
+  const wire::Bearings bearings{link_.in.reassembly.in_order(), link_.out.sent(), wire::stamp_of(now_)};
+  if (!wire::parse(packet, bearings, range_storage_, parsed)) {
+    ++commons_.statistics.dropped_malformed;
+    return;
+  }
+  ++packets_;
+  last_stamp_ = link_.in.saw_stamp(parsed.header.stamp, arrived_);
+  if (!parsed.data.empty()) take_data(parsed, last_stamp_);
+  if (parsed.header.has_control) take_control(parsed.control, last_stamp_);
+}
+
+void Intake::take_data(const wire::SessionPacket& packet, wire::Stamp stamp) {
+  Reassembly& reassembly = link_.in.reassembly;
+  const wire::Offset offset = packet.header.offset;
+  const wire::Offset highest = reassembly.highest();
+  const wire::Offset total = reassembly.total();
+  const auto kept = reassembly.add(offset, packet.data, commons_.pages, [&](ConstBytes bytes) {
+    if (!reader_.read(bytes)) links_.doom(link_.peer, Errc::protocol_error);
+  });
+  new_bytes_ += reassembly.total() - total;
+  owe(packet.header.repair ? Urgency::soon : Urgency::lazy);
+
+  if (kept == Reassembly::Kept::duplicate) {
+    ++commons_.statistics.dropped_duplicate;
+  } else if (kept == Reassembly::Kept::no_room) {
+    ++commons_.statistics.dropped_no_room;
+  } else if (offset > highest) {
+    note_gap(link_.in.widen_gap(highest, offset));
+  } else if (packet.header.repair) {
+    repaired_ = true;
+    commons_.weather.saw_loss();
+  } else if (offset < highest) {
+    ++commons_.statistics.packets_overtaken;
+    link_.in.saw_overtaken(stamp, arrived_);
+  }
+  if (wire::wraps({offset, offset + packet.data.size()})) ++commons_.statistics.offset_wraps;
+}
+
+void Intake::note_gap(std::uint64_t bytes) {
+  if (bytes == 0) return;
+  gap_ = true;
+  const std::size_t payload = commons_.payload_in(link_.session->packet_bytes);
+  gap_beyond_chance_ |= commons_.congestion.saw_gap((bytes + payload - 1) / payload);
+}
+
+void Intake::take_control(const wire::Control& control, wire::Stamp stamp) {
+  reader_.finish();
+  const bool newest = link_.in.is_newest_control(stamp);
+  if (!link_.out.take(control, newest, arrived_, now_, commons_.weather)) {
+    ++commons_.statistics.dropped_malformed;
+    return;
+  }
+  link_.out.stream.acknowledge(control.received, commons_.records,
+                               [&](const SentRecord& record) { commons_.loans.retire(record); });
+  if (control.echo) commons_.liveness.alive_at(link_.peer, std::min(wire::time_of(*control.echo), now_));
+  if (newest) {
+    link_.in.take(control);
+    // The end of what it has sent is missing.
+    const wire::Offset highest = link_.in.reassembly.highest();
+    if (control.sent > highest) {
+      note_gap(link_.in.widen_gap(highest, control.sent));
+      owe(Urgency::now);
+    }
+  }
+  obey(control.ask);
+}
+
+void Intake::obey(wire::Ask ask) {
+  switch (ask) {
+    case wire::Ask::nothing:
+      break;
+    case wire::Ask::ack_soon:
+      owe(Urgency::soon);
+      break;
+    case wire::Ask::ack_now:
+      owe(Urgency::now);
+      if (commons_.weather.lossy()) link_.out.doubt_tail(commons_.lone_payload(link_), arrived_);
+      break;
+    case wire::Ask::goodbye:
+      // The answer is what any later copy will draw too.
+      commons_.outbox.send_or_drop(commons_.peers.address_of(link_.peer),
+                                   wire::make_rebuff(wire::Kind::no_session, Sessions::incoming_id(*link_.session)));
+      links_.doom(link_.peer, Errc::peer_closed);
+      break;
+    case wire::Ask::reset:
+      links_.doom(link_.peer, Errc::session_reset);
+      break;
+  }
+}
+
+void Intake::finish() {
+  reader_.finish();
+  if (packets_ == 0 || !link_.session->usable()) return;
+  link_.active_at = now_;
+  if (link_.goodbyes_left == 0) link_.courtesy = {};
+
+  const bool met_queue = Congestion::met_queue(link_.session->gauge.measure(last_stamp_, arrived_), packets_);
+  if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, packets_, met_queue);
+  if (repaired_ && std::exchange(link_.in.suspects_overflow, false) && commons_.congestion.overflowed()) {
+    ++commons_.statistics.budget_cuts;
+  }
+  const bool has_gaps = !link_.in.reassembly.ranges().empty();
+  if (gap_ && (met_queue || gap_beyond_chance_)) link_.in.suspects_overflow = true;
+  // While there is a gap, every arrival is evidence that the sender needs: its repair may be lost too.
+  if (has_gaps && urgency_ != Urgency::none) owe(Urgency::now);
+
+  link_.in.owe(urgency_, now_);
+  link_.in.settle(new_bytes_ != 0, commons_.grants);
+  link_.in.expect(new_bytes_ != 0, link_.out.round_trip().overdue(), now_, commons_.weather);
+  commons_.agenda.look_at(link_);
+  links_.arm(link_, now_);
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "reliable/inflow.hpp"
+#include "reliable/outflow.hpp"
+#include "reliable/packing.hpp"
+#include "reliable/sessions.hpp"
+
+namespace sennit::reliable {
+
+/// The working state of a session. It is lent while packets flow, and taken back soon after they stop.
+struct Link {
+  PeerIndex peer{};
+  std::uint16_t packet_bytes = 0;  ///< The session's, unless large packets have been vanishing.
+  std::uint8_t goodbyes_left = 0;
+  bool hurried = false;  ///< We are closing, and have asked for its last acknowledgement.
+  bool held = false;     ///< Which list `quick_hook` is in.
+  Session* session = nullptr;
+
+  Outflow out;
+  Inflow in;
+  Packing packing;
+
+  /// Repeats the greeting, the confirmation or the goodbye. It runs for as long as one is unanswered.
+  Backoff courtesy;
+  wire::Stamp hello_stamp = 0;  ///< The peer's, for our confirmation to echo.
+
+  Time active_at{};        ///< Of the last packet either way.
+  Time keep_until{};       ///< Set when packets shrink, so that it is not learned anew for every message.
+  Time timer_at = kNever;  ///< Its earliest entry among the timers.
+  ListHook<Link> quick_hook;
+  ListHook<Link> bulk_hook;
+
+  /// Whether it has something to send that somebody is blocked on.
+  bool is_urgent() const { return in.urgency() == Urgency::now || out.must_probe() || out.recovery.has_losses(); }
+};
+
+}  // namespace sennit::reliable

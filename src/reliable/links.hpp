@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "base/timer_heap.hpp"
+#include "reliable/commons.hpp"
+
+namespace sennit::reliable {
+
+/// Lends links to sessions and takes them back, keeps their timers, and ends sessions.
+class Links {
+ public:
+  explicit Links(Commons& commons) : commons_(commons) {}
+
+  /// The peer's link, lent now if it had none.
+  Link& of(PeerIndex peer, Time now);
+  /// Sets the link's streams to where its session stands.
+  void rewind(Link& link, Time now);
+  /// Whether the link has nothing unfinished.
+  static bool idle(const Link& link);
+  /// Takes the link back if it has been idle for long enough. Returns whether it did.
+  bool reclaim(Link& link, Time now);
+
+  /// Makes sure that the link comes up by the earliest of its deadlines.
+  void arm(Link& link, Time now);
+  Link* next_due(Time now);
+  Time next_deadline() const { return doomed_.empty() ? timers_.next_deadline() : Time{}; }
+
+  /// Stops a session's traffic now, and leaves ending it to `next_doomed`'s caller. Safe from within the client.
+  void doom(PeerIndex peer, Errc reason);
+  std::optional<PeerIndex> next_doomed();
+  /// Ends the session or the attempt at one, and tells the client.
+  void end_session(PeerIndex peer, Errc reason);
+
+  /// Calls `visit(link)` for each link that is lent.
+  template <class Visit>
+  void for_each(Visit visit) {
+    pool_.for_each([&](Link& link) {
+      if (link.session != nullptr) visit(link);
+    });
+  }
+
+ private:
+  Time reclaim_at(const Link& link) const;
+  void give_back(Link& link);
+
+  Commons& commons_;
+  Pool<Link> pool_;
+  TimerHeap<PeerIndex> timers_;
+  std::vector<PeerIndex> doomed_;
+};
+
+}  // namespace sennit::reliable

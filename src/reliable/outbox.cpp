@@ -1,0 +1,164 @@
+#include "reliable/outbox.hpp"
+
+#include <algorithm>
+
+#include "sennit/status.hpp"
+#include "wire/packet.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+constexpr std::size_t kMostBurstBytes = 65507;  // One UDP datagram, which is what offload takes.
+constexpr std::size_t kMostWaitingBursts = 64;
+constexpr std::size_t kStagingBytes = 256 << 10;
+constexpr std::size_t kLeastLentBytes = 256;  // Below this a descriptor costs more than a copy.
+
+ProviderLimits checked(ProviderLimits limits) {
+  if (limits.packet_bytes < 512 || limits.burst_packets == 0 || limits.burst_pieces == 0 || limits.send_depth == 0) {
+    throw Error(Errc::invalid_argument, "a provider must take packets of 512 bytes, and at least one at a time");
+  }
+  limits.packet_bytes = std::min(limits.packet_bytes, kMostBurstBytes);
+  limits.burst_packets = std::min(limits.burst_packets, kMostBurstBytes / limits.packet_bytes);
+  return limits;
+}
+
+}  // namespace
+
+Outbox::Outbox(DatagramProvider& provider, Statistics& statistics)
+    : provider_(provider),
+      statistics_(statistics),
+      limits_(checked(provider.limits())),
+      burst_bytes_(limits_.packet_bytes * limits_.burst_packets),
+      staging_bytes_(std::min(kStagingBytes, burst_bytes_ * (kMostWaitingBursts + 2))),
+      staging_(std::make_unique_for_overwrite<std::byte[]>(staging_bytes_)) {
+  if (!limits_.needs_registration) return;
+  const auto key = provider_.register_memory({staging_.get(), staging_bytes_});
+  if (!key) throw Error(Errc::out_of_resources, "the provider cannot register even the endpoint's own buffers");
+  staging_key_ = *key;
+}
+
+Outbox::~Outbox() {
+  if (limits_.needs_registration) provider_.deregister_memory(staging_key_);
+}
+
+bool Outbox::begin_packet(const Address& to, std::size_t packet_bytes) {
+  const Draft* last = waiting_.empty() ? nullptr : &waiting_.back();
+  const bool joins = last && last->packets < limits_.burst_packets && last->packet_bytes == packet_bytes &&
+                     last->bytes == last->packets * packet_bytes && last->to == to;
+  if (!joins && !begin_burst(to, packet_bytes)) return false;
+  packet_ = &staging_[head_];
+  packet_size_ = 0;
+  extend(0);
+  packet_piece_ = pieces_.size() - 1;
+  return true;
+}
+
+bool Outbox::begin_burst(const Address& to, std::size_t packet_bytes) {
+  if (waiting_.size() == kMostWaitingBursts || !has_staging_for_burst()) {
+    flush();
+    if (waiting_.size() == kMostWaitingBursts || !has_staging_for_burst()) return false;
+  }
+  waiting_.push_back({.to = to, .first_piece = pieces_.size(), .packet_bytes = packet_bytes, .staging_start = head_});
+  pieces_.push_back({{&staging_[head_], 0}, staging_key_});
+  return true;
+}
+
+bool Outbox::has_staging_for_burst() {
+  if (unfinished_.empty() && waiting_.empty()) {
+    head_ = 0;  // The start of the ring is what the cache holds.
+    return true;
+  }
+  const std::size_t tail = unfinished_.empty() ? waiting_.front().staging_start : unfinished_.front();
+  if (head_ < tail) return head_ + burst_bytes_ < tail;
+  if (head_ + burst_bytes_ < staging_bytes_) return true;
+  if (burst_bytes_ >= tail) return false;
+  head_ = 0;
+  return true;
+}
+
+std::byte* Outbox::extend(std::size_t size) {
+  std::byte* start = &staging_[head_];
+  ConstBytes& last = pieces_.back().bytes;
+  if (last.data() + last.size() == start) {
+    last = {last.data(), last.size() + size};
+  } else {
+    pieces_.push_back({{start, size}, staging_key_});
+  }
+  head_ += size;
+  packet_size_ += size;
+  return start;
+}
+
+void Outbox::add(ConstBytes bytes, std::optional<MemoryKey> key) {
+  // A lent piece must leave room for the staged one that follows it.
+  if (key && bytes.size() >= kLeastLentBytes &&
+      pieces_.size() - waiting_.back().first_piece + 2 <= limits_.burst_pieces) {
+    pieces_.push_back({bytes, *key});
+    packet_size_ += bytes.size();
+  } else {
+    std::memcpy(extend(bytes.size()), bytes.data(), bytes.size());
+  }
+}
+
+void Outbox::end_packet() {
+  const ConstBytes first = pieces_[packet_piece_].bytes;
+  wire::Checksum checksum;
+  checksum.add(first.subspan(packet_ + wire::kChecksumBytes - first.data()));
+  for (const BurstPiece& piece : std::span(pieces_).subspan(packet_piece_ + 1)) checksum.add(piece.bytes);
+  store(packet_, checksum.value());
+  end_plain_packet();
+}
+
+Bytes Outbox::end_plain_packet() {
+  ++waiting_.back().packets;
+  waiting_.back().bytes += packet_size_;
+  waiting_bytes_ += packet_size_;
+  return {packet_, packet_size_};
+}
+
+void Outbox::send_or_drop(const Address& to, ConstBytes packet) {
+  if (!begin_packet(to, limits_.packet_bytes)) return;
+  add(packet, std::nullopt);
+  end_plain_packet();
+}
+
+bool Outbox::flush() {
+  note_finished();
+  while (!waiting_.empty() && unfinished_.size() < limits_.send_depth) {
+    offered_.clear();
+    const std::size_t count = std::min(waiting_.size(), limits_.send_depth - unfinished_.size());
+    for (std::size_t i = 0; i < count; ++i) {
+      const Draft& draft = waiting_[i];
+      const std::size_t end = i + 1 < waiting_.size() ? waiting_[i + 1].first_piece : pieces_.size();
+      offered_.push_back({draft.to, {&pieces_[draft.first_piece], end - draft.first_piece}, draft.packet_bytes});
+    }
+    const std::size_t taken = provider_.send(offered_);
+    retire(taken);
+    note_finished();
+    if (taken < count) break;
+  }
+  return waiting_.empty();
+}
+
+void Outbox::retire(std::size_t bursts) {
+  for (const Draft& draft : std::span(waiting_).first(bursts)) {
+    unfinished_.push_back(draft.staging_start);
+    waiting_bytes_ -= draft.bytes;
+    statistics_.packets_sent += draft.packets;
+    statistics_.bytes_sent += draft.bytes;
+  }
+  accepted_ += bursts;
+  const std::size_t pieces = bursts < waiting_.size() ? waiting_[bursts].first_piece : pieces_.size();
+  waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(bursts));
+  pieces_.erase(pieces_.begin(), pieces_.begin() + static_cast<std::ptrdiff_t>(pieces));
+  for (Draft& draft : waiting_) draft.first_piece -= pieces;
+}
+
+void Outbox::note_finished() {
+  if (unfinished_.empty()) return;
+  for (const std::size_t held = provider_.unfinished_sends(); unfinished_.size() > held; ++finished_) {
+    unfinished_.pop_front();
+  }
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,89 @@
+// Builds packets and hands them to the provider, within whatever limits it declares. Packets for one destination join
+// a burst while they can, and bursts go out together. Bytes are copied into a ring of staging memory, which is
+// registered if the provider needs that; those in a registered region of the application's are lent where they lie.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sennit/datagram_provider.hpp"
+#include "sennit/statistics.hpp"
+
+namespace sennit::reliable {
+
+class Outbox {
+ public:
+  /// Counts bursts: "all that was built until now".
+  using Ticket = std::uint64_t;
+
+  Outbox(DatagramProvider& provider, Statistics& statistics);
+  ~Outbox();
+  Outbox(const Outbox&) = delete;
+  Outbox& operator=(const Outbox&) = delete;
+
+  const ProviderLimits& limits() const { return limits_; }
+
+  /// Starts a packet of at most `packet_bytes`. False if there is no room until the provider has taken some.
+  bool begin_packet(const Address& to, std::size_t packet_bytes);
+  /// The next bytes of the packet, to be filled in.
+  std::byte* extend(std::size_t size);
+  /// Adds bytes, without a copy if they have a key and that pays.
+  void add(ConstBytes bytes, std::optional<MemoryKey> key);
+  /// Ends the packet with its checksum.
+  void end_packet();
+  /// Ends a packet that was given no keys, and returns it for the caller to seal.
+  Bytes end_plain_packet();
+  /// Sends a finished packet, or drops it if there is no room.
+  void send_or_drop(const Address& to, ConstBytes packet);
+
+  /// Offers the provider what waits. Returns whether it took everything.
+  bool flush();
+  bool device_busy() const { return !unfinished_.empty(); }
+  bool empty() const { return waiting_.empty(); }
+  std::size_t waiting_bytes() const { return waiting_bytes_; }
+
+  Ticket ticket() const { return accepted_ + waiting_.size(); }
+  /// Whether the device is done with the bursts before the ticket, as of the last `flush`.
+  bool finished(Ticket ticket) const { return finished_ >= ticket; }
+
+ private:
+  struct Draft {
+    Address to;
+    std::size_t first_piece;
+    std::size_t packet_bytes;
+    std::size_t packets = 0;
+    std::size_t bytes = 0;
+    std::size_t staging_start;
+  };
+
+  bool begin_burst(const Address& to, std::size_t packet_bytes);
+  bool has_staging_for_burst();
+  void note_finished();
+  void retire(std::size_t bursts);
+
+  DatagramProvider& provider_;
+  Statistics& statistics_;
+  ProviderLimits limits_;
+  std::size_t burst_bytes_;
+  std::size_t staging_bytes_;
+  std::unique_ptr<std::byte[]> staging_;
+  MemoryKey staging_key_{};
+  std::size_t head_ = 0;                ///< Where the next staged byte goes.
+  std::deque<std::size_t> unfinished_;  ///< Where the staging of each burst that the device holds starts.
+
+  std::vector<Draft> waiting_;
+  std::vector<BurstPiece> pieces_;  ///< Of all waiting bursts.
+  std::vector<Burst> offered_;
+  std::size_t waiting_bytes_ = 0;
+  Ticket accepted_ = 0;
+  Ticket finished_ = 0;
+
+  // The packet being built.
+  std::byte* packet_ = nullptr;
+  std::size_t packet_piece_ = 0;  ///< The piece that it starts in.
+  std::size_t packet_size_ = 0;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,128 @@
+#include "reliable/outflow.hpp"
+
+#include "reliable/grants.hpp"
+
+namespace sennit::reliable {
+
+Outflow::Outflow(wire::Offset start, const RoundTrip& guess, Time now)
+    : stream(start),
+      sent_(start),
+      limit_(start),
+      told_demand_(start),
+      stamp_(wire::stamp_of(now)),
+      progressed_at_(now),
+      round_trip_(guess.as_guess()) {}
+
+std::uint64_t Outflow::credit(std::uint64_t backlog, std::size_t packet_payload) const {
+  const std::uint64_t granted = limit_ >= stream.end() + kCrumbBytes ? limit_ - stream.end() : 0;
+  const bool fits_one_packet = stream.end() - stream.acknowledged() + backlog <= packet_payload;
+  return fits_one_packet ? std::max(granted, backlog + kCrumbBytes) : granted;
+}
+
+bool Outflow::may_overdraw(std::size_t packet_payload) const {
+  return stream.end() < std::max(limit_, stream.acknowledged()) + packet_payload;
+}
+
+wire::Stamp Outflow::next_stamp(Time now) { return stamp_ = std::max(stamp_ + 1, wire::stamp_of(now)); }
+
+void Outflow::sent_new(std::size_t bytes, wire::Stamp stamp) {
+  if (sent_ == stream.acknowledged()) progressed_at_ = wire::time_of(stamp);
+  recovery.sent({sent_, sent_ + bytes}, stamp);
+  sent_ += bytes;
+}
+
+void Outflow::sent_repair(std::size_t bytes, wire::Stamp stamp) {
+  if (recovery.first_loss().begin == stream.acknowledged() && !must_probe_) ++futile_repairs_;
+  recovery.repaired(bytes, stamp);
+}
+
+void Outflow::describe(wire::Control& control, std::uint64_t backlog, bool stopping, const Weather& weather) {
+  control.sent = sent_;
+  control.backlog = stream.end() - sent_ + backlog;
+  const wire::Offset demand = control.sent + control.backlog;
+  const bool starved = backlog != 0 && demand > limit_;
+  const bool requests = starved && (must_request() || must_probe_);
+  if (requests) request_stamp_ = stamp_;
+  told_demand_ = starved ? demand : 0;
+
+  const bool wary = weather.lossy() || echoed_ == 0;
+  if (must_probe_) {
+    control.ask = wire::Ask::ack_now;
+  } else if (stopping && (requests || (wary && !idle()))) {
+    control.ask = wire::Ask::ack_soon;
+  }
+  must_probe_ = false;
+}
+
+void Outflow::await_answer(bool prompt, Time gone, Weather& weather) {
+  prompt_ = prompt;
+  restart_timer(gone, weather);
+}
+
+void Outflow::restart_timer(Time now, Weather& weather) {
+  if (!recovery.empty() || request_stamp_ != 0) {
+    // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
+    const Duration weariness = futile_repairs_ > 2 ? stuck_for(now) / 8 : Duration::zero();
+    const bool wary = prompt_ && (weather.lossy() || echoed_ == 0);
+    probe_.start(now, round_trip_.overdue() + weariness + (wary ? Duration::zero() : Weather::kLazyWait),
+                 weather.random);
+  } else if (!must_request()) {
+    // The peer knows what we want, and repeats a grant that is lost. This is only in case it has forgotten.
+    probe_.start(now, Backoff::kLongest, weather.random);
+  } else {
+    probe_.stop();
+  }
+}
+
+bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time now, Weather& weather) {
+  const wire::Offset highest = control.ranges.empty() ? control.received : control.ranges.back().end;
+  if (highest > sent_) return false;
+  if (newest) {
+    limit_ = control.limit;
+    reordering_ = control.reordering;
+  }
+  const bool answers = control.echo && *control.echo > echoed_ && *control.echo <= stamp_;
+  if (answers) {
+    echoed_ = *control.echo;
+    if (echoed_ >= request_stamp_) request_stamp_ = 0;
+    if (control.held) {
+      const Duration sample = std::max(arrived - wire::time_of(echoed_) - *control.held, Duration::zero());
+      round_trip_.add(sample);
+      weather.typical_round_trip.add(sample);
+    }
+  }
+  if (control.received > stream.acknowledged()) {
+    progressed_at_ = now;
+    futile_repairs_ = 0;
+  }
+  const bool news = control.received >= stream.acknowledged() && recovery.acknowledge(control);
+  judge_suspects(now, weather);
+  if (answers || news) {
+    probe_.answered();
+    restart_timer(now, weather);
+  }
+  return true;
+}
+
+void Outflow::judge_suspects(Time now, Weather& weather) {
+  const Duration patience =
+      reordering_ == Duration::zero() ? reordering_ : round_trip_.smoothed() + reordering_ * 5 / 4;
+  const bool had_losses = recovery.has_losses();
+  suspects_due_ = recovery.judge_suspects(now, patience);
+  if (recovery.has_losses() && !had_losses) weather.saw_loss();
+}
+
+void Outflow::doubt_tail(std::size_t packet_payload, Time probe_arrived) {
+  recovery.presume_tail_lost(packet_payload, probe_arrived - round_trip_.smoothed());
+}
+
+void Outflow::run_timers(Time now, std::size_t packet_payload, Weather& weather) {
+  if (now >= suspects_due_) judge_suspects(now, weather);
+  if (!probe_.expire(now, echoed_ == 0 ? Backoff::Pace::doubling : Backoff::Pace::gentle)) return;
+  must_probe_ = true;
+  ++weather.statistics.probes;
+  // Where packets are being lost, a small tail is its own probe, which saves a round trip.
+  if (weather.lossy()) recovery.presume_tail_lost(packet_payload, now);
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+
+#include "transport/transport.hpp"
+
+namespace sennit::reliable {
+
+/// Decides for one link what is worth holding back for a moment, because a packet costs microseconds of kernel time
+/// whatever it carries. Three things are: an acknowledgement that nobody is blocked on; a receipt, if this peer's
+/// messages have lately drawn an immediate reply that it can ride on; and the second and later messages of a run of
+/// posts. A lone message never waits, and nothing does once the caller has time on its hands.
+class Packing {
+ public:
+  static constexpr Duration kLongestHold = std::chrono::microseconds(100);
+
+  /// `run` numbers the caller's present run of posts. `burst_bytes` is as much as one system call can take.
+  bool holds(const Backlog& backlog, Moment moment, std::uint32_t run, std::size_t burst_bytes, Time now) {
+    const bool held_before = held_since_ != kNever;
+    if (!held_before) held_since_ = now;
+    learn(backlog, moment, held_before, now);
+    if (moment == Moment::waiting || now - held_since_ >= kLongestHold) return false;
+    if (backlog.bytes == 0) return true;
+    if (backlog.only_receipts && prompt_replies_ >= kRepliesToTrust) return true;
+    if (moment != Moment::posting) return false;
+    const bool follows = run_ == run && now - posted_at_ < kLongestGapInRun;
+    run_ = run;
+    posted_at_ = now;
+    return follows && backlog.bytes < burst_bytes;
+  }
+
+  void sent() { held_since_ = kNever; }
+  Time held_since() const { return held_since_; }
+
+ private:
+  static constexpr Duration kPromptReply = std::chrono::microseconds(30);
+  static constexpr Duration kLongestGapInRun = std::chrono::microseconds(200);
+  static constexpr std::uint8_t kRepliesToTrust = 2;
+
+  void learn(const Backlog& backlog, Moment moment, bool held_before, Time now) {
+    if (backlog.bytes == 0) return;
+    if (backlog.only_receipts) {
+      const bool no_reply_came = receipt_at_ != kNever && (!held_before || moment == Moment::waiting);
+      if (no_reply_came) prompt_replies_ = 0;
+      if (!held_before || receipt_at_ == kNever) receipt_at_ = now;
+    } else if (receipt_at_ != kNever) {
+      const bool prompt = moment == Moment::posting && now - receipt_at_ < kPromptReply;
+      prompt_replies_ = prompt ? prompt_replies_ + (prompt_replies_ < kRepliesToTrust ? 1 : 0) : 0;
+      receipt_at_ = kNever;
+    }
+  }
+
+  Time held_since_ = kNever;
+  Time receipt_at_ = kNever;  ///< When a receipt was ready that no reply has followed yet.
+  Time posted_at_{};
+  std::uint32_t run_ = 0;
+  std::uint8_t prompt_replies_ = 0;  ///< In a row.
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,83 @@
+// Puts one peer's stream back in order. Bytes that come in order are never copied here. Those that come ahead of a
+// loss wait in pages lent from one capped pool; when it is empty they are dropped unacknowledged, and sent again.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "base/pool.hpp"
+#include "wire/session_packet.hpp"
+
+namespace sennit::reliable {
+
+/// No grant reaches further than this beyond what has arrived in order.
+inline constexpr std::uint64_t kMaxWindow = 4 << 20;
+
+class PagePool {
+ public:
+  static constexpr std::size_t kPageBytes = 4096;
+  using Page = std::array<std::byte, kPageBytes>;
+
+  explicit PagePool(std::size_t most_bytes) : most_pages_(most_bytes / kPageBytes) {}
+
+  /// Null when none is left. The last third is kept for borrowers that hold few, so one dead peer cannot take all.
+  Page* take(std::size_t held_already) {
+    const std::size_t most = held_already < kFewPages ? most_pages_ : most_pages_ * 2 / 3;
+    return pages_.lent() < most ? &pages_.take() : nullptr;
+  }
+  void give_back(Page& page) { pages_.give_back(page); }
+
+ private:
+  static constexpr std::size_t kFewPages = 16;
+
+  Pool<Page> pages_;
+  std::size_t most_pages_;
+};
+
+class Reassembly {
+ public:
+  enum class Kept : std::uint8_t { kept, duplicate, no_room };
+
+  explicit Reassembly(wire::Offset start = 0) : in_order_(start) {}
+
+  /// All before this has been handed on.
+  wire::Offset in_order() const { return in_order_; }
+  /// What waits beyond it.
+  std::span<const wire::Range> ranges() const { return ranges_; }
+  wire::Offset highest() const { return ranges_.empty() ? in_order_ : ranges_.back().end; }
+  /// `in_order` and the size of all that waits.
+  wire::Offset total() const { return in_order_ + waiting_bytes_; }
+
+  /// Calls `deliver(bytes)` for whatever these bytes put in order, or else keeps them.
+  template <class Deliver>
+  Kept add(wire::Offset offset, ConstBytes bytes, PagePool& pool, Deliver deliver) {
+    if (offset > in_order_) return keep(offset, bytes, pool);
+    if (offset + bytes.size() <= in_order_) return Kept::duplicate;
+    deliver(bytes.subspan(in_order_ - offset));
+    in_order_ = offset + bytes.size();
+    if (ranges_.empty()) [[likely]] {
+      return Kept::kept;
+    }
+    for (ConstBytes next; !(next = next_waiting(pool)).empty(); in_order_ += next.size()) deliver(next);
+    return Kept::kept;
+  }
+
+  /// Gives back every page.
+  void drop_waiting(PagePool& pool);
+
+ private:
+  Kept keep(wire::Offset offset, ConstBytes bytes, PagePool& pool);
+  bool reserve(wire::Range range, PagePool& pool);
+  /// Forgets what `in_order_` has passed, and returns the waiting bytes that start there, to the end of their page.
+  ConstBytes next_waiting(PagePool& pool);
+  Bytes page_from(wire::Offset offset) const;
+
+  wire::Offset in_order_;
+  std::vector<wire::Range> ranges_;     ///< In order, and neither touching nor overlapping.
+  std::vector<PagePool::Page*> pages_;  ///< By offset from `first_page_`; null where nothing has arrived.
+  std::uint64_t first_page_ = 0;
+  std::uint32_t waiting_bytes_ = 0;
+  std::uint32_t pages_held_ = 0;
+};
+
+}  // namespace sennit::reliable

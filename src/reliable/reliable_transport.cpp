@@ -1,0 +1,147 @@
+#include "reliable/reliable_transport.hpp"
+
+#include <array>
+#include <deque>
+#include <utility>
+
+#include "reliable/greeter.hpp"
+#include "reliable/intake.hpp"
+#include "reliable/sender.hpp"
+#include "reliable/warden.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+constexpr std::size_t kArrivalsInSlice = 16;
+// A timer that is due while packets keep coming waits this long for them, since its answer may be among them.
+constexpr Duration kTimerCourtesy = std::chrono::milliseconds(1);
+
+class ReliableTransport final : public Transport {
+ public:
+  ReliableTransport(DatagramProvider& provider, TransportClient& client, PeerTable& peers, Statistics& statistics,
+                    const Options& options)
+      : commons_(provider, client, peers, statistics, options) {}
+
+  void request_send(PeerIndex peer) override {
+    if (Link* link = commons_.sessions[peer].link) {
+      commons_.agenda.look_at(*link);
+      if (commons_.liveness.watching(peer)) return;
+    }
+    wanted_.push_back(peer);
+  }
+
+  void watch(PeerIndex peer) override {
+    if (commons_.sessions[peer].state == Session::State::closed || !commons_.liveness.watching(peer)) {
+      wanted_.push_back(peer);
+    }
+  }
+
+  void abort(PeerIndex peer, Errc reason) override { links_.doom(peer, reason); }
+
+  bool receive(Time now) override {
+    const std::size_t count = commons_.provider.receive(arrivals_);
+    for (const Arrival& arrival : std::span(arrivals_).first(count)) take(arrival, now);
+    more_may_have_arrived_ = count != 0;
+    return count != 0;
+  }
+
+  bool transmit(Time now, Moment moment) override {
+    // While posting, the caller has not looked at what has arrived, so no answer can be called late.
+    const Duration courtesy = std::exchange(more_may_have_arrived_, false) ? kTimerCourtesy : Duration::zero();
+    if (moment != Moment::posting && now - courtesy >= warden_.next_deadline()) warden_.run_timers(now);
+    warden_.end_doomed(now);
+    take_up_wanted(now);
+    return sender_.run(now, moment) || !wanted_.empty();
+  }
+
+  Time next_deadline() const override {
+    if (!wanted_.empty()) return Time{};
+    return std::min(warden_.next_deadline(), sender_.next_deadline());
+  }
+
+  int wait_descriptor() const override { return commons_.provider.wait_descriptor(); }
+  bool prepare_to_sleep() override { return commons_.provider.prepare_to_sleep(); }
+
+  void memory_registered(ConstBytes range) override { commons_.loans.register_memory(range); }
+  void memory_deregistered(ConstBytes range) override {
+    links_.for_each([&](Link& link) { link.out.stream.detach(range); });
+    commons_.loans.deregister_memory(range);
+  }
+
+  void begin_close() override {
+    greeter_.turn_away_newcomers();
+    warden_.begin_close();
+  }
+  std::size_t lingering_peers() const override { return warden_.lingering_peers(); }
+
+ private:
+  void take(const Arrival& arrival, Time now) {
+    const Time arrived = std::min(arrival.at.value_or(now), now);
+    const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
+    commons_.statistics.bytes_received += arrival.bytes.size();
+    std::optional<Intake> intake;
+    std::uint64_t intake_id = 0;
+    for (Bytes rest = arrival.bytes; !rest.empty();) {
+      const Bytes packet = rest.first(std::min(packet_bytes, rest.size()));
+      rest = rest.subspan(packet.size());
+      ++commons_.statistics.packets_received;
+      const bool in_session = packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::session;
+      if (intake && (!in_session || wire::id_of(packet) != intake_id)) {
+        intake->finish();
+        intake.reset();
+      }
+      if (!intake && in_session) {
+        intake_id = wire::id_of(packet);
+        const auto peer = commons_.sessions.addressed_by(intake_id);
+        if (peer) intake.emplace(commons_, links_, *peer, range_storage_, arrived, now);
+      }
+      if (intake) {
+        intake->take(packet);
+      } else {
+        greeter_.take(arrival.from, packet, now);
+      }
+    }
+    if (intake) intake->finish();
+  }
+
+  /// Notes from the client carry no time, so what they start is started here.
+  void take_up_wanted(Time now) {
+    std::size_t taken = 0;
+    for (; taken < wanted_.size() && taken < kArrivalsInSlice; ++taken) {
+      const PeerIndex peer = wanted_[taken];
+      const Session& session = commons_.sessions[peer];
+      const bool has_backlog = commons_.client.backlog(peer).bytes != 0;
+      if (session.state != Session::State::closed) {
+        commons_.liveness.watch(peer, now);
+        if (has_backlog) commons_.agenda.look_at(links_.of(peer, now));
+      } else if (has_backlog || commons_.client.waiting_on(peer)) {
+        if (warden_.closing()) {
+          links_.doom(peer, Errc::closed);
+        } else {
+          greeter_.greet(peer, now);
+        }
+      }
+    }
+    wanted_.erase(wanted_.begin(), wanted_.begin() + static_cast<std::ptrdiff_t>(taken));
+  }
+
+  Commons commons_;
+  Links links_{commons_};
+  Greeter greeter_{commons_, links_};
+  Sender sender_{commons_, links_};
+  Warden warden_{commons_, links_, greeter_};
+
+  std::deque<PeerIndex> wanted_;
+  std::array<Arrival, kArrivalsInSlice> arrivals_;
+  std::vector<wire::Range> range_storage_;
+  bool more_may_have_arrived_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> make_transport(DatagramProvider& provider, TransportClient& client, PeerTable& peers,
+                                          Statistics& statistics, const Options& options) {
+  return std::make_unique<ReliableTransport>(provider, client, peers, statistics, options);
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "base/intrusive_list.hpp"
+#include "base/pool.hpp"
+#include "sennit/datagram_provider.hpp"
+#include "transport/transport.hpp"
+#include "wire/session_packet.hpp"
+
+namespace sennit::reliable {
+
+/// A record that has its place in a stream and is not yet acknowledged. Its payload stays in the client's memory.
+struct SentRecord {
+  ListHook<SentRecord> hook;
+  wire::Offset begin = 0;
+  ConstBytes payload;
+  std::uint64_t loan = 0;
+  std::unique_ptr<std::byte[]> snapshot;  ///< Holds the payload if its region was closed.
+  std::optional<MemoryKey> key;           ///< Set if the device may read the payload where it is.
+  bool lent = false;                      ///< It has had a key.
+  bool changing = false;
+  std::uint8_t head_size = 0;
+  std::array<std::byte, wire::kRecordPrefixBytes + kMaxRecordHeader> head;
+
+  wire::Offset end() const { return begin + head_size + payload.size(); }
+};
+
+/// The bytes on their way to one peer: records end to end, from the oldest that is unacknowledged.
+class SendStream {
+ public:
+  explicit SendStream(wire::Offset start = 0) : acknowledged_(start), end_(start) {}
+
+  wire::Offset acknowledged() const { return acknowledged_; }
+  wire::Offset end() const { return end_; }
+  std::size_t record_count() const { return record_count_; }
+
+  /// Asks the client for a record and appends it. Null if it has none.
+  SentRecord* pull(TransportClient& client, PeerIndex peer, std::size_t payload_room, Pool<SentRecord>& pool);
+
+  /// Calls `take(bytes, key)` for each piece of the range, in order.
+  template <class Take>
+  void read(wire::Range range, Take take) {
+    if (cursor_ == nullptr) cursor_ = records_.front();
+    while (range.begin < cursor_->begin) cursor_ = cursor_->hook.previous;
+    while (range.size() != 0) {
+      while (range.begin >= cursor_->end()) cursor_ = cursor_->hook.next;
+      const std::size_t skip = range.begin - cursor_->begin;
+      const bool in_head = skip < cursor_->head_size;
+      const ConstBytes rest = in_head ? ConstBytes(cursor_->head).first(cursor_->head_size).subspan(skip)
+                                      : cursor_->payload.subspan(skip - cursor_->head_size);
+      const ConstBytes piece = rest.first(std::min<std::uint64_t>(rest.size(), range.size()));
+      take(piece, in_head ? std::nullopt : cursor_->key);
+      range.begin += piece.size();
+    }
+  }
+
+  /// Drops the records that end by this offset, calling `retire(record)` for each first.
+  template <class Retire>
+  void acknowledge(wire::Offset offset, Pool<SentRecord>& pool, Retire retire) {
+    acknowledged_ = std::max(acknowledged_, offset);
+    while (!records_.empty() && records_.front()->end() <= offset) {
+      SentRecord& record = *records_.pop_front();
+      if (cursor_ == &record) cursor_ = nullptr;
+      --record_count_;
+      retire(record);
+      record.snapshot.reset();
+      pool.give_back(record);
+    }
+  }
+
+  /// The application has deregistered this memory: copies the payloads there that it may now free.
+  void detach(ConstBytes memory);
+
+ private:
+  IntrusiveList<SentRecord, &SentRecord::hook> records_;
+  SentRecord* cursor_ = nullptr;  ///< Where the last read ended. The next is usually near.
+  wire::Offset acknowledged_;
+  wire::Offset end_;
+  std::size_t record_count_ = 0;
+};
+
+}  // namespace sennit::reliable

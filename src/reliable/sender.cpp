@@ -1,0 +1,84 @@
+#include "reliable/sender.hpp"
+
+#include "reliable/transmission.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+constexpr std::size_t kTurnBytes = 65507;
+// What is small enough to go ahead of other peers' bulk.
+constexpr std::size_t kQuickPackets = 4;
+constexpr std::size_t kSliceBytes = 16 << 10;
+constexpr int kLinksInSlice = 48;
+constexpr Duration kDeviceRetry = std::chrono::microseconds(50);
+
+}  // namespace
+
+bool Sender::run(Time now, Moment moment) {
+  Agenda& agenda = commons_.agenda;
+  if (moment != Moment::posting) ++run_of_posts_;
+  const Link* held = agenda.first_held();
+  if (held && (moment != Moment::posting || now - held->packing.held_since() >= Packing::kLongestHold)) {
+    agenda.release_held();
+  }
+  issue_grants(now);
+
+  // Nothing new is built while the provider refuses the old: it would be stale by the time it left.
+  jammed_ = jammed_ && !commons_.outbox.flush();
+  int links = 0;
+  for (Link* link; links < kLinksInSlice && has_room() && (link = agenda.next_quick()); ++links) {
+    serve_quick(*link, now, moment);
+  }
+  for (Link* link; links < kLinksInSlice && has_room() && (link = agenda.next_bulk()); ++links) {
+    give_turn(*link, kTurnBytes / link->packet_bytes, now);
+  }
+  jammed_ = !commons_.outbox.flush();
+  commons_.loans.settle();
+  retry_at_ = jammed_ || commons_.loans.waiting() ? now + kDeviceRetry : kNever;
+  return !jammed_ && agenda.has_work();
+}
+
+Time Sender::next_deadline() const {
+  const bool has_work = commons_.agenda.has_work() || commons_.agenda.first_held() || !commons_.outbox.empty();
+  return has_work && !jammed_ ? Time{} : retry_at_;
+}
+
+bool Sender::has_room() const { return !jammed_ && commons_.outbox.waiting_bytes() < kSliceBytes; }
+
+void Sender::issue_grants(Time now) {
+  while (const Credit* credit = commons_.grants.grant_next()) {
+    Link& link = links_.of(credit->peer, now);
+    link.in.owe(Urgency::now, now);
+    commons_.agenda.look_at(link);
+    ++commons_.statistics.grants;
+  }
+}
+
+void Sender::serve_quick(Link& link, Time now, Moment moment) {
+  if (!link.session->usable()) return;
+  const Backlog backlog = commons_.client.backlog(link.peer);
+  const bool urgent = link.is_urgent();
+  if (!urgent && backlog.bytes == 0 && link.in.urgency() != Urgency::soon) return;
+
+  const std::size_t turn_packets = kTurnBytes / link.packet_bytes;
+  const std::size_t payload = commons_.payload_in(link.packet_bytes);
+  // A little short of a whole burst, so that the message that crosses the line still fits in it.
+  if (link.packing.holds(backlog, moment, run_of_posts_, turn_packets * payload * 7 / 8, now) && !urgent) {
+    commons_.agenda.hold(link);
+  } else if (backlog.bytes <= kQuickPackets * payload) {
+    give_turn(link, kQuickPackets + 1, now);
+  } else if (commons_.agenda.is_next(link) || !urgent) {
+    commons_.agenda.add_bulk(link);
+  } else {
+    give_turn(link, 0, now);
+  }
+}
+
+void Sender::give_turn(Link& link, std::size_t most_packets, Time now) {
+  if (!link.session->usable()) return;
+  link.packing.sent();
+  if (Transmission(commons_, link, now).run(most_packets)) commons_.agenda.add_bulk(link);
+  links_.arm(link, now);
+}
+
+}  // namespace sennit::reliable

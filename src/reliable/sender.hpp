@@ -1,0 +1,31 @@
+#pragma once
+
+#include "reliable/links.hpp"
+
+namespace sennit::reliable {
+
+/// Works through the agenda. Small things for many peers share one call to the provider. Bulk goes one burst to a
+/// call, so that arrivals are looked at in between and each burst bears the time at which it really left.
+class Sender {
+ public:
+  Sender(Commons& commons, Links& links) : commons_(commons), links_(links) {}
+
+  /// Returns whether more could be sent at once.
+  bool run(Time now, Moment moment);
+  /// When `run` is next needed.
+  Time next_deadline() const;
+
+ private:
+  void issue_grants(Time now);
+  void serve_quick(Link& link, Time now, Moment moment);
+  void give_turn(Link& link, std::size_t most_packets, Time now);
+  bool has_room() const;
+
+  Commons& commons_;
+  Links& links_;
+  std::uint32_t run_of_posts_ = 1;
+  Time retry_at_ = kNever;  ///< Set while the provider has no room, or holds memory that is wanted back.
+  bool jammed_ = false;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,136 @@
+#include "reliable/sessions.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/random.hpp"
+#include "wire/cursor.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+// The low bits of a nonce, and of a session id, are the peer's index under a secret mask: finding the session of a
+// packet takes no hash table.
+constexpr std::uint64_t kIndexBits = PeerTable::kMaxPeers - 1;
+constexpr std::size_t kLeastPacketBytes = 512;
+
+// Both nonces go into the id, because two lives of a peer may have been offered the same nonce of ours.
+std::uint64_t session_id(std::uint64_t receiver_nonce, std::uint64_t sender_nonce) {
+  return receiver_nonce ^ (mix(sender_nonce) & ~kIndexBits);
+}
+
+std::uint64_t draw(const Secret& life, std::string_view purpose, std::uint64_t which = 0) {
+  return load<std::uint64_t>(life.sign(purpose, {bytes_of(which)}).data());
+}
+
+}  // namespace
+
+Sessions::Sessions(const Options& options, const Address& own_address, std::size_t packet_bytes, const PeerTable& peers)
+    : options_(options),
+      peers_(peers),
+      own_address_(own_address),
+      packet_bytes_(packet_bytes),
+      incarnation_(std::max<std::uint64_t>(draw(options.life, "incarnation"), 1)),
+      index_mask_(draw(options.life, "index mask") & kIndexBits) {}
+
+PeerIndex Sessions::index_in(std::uint64_t nonce_or_id) const {
+  return PeerIndex{static_cast<std::uint32_t>(nonce_or_id & kIndexBits) ^ index_mask_};
+}
+
+std::uint64_t Sessions::next_nonce(PeerIndex peer, const Session& session) const {
+  const std::uint64_t random = draw(options_.life, "nonce", std::uint64_t{session.epoch} << 32 | number(peer));
+  return std::max(random & ~kIndexBits, kIndexBits + 1) | (number(peer) ^ index_mask_);
+}
+
+std::optional<PeerIndex> Sessions::addressed_by(std::uint64_t id) const {
+  const Session* session = sessions_.find(index_in(id));
+  if (!session || session->state != Session::State::open) return std::nullopt;
+  return incoming_id(*session) == id ? std::optional(index_in(id)) : std::nullopt;
+}
+
+std::uint64_t Sessions::outgoing_id(const Session& session) { return session_id(session.peer_nonce, session.nonce); }
+
+std::uint64_t Sessions::incoming_id(const Session& session) { return session_id(session.nonce, session.peer_nonce); }
+
+std::optional<PeerIndex> Sessions::greeted_with(std::uint64_t nonce) const {
+  const PeerIndex peer = index_in(nonce);
+  const Session* session = sessions_.find(peer);
+  if (!session || session->state != Session::State::greeting) return std::nullopt;
+  return next_nonce(peer, *session) == nonce ? std::optional(peer) : std::nullopt;
+}
+
+wire::KeyName Sessions::outgoing_key(const Session& session) const {
+  return {session.nonce, session.peer_nonce, incarnation_, session.peer_incarnation};
+}
+
+wire::KeyName Sessions::incoming_key(const Session& session) const {
+  return {session.peer_nonce, session.nonce, session.peer_incarnation, incarnation_};
+}
+
+Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time now) {
+  const Session& session = sessions_[peer];
+  if (hello.nonce == 0 || hello.packet_bytes < kLeastPacketBytes) return Verdict::ignore;
+
+  const Time challenged = wire::time_of(wire::widen<wire::kStampBytes>(hello.echo_stamp, wire::stamp_of(now)));
+  const bool recent = challenged <= now && now - challenged < options_.settings.peer_timeout;
+  if (recent && hello.echo == next_nonce(peer, session)) return Verdict::open;
+
+  if (session.state == Session::State::open) {
+    const bool this_session = hello.nonce == session.peer_nonce && hello.echo == session.nonce;
+    if (this_session && hello.holds_open()) return Verdict::confirmed;
+    if (hello.nonce == session.peer_nonce && !hello.holds_open()) return Verdict::reconfirm;
+    // It doubts the session before ours. Answering would replace the one that it is about to hear of.
+    if (hello.next_nonce == session.peer_nonce) return Verdict::reconfirm;
+  }
+  // A stale answer is never answered: a replayed greeting could otherwise talk both sides into a new session.
+  return hello.holds_open() || hello.echo == 0 ? Verdict::answer : Verdict::ignore;
+}
+
+void Sessions::start_greeting(PeerIndex peer) {
+  sessions_[peer].state = Session::State::greeting;
+  ++live_;
+}
+
+void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
+  Session& session = sessions_[peer];
+  if (session.state == Session::State::closed) ++live_;
+  session = {.nonce = hello.echo,
+             .peer_nonce = hello.nonce,
+             .peer_incarnation = hello.incarnation,
+             .sent = options_.first_offset,
+             .received = options_.first_offset,
+             .link = session.link,
+             .epoch = session.epoch + 1,
+             .packet_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(packet_bytes_, hello.packet_bytes)),
+             .state = Session::State::open};
+}
+
+void Sessions::close(PeerIndex peer) {
+  Session& session = sessions_[peer];
+  if (session.state != Session::State::closed) --live_;
+  session = {.peer_incarnation = session.peer_incarnation, .epoch = session.epoch + 1};
+}
+
+wire::Hello Sessions::hello_to(PeerIndex peer, wire::Stamp peer_stamp, Time now) {
+  const Session& session = sessions_[peer];
+  const bool open = session.state == Session::State::open;
+  return {.nonce = open ? session.nonce : next_nonce(peer, session),
+          .echo = open ? session.peer_nonce : 0,
+          .next_nonce = open ? next_nonce(peer, session) : 0,
+          .incarnation = incarnation_,
+          .stamp = wire::stamp_of(now),
+          .echo_stamp = peer_stamp,
+          .from = own_address_,
+          .to = peers_.address_of(peer),
+          .packet_bytes = static_cast<std::uint16_t>(packet_bytes_),
+          .encrypted = options_.settings.encrypt};
+}
+
+wire::Hello Sessions::answer_to(PeerIndex peer, const wire::Hello& hello, Time now) {
+  wire::Hello answer = hello_to(peer, hello.stamp, now);
+  if (answer.holds_open()) answer.nonce = std::exchange(answer.next_nonce, 0);
+  answer.echo = hello.holds_open() ? hello.next_nonce : hello.nonce;
+  return answer;
+}
+
+}  // namespace sennit::reliable

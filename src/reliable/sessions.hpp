@@ -1,0 +1,104 @@
+// Who is admitted, and which of a peer's lives we are talking to (P5).
+//
+// A session is a pair of nonces, one from each side. For every peer we always have a *next* nonce, a secret function
+// of our life, the peer and an epoch, so offering it costs no state. A session opens only on a hello that echoes that
+// nonce, with a recent stamp of ours: only the answer to a current challenge. Opening or ending a session moves the
+// epoch on, so nothing said before can open another, and a delayed hello from an old life cannot evict the new one.
+//
+//     A -> B   hello(a)                 a greeting
+//     B -> A   hello(b, echo a)         an answer: A opens, and may send data at once
+//     A -> B   hello(a, echo b, next)   a confirmation: B opens. Repeated until B is heard in the session.
+//
+// The rules are the same on both sides, so two greetings that cross open one session. A side that doubts its session
+// sends the confirmation again; a peer that does not hold the session answers `next`, which replaces it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "reliable/options.hpp"
+#include "reliable/queue_gauge.hpp"
+#include "sennit/status.hpp"
+#include "transport/peer_table.hpp"
+#include "wire/cipher.hpp"
+#include "wire/hello.hpp"
+#include "wire/session_packet.hpp"
+
+namespace sennit::reliable {
+
+struct Link;
+
+/// All that this layer keeps for good about a peer.
+struct Session {
+  enum class State : std::uint8_t { closed, greeting, open };
+
+  std::uint64_t nonce = 0;
+  std::uint64_t peer_nonce = 0;
+  std::uint64_t peer_incarnation = 0;  ///< Of the last session; 0 before the first.
+  wire::Offset sent = 0;               ///< Where the two streams stand while there is no link.
+  wire::Offset received = 0;
+  Link* link = nullptr;
+  QueueGauge gauge;
+  std::uint32_t epoch = 0;
+  std::uint16_t packet_bytes = 0;
+  State state = State::closed;
+  Errc doom = Errc::ok;  ///< If set, the session is about to be ended for this reason, and carries nothing more.
+
+  bool usable() const { return state == State::open && doom == Errc::ok; }
+};
+static_assert(sizeof(Session) <= 64);
+
+class Sessions {
+ public:
+  /// What a verified hello calls for.
+  enum class Verdict : std::uint8_t {
+    ignore,
+    answer,     ///< Send `answer_to` it.
+    open,       ///< It answers our challenge. End the present session, if any, and `open` the new one.
+    confirmed,  ///< The peer holds our present session.
+    reconfirm,  ///< The peer has yet to hear that we hold it.
+  };
+
+  Sessions(const Options& options, const Address& own_address, std::size_t packet_bytes, const PeerTable& peers);
+
+  Session& operator[](PeerIndex peer) { return sessions_[peer]; }
+  const PerPeer<Session>& all() const { return sessions_; }
+
+  /// Whose open session an arriving packet belongs to.
+  std::optional<PeerIndex> addressed_by(std::uint64_t session_id) const;
+  /// The id on the packets that we send in a session.
+  static std::uint64_t outgoing_id(const Session& session);
+  static std::uint64_t incoming_id(const Session& session);
+  /// Whom we are greeting with this nonce.
+  std::optional<PeerIndex> greeted_with(std::uint64_t nonce) const;
+  wire::KeyName outgoing_key(const Session& session) const;
+  wire::KeyName incoming_key(const Session& session) const;
+
+  Verdict judge(PeerIndex peer, const wire::Hello& hello, Time now);
+  void start_greeting(PeerIndex peer);
+  /// After the verdict `open`.
+  void open(PeerIndex peer, const wire::Hello& hello);
+  void close(PeerIndex peer);
+
+  /// A greeting, or in an open session a confirmation, which echoes `peer_stamp`.
+  wire::Hello hello_to(PeerIndex peer, wire::Stamp peer_stamp, Time now);
+  wire::Hello answer_to(PeerIndex peer, const wire::Hello& hello, Time now);
+
+  /// How many are open or being attempted.
+  std::size_t live() const { return live_; }
+
+ private:
+  PeerIndex index_in(std::uint64_t nonce_or_id) const;
+  std::uint64_t next_nonce(PeerIndex peer, const Session& session) const;
+
+  const Options& options_;
+  const PeerTable& peers_;
+  Address own_address_;
+  std::size_t packet_bytes_;
+  std::uint64_t incarnation_;
+  std::uint32_t index_mask_;
+  PerPeer<Session> sessions_;
+  std::size_t live_ = 0;
+};
+
+}  // namespace sennit::reliable

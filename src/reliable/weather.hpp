@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/random.hpp"
+#include "reliable/round_trip.hpp"
+#include "sennit/statistics.hpp"
+#include "wire/session_packet.hpp"
+
+namespace sennit::reliable {
+
+/// What all of an endpoint's links know together about the network.
+///
+/// While nothing is being lost, acknowledgements wait for a ride and timers are slack, which saves packets. For a
+/// while after any loss the end of every transmission is acknowledged promptly and probed early, which saves time.
+class Weather {
+ public:
+  /// How much longer an answer may take that was not asked for promptly.
+  static constexpr Duration kLazyWait = wire::kLazyAckDelay * 5 / 2;
+
+  Weather(Statistics& statistics, std::uint64_t seed) : statistics(statistics), random(seed) {}
+
+  void saw_loss() { calm_after_packets_ = packets() + kPacketsUntilCalm; }
+  bool lossy() const { return packets() < calm_after_packets_; }
+
+  Statistics& statistics;
+  Random random;
+  RoundTrip typical_round_trip;
+
+ private:
+  static constexpr std::uint64_t kPacketsUntilCalm = 32768;  // journal/tail-loss.md
+
+  std::uint64_t packets() const { return statistics.packets_sent + statistics.packets_received; }
+
+  std::uint64_t calm_after_packets_ = 0;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,52 @@
+// AES-256-GCM for session packets. The header stays readable and is authenticated; the rest is encrypted in place,
+// and a trailer carries the nonce and the tag. Each direction of each session has a key of its own, and the nonce
+// counts all packets of this life, so no pair of them is ever used twice.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/secret.hpp"
+
+struct evp_cipher_ctx_st;
+
+namespace sennit::wire {
+
+/// Names one direction of one session.
+struct KeyName {
+  std::uint64_t sender_nonce = 0;
+  std::uint64_t receiver_nonce = 0;
+  std::uint64_t sender_incarnation = 0;
+  std::uint64_t receiver_incarnation = 0;
+
+  bool operator==(const KeyName&) const = default;
+};
+
+class Cipher {
+ public:
+  static constexpr std::size_t kTrailerBytes = 24;
+
+  explicit Cipher(const Secret& job_key);
+
+  /// The packet ends with room for the trailer.
+  void encrypt(const KeyName& name, Bytes packet);
+  /// Returns false, leaving garbage, unless the packet is authentic.
+  bool decrypt(const KeyName& name, Bytes packet);
+
+ private:
+  /// Keys are derived when the peer changes, not kept: a schedule for each of 8,000 peers would be megabytes.
+  struct Engine {
+    std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context;
+    KeyName loaded;
+  };
+
+  static Engine make_engine(bool encrypting);
+  void transform(Engine& engine, const KeyName& name, Bytes packet);
+
+  Secret job_key_;
+  Engine encryptor_;
+  Engine decryptor_;
+  std::uint64_t packets_encrypted_ = 0;
+};
+
+}  // namespace sennit::wire

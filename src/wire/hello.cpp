@@ -1,0 +1,59 @@
+#include "wire/hello.hpp"
+
+#include <algorithm>
+
+#include "wire/cursor.hpp"
+
+namespace sennit::wire {
+namespace {
+
+constexpr std::size_t kSignatureBytes = 16;
+constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
+constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
+
+// The version is part of what is signed, so two versions refuse each other as two keys do.
+Digest signature_of(ConstBytes packet, const Secret& job_key) {
+  return job_key.sign("sennit hello 1", {packet.subspan(kChecksumBytes, kSignedEnd - kChecksumBytes)});
+}
+
+}  // namespace
+
+std::array<std::byte, Hello::kBytes> sign(const Hello& hello, const Secret& job_key) {
+  std::array<std::byte, Hello::kBytes> packet{};
+  Writer(&packet[kChecksumBytes])
+      .put<8>(hello.nonce)
+      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0))
+      .put<8>(hello.echo)
+      .put<8>(hello.next_nonce)
+      .put<8>(hello.incarnation)
+      .put<kStampBytes>(hello.stamp)
+      .put<kStampBytes>(hello.echo_stamp)
+      .put(hello.from)
+      .put(hello.to)
+      .put<2>(hello.packet_bytes);
+  std::copy_n(signature_of(packet, job_key).begin(), kSignatureBytes, &packet[kSignedEnd]);
+  add_checksum(packet);
+  return packet;
+}
+
+std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
+  if (packet.size() != Hello::kBytes) return std::nullopt;
+  const Digest expected = signature_of(packet, job_key);
+  if (!same_signature(packet.subspan(kSignedEnd), std::span(expected).first(kSignatureBytes))) return std::nullopt;
+
+  Reader reader(&packet[kChecksumBytes]);
+  Hello hello;
+  hello.nonce = reader.get<8>();
+  hello.encrypted = (reader.get<1>() & kEncrypted) != 0;
+  hello.echo = reader.get<8>();
+  hello.next_nonce = reader.get<8>();
+  hello.incarnation = reader.get<8>();
+  hello.stamp = reader.get<kStampBytes>();
+  hello.echo_stamp = reader.get<kStampBytes>();
+  hello.from = reader.get_address();
+  hello.to = reader.get_address();
+  hello.packet_bytes = static_cast<std::uint16_t>(reader.get<2>());
+  return hello;
+}
+
+}  // namespace sennit::wire

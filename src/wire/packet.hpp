@@ -1,0 +1,51 @@
+// What all packets share. docs/protocol.md draws each layout.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/byte_order.hpp"
+#include "sennit/buffers.hpp"
+#include "sennit/time.hpp"
+#include "wire/checksum.hpp"
+
+namespace sennit::wire {
+
+enum class Kind : std::uint8_t {
+  session,     ///< Stream bytes, a control block or both.
+  hello,       ///< Opens or confirms a session.
+  no_session,  ///< "I hold no session with this id." Only a hint: anyone could send it.
+  refusal,     ///< "Your hello with this nonce is not signed with my key."
+};
+
+/// Every packet starts with a checksum of the rest (4 bytes), an id (8) and a byte whose low bits are its kind.
+inline constexpr std::size_t kChecksumBytes = 4;
+inline constexpr std::size_t kPrefixBytes = 13;
+inline constexpr std::uint8_t kKindMask = 0x0f;
+
+inline std::uint64_t id_of(ConstBytes packet) { return load<std::uint64_t>(&packet[kChecksumBytes]); }
+inline Kind kind_of(ConstBytes packet) { return Kind(std::to_integer<int>(packet[kPrefixBytes - 1]) & kKindMask); }
+
+inline void add_checksum(Bytes packet) { store(packet.data(), Checksum().add(packet.subspan(kChecksumBytes)).value()); }
+inline bool checksum_holds(ConstBytes packet) {
+  return load<std::uint32_t>(packet.data()) == Checksum().add(packet.subspan(kChecksumBytes)).value();
+}
+
+/// A `no_session` or a `refusal`: the prefix alone, and so never larger than what it answers.
+inline std::array<std::byte, kPrefixBytes> make_rebuff(Kind kind, std::uint64_t id) {
+  std::array<std::byte, kPrefixBytes> packet{};
+  store(&packet[kChecksumBytes], id);
+  packet.back() = std::byte(kind);
+  add_checksum(packet);
+  return packet;
+}
+
+/// The sender's clock in ticks of 256 ns. On one link each transmission has a higher one, so it is a serial number too.
+using Stamp = std::uint64_t;
+inline constexpr int kStampBytes = 5;
+inline constexpr Duration kTick{256};
+
+constexpr Stamp stamp_of(Time time) { return static_cast<Stamp>(time.time_since_epoch() / kTick); }
+constexpr Time time_of(Stamp stamp) { return Time(static_cast<std::int64_t>(stamp) * kTick); }
+
+}  // namespace sennit::wire

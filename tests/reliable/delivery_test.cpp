@@ -1,0 +1,83 @@
+#include "reliable/pair.hpp"
+
+namespace sennit::reliable::testing {
+namespace {
+
+constexpr std::uint64_t kBytes = 3'000'000;
+
+struct Delivery : ::testing::Test {
+  void exchange(Side& one, Side& other) {
+    one.send_to(other, kBytes);
+    other.send_to(one, kBytes);
+    EXPECT_TRUE(wire.run(one, other, 60s, [&] {
+      return one.received == kBytes && other.received == kBytes && one.loans_out + other.loans_out == 0;
+    }));
+    EXPECT_TRUE(one.endings.empty() && other.endings.empty());
+  }
+
+  Side a{1, "a"}, b{2, "b"};
+  Wire wire;
+  Random random{7};
+};
+
+TEST_F(Delivery, RepeatsNothingOnACleanPathAndCrossesTheOffsetWrap) {
+  exchange(a, b);
+  EXPECT_EQ(a.statistics.retransmissions, 0U);
+  EXPECT_EQ(a.statistics.sessions_opened, 1U);
+  EXPECT_EQ(b.statistics.offset_wraps, 1U);
+}
+
+TEST_F(Delivery, RepeatsLittleMoreThanWasLost) {
+  std::uint64_t lost = 0;
+  wire.fate = [&](const Side&, Packet&) { return random.chance(0.3) ? ++lost, std::nullopt : std::optional(20us); };
+  exchange(a, b);
+  EXPECT_LT(a.statistics.retransmissions + b.statistics.retransmissions, lost * 11 / 10);
+}
+
+TEST_F(Delivery, SurvivesReorderingCorruptionAndLossTogether) {
+  wire.fate = [&](const Side&, Packet& packet) -> std::optional<Duration> {
+    if (random.chance(0.05)) packet[random.below(packet.size())] ^= std::byte{0x10};
+    if (random.chance(0.05)) return std::nullopt;
+    return random.between(10us, 500us);
+  };
+  exchange(a, b);
+  EXPECT_GT(a.statistics.dropped_corrupt, 0U);
+  EXPECT_GT(a.statistics.packets_overtaken, 0U);
+}
+
+TEST_F(Delivery, ShrinksItsPacketsWhenLargeOnesVanish) {
+  wire.fate = [](const Side&, Packet& packet) { return packet.size() > 1000 ? std::nullopt : std::optional(20us); };
+  exchange(a, b);
+  EXPECT_EQ(a.statistics.packets_shrunk, 2U);
+}
+
+TEST_F(Delivery, FailsWhenNoDataGetsThroughThoughProbesDo) {
+  wire.fate = [](const Side&, Packet& packet) { return packet.size() > 300 ? std::nullopt : std::optional(20us); };
+  a.send_to(b, kBytes);
+  ASSERT_TRUE(wire.run(a, b, 10s, [&] { return !a.endings.empty() && !b.endings.empty(); }));
+  EXPECT_EQ(a.endings[0], Errc::path_drops_data);
+  EXPECT_EQ(a.loans_out, 0U);
+}
+
+TEST_F(Delivery, FallsSilentWhenIdle) {
+  exchange(a, b);
+  wire.run(a, b, 5s);
+  EXPECT_EQ(a.transport->next_deadline(), kNever);
+  EXPECT_EQ(b.transport->next_deadline(), kNever);
+}
+
+TEST_F(Delivery, EncryptionHidesThePayloadAndRejectsTampering) {
+  Side c{1, "c", "key", true}, d{2, "d", "key", true};
+  std::array<std::byte, 8> plain;
+  for (std::size_t i = 0; i < plain.size(); ++i) plain[i] = std::byte(mix(i));
+  wire.fate = [&](const Side&, Packet& packet) {
+    EXPECT_TRUE(std::ranges::search(packet, plain).empty());
+    if (random.chance(0.05)) packet[random.below(packet.size())] ^= std::byte{1};
+    return 20us;
+  };
+  exchange(c, d);
+  EXPECT_GT(c.statistics.dropped_corrupt, 0U);
+}
+
+}  // namespace
+}  // namespace sennit::reliable::testing

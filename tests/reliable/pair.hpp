@@ -1,0 +1,151 @@
+// Two reliable transports joined by a wire that a test can tamper with, on virtual time. The simulator does this at
+// scale and with messaging on top; these tests need to see single packets.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "base/random.hpp"
+#include "reliable/reliable_transport.hpp"
+
+namespace sennit::reliable::testing {
+
+using namespace std::chrono_literals;
+using Packet = std::vector<std::byte>;
+
+/// One end: the provider below a transport, and a client above it that sends numbered bytes and checks what comes.
+class Side final : public DatagramProvider, public TransportClient {
+ public:
+  Side(std::uint16_t port, std::string_view life, std::string_view key = "key", bool encrypt = false)
+      : address_(Address::ipv4(0x7f000001, port)) {
+    transport = make_transport(*this, *this, peers, statistics,
+                               {.settings = {.encrypt = encrypt},
+                                .job_key = Secret::from_text(key),
+                                .life = Secret::from_text(life),
+                                .first_offset = (std::uint64_t{1} << 48) - 5000});
+  }
+
+  void send_to(const Side& other, std::uint64_t bytes) {
+    unsent += bytes;
+    transport->request_send(peers.intern(other.address()));
+  }
+
+  Address address() const override { return address_; }
+  ProviderLimits limits() const override { return {.burst_packets = 44, .receive_bytes = 1 << 20}; }
+  int wait_descriptor() const override { return -1; }
+  std::size_t send(std::span<const Burst> bursts) override {
+    for (const Burst& burst : bursts) {
+      for (ConstBytes rest = burst.pieces[0].bytes; !rest.empty(); rest = rest.subspan(outgoing.back().size())) {
+        outgoing.emplace_back(rest.begin(), rest.begin() + std::min<long>(rest.size(), burst.packet_bytes));
+      }
+    }
+    return bursts.size();
+  }
+  std::size_t receive(std::span<Arrival> arrivals) override {
+    if (incoming.empty()) return 0;
+    current_ = std::move(incoming.front());
+    incoming.pop_front();
+    arrivals[0] = {source, current_, current_.size()};
+    return 1;
+  }
+
+  Backlog backlog(PeerIndex /*peer*/) const override { return {unsent}; }
+  bool next_record(PeerIndex /*peer*/, std::size_t room, OutRecord& record) override {
+    const std::size_t size = std::min<std::uint64_t>({room, unsent, kLargestRecord});
+    if (size == 0) return false;
+    record.header[0] = std::byte{1};
+    record.header_size = 1;
+    record.payload = std::span(pattern()).subspan(sent_ % kPeriod, size);
+    record.loan = ++loans_out + loans_back;
+    sent_ += size;
+    unsent -= size;
+    return true;
+  }
+  void released(std::uint64_t /*loan*/) override { --loans_out, ++loans_back; }
+  void record_arrived(PeerIndex /*peer*/, ConstBytes /*header*/, std::size_t /*size*/, ConstBytes first) override {
+    check(first);
+  }
+  Landing landing(PeerIndex /*peer*/) override { return {landing_.data(), landing_.size()}; }
+  void landed(PeerIndex /*peer*/, std::size_t size) override { check(std::span(landing_).first(size)); }
+  bool waiting_on(PeerIndex /*peer*/) const override { return waiting || unsent != 0; }
+  void session_opened(PeerIndex /*peer*/, bool new_life) override { met_new_life |= new_life; }
+  void session_ended(PeerIndex /*peer*/, Errc reason) override {
+    endings.push_back(reason);
+    unsent = sent_ = received = 0;
+    waiting = false;
+  }
+
+  PeerTable peers;
+  Statistics statistics;
+  std::unique_ptr<Transport> transport;
+  Address source;
+  std::deque<Packet> incoming, outgoing;
+  std::uint64_t unsent = 0, received = 0, loans_out = 0, loans_back = 0;
+  std::vector<Errc> endings;
+  bool waiting = false;
+  bool met_new_life = false;
+
+ private:
+  static constexpr std::size_t kPeriod = 65521, kLargestRecord = 20000;
+
+  static const Packet& pattern() {
+    static const Packet bytes = [] {
+      Packet made(kPeriod + kLargestRecord);
+      for (std::size_t i = 0; i < made.size(); ++i) made[i] = std::byte(mix(i % kPeriod));
+      return made;
+    }();
+    return bytes;
+  }
+  void check(ConstBytes bytes) {
+    EXPECT_TRUE(std::ranges::equal(bytes, std::span(pattern()).subspan(received % kPeriod, bytes.size())));
+    received += bytes.size();
+  }
+
+  Address address_;
+  Packet current_;
+  std::array<std::byte, 3000> landing_{};
+  std::uint64_t sent_ = 0;
+};
+
+class Wire {
+ public:
+  /// Returns the packet's delay, or nothing to drop it.
+  std::function<std::optional<Duration>(const Side& from, Packet&)> fate = [](const Side&, Packet&) { return 20us; };
+  Time now{1h};
+
+  /// Runs both sides until the condition holds or the time is up. Returns the condition.
+  bool run(Side& a, Side& b, Duration most, const std::function<bool()>& done = [] { return false; }) {
+    for (const Time end = now + most; now < end && !done();) {
+      step(a, b);
+      step(b, a);
+      if (done()) break;
+      const Time next = std::min({a.transport->next_deadline(), b.transport->next_deadline(),
+                                  flying_.empty() ? kNever : flying_.begin()->first, end});
+      now = std::max(next, now + 1us);
+      for (; !flying_.empty() && flying_.begin()->first <= now; flying_.erase(flying_.begin())) {
+        auto& [to, packet] = flying_.begin()->second;
+        (to == a.address() ? a : b).incoming.push_back(std::move(packet));
+      }
+    }
+    return done();
+  }
+
+ private:
+  void step(Side& side, const Side& other) {
+    side.source = other.address();
+    while (side.transport->receive(now)) {
+    }
+    while (side.transport->transmit(now, Moment::waiting)) {
+    }
+    for (Packet& packet : std::exchange(side.outgoing, {})) {
+      if (const auto delay = fate(side, packet)) flying_.insert({now + *delay, {other.address(), packet}});
+    }
+  }
+
+  std::multimap<Time, std::pair<Address, Packet>> flying_;
+};
+
+}  // namespace sennit::reliable::testing
