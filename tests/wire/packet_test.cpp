@@ -1,0 +1,75 @@
+#include <gtest/gtest.h>
+
+#include "wire/hello.hpp"
+#include "wire/session_packet.hpp"
+
+namespace sennit::wire {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Offset kNearWrap = (Offset{5} << 48) - 100;
+
+std::vector<std::byte> packet_with(const Control& control) {
+  std::vector<std::byte> packet(Header::kBytes + control.size_bytes() + 3);
+  write_header(packet.data(), {.session_id = 42, .offset = kNearWrap + 200, .stamp = 9, .has_control = true});
+  write_control(&packet[Header::kBytes], control, kNearWrap + 200);
+  return packet;
+}
+
+TEST(Checksum, IsTheStandardCrc32c) {
+  const std::string_view digits = "123456789";
+  const ConstBytes bytes = std::as_bytes(std::span(digits));
+  EXPECT_EQ(Checksum().add(bytes.first(4)).add(bytes.subspan(4)).value(), 0xe3069283);
+}
+
+TEST(SessionPacket, WidensItsShortFieldsAcrossTheWrap) {
+  const std::vector<Range> ranges{{kNearWrap + 160, kNearWrap + 170}, {kNearWrap + 400, kNearWrap + 900}};
+  const Stamp now = (Stamp{3} << 40) + 5;
+  const auto packet = packet_with({.ask = Ask::ack_now,
+                                   .received = kNearWrap + 150,
+                                   .ranges = ranges,
+                                   .limit = kNearWrap + 5000,
+                                   .echo = now - 10,
+                                   .held = 4 * kTick,
+                                   .reordering = 7us,
+                                   .sent = kNearWrap + 203,
+                                   .backlog = 77});
+  std::vector<Range> storage;
+  SessionPacket parsed;
+  ASSERT_TRUE(parse(packet, {kNearWrap, kNearWrap + 1000, now}, storage, parsed));
+  EXPECT_EQ(parsed.header.offset, kNearWrap + 200);
+  EXPECT_EQ(parsed.control.received, kNearWrap + 150);
+  EXPECT_EQ(storage, ranges);
+  EXPECT_EQ(parsed.control.limit, kNearWrap + 5000);
+  EXPECT_EQ(parsed.control.echo, now - 10);
+  EXPECT_EQ(parsed.control.sent, kNearWrap + 203);
+  EXPECT_EQ(parsed.data.size(), 3U);
+}
+
+TEST(SessionPacket, RefusesTruncationAndRangesOutOfOrder) {
+  std::vector<Range> storage;
+  SessionPacket parsed;
+  const std::vector<Range> backwards{{50, 60}, {20, 30}};
+  EXPECT_FALSE(parse(packet_with({.ranges = backwards, .sent = kNearWrap + 200}), {}, storage, parsed));
+  const auto packet = packet_with({.ranges = std::span(backwards).first(1), .sent = kNearWrap + 200});
+  for (std::size_t size = 0; size < packet.size() - 3; ++size) {
+    EXPECT_FALSE(parse(ConstBytes(packet).first(size), {}, storage, parsed)) << size;
+  }
+}
+
+TEST(Hello, EveryBitIsSigned) {
+  const Secret key = Secret::from_text("key");
+  auto packet = sign({.nonce = 1, .echo = 2, .to = Address::ipv4(3, 4), .packet_bytes = 1472}, key);
+  EXPECT_EQ(verify(packet, key).value().to, Address::ipv4(3, 4));
+  EXPECT_EQ(verify(packet, key).value().packet_bytes, 1472);
+  EXPECT_FALSE(verify(packet, Secret::from_text("another")));
+  for (std::size_t bit = kChecksumBytes * 8; bit < packet.size() * 8; ++bit) {
+    packet[bit / 8] ^= std::byte(1 << bit % 8);
+    EXPECT_FALSE(verify(packet, key)) << bit;
+    packet[bit / 8] ^= std::byte(1 << bit % 8);
+  }
+}
+
+}  // namespace
+}  // namespace sennit::wire
