@@ -9,6 +9,26 @@ namespace sennit {
 #define SENNIT_STATISTICS(X)                                                                       \
   X(messages_sent, "messages accepted for sending")                                                \
   X(messages_received, "messages placed in a receive")                                             \
+  X(messages_pulled, "messages of which some part was sent only after the match")                  \
+  X(messages_truncated, "messages that were longer than their receives")                           \
+  X(deliveries_broken, "receives that were half filled when their session ended")                  \
+  X(posts_pushed_back, "posting calls that returned try_again")                                    \
+  X(posts_fenced, "operations that waited behind a fence")                                         \
+  X(early_with_payload, "early messages kept with their eager parts")                              \
+  X(early_header_only, "early messages kept without payload")                                      \
+  X(early_held, "early messages left with their senders")                                          \
+  X(early_matched_in_flight, "early messages matched while their eager parts were arriving")       \
+  X(early_purged, "early messages dropped with their session")                                     \
+  X(wants_sent, "receives and peeks told to senders that hold messages")                           \
+  X(offers_accepted, "held messages that answered a want")                                         \
+  X(offers_declined, "held messages offered for a want, in vain")                                  \
+  X(held_refilled, "held messages announced again when there was room")                            \
+  X(held_bypassed, "messages matched at once although their sender held earlier ones")             \
+  X(peeks_deferred, "peeks that had to ask senders that hold messages")                            \
+  X(access_window_reopened, "times that reads, writes or atomics had waited for earlier answers")  \
+  X(accesses_refused, "peers' reads, writes and atomics that got an error")                        \
+  X(accesses_cut_short, "peers' reads and writes whose region closed midway")                      \
+  X(records_rejected, "records that were nonsense, and ended their session")                       \
   X(packets_sent, "packets handed to the datagram provider")                                       \
   X(packets_received, "packets taken from the datagram provider")                                  \
   X(bytes_sent, "bytes in packets sent")                                                           \

@@ -19,6 +19,7 @@ class IntrusiveList {
   T* front() const { return first_; }
   T* back() const { return first_ ? (first_->*Hook).previous : nullptr; }
   static T* next(const T& item) { return (item.*Hook).next; }
+  T* previous(const T& item) const { return &item == first_ ? nullptr : (item.*Hook).previous; }
 
   void push_back(T& item) { insert_before(nullptr, item); }
   void push_front(T& item) { insert_before(first_, item); }

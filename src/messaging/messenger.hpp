@@ -33,7 +33,7 @@ class Messenger final : public TransportClient {
   ~Messenger() override;
 
   /// Once, before any other call. With several transports, pass one that forwards each note by its peer.
-  void attach(Transport& transport);
+  void attach(TransportNotes& transport);
 
   // Posting: as in `Endpoint`. These never throw; `out_of_resources` means that memory ran out.
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "sennit/completion.hpp"
 #include "sennit/time.hpp"
@@ -24,5 +25,8 @@ struct Pending {
   Duration age{};              ///< To the second, by the times given to `Messenger::set_time`.
   std::string_view waits_for;  ///< Such as "no matching receive". Static text.
 };
+
+struct Mechanisms;
+std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit);
 
 }  // namespace sennit::messaging

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "messaging/buffer.hpp"
+
 namespace sennit::messaging {
 
 Errc Region::check(std::uint64_t offset, std::uint64_t length, Rights needed) const {
@@ -10,14 +12,7 @@ Errc Region::check(std::uint64_t offset, std::uint64_t length, Rights needed) co
   return Errc::ok;
 }
 
-Bytes Region::at(std::uint64_t offset) const {
-  offset -= base;
-  for (const Bytes& piece : pieces) {
-    if (offset < piece.size()) return piece.subspan(offset);
-    offset -= piece.size();
-  }
-  return {};
-}
+Bytes Region::at(std::uint64_t offset) const { return piece_at(pieces, offset - base); }
 
 Status RegionTable::open(RegionKey key, Scatter memory, const RegionOptions& options) {
   Region region{.pieces = {memory.pieces().begin(), memory.pieces().end()},

@@ -41,6 +41,11 @@ class RegionTable {
     const auto found = regions_.find(key);
     return found == regions_.end() ? nullptr : &found->second;
   }
+  /// Null also if the key has since passed to another region.
+  const Region* find(RegionKey key, std::uint64_t serial) const {
+    const Region* region = find(key);
+    return region && region->serial == serial ? region : nullptr;
+  }
 
   /// Calls `visit(region)` for each.
   template <class Visit>

@@ -1,0 +1,52 @@
+// Two ways to share a limit among peers so that no one of them can shut the others out.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace sennit::messaging {
+
+/// For what peers make us keep. A peer may hold at most seven times what is still free, as in a switch's shared
+/// buffer: one alone gets seven eighths, many get equal shares, and some is always left for a newcomer.
+class FairBudget {
+ public:
+  explicit FairBudget(std::uint64_t total)
+      : total_(static_cast<std::int64_t>(std::min(total, std::uint64_t{1} << 56))), free_(total_) {}
+
+  /// How much more a peer that holds `held` may take.
+  std::uint64_t allowance(std::uint64_t held) const {
+    return std::max<std::int64_t>(0, kWeight * (free_ + 1) - static_cast<std::int64_t>(held)) / (kWeight + 1);
+  }
+  bool half_free() const { return 2 * free_ >= total_; }
+
+  void take(std::uint64_t amount) { free_ -= static_cast<std::int64_t>(amount); }
+  void give_back(std::uint64_t amount) { free_ += static_cast<std::int64_t>(amount); }
+
+ private:
+  static constexpr std::int64_t kWeight = 7;
+
+  std::int64_t total_;
+  std::int64_t free_;
+};
+
+/// For what the application posts. One peer may fill the whole limit; beyond it lies a reserve, which is only for
+/// peers that hold little.
+class Quota {
+ public:
+  Quota(std::uint64_t limit, std::uint64_t reserve, std::uint64_t little)
+      : limit_(limit), reserve_(reserve), little_(little) {}
+
+  bool admits(std::uint64_t held_by_peer, std::uint64_t amount) const {
+    return used_ + amount <= limit_ || (held_by_peer + amount <= little_ && used_ + amount <= limit_ + reserve_);
+  }
+  void take(std::uint64_t amount) { used_ += amount; }
+  void give_back(std::uint64_t amount) { used_ -= amount; }
+
+ private:
+  std::uint64_t limit_;
+  std::uint64_t reserve_;
+  std::uint64_t little_;
+  std::uint64_t used_ = 0;
+};
+
+}  // namespace sennit::messaging

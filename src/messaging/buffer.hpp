@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <cstring>
+
+#include "sennit/buffers.hpp"
+
+namespace sennit::messaging {
+
+/// From `offset` into the pieces, joined, to the end of the piece in which it lies. Empty if it lies in none.
+inline Bytes piece_at(std::span<const Bytes> pieces, std::uint64_t offset) {
+  for (const Bytes& piece : pieces) {
+    if (offset < piece.size()) return piece.subspan(offset);
+    offset -= piece.size();
+  }
+  return {};
+}
+
+/// `memcpy` that allows an empty, null source.
+inline void copy_bytes(std::byte* to, ConstBytes from) {
+  if (from.size() == sizeof(std::uint64_t)) {  // The commonest tiny size, without a call.
+    std::memcpy(to, from.data(), sizeof(std::uint64_t));
+  } else if (!from.empty()) {
+    std::memcpy(to, from.data(), from.size());
+  }
+}
+
+/// The memory of one operation, remembered beyond the posting call. What it owns comes from a `BufferPool`.
+struct Buffer {
+  std::byte* data = nullptr;  ///< The bytes; or, if `pieces` is not 0, an owned array of that many `Bytes`.
+  std::uint64_t size = 0;
+  std::uint8_t pieces = 0;
+  bool copy = false;  ///< The bytes are owned.
+
+  /// From `offset`, which is below `size`, to the end of its piece.
+  Bytes at(std::uint64_t offset) const {
+    if (pieces == 0) [[likely]] {
+      return {data + offset, size - offset};
+    }
+    return piece_at({reinterpret_cast<const Bytes*>(data), pieces}, offset);
+  }
+
+  void write(std::uint64_t offset, ConstBytes from) const {
+    while (!from.empty()) {
+      const Bytes to = at(offset);
+      const std::size_t count = std::min(to.size(), from.size());
+      copy_bytes(to.data(), from.first(count));
+      from = from.subspan(count);
+      offset += count;
+    }
+  }
+
+  void read(std::uint64_t offset, Bytes to) const {
+    while (!to.empty()) {
+      const Bytes from = at(offset);
+      const std::size_t count = std::min(to.size(), from.size());
+      copy_bytes(to.data(), from.first(count));
+      to = to.subspan(count);
+      offset += count;
+    }
+  }
+};
+
+}  // namespace sennit::messaging

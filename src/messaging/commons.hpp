@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "messaging/buffer_pool.hpp"
+#include "messaging/links.hpp"
+#include "messaging/notices.hpp"
+#include "messaging/sink.hpp"
+#include "sennit/settings.hpp"
+#include "sennit/statistics.hpp"
+
+namespace sennit::messaging {
+
+/// What may be held of copies: injects, operations with `copy`, and atomics' operands.
+inline constexpr std::size_t kCopyBytes = 2 << 20;
+
+/// What every mechanism of one messenger uses.
+struct Commons {
+  /// Two million receipts: a peer that lets more pile up is not taking them.
+  static constexpr std::size_t kNoticeBlocks = 1 << 17;
+
+  Commons(const Settings& settings, Statistics& statistics, Sink& sink)
+      : statistics(statistics),
+        sink(sink),
+        eager_bytes(std::min(settings.eager_bytes, BufferPool::kLargest)),
+        buffers(std::max(settings.early_bytes, settings.early_bytes + kCopyBytes)),
+        notices(links, std::max(kNoticeBlocks, settings.receive_queue)) {}
+
+  /// Hands a completion to the sink, unless nobody would hear of it.
+  void report(Completion& completion, PeerIndex peer, Counter* counter, bool quiet) {
+    const bool enqueue = !quiet || !completion.status.ok();
+    if (closing && completion.status == Errc::canceled) ++canceled_by_closing;
+    if (enqueue || counter) sink.completed(completion, peer, counter, enqueue);
+  }
+
+  Statistics& statistics;
+  Sink& sink;
+  const std::uint64_t eager_bytes;
+  BufferPool buffers;
+  Links links;
+  Notices notices;
+  std::uint32_t now_seconds = 0;  ///< Only for ages.
+  bool closing = false;
+  std::uint64_t canceled_by_closing = 0;
+};
+
+}  // namespace sennit::messaging

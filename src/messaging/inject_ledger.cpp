@@ -1,0 +1,25 @@
+#include "messaging/inject_ledger.hpp"
+
+#include <algorithm>
+
+namespace sennit::messaging {
+
+void InjectLedger::ended(std::uint32_t epoch, Status status) {
+  if (!status.ok() && failures_++ == 0) first_failure_ = status;
+  const auto is_it = [epoch](const Epoch& other) { return static_cast<std::uint32_t>(other.number) == epoch; };
+  if (is_it(current_)) {
+    --current_.pending;
+  } else if (const auto found = std::ranges::find_if(earlier_, is_it); --found->pending == 0) {
+    earlier_.erase(found);
+  }
+}
+
+std::uint64_t InjectLedger::mark() {
+  if (current_.pending != 0) {
+    earlier_.push_back(current_);
+    current_ = {current_.number + 1, 0};
+  }
+  return current_.number;
+}
+
+}  // namespace sennit::messaging

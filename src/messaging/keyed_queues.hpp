@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace sennit::messaging {
+
+/// A hash table of first-in-first-out queues of small numbers. It stores no keys: the caller gives a key's hash, and a
+/// test of whether a number belongs to that key.
+class KeyedQueues {
+ public:
+  static constexpr std::uint32_t kNone = ~0U;
+
+  bool empty() const { return keys_ == 0; }
+  bool contains(std::uint32_t item) const { return item < rings_.size() && rings_[item].next != kNone; }
+
+  template <class HasKey>
+  std::uint32_t front(std::uint32_t hash, HasKey has_key) const {
+    return empty() ? kNone : buckets_[locate(hash, has_key)].first;
+  }
+  /// The next in the item's queue; after the last comes the first.
+  std::uint32_t after(std::uint32_t item) const { return rings_[item].next; }
+
+  /// May throw `std::bad_alloc`, and has then changed nothing.
+  template <class HasKey>
+  void push_back(std::uint32_t hash, std::uint32_t item, HasKey has_key) {
+    if (item >= rings_.size() || 2 * keys_ >= buckets_.size()) make_room(item);
+    link(buckets_[locate(hash, has_key)], hash, item);
+  }
+  void remove(std::uint32_t hash, std::uint32_t item);
+
+ private:
+  struct Bucket {
+    std::uint32_t hash = 0;
+    std::uint32_t first = kNone;
+  };
+  struct Ring {
+    std::uint32_t next = kNone;
+    std::uint32_t previous = kNone;
+  };
+
+  /// The key's bucket, or the free one where it would go.
+  template <class HasKey>
+  std::size_t locate(std::uint32_t hash, HasKey has_key) const {
+    const std::size_t mask = buckets_.size() - 1;
+    for (std::size_t at = hash & mask;; at = (at + 1) & mask) {
+      const Bucket& bucket = buckets_[at];
+      if (bucket.first == kNone || (bucket.hash == hash && has_key(bucket.first))) return at;
+    }
+  }
+
+  void make_room(std::uint32_t item);
+  void link(Bucket& bucket, std::uint32_t hash, std::uint32_t item);
+  void erase_bucket(std::size_t at);
+
+  std::vector<Bucket> buckets_;  ///< Linear probing; a power of two in size, and at most half full.
+  std::vector<Ring> rings_;      ///< By item.
+  std::size_t keys_ = 0;
+};
+
+}  // namespace sennit::messaging

@@ -1,0 +1,77 @@
+#include "messaging/pending.hpp"
+
+#include "messaging/mechanisms.hpp"
+
+namespace sennit::messaging {
+namespace {
+
+std::string_view waits_for(const Request& request) {
+  if (request.answered) return "the transport still has its buffer";
+  switch (request.stage) {
+    case Stage::fenced:
+      return "a fence: earlier operations to the peer have not completed";
+    case Stage::queued:
+    case Stage::access:
+      return "its turn to be sent";
+    case Stage::announced:
+      return "no matching receive";
+    case Stage::held:
+      return "no matching receive, and the peer has no room for more early messages";
+    case Stage::pulled_small:
+    case Stage::pulled_large:
+      return "matched; its bytes are being sent";
+    default:
+      return "the peer's answer";
+  }
+}
+
+std::string_view waits_for(const Receive& receive) {
+  if (!receive.accepting) return "matched; its bytes are arriving";
+  return receive.is_peek() ? "word from peers that hold messages back" : "no matching message";
+}
+
+std::string_view waits_for(const Early& early) {
+  return early.claim == Claim{} ? "no matching receive" : "claimed, and not yet received or discarded";
+}
+
+}  // namespace
+
+std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
+  std::vector<Pending> list;
+  const auto add = [&](const auto& item, std::uint32_t since, Pending pending) {
+    pending.age = std::chrono::seconds(mechanisms.commons.now_seconds - since);
+    pending.waits_for = waits_for(item);
+    if (list.size() < limit) list.push_back(pending);
+  };
+  mechanisms.requests.all().for_each([&](const Request& request) {
+    add(request, request.posted_at,
+        {.operation = request.operation,
+         .peer = request.peer,
+         .tag = request.is_access() ? 0 : request.tag,
+         .size = request.size(),
+         .context = request.context,
+         .untagged = request.untagged});
+  });
+  mechanisms.inbox.receives().all().for_each([&](const Receive& receive) {
+    add(receive, receive.posted_at,
+        {.operation = receive.is_peek() ? Operation::peek : Operation::receive,
+         .peer = receive.pattern.source,
+         .tag = receive.pattern.tag,
+         .ignore = receive.pattern.ignore,
+         .size = receive.buffer.size,
+         .context = receive.context,
+         .untagged = receive.pattern.untagged});
+  });
+  mechanisms.inbox.early().all().for_each([&](const Early& early) {
+    const Envelope& envelope = early.envelope();
+    add(early, early.arrived_at,
+        {.peer = envelope.peer,
+         .tag = envelope.tag,
+         .size = early.message.size,
+         .untagged = envelope.untagged,
+         .early = true});
+  });
+  return list;
+}
+
+}  // namespace sennit::messaging

@@ -1,0 +1,58 @@
+#include "messaging/posted_receives.hpp"
+
+#include <algorithm>
+
+namespace sennit::messaging {
+namespace {
+
+auto having(const Slab<Receive>& receives, const Pattern& pattern) {
+  return [&](std::uint32_t slot) { return receives.in_slot(slot).pattern == pattern; };
+}
+
+}  // namespace
+
+// From both ends at once: usually either few have been asked about, or few have not.
+Receive* PostedReceives::first_from(const ReceiveList& list, std::uint64_t order) {
+  Receive* front = list.front();
+  for (Receive* back = list.back(); front && front->order < order; back = list.previous(*back)) {
+    if (back->order < order) return ReceiveList::next(*back);
+    front = ReceiveList::next(*front);
+  }
+  return front;
+}
+
+bool PostedReceives::catch_up(const ReceiveList& list) {
+  Receive* missing = nullptr;
+  for (Receive* receive = list.back(); receive && !indexed(*receive); receive = list.previous(*receive)) {
+    missing = receive;
+  }
+  return try_allocating([&] {
+    for (; missing; missing = ReceiveList::next(*missing)) index(*missing);
+  });
+}
+
+void PostedReceives::index(const Receive& receive) {
+  auto use = std::ranges::find(shapes_, receive.pattern.shape(), &ShapeInUse::shape);
+  if (use == shapes_.end()) use = shapes_.insert(use, {receive.pattern.shape()});
+  index_.push_back(receive.pattern.hash(), slot_of(receive.id), having(receives_, receive.pattern));
+  ++use->receives;
+}
+
+void PostedReceives::unindex(const Receive& receive) {
+  index_.remove(receive.pattern.hash(), slot_of(receive.id));
+  const auto use = std::ranges::find(shapes_, receive.pattern.shape(), &ShapeInUse::shape);
+  if (--use->receives == 0) shapes_.erase(use);
+}
+
+Receive* PostedReceives::look_up(const Envelope& envelope, bool any_source) const {
+  Receive* best = nullptr;
+  for (const ShapeInUse& use : shapes_) {
+    if (use.shape.any_source != any_source) continue;
+    const Pattern key = Pattern::of(envelope, use.shape);
+    const std::uint32_t slot = index_.front(key.hash(), having(receives_, key));
+    if (slot != KeyedQueues::kNone) best = earlier(best, &receives_.in_slot(slot));
+  }
+  return best;
+}
+
+}  // namespace sennit::messaging

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "messaging/keyed_queues.hpp"
+#include "messaging/link.hpp"
+#include "messaging/slab.hpp"
+
+namespace sennit::messaging {
+
+/// The receives and peeks that wait for a message, in posting order: a list for each source, and one for any source.
+/// Finding a message's receive takes one look-up for each shape of pattern in use, and none if it is near the front.
+class PostedReceives {
+ public:
+  explicit PostedReceives(const Slab<Receive>& receives) : receives_(receives) {}
+
+  // `source` is the link of the receive's source, or null for any.
+
+  void add(Link* source, Receive& receive) {
+    receive.order = next_order_++;
+    list_of(source).push_back(receive);
+  }
+  void remove(Link* source, Receive& receive) {
+    if (indexed(receive)) unindex(receive);
+    list_of(source).remove(receive);
+  }
+
+  /// The earliest that matches a message from this link's peer.
+  Receive* earliest(const Link& link, const Envelope& envelope) {
+    return earlier(earliest_in(link.posted, envelope), earliest_in(any_source_, envelope));
+  }
+
+  std::uint64_t next_order() const { return next_order_; }
+
+  /// Calls `visit(receive)`, in order and until it returns false, for each from `order` on that names this link's peer
+  /// or nobody. It may remove the one that it is given.
+  template <class Visit>
+  void for_each_from(const Link& link, std::uint64_t order, Visit visit) const {
+    Receive* named = first_from(link.posted, order);
+    Receive* any = first_from(any_source_, order);
+    while (Receive* receive = earlier(named, any)) {
+      (receive == named ? named : any) = ReceiveList::next(*receive);
+      if (!visit(*receive)) return;
+    }
+  }
+
+ private:
+  struct ShapeInUse {
+    Shape shape;
+    std::size_t receives = 0;
+  };
+
+  static Receive* earlier(Receive* a, Receive* b) { return !a || (b && b->order < a->order) ? b : a; }
+  static Receive* first_from(const ReceiveList& list, std::uint64_t order);
+
+  ReceiveList& list_of(Link* source) { return source ? source->posted : any_source_; }
+  bool indexed(const Receive& receive) const { return !index_.empty() && index_.contains(slot_of(receive.id)); }
+
+  Receive* earliest_in(const ReceiveList& list, const Envelope& envelope) {
+    int depth = 0;
+    for (Receive* receive = list.front(); receive; receive = ReceiveList::next(*receive)) {
+      if (receive->pattern.matches(envelope)) return receive;
+      // Without memory for the index, the walk goes on.
+      if (++depth == kScanDepth && ReceiveList::next(*receive) && catch_up(list)) {
+        return look_up(envelope, &list == &any_source_);
+      }
+    }
+    return nullptr;
+  }
+
+  bool catch_up(const ReceiveList& list);
+  void index(const Receive& receive);
+  void unindex(const Receive& receive);
+  Receive* look_up(const Envelope& envelope, bool any_source) const;
+
+  const Slab<Receive>& receives_;
+  ReceiveList any_source_;
+  std::uint64_t next_order_ = 0;
+  KeyedQueues index_;  ///< By pattern. It holds a front part of each list.
+  std::vector<ShapeInUse> shapes_;
+};
+
+}  // namespace sennit::messaging

@@ -1,0 +1,206 @@
+// The formats of the records that messengers exchange; docs/messaging.md has them in prose.
+//
+// A header is one byte, `RecordKind` and flags, and then that kind's fields. Any bytes after the fields are the
+// record's payload, carried inline.
+#pragma once
+
+#include <cstdint>
+
+#include "base/byte_order.hpp"
+#include "sennit/atomic.hpp"
+#include "sennit/operation.hpp"
+#include "transport/transport.hpp"
+
+namespace sennit::messaging {
+
+/// A payload up to this size rides in the header. Such a message still fits one cache line with its framing.
+inline constexpr std::size_t kInlineBytes = 40;
+/// The most payload in one record, and so the most by which one transfer delays another.
+inline constexpr std::size_t kChunkBytes = 256 << 10;
+/// What a record's header counts for in a backlog.
+inline constexpr std::size_t kTypicalHeader = 24;
+
+/// How many reads, writes and atomics may await their answers from one peer. See `window_cost`.
+inline constexpr std::uint32_t kAccessWindow = 1024;
+/// A long result counts for more, because the target has to keep it.
+constexpr std::uint32_t window_cost(std::size_t fetched_bytes) { return 1 + fetched_bytes / 64; }
+
+/// The most wants in one round, and the most messages in one refill.
+inline constexpr std::uint32_t kRoundWants = 64;
+inline constexpr std::uint32_t kRefillMessages = 1024;
+
+enum class RecordKind : std::uint8_t {
+  notices,       ///< Any number of notices, each a `NoticeKind` and its fields.
+  message,       ///< `MessageFields`, [data]. The payload is the whole message.
+  message_head,  ///< `MessageFields`, [data], `HeadFields`. The payload is its start.
+  eager,         ///< More of the last message's eager part.
+  pulled,        ///< The id from a `Pull`. More of that message.
+  no_offer,      ///< No held message matches the want.
+  read,          ///< `AccessFields`, a 64-bit size.
+  write,         ///< `AccessFields`, a 64-bit size, [data]. The payload is the start of the bytes.
+  atomic,        ///< `AccessFields`, `AtomicFields`. The payload is the start of the operands, then compare values.
+  access_more,   ///< More of the last write or atomic.
+  reply,         ///< The id of a read or fetching atomic. More of what it asked for.
+};
+
+inline constexpr std::uint8_t kKindMask = 0x0f;
+inline constexpr std::uint8_t kHasData = 0x10;   ///< Messages and writes: [data] is there, 64 bits.
+inline constexpr std::uint8_t kUntagged = 0x20;  ///< Messages.
+inline constexpr std::uint8_t kOffer = 0x40;     ///< Messages: a held one, in answer to a want or refill.
+inline constexpr std::uint8_t kLean = 0x80;      ///< Messages: without an eager part, as the receiver advised.
+
+enum class NoticeKind : std::uint8_t { done, failed, fetched, pull, advice, hold, kept, round, want, refill, release };
+
+#pragma pack(push, 1)
+
+struct MessageFields {
+  std::uint32_t id;
+  Tag tag;
+};
+
+struct HeadFields {
+  std::uint64_t size;
+  std::uint32_t eager;  ///< How much comes unasked, this record's payload included.
+};
+
+struct AccessFields {
+  std::uint32_t id;
+  RegionKey key;
+  std::uint64_t offset;
+};
+
+struct AtomicFields {
+  AtomicOp op;
+  AtomicType type;
+  std::uint8_t fetch;
+  std::uint16_t count;
+};
+
+/// The message is in its receive's buffer; or the access has taken effect.
+struct Done {
+  static constexpr NoticeKind kKind = NoticeKind::done;
+  std::uint32_t id;
+};
+
+struct Failed {
+  static constexpr NoticeKind kKind = NoticeKind::failed;
+  std::uint32_t id;
+  Errc code;
+  Outcome outcome;
+};
+
+/// An atomic has taken effect. Its result follows: `size` bytes, at most `kInlineBytes`.
+struct Fetched {
+  static constexpr NoticeKind kKind = NoticeKind::fetched;
+  std::uint32_t id;
+  std::uint8_t size;
+};
+
+/// The message is matched: send this range of it. `from` is 0, or the end of its eager part.
+struct Pull {
+  static constexpr NoticeKind kKind = NoticeKind::pull;
+  std::uint32_t id;
+  std::uint32_t delivery;
+  std::uint32_t from;
+  std::uint64_t until;
+};
+
+/// Whether to leave out eager parts from now on, because they are being dropped.
+struct Advice {
+  static constexpr NoticeKind kKind = NoticeKind::advice;
+  std::uint8_t lean;
+};
+
+/// I have forgotten this message, and will forget each later one unless I answer it. Hold them.
+struct Hold {
+  static constexpr NoticeKind kKind = NoticeKind::hold;
+  std::uint32_t id;
+};
+
+/// I remember this held message now.
+struct Kept {
+  static constexpr NoticeKind kKind = NoticeKind::kept;
+  std::uint32_t id;
+};
+
+/// Wants follow. What you offered before and I did not answer is free to be offered again.
+struct Round {
+  static constexpr NoticeKind kKind = NoticeKind::round;
+  std::uint8_t wants;
+};
+
+/// Offer the earliest held message that matches, and that no earlier want of this round took.
+struct Want {
+  static constexpr NoticeKind kKind = NoticeKind::want;
+  Tag tag;
+  Tag ignore;
+  std::uint8_t untagged;
+  std::uint8_t look;  ///< This want takes nothing.
+};
+
+/// Offer the earliest `count` held messages.
+struct Refill {
+  static constexpr NoticeKind kKind = NoticeKind::refill;
+  std::uint16_t count;
+};
+
+/// I have forgotten nothing that you hold. Carry on as before `Hold`.
+struct Release {
+  static constexpr NoticeKind kKind = NoticeKind::release;
+  std::uint8_t unused = 0;
+};
+
+#pragma pack(pop)
+
+inline void begin_header(OutRecord& record, RecordKind kind, std::uint8_t flags = 0) {
+  record.header[0] = static_cast<std::byte>(static_cast<std::uint8_t>(kind) | flags);
+  record.header_size = 1;
+  record.payload = {};
+  record.loan = 0;
+  record.changing = false;
+}
+
+template <class Fields>
+void append(OutRecord& record, Fields fields) {
+  store(record.header + record.header_size, fields);
+  record.header_size += sizeof fields;
+}
+
+/// Reads a header that may be too short. Then it yields zeroes, and `ok` turns false.
+class HeaderReader {
+ public:
+  explicit HeaderReader(ConstBytes header) : rest_(header) {}
+
+  template <class Fields>
+  Fields take() {
+    const ConstBytes bytes = take_bytes(sizeof(Fields));
+    return bytes.empty() ? Fields{} : load<Fields>(bytes.data());
+  }
+
+  ConstBytes take_bytes(std::size_t size) {
+    if (size > rest_.size()) [[unlikely]] {
+      ok_ = false;
+      return rest_ = {};
+    }
+    const ConstBytes bytes = rest_.first(size);
+    rest_ = rest_.subspan(size);
+    return bytes;
+  }
+
+  ConstBytes rest() const { return rest_; }
+  bool ok() const { return ok_; }
+
+ private:
+  ConstBytes rest_;
+  bool ok_ = true;
+};
+
+/// Whose payload the transport has borrowed. A loan is this above the lender's id.
+enum class Lender : std::uint32_t { request = 1, reply };
+
+constexpr std::uint64_t make_loan(Lender lender, std::uint32_t id) {
+  return std::uint64_t{static_cast<std::uint32_t>(lender)} << 32 | id;
+}
+constexpr Lender lender_of(std::uint64_t loan) { return static_cast<Lender>(loan >> 32); }
+
+}  // namespace sennit::messaging

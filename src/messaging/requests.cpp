@@ -1,0 +1,162 @@
+#include "messaging/requests.hpp"
+
+#include "sennit/limits.hpp"
+
+namespace sennit::messaging {
+namespace {
+
+// With the default queue: when it is full, 8,192 more are taken, up to 64 messages and 64 accesses for each peer.
+Quota place_quota(std::size_t send_queue) {
+  const std::uint64_t limit = std::min<std::uint64_t>(send_queue, kSlots / 2);
+  return {limit, std::max<std::uint64_t>(limit / 4, 64), std::clamp<std::uint64_t>(limit / 512, 1, 64)};
+}
+
+std::size_t copied_bytes(const Request& request) {
+  return request.buffer.copy ? BufferPool::cost(request.buffer.size) : 0;
+}
+
+}  // namespace
+
+Requests::Requests(Commons& commons, const Settings& settings)
+    : commons_(commons),
+      places_(place_quota(settings.send_queue)),
+      copies_(kCopyBytes, kCopyBytes / 2, 2 * Limits::inject_bytes) {}
+
+Errc Requests::admit(Link& link, const Draft& draft, Request*& admitted) {
+  if (commons_.closing) return Errc::closed;
+  std::size_t copy_size = 0;
+  if (draft.copy) {
+    for (const ConstBytes& piece : draft.pieces) copy_size += piece.size();
+  }
+  if (draft.pieces.size() > Limits::pieces || copy_size > Limits::inject_bytes) return Errc::too_large;
+
+  const std::size_t cost = BufferPool::cost(copy_size);
+  Link::Requests::Usage& usage = link.requests.usage[draft.operation != Operation::send];
+  if (!places_.admits(usage.count, 1) || (cost != 0 && !copies_.admits(usage.copied_bytes, cost))) {
+    ++commons_.statistics.posts_pushed_back;
+    return Errc::try_again;
+  }
+
+  Request* request = slab_.take();
+  if (request == nullptr) return Errc::out_of_resources;
+  request->buffer = {};
+  if (!(draft.copy ? commons_.buffers.copy(request->buffer, draft.pieces, copy_size)
+                   : commons_.buffers.refer(request->buffer, draft.pieces))) {
+    slab_.give_back(*request);
+    return Errc::out_of_resources;
+  }
+  places_.take(1);
+  copies_.take(cost);
+  ++usage.count;
+  usage.copied_bytes += cost;
+
+  const SendOptions& options = draft.options;
+  request->operation = draft.operation;
+  request->handed = request->answered = request->untagged = false;
+  request->injected = draft.injected;
+  request->quiet = options.quiet;
+  request->fence = options.fence;
+  request->has_data = options.data.has_value();
+  request->data = options.data.value_or(0);
+  request->peer = draft.peer;
+  request->context = options.context;
+  request->counter = options.counter;
+  request->label = options.label;
+  request->moved = request->loans = 0;
+  request->posted_at = commons_.now_seconds;
+  if (draft.injected) request->flush_epoch = injects_.began();
+  admitted = request;
+  return Errc::ok;
+}
+
+void Requests::start_or_fence(Link& link, Request& request) {
+  RequestList& fenced = link.requests[Stage::fenced];
+  if (fenced.empty() && !(request.fence && link.requests.started != 0)) return start(link, request);
+  ++commons_.statistics.posts_fenced;
+  request.stage = Stage::fenced;
+  fenced.push_back(request);
+}
+
+void Requests::start(Link& link, Request& request) {
+  request.stage = request.is_access() ? Stage::access : Stage::queued;
+  link.requests[request.stage].push_back(request);
+  (request.is_access() ? link.requests.access_bytes : link.requests.queued_bytes) += kTypicalHeader + request.until;
+  ++link.requests.started;
+  commons_.links.request_send(link);
+}
+
+void Requests::lift_fence(Link& link) {
+  RequestList& fenced = link.requests[Stage::fenced];
+  while (!fenced.empty() && (link.requests.started == 0 || !fenced.front()->fence)) start(link, *fenced.pop_front());
+}
+
+void Requests::released(std::uint32_t id) {
+  Request* request = slab_.find(id);
+  if (request == nullptr || --request->loans != 0 || !request->answered) return;
+  if (request->stage == Stage::orphaned) return complete(*request);
+  Link& link = *commons_.links.find(request->peer);
+  answer(link, *request, request->status);
+  commons_.links.tidy(link);
+}
+
+void Requests::answer(Link& link, Request& request, Status status) {
+  request.answered = true;
+  request.status = status;
+  if (request.loans != 0) return move(link, request, Stage::awaiting);
+  // A closing peer refuses messages before it says goodbye; they belong in the event all the same.
+  if (request.injected && status == Errc::peer_closed) ++link.requests.lost_injects;
+  leave(link, request);
+  complete(request);
+  if (link.requests.started == 0) lift_fence(link);
+}
+
+void Requests::fail_all(Link& link, Errc reason) {
+  for (RequestList& list : link.requests.lists) {
+    while (Request* request = list.front()) {
+      if (!std::exchange(request->answered, true)) {
+        request->status = {reason, request->handed ? Outcome::may_have_happened : Outcome::did_not_happen};
+      }
+      if (request->injected && !request->status.ok()) ++link.requests.lost_injects;
+      leave(link, *request);
+      if (request->loans == 0) complete(*request);
+    }
+  }
+  link.requests.queued_bytes = link.requests.access_bytes = 0;
+}
+
+void Requests::abandon() {
+  slab_.for_each([this](Request& request) { complete(request); });
+}
+
+void Requests::leave(Link& link, Request& request) {
+  link.requests[request.stage].remove(request);
+  if (request.stage != Stage::fenced) --link.requests.started;
+  request.stage = Stage::orphaned;
+  Link::Requests::Usage& usage = link.requests.usage[request.is_access()];
+  --usage.count;
+  usage.copied_bytes -= copied_bytes(request);
+}
+
+void Requests::complete(Request& request) {
+  if (request.injected) injects_.ended(request.flush_epoch, request.status);
+  if (!request.injected || request.counter) {
+    Completion completion{.context = request.context,
+                          .tag = request.is_access() ? 0 : request.tag,
+                          .size = request.status.ok() ? request.size() : 0,
+                          .label = request.label,
+                          .status = request.status,
+                          .operation = request.operation,
+                          .untagged = request.untagged};
+    if (request.injected) {
+      commons_.sink.completed(completion, request.peer, request.counter, false);
+    } else {
+      commons_.report(completion, request.peer, request.counter, request.quiet);
+    }
+  }
+  places_.give_back(1);
+  copies_.give_back(copied_bytes(request));
+  commons_.buffers.release(request.buffer);
+  slab_.give_back(request);
+}
+
+}  // namespace sennit::messaging
