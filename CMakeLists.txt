@@ -15,6 +15,7 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
 add_subdirectory(src)
 add_subdirectory(night)
+add_subdirectory(sim)
 add_subdirectory(tools)
 add_subdirectory(bench)
 add_subdirectory(examples/provider)

@@ -3,6 +3,8 @@ include(GoogleTest)
 
 sennit_test_folder(base)
 sennit_test_folder(night sennit_night)
+sennit_test_folder(sim sennit_sim)
+add_subdirectory(planted)
 sennit_test_folder(shm)
 sennit_test_folder(providers/datagram example_provider)
 sennit_test_folder(providers/direct)

@@ -1,0 +1,77 @@
+// A library could keep every promise by failing everything. So each failure needs a cause: the end of the peer's life,
+// or 5 s of pause or cut, that the pair has not got over since. Loss and the rest of the weather are no excuse.
+#include <algorithm>
+
+#include "faults/checkers/checker.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHarmless = 5s;
+// Under heavy loss a pair needs this long to be sure of each other again. Faults closer together count as one.
+constexpr Duration kRecovery = 2s;
+
+class Failures final : public Checker {
+ public:
+  using Checker::Checker;
+
+  void completed(const Report& report) override {
+    const Errc code = report.completion.status.code();
+    if (report.op == nullptr || is_asked_for(*report.op, code) || has_cause(report.at, report.peer, report.now)) return;
+    throw Violation(kNoNeedlessFailure, "{} failed with {}", report.op->name(), name(code));
+  }
+
+  void peer_changed(const Life& at, Node peer, const PeerEvent& event, Time now) override {
+    if (event.kind == PeerEvent::Kind::restarted || at.closing || has_cause(at, peer, now)) return;
+    throw Violation(kNoNeedlessFailure, "{} lost n{} with {}", at.name(), peer, name(event.reason));
+  }
+
+ private:
+  static bool is_asked_for(const Op& op, Errc code) {
+    switch (code) {
+      case Errc::ok:
+      case Errc::truncated:
+      case Errc::no_message:
+        return true;
+      case Errc::canceled:
+        return op.canceled || op.owner->closing;
+      case Errc::bad_key:
+      case Errc::out_of_bounds:
+      case Errc::access_denied:
+        return op.access != nullptr && (op.access->refused || op.access->closed || op.access->target->died != kNever);
+      default:
+        // The end of a session was judged when it happened; these only report it late.
+        const Op& first = op.claim != nullptr ? *op.claim : op;
+        return op.peer != kAnyNode &&
+               (first.peer == kAnyNode ? op.session : first.session) != op.owner->of[op.peer].session;
+    }
+  }
+
+  bool has_cause(const Life& at, Node peer, Time now) const {
+    if (peer == kAnyNode) return false;
+    const Time proved = std::max(at.of[peer].proved, at.born);
+    const bool peer_ended = std::ranges::any_of(ledger_.lives, [&](const Life& life) {
+      return life.node == peer && (life.died != kNever ? life.died >= proved : life.closing);
+    });
+    return peer_ended || had_long_outage(at.node, peer, proved, now);
+  }
+
+  bool had_long_outage(Node node, Node peer, Time proved, Time now) const {
+    Time begin{}, end{};
+    for (const Fault& fault : ledger_.plan.faults) {
+      if (!fault.touches(node, peer) || fault.begin > now) continue;
+      if (fault.begin - kRecovery >= end) begin = fault.begin;
+      end = std::max(end, fault.end);
+      if (std::min(end, now) - begin >= kHarmless && proved - kRecovery < end) return true;
+    }
+    return false;
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_failures(Ledger& ledger) { return std::make_unique<Failures>(ledger); }
+
+}  // namespace sennit::sim

@@ -1,0 +1,53 @@
+// P5. What was meant for one life never reaches the next; and once a process has given a dead life up, or has heard
+// from a later one, nothing more of the old one is delivered or applied.
+#include <set>
+
+#include "faults/checkers/checker.hpp"
+
+namespace sennit::sim {
+namespace {
+
+class Fresh final : public Checker {
+ public:
+  using Checker::Checker;
+
+  void completed(const Report& report) override {
+    if (report.origin == nullptr) return;
+    const Op& origin = *report.origin;
+    if (origin.meant_for != nullptr && origin.meant_for != &report.at) {
+      throw Violation(kFresh, "{} was meant for {}, but reached {}", origin.name(), origin.meant_for->name(),
+                      report.at.name());
+    }
+    if (fenced_.contains({report.at.number, origin.owner->number})) {
+      throw Violation(kFresh, "{} reached {}, which had seen that life end", origin.name(), report.at.name());
+    }
+    fence_lives(report.at, origin.owner->node, origin.owner->born);
+  }
+
+  void peer_changed(const Life& at, Node peer, const PeerEvent& event, Time now) override {
+    if (event.reason == Errc::peer_unreachable) fence_lives(at, peer, now);
+    const Life* known = at.of[peer].known;
+    if (event.kind == PeerEvent::Kind::failed && known != nullptr && known->died <= now) {
+      fence_lives(at, peer, known->died);
+    }
+  }
+
+ private:
+  /// `at` is through with the lives of `peer` that had ended by then.
+  void fence_lives(const Life& at, Node peer, Time then) {
+    for (const Life& life : ledger_.lives) {
+      if (life.node != peer || life.died > then || !fenced_.insert({at.number, life.number}).second) continue;
+      for (Access& access : ledger_.accesses) {
+        if (access.target == &at && !access.ops.empty() && access.ops.front()->owner == &life) access.retire(kFresh);
+      }
+    }
+  }
+
+  std::set<std::pair<std::uint32_t, std::uint32_t>> fenced_;  ///< The numbers of a life and of one that it has fenced.
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_fresh(Ledger& ledger) { return std::make_unique<Fresh>(ledger); }
+
+}  // namespace sennit::sim

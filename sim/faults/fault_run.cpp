@@ -1,0 +1,272 @@
+#include "faults/fault_run.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+
+#include "faults/outstanding.hpp"
+#include "faults/workload.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Enough for the largest workload on the slowest link in the worst weather.
+constexpr Duration kPatience = 60s;
+constexpr Duration kLinger = 10s;
+constexpr Tag kGreeting = 1 << 20;
+
+class FaultRun {
+ public:
+  FaultRun(std::uint64_t seed, std::FILE* trace)
+      : plan_(Plan::draw(seed)),
+        world_(plan_.topology, ~seed, plan_.start, trace),
+        ledger_(plan_),
+        actors_(plan_.topology.nodes()),
+        workload_(world_, ledger_, actors_) {
+    if (trace != nullptr) fmt::print(trace, "seed {}\n{}", seed, plan_.describe());
+    for (auto make :
+         {check_completions, check_fresh, check_delivered, check_ordered, check_once, check_bounded, check_failures}) {
+      checkers_.push_back(make(ledger_));
+    }
+  }
+
+  RunResult run() {
+    RunResult result;
+    try {
+      suffer_faults();
+      drain();
+      greet_everyone();
+      close_everyone();
+      for (const auto& checker : checkers_) checker->finished();
+    } catch (const Violation& violation) {
+      result.checker = violation.checker();
+      result.violation = fmt::format("at {:.9f}: {}", world_.trace.seconds(world_.now()), violation.what());
+      show_pending();
+    }
+    result.trace_hash = world_.trace.hash();
+    result.marks = count_marks();
+    return result;
+  }
+
+ private:
+  void suffer_faults() {
+    world_.network.weather().set_climate(plan_.climate);
+    std::multimap<Time, std::function<void()>> script;
+    for (Node node = 0; node < actors_.size(); ++node) start(node);
+    for (const Fault& fault : plan_.faults) {
+      script.emplace(fault.begin, [this, &fault] { strike(fault); });
+      if (fault.ends_life() && fault.end != kNever) script.emplace(fault.end, [this, &fault] { start(fault.node); });
+    }
+    for (const Flurry& flurry : plan_.flurries) {
+      script.emplace(flurry.at, [this, &flurry] {
+        if (Actor* actor = actors_[flurry.node].get()) actor->soon([this, actor] { workload_.flurry(*actor); });
+      });
+    }
+    for (const auto& [when, act] : script) {
+      world_.scheduler.run_to(when);
+      act();
+    }
+    world_.scheduler.run_to(plan_.healed);
+    world_.trace.say("the faults are over");
+    for (const auto& checker : checkers_) checker->healed(world_.now());
+    if (!plan_.climate_lasts) world_.network.weather().set_climate({});
+  }
+
+  void strike(const Fault& fault) {
+    Weather& weather = world_.network.weather();
+    Actor* actor = actors_[fault.node].get();
+    switch (fault.kind) {
+      case Fault::Kind::pause:
+        if (actor != nullptr) actor->process().pause_until(fault.end);
+        return;
+      case Fault::Kind::crash:
+        return stop(fault.node);
+      case Fault::Kind::close:
+        return actor->soon([actor] { actor->close(kLinger); });
+      case Fault::Kind::cut:
+        weather.add_cut({fault.other, fault.node, fault.begin, fault.end});
+        [[fallthrough]];
+      case Fault::Kind::one_way_cut:
+        return weather.add_cut({fault.node, fault.other, fault.begin, fault.end});
+      case Fault::Kind::black_hole:
+        return weather.add_cut({fault.node, fault.other, fault.begin, fault.end, kBlackHoleBytes});
+    }
+  }
+
+  void start(Node node) {
+    stop(node);
+    actors_[node] = std::make_unique<Actor>(world_, ledger_, checkers_, node);
+    for (const Fault& fault : plan_.faults) {
+      if (fault.kind == Fault::Kind::pause && fault.node == node && fault.begin < world_.now()) strike(fault);
+    }
+  }
+
+  void stop(Node node) {
+    if (!actors_[node]) return;
+    world_.trace.say("{} is gone", actors_[node]->life().name());
+    const Statistics& statistics = actors_[node]->process().statistics();
+    marks_.add(statistics);
+    actors_[node].reset();
+  }
+
+  /// Runs until `complaint` returns no text.
+  void demand(const std::function<std::string()>& complaint) {
+    const Time limit = world_.now() + kPatience;
+    for (Duration step = 1ms;; step = std::min<Duration>(step * 2, 1s)) {
+      world_.scheduler.run_for(step);
+      const std::string text = complaint();
+      if (text.empty()) return;
+      if (world_.now() > limit) throw Violation(kProgress, "{}", text);
+    }
+  }
+
+  void settle() {
+    demand([this] {
+      const Op* overdue = find_overdue(ledger_);
+      return overdue != nullptr ? overdue->name() + " is stuck" : "";
+    });
+  }
+
+  /// Runs the task in the actor's next turn, and waits for that.
+  void perform(Actor& actor, const std::function<void()>& task) {
+    bool done = false;
+    actor.soon([&] { task(), done = true; });
+    world_.scheduler.run_until(kNever, [&] { return done; });
+  }
+
+  void cancel_receives() {
+    for (std::size_t id = 0; id < ledger_.ops.size(); ++id) {
+      Op& op = ledger_.ops[id];
+      if (op.kind != Operation::receive || op.done() || op.owner->died != kNever) continue;
+      Actor& actor = *actors_[op.owner->node];
+      perform(actor, [&] { actor.cancel(op); });
+      demand([&] { return op.done() ? "" : op.name() + " neither ends nor can be canceled"; });
+    }
+  }
+
+  /// Every message that is left must be within reach: first the latest, which push-back has buried deepest.
+  void drain() {
+    settle();
+    for (int round = 0;; ++round) {
+      cancel_receives();
+      settle();
+      std::vector<const Op*> messages = unmatched_messages(ledger_);
+      if (messages.empty()) break;
+      std::ranges::reverse(messages);
+      if (round < 3) {
+        peek_for(*messages.front());
+        messages.resize(1);
+      }
+      for (const Op* message : messages) {
+        Actor& actor = *actors_[message->peer];
+        perform(actor, [&] { workload_.seek(actor, *message, Operation::receive); });
+      }
+      settle();
+    }
+    for (const auto& actor : actors_) {
+      if (actor)
+        demand([&] { return actor->process().messenger().settled() ? "" : actor->life().name() + " is busy"; });
+    }
+  }
+
+  void peek_for(const Op& message) {
+    Actor& actor = *actors_[message.peer];
+    Op* peek = nullptr;
+    perform(actor, [&] { peek = workload_.seek(actor, message, Operation::peek); });
+    settle();
+    if (peek == nullptr || peek->status != Errc::no_message || message.done() || message.taker != nullptr) return;
+    // The message may have been on its way only, if a fence had held it.
+    if (ledger_.plan.mix.fence > 0) return;
+    throw Violation(kProgress, "{} did not find {}", peek->name(), message.name());
+  }
+
+  /// Everyone can reach everyone again. One message may be spent on finding out that an idle session is gone.
+  void greet_everyone() {
+    for (const auto& from : actors_) {
+      for (const auto& to : actors_) {
+        if (!from || !to || from == to || greet(*from, *to) || greet(*from, *to)) continue;
+        throw Violation(kProgress, "{} cannot reach {}", from->life().name(), to->life().name());
+      }
+    }
+  }
+
+  bool greet(Actor& from, Actor& to) {
+    Op* send = nullptr;
+    const auto post = [](Actor& actor, Op& op) {
+      op.tag = kGreeting;
+      op.has_data = true;
+      op.buffer = Buffer(8);
+      if (!actor.post(op)) throw Violation(kProgress, "{} is idle, yet says to try again", actor.life().name());
+      return &op;
+    };
+    perform(to, [&] { post(to, to.draft(Operation::receive, kAnyNode)); });
+    perform(from, [&] { send = post(from, from.draft(Operation::send, to.node())); });
+    demand([&] { return send->done() ? "" : send->name() + " is stuck"; });
+    if (!send->succeeded()) cancel_receives();
+    return send->succeeded();
+  }
+
+  void close_everyone() {
+    for (const auto& actor : actors_) {
+      if (actor) actor->at(world_.now() + any_magnitude(world_.random, 10ms), [&] { actor->close(kLinger); });
+    }
+    world_.scheduler.run_for(kLinger + 1s);
+    for (Node node = 0; node < actors_.size(); ++node) stop(node);
+  }
+
+  void show_pending() {
+    for (const auto& actor : actors_) {
+      if (!actor || !world_.trace.readable()) continue;
+      for (const messaging::Pending& pending : actor->process().messenger().pending(100)) {
+        const Op* op = static_cast<const Op*>(pending.context);
+        world_.trace.say("pending at {}: {}: {}", actor->life().name(),
+                         op != nullptr ? op->name() : fmt::format("tag {:x}", pending.tag), pending.waits_for);
+      }
+    }
+  }
+
+  Marks count_marks() {
+    const Traffic traffic = world_.network.take_traffic();
+    marks_.queue_drops = traffic.queue_drops;
+    marks_.socket_drops = traffic.socket_drops;
+    marks_.restarts = ledger_.lives.size() - actors_.size();
+    marks_.orderly_closes = std::ranges::count_if(ledger_.lives, &Life::closed);
+    marks_.operations = ledger_.ops.size();
+    for (const Op& op : ledger_.ops) {
+      marks_.operations_failed += op.done() && op.status.code() >= Errc::peer_unreachable;
+      // The time stamps wrapped while this was under way.
+      const auto lap = [](Time time) { return time.time_since_epoch().count() / kWrap; };
+      marks_.clock_wraps |= op.succeeded() && lap(op.posted) != lap(op.ended);
+    }
+    return marks_;
+  }
+
+  Plan plan_;
+  World world_;
+  Ledger ledger_;
+  Checkers checkers_;
+  Actors actors_;
+  Workload workload_;
+  Marks marks_;
+};
+
+}  // namespace
+
+void Marks::add(const Statistics& statistics) {
+#define SENNIT_ADD(name, help) library.name += statistics.name;
+  SENNIT_STATISTICS(SENNIT_ADD)
+#undef SENNIT_ADD
+}
+
+void Marks::add(const Marks& marks) {
+#define SENNIT_ADD(name) name += marks.name;
+  SENNIT_SIM_MARKS(SENNIT_ADD)
+#undef SENNIT_ADD
+  add(marks.library);
+}
+
+RunResult run_faults(std::uint64_t seed, std::FILE* trace) { return FaultRun(seed, trace).run(); }
+
+}  // namespace sennit::sim

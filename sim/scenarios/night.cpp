@@ -1,0 +1,128 @@
+#include "scenarios/night.hpp"
+
+#include <deque>
+
+#include "night/busiest_port.hpp"
+#include "night/rank.hpp"
+#include "night/step_summary.hpp"
+#include "scenarios/cluster.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLimit = 600s;
+constexpr RegionKey kWindow{1};
+/// When the application has been away for this long, the helper thread takes over.
+constexpr Duration kHelperDelay = 1ms;
+
+class SimulatedRank final : public night::Backend {
+ public:
+  SimulatedRank(Member& member, const night::Options& options, night::Place place)
+      : member_(member), rank_(options, place, *this) {
+    member_.on_completion = [this](const Completion& completion, Node) {
+      failed_ = failed_ || !completion.status.ok();
+      ended_.push_back({completion.label, completion.size});
+    };
+    member_.start(member_.now(), [this] { return work(); });
+  }
+
+  const night::Rank& rank() const { return rank_; }
+
+  Bytes allocate_window(std::size_t size_bytes) override {
+    window_.resize(size_bytes);
+    member_.process().open_region(kWindow, window_);
+    return window_;
+  }
+  Bytes allocate_buffers(std::size_t size_bytes) override { return buffers_ = std::vector<std::byte>(size_bytes); }
+
+  void post(const night::Request& request) override { member_.accept(submit(request)); }
+  void compute(Duration duration, night::Token token) override {
+    computing_until_ = member_.now() + duration;
+    member_.process().pause_until(member_.now() + std::min(duration, kHelperDelay));
+    ended_.push_back({token, 0});
+  }
+
+ private:
+  bool work() {
+    if (!std::exchange(started_, true)) rank_.start(member_.now());
+    while (!failed_ && !ended_.empty() && member_.now() >= computing_until_) {
+      const auto [token, size] = ended_.front();
+      ended_.pop_front();
+      rank_.complete(token, size, member_.now());
+    }
+    if (member_.now() < computing_until_) member_.process().wake(computing_until_);
+    return failed_ || rank_.done();
+  }
+
+  Status submit(const night::Request& request) {
+    using enum night::Request::Kind;
+    messaging::Messenger& messenger = member_.messenger();
+    const PeerIndex peer =
+        request.peer == night::kAnyRank ? messaging::kAnySource : member_.process().peer(request.peer);
+    const RemoteAddress remote{kWindow, request.offset};
+    const SendOptions options{.label = request.token};
+    const std::uint64_t one = 1;
+    switch (request.kind) {
+      case send:
+        return messenger.send(peer, request.tag, request.buffer, options);
+      case receive:
+        return messenger.receive(peer, request.tag, request.buffer, {.label = request.token});
+      case read:
+        return messenger.read(peer, remote, request.buffer, options);
+      case write:
+        return messenger.write(peer, remote, request.buffer, options);
+      case fetch_add:
+        break;
+    }
+    return messenger.atomic(peer, remote, {.operand = &one, .result = request.buffer.data()}, options);
+  }
+
+  Member& member_;
+  std::vector<std::byte> window_, buffers_;
+  std::deque<std::pair<night::Token, std::size_t>> ended_;
+  Time computing_until_{};
+  bool started_ = false, failed_ = false;
+  night::Rank rank_;
+};
+
+Duration least_time(const Topology& topology, const night::Options& options, Node ranks) {
+  std::vector<int> hosts(ranks);
+  for (Node rank = 0; rank < ranks; ++rank) hosts[rank] = static_cast<int>(topology.host_of(rank));
+  return Duration(std::llround(8.0 * night::busiest_port_bytes(options, hosts) / topology.link_gbit));
+}
+
+}  // namespace
+
+Figures run_night(const ScenarioOptions& scenario, const night::Options& options, Node ranks) {
+  Cluster cluster(scenario, ranks);
+  std::deque<SimulatedRank> job;
+  for (Node rank = 0; rank < ranks; ++rank) {
+    job.emplace_back(cluster[rank], options, night::Place{static_cast<int>(rank), static_cast<int>(ranks)});
+  }
+  const bool finished = cluster.finish(kLimit) && cluster.failures() == 0;
+  night::Tally tally;
+  for (const SimulatedRank& rank : job) tally += rank.rank().tally();
+  const Traffic traffic = cluster.take_traffic();
+
+  Figures figures;
+  figures.add("ranks", ranks);
+  figures.add("steps", job.front().rank().step_times().size());
+  figures.add("finished", finished);
+  figures.add("failures", cluster.failures());
+  figures.add("wrong", tally.wrong);
+  if (!finished) return figures;
+  const night::StepSummary steps(job.front().rank().step_times());
+  figures.add("bytes", tally.bytes);
+  figures.add("time", steps.wall);
+  figures.add("busiest_port", least_time(cluster.topology(), options, ranks));
+  figures.add("step_p50", steps.p50);
+  figures.add("step_p99", steps.p99);
+  figures.add("packets_per_process_and_step", 1.0 * traffic.packets / ranks / (options.steps + options.warmup_steps));
+  figures.add("dropped_percent", 100.0 * (traffic.queue_drops + traffic.socket_drops) / traffic.packets);
+  figures.add("bytes_of_one_process", cluster.weigh(ranks - 1));
+  return figures;
+}
+
+}  // namespace sennit::sim

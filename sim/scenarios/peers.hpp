@@ -1,0 +1,17 @@
+#pragma once
+
+#include "scenarios/scenario.hpp"
+
+namespace sennit::sim {
+
+struct PeersOptions {
+  Node peers = 8000;
+  std::size_t message_bytes = 4096;
+};
+
+/// One process and its many peers: what they cost it when idle, when receives name them, and when all are active.
+Figures run_peers(const ScenarioOptions& scenario, const PeersOptions& options);
+/// Each of `peers` processes sends one message to every other.
+Figures run_all_to_all(const ScenarioOptions& scenario, const PeersOptions& options);
+
+}  // namespace sennit::sim

@@ -1,0 +1,36 @@
+// What the scenarios of scale share. Each returns named figures; docs/scale.md says what they mean.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "sennit/settings.hpp"
+#include "world/topology.hpp"
+
+namespace sennit::sim {
+
+struct ScenarioOptions {
+  Topology topology;  ///< The scenario sets the number of hosts.
+  Settings settings;
+  double loss = 0;  ///< The chance for each packet between hosts.
+  std::size_t socket_bytes = 2 << 20;
+  /// Fixed windows, lock-step timers and unbounded buffering: the policy that the scenario is meant to break.
+  bool naive = false;
+  std::uint64_t seed = 1;
+};
+
+class Figures {
+ public:
+  void add(std::string name, double value) { list_.emplace_back(std::move(name), value); }
+  void add(std::string name, Duration time) { add(std::move(name) + "_ms", static_cast<double>(time.count()) / 1e6); }
+  /// Throws `std::out_of_range` if there is none.
+  double operator[](std::string_view name) const;
+  const std::vector<std::pair<std::string, double>>& list() const { return list_; }
+
+ private:
+  std::vector<std::pair<std::string, double>> list_;
+};
+
+}  // namespace sennit::sim

@@ -1,0 +1,133 @@
+#include "world/network.hpp"
+
+#include <algorithm>
+
+#include "base/byte_order.hpp"
+
+namespace sennit::sim {
+namespace {
+
+constexpr Duration kSameHostDelay = std::chrono::microseconds(1);
+
+/// Enough of a packet to tell it from any other: the header, with its checksum, and the end.
+std::uint64_t fingerprint(const std::vector<std::byte>& bytes) {
+  if (bytes.size() < 16) return bytes.size();
+  return mix(load<std::uint64_t>(bytes.data()) + bytes.size()) ^ mix(load<std::uint64_t>(bytes.data() + 8)) ^
+         load<std::uint64_t>(bytes.data() + bytes.size() - 8);
+}
+
+}  // namespace
+
+Traffic& Traffic::operator+=(const Traffic& other) {
+  packets += other.packets;
+  wire_bytes += other.wire_bytes;
+  queue_drops += other.queue_drops;
+  socket_drops += other.socket_drops;
+  lost += other.lost;
+  return *this;
+}
+
+void Packet::fire() {
+  switch (next_stop) {
+    case Stop::trunk:
+      return network->enter_trunk(*this);
+    case Stop::port:
+      return network->enter_port(*this);
+    case Stop::socket:
+      return network->enter_socket(*this);
+  }
+}
+
+Network::Network(Scheduler& scheduler, Trace& trace, const Topology& topology, std::uint64_t seed)
+    : scheduler_(scheduler),
+      trace_(trace),
+      topology_(topology),
+      weather_(seed),
+      adapters_(topology.hosts, Link(topology.link_gbit)),
+      ports_(adapters_),
+      trunk_{Link(topology.trunk_gbit), Link(topology.trunk_gbit)},
+      listeners_(topology.nodes()),
+      exports_(topology.shards) {}
+
+Packet& Network::new_packet(Node from, Node to) {
+  Packet& packet = packets_.take();
+  packet.network = this;
+  packet.from = from;
+  packet.to = to;
+  packet.bytes.clear();
+  return packet;
+}
+
+void Network::send(Packet& packet) {
+  ++traffic_.packets;
+  traffic_.wire_bytes += packet.bytes.size() + kFramingBytes;
+  trace_.fold(packet.from, packet.to, fingerprint(packet.bytes));
+  const std::uint32_t host = topology_.host_of(packet.from);
+  if (host == topology_.host_of(packet.to)) {
+    return forward(packet, Packet::Stop::socket, scheduler_.now() + kSameHostDelay);
+  }
+  const Time at_switch = adapters_[host].carry(packet.bytes.size(), scheduler_.now()) + topology_.hop();
+  if (const std::uint32_t shard = topology_.shard_of(packet.to); shard != topology_.shard_of(packet.from)) {
+    return exports_[shard].push_back({&packet, at_switch});
+  }
+  const bool crosses_trunk = behind_trunk(packet.from) != behind_trunk(packet.to);
+  forward(packet, crosses_trunk ? Packet::Stop::trunk : Packet::Stop::port, at_switch);
+}
+
+void Network::import_from(Network& other, std::uint32_t this_shard) {
+  for (const auto& [packet, at_switch] : other.exports_[this_shard]) {
+    packet->network = this;
+    forward(*packet, Packet::Stop::port, at_switch);
+  }
+  other.exports_[this_shard].clear();
+}
+
+void Network::forward(Packet& packet, Packet::Stop stop, Time when) {
+  packet.next_stop = stop;
+  scheduler_.schedule(packet, when);
+}
+
+void Network::enter_trunk(Packet& packet) {
+  Link& trunk = trunk_[behind_trunk(packet.from)];
+  if (!fits(packet, trunk)) return drop(packet, traffic_.queue_drops, "the trunk's queue is full");
+  forward(packet, Packet::Stop::port, trunk.carry(packet.bytes.size(), scheduler_.now()));
+}
+
+void Network::enter_port(Packet& packet) {
+  const Time now = scheduler_.now();
+  Link& port = ports_[topology_.host_of(packet.to)];
+  if (!fits(packet, port)) return drop(packet, traffic_.queue_drops, "the port's queue is full");
+  // The weather strikes behind the queue, so that a lost packet has used up its share of the link.
+  const Time due = port.carry(packet.bytes.size(), now) + topology_.hop();
+  const Weather::Fate fate = weather_.draw_fate(topology_.host_of(packet.from), topology_.host_of(packet.to), now);
+  if (fate.copy_delay != kForever) {
+    Packet& copy = new_packet(packet.from, packet.to);
+    copy.bytes = packet.bytes;
+    forward(copy, Packet::Stop::socket, due + fate.copy_delay);
+  }
+  if (fate.lost) return drop(packet, traffic_.lost, "lost");
+  if (fate.corrupted) weather_.corrupt(packet.bytes);
+  forward(packet, Packet::Stop::socket, due + fate.delay);
+}
+
+void Network::enter_socket(Packet& packet) {
+  packet.arrived = scheduler_.now();
+  if (weather_.is_cut(packet.from, packet.to, packet.bytes.size(), packet.arrived)) {
+    return drop(packet, traffic_.lost, "cut");
+  }
+  Listener* listener = listeners_[packet.to];
+  if (listener == nullptr) return drop(packet, traffic_.lost, "nobody is there");
+  if (!listener->offer(packet)) drop(packet, traffic_.socket_drops, "the socket buffer is full");
+}
+
+bool Network::fits(const Packet& packet, const Link& link) const {
+  return link.queued_bytes(scheduler_.now()) + packet.bytes.size() <= topology_.queue_bytes;
+}
+
+void Network::drop(Packet& packet, std::uint64_t& count, const char* why) {
+  ++count;
+  trace_.say("  n{} > n{} {} B dropped: {}", packet.from, packet.to, packet.bytes.size(), why);
+  recycle(packet);
+}
+
+}  // namespace sennit::sim

@@ -1,0 +1,94 @@
+// A packet's way:  sender's adapter -> [trunk] -> switch port of the receiving host -> weather -> socket.
+// The processes of a host share its adapter and its port. Between them, packets take a short cut that loses nothing.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+#include "base/pool.hpp"
+#include "world/link.hpp"
+#include "world/scheduler.hpp"
+#include "world/topology.hpp"
+#include "world/trace.hpp"
+#include "world/weather.hpp"
+
+namespace sennit::sim {
+
+class Network;
+
+struct Packet final : Event {
+  enum class Stop : std::uint8_t { trunk, port, socket };
+
+  void fire() override;
+
+  Stop next_stop = Stop::port;
+  Node from = 0, to = 0;
+  Network* network = nullptr;
+  Time arrived;
+  std::vector<std::byte> bytes;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  /// Returns false if there is no room. Otherwise the listener has the packet until it calls `Network::recycle`.
+  virtual bool offer(Packet& packet) = 0;
+};
+
+struct Traffic {
+  std::uint64_t packets = 0;
+  std::uint64_t wire_bytes = 0;
+  std::uint64_t queue_drops = 0;   ///< At a full switch queue.
+  std::uint64_t socket_drops = 0;  ///< At a full socket buffer.
+  std::uint64_t lost = 0;          ///< To weather and cuts.
+
+  Traffic& operator+=(const Traffic& other);
+};
+
+class Network {
+ public:
+  Network(Scheduler& scheduler, Trace& trace, const Topology& topology, std::uint64_t seed);
+
+  const Topology& topology() const { return topology_; }
+  Weather& weather() { return weather_; }
+  /// Since the last call.
+  Traffic take_traffic() { return std::exchange(traffic_, {}); }
+
+  /// Null: nobody is there.
+  void listen(Node node, Listener* listener) { listeners_[node] = listener; }
+  std::size_t adapter_backlog_bytes(Node node) const {
+    return adapters_[topology_.host_of(node)].queued_bytes(scheduler_.now());
+  }
+  /// An empty packet, to fill and `send`.
+  Packet& new_packet(Node from, Node to);
+  void send(Packet& packet);
+  void recycle(Packet& packet) { packets_.give_back(packet); }
+  /// Takes over the packets that another shard has sent to this one. Neither may be running.
+  void import_from(Network& other, std::uint32_t this_shard);
+
+ private:
+  friend Packet;
+
+  bool behind_trunk(Node node) const { return topology_.host_of(node) < topology_.hosts_behind_trunk; }
+  void forward(Packet& packet, Packet::Stop stop, Time when);
+  void enter_trunk(Packet& packet);
+  void enter_port(Packet& packet);
+  void enter_socket(Packet& packet);
+  bool fits(const Packet& packet, const Link& link) const;
+  void drop(Packet& packet, std::uint64_t& count, const char* why);
+
+  Scheduler& scheduler_;
+  Trace& trace_;
+  Topology topology_;
+  Weather weather_;
+  Traffic traffic_;
+  Pool<Packet> packets_;
+  std::vector<Link> adapters_, ports_;  ///< For each host: towards the switch, and back.
+  std::array<Link, 2> trunk_;           ///< One for each direction.
+  std::vector<Listener*> listeners_;
+  std::vector<std::vector<std::pair<Packet*, Time>>> exports_;  ///< By shard: packets, and when they reach the switch.
+};
+
+}  // namespace sennit::sim

@@ -1,0 +1,143 @@
+#include "world/process.hpp"
+
+#include <algorithm>
+
+#include "reliable/reliable_transport.hpp"
+#include "world/violation.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A processor that is quick but not free, so that batches form as they do on a real one.
+constexpr Duration kTurnCost = 200ns;
+constexpr Duration kPacketCost = 100ns;
+constexpr std::uint64_t kBytesPerNanosecond = 8;
+
+// A loop that claims to have work for this long, and moves no packet, would burn a real core.
+constexpr Duration kLongestSpin = 200ms;
+
+std::unique_ptr<Socket> open_socket(World& world, Node node, const ProcessOptions& options) {
+  if (options.device) return std::make_unique<Device>(world, node, options.socket, *options.device);
+  return std::make_unique<Socket>(world, node, options.socket);
+}
+
+reliable::Options with_secrets(reliable::Options options, Random& random) {
+  Digest life;
+  for (std::byte& byte : life) byte = std::byte(random.next());
+  options.life = Secret(life);
+  options.job_key = Secret::from_text("the simulated job");
+  return options;
+}
+
+}  // namespace
+
+Process::Process(World& world, Node node, const ProcessOptions& options, Program& program)
+    : world_(world),
+      node_(node),
+      program_(program),
+      wake_delay_(options.wake_delay),
+      messenger_(options.library.settings, statistics_, regions_, *this),
+      socket_(open_socket(world, node, options)),
+      transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
+                                          with_secrets(options.library, world.random))) {
+  socket_->set_owner(*this);
+  messenger_.attach(*transport_);
+}
+
+Process::~Process() { world_.scheduler.cancel(*this); }
+
+void Process::posted() {
+  if (messenger_.take_transmit_due()) transport_->transmit(world_.now(), Moment::posting);
+}
+
+void Process::open_region(RegionKey key, Bytes memory, const RegionOptions& options) {
+  regions_.open(key, memory, options).check();
+  transport_->memory_registered(memory);
+}
+
+void Process::close_region(RegionKey key, Bytes memory) {
+  regions_.close(key);
+  transport_->memory_deregistered(memory);
+}
+
+void Process::wake(Time when) {
+  when = std::max(when, free_at_);
+  if (stage_ != Stage::closed && when < world_.scheduler.time_of(*this)) world_.scheduler.schedule(*this, when);
+}
+
+void Process::pause_until(Time end) {
+  free_at_ = std::max(free_at_, end);
+  spinning_since_ = kNever;
+  if (world_.scheduler.time_of(*this) < free_at_) world_.scheduler.schedule(*this, free_at_);
+}
+
+void Process::close(Duration linger) {
+  stage_ = Stage::settling;
+  linger_ends_ = world_.now() + linger;
+  messenger_.begin_close();
+}
+
+void Process::fire() {
+  const Time now = world_.now();
+  ++turns_;
+  bool busy = transport_->receive(now);
+  if (has_news_) busy |= transport_->transmit(now, Moment::returning);
+  has_news_ = false;
+  const Time program_due = program_.run(now);
+  continue_closing(now);
+  if (stage_ == Stage::closed) return;
+  busy |= transport_->transmit(now, Moment::waiting);
+  busy = busy || has_news_ || (stage_ == Stage::settling && messenger_.settled()) ||
+         (stage_ == Stage::lingering && transport_->lingering_peers() == 0) || !transport_->prepare_to_sleep();
+
+  const Time due = busy ? now : transport_->next_deadline();
+  free_at_ = std::max(free_at_, now + charge_turn(now, due <= now));
+  wake(std::min({due, program_due, linger_ends_}));
+}
+
+void Process::continue_closing(Time now) {
+  if (stage_ == Stage::settling && (messenger_.settled() || now >= linger_ends_)) {
+    stage_ = Stage::lingering;
+    transport_->begin_close();
+  }
+  if (stage_ == Stage::lingering && (transport_->lingering_peers() == 0 || now >= linger_ends_)) {
+    stage_ = Stage::closed;
+    const std::size_t unconfirmed = transport_->lingering_peers();
+    transport_.reset();
+    socket_.reset();
+    close_report_ = messenger_.abandon();
+    close_report_->unconfirmed_peers = unconfirmed;
+    world_.scheduler.cancel(*this);
+    program_.run(now);
+  }
+}
+
+Duration Process::charge_turn(Time now, bool busy) {
+  const std::uint64_t packets = statistics_.packets_sent + statistics_.packets_received - charged_packets_;
+  const std::uint64_t bytes = statistics_.bytes_sent + statistics_.bytes_received - charged_bytes_;
+  charged_packets_ += packets;
+  charged_bytes_ += bytes;
+  if (packets > 0 || !busy) {
+    spinning_since_ = kNever;
+    return kTurnCost + kPacketCost * static_cast<int>(packets) + Duration(bytes / kBytesPerNanosecond);
+  }
+  spinning_since_ = std::min(spinning_since_, now);
+  if (now - spinning_since_ > kLongestSpin)
+    throw Violation("no-spinning", "n{} never sleeps, yet sends nothing", node_);
+  // The longer a spin has lasted, the more coarsely it is simulated.
+  return kTurnCost + (now - spinning_since_) / 8;
+}
+
+void Process::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
+  has_news_ = true;
+  program_.completed(completion, peer, counter, enqueue);
+}
+
+void Process::peer_changed(PeerEvent& event, PeerIndex peer) {
+  has_news_ = true;
+  program_.peer_changed(event, peer);
+}
+
+}  // namespace sennit::sim

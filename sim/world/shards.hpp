@@ -1,0 +1,36 @@
+// One cluster as several worlds, each with its own thread. Nothing that a host does is felt elsewhere sooner than one
+// hop later, so the worlds run that long on their own, and then exchange packets. The same seed and the same number of
+// shards give the same run.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "world/world.hpp"
+
+namespace sennit::sim {
+
+class Shards {
+ public:
+  Shards(const Topology& topology, std::uint64_t seed);
+
+  const Topology& topology() const { return worlds_.front().topology(); }
+  World& world_of(Node node) { return worlds_[topology().shard_of(node)]; }
+  Time now() const { return worlds_.front().now(); }
+  void set_climate(const Climate& climate);
+  /// Since the last call.
+  Traffic take_traffic();
+
+  /// Runs until `done()` holds, which it returns, or for at most `limit`. It asks while all worlds stand still.
+  bool run_until(Duration limit, const std::function<bool()>& done);
+  void run_for(Duration span) {
+    run_until(span, [] { return false; });
+  }
+
+ private:
+  Time next_event() const;
+
+  std::deque<World> worlds_;
+};
+
+}  // namespace sennit::sim

@@ -1,0 +1,49 @@
+// The shape of the simulated cluster: hosts around one switch, and perhaps a narrow trunk in the middle of it.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "sennit/address.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::sim {
+
+/// A place where a process can run. Nodes are numbered host by host, and each has one address for good.
+using Node = std::uint32_t;
+
+/// Ethernet's preamble, header, checksum and gap, then IPv4 and UDP.
+inline constexpr std::size_t kFramingBytes = 38 + 20 + 8;
+
+struct Topology {
+  std::uint32_t hosts = 2;
+  std::uint32_t nodes_per_host = 1;
+  double link_gbit = 10;
+  Duration round_trip = std::chrono::microseconds(50);  ///< With empty queues and packets of no length.
+  std::size_t queue_bytes = 128 << 10;                  ///< In front of each switch port, and of the trunk.
+  /// If not 0, the first so many hosts reach the others through a trunk of `trunk_gbit` each way.
+  std::uint32_t hosts_behind_trunk = 0;
+  double trunk_gbit = 10;
+  /// The hosts are dealt out, in blocks, to so many worlds that run side by side. With a trunk there is only one.
+  std::uint32_t shards = 1;
+
+  Node nodes() const { return hosts * nodes_per_host; }
+  std::uint32_t host_of(Node node) const { return node / nodes_per_host; }
+  std::uint32_t shard_of(Node node) const { return shards == 1 ? 0 : host_of(node) * shards / hosts; }
+  /// From an adapter to the switch, and from there to a socket.
+  Duration hop() const { return round_trip / 4; }
+
+  Address address_of(Node node) const {
+    return Address::ipv4(kFirstHost + host_of(node), static_cast<std::uint16_t>(kFirstPort + node % nodes_per_host));
+  }
+  Node node_at(const Address& address) const {
+    const std::uint32_t host = address.ip[13] << 16 | address.ip[14] << 8 | address.ip[15];
+    return host * nodes_per_host + (address.port - kFirstPort);
+  }
+
+  static constexpr std::uint32_t kFirstHost = 10 << 24;
+  static constexpr std::uint16_t kFirstPort = 7000;
+};
+
+}  // namespace sennit::sim

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <cstdio>
+
+#include "world/network.hpp"
+#include "world/scheduler.hpp"
+#include "world/trace.hpp"
+
+namespace sennit::sim {
+
+/// Everything outside the processes. It must outlive them.
+struct World {
+  World(const Topology& topology, std::uint64_t seed, Time start = Time(std::chrono::hours(1)),
+        std::FILE* trace_text = nullptr)
+      : random(seed),
+        scheduler(start),
+        trace(scheduler, trace_text),
+        network(scheduler, trace, topology, random.next()) {}
+
+  Time now() const { return scheduler.now(); }
+  const Topology& topology() const { return network.topology(); }
+
+  Random random;
+  Scheduler scheduler;
+  Trace trace;
+  Network network;
+};
+
+}  // namespace sennit::sim

@@ -1,0 +1,17 @@
+# Writes COPY: SOURCE with the "- " line of BUG replaced by its "+ " line. If SOURCE no longer holds that text exactly
+# once, COPY is a program that says so and fails, so the test fails and the build goes on.
+file(READ ${BUG} bug)
+file(READ ${SOURCE} text)
+string(REGEX MATCH "\n- ([^\n]*)\n\\+ ([^\n]*)" ignored "${bug}")
+set(old "${CMAKE_MATCH_1}")
+set(new "${CMAKE_MATCH_2}")
+string(FIND "${text}" "${old}" first)
+string(FIND "${text}" "${old}" last REVERSE)
+if(first EQUAL -1 OR NOT first EQUAL last OR SOURCE STREQUAL BUG)
+  set(complaint "${BUG} no longer fits the library's source: bring it up to date")
+  message(WARNING ${complaint})
+  set(text "#include <cstdio>\n#include <cstdlib>\nstatic const int stale = (std::puts(\"${complaint}\"), std::exit(1), 0);\n")
+else()
+  string(REPLACE "${old}" "${new}" text "${text}")
+endif()
+file(WRITE ${COPY} "${text}")

@@ -1,0 +1,116 @@
+// The network model by itself: if it were wrong, every simulated figure would be.
+#include "world/world.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "world/device.hpp"
+#include "world/violation.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Tap : Listener {
+  Tap(World& world, Node node) : world(world) { world.network.listen(node, this); }
+  bool offer(Packet& packet) override {
+    arrivals.push_back(packet.arrived);
+    world.network.recycle(packet);
+    return true;
+  }
+  World& world;
+  std::vector<Time> arrivals;
+};
+
+/// With its framing, a packet takes 1 us at 10 Gbit/s.
+void send_packets(World& world, Node from, Node to, int count) {
+  for (int i = 0; i < count; ++i) {
+    Packet& packet = world.network.new_packet(from, to);
+    packet.bytes.resize(1250 - kFramingBytes);
+    world.network.send(packet);
+  }
+}
+
+TEST(Scheduler, FiresInOrderOfTimeWhateverWasMovedOrCanceled) {
+  struct Note : Event {
+    void fire() override { fired->push_back(when); }
+    std::vector<Time>* fired = nullptr;
+    Time when = kNever;
+  };
+  Scheduler scheduler({});
+  Random random(1);
+  std::vector<Time> fired, expected;
+  std::vector<Note> notes(500);
+  for (int i = 0; i < 2000; ++i) {
+    Note& note = notes[random.below(notes.size())];
+    note.fired = &fired;
+    note.when = random.chance(0.2) ? kNever : Time(random.between({}, 1s));
+    scheduler.schedule(note, note.when);
+  }
+  for (const Note& note : notes) {
+    if (note.when != kNever) expected.push_back(note.when);
+  }
+  std::ranges::sort(expected);
+  scheduler.run_for(2s);
+  EXPECT_EQ(fired, expected);
+}
+
+TEST(Network, PacketsTakeHalfARoundTripAndLeaveAtTheLinksRate) {
+  World world({}, 1);
+  Tap tap(world, 1);
+  const Time start = world.now();
+  send_packets(world, 0, 1, 1000);
+  world.scheduler.run_for(1s);
+  ASSERT_EQ(tap.arrivals.size(), 1000U);
+  EXPECT_EQ(tap.arrivals.front() - start, 25us + 2us);
+  EXPECT_EQ(tap.arrivals.back() - tap.arrivals.front(), 999us);
+}
+
+TEST(Network, APortDropsWhatItsQueueCannotHold) {
+  World world({.hosts = 301, .queue_bytes = 125'000}, 1);
+  Tap tap(world, 0);
+  for (Node node = 1; node <= 300; ++node) send_packets(world, node, 0, 1);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(tap.arrivals.size(), 100U);
+  EXPECT_EQ(world.network.take_traffic().queue_drops, 200U);
+}
+
+TEST(Network, ProcessesOfOneHostShareItsAdapterAndAllShareTheTrunk) {
+  World world({.nodes_per_host = 2, .hosts_behind_trunk = 1, .trunk_gbit = 5}, 1);
+  Tap tap(world, 2);
+  send_packets(world, 0, 2, 50);
+  send_packets(world, 1, 2, 50);
+  world.scheduler.run_for(1s);
+  ASSERT_EQ(tap.arrivals.size(), 100U);
+  EXPECT_EQ(tap.arrivals.back() - tap.arrivals.front(), 99 * 2us);
+}
+
+TEST(Network, LosesTheGivenShareAndCutsOneWay) {
+  World world({}, 1);
+  Tap first(world, 0), second(world, 1);
+  world.network.weather().set_climate({.loss = 0.3});
+  world.network.weather().add_cut({1, 0, world.now(), kNever});
+  send_packets(world, 0, 1, 10'000);
+  send_packets(world, 1, 0, 100);
+  world.scheduler.run_for(1s);
+  EXPECT_NEAR(second.arrivals.size(), 7000, 200);
+  EXPECT_TRUE(first.arrivals.empty());
+}
+
+TEST(Device, ObjectsToUnregisteredMemoryAndToChangesWhileItHoldsIt) {
+  World world({}, 1);
+  Device device(world, 0, {.limits = {.needs_registration = true}}, {.latency = 1ms, .registrations = 1});
+  std::vector<std::byte> bytes(100);
+  BurstPiece piece{bytes};
+  const Burst burst{world.topology().address_of(1), {&piece, 1}, 1472};
+  EXPECT_THROW(device.send({&burst, 1}), Violation);
+  piece.key = device.register_memory(bytes).value();
+  EXPECT_EQ(device.send({&burst, 1}), 1U);
+  bytes[7] = std::byte{1};
+  EXPECT_THROW(world.scheduler.run_for(1s), Violation);
+}
+
+}  // namespace
+}  // namespace sennit::sim

@@ -1,0 +1,78 @@
+#include "sim/faults.hpp"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "faults/campaign.hpp"
+
+namespace sennit::tool {
+namespace {
+
+struct Arguments {
+  sim::CampaignOptions campaign;
+  bool trace = false, json = false;
+};
+
+std::string replay_command(const sim::Finding& finding) {
+  return fmt::format("sennit sim faults --seed {} --trace", finding.seed);
+}
+
+sim::CampaignResult run_traced(std::uint64_t seed) {
+  // If the library crashes, the trace is complete up to there.
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  const sim::RunResult run = sim::run_faults(seed, stdout);
+  sim::CampaignResult result{.runs = 1, .trace_hash = run.trace_hash, .marks = run.marks};
+  if (!run.checker.empty()) result.findings.push_back({seed, run.checker, run.violation});
+  return result;
+}
+
+void print_json(const sim::CampaignResult& result) {
+  nlohmann::ordered_json json{{"simulated", true},
+                              {"runs", result.runs},
+                              {"trace_hash", fmt::format("{:016x}", result.trace_hash)},
+                              {"violations", nlohmann::json::array()}};
+  for (const sim::Finding& finding : result.findings) {
+    json["violations"].push_back({{"seed", finding.seed},
+                                  {"checker", finding.checker},
+                                  {"violation", finding.violation},
+                                  {"replay", replay_command(finding)}});
+  }
+  result.marks.for_each([&](const char* name, std::uint64_t count) { json["marks"][name] = count; });
+  fmt::print("{}\n", json.dump(2));
+}
+
+void print_text(const sim::CampaignResult& result) {
+  std::string unreached;
+  result.marks.for_each([&](const char* name, std::uint64_t count) {
+    if (count == 0) return unreached.append(" ").append(name), void();
+    fmt::print("{:>14}  {}\n", count, name);
+  });
+  fmt::print("marks not reached:{}\n", unreached.empty() ? " none" : unreached);
+  for (const sim::Finding& finding : result.findings) {
+    fmt::print("VIOLATION of {} {}\n  replay: {}\n", finding.checker, finding.violation, replay_command(finding));
+  }
+  fmt::print("{} simulated runs, {} violations, trace hash {:016x}\n", result.runs, result.findings.size(),
+             result.trace_hash);
+}
+
+}  // namespace
+
+void define_sim_faults(CLI::App& command) {
+  const auto arguments = std::make_shared<Arguments>();
+  sim::CampaignOptions& campaign = arguments->campaign;
+  command.add_option("--seed", campaign.first_seed, "The first run's seed; the others follow it");
+  auto* runs = command.add_option("--runs", campaign.runs, "How many runs");
+  command.add_option("--jobs", campaign.jobs, "Worker processes")->check(CLI::Range(1, 256));
+  command.add_option("--violations", campaign.most_violations, "Stop after so many")->check(CLI::Range(1, 1000));
+  auto* json = command.add_flag("--json", arguments->json, "Print JSON");
+  command.add_flag("--trace", arguments->trace, "Tell the story of one run")->excludes(runs, json);
+  command.callback([arguments] {
+    const sim::CampaignResult result =
+        arguments->trace ? run_traced(arguments->campaign.first_seed) : sim::run_campaign(arguments->campaign);
+    arguments->json ? print_json(result) : print_text(result);
+    if (!result.findings.empty()) throw CLI::RuntimeError(1);
+  });
+}
+
+}  // namespace sennit::tool

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace sennit::tool {
+
+/// `sennit sim faults`.
+void define_sim_faults(CLI::App& command);
+
+}  // namespace sennit::tool

@@ -1,0 +1,138 @@
+// `sennit sim`: the simulator's scenarios of scale. The fault runs are in faults.cpp.
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/clock.hpp"
+#include "command.hpp"
+#include "night/process/arguments.hpp"
+#include "scenarios/flood.hpp"
+#include "scenarios/incast.hpp"
+#include "scenarios/night.hpp"
+#include "scenarios/peers.hpp"
+#include "sim/faults.hpp"
+
+namespace sennit::tool {
+namespace {
+
+using Scenario = std::function<sim::Figures(const sim::ScenarioOptions&)>;
+
+void add_size(CLI::App& command, const char* name, std::size_t& bytes, const char* help) {
+  command.add_option(name, bytes, help)->transform(CLI::AsSizeValue(false));
+}
+
+void add_count(CLI::App& command, const char* name, std::uint32_t& count, const char* help, int least = 1) {
+  command.add_option(name, count, help)->check(CLI::Range(least, 1 << 22));
+}
+
+void print(const sim::Figures& figures, bool as_json) {
+  nlohmann::ordered_json json{{"simulated", true}};
+  for (const auto& [name, value] : figures.list()) {
+    if (value == std::floor(value)) {
+      json[name] = static_cast<std::int64_t>(value);
+    } else {
+      json[name] = std::round(value * 1000) / 1000;
+    }
+  }
+  if (as_json) return fmt::print("{}\n", json.dump(2));
+  for (const auto& [name, value] : json.items()) fmt::print("{:<30} {}\n", name, value.dump());
+}
+
+void run_and_print(const Scenario& scenario, const sim::ScenarioOptions& options, bool as_json) {
+  const Time start = now();
+  sim::Figures figures = scenario(options);
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  figures.add("simulator_seconds", std::chrono::duration<double>(now() - start).count());
+  figures.add("simulator_mib", static_cast<double>(usage.ru_maxrss / 1024));
+  print(figures, as_json);
+  if (figures["failures"] > 0) throw CLI::RuntimeError(1);
+}
+
+/// Adds the flags that all scenarios have, and runs this one with them.
+sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes_per_host, Scenario scenario) {
+  struct Arguments {
+    sim::ScenarioOptions options;
+    double loss_percent = 0, round_trip_us = 50;
+    bool json = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  sim::ScenarioOptions& options = arguments->options;
+  options.topology.nodes_per_host = processes_per_host;
+  add_count(command, "--per-host", options.topology.nodes_per_host, "Processes on each host");
+  command.add_option("--gbit", options.topology.link_gbit, "Each link's rate")->check(CLI::PositiveNumber);
+  command.add_option("--round-trip-us", arguments->round_trip_us, "With empty queues")->check(CLI::Range(1.0, 1e6));
+  add_size(command, "--queue", options.topology.queue_bytes, "Each switch port's queue");
+  add_size(command, "--socket", options.socket_bytes, "Each receive buffer");
+  command.add_option("--loss", arguments->loss_percent, "Percent of packets lost")->check(CLI::Range(0.0, 99.0));
+  command.add_flag("--naive", options.naive, "Fixed windows, lock-step timers and unbounded buffering");
+  command.add_option("--network-seed", options.seed, "Decides losses and jitter");
+  command.add_flag("--json", arguments->json, "Print JSON");
+  command.callback([arguments, scenario] {
+    arguments->options.settings = Settings::from_environment();
+    arguments->options.loss = arguments->loss_percent / 100;
+    arguments->options.topology.round_trip = Duration(std::llround(arguments->round_trip_us * 1000));
+    run_and_print(scenario, arguments->options, arguments->json);
+  });
+  return options;
+}
+
+void add_threads(CLI::App& command, sim::ScenarioOptions& options) {
+  add_count(command, "--threads", options.topology.shards, "Simulate the hosts in so many groups, side by side");
+}
+
+void define_peers(CLI::App& command) {
+  const auto options = std::make_shared<sim::PeersOptions>();
+  add_count(command, "--peers", options->peers, "How many", 2);
+  add_size(command, "--size", options->message_bytes, "Of each message");
+  define_scenario(command, 8, [options](const auto& scenario) { return sim::run_peers(scenario, *options); });
+}
+
+void define_all_to_all(CLI::App& command) {
+  const auto options = std::make_shared<sim::PeersOptions>(sim::PeersOptions{.message_bytes = 64});
+  add_count(command, "--ranks", options->peers, "How many processes", 2);
+  add_size(command, "--size", options->message_bytes, "Of each message");
+  const Scenario run = [options](const auto& scenario) { return sim::run_all_to_all(scenario, *options); };
+  add_threads(command, define_scenario(command, 8, run));
+}
+
+void define_incast(CLI::App& command) {
+  const auto options = std::make_shared<sim::IncastOptions>();
+  add_count(command, "--senders", options->senders, "How many");
+  add_count(command, "--receivers", options->receivers, "They fill hosts from the first on");
+  add_size(command, "--size", options->message_bytes, "Of each sender's one message");
+  command.add_flag("--first-contact", options->first_contact, "Start without sessions");
+  command.add_option("--trunk-gbit", options->trunk_gbit, "Put the receivers behind one link in mid-network");
+  define_scenario(command, 1, [options](const auto& scenario) { return sim::run_incast(scenario, *options); });
+}
+
+void define_flood(CLI::App& command) {
+  const auto options = std::make_shared<sim::FloodOptions>();
+  add_count(command, "--senders", options->senders, "How many");
+  command.add_option("--messages", options->messages, "From all senders together");
+  add_size(command, "--size", options->message_bytes, "Of each message");
+  define_scenario(command, 1, [options](const auto& scenario) { return sim::run_flood(scenario, *options); });
+}
+
+void define_night(CLI::App& command) {
+  const auto options = std::make_shared<night::Options>(night::Options{.steps = 50});
+  const auto ranks = std::make_shared<sim::Node>(512);
+  add_count(command, "--ranks", *ranks, "How many processes");
+  night::add_arguments(command, *options);
+  const Scenario run = [=](const auto& scenario) { return sim::run_night(scenario, *options, *ranks); };
+  add_threads(command, define_scenario(command, 8, run));
+}
+
+const Command kSim("sim", "Run the shipped protocol code on a simulated cluster", [](CLI::App& sim) {
+  sim.require_subcommand(1)->option_defaults()->always_capture_default();
+  define_sim_faults(*sim.add_subcommand("faults", "Check the promises under seeded faults"));
+  define_peers(*sim.add_subcommand("peers", "What thousands of peers cost one process"));
+  define_all_to_all(*sim.add_subcommand("all-to-all", "Every process sends to every other"));
+  define_incast(*sim.add_subcommand("incast", "Many senders hit one machine in the same instant"));
+  define_flood(*sim.add_subcommand("flood", "Messages come long before their receives"));
+  define_night(*sim.add_subcommand("night", "A slice of the imaging night"));
+});
+
+}  // namespace
+}  // namespace sennit::tool
