@@ -13,4 +13,10 @@ inline constexpr Duration kForever = Duration::max();
 /// As a deadline: there is none.
 inline constexpr Time kNever = Time::max();
 
+/// For interfaces that count in seconds. A negative number, or one too large for a `Duration`, is `kForever`.
+constexpr Duration timeout_from_seconds(double seconds) {
+  const std::chrono::duration<double> timeout(seconds);
+  return seconds >= 0 && timeout < kForever / 2 ? std::chrono::duration_cast<Duration>(timeout) : kForever;
+}
+
 }  // namespace sennit

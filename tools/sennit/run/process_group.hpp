@@ -1,0 +1,37 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file_descriptor.hpp"
+
+namespace sennit::tool {
+
+struct ProcessSpec {
+  std::vector<std::string> command;
+  std::vector<std::string> variables;  ///< NAME=VALUE, on top of our own environment.
+  std::optional<int> cpu;              ///< Pin it here.
+  bool keeps_input = false;            ///< Otherwise it reads /dev/null.
+};
+
+/// Processes that cannot outlive us, and nor can their children. The group is led by a guard process, which kills it
+/// when a pipe from us closes; and that happens however we end, SIGKILL included.
+class ProcessGroup {
+ public:
+  /// Make it before starting any thread or opening anything that the guard should not hold.
+  ProcessGroup();
+  ~ProcessGroup();
+
+  /// Throws `Error` if the program cannot be run.
+  pid_t start(const ProcessSpec& spec);
+  void signal(int number) const;
+
+ private:
+  FileDescriptor lifeline_;
+  pid_t guard_ = -1;
+};
+
+}  // namespace sennit::tool

@@ -1,0 +1,126 @@
+// `sennit run`: starts this machine's ranks of a job, and on the first machine hosts the rendezvous.
+#include <fmt/format.h>
+#include <sched.h>
+
+#include "base/job_key.hpp"
+#include "bootstrap/hosts.hpp"
+#include "bootstrap/launch.hpp"
+#include "bootstrap/rendezvous.hpp"
+#include "command.hpp"
+#include "run/supervisor.hpp"
+
+namespace sennit::tool {
+namespace {
+
+constexpr Duration kLookupPatience = std::chrono::seconds(30);
+
+struct RunOptions {
+  int ranks = 1;
+  int nodes = 1;
+  int node_rank = 0;
+  std::string root;
+  bool pin = false;
+  std::vector<std::string> providers;
+  FailurePolicy policy;
+  std::vector<std::string> command;
+
+  /// Blocks that differ by at most one rank, the larger ones first.
+  int first_rank_of(int node) const { return node * (ranks / nodes) + std::min(node, ranks % nodes); }
+};
+
+void check(const RunOptions& options) {
+  if (options.node_rank >= options.nodes) throw CLI::ValidationError("--node-rank must be less than --nodes");
+  if (options.ranks < options.nodes) throw CLI::ValidationError("-n counts all machines' ranks: at least --nodes");
+  if (options.nodes > 1 && (options.root.empty() || options.root.ends_with(":0"))) {
+    throw CLI::ValidationError("--nodes needs --root HOST:PORT, a free UDP port of the machine with --node-rank 0");
+  }
+}
+
+std::vector<int> allowed_cpus() {
+  cpu_set_t allowed{};
+  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) throw_system_error("list the CPUs");
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+Settings rendezvous_settings(const RunOptions& options) {
+  Settings settings = Settings::from_environment();
+  if (settings.key.empty() && options.nodes == 1) settings.key = generate_key_text();
+  // A rank exchanges one or two messages with the rendezvous, which are not worth a ring in shared memory.
+  const bool some_have_no_network = settings.providers == "shm" || std::ranges::count(options.providers, "shm") > 0;
+  settings.providers = some_have_no_network ? "shm,udp" : "udp";
+  settings.port = 0;
+  return settings;
+}
+
+Address rendezvous_address(const RunOptions& options, Domain& domain) {
+  const Address own{Endpoint(domain).address().ip};
+  if (options.root.empty()) return own;
+  const Address root = bootstrap::resolve_root(options.root, own, now() + kLookupPatience);
+  if (!bootstrap::is_this_machine(root)) {
+    throw CLI::ValidationError(fmt::format("--root {} is not this machine, which has --node-rank 0", options.root));
+  }
+  return root;
+}
+
+void start_ranks(const RunOptions& options, const std::string& root, const std::string& key, Supervisor& supervisor) {
+  const std::vector<int> cpus = allowed_cpus();
+  const int first = options.first_rank_of(options.node_rank);
+  for (int rank = first; rank < options.first_rank_of(options.node_rank + 1); ++rank) {
+    // The ranks are not the terminal's foreground group, so reading it would stop them.
+    ProcessSpec spec{.command = options.command, .keeps_input = rank == 0 && isatty(STDIN_FILENO) == 0};
+    const auto set = [&](const char* name, const auto& value) {
+      spec.variables.push_back(fmt::format("{}={}", name, value));
+    };
+    set(bootstrap::kRankVariable, rank);
+    set(bootstrap::kSizeVariable, options.ranks);
+    set(bootstrap::kRootVariable, root);
+    set(bootstrap::kKeyVariable, key);
+    set("SENNIT_JOB_LOCAL_RANK", rank - first);
+    if (!options.providers.empty()) set("SENNIT_PROVIDERS", options.providers[rank % options.providers.size()]);
+    if (options.pin) spec.cpu = cpus[(rank - first) % cpus.size()];
+    supervisor.start(rank, std::move(spec));
+  }
+}
+
+int run(const RunOptions& options) {
+  check(options);
+  const Settings settings = rendezvous_settings(options);
+  Supervisor supervisor(options.policy);
+  std::optional<bootstrap::Rendezvous> rendezvous;
+  if (options.node_rank == 0) {
+    Fabric fabric(settings);
+    Domain domain(fabric);
+    rendezvous.emplace(domain, rendezvous_address(options, domain), options.ranks);
+  }
+  start_ranks(options, rendezvous ? rendezvous->address().to_string() : options.root, settings.key, supervisor);
+  return supervisor.wait();
+}
+
+const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& app) {
+  const auto options = std::make_shared<RunOptions>();
+  app.add_option("-n,--ranks", options->ranks, "Ranks in the whole job, spread over the machines in blocks")
+      ->required()
+      ->check(CLI::Range(1, 1 << 24));
+  app.add_option("--nodes", options->nodes, "Machines, each of which runs this command")->check(CLI::PositiveNumber);
+  app.add_option("--node-rank", options->node_rank, "This machine's number, from 0")->check(CLI::NonNegativeNumber);
+  app.add_option("--root", options->root, "HOST:PORT of the rendezvous: a free UDP port on machine 0");
+  app.add_flag("--pin", options->pin, "Pin each rank to one of the allowed CPUs, in turn");
+  app.add_option("--providers", options->providers, "SENNIT_PROVIDERS for the ranks; repeat it, and they take turns")
+      ->allow_extra_args(false);
+  app.add_option("--restart", options->policy.restarts, "Restart each rank that fails up to this many times");
+  app.add_flag("--keep-going", options->policy.keep_going, "Let the others run on when a rank has failed");
+  app.add_option("--grace", options->policy.grace_seconds, "Seconds from a rank's failure until the others are ended")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, 1e6));
+  app.add_option("command", options->command, "The program and its arguments, after --")->required();
+  app.callback([options] {
+    if (const int status = run(*options); status != 0) throw CLI::RuntimeError(status);
+  });
+});
+
+}  // namespace
+}  // namespace sennit::tool

@@ -1,0 +1,103 @@
+#include "run/supervisor.hpp"
+
+#include <fmt/core.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/clock.hpp"
+
+namespace sennit::tool {
+namespace {
+
+constexpr Duration kTimeToObeySignal = std::chrono::seconds(2);
+constexpr int kSignalStatusBase = 128;
+
+std::string describe(int wait_status) {
+  if (WIFEXITED(wait_status)) return fmt::format("exited with status {}", WEXITSTATUS(wait_status));
+  return fmt::format("was ended by signal {} ({})", WTERMSIG(wait_status), strsignal(WTERMSIG(wait_status)));
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const FailurePolicy& policy) : policy_(policy) {
+  std::signal(SIGCHLD, SIG_DFL);  // If our parent left it ignored, there would be no statuses to collect.
+  for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGQUIT, SIGTSTP}) sigaddset(&signals_, signal);
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {  // Under nohup it stays ignored.
+    std::signal(SIGHUP, SIG_DFL);
+    sigaddset(&signals_, SIGHUP);
+  }
+  pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+}
+
+void Supervisor::start(int rank, ProcessSpec spec) { launch({rank, std::move(spec)}); }
+
+void Supervisor::launch(Running running) {
+  ProcessSpec spec = running.spec;
+  spec.variables.push_back(fmt::format("SENNIT_JOB_RESTARTS={}", running.restarts));
+  running_.emplace(group_.start(spec), std::move(running));
+}
+
+int Supervisor::wait() {
+  while (!running_.empty()) {
+    const std::optional<int> signal = next_signal();
+    if (!signal) {
+      if (!stopping_) fmt::print(stderr, "sennit run: ending the {} ranks that still run\n", running_.size());
+      stop(SIGTERM);
+    } else if (*signal == SIGCHLD) {
+      int wait_status = 0;
+      for (pid_t pid = 0; (pid = waitpid(-1, &wait_status, WNOHANG)) > 0;) {
+        if (auto entry = running_.extract(pid)) ended(std::move(entry.mapped()), wait_status);
+      }
+    } else if (*signal == SIGTSTP) {
+      suspend();
+    } else {
+      if (status_ == 0) status_ = kSignalStatusBase + *signal;
+      stop(*signal);
+    }
+  }
+  return status_;
+}
+
+void Supervisor::ended(Running running, int wait_status) {
+  if (wait_status == 0 || stopping_) return;
+  const bool restart = status_ == 0 && running.restarts++ < policy_.restarts;
+  // Once one has failed the rest follow, each with a message of its own.
+  if (status_ == 0 || policy_.keep_going || WIFSIGNALED(wait_status)) {
+    fmt::print(stderr, "sennit run: rank {} {}{}\n", running.rank, describe(wait_status),
+               restart ? "; restarting it" : "");
+  }
+  if (restart) return launch(std::move(running));
+  if (status_ != 0) return;
+  status_ = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalStatusBase + WTERMSIG(wait_status);
+  if (!policy_.keep_going) deadline_ = deadline_after(now(), timeout_from_seconds(policy_.grace_seconds));
+}
+
+void Supervisor::suspend() {
+  group_.signal(SIGTSTP);
+  raise(SIGSTOP);
+  group_.signal(SIGCONT);
+}
+
+void Supervisor::stop(int signal) {
+  group_.signal(stopping_ ? SIGKILL : signal);
+  // One that has left the group is still ours to end.
+  for (const auto& [pid, running] : running_) {
+    if (stopping_) kill(pid, SIGKILL);
+  }
+  stopping_ = true;
+  deadline_ = now() + kTimeToObeySignal;
+}
+
+std::optional<int> Supervisor::next_signal() const {
+  while (now() < deadline_) {
+    const Duration left = std::clamp<Duration>(deadline_ - now(), Duration::zero(), std::chrono::hours(1));
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(left);
+    const timespec timeout{seconds.count(), (left - seconds).count()};
+    if (const int signal = sigtimedwait(&signals_, nullptr, &timeout); signal > 0) return signal;
+  }
+  return std::nullopt;
+}
+
+}  // namespace sennit::tool

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <csignal>
+#include <map>
+
+#include "run/process_group.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::tool {
+
+struct FailurePolicy {
+  int restarts = 0;         ///< For each rank.
+  bool keep_going = false;  ///< Never end the others because one has failed.
+  /// What the others get after a failure: more than the 10 s in which the library tells them of it.
+  double grace_seconds = 15;
+};
+
+/// Watches this machine's ranks until all have ended, and passes signals on to them.
+class Supervisor {
+ public:
+  /// Make it before starting any thread, which would take the signals instead.
+  explicit Supervisor(const FailurePolicy& policy);
+
+  void start(int rank, ProcessSpec spec);
+  /// The exit status for the job: that of the first failure, or 0.
+  int wait();
+
+ private:
+  struct Running {
+    int rank;
+    ProcessSpec spec;
+    int restarts = 0;
+  };
+
+  void launch(Running running);
+  void ended(Running running, int wait_status);
+  void suspend();
+  void stop(int signal);
+  std::optional<int> next_signal() const;
+
+  FailurePolicy policy_;
+  ProcessGroup group_;
+  sigset_t signals_{};
+  std::map<pid_t, Running> running_;
+  Time deadline_ = kNever;
+  bool stopping_ = false;
+  int status_ = 0;
+};
+
+}  // namespace sennit::tool
