@@ -26,6 +26,7 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
   if (port.allows_shm()) open_shm(statistics);
   if (port.provider() != nullptr) open_datagrams(statistics);
   router_.attach(shm_ ? &*shm_lane_ : nullptr, shm_.get(), datagrams_ ? &*datagram_lane_ : nullptr);
+  messenger_.attach(router_);
 }
 
 void Stack::open_shm(Statistics& statistics) {
