@@ -5,16 +5,17 @@ function(sennit_sources result)
   set(${result} ${sources} PARENT_SCOPE)
 endfunction()
 
-# One GoogleTest program, test_NAME, from the folder tests/NAME. Further arguments are libraries to link.
+# One GoogleTest program, test_NAME, from the folder tests/NAME. Further arguments are libraries to link. If the
+# shared library `sennit` is among them, the tests see what a user sees and nothing of src/.
 function(sennit_test_folder name)
+  if(NOT sennit IN_LIST ARGN)
+    list(PREPEND ARGN sennit_internal)
+  endif()
   sennit_sources(sources ${name})
   string(REPLACE / _ target test_${name})
   add_executable(${target} ${sources})
-  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_compile_definitions(${target} PRIVATE SENNIT_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
-                             SENNIT_BUILD_DIR="${PROJECT_BINARY_DIR}")
-  target_link_libraries(${target} PRIVATE sennit_internal GTest::gmock_main ${ARGN})
+  target_link_libraries(${target} PRIVATE test_support GTest::gmock_main ${ARGN})
   set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   gtest_discover_tests(${target} TEST_PREFIX ${name}/ DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES TIMEOUT 600)
+                       NO_PRETTY_VALUES PROPERTIES TIMEOUT 600)
 endfunction()

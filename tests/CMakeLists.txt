@@ -1,6 +1,14 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+# It sees only the public headers. Whoever links it brings the library.
+sennit_sources(sources support)
+add_library(test_support STATIC ${sources})
+target_include_directories(test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
+target_compile_definitions(test_support PUBLIC SENNIT_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
+                           SENNIT_BUILD_DIR="${PROJECT_BINARY_DIR}")
+target_link_libraries(test_support PUBLIC GTest::gtest)
+
 sennit_test_folder(base)
 sennit_test_folder(night sennit_night)
 sennit_test_folder(sim sennit_sim)

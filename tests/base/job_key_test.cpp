@@ -1,0 +1,42 @@
+#include "base/job_key.hpp"
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <set>
+
+#include "sennit/status.hpp"
+
+namespace sennit {
+namespace {
+
+namespace fs = std::filesystem;
+
+class KeyFile : public testing::Test {
+ protected:
+  ~KeyFile() override { fs::remove_all(path.parent_path()); }
+
+  const fs::path path = fs::temp_directory_path() / ("sennit-" + generate_key_text()) / "key";
+};
+
+TEST_F(KeyFile, RacingFirstUsersAllGetOneKeyThatOnlyTheOwnerCanRead) {
+  std::vector<std::future<std::string>> racers(16);
+  for (auto& racer : racers) racer = std::async(std::launch::async, read_or_make_key_file, path);
+  std::set<std::string> keys;
+  for (auto& racer : racers) keys.insert(racer.get());
+  ASSERT_EQ(keys.size(), 1U);
+  EXPECT_EQ(keys.begin()->size(), 64U);
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_EQ(std::distance(fs::directory_iterator(path.parent_path()), {}), 1);
+}
+
+TEST_F(KeyFile, IsRefusedIfOthersCanReadIt) {
+  read_or_make_key_file(path);
+  fs::permissions(path, fs::perms::group_read, fs::perm_options::add);
+  EXPECT_THAT([&] { read_or_make_key_file(path); }, testing::ThrowsMessage<Error>(testing::HasSubstr("chmod 600")));
+}
+
+TEST(JobKey, TheSettingComesFirst) { EXPECT_EQ(job_key({.key = "abc"}).bytes(), Secret::from_text("abc").bytes()); }
+
+}  // namespace
+}  // namespace sennit

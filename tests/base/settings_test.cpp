@@ -1,0 +1,79 @@
+#include "sennit/settings.hpp"
+
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+
+#include "sennit/status.hpp"
+#include "support/process.hpp"
+
+namespace sennit {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+auto setting(const char* name, const char* value) {
+  return [=] { Settings().set(name, value); };
+}
+
+TEST(Settings, ReadsEachKindOfValueByEitherName) {
+  Settings settings;
+  settings.set("early_bytes", "4M");
+  settings.set("SENNIT_REORDER_BYTES", "3kib");
+  settings.set("peer_timeout", "2.5s");
+  settings.set("offload", "off");
+  settings.set("inject_loss", "0.5%");
+  settings.set("port", "65535");
+  EXPECT_EQ(settings.early_bytes, 4U << 20);
+  EXPECT_EQ(settings.reorder_bytes, 3072U);
+  EXPECT_EQ(settings.peer_timeout, 2500ms);
+  EXPECT_FALSE(settings.offload);
+  EXPECT_EQ(settings.inject_loss, 0.5);
+  EXPECT_EQ(settings.port, 65535);
+}
+
+TEST(Settings, ABadValueIsRefusedWithWhatWasExpected) {
+  EXPECT_THAT(setting("port", "65536"), ThrowsMessage<Error>("SENNIT_PORT=65536: expected a number from 0 to 65535"));
+  for (const char* size : {"", "-1", "4X", "4 M", "1.5M", "99999999999999999999", "17179869184G"}) {
+    EXPECT_THAT(setting("early_bytes", size), ThrowsMessage<Error>(HasSubstr("such as 4M"))) << size;
+  }
+  for (const char* duration : {"5", "-5s", "1ns", "nans", "infs", "1e30h"}) {
+    EXPECT_THAT(setting("peer_timeout", duration), ThrowsMessage<Error>(HasSubstr("such as 5s"))) << duration;
+  }
+  EXPECT_THROW(setting("offload", "maybe")(), Error);
+  EXPECT_THROW(setting("inject_loss", "101")(), Error);
+  EXPECT_THROW(setting("mtu", "100")(), Error);
+  EXPECT_THROW(Settings{.send_queue = 0}.check(), Error);
+}
+
+TEST(Settings, AMistypedNameGetsASuggestion) {
+  EXPECT_THAT(setting("SENNIT_PROVIDER", "udp"), ThrowsMessage<Error>(HasSubstr("did you mean SENNIT_PROVIDERS?")));
+  EXPECT_THAT(setting("ealry_bytes", "1"), ThrowsMessage<Error>(HasSubstr("did you mean SENNIT_EARLY_BYTES?")));
+  EXPECT_THAT(setting("timeout", "1s"), ThrowsMessage<Error>(HasSubstr("did you mean SENNIT_PEER_TIMEOUT?")));
+  EXPECT_THAT(setting("colour", "red"), ThrowsMessage<Error>(HasSubstr("`sennit info` lists them")));
+}
+
+TEST(Settings, TheEnvironmentIsReadExceptForTheLaunchersAndTheTests) {
+  test::Process([](const test::Channel&) {
+    clearenv();
+    setenv("SENNIT_MTU", "9000", 1);
+    setenv("SENNIT_JOB_RANK", "3", 1);
+    setenv("SENNIT_TEST_SEED", "3", 1);
+    EXPECT_EQ(Settings::from_environment().mtu, 9000U);
+    setenv("SENNIT_MUT", "9000", 1);
+    EXPECT_THAT(Settings::from_environment, ThrowsMessage<Error>(HasSubstr("SENNIT_MTU?")));
+  }).join();
+}
+
+TEST(Settings, WhatIsShownCanBeReadBackAndHidesTheKey) {
+  for (const Settings::Description& row : Settings{.key = "hush"}.describe()) {
+    EXPECT_NO_THROW(Settings().set(row.variable, row.default_value)) << row.variable;
+    EXPECT_NE(row.value, "hush");
+    EXPECT_FALSE(row.help.empty());
+  }
+}
+
+}  // namespace
+}  // namespace sennit
