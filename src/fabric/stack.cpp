@@ -23,6 +23,7 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
       reporter_(*peers_, bindings),
       messenger_(port.settings(), statistics, peers_->domain().regions, reporter_),
       router_(messenger_, peers_->table(), port.address()) {
+  messenger_.attach(router_);
   if (port.allows_shm()) open_shm(statistics);
   if (port.provider() != nullptr) open_datagrams(statistics);
   router_.attach(shm_ ? &*shm_lane_ : nullptr, shm_.get(), datagrams_ ? &*datagram_lane_ : nullptr);
