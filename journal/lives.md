@@ -1,0 +1,23 @@
+# One hello, and a nonce that costs nothing
+
+**The problem.** Incarnations are random and cannot be ordered, so only freshness can tell a new life from a delayed
+packet of an old one. In a halo exchange both sides also speak first at the same instant, so crossing greetings are the
+usual case, not a corner.
+
+**Options.** A client and a server role with four packet kinds needs a tie-break for crossing greetings, and two round
+trips before data. Remembering each challenge lets replayed greetings overwrite the real one. We chose one symmetric
+packet, and a challenge that is a function of our life, the peer and an epoch. Answering a greeting changes no state, data
+leaves after one round trip, and crossing greetings open the same session.
+
+**What was wrong on the way,** found by walking through replays before writing it:
+
+- *Answering stale answers.* A replayed greeting draws an answer with our next nonce. If the peer answered that in turn, it
+  would prove freshness, and two healthy endpoints would replace their session. Only greetings and confirmations are answered.
+- *A session id made of the receiver's nonce alone.* Two lives of a peer can be offered the same nonce. If the old life's
+  confirmation wins, the new life's data lands in the old life's stream. The id mixes both nonces.
+- *Trusting "no session".* It is unsigned, and is also drawn by data that overtakes its own confirmation. It only causes
+  the confirmation to be repeated.
+
+**Found by a test.** With every packet over 300 bytes dropped, the session failed as `peer_unreachable`, not
+`path_drops_data`: the acknowledgements had grown past 300 bytes with ranges, and were dropped too. They are now capped to
+fit the smallest packet, and shrink further when the sender seems not to hear them.
