@@ -30,6 +30,13 @@ int Grid::neighbour(int rank, int direction) const {
   return result;
 }
 
+std::set<int> Grid::others_around(int rank) const {
+  std::set<int> others;
+  for (int direction = 0; direction < kDirections; ++direction) others.insert(neighbour(rank, direction));
+  others.erase(rank);
+  return others;
+}
+
 int Grid::axes_crossed(int direction) { return 3 - static_cast<int>(std::ranges::count(steps_of(direction), 0)); }
 
 }  // namespace sennit::night

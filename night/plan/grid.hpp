@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 namespace sennit::night {
 
@@ -15,6 +16,8 @@ class Grid {
   /// Longest first. Consecutive ranks lie along the first.
   const std::array<int, 3>& sides() const { return sides_; }
   int neighbour(int rank, int direction) const;
+  /// The neighbours, each once and without the rank itself.
+  std::set<int> others_around(int rank) const;
 
   static int opposite(int direction) { return kDirections - 1 - direction; }
   /// 1 across a face, 2 across an edge, 3 across a corner.

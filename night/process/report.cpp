@@ -10,6 +10,8 @@ namespace sennit::night {
 namespace {
 
 constexpr double kMebibyte = 1 << 20;
+/// What 1 Gbit/s carries in full UDP packets at an MTU of 1,500 bytes, with no header of the library's own.
+constexpr double kGigabitPayloadBytesPerSecond = 1e9 / 8 * 1472 / 1514;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 double milliseconds(Duration duration) { return 1e3 * seconds(duration); }
@@ -60,7 +62,10 @@ std::string Report::json() const {
       {"library_peak_bytes", totals.library_peak_bytes},
       {"library_mean_bytes", totals.library_bytes / place.ranks},
   };
-  if (busiest_port_bytes) fields["busiest_port_bytes"] = *busiest_port_bytes;
+  if (busiest_port_bytes) {
+    fields["busiest_port_bytes"] = *busiest_port_bytes;
+    fields["line_rate_s"] = *busiest_port_bytes / kGigabitPayloadBytesPerSecond;
+  }
   for (const auto& [name, value] : counters) fields[name] = value;
   return fields.dump();
 }

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <set>
 
 #include "night/contents.hpp"
 #include "night/plan/computing.hpp"
@@ -48,12 +47,10 @@ TEST(Grid, IsNearACubeAndGivesTwentySixNeighbours) {
   EXPECT_EQ(Grid(7).sides(), (std::array{7, 1, 1}));
   const Grid grid(8000);
   EXPECT_EQ(grid.sides(), (std::array{20, 20, 20}));
-  std::set<int> neighbours;
   for (int direction = 0; direction < Grid::kDirections; ++direction) {
-    neighbours.insert(grid.neighbour(19, direction));
     EXPECT_EQ(grid.neighbour(grid.neighbour(19, direction), Grid::opposite(direction)), 19);
   }
-  EXPECT_EQ(neighbours.size(), 26);
+  EXPECT_EQ(grid.others_around(19).size(), 26);
 }
 
 TEST(Tree, ReachesEveryRankOnce) {

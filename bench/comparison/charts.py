@@ -1,0 +1,64 @@
+"""Results as a picture: bars for each network, and a line chart for a sweep of losses."""
+
+import matplotlib
+
+matplotlib.use("Agg")
+from matplotlib import pyplot, ticker
+
+from .networks import LOSS_PREFIX
+from .runs import by_contender, grouped
+from .tables import number
+
+COLUMNS = 2
+
+
+def whiskers(spreads):
+    return [[middle - least for middle, least, _ in spreads], [most - middle for middle, _, most in spreads]]
+
+
+def draw_bars(axes, results):
+    everyone = by_contender(results)
+    # One very slow contender must not flatten the rest: its bar runs off the edge, and its figure stays.
+    medians = sorted(runs.spread("wall_s")[0] for runs in everyone if runs.good) or [1]
+    edge = 1.3 * min(medians[-1], 3 * medians[len(medians) // 2])
+    for row, runs in enumerate(everyone):
+        wall = runs.spread("wall_s")
+        if wall:
+            colour = "tab:blue" if runs.label.startswith("sennit") else "darkgray" if runs.is_fair_rival else "gainsboro"
+            axes.barh(row, wall[0], xerr=whiskers([wall]), color=colour, capsize=2)
+        text = ", ".join(filter(None, [wall and number(wall[0]), runs.failures()]))
+        axes.text(1.01, row, text, va="center", fontsize=8, transform=axes.get_yaxis_transform())
+    axes.set_yticks(range(len(everyone)), [runs.label for runs in everyone])
+    axes.set(xlim=(0, edge), ylim=(len(everyone) - 0.4, -0.6), xlabel="seconds: median and range",
+             title="{network}, {shape}, {pattern}".format(**results[0]))
+
+
+def draw_sweep(axes, results):
+    losses = [network for (network,) in grouped(results, "network")]
+    for runs in by_contender(results):
+        walls = {losses.index(network): by_contender(group)[0].spread("wall_s")
+                 for (network,), group in grouped(runs.results, "network").items()}
+        walls = {place: wall for place, wall in walls.items() if wall}
+        axes.errorbar(list(walls), [wall[0] for wall in walls.values()], yerr=whiskers(walls.values()), marker="o",
+                      capsize=2, label=runs.label, linewidth=2.5 if runs.label.startswith("sennit") else 1)
+    axes.set_xticks(range(len(losses)), [loss.removeprefix(LOSS_PREFIX) for loss in losses])
+    axes.set(yscale="log", xlabel="packets lost, % (no point: no run finished)", ylabel="seconds: median and range",
+             title="time against loss, {shape}, {pattern}".format(**results[0]))
+    axes.yaxis.set_major_formatter(ticker.FormatStrFormatter("%g"))
+    axes.legend(fontsize=8)
+
+
+def draw(results, path):
+    swept = [result for result in results if result["network"].startswith(LOSS_PREFIX)]
+    others = [result for result in results if not result["network"].startswith(LOSS_PREFIX)]
+    panels = [(draw_bars, case) for case in grouped(others, "shape", "pattern", "network").values()]
+    panels += [(draw_sweep, case) for case in grouped(swept, "shape", "pattern").values()]
+
+    columns = min(COLUMNS, len(panels))
+    rows = -(-len(panels) // columns)
+    figure = pyplot.figure(figsize=(6.5 * columns, (4.5 if swept else 3.2) * rows), layout="constrained")
+    for place, (draw_panel, case) in enumerate(panels, start=1):
+        axes = figure.add_subplot(rows, columns, place)
+        axes.spines[["top", "right"]].set_visible(False)
+        draw_panel(axes, case)
+    figure.savefig(path, dpi=100)

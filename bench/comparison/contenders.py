@@ -1,0 +1,108 @@
+"""Who runs the night, and how each is configured. journal/rivals.md has the measurements behind the settings."""
+
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+MPI_TCP = {
+    "OMPI_MCA_pml": "ob1",
+    "OMPI_MCA_btl": "self,vader,tcp",
+    "OMPI_MCA_osc": "pt2pt",
+    "OMPI_MCA_btl_tcp_if_include": "eth0",
+    "OMPI_MCA_btl_tcp_eager_limit": "1048576",
+    "OMPI_MCA_btl_tcp_max_send_size": "1048576",
+}
+MPI_UCX = {
+    "OMPI_MCA_pml": "ucx",
+    "OMPI_MCA_btl": "self",
+    "OMPI_MCA_osc": "ucx",
+    "OMPI_MCA_opal_common_ucx_tls": "any",
+    "OMPI_MCA_opal_common_ucx_devices": "any",
+    "UCX_TLS": "tcp,sm,self",
+    "UCX_NET_DEVICES": "eth0",
+    "UCX_TCP_TX_SEG_SIZE": "256K",
+    "UCX_TCP_RX_SEG_SIZE": "256K",
+    "UCX_RNDV_THRESH": "inf",
+}
+RXM = {"FI_TCP_IFACE": "eth0"}
+NET = {"FI_NET_IFACE": "eth0"}
+RXD = {"FI_UDP_IFACE": "eth0"}
+
+# The program under BUILD/bin with its arguments, and its environment.
+RECIPES = {
+    "sennit": (["sennit", "night"], {}),
+    "sennit-plugin": (["night-libfabric", "--provider=sennit"], {"FI_PROVIDER_PATH": "{build}/lib"}),
+    "mpi-tcp": (["night-mpi"], MPI_TCP),
+    "mpi-ucx": (["night-mpi", "--flush-fetches"], MPI_UCX),
+    "ofi-rxm": (["night-libfabric", "--provider=tcp;ofi_rxm"], RXM),
+    "ofi-net": (["night-libfabric", "--provider=net;ofi_rxm"], NET),
+    "ofi-rxd": (["night-libfabric", "--provider=udp;ofi_rxd"], RXD),
+}
+OVER_TCP = ["mpi-tcp", "mpi-ucx", "ofi-rxm"]
+GROUPS = {"rivals": OVER_TCP, "stock": [name + ":tcp=stock" for name in OVER_TCP]}
+GROUPS["all"] = ["sennit", "sennit-plugin", *OVER_TCP, "ofi-rxd", *GROUPS["stock"]]
+NAMES = [*RECIPES, *GROUPS]
+
+TCP_CHOICES = ["stock", "tuned", "cubic", "bbr"]
+
+
+@dataclass(eq=False)
+class Contender:
+    label: str
+    build: Path
+    arguments: list
+    variables: dict
+    tcp: str = "tuned"
+
+    @property
+    def uses_mpirun(self):
+        return self.arguments[0] == "night-mpi"
+
+    @property
+    def is_fair_rival(self):
+        """Stock TCP under loss mostly measures a 200 ms timer, so it never counts as the best rival."""
+        return not self.label.startswith("sennit") and self.tcp != "stock"
+
+    def program(self, name):
+        return str(self.build.resolve() / "bin" / name)
+
+    def command(self):
+        return [self.program(self.arguments[0]), *self.arguments[1:]]
+
+    def environment(self):
+        return {name: value.replace("{build}", str(self.build.resolve())) for name, value in self.variables.items()}
+
+    def tcp_command(self, network):
+        if self.tcp == "stock":
+            return ["stock-tcp"]
+        return ["tune-tcp", "congctl", network.best_tcp if self.tcp == "tuned" else self.tcp]
+
+    def change(self, text):
+        name, _, value = text.partition("=")
+        if text.startswith("--"):
+            self.arguments.append(text)
+        elif name == "build":
+            self.build = Path(value)
+        elif name == "tcp" and value in TCP_CHOICES:
+            self.tcp = value
+        elif name.isupper() or name.startswith("OMPI_"):
+            self.variables[name] = value
+        else:
+            sys.exit(f"compare: cannot make sense of '{text}' in '{self.label}'")
+
+
+def parse(label, build):
+    name, *changes = label.split(":")
+    if name not in RECIPES:
+        sys.exit(f"compare: no contender '{name}'; there are {', '.join(NAMES)}")
+    arguments, variables = RECIPES[name]
+    contender = Contender(label, build, list(arguments), dict(variables))
+    for change in changes:
+        contender.change(change)
+    if not Path(contender.command()[0]).exists():
+        sys.exit(f"compare: {contender.command()[0]} is not built; `scripts/install-packages bench` has what it needs")
+    return contender
+
+
+def choose(labels, build):
+    return [parse(member, build) for label in labels for member in GROUPS.get(label, [label])]

@@ -1,0 +1,103 @@
+"""A netlab of our own, and one run of the night in it."""
+
+import itertools
+import json
+import os
+import secrets
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+NETLAB = str(Path(__file__).resolve().parent.parent / "netlab")
+
+
+class Shape(NamedTuple):
+    hosts: int
+    slots: int
+
+    @staticmethod
+    def parse(text):
+        return Shape(*map(int, text.split("x")))
+
+    def __str__(self):
+        return f"{self.hosts}x{self.slots}"
+
+
+class Lab:
+    def __init__(self, shape, network, build):
+        self.shape, self.network = shape, network
+        self._ports = itertools.count(7000)
+        self._environment = {**os.environ, "NETLAB": f"compare{os.getpid()}", "SLOTS": str(shape.slots),
+                             "DELAY_LINE": str(build.resolve() / "bin/delay-line"), "SENNIT_KEY": secrets.token_hex(16)}
+
+    def __enter__(self):
+        try:
+            self._netlab("up", str(self.shape.hosts), self.network.profile)
+            if self.network.fault:
+                self._netlab(*self.network.fault)
+        except BaseException:
+            self._netlab("down")
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self._netlab("down")
+
+    def run(self, contender, night_arguments, timeout):
+        """Returns the night's report, the switch's counts, and an `outcome`: ok, wrong, timeout or crash."""
+        self._netlab(*contender.tcp_command(self.network))
+        before = self._switch_counts()
+        with tempfile.TemporaryFile("w+", errors="replace") as log:
+            ending = self._launch(contender, night_arguments, log, timeout)
+            log.seek(0)
+            lines = log.read().splitlines()
+        result = {name: count - before[name] for name, count in self._switch_counts().items()}
+        if ending != "ok":
+            self.__exit__()  # the one sure way to end whatever is left
+            self.__enter__()
+
+        # A run that has reported has its time, even if it then trips over its own shutdown.
+        reports = [json.loads(line) for line in lines if line.startswith('{"library"')]
+        if reports:
+            return {"outcome": "wrong" if reports[0]["wrong"] else "ok", "ending": ending, **reports[0], **result}
+        return {"outcome": "timeout" if ending == "timeout" else "crash", "timeout_s": timeout, "log": lines[:8], **result}
+
+    def _commands(self, contender, night_arguments):
+        ranks = str(self.shape.hosts * self.shape.slots)
+        night = contender.command() + night_arguments
+        variables = [f"{name}={value}" for name, value in contender.environment().items()]
+        if contender.uses_mpirun:
+            return [["mpirun", "-np", ranks, *(word for each in variables for word in ("-x", each)), *night]]
+        job = ["-n", ranks, "--nodes", str(self.shape.hosts), "--root", f"h0:{next(self._ports)}", "--grace", "1"]
+        return [["on", str(host), contender.program("sennit"), "run", *job, "--node-rank", str(host), "--",
+                 "env", *variables, *night] for host in range(self.shape.hosts)]
+
+    def _launch(self, contender, night_arguments, log, timeout):
+        launchers = [subprocess.Popen([NETLAB, *command], env=self._environment, stdin=subprocess.DEVNULL, stdout=log,
+                                      stderr=log, start_new_session=True)
+                     for command in self._commands(contender, night_arguments)]
+        try:
+            deadline = time.monotonic() + timeout
+            while time.monotonic() < deadline:
+                statuses = [launcher.poll() for launcher in launchers]
+                if any(statuses):
+                    return "crash"
+                if None not in statuses:
+                    return "ok"
+                time.sleep(0.02)
+            return "timeout"
+        finally:
+            for launcher in launchers:
+                if launcher.poll() is None:
+                    os.killpg(launcher.pid, signal.SIGKILL)
+                    launcher.wait()
+
+    def _switch_counts(self):
+        return {name: int(count) for name, count in (pair.split("=") for pair in self._netlab("stats").split())}
+
+    def _netlab(self, *arguments):
+        return subprocess.run([NETLAB, *arguments], env=self._environment, check=True, text=True,
+                              stdout=subprocess.PIPE).stdout

@@ -1,0 +1,47 @@
+"""The networks to compare on: netlab's four profiles, and harder conditions on top of `wire`."""
+
+import sys
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Network:
+    name: str
+    profile: str
+    fault: tuple = ()  # a netlab command
+
+    @property
+    def best_tcp(self):
+        """The congestion control with which the rivals are fastest here: journal/rivals.md."""
+        if self.name.startswith(LOSS_PREFIX):
+            return "bbr" if float(self.name.removeprefix(LOSS_PREFIX)) >= 1 else "cubic"
+        return "bbr" if self.name in ("lossy", "bad-link") else "cubic"
+
+
+LOSS_PREFIX = "loss-"
+PROFILES = ["clean", "wire", "lossy", "shallow"]
+FAULTS = {
+    "bad-link": ("loss", "5", "1"),  # 5% of what goes to or from host 1 is lost
+    "reorder": ("delay", "200", "5"),  # 5% of packets are 200 us late
+    "rtt-1ms": ("delay", "500"),
+}
+GROUPS = {
+    "profiles": PROFILES,
+    "conditions": list(FAULTS),
+    "sweep": [f"{LOSS_PREFIX}{percent}" for percent in (0, 0.01, 0.1, 1, 5, 10, 30)],
+}
+NAMES = [*PROFILES, *FAULTS, LOSS_PREFIX + "PERCENT", *GROUPS]
+
+
+def named(name):
+    if name in PROFILES:
+        return Network(name, name)
+    if name in FAULTS:
+        return Network(name, "wire", FAULTS[name])
+    if name.startswith(LOSS_PREFIX):
+        return Network(name, "wire", ("loss", name.removeprefix(LOSS_PREFIX)))
+    sys.exit(f"compare: no network '{name}'; there are {', '.join(NAMES)}")
+
+
+def choose(names):
+    return [named(member) for name in names for member in GROUPS.get(name, [name])]

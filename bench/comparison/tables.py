@@ -1,0 +1,55 @@
+"""Results as text."""
+
+from .runs import by_contender, grouped
+
+
+def number(value):
+    return f"{value:.0f}" if value >= 100 else f"{value:#.3g}"
+
+
+def spread_text(spread):
+    return "{} ({}-{})".format(*map(number, spread)) if spread else ""
+
+
+def percent_text(percent):
+    return "" if percent is None else f"{percent:.2f}%"
+
+
+def progress_line(result):
+    case = "{shape} {network} {pattern} {contender}: ".format(**result)
+    if result["outcome"] == "ok":
+        return case + "{wall_s:.3f} s, p99 {p99_step_ms:.2f} ms".format(**result)
+    return "\n    ".join([case + result["outcome"], *result.get("log", [])])
+
+
+def row(runs, best_rival_s, more_fields):
+    wall = runs.spread("wall_s")
+    return [runs.label, spread_text(wall), f"{best_rival_s / wall[0]:.2f}x" if wall and best_rival_s else "",
+            spread_text(runs.spread("p99_step_ms")), spread_text(runs.spread("cpu_s_per_gb")),
+            percent_text(runs.percent("queue_drops", "offered_packets")),
+            percent_text(runs.percent("retransmissions", "packets_sent")),
+            *(spread_text(runs.spread(field)) for field in more_fields),
+            "; ".join(filter(None, [f"{len(runs.good)} of {len(runs.results)}", runs.failures()]))]
+
+
+def table(header, rows):
+    widths = [max(map(len, column)) for column in zip(header, *rows)]
+    lines = [header, ["-" * width for width in widths], *rows]
+    return "\n".join("| " + " | ".join(map(str.ljust, line, widths)) + " |" for line in lines)
+
+
+def case_text(results, more_fields):
+    everyone = by_contender(results)
+    best_rival_s = min((runs.spread("wall_s")[0] for runs in everyone if runs.is_fair_rival and runs.good), default=0)
+    header = ["contender", "wall, s", "speed against best rival", "p99 step, ms", "CPU s/GB", "queue drops", "resent",
+              *more_fields, "good runs"]
+    title = "**{network}**, {shape}, {pattern}".format(**results[0])
+    bounds = [runs.spread("line_rate_s") for runs in everyone if runs.spread("line_rate_s")]
+    if bounds and results[0]["network"] == "shallow":
+        title += f"; the busiest ports need {number(bounds[0][0])} s at 1 Gbit/s"
+    return title + "\n\n" + table(header, [row(runs, best_rival_s, more_fields) for runs in everyone])
+
+
+def markdown(results, more_fields):
+    cases = grouped(results, "shape", "network", "pattern").values()
+    return "\n\n".join(case_text(case, more_fields) for case in cases)

@@ -1,0 +1,24 @@
+// The night over any libfabric provider with reliable datagram endpoints. Sennit's `Job` only trades the addresses and
+// keys beforehand, so that this program starts under the same launchers; it is idle while the night runs.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "fabric_library.hpp"
+#include "night/process/program.hpp"
+
+int main(int argc, char** argv) try {
+  CLI::App app("The imaging night over libfabric");
+  sennit::night::Program program(app);
+  std::string provider;
+  app.add_option("--provider", provider, "Such as 'tcp;ofi_rxm', 'udp;ofi_rxd' or sennit")->required();
+  CLI11_PARSE(app, argc, argv);
+
+  sennit::night::FabricLibrary library(provider);
+  const int status = program.print(program.run("libfabric " + provider, library));
+  library.linger();
+  return status;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "night-libfabric: {}\n", error.what());
+  return 1;
+}

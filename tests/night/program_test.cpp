@@ -1,0 +1,109 @@
+// `sennit night` as real processes.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "support/netlab.hpp"
+#include "support/shell.hpp"
+
+namespace sennit::night {
+namespace {
+
+using test::shell;
+using test::ShellResult;
+using testing::HasSubstr;
+
+nlohmann::json report_of(const ShellResult& result) {
+  const std::size_t start = result.output.find("{\"library\"");
+  if (start == std::string::npos) throw std::runtime_error("no report: " + result.output);
+  return nlohmann::json::parse(result.output.substr(start, result.output.find('\n', start) - start));
+}
+
+nlohmann::json clean_report_of(const std::string& script) {
+  const ShellResult result = shell(script);
+  EXPECT_EQ(result.status, 0) << result;
+  const nlohmann::json report = report_of(result);
+  EXPECT_EQ(report["wrong"], 0);
+  EXPECT_EQ(report["sessions_failed"], 0);
+  return report;
+}
+
+TEST(Program, RunsAlone) { EXPECT_EQ(clean_report_of("sennit night --json --fraction 0.004")["steps"], 20); }
+
+TEST(Program, EveryPatternRunsOverAllThreeProvidersUnderLoss) {
+  for (const char* pattern : {"night", "all-to-all", "chain"}) {
+    const nlohmann::json report = clean_report_of(
+        fmt::format("SENNIT_MTU=1500 SENNIT_INJECT_LOSS=2 sennit run -n 8 --providers shm,udp --providers direct -- "
+                    "sennit night --json --steps 30 --pattern {}",
+                    pattern));
+    EXPECT_EQ(report["route_shm"], 4);
+    EXPECT_EQ(report["route_udp"], 4);
+    EXPECT_EQ(report["route_direct"], 4);
+    EXPECT_GT(report["retransmissions"], 0);
+  }
+}
+
+TEST(Program, OneFlippedBitFailsTheRun) {
+  const ShellResult result = shell("sennit run -n 4 -- sennit night --json --steps 20 --flip-bit");
+  EXPECT_EQ(result.status, 1) << result;
+  EXPECT_EQ(report_of(result)["wrong"], 1);
+}
+
+class AcrossHosts : public testing::TestWithParam<const char*> {};
+
+TEST_P(AcrossHosts, TwoOnDirectAndTwoOnUdp) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  const test::Netlab lab(4, GetParam());
+  const nlohmann::json report = clean_report_of(fmt::format(R"(
+    export NETLAB={} SENNIT_KEY=the-key-of-the-night-test
+    netlab={}/bench/netlab
+    set -e
+    adapters=(direct udp direct udp)
+    for host in 0 1 2 3; do
+      $netlab on $host sennit run -n 8 --nodes 4 --node-rank $host --root h0:7000 --providers shm,${{adapters[host]}} \
+        -- sennit night --json --steps 100 &
+      launchers+=($!)
+    done
+    for launcher in "${{launchers[@]}}"; do wait $launcher; done)",
+                                                            lab.name(), SENNIT_SOURCE_DIR));
+  EXPECT_EQ(report["route_shm"], 8);
+  EXPECT_EQ(report["route_udp"], 4);
+  EXPECT_EQ(report["route_direct"], 4);
+  EXPECT_GT(report["line_rate_s"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Program, AcrossHosts, testing::Values("clean", "wire", "lossy", "shallow"),
+                         [](const auto& info) { return info.param; });
+
+class KilledRank : public testing::TestWithParam<const char*> {};
+
+// In a 4 x 3 x 3 grid, rank 13 has nothing to do with a quarter of the others. It is killed once it has used a fifth
+// of a second of CPU, which only the steps take.
+TEST_P(KilledRank, IsNamedByAllOthersWithinTenSeconds) {
+  const ShellResult result = shell(fmt::format(R"script(
+    export FOLDER=$(mktemp -d)
+    trap 'rm -r $FOLDER' EXIT
+    sennit run -n 36 --providers {} -- bash -c '
+      sennit night --steps 1000000 --step-bytes 100KB &
+      echo $! >$FOLDER/$SENNIT_JOB_RANK
+      wait $!
+      echo "rank $SENNIT_JOB_RANK exited with $?"' &
+    until [[ -s $FOLDER/13 ]] && (($(awk '{{ print $14 + $15 }}' /proc/$(<$FOLDER/13)/stat) >= 20)); do sleep 0.05; done
+    killed=$(date +%s%N)
+    kill -KILL $(<$FOLDER/13)
+    wait
+    echo "milliseconds: $((($(date +%s%N) - killed) / 1000000))")script",
+                                               GetParam()));
+  for (int rank = 0; rank < 36; ++rank) {
+    if (rank == 13) continue;
+    ASSERT_THAT(result.output, HasSubstr(fmt::format("rank {} stops, because rank 13 has failed", rank)));
+    ASSERT_THAT(result.output, HasSubstr(fmt::format("rank {} exited with 1\n", rank)));
+  }
+  EXPECT_LT(std::stoi(result.output.substr(result.output.rfind(' '))), 10'000) << result;
+}
+
+INSTANTIATE_TEST_SUITE_P(Program, KilledRank, testing::Values("udp", "shm,udp", "shm,udp --providers direct"));
+
+}  // namespace
+}  // namespace sennit::night

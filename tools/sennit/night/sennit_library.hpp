@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "alarm.hpp"
+#include "night/process/library.hpp"
+#include "sennit/job.hpp"
+#include "sennit/memory_region.hpp"
+
+namespace sennit::tool {
+
+/// The night's back end over Sennit's public interface.
+class SennitLibrary : public night::Library {
+ public:
+  Job& job() { return job_; }
+
+  night::Place place() const override { return {job_.rank(), job_.size()}; }
+  Bytes allocate_window(std::size_t size_bytes) override;
+  Bytes allocate_buffers(std::size_t size_bytes) override;
+  void share_windows() override;
+  void post(const night::Request& request) override;
+  void wait(std::vector<Finished>& finished) override;
+  Counters counters() override;
+
+ private:
+  Status try_post(const night::Request& request);
+  void collect(std::vector<Finished>& finished);
+
+  Job job_ = Job::join();
+  Endpoint& endpoint_ = job_.endpoint();
+  Alarm alarm_{job_};
+  std::optional<MemoryRegion> window_, buffers_;
+  std::vector<RemoteAddress> windows_;
+  std::array<Completion, 64> batch_;
+  std::vector<Finished> finished_while_posting_;
+};
+
+}  // namespace sennit::tool
