@@ -21,7 +21,6 @@ constexpr std::size_t kLargestBurstPackets = 64;   // UDP_MAX_SEGMENTS before Li
 constexpr std::size_t kLargestBurstPieces = 256;
 
 int family_of(const Address& address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
-std::size_t header_bytes(const Address& address) { return (address.is_ipv4() ? 20 : 40) + sizeof(udphdr); }
 
 std::size_t choose_packet_bytes(const Interface& interface, std::size_t wanted_mtu) {
   const std::size_t mtu = std::min({interface.mtu, wanted_mtu == 0 ? interface.mtu : wanted_mtu, kLargestMtu});

@@ -11,6 +11,9 @@ namespace sennit::udp {
 /// The most that one read returns, once the kernel has merged packets.
 inline constexpr std::size_t kLargestArrival = 64 << 10;
 
+/// What IP and UDP take of the MTU.
+inline std::size_t header_bytes(const Address& address) { return address.is_ipv4() ? 28 : 48; }
+
 /// A bound kernel UDP socket that never blocks and never fragments, and what the kernel granted it.
 class Socket {
  public:

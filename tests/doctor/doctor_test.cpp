@@ -1,0 +1,95 @@
+// What a new user gets wrong, and what `sennit doctor` then says.
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "support/shell.hpp"
+
+namespace sennit::test {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::Not;
+
+TEST(Doctor, FindsNoProblemOnThisMachineAndHidesTheKey) {
+  const ShellResult result = shell("SENNIT_KEY=hush-hush sennit doctor");
+  EXPECT_EQ(result.status, 0) << result;
+  for (const char* subject :
+       {"interface", "MTU", "offloads", "socket buffers", "loss", "shared memory", "cross-memory", "key"}) {
+    EXPECT_THAT(result.output, ContainsRegex(std::string("(ok|note) +") + subject));
+  }
+  EXPECT_THAT(result.output, Not(HasSubstr("hush")));
+}
+
+TEST(Doctor, ExplainsMistypedSettings) {
+  const ShellResult name = shell("SENNIT_INTERFASE=lo sennit doctor");
+  EXPECT_EQ(name.status, 1);
+  EXPECT_THAT(name.output, ContainsRegex("PROBLEM +settings.*SENNIT_INTERFACE"));
+  const ShellResult value = shell("SENNIT_KEY=k SENNIT_INTERFACE=nothing0 sennit doctor --json");
+  EXPECT_EQ(value.status, 1);
+  EXPECT_THAT(value.output, HasSubstr("lo (127.0.0.1)"));
+}
+
+class DoctorOnAPath : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (::geteuid() != 0) GTEST_SKIP() << "needs root, for network namespaces";
+  }
+
+  /// What the doctor on host 0 says, with this rule at the switch and these variables on host 1.
+  static ShellResult examine(const std::string& rule, const std::string& variables = "", int wait_seconds = 60) {
+    const std::string doctor = " sennit doctor --wait " + std::to_string(wait_seconds);
+    return shell("export NETLAB=doctor$$ SENNIT_KEY=right; lab=" SENNIT_SOURCE_DIR
+                 "/bench/netlab\n"
+                 "trap '$lab down' EXIT; $lab up 2 wire || exit 9\n"
+                 "ip netns exec $NETLAB-switch nft add rule bridge lab cut " +
+                 rule +
+                 " || exit 9\n"
+                 "$lab on 1 env " +
+                 variables +
+                 " sennit doctor --wait 60 h0 >/dev/null 2>&1 &\n"
+                 "until [[ $($lab on 1 ss -Hlun) ]]; do kill -0 $! || exit 9; sleep 0.05; done\n"
+                 "$lab on 0" +
+                 doctor + " h1");
+  }
+};
+
+TEST_F(DoctorOnAPath, ThatIsSoundFindsNoProblem) {
+  const ShellResult result = examine("counter");
+  EXPECT_EQ(result.status, 0) << result;
+  EXPECT_THAT(result.output, HasSubstr("0.0% of 500 round trips lost"));
+  EXPECT_THAT(result.output, ContainsRegex("ok +path MTU +packets of 1500 bytes pass"));
+}
+
+TEST_F(DoctorOnAPath, ExplainsAWrongKey) {
+  const ShellResult result = examine("counter", "SENNIT_KEY=wrong");
+  EXPECT_EQ(result.status, 1) << result;
+  EXPECT_THAT(result.output, ContainsRegex("PROBLEM +path key .*different key.*remedy: set the same SENNIT_KEY"));
+}
+
+TEST_F(DoctorOnAPath, ExplainsABlockedPort) {
+  const ShellResult result = examine("udp dport 7470 drop", "", 1);
+  EXPECT_EQ(result.status, 1) << result;
+  EXPECT_THAT(result.output, ContainsRegex("PROBLEM +path +nothing came from 10.201.0.2:7470.*remedy: .*firewall"));
+}
+
+TEST_F(DoctorOnAPath, NamesTheDirectionThatIsBlocked) {
+  const ShellResult result = examine("iifname p0 udp dport 7470 drop", "", 5);
+  EXPECT_EQ(result.status, 1) << result;
+  EXPECT_THAT(result.output, ContainsRegex("ours do not get there.*remedy: a firewall"));
+}
+
+TEST_F(DoctorOnAPath, MeasuresABlackHoledMtu) {
+  const ShellResult result = examine("ip length gt 1234 drop");
+  EXPECT_EQ(result.status, 1) << result;
+  EXPECT_THAT(result.output, ContainsRegex("PROBLEM +path MTU .*remedy: set SENNIT_MTU=1234 "));
+}
+
+TEST_F(DoctorOnAPath, TellsHeavyLossFromASmallMtu) {
+  const ShellResult result = examine("ether type ip numgen random mod 100 lt 20 drop");
+  EXPECT_THAT(result.output, ContainsRegex("PROBLEM +path loss +[2-4][0-9]\\.[0-9]%"));
+  EXPECT_THAT(result.output, ContainsRegex("ok +path MTU"));
+}
+
+}  // namespace
+}  // namespace sennit::test

@@ -1,0 +1,92 @@
+// `sennit doctor [HOST]`: what would keep jobs from running well here, or between here and there, and the remedies.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/clock.hpp"
+#include "bootstrap/hosts.hpp"
+#include "command.hpp"
+#include "doctor/machine.hpp"
+#include "doctor/path.hpp"
+#include "providers/udp/interface.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit::tool::doctor {
+namespace {
+
+struct Options {
+  std::string host;
+  std::uint16_t port = 7470;
+  unsigned wait_seconds = 30;
+  bool json = false;
+};
+
+const char* name_of(Grade grade) { return grade == Grade::ok ? "ok" : grade == Grade::note ? "note" : "PROBLEM"; }
+
+/// The other doctor's port is ours, unless the text names one.
+std::string with_port(const std::string& host, std::uint16_t port) {
+  const auto colons = std::ranges::count(host, ':');
+  if (colons == 0 || host.ends_with(']')) return fmt::format("{}:{}", host, port);
+  return colons == 1 || host.starts_with('[') ? host : fmt::format("[{}]:{}", host, port);
+}
+
+Findings examine_path_to_host(const Options& options, Settings settings) try {
+  settings.port = options.port;
+  const Address here = udp::choose_interface(udp::list_interfaces(), settings.interface).address;
+  const Address other = bootstrap::resolve_root(with_port(options.host, options.port), here, now());
+  if (other == Address{here.ip, options.port}) throw Error(Errc::invalid_argument, options.host + " is this machine");
+  if (!options.json) fmt::print(stderr, "waiting for the doctor at {} ...\n", other.to_string());
+  return examine_path(settings, other, std::chrono::seconds(options.wait_seconds));
+} catch (const Error& error) {
+  return {{"path", Grade::problem, error.what(), "name another machine, by its address if need be, and a free --port"}};
+}
+
+Findings examine(const Options& options) {
+  Settings settings;
+  try {
+    settings = Settings::from_environment();
+  } catch (const Error& error) {
+    return {{"settings", Grade::problem, error.what(), "correct or unset it; `sennit info` then lists all settings"}};
+  }
+  Findings findings = examine_machine(settings);
+  if (!options.host.empty()) std::ranges::move(examine_path_to_host(options, settings), std::back_inserter(findings));
+  return findings;
+}
+
+void print_text(const Findings& findings) {
+  for (const Finding& finding : findings) {
+    fmt::print("{:<8} {:<20} {}\n", name_of(finding.grade), finding.subject, finding.text);
+    if (!finding.remedy.empty()) fmt::print("{:<29} remedy: {}\n", "", finding.remedy);
+  }
+}
+
+void print_json(const Findings& findings) {
+  nlohmann::ordered_json all;
+  for (const Finding& finding : findings) {
+    all.push_back({{"subject", finding.subject},
+                   {"grade", name_of(finding.grade)},
+                   {"text", finding.text},
+                   {"remedy", finding.remedy}});
+  }
+  fmt::print("{}\n", all.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+const Command kDoctor("doctor", "Check this machine, or the path to another, and suggest remedies", [](CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("host", options->host, "HOST or HOST:PORT of a machine that runs `sennit doctor THIS-HOST` too");
+  app.add_option("--port", options->port, "The UDP port for the test")
+      ->check(CLI::Range(1, 65535))
+      ->capture_default_str();
+  app.add_option("--wait", options->wait_seconds, "Seconds to wait for the other side")->capture_default_str();
+  app.add_flag("--json", options->json, "Print JSON");
+  app.footer("The exit status is 1 if there is a PROBLEM. A note does not stop jobs from running.");
+  app.callback([options] {
+    const Findings findings = examine(*options);
+    options->json ? print_json(findings) : print_text(findings);
+    if (std::ranges::count(findings, Grade::problem, &Finding::grade) > 0) throw CLI::RuntimeError(1);
+  });
+});
+
+}  // namespace
+}  // namespace sennit::tool::doctor
