@@ -1,0 +1,70 @@
+// The conformance suite: what the public headers promise, between real processes. Every test runs over every network
+// of suite.cpp. To put a provider of your own through it, add a row there.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "support/memory.hpp"
+#include "support/netlab.hpp"
+#include "support/team.hpp"
+
+namespace sennit::test {
+
+using namespace std::chrono_literals;
+
+struct Network {
+  std::string name;
+  std::vector<std::string> providers;  ///< The ranks take these in turn.
+  std::vector<std::pair<std::string, std::string>> settings{};
+  std::optional<int> lab_loss_percent{};  ///< If set, each rank has a netlab host, and the switch drops this much.
+  bool carries_gigabytes = false;         ///< In a test's time.
+
+  friend void PrintTo(const Network& network, std::ostream* out) { *out << network.name; }
+};
+
+/// Adds the provider of examples/provider.
+void add_outside_provider(Fabric& fabric);
+
+/// One process of a test.
+struct Rank : Node {
+  Rank(const Team& members, const Settings& settings);
+
+  /// In a test of two.
+  Peer other() const { return Peer(1 - id); }
+  void barrier() const { team.barrier(); }
+  /// Every rank calls this, and gets what `root` gave.
+  template <class T>
+  T from(int root, const T& mine) const {
+    return team.all_gather(mine)[root];
+  }
+  /// Whether the queue stays empty for long enough that a wrong completion would have come.
+  bool stays_quiet() { return !queue.next(50ms); }
+
+  const Team& team;
+  const int id;
+};
+
+class Conformance : public testing::TestWithParam<Network> {
+ protected:
+  using Body = std::function<void(Rank&)>;
+
+  void SetUp() override;
+  /// Runs `body` in so many processes. `Peer(r)` is rank r, and no endpoint closes until all bodies have returned.
+  void run(int ranks, const Body& body);
+  /// Runs two ranks with a body each.
+  void run(const Body& first, const Body& second);
+
+  Settings settings;  ///< A test may change them before `run`.
+};
+
+/// Sizes on both sides of every place where a packet, a ring's slot or a protocol is likely to end.
+std::vector<std::size_t> awkward_sizes();
+
+inline constexpr Tag kAnyTag = ~Tag{0};  ///< As `ReceiveOptions::ignore`.
+
+}  // namespace sennit::test

@@ -1,0 +1,54 @@
+#include "fabric/biased_lock.hpp"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+#include <vector>
+
+namespace sennit::fabric {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(BiasedLock, ExcludesWhileThePrivilegeComesAndGoes) {
+  BiasedLock lock;
+  std::uint64_t count = 0, own_turns = 0;
+  std::atomic<int> intruders_left = 3;
+  std::vector<std::jthread> intruders(intruders_left);
+  for (std::jthread& intruder : intruders) {
+    intruder = std::jthread([&] {
+      for (int i = 0; i < 1'000; ++i) {
+        std::this_thread::sleep_for(100us);
+        const std::scoped_lock locked(lock);
+        const std::uint64_t seen = count;
+        std::this_thread::yield();
+        count = seen + 1;
+      }
+      --intruders_left;
+    });
+  }
+  for (; intruders_left != 0; ++own_turns) {
+    const std::scoped_lock locked(lock);
+    ++count;
+  }
+  intruders.clear();
+  EXPECT_EQ(count, own_turns + 3'000);
+}
+
+TEST(BiasedLock, AHolderThatStaysLetsOthersIn) {
+  for (const int streak : {0, 10'000}) {
+    BiasedLock lock;
+    for (int i = 0; i < streak; ++i) const std::scoped_lock locked(lock);
+    bool visited = false;
+    lock.lock();
+    const std::jthread visitor([&] {
+      const std::scoped_lock locked(lock);
+      visited = true;
+    });
+    while (!visited) lock.let_others_in();
+    lock.unlock();
+  }
+}
+
+}  // namespace
+}  // namespace sennit::fabric

@@ -1,0 +1,53 @@
+#include "fabric/spin_policy.hpp"
+
+#include <gtest/gtest.h>
+
+namespace sennit::fabric {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Waiter {
+  /// Waits so long on a virtual clock, and returns how much of that was spent spinning.
+  Duration wait(Duration length, bool crowded) {
+    const Time start = now;
+    policy.wait_began(now);
+    for (; now < start + length && policy.next_step(now) != SpinPolicy::Step::sleep; now += 1us) {
+      if (policy.next_step(now) == SpinPolicy::Step::offer_core) policy.offered_core(now, crowded);
+    }
+    const Duration spun = now - start;
+    policy.wait_ended(now = start + length, true);
+    return spun;
+  }
+
+  Duration wait_often(int times, Duration length, bool crowded) {
+    Duration spun{};
+    for (int i = 0; i < times; ++i) spun += wait(length, crowded);
+    return spun;
+  }
+
+  SpinPolicy policy;
+  Time now{1s};
+};
+
+TEST(SpinPolicy, ARankWithItsOwnCoreNeverSleepsThroughShortGaps) {
+  EXPECT_EQ(Waiter().wait_often(20, 2ms, false), 40ms);
+}
+
+TEST(SpinPolicy, LongWaitsSoonCostNothingAndShortOnesBringTheSpinBack) {
+  Waiter waiter;
+  EXPECT_LT(waiter.wait_often(100, 100ms, false), 5ms);
+  waiter.wait(1ms, false);
+  EXPECT_EQ(waiter.wait(1ms, false), 1ms);
+}
+
+TEST(SpinPolicy, OnACrowdedCoreItHardlySpinsUntilTheCrowdLeaves) {
+  Waiter waiter;
+  EXPECT_LT(waiter.wait_often(1'000, 1ms, true), 2ms);
+  waiter.wait(100ms, false);
+  waiter.wait(1ms, false);
+  EXPECT_EQ(waiter.wait(1ms, false), 1ms);
+}
+
+}  // namespace
+}  // namespace sennit::fabric
