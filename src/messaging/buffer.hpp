@@ -8,6 +8,12 @@
 
 namespace sennit::messaging {
 
+/// Whether a list of the application's has bytes at a null pointer.
+template <class Piece>
+bool has_null_piece(std::span<const Piece> pieces) {
+  return std::ranges::any_of(pieces, [](const Piece& piece) { return piece.data() == nullptr && !piece.empty(); });
+}
+
 /// From `offset` into the pieces, joined, to the end of the piece in which it lies. Empty if it lies in none.
 inline Bytes piece_at(std::span<const Bytes> pieces, std::uint64_t offset) {
   for (const Bytes& piece : pieces) {

@@ -8,6 +8,7 @@ Errc Receives::admit(Role role, const Pattern& pattern, const Scatter& buffer, c
                      bool queued, Receive*& admitted) {
   if (commons_.closing) return Errc::closed;
   if (buffer.pieces().size() > Limits::pieces) return Errc::too_large;
+  if (has_null_piece(buffer.pieces())) return Errc::invalid_argument;
   if (slab_.lent() >= limit_ && (queued || slab_.lent() - limit_ >= kReserve)) {
     ++commons_.statistics.posts_pushed_back;
     return Errc::try_again;

@@ -29,6 +29,7 @@ Errc Requests::admit(Link& link, const Draft& draft, Request*& admitted) {
     for (const ConstBytes& piece : draft.pieces) copy_size += piece.size();
   }
   if (draft.pieces.size() > Limits::pieces || copy_size > Limits::inject_bytes) return Errc::too_large;
+  if (has_null_piece(draft.pieces)) return Errc::invalid_argument;
 
   const std::size_t cost = BufferPool::cost(copy_size);
   Link::Requests::Usage& usage = link.requests.usage[draft.operation != Operation::send];
