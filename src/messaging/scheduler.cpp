@@ -9,13 +9,14 @@ enum Lane : std::uint8_t { kMessages, kAccesses, kPulledSmall, kReplies, kPulled
 constexpr std::size_t kTurnBytes = 32 << 10;
 
 bool next_in_lane(Mechanisms& mechanisms, Link& link, std::size_t room, OutRecord& record) {
+  const std::size_t message_room = std::max(room, record.fetch_room);
   // clang-format off
   switch (link.lane) {
-    case kMessages:    return mechanisms.outbox.next_message(link, room, record);
+    case kMessages:    return mechanisms.outbox.next_message(link, message_room, record);
     case kAccesses:    return Initiator::next_record(link, room, record);
-    case kPulledSmall: return Outbox::next_pulled(link, Stage::pulled_small, room, record);
+    case kPulledSmall: return Outbox::next_pulled(link, Stage::pulled_small, message_room, record);
     case kReplies:     return mechanisms.responder.replies().next_record(link, room, record);
-    default:           return Outbox::next_pulled(link, Stage::pulled_large, room, record);
+    default:           return Outbox::next_pulled(link, Stage::pulled_large, message_room, record);
   }
   // clang-format on
 }
