@@ -1,0 +1,87 @@
+// What somebody without the key, or with bad memory, can do.
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include <filesystem>
+
+#include "providers/shm/local_socket.hpp"
+#include "providers/shm/outbox.hpp"
+#include "shm/station.hpp"
+
+namespace sennit::shm {
+namespace {
+
+std::ptrdiff_t open_descriptors() { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); }
+
+FileDescriptor connect_to(const Address& address) {
+  FileDescriptor socket = open_local_socket(SOCK_SEQPACKET);
+  const SocketName name = SocketName::listener(address);
+  EXPECT_EQ(connect(socket.get(), name.get(), name.size()), 0);
+  return socket;
+}
+
+TEST(Stranger, SilentConnectionsHoldFewDescriptorsAndKeepNobodyOut) {
+  Station a, b;
+  const std::ptrdiff_t before = open_descriptors();
+  std::vector<FileDescriptor> connections(100);
+  for (FileDescriptor& connection : connections) connection = connect_to(b.address());
+  EXPECT_TRUE(delivers(a, b, 100));
+  EXPECT_LE(open_descriptors() - before - std::ssize(connections), 16);
+}
+
+// The stranger takes a call at the address of an endpoint that is not up yet, and plays it to that endpoint later.
+TEST(Stranger, ARecordedGreetingEarnsNoMemory) {
+  Station a;
+  const Address address = fresh_address();
+  std::array<std::byte, 512> buffer;
+  std::vector<std::byte> hello;
+  {
+    const FileDescriptor squatter = bind_local_socket(SOCK_SEQPACKET, SocketName::listener(address));
+    ASSERT_EQ(listen(squatter.get(), 1), 0);
+    EXPECT_EQ(a.transport().locate(a.index_of(address)), Presence::foreign);
+    const FileDescriptor located(accept(squatter.get(), nullptr, nullptr));
+    a.send(address, 1);
+    FileDescriptor call;
+    ASSERT_TRUE(run_until({&a}, [&] { return bool(call = FileDescriptor(accept(squatter.get(), nullptr, nullptr))); }));
+    hello.assign(buffer.begin(), buffer.begin() + recv(call.get(), buffer.data(), buffer.size(), 0));
+  }
+  Station b({.address = address});
+  const FileDescriptor replay = connect_to(address);
+  std::vector<FileDescriptor> files;
+  for (int turn = 0; turn < 2; ++turn) {
+    ASSERT_TRUE(send_with_files(replay, hello, {}));
+    ASSERT_TRUE(run_until({&b}, [&] { return receive_with_files(replay, hello, files) != Arrival::nothing_yet; }));
+  }
+  EXPECT_TRUE(files.empty());
+  EXPECT_EQ(b.known_peers(), 0U);
+}
+
+TEST(Stranger, MemoryThatCouldShrinkIsNotMapped) {
+  const FileDescriptor file(memfd_create("unsealed", MFD_CLOEXEC));
+  ASSERT_EQ(ftruncate(file.get(), sizeof(Lobby)), 0);
+  EXPECT_THROW(Segment::map(file, sizeof(Lobby), Access::read_write), Error);
+}
+
+TEST(Stranger, NoPeerCanWriteToAnOutbox) {
+  const Outbox outbox;
+  EXPECT_THROW(Segment::map(outbox.file(), kOutboxBytes, Access::read_write), Error);
+  EXPECT_LT(write(outbox.file().get(), "x", 1), 0);
+}
+
+TEST(Descriptors, RunningOutIsAnErrorThatPasses) {
+  Station a, b;
+  rlimit before{};
+  getrlimit(RLIMIT_NOFILE, &before);
+  const rlimit none{0, before.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  a.send(b.address(), 1);
+  const bool ended = ends(a, b.address());
+  setrlimit(RLIMIT_NOFILE, &before);
+  ASSERT_TRUE(ended);
+  EXPECT_EQ(a.log(b.address()).endings.front(), Errc::out_of_resources);
+  EXPECT_TRUE(delivers(a, b, 1));
+}
+
+}  // namespace
+}  // namespace sennit::shm
