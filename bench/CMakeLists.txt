@@ -16,3 +16,10 @@ if(libfabric_FOUND)
   add_executable(night-libfabric rivals/night_libfabric.cpp rivals/fabric_library.cpp)
   target_link_libraries(night-libfabric PRIVATE sennit_night sennit_internal PkgConfig::libfabric)
 endif()
+
+# For bench/one-host.
+if(openmpi_FOUND AND libfabric_FOUND)
+  add_executable(pair-rivals rivals/pair_rivals.cpp)
+  target_compile_definitions(pair-rivals PRIVATE OMPI_SKIP_MPICXX)
+  target_link_libraries(pair-rivals PRIVATE PkgConfig::openmpi PkgConfig::libfabric)
+endif()

@@ -1,0 +1,169 @@
+// `sennit bench latency|rate|bandwidth` over MPI and over libfabric's shm provider, for bench/one-host.
+//
+//   mpirun -n 2 pair-rivals mpi|libfabric BYTES BUFFERS     BUFFERS 0: ping-pong; else a stream through so many
+//
+// It prints one number: microseconds for half a round trip, or messages a second. MPI also starts the libfabric run.
+#include <mpi.h>
+#include <rdma/fi_cm.h>
+#include <rdma/fi_domain.h>
+#include <rdma/fi_endpoint.h>
+#include <rdma/fi_tagged.h>
+
+#include <array>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <string>
+#include <vector>
+
+namespace {
+
+constexpr int kWindow = 64;
+constexpr double kSeconds = 0.5;
+
+/// A driver posts operations, and `finish(n)` waits until all but the last n have ended.
+class Mpi {
+ public:
+  explicit Mpi(int other) : other_(other) {}
+
+  void send(char* data, int size) { MPI_Isend(data, size, MPI_BYTE, other_, 0, MPI_COMM_WORLD, next()); }
+  void send_now(char* data, int size) { MPI_Send(data, size, MPI_BYTE, other_, 0, MPI_COMM_WORLD); }
+  void receive(char* data, int size) { MPI_Irecv(data, size, MPI_BYTE, other_, 0, MPI_COMM_WORLD, next()); }
+  void finish(long left) {
+    while (posted_ - ended_ > left) MPI_Wait(&requests_[ended_++ % requests_.size()], MPI_STATUS_IGNORE);
+  }
+
+ private:
+  MPI_Request* next() { return &requests_[posted_++ % requests_.size()]; }
+
+  int other_;
+  std::array<MPI_Request, 4 * kWindow> requests_{};
+  long posted_ = 0, ended_ = 0;
+};
+
+class Libfabric {
+ public:
+  explicit Libfabric(int other) {
+    fi_info* hints = fi_allocinfo();
+    hints->caps = FI_TAGGED;
+    hints->ep_attr->type = FI_EP_RDM;
+    hints->domain_attr->threading = FI_THREAD_DOMAIN;
+    hints->domain_attr->mr_mode = FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY;
+    hints->fabric_attr->prov_name = strdup("shm");
+    must(fi_getinfo(FI_VERSION(1, 17), nullptr, nullptr, 0, hints, &info_));
+    fid_fabric* fabric = nullptr;
+    fid_domain* domain = nullptr;
+    fid_av* peers = nullptr;
+    fi_cq_attr queue_attributes{.format = FI_CQ_FORMAT_CONTEXT};
+    fi_av_attr peer_attributes{.type = FI_AV_TABLE};
+    must(fi_fabric(info_->fabric_attr, &fabric, nullptr));
+    must(fi_domain(fabric, info_, &domain, nullptr));
+    must(fi_cq_open(domain, &queue_attributes, &queue_, nullptr));
+    must(fi_av_open(domain, &peer_attributes, &peers, nullptr));
+    must(fi_endpoint(domain, info_, &endpoint_, nullptr));
+    must(fi_ep_bind(endpoint_, &queue_->fid, FI_TRANSMIT | FI_RECV));
+    must(fi_ep_bind(endpoint_, &peers->fid, 0));
+    must(fi_enable(endpoint_));
+    std::array<char, 256> name{};
+    std::size_t name_bytes = name.size();
+    must(fi_getname(&endpoint_->fid, name.data(), &name_bytes));
+    MPI_Sendrecv_replace(name.data(), name.size(), MPI_BYTE, other, 0, other, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    must(fi_av_insert(peers, name.data(), 1, &other_, 0, nullptr));
+  }
+  ~Libfabric() { fi_close(&endpoint_->fid); }
+
+  void send(char* data, std::size_t size) {
+    if (size <= info_->tx_attr->inject_size) return post([&] { return fi_tinject(endpoint_, data, size, other_, 0); });
+    ++pending_;
+    post([&] { return fi_tsend(endpoint_, data, size, nullptr, other_, 0, nullptr); });
+  }
+  void send_now(char* data, std::size_t size) { send(data, size); }
+  void receive(char* data, std::size_t size) {
+    ++pending_;
+    post([&] { return fi_trecv(endpoint_, data, size, nullptr, FI_ADDR_UNSPEC, 0, 0, nullptr); });
+  }
+  void finish(long left) {
+    while (pending_ > left) poll();
+  }
+
+ private:
+  static long must(long result) {
+    if (result >= 0) return result;
+    std::fprintf(stderr, "libfabric: %s\n", fi_strerror(static_cast<int>(-result)));
+    std::exit(1);
+  }
+  void post(auto call) {
+    long result = 0;
+    while ((result = call()) == -FI_EAGAIN) poll();
+    must(result);
+  }
+  void poll() {
+    std::array<fi_cq_entry, kWindow> entries;
+    if (const long count = fi_cq_read(queue_, entries.data(), entries.size()); count != -FI_EAGAIN) {
+      pending_ -= must(count);
+    }
+  }
+
+  fi_info* info_ = nullptr;
+  fid_cq* queue_ = nullptr;
+  fid_ep* endpoint_ = nullptr;
+  fi_addr_t other_ = 0;
+  long pending_ = 0;
+};
+
+struct Test {
+  bool leads;
+  int size;
+  long buffers;
+  long stride = (size + 63L) / 64 * 64;
+  std::vector<char> memory = std::vector<char>(stride * std::max(buffers, 2L), 1);
+
+  void ping_pong(auto& driver, long count) {
+    for (long round = 0; round < count; ++round) {
+      if (leads) driver.send_now(memory.data(), size);
+      driver.receive(memory.data() + stride, size);
+      driver.finish(0);
+      if (!leads) driver.send_now(memory.data() + stride, size);
+    }
+    driver.finish(0);
+  }
+
+  // The receiver stays a window ahead, and its answer stops the clock.
+  void stream(auto& driver, long count) {
+    for (long posted = 0, buffer = 0; posted < count; ++posted) {
+      char* data = memory.data() + buffer * stride;
+      leads ? driver.send(data, size) : driver.receive(data, size);
+      driver.finish(leads ? kWindow - 1 : 2 * kWindow - 1);
+      if (++buffer == buffers) buffer = 0;
+    }
+    driver.finish(0);
+    leads ? driver.receive(memory.data(), 1) : driver.send(memory.data(), 1);
+    driver.finish(0);
+  }
+
+  void measure(auto&& driver) {
+    for (long count = 4;;) {
+      const double start = MPI_Wtime();
+      buffers == 0 ? ping_pong(driver, count) : stream(driver, count);
+      double seconds = MPI_Wtime() - start;
+      MPI_Bcast(&seconds, 1, MPI_DOUBLE, 0, MPI_COMM_WORLD);
+      if (seconds > kSeconds / 2) {
+        if (leads) std::printf("%f\n", buffers == 0 ? seconds / count / 2 * 1e6 : count / seconds);
+        return;
+      }
+      count = seconds < kSeconds / 10 ? 4 * count : static_cast<long>(count * kSeconds / seconds);
+    }
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  if (argc != 4) return std::fputs("usage: mpirun -n 2 pair-rivals mpi|libfabric BYTES BUFFERS\n", stderr), 2;
+  MPI_Init(&argc, &argv);
+  int rank = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  Test test{rank == 0, std::atoi(argv[2]), std::atol(argv[3])};
+  std::string(argv[1]) == "mpi" ? test.measure(Mpi(1 - rank)) : test.measure(Libfabric(1 - rank));
+  MPI_Finalize();
+}
