@@ -1,7 +1,5 @@
 #pragma once
 
-#include <isa-l/crc.h>
-
 #include <cstdint>
 
 #include "sennit/buffers.hpp"
@@ -11,11 +9,9 @@ namespace sennit::wire {
 /// CRC-32C, as iSCSI and SCTP define it, of bytes that may come in several pieces.
 class Checksum {
  public:
-  Checksum& add(ConstBytes bytes) {
-    auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-    state_ = crc32_iscsi(data, static_cast<int>(bytes.size()), state_);
-    return *this;
-  }
+  Checksum& add(ConstBytes bytes);
+  /// Copies the bytes and adds the copy, so the sum is right even if the original changes meanwhile.
+  Checksum& add_copy(ConstBytes bytes, std::byte* to);
   std::uint32_t value() const { return ~state_; }
 
  private:
