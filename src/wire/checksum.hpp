@@ -10,8 +10,6 @@ namespace sennit::wire {
 class Checksum {
  public:
   Checksum& add(ConstBytes bytes);
-  /// Copies the bytes and adds the copy, so the sum is right even if the original changes meanwhile.
-  Checksum& add_copy(ConstBytes bytes, std::byte* to);
   std::uint32_t value() const { return ~state_; }
 
  private:
