@@ -32,7 +32,8 @@ struct Job::State {
   std::optional<Collectives> collectives;
   AddressVector peers{domain};
   CompletionQueue queue{domain};
-  Endpoint endpoint{domain};
+  /// Enabled before its address is given out: a faster rank may post to it while this one still awaits the roster.
+  Endpoint endpoint{domain, peers, queue};
   Address address = endpoint.address();
   Address root;
   Roster roster{.seats = {Seat{address}}};
@@ -69,7 +70,7 @@ void Job::State::enrol(Time deadline) {
 void Job::State::take_back(const Address& old_address) {
   if (old_address == address || old_address.ip != address.ip) return;
   try {
-    endpoint = Endpoint(domain, {.address = old_address});
+    endpoint = Endpoint(domain, peers, queue, {.address = old_address});
     address = old_address;
   } catch (const Error&) {
     return;  // The port has been taken since. The others learn the new one from `refresh`.
@@ -101,7 +102,6 @@ Job Job::join(const JoinOptions& options) {
   if (state->peers.size() != launch.size) {
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
   }
-  state->endpoint.enable(state->peers, {.send_queue = &state->queue, .receive_queue = &state->queue});
   return Job(std::move(state));
 }
 
