@@ -6,14 +6,14 @@ target_link_libraries(delay-line PRIVATE Threads::Threads)
 # The night over the rivals, for bench/compare. Each is built only where its library is installed.
 pkg_check_modules(openmpi QUIET IMPORTED_TARGET ompi-c)
 if(openmpi_FOUND)
-  add_executable(night-mpi rivals/night_mpi.cpp)
+  add_executable(night-mpi rivals/night_mpi.cpp rivals/pair_figures.cpp)
   target_compile_definitions(night-mpi PRIVATE OMPI_SKIP_MPICXX)
   target_link_libraries(night-mpi PRIVATE sennit_night PkgConfig::openmpi)
 endif()
 
 pkg_check_modules(libfabric QUIET IMPORTED_TARGET libfabric)
 if(libfabric_FOUND)
-  add_executable(night-libfabric rivals/night_libfabric.cpp rivals/fabric_library.cpp)
+  add_executable(night-libfabric rivals/night_libfabric.cpp rivals/fabric_library.cpp rivals/pair_figures.cpp)
   target_link_libraries(night-libfabric PRIVATE sennit_night sennit_internal PkgConfig::libfabric)
 endif()
 

@@ -30,6 +30,7 @@ class Lab:
     def __init__(self, shape, network, build):
         self.shape, self.network = shape, network
         self._ports = itertools.count(7000)
+        self._counts_after_launch = {}
         self._environment = {**os.environ, "NETLAB": f"compare{os.getpid()}", "SLOTS": str(shape.slots),
                              "DELAY_LINE": str(build.resolve() / "bin/delay-line"), "SENNIT_KEY": secrets.token_hex(16)}
 
@@ -48,16 +49,9 @@ class Lab:
 
     def run(self, contender, night_arguments, timeout):
         """Returns the night's report, the switch's counts, and an `outcome`: ok, wrong, timeout or crash."""
-        self._netlab(*contender.tcp_command(self.network))
         before = self._switch_counts()
-        with tempfile.TemporaryFile("w+", errors="replace") as log:
-            ending = self._launch(contender, night_arguments, log, timeout)
-            log.seek(0)
-            lines = log.read().splitlines()
-        result = {name: count - before[name] for name, count in self._switch_counts().items()}
-        if ending != "ok":
-            self.__exit__()  # the one sure way to end whatever is left
-            self.__enter__()
+        ending, lines = self.launch_ranks(contender, contender.command() + night_arguments, timeout)
+        result = {name: count - before[name] for name, count in self._counts_after_launch.items()}
 
         # A run that has reported has its time, even if it then trips over its own shutdown.
         reports = [json.loads(line) for line in lines if line.startswith('{"library"')]
@@ -65,20 +59,36 @@ class Lab:
             return {"outcome": "wrong" if reports[0]["wrong"] else "ok", "ending": ending, **reports[0], **result}
         return {"outcome": "timeout" if ending == "timeout" else "crash", "timeout_s": timeout, "log": lines[:8], **result}
 
-    def _commands(self, contender, night_arguments):
+    def launch_ranks(self, contender, command, timeout):
+        """Runs a command as every rank, with the contender's launcher, variables and TCP. Returns as `launch`."""
+        self._netlab(*contender.tcp_command(self.network))
+        return self.launch(self._commands(contender, command), timeout)
+
+    def launch(self, netlab_commands, timeout):
+        """Runs the commands at once. Returns how they ended (ok, timeout or crash), and the lines that they printed."""
+        with tempfile.TemporaryFile("w+", errors="replace") as log:
+            ending = self._await(netlab_commands, log, timeout)
+            log.seek(0)
+            lines = log.read().splitlines()
+        self._counts_after_launch = self._switch_counts()
+        if ending != "ok":
+            self.__exit__()  # the one sure way to end whatever is left
+            self.__enter__()
+        return ending, lines
+
+    def _commands(self, contender, command):
         ranks = str(self.shape.hosts * self.shape.slots)
-        night = contender.command() + night_arguments
         variables = [f"{name}={value}" for name, value in contender.environment().items()]
         if contender.uses_mpirun:
-            return [["mpirun", "-np", ranks, *(word for each in variables for word in ("-x", each)), *night]]
+            return [["mpirun", "-np", ranks, *(word for each in variables for word in ("-x", each)), *command]]
         job = ["-n", ranks, "--nodes", str(self.shape.hosts), "--root", f"h0:{next(self._ports)}", "--grace", "1"]
         return [["on", str(host), contender.program("sennit"), "run", *job, "--node-rank", str(host), "--",
-                 "env", *variables, *night] for host in range(self.shape.hosts)]
+                 "env", *variables, *command] for host in range(self.shape.hosts)]
 
-    def _launch(self, contender, night_arguments, log, timeout):
+    def _await(self, netlab_commands, log, timeout):
         launchers = [subprocess.Popen([NETLAB, *command], env=self._environment, stdin=subprocess.DEVNULL, stdout=log,
                                       stderr=log, start_new_session=True)
-                     for command in self._commands(contender, night_arguments)]
+                     for command in netlab_commands]
         try:
             deadline = time.monotonic() + timeout
             while time.monotonic() < deadline:

@@ -6,16 +6,20 @@
 
 #include "fabric_library.hpp"
 #include "night/process/program.hpp"
+#include "pair_figures.hpp"
 
 int main(int argc, char** argv) try {
   CLI::App app("The imaging night over libfabric");
   sennit::night::Program program(app);
   std::string provider;
   app.add_option("--provider", provider, "Such as 'tcp;ofi_rxm', 'udp;ofi_rxd' or sennit")->required();
+  bool pair = false;
+  app.add_flag("--pair", pair, "Instead of the night, measure latency and rates between two ranks");
   CLI11_PARSE(app, argc, argv);
 
   sennit::night::FabricLibrary library(provider);
-  const int status = program.print(program.run("libfabric " + provider, library));
+  const int status =
+      pair ? sennit::night::print_pair_figures(library) : program.print(program.run("libfabric " + provider, library));
   library.linger();
   return status;
 } catch (const std::exception& error) {

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "night/process/program.hpp"
+#include "pair_figures.hpp"
 
 namespace sennit::night {
 namespace {
@@ -142,8 +143,10 @@ int main(int argc, char** argv) {
   sennit::night::Program program(app);
   bool flush_fetches = false;
   app.add_flag("--flush-fetches", flush_fetches, "Finish reads and atomics by MPI_Win_flush, not through requests");
+  bool pair = false;
+  app.add_flag("--pair", pair, "Instead of the night, measure latency and rates between two ranks");
   CLI11_PARSE(app, argc, argv);
 
   sennit::night::MpiLibrary library(flush_fetches);
-  return program.print(program.run("MPI", library));
+  return pair ? sennit::night::print_pair_figures(library) : program.print(program.run("MPI", library));
 }

@@ -1,7 +1,7 @@
 // What a new user gets wrong, and what `sennit doctor` then says.
 #include <gmock/gmock.h>
-#include <unistd.h>
 
+#include "support/netlab.hpp"
 #include "support/shell.hpp"
 
 namespace sennit::test {
@@ -32,9 +32,7 @@ TEST(Doctor, ExplainsMistypedSettings) {
 
 class DoctorOnAPath : public testing::Test {
  protected:
-  void SetUp() override {
-    if (::geteuid() != 0) GTEST_SKIP() << "needs root, for network namespaces";
-  }
+  void SetUp() override { SENNIT_SKIP_WITHOUT_NETLAB(); }
 
   /// What the doctor on host 0 says, with this rule at the switch and these variables on host 1.
   static ShellResult examine(const std::string& rule, const std::string& variables = "", int wait_seconds = 60) {

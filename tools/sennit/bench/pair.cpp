@@ -104,7 +104,8 @@ void Pair::prepare_transfers(std::size_t size) {
 }
 
 void Pair::check_transferred(std::size_t offset, std::size_t size) {
-  for (std::size_t at = offset; !is_source() && at < offset + size; ++at) {
+  if (is_source()) return;
+  for (std::size_t at = offset; at < offset + size; ++at) {
     if (memory_[at] != pattern_at(at))
       expect_data(false, fmt::format("byte {} of a transfer of {}", at - offset, size));
   }
