@@ -82,7 +82,9 @@ void Router::ended(PeerIndex peer, Route route, Errc reason) {
   const bool refused_for_shm = record.open == 0 && route == Route::datagram && reason == Errc::session_reset;
   if (refused_for_shm && is_local(peer)) return repeat_notes(peer);
   record.open = 0;
-  client_.session_ended(peer, reason);
+  // With a network to hand, shared memory was chosen only because the peer was there a moment ago.
+  const bool vanished = route == Route::shm && reason == Errc::no_route && datagrams_reach(peer);
+  client_.session_ended(peer, vanished ? Errc::peer_unreachable : reason);
 }
 
 void Router::dismiss(PeerIndex peer, Route route) {
