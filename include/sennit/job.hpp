@@ -52,7 +52,7 @@ class SENNIT_API Job {
   std::vector<int> refresh();
 
  private:
-  struct State;
+  struct __attribute__((visibility("hidden"))) State;
   explicit Job(std::unique_ptr<State> state);
   std::unique_ptr<State> state_;
 };

@@ -68,7 +68,9 @@ Status Mailbox::post(Letter& letter, std::uint32_t label) {
 }
 
 void Mailbox::complete(const Completion& completion) {
-  Letter& letter = ended_.emplace_back(std::move(posted_.extract(completion.label).mapped()));
+  const auto entry = posted_.extract(completion.label);
+  if (!entry) return;  // Nothing was posted for it: a peer's write, or a queue that ran out of memory.
+  Letter& letter = ended_.emplace_back(std::move(entry.mapped()));
   letter.status = completion.status;
   if (letter.operation == Operation::receive) letter.message->resize(letter.status.ok() ? completion.size : 0);
 }

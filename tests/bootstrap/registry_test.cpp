@@ -1,0 +1,71 @@
+#include "bootstrap/registry.hpp"
+
+#include <gmock/gmock.h>
+
+#include "bootstrap/seats.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+using enum Request::Kind;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class RegistryTest : public testing::Test {
+ protected:
+  static constexpr Rank kSize = 8;
+
+  std::vector<Registry::Reply> ask(Request::Kind kind, Rank rank, std::uint32_t epoch = 0) {
+    return registry.handle({kind, epoch, {{rank, kSize, seats[rank]}}});
+  }
+  void start() {
+    for (Rank rank = 0; rank < kSize; ++rank) ask(arrive, rank);
+  }
+
+  std::vector<Seat> seats = test::seats(kSize, 4);
+  Registry registry{kSize};
+};
+
+TEST_F(RegistryTest, SendsOneRosterWhenTheLastRankArrives) {
+  for (const Rank rank : {7, 6, 6, 5, 4, 3, 2, 0}) EXPECT_THAT(ask(arrive, rank), IsEmpty());
+  const auto replies = ask(arrive, 1);
+  ASSERT_EQ(replies.size(), 1U);
+  EXPECT_EQ(replies[0].to, seats[0].control());
+  EXPECT_EQ(replies[0].answer, Answer(Roster{0, true, seats}));
+  EXPECT_THAT(ask(arrive, 1), IsEmpty());
+  EXPECT_THAT(registry.abandon(), IsEmpty());
+}
+
+TEST_F(RegistryTest, NamesTheMissingToAllWhoWait) {
+  for (const Rank rank : {0, 2, 6}) ask(arrive, rank);
+  const auto replies = ask(give_up, 2);
+  ASSERT_EQ(replies.size(), 3U);
+  for (const auto& reply : replies) {
+    EXPECT_THAT(std::get<Refusal>(reply.answer).text, HasSubstr("ranks 1, 3-5, 7 never arrived (3 of 8 did)"));
+  }
+}
+
+TEST_F(RegistryTest, RefusesARankOfAnotherSizeOfJob) {
+  const auto replies = registry.handle({arrive, 0, {{9, 10, seats[1]}}});
+  EXPECT_THAT(std::get<Refusal>(replies.at(0).answer).text, HasSubstr("job of 8 ranks"));
+}
+
+TEST_F(RegistryTest, ARankThatTheTreeMissedGetsTheRosterOnAsking) {
+  start();
+  EXPECT_EQ(ask(give_up, 5).at(0).answer, Answer(Roster{0, false, seats}));
+}
+
+TEST_F(RegistryTest, ARestartedRankSeesItsOldSeatAndThenTakesANewOne) {
+  start();
+  const auto before = seats;
+  seats[3].control_port = 99;
+  EXPECT_EQ(ask(arrive, 3).at(0).answer, Answer(Roster{0, false, before}));
+  EXPECT_EQ(ask(refresh, 0).at(0).answer, Answer(Rejoined{}));
+  EXPECT_EQ(ask(rejoin, 3).at(0).answer, Answer(Roster{1, false, seats}));
+  EXPECT_THAT(ask(rejoin, 3), IsEmpty());
+  EXPECT_EQ(ask(refresh, 0).at(0).answer, Answer(Rejoined{1, {{3, kSize, seats[3]}}}));
+  EXPECT_EQ(ask(refresh, 0, 1).at(0).answer, Answer(Rejoined{1, {}}));
+}
+
+}  // namespace
+}  // namespace sennit::bootstrap

@@ -1,0 +1,154 @@
+// `sennit run` and `Job` together, on real processes.
+#include "support/jobs.hpp"
+
+namespace sennit::test {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Run, WithoutALauncherAProgramIsAJobOfOne) { expect_all_ok(job_script("job_rank ring"), 1); }
+
+TEST(Run, StartsAJobOnEveryMixOfProviders) {
+  for (const char* providers : {"shm,udp", "shm", "udp", "direct", "shm,direct --providers udp --providers shm,udp"}) {
+    SCOPED_TRACE(providers);
+    expect_all_ok(shell(fmt::format("sennit run -n 12 --providers {} -- job_rank ring", providers)), 12);
+  }
+}
+
+TEST(Run, StartsMoreRanksThanItMayOpenFiles) {
+  expect_all_ok(shell("ulimit -n 128; sennit run -n 200 -- job_rank ring"), 200);
+}
+
+TEST(Run, GathersAnySizeUnderLoss) {
+  expect_all_ok(shell("SENNIT_INJECT_LOSS=10 sennit run -n 11 --providers udp -- job_rank gather"), 11);
+}
+
+TEST(Run, SharesOfDifferentSizesFailOnEveryRank) {
+  const ShellResult result = shell("sennit run -n 4 -- job_rank uneven");
+  EXPECT_EQ(occurrences(result, "different numbers of bytes"), 4) << result;
+}
+
+TEST(Run, SpreadsRanksInBlocksOverLaunchersThatStartInAnyOrder) {
+  const ShellResult result = job_script(R"(
+    for node in 2 1 0; do
+      sennit run -n 8 --nodes 3 --node-rank $node --root $host:7000 -- \
+        sh -c "echo $node has \$SENNIT_JOB_RANK; exec job_rank ring" & started
+      sleep 0.5
+    done
+    wait_all)");
+  expect_all_ok(result, 8);
+  for (const char* line : {"0 has 2", "1 has 3", "1 has 5", "2 has 6"}) EXPECT_THAT(result.output, HasSubstr(line));
+}
+
+TEST(Run, NamesRanksThatNeverArrive) {
+  const ShellResult result = job_script(R"(
+    JOIN_SECONDS=8 sennit run -n 4 -- sh -c '[ $SENNIT_JOB_RANK = 2 ] || exec job_rank ring')");
+  EXPECT_EQ(result.status, 3);
+  EXPECT_EQ(occurrences(result, "rank 2 never arrived"), 3) << result;
+}
+
+TEST(Run, NamesAnAbsentRendezvous) {
+  const ShellResult result =
+      job_script("JOIN_SECONDS=1 sennit run -n 2 --nodes 2 --node-rank 1 --root $host:7000 -- job_rank ring");
+  EXPECT_THAT(result.output, HasSubstr("no answer from the rendezvous at 127."));
+}
+
+TEST(Run, AdmitsOnlyHoldersOfTheKey) {
+  const ShellResult result = job_script(R"(
+    sennit run -n 2 --nodes 2 --node-rank 0 --root $host:7000 -- job_rank ring & root=$!
+    SENNIT_KEY=wrong sennit run -n 2 --nodes 2 --node-rank 1 --root $host:7000 -- job_rank ring && exit 9
+    sennit run -n 2 --nodes 2 --node-rank 1 --root $host:7000 -- job_rank ring && wait $root)");
+  EXPECT_THAT(result.output, HasSubstr("holds another key"));
+  expect_all_ok(result, 2);
+}
+
+TEST(Run, GivesEachJobAFreshKey) {
+  const std::string command = "env -u SENNIT_KEY sennit run -n 1 -- printenv SENNIT_JOB_KEY";
+  const ShellResult first = shell(command);
+  EXPECT_EQ(first.output.size(), 65U);
+  EXPECT_NE(first.output, shell(command).output);
+}
+
+TEST(Run, PinsRanks) { EXPECT_EQ(shell("env -u OMP_NUM_THREADS sennit run -n 2 --pin -- nproc").output, "1\n1\n"); }
+
+TEST(Run, SaysWhyAProgramCannotStart) {
+  const ShellResult result = shell("sennit run -n 3 -- no-such-program");
+  EXPECT_NE(result.status, 0);
+  EXPECT_EQ(occurrences(result, "cannot run no-such-program"), 1) << result;
+}
+
+TEST(Run, EndsTheOthersAfterAFailureUnlessToldToKeepGoing) {
+  const std::string ranks = R"( -- sh -c '[ $SENNIT_JOB_RANK = 0 ] && exit 5; sleep $NAP; echo survived')";
+  const ShellResult ended = shell("NAP=1000 sennit run -n 2 --grace 0.1" + ranks);
+  EXPECT_EQ(ended.status, 5) << ended;
+  EXPECT_THAT(ended.output, HasSubstr("rank 0 exited with status 5"));
+  const ShellResult kept = shell("NAP=1 sennit run -n 2 --grace 0.1 --keep-going" + ranks);
+  EXPECT_EQ(kept.status, 5);
+  EXPECT_THAT(kept.output, HasSubstr("survived"));
+}
+
+class Signalled : public testing::TestWithParam<const char*> {};
+
+// The pipe reaches its end only when every process that inherited it has gone.
+TEST_P(Signalled, TheLauncherLeavesNothingRunning) {
+  const ShellResult result = job_script(fmt::format(R"(
+    mkfifo $dir/pipe
+    set -m
+    sennit run -n 3 -- sh -c 'trap "" INT TERM; sleep 100 & echo up; wait' >$dir/pipe & launcher=$!
+    exec 3<$dir/pipe
+    read -u 3; read -u 3; read -u 3
+    kill -{} $launcher
+    timeout 60 cat <&3)",
+                                                    GetParam()));
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+INSTANTIATE_TEST_SUITE_P(Run, Signalled, testing::Values("INT", "TERM", "KILL"),
+                         [](const auto& info) { return info.param; });
+
+class RankDies : public testing::TestWithParam<std::tuple<std::string, int>> {
+ protected:
+  static std::string launcher() {
+    const auto& [providers, victim] = GetParam();
+    return fmt::format("VICTIM={} sennit run -n 12 --providers {} ", victim, providers);
+  }
+};
+
+TEST_P(RankDies, EveryOtherRankNamesIt) {
+  const ShellResult result = shell(launcher() + "-- job_rank die");
+  EXPECT_EQ(result.status, 128 + 9);
+  EXPECT_EQ(occurrences(result, fmt::format("error: rank {} failed", std::get<1>(GetParam()))), 11) << result;
+}
+
+TEST_P(RankDies, ItRejoinsAtItsOldAddress) {
+  const ShellResult result = shell(launcher() + "--restart 1 -- job_rank restart");
+  expect_all_ok(result, 12);
+  EXPECT_EQ(occurrences(result, "new address"), 0);
+}
+
+// The root of the tree, a rank with children, and a leaf.
+INSTANTIATE_TEST_SUITE_P(Run, RankDies, testing::Combine(testing::Values("udp", "shm"), testing::Values(0, 1, 11)),
+                         [](const auto& info) {
+                           return fmt::format("{}_{}", std::get<0>(info.param), std::get<1>(info.param));
+                         });
+
+TEST(Run, ARankRejoinsFromAnotherAddress) {
+  const ShellResult result = shell(R"(sennit run -n 4 --restart 1 -- \
+      sh -c 'SENNIT_INTERFACE=127.0.0.$((1 + SENNIT_JOB_RESTARTS)) exec job_rank restart')");
+  expect_all_ok(result, 4);
+  EXPECT_THAT(result.output, HasSubstr("new address"));
+}
+
+TEST(Run, LosingTheRendezvousCostsNothing) {
+  // The launcher is the rendezvous, and nothing else. Its ranks run on while it is frozen.
+  expect_all_ok(job_script(R"(
+    GO_FILE=$dir/go sennit run -n 4 -- job_rank pause >$dir/out 2>&1 & launcher=$!
+    until grep -qs joined $dir/out; do sleep 0.05; done
+    kill -STOP $launcher; touch $dir/go
+    until (($(grep -c '^ok\|^error' $dir/out) == 4)); do sleep 0.05; done
+    kill -CONT $launcher; wait $launcher; cat $dir/out)"),
+                4);
+}
+
+}  // namespace
+}  // namespace sennit::test
