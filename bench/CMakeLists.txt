@@ -3,6 +3,9 @@ add_subdirectory(limits)
 add_executable(delay-line delay_line.cpp)
 target_link_libraries(delay-line PRIVATE Threads::Threads)
 
+add_executable(pingpong python/pingpong.cpp)
+target_link_libraries(pingpong PRIVATE Sennit::sennit)
+
 # The night over the rivals, for bench/compare. Each is built only where its library is installed.
 pkg_check_modules(openmpi QUIET IMPORTED_TARGET ompi-c)
 if(openmpi_FOUND)

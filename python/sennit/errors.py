@@ -1,0 +1,67 @@
+"""One exception for each kind of failure that a program might handle differently."""
+
+
+class Error(Exception):
+    """`code` is the name of the C++ `Errc`. If an operation failed, `completion` has its `peer` and `outcome`."""
+
+    codes = ()
+    code = None
+    completion = None
+
+
+class PeerFailed(Error, ConnectionError):
+    """The peer died, left, restarted, refused us or cannot be reached."""
+
+    codes = ("no_route", "peer_unreachable", "peer_restarted", "peer_closed", "peer_refused", "session_reset",
+             "path_drops_data")
+
+
+class RemoteAccessError(Error):
+    """The target refused a read, write or atomic."""
+
+    codes = ("bad_key", "out_of_bounds", "access_denied", "misaligned")
+
+
+class InvalidArgument(Error, ValueError):
+    """A call or a setting makes no sense."""
+
+    codes = ("invalid_argument", "unknown_peer", "too_large", "unsupported", "bad_setting")
+
+
+class Truncated(Error):
+    """The receive buffer was smaller than the message. Both sides get this."""
+
+    codes = ("truncated",)
+
+
+class TimedOut(Error, TimeoutError):
+    """A wait ran out of time. What it waited for goes on."""
+
+    codes = ("timed_out",)
+
+
+class TryAgain(Error):
+    """The endpoint's queue is full. Wait for an earlier request, then repeat the call."""
+
+    codes = ("try_again",)
+
+
+class Canceled(Error):
+    """By `Request.cancel`, or by closing the job."""
+
+    codes = ("canceled",)
+
+
+class Closed(Error):
+    """The job has been closed."""
+
+    codes = ("closed",)
+
+
+_KINDS = {code: kind for kind in Error.__subclasses__() for code in kind.codes}
+
+
+def error_for(code, message, completion=None):
+    error = _KINDS.get(code, Error)(message)
+    error.code, error.completion = code, completion
+    return error

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include "sennit/buffers.hpp"
+
+namespace sennit::python {
+
+namespace py = pybind11;
+
+/// A loan of a Python object's memory, which can be neither freed nor resized while this exists. Needs the GIL.
+class Buffer {
+ public:
+  enum Access { read = PyBUF_SIMPLE, write = PyBUF_WRITABLE };
+
+  Buffer(py::handle object, Access access) {
+    if (PyObject_GetBuffer(object.ptr(), &view_, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT | access) != 0) {
+      throw py::error_already_set();
+    }
+    if (!holds_objects(view_.format)) return;
+    PyBuffer_Release(&view_);
+    throw py::type_error("an array of Python objects holds pointers, which mean nothing to a peer");
+  }
+  Buffer(const Buffer&) = delete;
+  ~Buffer() { PyBuffer_Release(&view_); }
+
+  Bytes bytes() const { return {static_cast<std::byte*>(view_.buf), static_cast<std::size_t>(view_.len)}; }
+
+ private:
+  /// In the `struct` module's syntax, where the names of fields stand between colons.
+  static bool holds_objects(const char* format) {
+    for (bool in_name = false; format != nullptr && *format != '\0'; ++format) {
+      if (*format == ':') in_name = !in_name;
+      if (*format == 'O' && !in_name) return true;
+    }
+    return false;
+  }
+
+  Py_buffer view_{};
+};
+
+}  // namespace sennit::python
