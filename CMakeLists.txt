@@ -6,6 +6,7 @@ set(SENNIT_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,u
 
 include(cmake/Toolchain.cmake)
 include(cmake/Helpers.cmake)
+include(cmake/Folders.cmake)
 
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
@@ -18,7 +19,9 @@ add_subdirectory(night)
 add_subdirectory(sim)
 add_subdirectory(tools)
 add_subdirectory(bench)
-add_subdirectory(examples/provider)
+add_subdirectory(examples)
+add_subdirectory(python)
+include(cmake/Install.cmake)
 
 if(SENNIT_TESTS)
   enable_testing()

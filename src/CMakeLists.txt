@@ -16,4 +16,6 @@ add_library(Sennit::sennit ALIAS sennit)
 target_link_libraries(sennit PRIVATE sennit_objects)
 target_include_directories(sennit PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_features(sennit PUBLIC cxx_std_20)
-set_target_properties(sennit PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+target_link_options(sennit PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(sennit PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
+                                        LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -15,6 +15,10 @@ TEST(Run, StartsAJobOnEveryMixOfProviders) {
   }
 }
 
+TEST(Run, EveryRankIsReachableOnceAnyHasJoined) {
+  expect_all_ok(shell("sennit run -n 100 --providers shm -- job_rank hasty"), 100);
+}
+
 TEST(Run, StartsMoreRanksThanItMayOpenFiles) {
   expect_all_ok(shell("ulimit -n 128; sennit run -n 200 -- job_rank ring"), 200);
 }

@@ -37,6 +37,14 @@ void ring(Job& job) {
   require(got == (rank + job.size() - 1) % job.size(), "the neighbour's message");
 }
 
+/// Ranks near the root of the tree send to leaves that do not have the roster yet.
+void send_at_once(Job& job) {
+  const auto opposite = Peer(job.size() - 1 - job.rank());
+  job.endpoint().send(opposite, 0, {}).check();
+  job.endpoint().receive(kAnyPeer, 0, {}).check();
+  for (int i = 0; i < 2; ++i) require(job.queue().next()->check().peer == opposite, "the peer in a completion");
+}
+
 void gather(Job& job) {
   for (const std::size_t size : {0, 1, 100, 300'000, 3}) {
     const auto all = job.all_gather_bytes(std::vector(size, std::byte(job.rank())));
@@ -82,8 +90,8 @@ void pause_for_file(Job& job) {
 
 int main(int, char** argv) try {
   const std::map<std::string, void (*)(Job&)> scenarios{
-      {"ring", ring}, {"gather", gather},   {"uneven", gather_unevenly},
-      {"die", die},   {"restart", restart}, {"pause", pause_for_file}};
+      {"ring", ring}, {"hasty", send_at_once}, {"gather", gather},       {"uneven", gather_unevenly},
+      {"die", die},   {"restart", restart},    {"pause", pause_for_file}};
   Job job = Job::join({.timeout = std::chrono::seconds(number_in("JOIN_SECONDS", 120))});
   scenarios.at(argv[1])(job);
   fmt::print("ok {} of {}\n", job.rank(), job.size());

@@ -1,0 +1,6 @@
+# Where things are installed. Debian searches lib/<architecture> under /usr/local as under /usr, so one build serves
+# both `cmake --install` and the .deb.
+if(EXISTS /etc/debian_version AND CMAKE_LIBRARY_ARCHITECTURE)
+  set(CMAKE_INSTALL_LIBDIR lib/${CMAKE_LIBRARY_ARCHITECTURE} CACHE STRING "Where, under the prefix, libraries go")
+endif()
+include(GNUInstallDirs)

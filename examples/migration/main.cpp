@@ -1,0 +1,104 @@
+// Acoustic reverse-time migration: finds the layers of the ground from the echoes of shots fired at its surface.
+//
+//   sennit run -n 8 -- migration NAME [SHOTS]     writes the picture NAME.ppm, and the image's doubles to NAME.f64
+//
+// For each shot, the source's wave is run forwards through a blurred model, and the recorded echoes backwards.
+// Where the two meet at the same time, something reflected.
+#include <fstream>
+#include <iostream>
+#include <numbers>
+
+#include "picture.hpp"
+#include "team.hpp"
+
+namespace migration {
+namespace {
+
+constexpr int kTeamMembers = 3;
+constexpr int kSteps = 900, kStepsPerSnapshot = 5;
+constexpr double kSourceHertz = 18;
+
+float ricker_pulse(int step) {
+  const double phase = std::pow(std::numbers::pi * (kSourceHertz * step * kStepSeconds - 1.2), 2);
+  return float((1 - 2 * phase) * std::exp(-phase));
+}
+
+struct Survey {
+  std::vector<std::vector<float>> echoes;     ///< For each step, along the surface.
+  std::vector<std::vector<float>> snapshots;  ///< Of the source's wave.
+};
+
+/// A real survey brings its recordings. Ours are what the true ground returns and the blurred one does not.
+Survey shoot(Team& team, int source_column) {
+  const Slab slab = team.slab();
+  Wave truth(slab, kSharp), source(slab, kBlurred);
+  Survey survey;
+  for (int step = 0; step < kSteps; ++step) {
+    if (slab.holds(source_column)) {
+      for (Wave* wave : {&truth, &source}) wave->at(source_column, kSurfaceRow) += ricker_pulse(step);
+    }
+    team.step({&truth, &source});
+    std::vector<float>& echo = survey.echoes.emplace_back();
+    for (int column = slab.first; column < slab.end; ++column) {
+      echo.push_back(truth.at(column, kSurfaceRow) - source.at(column, kSurfaceRow));
+    }
+    const auto field = source.columns(slab.first, slab.columns());
+    if (step % kStepsPerSnapshot == 0) survey.snapshots.emplace_back(field.begin(), field.end());
+  }
+  return survey;
+}
+
+std::vector<double> migrate(Team& team, const Survey& survey) {
+  const Slab slab = team.slab();
+  Wave echoes(slab, kBlurred);
+  std::vector<double> image(std::size_t(slab.columns()) * kRows);
+  for (int step = kSteps - 1; step > 0; --step) {
+    // Fed in as a rate of change, the echoes come back in phase with the source's wave.
+    for (int i = 0; i < slab.columns(); ++i) {
+      echoes.at(slab.first + i, kSurfaceRow) += survey.echoes[step - 1][i] - survey.echoes[step][i];
+    }
+    team.step({&echoes});
+    if (step % kStepsPerSnapshot != 0) continue;
+    const auto field = echoes.columns(slab.first, slab.columns());
+    const std::vector<float>& source = survey.snapshots[step / kStepsPerSnapshot];
+    for (std::size_t i = 0; i < image.size(); ++i) image[i] += double(source[i]) * field[i];
+  }
+  return image;
+}
+
+void save(const std::string& name, std::span<const double> image) {
+  std::ofstream picture(name + ".ppm", std::ios::binary), numbers(name + ".f64", std::ios::binary);
+  write_picture(picture, image);
+  numbers.write(reinterpret_cast<const char*>(image.data()), std::streamsize(image.size_bytes()));
+  if (!picture.flush() || !numbers.flush()) throw std::runtime_error("cannot write " + name + ".ppm and .f64");
+}
+
+void run(const std::string& name, int shots) {
+  sennit::Job job = sennit::Job::join();
+  std::int64_t next_shot = 0;
+  std::vector<double> image(job.rank() == 0 ? kColumns * kRows : 0);
+  const sennit::MemoryRegion counter_region(job.domain(), sennit::bytes_of(next_shot));
+  const sennit::MemoryRegion image_region(job.domain(), image);
+  const auto [counter, whole] = job.all_gather(std::array{counter_region.remote(), image_region.remote()})[0];
+
+  Team team(job, kTeamMembers);
+  for (std::int64_t shot = 0; (shot = team.take_shot(counter)) < shots;) {
+    const int source_column = kMargin + int((kColumns - 2 * kMargin) * (2 * shot + 1) / (2 * shots));
+    team.stack(migrate(team, shoot(team, source_column)), whole);
+  }
+  job.barrier();
+  if (job.rank() != 0) return;
+  save(name, image);
+  std::cout << "stacked " << shots << " shots on " << job.size() << " ranks into " << name << ".ppm; rank 0 repeated "
+            << job.endpoint().statistics().retransmissions << " packets\n";
+}
+
+}  // namespace
+}  // namespace migration
+
+int main(int argc, char** argv) try {
+  migration::run(argc > 1 ? argv[1] : "migration", argc > 2 ? std::stoi(argv[2]) : 48);
+} catch (const std::exception& error) {
+  std::cerr << "migration: " << error.what() << '\n';
+  return 1;
+}

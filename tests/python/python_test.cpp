@@ -1,0 +1,36 @@
+#include "support/jobs.hpp"
+
+namespace sennit::test {
+namespace {
+
+using testing::HasSubstr;
+
+ShellResult python(const std::string& launch_options, const std::string& file_and_arguments) {
+  return shell(fmt::format("PYTHONPATH={}/python OPENBLAS_NUM_THREADS=1 sennit run {} -- /usr/bin/python3 {}/{}",
+                           SENNIT_BUILD_DIR, launch_options, SENNIT_SOURCE_DIR, file_and_arguments));
+}
+
+TEST(Python, TheBlockingExample) {
+  const ShellResult result = python("-n 3", "examples/python/blocking.py");
+  EXPECT_EQ(occurrences(result, "the table sums to 2025"), 3) << result;
+  EXPECT_EQ(result.status, 0);
+}
+
+TEST(Python, TheAsyncioExample) {
+  const ShellResult result = python("-n 4", "examples/python/with_asyncio.py");
+  EXPECT_THAT(result.output, HasSubstr("rank 3 was answered 3"));
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST(Python, TwoRanksOverSharedMemory) {
+  const ShellResult result = python("-n 2 --providers shm", "tests/python/two_ranks.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST(Python, TwoRanksOverUdp) {
+  const ShellResult result = python("-n 2 --providers udp", "tests/python/two_ranks.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+}  // namespace
+}  // namespace sennit::test
