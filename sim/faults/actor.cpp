@@ -66,6 +66,8 @@ Status Actor::submit_outgoing(Op& op, RemoteAddress remote) {
   const auto posting = op.injected ? messaging::Posting::inject : messaging::Posting::normal;
   SendOptions options{.context = &op, .untagged = op.untagged, .fence = op.fenced};
   if (op.has_data) options.data = op.id;
+  // The end of an injected operation is reported only if it has a counter, which is passed on and never looked at.
+  if (op.injected) options.counter = reinterpret_cast<Counter*>(this);
   if (op.kind == Operation::read) return messenger.read(peer, remote, op.buffer.scatter(), options);
   if (op.kind == Operation::atomic) {
     const std::vector<std::uint64_t> addends(op.access->cells, 1ULL << (8 * op.lane));
@@ -109,7 +111,7 @@ void Actor::close(Duration linger) {
 
 void Actor::completed(Completion& completion, PeerIndex peer, Counter*, bool) {
   Op* op = static_cast<Op*>(completion.context);
-  if (op != nullptr && op->injected) return;
+
   const Node node = peer == messaging::kAnySource ? kAnyNode : process_.node_of(peer);
   const Report report{completion, life_, node, op, origin_of(completion, op), world_.now()};
   world_.trace.fold(op != nullptr ? op->id : 0, completion.status.code(), completion.size);

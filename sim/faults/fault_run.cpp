@@ -171,15 +171,15 @@ class FaultRun {
     }
   }
 
+  /// A peek finds nothing while the message is on its way, so it is repeated.
   void peek_for(const Op& message) {
     Actor& actor = *actors_[message.peer];
-    Op* peek = nullptr;
-    perform(actor, [&] { peek = workload_.seek(actor, message, Operation::peek); });
-    settle();
-    if (peek == nullptr || peek->status != Errc::no_message || message.done() || message.taker != nullptr) return;
-    // The message may have been on its way only, if a fence had held it.
-    if (ledger_.plan.mix.fence > 0) return;
-    throw Violation(kProgress, "{} did not find {}", peek->name(), message.name());
+    demand([&] {
+      Op* peek = nullptr;
+      perform(actor, [&] { peek = workload_.seek(actor, message, Operation::peek); });
+      settle();
+      return message.done() || (peek != nullptr && peek->succeeded()) ? "" : "no peek finds " + message.name();
+    });
   }
 
   /// Everyone can reach everyone again. One message may be spent on finding out that an idle session is gone.

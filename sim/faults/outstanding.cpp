@@ -5,12 +5,7 @@
 namespace sennit::sim {
 namespace {
 
-/// An injected operation has no completion. A message counts until it has arrived, or its sender's session has ended.
-bool is_pending(const Op& op) {
-  if (op.done() || op.owner->died != kNever) return false;
-  return !op.injected ||
-         (op.is_message() && !op.delivered && !op.truncated && op.owner->of[op.peer].session == op.session);
-}
+bool is_pending(const Op& op) { return !op.done() && op.owner->died == kNever; }
 
 bool is_unmatched(const Ledger& ledger, const Op& op) {
   return op.is_message() && ledger.current[op.peer] != nullptr && is_pending(op) && op.taker == nullptr;

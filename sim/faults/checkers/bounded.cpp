@@ -27,7 +27,7 @@ class Bounded final : public Checker {
 
   void healed(Time now) override {
     for (const Op& op : ledger_.ops) {
-      if (!op.done() && !op.injected && op.peer != kAnyNode) check(op, std::min(now, op.owner->died));
+      if (!op.done() && op.peer != kAnyNode) check(op, std::min(now, op.owner->died));
     }
   }
 

@@ -68,8 +68,8 @@ class Ordered final : public Checker {
     for (std::uint64_t id = 0; id < fenced.id; ++id) {
       const Op& earlier = ledger_.ops[id];
       // A completion may lag behind its effect, while the device holds the buffer.
-      if (same_stream(earlier, fenced) && earlier.is_message() && !earlier.injected && !earlier.done() &&
-          !earlier.delivered && !earlier.truncated) {
+      if (same_stream(earlier, fenced) && earlier.is_message() && !earlier.done() && !earlier.delivered &&
+          !earlier.truncated) {
         throw Violation(kOrdered, "{} arrived before {} was delivered", fenced.name(), earlier.name());
       }
     }
