@@ -97,7 +97,8 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   links_.rewind(link, now);
   link.hello_stamp = hello.stamp;
   link.courtesy.answered();
-  commons_.liveness.alive_at(peer, now);
+  // The answer may have been on its way for seconds, and its sender dead for as long.
+  commons_.liveness.alive_at(peer, Sessions::challenged_at(hello, now));
   if (hello.holds_open()) {
     confirmed(link, now);
   } else {

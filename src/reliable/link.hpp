@@ -31,7 +31,7 @@ struct Link {
   ListHook<Link> bulk_hook;
 
   /// Whether it has something to send that somebody is blocked on.
-  bool is_urgent() const { return in.urgency() == Urgency::now || out.must_probe() || out.recovery.has_losses(); }
+  bool is_urgent() const { return in.urgency() == Urgency::now || out.must_probe() || out.must_repair(); }
 };
 
 }  // namespace sennit::reliable

@@ -23,6 +23,13 @@ bool Outflow::may_overdraw(std::size_t packet_payload) const {
   return stream.end() < std::max(limit_, stream.acknowledged()) + packet_payload;
 }
 
+// If the oldest bytes are lost again and again, our other repairs may be what crowds them out: they then go alone.
+bool Outflow::must_repair() const {
+  constexpr int kFewFutileRepairs = 3;
+  return recovery.has_losses() &&
+         (futile_repairs_ <= kFewFutileRepairs || recovery.first_loss().begin == stream.acknowledged());
+}
+
 wire::Stamp Outflow::next_stamp(Time now) { return stamp_ = std::max(stamp_ + 1, wire::stamp_of(now)); }
 
 void Outflow::sent_new(std::size_t bytes, wire::Stamp stamp) {

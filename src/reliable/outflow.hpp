@@ -24,6 +24,8 @@ class Outflow {
   bool may_overdraw(std::size_t packet_payload) const;
   /// Whether the peer has yet to be told that we need more than it has granted.
   bool must_request() const { return told_demand_ <= limit_; }
+  /// Whether `recovery.first_loss()` should be sent again now.
+  bool must_repair() const;
   bool must_probe() const { return must_probe_; }
   void demand_answer() { must_probe_ = true; }
   /// Whether the control block just described carries a request for a grant.

@@ -67,11 +67,15 @@ wire::KeyName Sessions::incoming_key(const Session& session) const {
   return {session.peer_nonce, session.nonce, session.peer_incarnation, incarnation_};
 }
 
+Time Sessions::challenged_at(const wire::Hello& hello, Time now) {
+  return wire::time_of(wire::widen<wire::kStampBytes>(hello.echo_stamp, wire::stamp_of(now)));
+}
+
 Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time now) {
   const Session& session = sessions_[peer];
   if (hello.nonce == 0 || hello.packet_bytes < kLeastPacketBytes) return Verdict::ignore;
 
-  const Time challenged = wire::time_of(wire::widen<wire::kStampBytes>(hello.echo_stamp, wire::stamp_of(now)));
+  const Time challenged = challenged_at(hello, now);
   const bool recent = challenged <= now && now - challenged < options_.settings.peer_timeout;
   if (recent && hello.echo == next_nonce(peer, session)) return Verdict::open;
 

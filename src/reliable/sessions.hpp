@@ -74,6 +74,8 @@ class Sessions {
   wire::KeyName outgoing_key(const Session& session) const;
   wire::KeyName incoming_key(const Session& session) const;
 
+  /// When we sent what the hello says that it answers.
+  static Time challenged_at(const wire::Hello& hello, Time now);
   Verdict judge(PeerIndex peer, const wire::Hello& hello, Time now);
   void start_greeting(PeerIndex peer);
   /// After the verdict `open`.

@@ -56,7 +56,7 @@ bool Transmission::may_pull() const {
 }
 
 bool Transmission::can_go_on() const {
-  return out_.recovery.has_losses() ||
+  return out_.must_repair() ||
          (backlog_ != 0 && may_pull() && out_.credit(backlog_, commons_.lone_payload(link_)) != 0);
 }
 
@@ -84,7 +84,7 @@ void Transmission::fill_stream(std::size_t room) {
 }
 
 void Transmission::send_repairs() {
-  while (out_.recovery.has_losses() && packets_ < kMostRepairsInTurn) {
+  while (out_.must_repair() && packets_ < kMostRepairsInTurn) {
     wire::Range range = out_.recovery.first_loss();
     range.end = std::min(range.end, range.begin + payload_);
     // A small tail is repeated in one packet with all else that there is to say.
