@@ -45,6 +45,7 @@ namespace sennit {
   X(offset_wraps, "packets in which the stream offset wrapped")                                    \
   X(hellos_repeated, "handshake packets sent again")                                               \
   X(sessions_doubted, "sessions checked because the peer seemed not to hold them")                 \
+  X(sessions_carried_on, "sessions that the peer never held, renamed without a failure")            \
   X(sessions_replaced, "open sessions replaced by a newer one")                                    \
   X(dropped_corrupt, "packets with a bad checksum or tag")                                         \
   X(dropped_malformed, "packets that made no sense")                                               \

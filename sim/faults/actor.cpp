@@ -144,7 +144,9 @@ void Actor::record_arrival(const Report& report) {
   if (op == nullptr) return;
   op->messages.push_back(&origin);
   if (op->seeks() && (!only_seen || op->action == PeekAction::claim)) origin.taker = op;
-  if (op->action == PeekAction::claim) take_up_claim(*op, report.completion.claim);
+  if (op->action != PeekAction::claim) return;
+  op->session = life_.of[report.peer].session;
+  take_up_claim(*op, report.completion.claim);
 }
 
 void Actor::record_end(const Report& report) {

@@ -68,7 +68,7 @@ struct Op {
   Operation kind = Operation::send;
   Life* owner = nullptr;
   Node peer = kAnyNode;
-  std::uint32_t session = 0;        ///< The owner's count for the peer, when this was posted.
+  std::uint32_t session = 0;        ///< The owner's count for the peer, when this was posted or made its claim.
   const Life* meant_for = nullptr;  ///< The life that the owner knew then, if any.
   Buffer buffer;
   Tag tag = 0, ignore = 0;

@@ -87,16 +87,23 @@ void Greeter::take_hello(const Address& from, ConstBytes packet, Time now) {
 void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   const Session& session = commons_.sessions[peer];
   const bool new_life = session.peer_incarnation != 0 && session.peer_incarnation != hello.incarnation;
-  if (session.state == Session::State::open) {
+  const bool first_meeting = session.peer_incarnation != hello.incarnation;
+  // The peer gave the nonce of our session to our predecessor too, and opened with that one. It never held ours and
+  // has taken nothing from it, so the streams carry on in the new session and nothing need fail.
+  const bool carries_on = session.state == Session::State::open && !first_meeting && hello.first_meeting &&
+                          hello.nonce != session.peer_nonce && session.link != nullptr;
+  if (session.state == Session::State::open && !carries_on) {
     ++commons_.statistics.sessions_replaced;
     links_.end_session(peer, new_life ? Errc::peer_restarted : Errc::session_reset);
     if (closing_) return;
   }
   commons_.sessions.open(peer, hello);
   Link& link = links_.of(peer, now);
-  links_.rewind(link, now);
+  if (!carries_on) links_.rewind(link, now);
+  link.first_meeting = first_meeting;
   link.hello_stamp = hello.stamp;
   link.courtesy.answered();
+  link.silence.ended(commons_.liveness.silence(peer, now), now);
   // The answer may have been on its way for seconds, and its sender dead for as long.
   commons_.liveness.alive_at(peer, Sessions::challenged_at(hello, now));
   if (hello.holds_open()) {
@@ -105,8 +112,8 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
     repeat(link, now);
   }
   commons_.agenda.look_at(link);
-  ++commons_.statistics.sessions_opened;
-  commons_.client.session_opened(peer, new_life);
+  ++(carries_on ? commons_.statistics.sessions_carried_on : commons_.statistics.sessions_opened);
+  if (!carries_on) commons_.client.session_opened(peer, new_life);
 }
 
 void Greeter::confirmed(Link& link, Time now) {

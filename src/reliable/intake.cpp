@@ -82,7 +82,10 @@ void Intake::take_control(const wire::Control& control, wire::Stamp stamp) {
   }
   link_.out.stream.acknowledge(control.received, commons_.records,
                                [&](const SentRecord& record) { commons_.loans.retire(record); });
-  if (control.echo) commons_.liveness.alive_at(link_.peer, std::min(wire::time_of(*control.echo), now_));
+  if (control.echo) {
+    link_.silence.ended(commons_.liveness.silence(link_.peer, now_), now_);
+    commons_.liveness.alive_at(link_.peer, std::min(wire::time_of(*control.echo), now_));
+  }
   if (newest) {
     link_.in.take(control);
     // The end of what it has sent is missing.

@@ -7,6 +7,24 @@
 
 namespace sennit::reliable {
 
+/// The peer's last long silence. If data vanishes from then on, the peer has been out of reach since it began.
+class Silence {
+ public:
+  void ended(Duration length, Time now) {
+    if (length < kLong) return;
+    // A peer that wakes answers our old packets first, which ends one silence several times.
+    if (now > ended_ + kLong / 2) began_ = now - length;
+    ended_ = now;
+  }
+  /// When a trouble that shows since `since` really began.
+  Time backdate(Time since) const { return since < ended_ + kLong ? std::min(since, began_) : since; }
+
+ private:
+  static constexpr Duration kLong = std::chrono::seconds(1);
+
+  Time began_{}, ended_{};
+};
+
 /// The working state of a session. It is lent while packets flow, and taken back soon after they stop.
 struct Link {
   PeerIndex peer{};
@@ -19,9 +37,11 @@ struct Link {
   Outflow out;
   Inflow in;
   Packing packing;
+  Silence silence;
 
   /// Repeats the greeting, the confirmation or the goodbye. It runs for as long as one is unanswered.
   Backoff courtesy;
+  bool first_meeting = false;   ///< For our confirmation to say.
   wire::Stamp hello_stamp = 0;  ///< The peer's, for our confirmation to echo.
 
   Time active_at{};        ///< Of the last packet either way.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/random.hpp"
+#include "reliable/link.hpp"
 #include "wire/cursor.hpp"
 
 namespace sennit::reliable {
@@ -127,12 +128,14 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Stamp peer_stamp, Time now)
           .from = own_address_,
           .to = peers_.address_of(peer),
           .packet_bytes = static_cast<std::uint16_t>(packet_bytes_),
-          .encrypted = options_.settings.encrypt};
+          .encrypted = options_.settings.encrypt,
+          .first_meeting = open && session.link != nullptr && session.link->first_meeting};
 }
 
 wire::Hello Sessions::answer_to(PeerIndex peer, const wire::Hello& hello, Time now) {
   wire::Hello answer = hello_to(peer, hello.stamp, now);
   if (answer.holds_open()) answer.nonce = std::exchange(answer.next_nonce, 0);
+  answer.first_meeting = sessions_[peer].peer_incarnation != hello.incarnation;
   answer.echo = hello.holds_open() ? hello.next_nonce : hello.nonce;
   return answer;
 }

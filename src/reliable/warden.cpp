@@ -62,7 +62,8 @@ void Warden::tend(Link& link, Time now) {
 void Warden::mind_path(Link& link, Time now) {
   const Duration stuck = link.out.stuck_for(now);
   const bool futile = link.out.futile_repairs() >= kFutileRepairs;
-  if (stuck >= commons_.options.settings.peer_timeout && !commons_.liveness.just_woke(now)) {
+  const Duration out_of_reach = futile && stuck >= kFutileFor ? now - link.silence.backdate(now - stuck) : stuck;
+  if (out_of_reach >= commons_.options.settings.peer_timeout && !commons_.liveness.just_woke(now)) {
     const bool answers = now - link.out.last_answered() < stuck / 2;
     links_.doom(link.peer, answers ? Errc::path_drops_data : Errc::peer_unreachable);
   } else if (futile && stuck >= kFutileFor && link.packet_bytes > kSmallestPacketBytes) {

@@ -28,6 +28,10 @@ void Liveness::alive_at(PeerIndex peer, Time then) {
   if (watching(peer) && between(proofs_[peer], ticks(then)) > Duration::zero()) proofs_[peer] = ticks(then);
 }
 
+Duration Liveness::silence(PeerIndex peer, Time now) const {
+  return watching(peer) ? between(*proofs_.find(peer), ticks(now)) : Duration::zero();
+}
+
 void Liveness::run(Time now, Subject& subject) {
   if (now < checks_.next_deadline()) return;
   // A check this late means that we were the one who stopped, and peers have had no chance to answer.

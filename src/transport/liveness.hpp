@@ -36,6 +36,8 @@ class Liveness {
   void watch(PeerIndex peer, Time now);
   /// The peer was alive at `then`: it has answered something that we sent at that time.
   void alive_at(PeerIndex peer, Time then);
+  /// How long ago a watched peer last proved its life.
+  Duration silence(PeerIndex peer, Time now) const;
   /// Probes and gives up as due. Call it after taking in what has arrived.
   void run(Time now, Subject& subject);
   Time next_deadline() const { return checks_.next_deadline(); }

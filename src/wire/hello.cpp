@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kSignatureBytes = 16;
 constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
+constexpr unsigned kFirstMeeting = 0x20;
 
 // The version is part of what is signed, so two versions refuse each other as two keys do.
 Digest signature_of(ConstBytes packet, const Secret& job_key) {
@@ -22,7 +23,7 @@ std::array<std::byte, Hello::kBytes> sign(const Hello& hello, const Secret& job_
   std::array<std::byte, Hello::kBytes> packet{};
   Writer(&packet[kChecksumBytes])
       .put<8>(hello.nonce)
-      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0))
+      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.first_meeting ? kFirstMeeting : 0))
       .put<8>(hello.echo)
       .put<8>(hello.next_nonce)
       .put<8>(hello.incarnation)
@@ -44,7 +45,9 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   Reader reader(&packet[kChecksumBytes]);
   Hello hello;
   hello.nonce = reader.get<8>();
-  hello.encrypted = (reader.get<1>() & kEncrypted) != 0;
+  const auto flags = reader.get<1>();
+  hello.encrypted = (flags & kEncrypted) != 0;
+  hello.first_meeting = (flags & kFirstMeeting) != 0;
   hello.echo = reader.get<8>();
   hello.next_nonce = reader.get<8>();
   hello.incarnation = reader.get<8>();

@@ -24,6 +24,7 @@ struct Hello {
   Address to;
   std::uint16_t packet_bytes = 0;  ///< The largest that the sender can take.
   bool encrypted = false;
+  bool first_meeting = false;  ///< The sender has held no other session with the life that it is answering.
 
   bool holds_open() const { return next_nonce != 0; }
 };

@@ -43,9 +43,7 @@ class Failures final : public Checker {
         return op.access != nullptr && (op.access->refused || op.access->closed || op.access->target->died != kNever);
       default:
         // The end of a session was judged when it happened; these only report it late.
-        const Op& first = op.claim != nullptr ? *op.claim : op;
-        return op.peer != kAnyNode &&
-               (first.peer == kAnyNode ? op.session : first.session) != op.owner->of[op.peer].session;
+        return op.peer != kAnyNode && (op.claim != nullptr ? *op.claim : op).session != op.owner->of[op.peer].session;
     }
   }
 

@@ -27,7 +27,9 @@ class Fresh final : public Checker {
   void peer_changed(const Life& at, Node peer, const PeerEvent& event, Time now) override {
     if (event.reason == Errc::peer_unreachable) fence_lives(at, peer, now);
     const Life* known = at.of[peer].known;
-    if (event.kind == PeerEvent::Kind::failed && known != nullptr && known->died <= now) {
+    // A reset is the start of a new session with the same life, whose packets may be here already.
+    if (event.kind == PeerEvent::Kind::failed && event.reason != Errc::session_reset && known != nullptr &&
+        known->died <= now) {
       fence_lives(at, peer, known->died);
     }
   }
