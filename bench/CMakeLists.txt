@@ -14,10 +14,11 @@ if(openmpi_FOUND)
   target_link_libraries(night-mpi PRIVATE sennit_night PkgConfig::openmpi)
 endif()
 
-pkg_check_modules(libfabric QUIET IMPORTED_TARGET libfabric)
 if(libfabric_FOUND)
   add_executable(night-libfabric rivals/night_libfabric.cpp rivals/fabric_library.cpp rivals/pair_figures.cpp)
   target_link_libraries(night-libfabric PRIVATE sennit_night sennit_internal PkgConfig::libfabric)
+  add_executable(plugin-latency plugin/latency.cpp)
+  target_link_libraries(plugin-latency PRIVATE sennit_internal PkgConfig::libfabric)
 endif()
 
 # For bench/one-host.

@@ -45,3 +45,8 @@ if(NOT SENNIT_SANITIZE AND TARGET sennit_python)
   sennit_test_folder(python)
   sennit_test_folder(docs)
 endif()
+
+if(TARGET sennit-fi)
+  sennit_test_folder(plugin PkgConfig::libfabric)
+  add_dependencies(test_plugin sennit-fi)
+endif()

@@ -39,6 +39,8 @@ class SENNIT_API Fabric {
   /// Tries every provider, and says why those that will not be used were rejected.
   std::vector<ProviderInfo> providers() const;
   const Settings& settings() const;
+  /// Where endpoints bind unless their options say otherwise: the chosen interface's address, and `Settings::port`.
+  Address default_address() const;
 
  private:
   friend fabric::Access;

@@ -41,10 +41,19 @@ void require_private(const FileDescriptor& file, const std::string& path) {
   }
 }
 
+// mpirun draws a random key for each job. Without mpirun, Open MPI sets the same variable from the job's number, which
+// anyone can guess.
+const char* key_from_mpirun() {
+  if (secure_getenv("OMPI_COMM_WORLD_SIZE") == nullptr) return nullptr;
+  return secure_getenv("OMPI_MCA_orte_precondition_transports");
+}
+
 }  // namespace
 
 Secret job_key(const Settings& settings) {
-  return Secret::from_text(settings.key.empty() ? read_or_make_key_file(key_file_path()) : settings.key);
+  if (!settings.key.empty()) return Secret::from_text(settings.key);
+  if (const char* key = key_from_mpirun()) return Secret::from_text(key);
+  return Secret::from_text(read_or_make_key_file(key_file_path()));
 }
 
 std::filesystem::path key_file_path() {

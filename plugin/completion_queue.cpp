@@ -1,0 +1,227 @@
+#include "plugin/completion_queue.hpp"
+
+#include <algorithm>
+
+#include "plugin/address_vector.hpp"
+#include "plugin/entry.hpp"
+#include "plugin/provider.hpp"
+#include "plugin/waiting.hpp"
+
+namespace sennit::plugin {
+namespace {
+
+/// Set in `prov_errno`, beside the `Errc`, when `err_data` holds the failure's description.
+constexpr int kDescribed = 1 << 8;
+
+/// Room for one poll. It is left uninitialized, since most polls find nothing.
+class Batch {
+ public:
+  Batch() {}
+  std::span<Completion> room(std::size_t wanted = kSize) { return {completions_, std::min(wanted, kSize)}; }
+  std::span<const Completion> first(std::size_t count) const { return {completions_, count}; }
+
+ private:
+  static constexpr std::size_t kSize = 32;
+  union {
+    Completion completions_[kSize];
+  };
+};
+
+/// An inject claims nothing, so it need not report what its receiver chose to do. No other provider can report that,
+/// and clients written for them crash on an error entry without a context.
+bool is_receivers_affair(const Completion& completion) {
+  return (completion.label & label::kInjected) != 0 && completion.operation == Operation::send &&
+         (completion.status == Errc::truncated || completion.status == Errc::peer_closed);
+}
+
+/// An answer that the client asked for. It needs no description, and a probing loop should not pay for one.
+bool is_routine(const Completion& failure) {
+  return failure.status == Errc::no_message || failure.status == Errc::canceled;
+}
+
+template <class Entry>
+void deliver_one(const Completion& completion, Entry* entries, fi_addr_t* sources, std::size_t index) {
+  fill(entries[index], completion);
+  if (sources != nullptr) sources[index] = to_fi_addr(completion.peer);
+}
+
+}  // namespace
+
+template <class Entry>
+fi_ops_cq CompletionQueue::table = {
+    .size = sizeof(fi_ops_cq),
+    .read = Call<&CompletionQueue::read<Entry>>::from_c,
+    .readfrom = Call<&CompletionQueue::read_from<Entry>>::from_c,
+    .readerr = Call<&CompletionQueue::read_error>::from_c,
+    .sread = Call<&CompletionQueue::wait_and_read<Entry>>::from_c,
+    .sreadfrom = Call<&CompletionQueue::wait_and_read_from<Entry>>::from_c,
+    .signal = Call<&CompletionQueue::signal>::from_c,
+    .strerror = Call<&CompletionQueue::explain_error>::from_c,
+};
+
+fi_ops_cq* CompletionQueue::table_for(fi_cq_format format) {
+  switch (format) {
+    case FI_CQ_FORMAT_UNSPEC:
+    case FI_CQ_FORMAT_CONTEXT:
+      return &table<fi_cq_entry>;
+    case FI_CQ_FORMAT_MSG:
+      return &table<fi_cq_msg_entry>;
+    case FI_CQ_FORMAT_DATA:
+      return &table<fi_cq_data_entry>;
+    case FI_CQ_FORMAT_TAGGED:
+      return &table<fi_cq_tagged_entry>;
+  }
+  refuse(FI_EINVAL, "no such completion format");
+}
+
+CompletionQueue::CompletionQueue(Domain& domain, const fi_cq_attr& attributes, void* context)
+    : Object(context), domain_(domain), native_(domain.native()) {
+  ops = table_for(attributes.format);
+  check_wait_object(attributes.wait_obj);
+  require((attributes.flags & FI_PEER) == 0, FI_EBADFLAGS, "Sennit cannot serve as another provider's peer");
+}
+
+int CompletionQueue::control(int command, void* argument) { return describe_wait_object(native_, command, argument); }
+
+bool CompletionQueue::has_entries() {
+  if (holding_) {
+    domain_->native().progress();
+  } else {
+    hold_a_batch();
+  }
+  return holding_;
+}
+
+bool CompletionQueue::prepare_to_sleep() { return !holding_ && native_.prepare_to_sleep(); }
+
+void CompletionQueue::forget_canceled(std::uint32_t endpoint_label) {
+  while (hold_a_batch() > 0) continue;
+  const std::lock_guard lock(mutex_);
+  std::erase_if(held_, [&](const Completion& completion) {
+    return completion.status == Errc::canceled && label::same_endpoint(completion.label, endpoint_label);
+  });
+  holding_ = !held_.empty();
+}
+
+template <class Entry>
+ssize_t CompletionQueue::read(void* entries, std::size_t count) {
+  return read_from<Entry>(entries, count, nullptr);
+}
+
+template <class Entry>
+ssize_t CompletionQueue::read_from(void* entries, std::size_t count, fi_addr_t* sources) {
+  if (count == 0 && !has_entries()) return -FI_EAGAIN;  // Clients drive progress this way.
+  if (holding_.load(std::memory_order_relaxed))
+    return deliver_held<Entry>({static_cast<Entry*>(entries), count}, sources);
+  Batch batch;
+  return deliver(batch.first(native_.poll(batch.room(count))), static_cast<Entry*>(entries), sources);
+}
+
+template <class Entry>
+ssize_t CompletionQueue::wait_and_read(void* entries, std::size_t count, const void* threshold, int timeout_ms) {
+  return wait_and_read_from<Entry>(entries, count, nullptr, threshold, timeout_ms);
+}
+
+// The threshold is a hint, which libfabric lets a provider ignore.
+template <class Entry>
+ssize_t CompletionQueue::wait_and_read_from(void* entries, std::size_t count, fi_addr_t* sources,
+                                            const void* /*threshold*/, int timeout_ms) {
+  const Time start = timeout_ms > 0 ? std::chrono::steady_clock::now() : Time();
+  for (Duration left = to_timeout(timeout_ms);;) {
+    if (holding_ || count == 0) return read_from<Entry>(entries, count, sources);
+    Batch batch;
+    const std::size_t polled = native_.wait(batch.room(count), left);
+    const ssize_t result = deliver(batch.first(polled), static_cast<Entry*>(entries), sources);
+    if (result != -FI_EAGAIN || polled == 0) return result;
+    // We woke for something that the client is not told about.
+    if (timeout_ms > 0) left = std::max(start + to_timeout(timeout_ms) - std::chrono::steady_clock::now(), Duration());
+  }
+}
+
+template <class Entry>
+ssize_t CompletionQueue::deliver(std::span<const Completion> polled, Entry* entries, fi_addr_t* sources) {
+  std::size_t count = 0;
+  for (; count < polled.size() && polled[count].status.ok(); ++count)
+    deliver_one(polled[count], entries, sources, count);
+  if (count < polled.size()) [[unlikely]] {
+    hold(polled.subspan(count));
+    if (count == 0) return deliver_held<Entry>({entries, polled.size()}, sources);
+  }
+  return count > 0 ? static_cast<ssize_t>(count) : -FI_EAGAIN;
+}
+
+template <class Entry>
+ssize_t CompletionQueue::deliver_held(std::span<Entry> entries, fi_addr_t* sources) {
+  const std::lock_guard lock(mutex_);
+  if (held_.empty()) return -FI_EAGAIN;
+  if (!held_.front().status.ok()) return -FI_EAVAIL;
+  std::size_t count = 0;
+  for (; count < entries.size() && !held_.empty() && held_.front().status.ok(); ++count) {
+    deliver_one(held_.front(), entries.data(), sources, count);
+    drop_oldest_held();
+  }
+  return static_cast<ssize_t>(count);
+}
+
+void CompletionQueue::hold(std::span<const Completion> polled) {
+  const std::lock_guard lock(mutex_);
+  for (const Completion& completion : polled) {
+    if (!completion.status.ok() && !is_routine(completion)) log(FI_LOG_WARN, completion.describe());
+    if (!is_receivers_affair(completion)) held_.push_back(completion);
+  }
+  holding_ = !held_.empty();
+}
+
+std::size_t CompletionQueue::hold_a_batch() {
+  Batch batch;
+  const std::size_t count = native_.poll(batch.room());
+  if (count > 0) hold(batch.first(count));
+  return count;
+}
+
+void CompletionQueue::drop_oldest_held() {
+  held_.pop_front();
+  holding_.store(!held_.empty(), std::memory_order_relaxed);
+}
+
+ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flags*/) {
+  if (!holding_) hold_a_batch();  // A client that learns of failures from a counter comes here first.
+  const std::lock_guard lock(mutex_);
+  if (held_.empty() || held_.front().status.ok()) return -FI_EAGAIN;
+  const Completion& failure = held_.front();
+  fill(*entry, failure);
+  entry->olen = failure.status == Errc::truncated ? std::max(failure.message_size, failure.size) - failure.size : 0;
+  entry->err = to_fi_errno(failure.status.code());
+  entry->prov_errno = static_cast<int>(failure.status.code());
+  attach_description(*entry, failure);
+  drop_oldest_held();
+  return 1;
+}
+
+// Since API 1.5 the entry ends in `err_data_size`, by which a client may lend a buffer of its own.
+void CompletionQueue::attach_description(fi_cq_err_entry& entry, const Completion& failure) {
+  const bool has_size = domain_->api_version() >= FI_VERSION(1, 5);
+  // An entry that is reused still points at our buffer, with the size of the last text.
+  const bool lent = has_size && entry.err_data_size > 0 && entry.err_data && entry.err_data != error_text_.data();
+  std::size_t size = 0;
+  if (!lent) entry.err_data = error_text_.data();
+  if (!is_routine(failure)) {
+    size = copy_text(failure.describe(), entry.err_data, lent ? entry.err_data_size : error_text_.size());
+    entry.prov_errno |= kDescribed;
+  }
+  if (has_size) entry.err_data_size = size;
+}
+
+int CompletionQueue::signal() {
+  native_.interrupt();
+  return 0;
+}
+
+const char* CompletionQueue::explain_error(int code, const void* data, char* text, std::size_t room) {
+  const bool described = (code & kDescribed) != 0 && data != nullptr;
+  const char* const whole =
+      described ? static_cast<const char*>(data) : explain(static_cast<Errc>(code & ~kDescribed)).data();
+  return copy_text(whole, text, room) > 0 ? text : whole;
+}
+
+}  // namespace sennit::plugin

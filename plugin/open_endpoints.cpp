@@ -1,0 +1,58 @@
+#include "plugin/open_endpoints.hpp"
+
+#include <unistd.h>
+
+#include <cstdlib>
+#include <future>
+#include <thread>
+
+#include "plugin/endpoint.hpp"
+
+namespace sennit::plugin {
+namespace {
+
+/// Enough for many rounds of repair on a lossy network, and little enough for a program that exits on an error.
+constexpr Duration kExitLinger = std::chrono::seconds(2);
+
+}  // namespace
+
+OpenEndpoints& OpenEndpoints::of_process() {
+  static auto* const list = new OpenEndpoints;  // Never destroyed: clients close endpoints in exit handlers too.
+  return *list;
+}
+
+OpenEndpoints::OpenEndpoints() { std::atexit(at_exit); }
+
+void OpenEndpoints::add(Endpoint& endpoint) {
+  const std::lock_guard lock(mutex_);
+  entries_.push_back({&endpoint, getpid()});
+}
+
+void OpenEndpoints::remove(Endpoint& endpoint) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.endpoint == &endpoint; });
+}
+
+// A signal handler may have called `exit` while this thread held a domain's lock. So another thread does the work, and
+// we do not wait for it beyond its time.
+void OpenEndpoints::at_exit() {
+  try {
+    std::packaged_task<void()> work([] { of_process().finish_all(); });
+    const std::future<void> done = work.get_future();
+    std::thread(std::move(work)).detach();
+    done.wait_for(kExitLinger * 3 / 2);
+  } catch (...) {
+    refuse_for_exception();
+  }
+}
+
+void OpenEndpoints::finish_all() {
+  const std::lock_guard lock(mutex_);
+  const Time deadline = std::chrono::steady_clock::now() + kExitLinger;
+  for (const Entry& entry : entries_) {
+    const Duration left = deadline - std::chrono::steady_clock::now();
+    if (entry.opener == getpid()) entry.endpoint->finish(std::max(left, Duration::zero()));
+  }
+}
+
+}  // namespace sennit::plugin

@@ -1,0 +1,56 @@
+#include "plugin/provider.hpp"
+
+#include "plugin/fabric.hpp"
+#include "plugin/info.hpp"
+
+namespace sennit::plugin {
+namespace {
+
+int answer_getinfo(std::uint32_t version, const char* node, const char* service, std::uint64_t flags,
+                   const fi_info* hints, fi_info** info) {
+  try {
+    *info = make_info(version, node, service, flags, hints);
+    return 0;
+  } catch (...) {
+    refuse_for_exception();
+    return -FI_ENODATA;  // Any other answer would stop libfabric from asking the remaining providers.
+  }
+}
+
+int open_fabric(fi_fabric_attr* /*attributes*/, fid_fabric** opened, void* context) {
+  try {
+    *opened = new Fabric(context);
+    return 0;
+  } catch (...) {
+    return refuse_for_exception();
+  }
+}
+
+fi_provider provider = {
+    .version = FI_VERSION(SENNIT_MAJOR, SENNIT_MINOR),
+    .name = kName,
+    .getinfo = answer_getinfo,
+    .fabric = open_fabric,
+};
+
+}  // namespace
+
+void log(fi_log_level level, std::string_view text) {
+  FI_LOG(&provider, level, FI_LOG_CORE, "%.*s\n", static_cast<int>(text.size()), text.data());
+}
+
+bool report_wanted() {
+  int wanted = 0;
+  fi_param_get(&provider, "report", &wanted);
+  return wanted != 0;
+}
+
+}  // namespace sennit::plugin
+
+extern "C" SENNIT_API fi_provider* fi_prov_ini() {
+  using sennit::plugin::provider;
+  provider.fi_version = fi_version();  // Clients that ask for a newer API than a provider declares do not see it.
+  fi_param_define(&provider, "report", FI_PARAM_BOOL,
+                  "Print each endpoint's statistics to standard error when it closes (default: no)");
+  return &provider;
+}
