@@ -1,4 +1,5 @@
 add_subdirectory(limits)
+add_subdirectory(micro)
 
 add_executable(delay-line delay_line.cpp)
 target_link_libraries(delay-line PRIVATE Threads::Threads)

@@ -1,0 +1,5 @@
+find_package(benchmark QUIET)
+if(benchmark_FOUND)
+  add_executable(micro-messaging messaging.cpp)
+  target_link_libraries(micro-messaging PRIVATE sennit_internal benchmark::benchmark)
+endif()

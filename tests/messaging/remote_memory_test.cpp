@@ -1,0 +1,136 @@
+#include <numeric>
+
+#include "fixture.hpp"
+#include "messaging/records.hpp"
+
+namespace sennit::messaging::test {
+namespace {
+
+constexpr RegionKey kKey{0x5eed};
+constexpr RemoteAddress kStart{kKey, 0};
+
+class RemoteMemory : public Fixture {
+ protected:
+  Data memory = pattern(1 << 20, 1);
+};
+
+TEST_F(RemoteMemory, WritesAndReadsFollowAModelAcrossPiecesAndABase) {
+  const Bytes all(memory);
+  const std::vector<Bytes> pieces{all.first(1000), all.subspan(1000, 0), all.subspan(1000, 7), all.subspan(1007)};
+  ASSERT_OK(b().regions.open(kKey, pieces, {.base = 1ULL << 40, .write_counter = some_counter()}));
+  Data model = memory;
+  Random random(1);
+  for (int round = 0; round < 100; ++round) {
+    std::deque<Data> sources;
+    for (int i = 0; i < 4; ++i) {
+      const std::size_t offset = random.below(2000);
+      const Data& source = sources.emplace_back(pattern(random.below(1 << random.below(20)), random.next()));
+      std::ranges::copy(source, model.begin() + offset);
+      ASSERT_OK(a()->write(kB, kStart + (1ULL << 40) + offset, source, {.quiet = true}));
+    }
+    Data got(random.below(1 << random.below(20)));
+    const std::vector<Bytes> halves{Bytes(got).first(got.size() / 2), Bytes(got).subspan(got.size() / 2)};
+    ASSERT_OK(a()->read(kB, kStart + (1ULL << 40), halves, {.context = context(1)}));
+    ASSERT_OK(outcome(a(), 1).status);
+    ASSERT_TRUE(std::equal(got.begin(), got.end(), model.begin()));
+  }
+  EXPECT_EQ(memory, model);
+  EXPECT_EQ(std::tuple(b().remote_reads, b().remote_writes, b().region_writes), std::tuple(100U, 400U, 400U));
+}
+
+TEST_F(RemoteMemory, ImmediateDataFollowsTheLastByte) {
+  ASSERT_OK(b().regions.open(kKey, memory, {}));
+  const Data source = pattern(memory.size(), 2);
+  ASSERT_OK(a()->write(kB, kStart, source, {.data = 9}));
+  while (b().reports.empty()) world().step();
+  EXPECT_EQ(memory, source);
+  const Report& report = b().reports[0];
+  EXPECT_EQ(std::tuple(report.operation, report.data, report.size, report.from),
+            std::tuple(Operation::remote_write, 9U, source.size(), kA));
+}
+
+TEST_F(RemoteMemory, BadAccessesGetErrorsAndTouchNothing) {
+  ASSERT_OK(b().regions.open(kKey, Bytes(memory).first(4096), {.base = 64}));
+  ASSERT_OK(b().regions.open(RegionKey{2}, memory, {.rights = Rights::read}));
+  ASSERT_OK(b().regions.open(RegionKey{3}, memory, {.rights = Rights::write}));
+  EXPECT_EQ(b().regions.open(kKey, memory, {}), Errc::invalid_argument);
+  const Data before = memory;
+  Data local(2000);
+  const SendOptions options{.context = context(1)};
+  const Atomic add{.operand = local.data(), .result = local.data()};
+  const auto expect = [&](Status posted, Errc code) {
+    ASSERT_OK(posted);
+    EXPECT_EQ(texts_of(outcome(a(), 1).status), texts_of(code));
+  };
+  for (const auto& [address, code] : {std::pair{RemoteAddress{RegionKey{9}}, Errc::bad_key},
+                                      {kStart + 56, Errc::out_of_bounds},
+                                      {kStart + 4160, Errc::out_of_bounds},
+                                      {kStart + (~0ULL - 7), Errc::out_of_bounds}}) {
+    expect(a()->write(kB, address, local, options), code);
+    expect(a()->read(kB, address, local, options), code);
+    expect(a()->atomic(kB, address, add, options), code);
+  }
+  expect(a()->write(kB, {RegionKey{2}}, local, options), Errc::access_denied);
+  expect(a()->read(kB, {RegionKey{3}}, local, options), Errc::access_denied);
+  expect(a()->atomic(kB, {RegionKey{2}}, add, options), Errc::access_denied);
+  expect(a()->atomic(kB, {RegionKey{3}}, add, options), Errc::access_denied);
+  expect(a()->atomic(kB, kStart + 68, add, options), Errc::misaligned);
+  EXPECT_EQ(memory, before);
+  EXPECT_EQ(b().remote_reads + b().remote_writes, 0U);
+}
+
+TEST_F(RemoteMemory, ClosingARegionStopsAccessesMidwayEvenIfItsKeyIsReused) {
+  Data local(memory.size());
+  for (const bool write : {true, false}) {
+    ASSERT_OK(b().regions.open(kKey, memory, {}));
+    ASSERT_OK(write ? a()->write(kB, kStart, local, {.context = context(1)})
+                    : a()->read(kB, kStart, local, {.context = context(1)}));
+    world().pull(kA, kB, 1000);
+    while (world().deliver(kA, kB)) {
+    }
+    world().pull(kB, kA, 1000);
+    b().regions.close(kKey);
+    const Data before = memory;
+    ASSERT_OK(b().regions.open(kKey, memory, {}));
+    EXPECT_STATUS(outcome(a(), 1).status, bad_key, may_have_happened);
+    EXPECT_EQ(memory, before);
+    b().regions.close(kKey);
+  }
+}
+
+TEST_F(RemoteMemory, FetchAddsBeyondTheWindowApplyOnceAndInOrder) {
+  std::uint64_t counter = 0;
+  const std::uint64_t one = 1;
+  ASSERT_OK(b().regions.open(kKey, bytes_of(counter), {}));
+  std::vector<std::uint64_t> fetched(3 * kAccessWindow), expected(fetched.size());
+  for (std::uint64_t& result : fetched) ASSERT_OK(a()->atomic(kB, kStart, {.operand = &one, .result = &result}, {}));
+  while (world().pull(kA, kB, 0)) {
+  }
+  EXPECT_EQ(world().wire_records, kAccessWindow);
+  world().settle();
+  std::iota(expected.begin(), expected.end(), 0);
+  EXPECT_EQ(fetched, expected);
+}
+
+TEST_F(RemoteMemory, LongVectorsOfAtomicsSpanPieces) {
+  std::vector<std::uint16_t> target(Limits::atomic_bytes / 2), operand(target.size(), 7), compare(target.size(), 5);
+  std::iota(target.begin(), target.end(), 0);
+  auto expected = target;
+  const Bytes all = std::as_writable_bytes(std::span(target));
+  ASSERT_OK(b().regions.open(kKey, std::vector{all.first(6), all.subspan(6)}, {}));
+  std::vector results(40, operand);
+  for (auto& result : results) {
+    ASSERT_OK(a()->atomic(
+        kB, kStart,
+        {AtomicOp::compare_swap_ge, AtomicType::u16, target.size(), operand.data(), compare.data(), result.data()},
+        {}));
+  }
+  world().settle();
+  EXPECT_EQ(results.front(), expected);
+  std::fill_n(expected.begin(), 6, 7);
+  EXPECT_EQ(results.back(), expected);
+  EXPECT_EQ(target, expected);
+}
+
+}  // namespace
+}  // namespace sennit::messaging::test
