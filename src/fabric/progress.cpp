@@ -78,16 +78,12 @@ Progress::Pass Progress::pass(Time now, Goal goal) {
 }
 
 void Progress::leave(Time now, bool with_results) {
-  if (driver_ != nullptr) return;
-  if (with_results) {
-    takeover_.served(now, lanes_.holding_back(now));
-  } else {
-    takeover_.idled(now);
-  }
+  if (driver_ == nullptr) takeover_.served(now, with_results && lanes_.holding_back(now));
 }
 
 bool Progress::drive(Goal goal, Time& now, Time deadline) {
   for (;; now = lanes_.read_clock()) {
+    if (takeover_.attended()) takeover_.served(now);
     const auto [busy, satisfied] = pass(now, goal);
     if (satisfied || now >= deadline) return satisfied;
     if (!followers_.empty()) rouse_waiters();
@@ -100,8 +96,6 @@ bool Progress::drive(Goal goal, Time& now, Time deadline) {
       const bool taken = SpinPolicy::offer_core();
       lock_.lock();
       spin_.offered_core(lanes_.read_clock(), taken);
-    } else if (takeover_.attended()) {
-      takeover_.idled(now);
     }
     lock_.let_others_in();
   }
@@ -146,21 +140,37 @@ void Progress::rouse_waiters() {
 void Progress::run_helper() {
   const Watchlist timer_alone(takeover_.descriptor());
   Watchlist watched = timer_alone;
+  Time next_look = kNever;
   for (bool standing_in = false;;) {
-    const bool timer_fired = watched.sleep_until(kNever);
+    const bool timer_fired = watched.sleep_until(std::exchange(next_look, kNever));
     watched = timer_alone;
-    if (std::exchange(standing_in, false)) --watchers_;
-    if (!timer_fired && takeover_.attended()) continue;  // A caller is back, and need not be disturbed.
+    const bool was_standing_in = std::exchange(standing_in, false);
+    if (was_standing_in) --watchers_;
+    if (timer_fired) takeover_.acknowledge();
+    if (takeover_.attended()) {
+      const Time woke = now();
+      if (woke < takeover_.due()) {  // The caller is about, and need not be disturbed.
+        next_look = takeover_.next_look(woke);
+        continue;
+      }
+    } else if (!timer_fired && !was_standing_in) {
+      continue;  // The caller sleeps on the lanes itself, and sets the timer when it leaves.
+    }
     const std::scoped_lock locked(*this);
     standing_in = stand_in(watched);
     if (stopping_) return;
     if (standing_in) ++watchers_;
+    if (takeover_.attended()) next_look = takeover_.due();
   }
 }
 
 // Returns whether the helper is still in charge, and so must watch the lanes.
 bool Progress::stand_in(Watchlist& watched) {
-  if (takeover_.attended() && !takeover_.expired(lanes_.read_clock())) return false;
+  if (takeover_.attended()) {
+    const Time now = lanes_.read_clock();
+    if (now < takeover_.due()) return false;
+    takeover_.note_absence(now);
+  }
   takeover_.stand_in(kNever);
   while (driver_ == nullptr && !takeover_.attended() && !stopping_) {
     const Time now = lanes_.read_clock();

@@ -3,26 +3,54 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/clock.hpp"
 
 namespace sennit::fabric {
+namespace {
 
-TakeoverTimer::TakeoverTimer() : timer_(own_or_throw(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "make a timer")) {}
+constexpr Duration kAbsence = std::chrono::milliseconds(1);
+constexpr Duration kAbsenceWhileHolding = std::chrono::microseconds(250);
+// Looking often enough to keep the shorter bound costs CPU, so it is done only after a caller has broken it.
+constexpr Duration kWaryFor = std::chrono::milliseconds(5);
+
+}  // namespace
+
+TakeoverTimer::TakeoverTimer()
+    : timer_(own_or_throw(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "make a timer")) {}
 
 void TakeoverTimer::stand_in(Time when) {
-  attended_.store(false, std::memory_order_relaxed);
+  attended_ = false;
   set(when);
 }
 
-void TakeoverTimer::attend(Time now) {
-  attended_.store(true, std::memory_order_relaxed);
-  set(now + (now < hurried_until_ ? kAbsenceWhileHolding : kAbsence));
+void TakeoverTimer::attend() {
+  attended_ = true;
+  set(due());
+}
+
+void TakeoverTimer::acknowledge() {
+  std::uint64_t firings = 0;
+  std::ignore = read(timer_.get(), &firings, sizeof firings);
+}
+
+Time TakeoverTimer::due() const {
+  const Time held_at = held_at_.load(std::memory_order_relaxed);
+  return std::min(served_at_.load(std::memory_order_relaxed) + kAbsence,
+                  held_at == kNever ? kNever : held_at + kAbsenceWhileHolding);
+}
+
+Time TakeoverTimer::next_look(Time now) const {
+  return std::min(due(), now < wary_until_ ? now + kAbsenceWhileHolding : kNever);
+}
+
+void TakeoverTimer::note_absence(Time now) {
+  if (held_at_.load(std::memory_order_relaxed) != kNever) wary_until_ = now + kWaryFor;
 }
 
 void TakeoverTimer::set(Time when) {
-  if (when == expiry_) return;
-  expiry_ = when;
+  if (!std::exchange(armed_, when != kNever) && when == kNever) return;
   itimerspec setting{};  // All zero stops it.
   if (when != kNever) setting.it_value = to_timespec(std::max(when.time_since_epoch(), Duration(1)));
   timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);

@@ -1,6 +1,7 @@
-// Tells the helper thread when the application has left. It is a dead man's handle: a caller that makes progress keeps
-// pushing a kernel timer away, and the helper sleeps on that timer, so beside a busy caller it never runs at all.
-// Moving the timer costs microseconds, so it is moved only when it is about to fire. See journal/progress.md.
+// Tells the helper thread when the application has left. A caller only notes the time of each visit. The helper
+// sleeps until the last one that it knows of would be too long ago, and then looks again, without the lock. So beside a
+// busy caller it wakes about once a millisecond, and the caller makes no system call for it: moving a kernel timer
+// costs 13 µs in a virtual machine. See journal/takeover.md.
 #pragma once
 
 #include <atomic>
@@ -15,49 +16,45 @@ class TakeoverTimer {
  public:
   TakeoverTimer();
 
-  int descriptor() const { return timer_.get(); }
-  bool expired(Time now) const { return now >= expiry_; }
-  /// Whether a caller has been here since the last `stand_in`. The helper may ask without the lock.
-  bool attended() const { return attended_.load(std::memory_order_relaxed); }
+  // For callers, who hold the lock.
 
-  /// A caller has made progress, and has nothing urgent to do.
-  void idled(Time now) { push(now, kIdleMargin); }
-  /// A caller has made progress, and leaves with results.
-  void served(Time now, bool holding_back) {
-    if (holding_back) hurry(now);
-    push(now, kBusyMargin);
+  /// A caller has made progress. `holding_back`: it leaves something unsent.
+  void served(Time now, bool holding_back = false) {
+    served_at_.store(now, std::memory_order_relaxed);
+    held_at_.store(holding_back ? now : kNever, std::memory_order_relaxed);
+    if (!attended()) attend();
   }
   /// A caller has posted. That takes nothing in, so however long it goes on, it does not keep the helper away.
   void posted(Time now, bool holding_back) {
-    if (holding_back) hurry(now);
-    if (!attended()) attend(now);
+    if (!attended()) return served(now, holding_back);
+    if (holding_back) held_at_.store(now, std::memory_order_relaxed);
   }
-
   /// Nobody relies on a caller's return any more: the timer is to fire at `when`.
   void stand_in(Time when);
 
- private:
-  static constexpr Duration kAbsence = std::chrono::milliseconds(1);
-  static constexpr Duration kAbsenceWhileHolding = std::chrono::microseconds(250);
-  // The larger margin moves the timer while there is time to spare, and so seldom between a request and its reply.
-  static constexpr Duration kIdleMargin = std::chrono::microseconds(70);
-  static constexpr Duration kBusyMargin = std::chrono::microseconds(30);
+  // For the helper, which need not.
 
-  void push(Time now, Duration margin) {
-    if (!attended() || now + margin > expiry_) attend(now);
-  }
-  // It lasts a while, or a caller who holds back at every other call would move the timer at each.
-  void hurry(Time now) {
-    hurried_until_ = now + kAbsence;
-    if (expiry_ > now + 2 * kAbsenceWhileHolding) attend(now);
-  }
-  void attend(Time now);
+  int descriptor() const { return timer_.get(); }
+  void acknowledge();
+  /// Whether a caller has been here since the last `stand_in`.
+  bool attended() const { return attended_.load(); }
+  /// When the caller will have been away for too long, unless it comes back.
+  Time due() const;
+  /// When to look at `due` again.
+  Time next_look(Time now) const;
+  /// The helper is taking over from a caller that stayed away.
+  void note_absence(Time now);
+
+ private:
+  void attend();
   void set(Time when);
 
   FileDescriptor timer_;
-  Time expiry_ = kNever;
-  Time hurried_until_{};
+  bool armed_ = false;
   std::atomic<bool> attended_ = false;
+  std::atomic<Time> served_at_{};
+  std::atomic<Time> held_at_ = kNever;
+  Time wary_until_{};  ///< The helper's own.
 };
 
 }  // namespace sennit::fabric
