@@ -237,7 +237,8 @@ class FaultRun {
     for (const Op& op : ledger_.ops) {
       marks_.operations_failed += op.done() && op.status.code() >= Errc::peer_unreachable;
       // The time stamps wrapped while this was under way.
-      const auto lap = [](Time time) { return time.time_since_epoch().count() / kWrap; };
+      const Clock& clock = plan_.processes[op.owner->node].socket.clock;
+      const auto lap = [&](Time time) { return clock.read(time).time_since_epoch().count() / kWrap; };
       marks_.clock_wraps |= op.succeeded() && lap(op.posted) != lap(op.ended);
     }
     return marks_;

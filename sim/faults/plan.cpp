@@ -160,6 +160,10 @@ Plan Plan::draw(std::uint64_t seed) {
     plan.processes.push_back(draw_process(random, random.chance(0.1) ? 1200 : packet_bytes));
     plan.processes.back().library.settings.encrypt = encrypt;
     plan.processes.back().library.first_offset = first_offset;
+    plan.processes.back().socket.clock = {
+        .since = plan.start,
+        .offset = pick(random, {Duration{}, Duration(kWrap), any_magnitude(random, Duration(kWrap))}),
+        .drift = (2 * random.fraction() - 1) * Clock::kMostDrift};
   }
   plan.faults = draw_faults(random, plan.start, plan.topology.nodes());
   plan.flurries = draw_flurries(random, plan);

@@ -23,6 +23,9 @@ ProcessOptions process_options(const ScenarioOptions& scenario) {
     settings.send_queue = settings.receive_queue = settings.early_messages = 1 << 24;
     settings.eager_bytes = 1 << 30;
     settings.early_bytes = settings.reorder_bytes = 1ULL << 40;
+    // The window of libfabric's reliable datagram layer.
+    options.library.fixed_policy = {.window_bytes = 128 * ProviderLimits{}.packet_bytes,
+                                    .timeout = scenario.naive_timeout};
   }
   return options;
 }
@@ -73,8 +76,11 @@ void Member::peer_changed(PeerEvent&, PeerIndex) { ++cluster_.failures_; }
 Cluster::Cluster(const ScenarioOptions& options, Node nodes)
     : Shards(with_room_for(options.topology, nodes), options.seed) {
   set_climate({.loss = options.loss});
-  const ProcessOptions process = process_options(options);
+  ProcessOptions process = process_options(options);
   for (Node node = 0; node < nodes; ++node) {
+    Random host(options.seed + topology().host_of(node));
+    process.socket.clock = {now(), host.between({}, std::chrono::hours(1000)),
+                            (2 * host.fraction() - 1) * Clock::kMostDrift};
     members_.push_back(std::make_unique<Member>(*this, world_of(node), node, process));
   }
 }

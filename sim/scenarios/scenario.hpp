@@ -18,6 +18,7 @@ struct ScenarioOptions {
   std::size_t socket_bytes = 2 << 20;
   /// Fixed windows, lock-step timers and unbounded buffering: the policy that the scenario is meant to break.
   bool naive = false;
+  Duration naive_timeout = std::chrono::milliseconds(200);  ///< As in stock TCP.
   std::uint64_t seed = 1;
 };
 

@@ -38,6 +38,7 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       node_(node),
       program_(program),
       wake_delay_(options.wake_delay),
+      clock_(options.socket.clock),
       messenger_(options.library.settings, statistics_, regions_, *this),
       socket_(open_socket(world, node, options)),
       transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
@@ -49,7 +50,7 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
 Process::~Process() { world_.scheduler.cancel(*this); }
 
 void Process::posted() {
-  if (messenger_.take_transmit_due()) transport_->transmit(world_.now(), Moment::posting);
+  if (messenger_.take_transmit_due()) transport_->transmit(clock_.read(world_.now()), Moment::posting);
 }
 
 void Process::open_region(RegionKey key, Bytes memory, const RegionOptions& options) {
@@ -81,18 +82,19 @@ void Process::close(Duration linger) {
 
 void Process::fire() {
   const Time now = world_.now();
+  const Time local = clock_.read(now);
   ++turns_;
-  bool busy = transport_->receive(now);
-  if (has_news_) busy |= transport_->transmit(now, Moment::returning);
+  bool busy = transport_->receive(local);
+  if (has_news_) busy |= transport_->transmit(local, Moment::returning);
   has_news_ = false;
   const Time program_due = program_.run(now);
   continue_closing(now);
   if (stage_ == Stage::closed) return;
-  busy |= transport_->transmit(now, Moment::waiting);
+  busy |= transport_->transmit(local, Moment::waiting);
   busy = busy || has_news_ || (stage_ == Stage::settling && messenger_.settled()) ||
          (stage_ == Stage::lingering && transport_->lingering_peers() == 0) || !transport_->prepare_to_sleep();
 
-  const Time due = busy ? now : transport_->next_deadline();
+  const Time due = busy ? now : clock_.when(transport_->next_deadline());
   free_at_ = std::max(free_at_, now + charge_turn(now, due <= now));
   wake(std::min({due, program_due, linger_ends_}));
 }

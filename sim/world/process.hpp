@@ -75,6 +75,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   Node node_;
   Program& program_;
   Duration wake_delay_;
+  Clock clock_;
   Statistics statistics_;
   PeerTable peers_;
   messaging::RegionTable regions_;

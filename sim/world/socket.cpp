@@ -79,7 +79,7 @@ Arrival Socket::next_arrival() {
   return {.from = world_.topology().address_of(first.from),
           .bytes = first.bytes,
           .packet_bytes = packet_bytes,
-          .at = options_.stamps ? std::optional(first.arrived) : std::nullopt};
+          .at = options_.stamps ? std::optional(options_.clock.read(first.arrived)) : std::nullopt};
 }
 
 Packet& Socket::take() {

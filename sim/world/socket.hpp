@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sennit/datagram_provider.hpp"
+#include "world/clock.hpp"
 #include "world/world.hpp"
 
 namespace sennit::sim {
@@ -13,7 +14,8 @@ struct SocketOptions {
   ProviderLimits limits{.burst_packets = 44, .burst_pieces = 256, .receive_bytes = 2 << 20};
   std::size_t send_bytes = 1 << 20;  ///< `send` accepts nothing while the adapter has this much queued.
   bool merges = true;                ///< Hands up a run of packets from one source as one arrival.
-  bool stamps = true;                ///< Says when packets arrived.
+  bool stamps = true;                ///< Says when packets arrived,
+  Clock clock;                       ///< by this clock, which is also the library's.
 };
 
 class Socket : public DatagramProvider, private Listener {

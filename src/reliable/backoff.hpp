@@ -21,6 +21,7 @@ class Backoff {
     const Duration wait = std::min(first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2, kLongest);
     deadline_ = now + random.between(wait, wait + wait / 2);
   }
+  void start_exactly(Time deadline) { deadline_ = deadline; }
   void stop() { deadline_ = kNever; }
   void answered() { level_ = 0; }
 

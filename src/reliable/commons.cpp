@@ -29,6 +29,8 @@ Commons::Commons(DatagramProvider& provider, TransportClient& client, PeerTable&
       liveness(options.settings.peer_timeout, weather.random.next()),
       congestion(outbox.limits().packet_bytes, most_in_flight(outbox.limits())),
       grants(congestion, payload_in(outbox.limits().packet_bytes)),
-      pages(options.settings.reorder_bytes) {}
+      pages(options.settings.reorder_bytes) {
+  weather.fixed_policy = options.fixed_policy;
+}
 
 }  // namespace sennit::reliable

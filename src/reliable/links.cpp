@@ -30,7 +30,7 @@ Link& Links::of(PeerIndex peer, Time now) {
 
 void Links::rewind(Link& link, Time now) {
   link.packet_bytes = link.session->packet_bytes;
-  link.out = Outflow(link.session->sent, commons_.weather.typical_round_trip, now);
+  link.out = Outflow(link.session->sent, commons_.weather, now);
   link.in = Inflow(link.peer, link.session->received);
 }
 

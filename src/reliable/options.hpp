@@ -1,11 +1,19 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/secret.hpp"
 #include "sennit/settings.hpp"
 
 namespace sennit::reliable {
+
+/// The textbook policy, in place of grants and measured timers: every peer may have a whole window in flight, and all
+/// of it is sent again after a fixed time. No setting selects it. The simulator does, to show what it leads to.
+struct FixedPolicy {
+  std::uint64_t window_bytes = 0;
+  Duration timeout{};
+};
 
 struct Options {
   Settings settings;
@@ -14,6 +22,7 @@ struct Options {
   Secret life;
   /// Where each session's stream starts counting. The simulator starts near the end, to see the wrap.
   std::uint64_t first_offset = 0;
+  std::optional<FixedPolicy> fixed_policy{};
 };
 
 }  // namespace sennit::reliable

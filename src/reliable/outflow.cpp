@@ -4,14 +4,14 @@
 
 namespace sennit::reliable {
 
-Outflow::Outflow(wire::Offset start, const RoundTrip& guess, Time now)
+Outflow::Outflow(wire::Offset start, const Weather& weather, Time now)
     : stream(start),
       sent_(start),
-      limit_(start),
+      limit_(start + (weather.fixed_policy ? weather.fixed_policy->window_bytes : 0)),
       told_demand_(start),
       stamp_(wire::stamp_of(now)),
       progressed_at_(now),
-      round_trip_(guess.as_guess()) {}
+      round_trip_(weather.typical_round_trip.as_guess()) {}
 
 std::uint64_t Outflow::credit(std::uint64_t backlog, std::size_t packet_payload) const {
   const std::uint64_t granted = limit_ >= stream.end() + kCrumbBytes ? limit_ - stream.end() : 0;
@@ -67,7 +67,9 @@ void Outflow::await_answer(bool prompt, Time gone, Weather& weather) {
 }
 
 void Outflow::restart_timer(Time now, Weather& weather) {
-  if (!recovery.empty() || request_stamp_ != 0) {
+  if (weather.fixed_policy && !recovery.empty()) {
+    probe_.start_exactly(now + weather.fixed_policy->timeout);
+  } else if (!recovery.empty() || request_stamp_ != 0) {
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
     const Duration weariness = futile_repairs_ > 2 ? stuck_for(now) / 8 : Duration::zero();
     const bool wary = prompt_ && (weather.lossy() || echoed_ == 0);
@@ -85,7 +87,7 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
   const wire::Offset highest = control.ranges.empty() ? control.received : control.ranges.back().end;
   if (highest > sent_) return false;
   if (newest) {
-    limit_ = control.limit;
+    limit_ = weather.fixed_policy ? control.received + weather.fixed_policy->window_bytes : control.limit;
     reordering_ = control.reordering;
   }
   const bool answers = control.echo && *control.echo > echoed_ && *control.echo <= stamp_;
@@ -128,6 +130,7 @@ void Outflow::run_timers(Time now, std::size_t packet_payload, Weather& weather)
   if (!probe_.expire(now, echoed_ == 0 ? Backoff::Pace::doubling : Backoff::Pace::gentle)) return;
   must_probe_ = true;
   ++weather.statistics.probes;
+  if (weather.fixed_policy) recovery.presume_tail_lost(kMaxRecordPayload, now);
   // Where packets are being lost, a small tail is its own probe, which saves a round trip.
   if (weather.lossy()) recovery.presume_tail_lost(packet_payload, now);
 }

@@ -11,7 +11,7 @@ namespace sennit::reliable {
 class Outflow {
  public:
   Outflow() = default;
-  Outflow(wire::Offset start, const RoundTrip& guess, Time now);
+  Outflow(wire::Offset start, const Weather& weather, Time now);
 
   SendStream stream;
   LossRecovery recovery;

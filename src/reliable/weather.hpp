@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/random.hpp"
+#include "reliable/options.hpp"
 #include "reliable/round_trip.hpp"
 #include "sennit/statistics.hpp"
 #include "wire/session_packet.hpp"
@@ -26,6 +27,7 @@ class Weather {
   Statistics& statistics;
   Random random;
   RoundTrip typical_round_trip;
+  std::optional<FixedPolicy> fixed_policy;
 
  private:
   static constexpr std::uint64_t kPacketsUntilCalm = 32768;  // journal/tail-loss.md

@@ -67,6 +67,11 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
   add_size(command, "--socket", options.socket_bytes, "Each receive buffer");
   command.add_option("--loss", arguments->loss_percent, "Percent of packets lost")->check(CLI::Range(0.0, 99.0));
   command.add_flag("--naive", options.naive, "Fixed windows, lock-step timers and unbounded buffering");
+  command
+      .add_option_function<unsigned>(
+          "--naive-timeout-ms", [&options](unsigned ms) { options.naive_timeout = std::chrono::milliseconds(ms); },
+          "Its one timer; 200 by default")
+      ->check(CLI::PositiveNumber);
   command.add_option("--network-seed", options.seed, "Decides losses and jitter");
   command.add_flag("--json", arguments->json, "Print JSON");
   command.callback([arguments, scenario] {
