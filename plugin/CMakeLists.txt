@@ -6,4 +6,4 @@ target_compile_definitions(sennit-fi PRIVATE SENNIT_MAJOR=${PROJECT_VERSION_MAJO
 target_link_libraries(sennit-fi PRIVATE $<LINK_ONLY:sennit_internal> fmt::fmt PkgConfig::libfabric)
 # nodelete: libfabric unloads its providers at exit, while the helper thread of a domain left open may still run.
 target_link_options(sennit-fi PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
-                    LINKER:-z,nodelete LINKER:--no-undefined LINKER:--as-needed)
+                    LINKER:-z,nodelete LINKER:--as-needed)

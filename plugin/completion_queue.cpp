@@ -127,15 +127,21 @@ template <class Entry>
 ssize_t CompletionQueue::wait_and_read_from(void* entries, std::size_t count, fi_addr_t* sources,
                                             const void* /*threshold*/, int timeout_ms) {
   const Time start = timeout_ms > 0 ? std::chrono::steady_clock::now() : Time();
-  for (Duration left = to_timeout(timeout_ms);;) {
-    if (holding_ || count == 0) return read_from<Entry>(entries, count, sources);
+  const std::uint64_t heeded = heeded_signals_;
+  // The library's wait also ends for entries that another thread holds back, and for some that nobody is told about.
+  for (Duration left = to_timeout(timeout_ms); count > 0 && left > Duration::zero();) {
+    if (signals_ != heeded) {
+      heeded_signals_ = signals_.load();
+      break;
+    }
     Batch batch;
-    const std::size_t polled = native_.wait(batch.room(count), left);
-    const ssize_t result = deliver(batch.first(polled), static_cast<Entry*>(entries), sources);
-    if (result != -FI_EAGAIN || polled == 0) return result;
-    // We woke for something that the client is not told about.
-    if (timeout_ms > 0) left = std::max(start + to_timeout(timeout_ms) - std::chrono::steady_clock::now(), Duration());
+    auto* const out = static_cast<Entry*>(entries);
+    const ssize_t result = holding_ ? deliver_held<Entry>({out, count}, sources)
+                                    : deliver(batch.first(native_.wait(batch.room(count), left)), out, sources);
+    if (result != -FI_EAGAIN) return result;
+    if (timeout_ms > 0) left = start + to_timeout(timeout_ms) - std::chrono::steady_clock::now();
   }
+  return read_from<Entry>(entries, count, sources);
 }
 
 template <class Entry>
@@ -170,6 +176,7 @@ void CompletionQueue::hold(std::span<const Completion> polled) {
     if (!is_receivers_affair(completion)) held_.push_back(completion);
   }
   holding_ = !held_.empty();
+  native_.interrupt();  // A reader that sleeps in the library cannot see these.
 }
 
 std::size_t CompletionQueue::hold_a_batch() {
@@ -213,6 +220,7 @@ void CompletionQueue::attach_description(fi_cq_err_entry& entry, const Completio
 }
 
 int CompletionQueue::signal() {
+  ++signals_;
   native_.interrupt();
   return 0;
 }

@@ -58,6 +58,8 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   Use<Domain> domain_;
   sennit::CompletionQueue native_;
   std::atomic<bool> holding_ = false;  ///< Whether `held_` has anything, for reading without the lock.
+  std::atomic<std::uint64_t> signals_ = 0;
+  std::atomic<std::uint64_t> heeded_signals_ = 0;  ///< `signals_`, as of the last wait that one of them ended.
   std::mutex mutex_;
   std::deque<Completion> held_;
   std::array<char, kErrorTextBytes> error_text_{};

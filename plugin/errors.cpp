@@ -41,6 +41,11 @@ int refuse_for_exception() noexcept {
   }
 }
 
+int refuse_for(Errc code) {
+  log(FI_LOG_WARN, explain(code));
+  return -to_fi_errno(code);
+}
+
 int refuse_as_missing(const char* what) {
   log(FI_LOG_WARN, std::string("Sennit does not offer ") + what);
   return -FI_ENOSYS;

@@ -36,6 +36,9 @@ inline void require(bool condition, int code, const char* reason) {
 /// Call while handling an exception: logs its reason and returns its code, negative.
 int refuse_for_exception() noexcept;
 
+/// Logs why the library refused a call, and returns the code for that, negative.
+[[gnu::cold]] int refuse_for(Errc code);
+
 /// Logs that `what` is not offered, and returns -FI_ENOSYS.
 int refuse_as_missing(const char* what);
 
@@ -47,8 +50,7 @@ inline ssize_t posted(Status status) {
   if (status.ok()) [[likely]] {
     return 0;
   }
-  if (status != Errc::try_again) status.check();
-  return -FI_EAGAIN;
+  return status == Errc::try_again ? -FI_EAGAIN : refuse_for(status.code());
 }
 
 /// Copies as much of the text as fits, always with its terminator. Returns how many bytes that took.

@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <cstdlib>
 #include <future>
 #include <thread>
 
@@ -17,25 +16,25 @@ constexpr Duration kExitLinger = std::chrono::seconds(2);
 }  // namespace
 
 OpenEndpoints& OpenEndpoints::of_process() {
-  static auto* const list = new OpenEndpoints;  // Never destroyed: clients close endpoints in exit handlers too.
+  static auto* const list = new OpenEndpoints;  // Never destroyed: it is needed after the destructors have run.
   return *list;
 }
-
-OpenEndpoints::OpenEndpoints() { std::atexit(at_exit); }
 
 void OpenEndpoints::add(Endpoint& endpoint) {
   const std::lock_guard lock(mutex_);
   entries_.push_back({&endpoint, getpid()});
+  ++count_;
 }
 
 void OpenEndpoints::remove(Endpoint& endpoint) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(entries_, [&](const Entry& entry) { return entry.endpoint == &endpoint; });
+  count_ -= std::erase_if(entries_, [&](const Entry& entry) { return entry.endpoint == &endpoint; });
 }
 
 // A signal handler may have called `exit` while this thread held a domain's lock. So another thread does the work, and
 // we do not wait for it beyond its time.
 void OpenEndpoints::at_exit() {
+  if (of_process().count_ == 0) return;
   try {
     std::packaged_task<void()> work([] { of_process().finish_all(); });
     const std::future<void> done = work.get_future();

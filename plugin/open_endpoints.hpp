@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <mutex>
 #include <vector>
 
@@ -17,6 +18,8 @@ class OpenEndpoints {
 
   void add(Endpoint& endpoint);
   void remove(Endpoint& endpoint);
+  /// For libfabric to call as it shuts down, which is after the client's own exit handlers: those may still send.
+  static void at_exit();
 
  private:
   struct Entry {
@@ -24,12 +27,11 @@ class OpenEndpoints {
     pid_t opener;  ///< A forked child inherits the list, and must leave its parent's sessions alone.
   };
 
-  OpenEndpoints();
-  static void at_exit();
   void finish_all();
 
   std::mutex mutex_;
   std::vector<Entry> entries_;
+  std::atomic<std::size_t> count_ = 0;  ///< Of `entries_`, for reading without the lock.
 };
 
 }  // namespace sennit::plugin

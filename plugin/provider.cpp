@@ -2,6 +2,7 @@
 
 #include "plugin/fabric.hpp"
 #include "plugin/info.hpp"
+#include "plugin/open_endpoints.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -31,6 +32,7 @@ fi_provider provider = {
     .name = kName,
     .getinfo = answer_getinfo,
     .fabric = open_fabric,
+    .cleanup = OpenEndpoints::at_exit,
 };
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include <array>
 
-#include "plugin/client.hpp"
+#include "plugin/api/client.hpp"
 
 namespace sennit::test {
 namespace {

@@ -5,7 +5,7 @@
 #include <array>
 #include <chrono>
 
-#include "plugin/client.hpp"
+#include "plugin/api/client.hpp"
 #include "support/process.hpp"
 
 namespace sennit::test {
@@ -124,6 +124,21 @@ TEST_P(Lives, APeerThatExitsWithoutClosingStillDeliversAndAcknowledges) {
   must(fi_send(client.ep(), &name, sizeof(name), nullptr, client.insert(other.name()), nullptr));
   for (int i = 0; i < kReplies + 1; ++i) client.next();
   EXPECT_THAT(got, testing::Each('x'));
+}
+
+TEST_P(Lives, AnExitHandlerCanStillCommunicate) {
+  Process other([](const Channel& parent) {
+    static const Client* leaving = nullptr;
+    std::atexit([] { greet(*leaving, 0); });
+    leaving = new Client;
+    leaving->insert(parent.get<sockaddr_in>());
+    std::exit(0);
+  });
+  const Client client;
+  must(fi_recv(client.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+  other.channel().put(client.name());
+  client.next();
+  other.join();
 }
 
 }  // namespace

@@ -1,13 +1,9 @@
 #include <arpa/inet.h>
-#include <gmock/gmock.h>
 
-#include "plugin/client.hpp"
-#include "support/shell.hpp"
+#include "plugin/api/client.hpp"
 
 namespace sennit::test {
 namespace {
-
-using testing::HasSubstr;
 
 int answer_to(const std::function<void(fi_info&)>& ask) {
   const Owned<fi_info> hints = sennit_hints();
@@ -45,24 +41,6 @@ TEST(Info, NamesTheSourceInEitherIpVersion) {
     EXPECT_EQ(info->addr_format, format);
     EXPECT_EQ(static_cast<sockaddr_in*>(info->src_addr)->sin_port, htons(77));
   }
-}
-
-TEST(Info, AMistypedSettingIsExplained) {
-  sennit_hints();
-  const ShellResult result = shell("SENNIT_PROVIDRS=udp fi_info");
-  EXPECT_NE(result.status, 0);
-  EXPECT_THAT(result.output, HasSubstr("SENNIT_PROVIDERS"));
-}
-
-TEST(Info, ARefusalIsLogged) {
-  sennit_hints();
-  EXPECT_THAT(shell("FI_LOG_LEVEL=info fi_info -c FI_TRIGGER").output, HasSubstr("FI_TRIGGER, which Sennit does not"));
-}
-
-TEST(Info, OnlyTheEntryPointIsExported) {
-  const ShellResult result =
-      shell("nm -D --defined-only --format=just-symbols " SENNIT_BUILD_DIR "/lib/libsennit-fi.so");
-  EXPECT_EQ(result.output, "fi_prov_ini\n");
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include <array>
 #include <thread>
 
-#include "plugin/client.hpp"
+#include "plugin/api/client.hpp"
 
 namespace sennit::test {
 namespace {
@@ -170,6 +170,24 @@ TEST(CompletionQueue, ASignalEndsAnEndlessRead) {
   const Client client;
   const std::jthread reader([&] { EXPECT_TRUE(client.stays_quiet(-1)); });
   must(fi_cq_signal(client.queue.get()));
+}
+
+TEST(CompletionQueue, ASleeperGetsWhatAnotherThreadOnlyLookedAt) {
+  constexpr int kCount = 300;
+  const Client client;
+  std::atomic<int> read = 0;
+  const std::jthread reader([&] {
+    for (; read < kCount; ++read) client.next();
+  });
+  const fi_addr_t self = client.insert(client.name());
+  for (int i = 0; i < kCount; ++i) {
+    must(fi_recv(client.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+    must(fi_inject(client.ep(), nullptr, 0, self));
+    while (read <= i) {
+      fi_cq_read(client.queue.get(), nullptr, 0);
+      std::this_thread::yield();
+    }
+  }
 }
 
 TEST(PollSet, NamesWhatHasNews) {

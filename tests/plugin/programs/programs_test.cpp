@@ -106,6 +106,11 @@ TEST_P(Programs, NetpipeChecksIntegrity) {
   expect_carried(result, 2, 4 << 20);
 }
 
+TEST_P(Programs, RanksThatShareNoHomeShareTheJobsKey) {
+  expect_carried(run("mpi 2 sh -c 'export HOME=$(mktemp -dp .); exec NPopenmpi -i -n 4 -p 0 -l 500000 -u 600000'"), 2,
+                 1 << 20);
+}
+
 TEST_P(Programs, HpccReportsSuccess) {
   const ShellResult result = run(R"(
     sed 's/^1000 /200 /; s/^80 /20 /' /usr/share/doc/hpcc/examples/_hpccinf.txt >hpccinf.txt
@@ -117,15 +122,15 @@ TEST_P(Programs, HpccReportsSuccess) {
 }
 
 TEST_P(Programs, Mpi4pyRunsCollectivesAndMatchedProbes) {
-  const ShellResult result = run(R"(mpi 4 /usr/bin/python3 -m mpi4py "$source/tests/plugin/clients/collectives.py")");
+  const ShellResult result = run(R"(mpi 4 /usr/bin/python3 -m mpi4py "$source/tests/plugin/programs/collectives.py")");
   EXPECT_THAT(result.output, HasSubstr("passed"));
   expect_carried(result, 4, 400'000);
 }
 
 // Only the one-sided operations move as many bytes as are looked for here.
 TEST_P(Programs, MpiPutsGetsAndFetches) {
-  const ShellResult result =
-      run(fmt::format(R"(mpi 4 {} /usr/bin/python3 -m mpi4py "$source/tests/plugin/clients/one_sided.py")", kOneSided));
+  const ShellResult result = run(
+      fmt::format(R"(mpi 4 {} /usr/bin/python3 -m mpi4py "$source/tests/plugin/programs/one_sided.py")", kOneSided));
   EXPECT_THAT(result.output, HasSubstr("passed"));
   expect_carried(result, 4, 1'600'000);
 }

@@ -2,7 +2,7 @@
 #include <numeric>
 #include <thread>
 
-#include "plugin/client.hpp"
+#include "plugin/api/client.hpp"
 
 namespace sennit::test {
 namespace {
