@@ -1,6 +1,7 @@
 #include "providers/udp/arrival_reader.hpp"
 
 #include <netinet/udp.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 
@@ -25,8 +26,8 @@ std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
 }
 
 std::size_t ArrivalReader::fill(std::size_t slots) {
-  if (slots != 1) return std::max(::recvmmsg(descriptor_, messages_.data(), slots, 0, nullptr), 0);
-  const ssize_t size = ::recvmsg(descriptor_, &messages_[0].msg_hdr, 0);
+  if (slots != 1) return std::max<long>(::syscall(SYS_recvmmsg, descriptor_, messages_.data(), slots, 0, nullptr), 0);
+  const ssize_t size = ::syscall(SYS_recvmsg, descriptor_, &messages_[0].msg_hdr, 0);
   messages_[0].msg_len = size;
   return size < 0 ? 0 : 1;
 }

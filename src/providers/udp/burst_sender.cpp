@@ -1,6 +1,7 @@
 #include "providers/udp/burst_sender.hpp"
 
 #include <netinet/udp.h>
+#include <sys/syscall.h>
 
 #include <cerrno>
 
@@ -20,9 +21,9 @@ bool may_be_refused_offload(int error) {
 /// As `sendmmsg` for one message, by the cheapest call that will do.
 int send_one(int descriptor, const msghdr& message) {
   const bool plain = message.msg_iovlen == 1 && message.msg_control == nullptr;
-  const ssize_t sent = plain ? ::sendto(descriptor, message.msg_iov->iov_base, message.msg_iov->iov_len, 0,
-                                        static_cast<const sockaddr*>(message.msg_name), message.msg_namelen)
-                             : ::sendmsg(descriptor, &message, 0);
+  const ssize_t sent = plain ? ::syscall(SYS_sendto, descriptor, message.msg_iov->iov_base, message.msg_iov->iov_len, 0,
+                                         message.msg_name, message.msg_namelen)
+                             : ::syscall(SYS_sendmsg, descriptor, &message, 0);
   return sent < 0 ? -1 : 1;
 }
 
@@ -110,7 +111,7 @@ void BurstSender::ask_to_segment(msghdr& message, std::size_t packet_bytes) {
 
 int BurstSender::flush() {
   const int sent = messages_.size() == 1 ? send_one(descriptor_, messages_.front().msg_hdr)
-                                         : ::sendmmsg(descriptor_, messages_.data(), messages_.size(), 0);
+                                         : ::syscall(SYS_sendmmsg, descriptor_, messages_.data(), messages_.size(), 0);
   messages_.clear();
   envelopes_.clear();
   pieces_.clear();

@@ -14,7 +14,8 @@ inline constexpr std::size_t kLargestArrival = 64 << 10;
 /// What IP and UDP take of the MTU.
 inline std::size_t header_bytes(const Address& address) { return address.is_ipv4() ? 28 : 48; }
 
-/// A bound kernel UDP socket that never blocks and never fragments, and what the kernel granted it.
+/// A bound kernel UDP socket that never blocks and never fragments, and what the kernel granted it. Packets go in and
+/// out by `syscall`: the C library's wrappers are cancellation points, which costs 2% of a small message's latency.
 class Socket {
  public:
   /// Binds where the settings say, or throws `Error` with the remedy.
