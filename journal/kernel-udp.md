@@ -77,3 +77,28 @@ the buffer late. So the provider declares 48% of what `SO_RCVBUF` reports: 198 K
 `rmem_max` at 4 MiB. `Contract.WhatTheLimitsPromiseFitsBetweenTwoReceives` fills it with unmerged packets and loses none.
 A driver that spends a whole page on each packet would hold about half of that, and so would a flood of tiny packets,
 each of which is charged nearly 1 KiB.
+
+## With the whole library on top
+
+`sennit bench` between two netlab hosts, builds taking turns, on a machine that was busy with other work.
+
+**The C library's wrappers.** In a process with threads, `recvmsg` and `sendto` switch thread cancellation on and off
+around each call, which showed as 7% of a spinning rank's samples. Calling `syscall` instead took 8-byte latency from
+4.22 µs (4.11-4.34) to 4.15 µs (4.09-4.20), in 9 pinned runs each. The floor was 2.89 µs. Of the 1.26 µs between, about
+0.4 is the socket's, as priced above, and the rest is spread over the layers with no function standing out. A round trip
+is two packets. Link-time optimisation gave about 3% in one noisy trial, and was not pursued.
+
+**Cold memory.** The sender's largest item was the copy from the user's buffer, and a stream from one hot buffer ran half
+as fast again. The processor's prefetcher stops at each page's end, and between packets the core is busy with checksums
+while memory idles. So both sides now prefetch a page ahead, within the record (`base/prefetch.hpp`). In GB/s, from
+`bandwidth --sizes 1M`:
+
+| | none | the source | source and destination |
+|---|---|---|---|
+| both ranks on one core, MTU 1500: the whole CPU cost (5 runs) | 1.31 (1.24-1.46) | 1.57 (1.54-1.59) | 1.70 (1.65-1.73) |
+| clean (11 runs) | 2.35 (1.76-2.44) | 2.39 (1.94-2.88) | 2.47 (2.05-2.80) |
+| wire (7 runs) | 0.86 (0.67-0.94) | 0.96 (0.84-1.01) | 0.82 (0.63-0.96) |
+| clean, `--hot` (11 runs) | 3.56 (2.67-3.71) | | 3.39 (2.27-3.72) |
+
+Only the first row is clear of the noise. Prefetching one packet ahead instead of one page gave no more. The first try
+as a function of its own gave nothing at all, because GCC had dropped the call.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.hpp"
 #include "wire/cursor.hpp"
 
 namespace sennit::reliable {
@@ -23,7 +24,10 @@ void RecordReader::finish() {
 std::size_t RecordReader::read_payload(ConstBytes bytes) {
   if (filled_ == 0) landing_ = client_.landing(peer_);
   const std::size_t size = std::min({bytes.size(), std::size_t{position_.payload_left}, landing_.size - filled_});
-  if (landing_.data != nullptr) std::memcpy(landing_.data + filled_, bytes.data(), size);
+  if (landing_.data != nullptr) {
+    prefetch_ahead({landing_.data + filled_, landing_.size - filled_}, size);
+    std::memcpy(landing_.data + filled_, bytes.data(), size);
+  }
   filled_ += size;
   position_.payload_left -= size;
   if (filled_ == landing_.size || position_.payload_left == 0) finish();
