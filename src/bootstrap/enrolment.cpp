@@ -101,14 +101,31 @@ Roster Enrolment::accept(const Letter& letter) {
   if (roster.seats.size() != self_.job_size) throw Error(Errc::protocol_error, "the roster is of another job");
   // The roster may overtake the receipt for our last report.
   if (relay_) report_ended(Errc::ok);
-  if (roster.pass_on) {
-    const RankTree tree(roster.seats);
-    for (const Rank child : tree.children(self_.rank)) {
-      mailbox_.send(roster.seats[child].control(), kAnswerTag, letter.message);
-    }
-    mailbox_.finish_sending(Channel::rendezvous, now() + kPeerPatience);
-  }
+  if (roster.pass_on) pass_on(roster, letter.message);
   return roster;
+}
+
+// A rank may have died while it waited for the others, or its machine's first packets may be very late. Then we serve
+// its children, and leave a copy on its way to it that it need not pass on.
+void Enrolment::pass_on(const Roster& roster, const std::shared_ptr<Message>& encoded) {
+  const RankTree tree(roster.seats);
+  std::map<Address, Rank> unserved;
+  Time deadline{};
+  const auto serve_children_of = [&](Rank parent) {
+    for (const Rank child : tree.children(parent)) {
+      unserved[roster.seats[child].control()] = child;
+      mailbox_.send(roster.seats[child].control(), kAnswerTag, encoded);
+    }
+    deadline = now() + kPeerPatience;
+  };
+  for (serve_children_of(self_.rank); !unserved.empty() && now() < deadline;) {
+    const auto letter = mailbox_.next(Channel::rendezvous, deadline);
+    if (!letter || !letter->sent(kAnswerTag)) continue;
+    const auto child = unserved.extract(*letter->peer);
+    if (!child || letter->status.ok()) continue;
+    serve_children_of(child.mapped());
+    mailbox_.send(child.key(), kAnswerTag, encode(Roster{.seats = roster.seats}));
+  }
 }
 
 void Enrolment::throw_unanswered() const {

@@ -21,6 +21,7 @@ class Enrolment {
   void report();
   void report_ended(Status status);
   Roster accept(const Letter& letter);
+  void pass_on(const Roster& roster, const std::shared_ptr<Message>& encoded);
   [[noreturn]] void throw_unanswered() const;
 
   Mailbox& mailbox_;

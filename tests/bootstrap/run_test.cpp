@@ -51,6 +51,17 @@ TEST(Run, NamesRanksThatNeverArrive) {
   EXPECT_EQ(occurrences(result, "rank 2 never arrived"), 3) << result;
 }
 
+TEST(Run, ARankThatDiesWhileWaitingDoesNotKeepTheRosterFromItsChildren) {
+  // Rank 1 has children. It has 5 s to report, and is dead before the last rank starts.
+  const ShellResult result = job_script(R"(export dir
+    JOIN_SECONDS=1000 sennit run -n 12 --keep-going -- sh -c 'case $SENNIT_JOB_RANK in
+      1) timeout --foreground -s KILL 5 job_rank ring; touch $dir/dead ;;
+      11) until [ -e $dir/dead ]; do sleep 0.1; done; exec job_rank ring ;;
+      *) exec job_rank ring ;;
+    esac')");
+  EXPECT_EQ(occurrences(result, "error: rank 1 failed"), 11) << result;
+}
+
 TEST(Run, NamesAnAbsentRendezvous) {
   const ShellResult result =
       job_script("JOIN_SECONDS=1 sennit run -n 2 --nodes 2 --node-rank 1 --root $host:7000 -- job_rank ring");
