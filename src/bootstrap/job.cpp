@@ -42,9 +42,9 @@ struct Job::State {
 void Job::State::find_root(const Launch& launch, Pmix* pmix, Time deadline) {
   if (!launch.root.empty()) {
     root = resolve_root(launch.root, address, deadline);
-    if (launch.hosts_root) rendezvous.emplace(domain, root, size);
+    if (launch.hosts_root) rendezvous.emplace(fabric, root, size);
   } else if (launch.hosts_root) {
-    root = rendezvous.emplace(domain, Address{address.ip}, size).address();
+    root = rendezvous.emplace(fabric, Address{address.ip}, size).address();
     pmix->publish_root(root);
   } else {
     root = pmix->await_root(deadline);

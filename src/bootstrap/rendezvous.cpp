@@ -8,8 +8,11 @@ constexpr Duration kLastWordsPatience = std::chrono::seconds(2);
 
 }  // namespace
 
-Rendezvous::Rendezvous(Domain& domain, const Address& address, std::uint32_t job_size)
-    : mailbox_(domain, address), registry_(job_size), thread_([this](const std::stop_token& stop) { serve(stop); }) {}
+Rendezvous::Rendezvous(Fabric& fabric, const Address& address, std::uint32_t job_size)
+    : domain_(fabric),
+      mailbox_(domain_, address),
+      registry_(job_size),
+      thread_([this](const std::stop_token& stop) { serve(stop); }) {}
 
 void Rendezvous::serve(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [this] { mailbox_.interrupt(); });

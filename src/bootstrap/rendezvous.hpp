@@ -12,7 +12,7 @@ namespace sennit::bootstrap {
 /// Serves from a thread of its own for as long as it exists.
 class Rendezvous {
  public:
-  Rendezvous(Domain& domain, const Address& address, std::uint32_t job_size);
+  Rendezvous(Fabric& fabric, const Address& address, std::uint32_t job_size);
 
   Address address() const { return mailbox_.address(); }
 
@@ -20,6 +20,7 @@ class Rendezvous {
   void serve(const std::stop_token& stop);
   void send(const std::vector<Registry::Reply>& replies);
 
+  Domain domain_;  ///< Its own: in the application's, our sleeping thread would slow every message down.
   Mailbox mailbox_;
   Registry registry_;
   std::jthread thread_;

@@ -56,7 +56,8 @@ Settings rendezvous_settings(const RunOptions& options) {
   return settings;
 }
 
-Address rendezvous_address(const RunOptions& options, Domain& domain) {
+Address rendezvous_address(const RunOptions& options, Fabric& fabric) {
+  Domain domain(fabric);
   const Address own{Endpoint(domain).address().ip};
   if (options.root.empty()) return own;
   const Address root = bootstrap::resolve_root(options.root, own, now() + kLookupPatience);
@@ -93,8 +94,7 @@ int run(const RunOptions& options) {
   std::optional<bootstrap::Rendezvous> rendezvous;
   if (options.node_rank == 0) {
     Fabric fabric(settings);
-    Domain domain(fabric);
-    rendezvous.emplace(domain, rendezvous_address(options, domain), options.ranks);
+    rendezvous.emplace(fabric, rendezvous_address(options, fabric), options.ranks);
   }
   start_ranks(options, rendezvous ? rendezvous->address().to_string() : options.root, settings.key, supervisor);
   return supervisor.wait();
