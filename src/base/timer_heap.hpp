@@ -24,10 +24,14 @@ class TimerHeap {
     std::ranges::pop_heap(entries_, std::ranges::greater{}, &Entry::when);
     const T what = entries_.back().what;
     entries_.pop_back();
+    if (entries_.empty() && entries_.capacity() > kKeptCapacity) entries_ = std::vector<Entry>();
     return what;
   }
 
  private:
+  // More is given back on draining, or one burst of contacts would cost each of those peers an entry for good.
+  static constexpr std::size_t kKeptCapacity = 256;
+
   struct Entry {
     Time when;
     T what;

@@ -52,8 +52,10 @@ void LaneSet::for_each_awake(Visit visit) {
   for (std::size_t at = 0; at < awake_.size(); ++at) {
     Errc failure = Errc::out_of_resources;
     try {
-      visit(*awake_[at]);
-      continue;
+      if (!awake_[at]->broken_) [[likely]] {
+        visit(*awake_[at]);
+        continue;
+      }
     } catch (const std::bad_alloc&) {
     } catch (const Error& error) {
       failure = error.code();

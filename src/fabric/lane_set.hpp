@@ -53,6 +53,11 @@ class Lane {
   Transport& transport() const { return transport_; }
   /// The transport, for whoever leaves it something to do: it is run at the next opportunity.
   inline Transport& noted();
+  /// For whoever caught `bad_alloc` from the transport where the lane cannot be destroyed. It fails instead of running.
+  void break_down() {
+    broken_ = true;
+    noted();
+  }
 
  private:
   friend LaneSet;
@@ -64,6 +69,7 @@ class Lane {
   const Cost cost_;
   bool awake_ = false;
   bool noted_ = false;
+  bool broken_ = false;
   bool polled_ = false;  ///< In this pass.
   Time last_traffic_{};
   Time alarm_ = kNever;  ///< Its earliest entry among the set's alarms.
@@ -86,10 +92,10 @@ class LaneSet {
   /// it is due now.
   std::optional<Time> prepare_to_sleep(Time now, Watchlist& watched);
 
-  /// Calls `visit(transport)` for every lane, dozing or not.
+  /// Calls `visit(lane)` for every lane, dozing or not.
   template <class Visit>
-  void for_each_transport(Visit visit) const {
-    for (const auto& [descriptor, lane] : by_descriptor_) visit(lane->transport());
+  void for_each(Visit visit) const {
+    for (const auto& [descriptor, lane] : by_descriptor_) visit(*lane);
   }
 
   /// A fresh reading of the clock.

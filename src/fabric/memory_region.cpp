@@ -24,31 +24,29 @@ class RegionState : public InDomain {
                   fmt::format("cannot register memory: key {:#x} is in use, or base + size passes 2^64",
                               static_cast<std::uint64_t>(start_.key)));
     }
-    try {
-      tell_transports(&Transport::memory_registered);
-    } catch (...) {
-      withdraw();
-      throw;
-    }
+    tell_transports(&Transport::memory_registered);
   }
 
   ~RegionState() {
     const auto locked = lock();
-    withdraw();
+    domain().regions.close(start_.key);
+    tell_transports(&Transport::memory_deregistered);
   }
 
   RemoteAddress start() const { return start_; }
 
  private:
-  void withdraw() {
-    domain().regions.close(start_.key);
-    tell_transports(&Transport::memory_deregistered);
-  }
-
   void tell_transports(void (Transport::*tell)(ConstBytes)) {
-    progress().lanes().for_each_transport([&](Transport& transport) {
-      for (const ConstBytes piece : pieces_) (transport.*tell)(piece);
+    bool broken = false;
+    progress().lanes().for_each([&](Lane& lane) {
+      try {
+        for (const ConstBytes piece : pieces_) (lane.transport().*tell)(piece);
+      } catch (const std::bad_alloc&) {
+        lane.break_down();
+        broken = true;
+      }
     });
+    if (broken) progress().posted();  // It goes now, or it might still hold memory that is no longer ours.
   }
 
   const RemoteAddress start_;

@@ -27,6 +27,12 @@ Route Router::route_of(PeerIndex peer) const {
   return presence == shm::Presence::foreign ? Route::shm : Route::none;
 }
 
+bool Router::has_route(PeerIndex peer) const try {
+  return route_of(peer) != Route::none;
+} catch (const std::bad_alloc&) {
+  return true;  // The operation's note will ask again, and can report the shortage.
+}
+
 // A note cannot be refused. Without a route it goes to a transport that will end the attempt with an error.
 Route Router::choose(PeerIndex peer) const {
   const Route route = route_of(peer);
@@ -43,7 +49,9 @@ bool Router::is_local(PeerIndex peer) const {
 }
 
 void Router::abort(PeerIndex peer, Errc reason) {
-  if (const Route route = records_[peer].route; route != Route::none) lane_of(route).noted().abort(peer, reason);
+  const Record* record = records_.find(peer);
+  if (record == nullptr || record->route == Route::none) return;
+  note(peer, [&](Transport& transport) { transport.abort(peer, reason); });
 }
 
 void Router::opened(PeerIndex peer, Route route, bool new_life) {

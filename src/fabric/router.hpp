@@ -35,11 +35,15 @@ class Router final : public TransportNotes {
   bool admits(PeerIndex peer) const {
     const Record* record = records_.find(peer);
     return (record != nullptr && (record->route != Route::none || record->last_opened != Route::none)) ||
-           datagrams_reach(peer) || route_of(peer) != Route::none;
+           datagrams_reach(peer) || has_route(peer);
   }
 
-  void request_send(PeerIndex peer) override { lane_for(peer).noted().request_send(peer); }
-  void watch(PeerIndex peer) override { lane_for(peer).noted().watch(peer); }
+  void request_send(PeerIndex peer) override {
+    note(peer, [&](Transport& transport) { transport.request_send(peer); });
+  }
+  void watch(PeerIndex peer) override {
+    note(peer, [&](Transport& transport) { transport.watch(peer); });
+  }
   void abort(PeerIndex peer, Errc reason) override;
 
  private:
@@ -86,13 +90,18 @@ class Router final : public TransportNotes {
   };
 
   Lane& lane_of(Route route) const { return route == Route::shm ? *shm_lane_ : *datagram_lane_; }
-  Lane& lane_for(PeerIndex peer) {
+  // The client is in mid-step when it leaves a note, and could not cope with an exception.
+  template <class Leave>
+  void note(PeerIndex peer, Leave leave) try {
     Record& record = records_[peer];
     if (record.route == Route::none) [[unlikely]] {
       record.route = choose(peer);
     }
-    return lane_of(record.route);
+    leave(lane_of(record.route).noted());
+  } catch (const std::bad_alloc&) {
+    (shm_lane_ != nullptr ? shm_lane_ : datagram_lane_)->break_down();
   }
+  bool has_route(PeerIndex peer) const;
   Route choose(PeerIndex peer) const;
   bool datagrams_reach(PeerIndex peer) const;
   bool is_local(PeerIndex peer) const;

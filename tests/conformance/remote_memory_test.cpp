@@ -79,8 +79,8 @@ TEST_P(Conformance, ARegionMayHavePiecesABaseAndAChosenKey) {
         rank.barrier();
         rank.barrier();
         rank.domain.progress();
-        first.insert(first.end(), second.begin(), second.end());
-        EXPECT_TRUE(first == data);
+        EXPECT_TRUE(std::ranges::equal(first, std::span(data).first(first.size())));
+        EXPECT_TRUE(std::ranges::equal(second, std::span(data).last(second.size())));
       });
 }
 

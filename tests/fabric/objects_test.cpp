@@ -125,9 +125,9 @@ TEST(Domain, ServesHundredsOfEndpointsMostOfThemDozing) {
 TEST(Domain, RunningOutOfDescriptorsIsAnError) {
   Process([](const Channel&) {
     const Settings settings = private_settings("shm,udp");
-    Node first(settings);  // The sanitizers need a descriptor, too, when they first meet a type.
     rlimit limit{};
     getrlimit(RLIMIT_NOFILE, &limit);
+    const rlimit before = limit;
     const int lowest_free = dup(0);
     for (int spare = 0;; ++spare) {
       limit.rlim_cur = lowest_free + spare;
@@ -141,6 +141,7 @@ TEST(Domain, RunningOutOfDescriptorsIsAnError) {
       }
       ASSERT_LT(spare, 30);
     }
+    setrlimit(RLIMIT_NOFILE, &before);  // The leak checker needs some too.
   }).join();
 }
 

@@ -33,7 +33,7 @@ std::optional<Verdict> SendEngine::poll() {
   return verdict;
 }
 
-bool SendEngine::run() {
+bool SendEngine::run() try {
   batch_.clear();
   Verdict verdict = Verdict::ok;
   for (std::size_t bytes = 0; bytes < kTurnBytes; bytes += size_bytes(batch_.back())) {
@@ -46,6 +46,8 @@ bool SendEngine::run() {
   const bool refused = sent == batch_.size() && verdict != Verdict::ok;
   if (refused) complete(verdict);
   return sent > 0 || refused;
+} catch (const std::bad_alloc&) {
+  return false;  // The descriptors stay posted. Nobody could catch it on the device's thread.
 }
 
 Verdict SendEngine::check(const SendDescriptor& descriptor) const {

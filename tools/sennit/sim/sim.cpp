@@ -45,7 +45,7 @@ void run_and_print(const Scenario& scenario, const sim::ScenarioOptions& options
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   figures.add("simulator_seconds", std::chrono::duration<double>(now() - start).count());
-  figures.add("simulator_mib", static_cast<double>(usage.ru_maxrss / 1024));
+  figures.add("simulator_mib", static_cast<double>(usage.ru_maxrss >> 10));
   print(figures, as_json);
   if (figures["failures"] > 0) throw CLI::RuntimeError(1);
 }

@@ -1,0 +1,79 @@
+// What being idle costs, in memory and in wake-ups.
+#include <gtest/gtest.h>
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include <array>
+#include <ctime>
+#include <deque>
+#include <thread>
+
+#include "support/team.hpp"
+
+namespace sennit::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Once the peers have become idle, which takes them a check of their liveness.
+std::size_t heap_bytes_at_rest(Node& node) {
+  node.queue.next(2s);
+  const struct mallinfo2 heap = mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
+
+TEST(Footprint, AContactedIdlePeerTakesAtMost128Bytes) {
+  static constexpr std::size_t kBatch = 1'024;  // The first fills the pools; the second is measured.
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  if (files.rlim_max < 3 * kBatch) GTEST_SKIP() << "needs a higher `ulimit -Hn`";
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  Settings settings = private_settings("shm,udp");
+  Team::run(2, [&](const Team& team) {
+    if (team.rank() == 1) settings.providers = "udp";
+    Node node(settings);
+    std::deque<Endpoint> many;
+    std::size_t before = 0;
+    for (std::size_t i = 0; i < 2 * kBatch; ++i) {
+      if (i == kBatch) before = heap_bytes_at_rest(node);
+      if (team.rank() == 1) many.emplace_back(node.domain, node.peers, node.queue).receive(kAnyPeer, 1, {}).check();
+      const Address address = team.all_gather(many.empty() ? Address{} : many.back().address())[1];
+      node.finish(team.rank() == 0 ? node.endpoint.send(node.peers.insert(address), 1, {}) : Status());
+    }
+    if (team.rank() == 0) {
+      const std::size_t after = heap_bytes_at_rest(node);
+      std::printf("%zu bytes for each peer\n", (after - before) / kBatch);
+      EXPECT_LE(after, before + 128 * kBatch);
+      node.endpoint.close();
+    }
+    team.barrier();
+  });
+}
+
+TEST(Footprint, AnIdleDomainNeverWakes) {
+  static constexpr std::array kProviders{"shm,udp", "shm", "udp"};
+  Settings settings = private_settings("");
+  Team::run(kProviders.size(), [&](const Team& team) {
+    settings.providers = kProviders[team.rank()];
+    Node node(settings);
+    team.introduce(node);
+    for (int i = 0; i < (team.rank() == 0 ? 2 : 1); ++i) {
+      node.finish(team.rank() == 0 ? node.endpoint.receive(kAnyPeer, 1, {}) : node.endpoint.send(Peer(0), 1, {}));
+    }
+    node.queue.next(2s);  // The last timers run out.
+    for (const bool in_a_wait : {false, true}) {
+      rusage before{}, after{};
+      getrusage(RUSAGE_SELF, &before);
+      const std::clock_t start = std::clock();
+      in_a_wait ? void(node.queue.next(1s)) : std::this_thread::sleep_for(1s);
+      std::printf("%.3f%% of a core\n", 100.0 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
+      getrusage(RUSAGE_SELF, &after);
+      EXPECT_LT(after.ru_nvcsw - before.ru_nvcsw, 20);
+    }
+    team.barrier();
+  });
+}
+
+}  // namespace
+}  // namespace sennit::test
