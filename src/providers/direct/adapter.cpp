@@ -2,12 +2,11 @@
 
 #include <fmt/core.h>
 #include <poll.h>
-#include <pthread.h>
 
 #include <array>
-#include <csignal>
 
 #include "base/clock.hpp"
+#include "base/library_thread.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::direct {
@@ -44,12 +43,11 @@ Adapter::Adapter(const Settings& settings)
     : port_(settings),
       sends_(port_, keys_, checked_depth(settings.direct_ring)),
       receives_(port_, keys_, settings.direct_ring),
-      device_([this] { run_device(); }) {}
+      device_(start_library_thread("sennit-adapter", [this] { run_device(); })) {}
 
 Adapter::~Adapter() {
   stopping_ = true;
   doorbell_.raise();
-  device_.join();
 }
 
 std::optional<MemoryKey> Adapter::register_memory(ConstBytes range) {
@@ -70,11 +68,6 @@ bool Adapter::arm_interrupt() {
 }
 
 void Adapter::run_device() {
-  ::pthread_setname_np(::pthread_self(), "sennit-adapter");
-  sigset_t all;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
-
   // A spin that finds nothing may have kept the very thread that it waited for off the core, so spins grow rare
   // until one succeeds.
   unsigned sleeps_between_spins = 0, sleeps_since_spin = 0;

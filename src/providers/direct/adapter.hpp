@@ -61,7 +61,7 @@ class Adapter {
   SignalLine doorbell_, interrupt_;
   std::atomic<bool> host_wants_keys_ = false;
   std::atomic<bool> stopping_ = false;
-  std::thread device_;
+  std::jthread device_;  ///< Last, so that it is joined first.
 };
 
 }  // namespace sennit::direct
