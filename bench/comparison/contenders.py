@@ -24,7 +24,7 @@ MPI_UCX = {
     "UCX_TCP_RX_SEG_SIZE": "256K",
     "UCX_RNDV_THRESH": "inf",
 }
-RXM = {"FI_TCP_IFACE": "eth0"}
+RXM = {"FI_TCP_IFACE": "eth0", "FI_OFI_RXM_BUFFER_SIZE": "131072"}
 NET = {"FI_NET_IFACE": "eth0"}
 RXD = {"FI_UDP_IFACE": "eth0"}
 
