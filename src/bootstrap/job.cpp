@@ -80,8 +80,8 @@ void Job::State::take_back(const Address& old_address) {
 Job Job::join(const JoinOptions& options) {
   const Time deadline = deadline_after(now(), options.timeout);
   Launch launch = read_launch(process_environment);
-  const std::unique_ptr<Pmix> pmix = launch.pmix ? Pmix::connect() : nullptr;
-  if (pmix) {
+  Pmix* const pmix = launch.pmix ? Pmix::connect() : nullptr;
+  if (pmix != nullptr) {
     launch = {.rank = pmix->rank(),
               .size = pmix->size(),
               .root = process_environment(kRootVariable),
@@ -95,7 +95,7 @@ Job Job::join(const JoinOptions& options) {
   if (settings.key.empty()) settings.key = launch.key;
   auto state = std::make_unique<State>(std::move(settings), launch);
   if (launch.size > 1) {
-    state->find_root(launch, pmix.get(), deadline);
+    state->find_root(launch, pmix, deadline);
     state->enrol(deadline);
   }
   for (const Seat& seat : state->roster.seats) state->peers.insert(seat.address);

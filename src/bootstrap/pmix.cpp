@@ -61,16 +61,17 @@ struct Pmix::Client {
   }
 };
 
-std::unique_ptr<Pmix> Pmix::connect() {
+Pmix* Pmix::connect() {
   // Global, since its own plug-ins look for its symbols there; and never unloaded, since MPI may be using it too.
   void* library = dlopen("libpmix.so.2", RTLD_NOW | RTLD_GLOBAL);
   if (library == nullptr) return nullptr;
-  auto client = std::make_unique<Client>(Client{library});
-  client->check(client->Init(&client->self, nullptr, 0), "reach the launcher");
-  return std::unique_ptr<Pmix>(new Pmix(std::move(client)));
+  static Pmix connection(std::make_unique<Client>(Client{library}));
+  return &connection;
 }
 
-Pmix::Pmix(std::unique_ptr<Client> client) : client_(std::move(client)) {}
+Pmix::Pmix(std::unique_ptr<Client> client) : client_(std::move(client)) {
+  client_->check(client_->Init(&client_->self, nullptr, 0), "reach the launcher");
+}
 
 Pmix::~Pmix() { client_->Finalize(nullptr, 0); }
 

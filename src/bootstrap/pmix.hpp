@@ -12,7 +12,8 @@ namespace sennit::bootstrap {
 class Pmix {
  public:
   /// Null if this machine has no libpmix, which is loaded only now. Throws `Error` if the server does not answer.
-  static std::unique_ptr<Pmix> connect();
+  /// It lasts until the process exits, because `MPI_Init` fails after a PMIx connection has been closed.
+  static Pmix* connect();
   ~Pmix();
 
   Rank rank() const;

@@ -27,6 +27,13 @@ TEST(Launchers, Mpirun) {
   expect_right_nights(shell(kMpirun + "-n 4 " + kNight), 1);
 }
 
+TEST(Launchers, AProgramMayUseMpiTooWhicheverStartsFirst) {
+  if (shell("command -v beside_mpi").status != 0) GTEST_SKIP() << "needs libopenmpi-dev";
+  for (const char* order : {"mpi-first", "sennit-first"}) {
+    expect_all_ok(shell(fmt::format("{} -n 3 beside_mpi {}", kMpirun, order)), 3);
+  }
+}
+
 TEST(Launchers, MpirunNamesARankThatNeverArrives) {
   const ShellResult result =
       shell("JOIN_SECONDS=8 " + kMpirun + R"(-n 3 sh -c '[ $PMIX_RANK = 1 ] && exec sleep 100; exec job_rank ring')");
