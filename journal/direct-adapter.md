@@ -39,3 +39,19 @@ sleeps. On a free core the first success restores them. It needs no count of cor
 
 `direct` streams faster than `udp` only because it has a second thread, and so a second core, to run the kernel's half.
 Given one core it is 1.5 times slower.
+
+## A starved device
+
+In a run of `bench/two-hosts` at a load average of 60 to 390 on 32 cores, `direct` reached 118% of `udp`'s 1 MiB
+bandwidth on `clean` and 77% on `wire`, but only 38% on `lossy`. We suspected that repairs waited behind a deep send
+ring, or that two sleeping devices kept each other's spins failing. Neither held. At real-time priority (`chrt -f 1`,
+7 runs each, GB/s) the gap closed, and neither remedy moved it:
+
+| | lossy | wire |
+|---|---|---|
+| `udp` | 0.96 (0.66-1.02) | 1.16 (0.89-1.21) |
+| `direct` | 0.84 (0.63-1.00) | 1.05 (0.80-1.20) |
+| spinning for 150 µs | 0.91 (0.61-0.98) | 0.99 (0.77-1.20) |
+| the same, and at most 4 bursts posted | 0.87 (0.69-1.01) | 1.01 (0.71-1.28) |
+
+So the likely cause is that every repair waits for four threads to be scheduled instead of two, which hardware would not.
