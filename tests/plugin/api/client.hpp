@@ -141,6 +141,15 @@ struct Client {
     return failure;
   }
 
+  /// For memory that this client's helper thread may have written. ThreadSanitizer cannot follow ordering through
+  /// shared memory that one process maps twice, so this takes the domain's lock, without making progress.
+  template <class T>
+  const T& settled(const T& memory) const {
+    std::size_t size = 0;
+    must(fi_av_lookup(peers.get(), 0, nullptr, &size));
+    return memory;
+  }
+
   bool stays_quiet(int milliseconds = 50) const {
     fi_cq_tagged_entry entry{};
     return fi_cq_sread(queue.get(), &entry, 1, nullptr, milliseconds) == -FI_EAGAIN;

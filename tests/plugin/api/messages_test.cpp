@@ -55,7 +55,7 @@ TEST_P(Messages, ASendWaitsForItsMatchAtEveryCompletionLevel) {
     EXPECT_TRUE(pair.a.stays_quiet());
     must(fi_recv(pair.b.ep(), &got, 1, nullptr, 0, nullptr));
     EXPECT_EQ(pair.a.next().op_context, &sent);
-    EXPECT_EQ(got, 'x');
+    EXPECT_EQ(pair.b.settled(got), 'x');
   }
 }
 
@@ -66,7 +66,7 @@ TEST_P(Messages, InjectsKeepTheirOrderAndAreCountedButNotReported) {
   std::vector<int> got(kCount);
   for (int& slot : got) must(fi_trecv(pair.b.ep(), &slot, sizeof(slot), nullptr, 0, 5, 0, nullptr));
   must(fi_cntr_wait(pair.a.counter.get(), kCount, kPatienceMs));
-  for (int i = 0; i < kCount; ++i) EXPECT_EQ(got[i], i);
+  for (int i = 0; i < kCount; ++i) EXPECT_EQ(pair.b.settled(got)[i], i);
   EXPECT_TRUE(pair.a.stays_quiet());
 }
 

@@ -20,7 +20,7 @@ TEST_P(RemoteMemory, EveryAddressingAndKeyModeWorks) {
 
     must(fi_write(pair.a.ep(), "abc", 3, nullptr, 0, base + 2, region->key, nullptr));
     EXPECT_EQ(pair.a.next().flags, FI_RMA | FI_WRITE);
-    EXPECT_EQ(memory, "..abc...");
+    EXPECT_EQ(pair.b.settled(memory), "..abc...");
     must(fi_read(pair.a.ep(), got.data(), got.size(), nullptr, 0, base + 3, region->key, nullptr));
     EXPECT_EQ(pair.a.next().flags, FI_RMA | FI_READ);
     EXPECT_EQ(got, "bc..");
@@ -91,7 +91,7 @@ TEST_P(RemoteMemory, AtomicsUpdateFetchAndCompare) {
   must(fi_compare_atomic(pair.a.ep(), operand.data(), 2, nullptr, expected.data(), nullptr, before.data(), nullptr, 0,
                          0, kKey, FI_INT32, FI_CSWAP, nullptr));
   pair.a.next();
-  EXPECT_EQ(memory, (std::array{12, 2}));
+  EXPECT_EQ(pair.b.settled(memory), (std::array{12, 2}));
 }
 
 TEST_P(RemoteMemory, EveryAtomicThatIsAdvertisedWorksAndNoOtherIsAccepted) {
