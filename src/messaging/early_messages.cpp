@@ -42,17 +42,23 @@ Early* EarlyMessages::keep(Link& link, const Announcement& message, ConstBytes f
 
 bool EarlyMessages::keep_payload(Link& link, Early& early, ConstBytes first) {
   const std::size_t size = early.message.eager;
-  if (size > BufferPool::kLargest) return false;
-  const std::size_t cost = BufferPool::cost(size);
-  if (cost > bytes_.allowance(link.early.bytes)) return false;
-  early.payload = commons_.buffers.take(size);
+  early.payload = size <= early.tiny.size() ? early.tiny.data() : take_block(link, size);
   if (early.payload == nullptr) return false;
-  bytes_.take(cost);
-  link.early.bytes += cost;
   copy_bytes(early.payload, first);
   early.filled = first.size();
   if (early.filled < size) link.early.arriving = &early;
   return true;
+}
+
+std::byte* EarlyMessages::take_block(Link& link, std::size_t size) {
+  if (size > BufferPool::kLargest) return nullptr;
+  const std::size_t cost = BufferPool::cost(size);
+  std::byte* block = cost <= bytes_.allowance(link.early.bytes) ? commons_.buffers.take(size) : nullptr;
+  if (block) {
+    bytes_.take(cost);
+    link.early.bytes += cost;
+  }
+  return block;
 }
 
 void EarlyMessages::reconsider_advice(Link& link, const Announcement& message, bool matched) {
@@ -102,8 +108,8 @@ void EarlyMessages::purge(Link& link, Errc reason) {
 }
 
 void EarlyMessages::drop_payload(Link& link, Early& early) {
-  if (early.payload == nullptr) return;
   if (link.early.arriving == &early) link.early.arriving = nullptr;
+  if (early.payload == nullptr || early.payload == early.tiny.data()) return;
   const std::size_t cost = BufferPool::cost(early.message.eager);
   bytes_.give_back(cost);
   link.early.bytes -= cost;

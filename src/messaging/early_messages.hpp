@@ -51,6 +51,7 @@ class EarlyMessages {
 
  private:
   bool keep_payload(Link& link, Early& early, ConstBytes first);
+  std::byte* take_block(Link& link, std::size_t size);
   void drop_payload(Link& link, Early& early);
   void unlist(Link& link, Early& early);
 

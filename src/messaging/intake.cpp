@@ -34,17 +34,19 @@ bool Intake::Payload::settle(const HeaderReader& header) {
 void Intake::record_arrived(ConstBytes bytes, std::size_t payload_size, ConstBytes first) {
   if (link_.aborted) return;
   HeaderReader header(bytes);
-  if (take_record(header, {payload_size, first}) || link_.aborted) [[likely]] {
+  Payload payload{payload_size, first};
+  if (take_record(header, payload) || link_.aborted) [[likely]] {
     return;
   }
   ++mechanisms_.commons.statistics.records_rejected;
   mechanisms_.commons.links.abort(link_.peer, Errc::protocol_error);
 }
 
-bool Intake::take_record(HeaderReader& header, Payload payload) {
+bool Intake::take_record(HeaderReader& header, Payload& payload) {
   const auto first_byte = header.take<std::uint8_t>();
   switch (kind_of(first_byte)) {
     case RecordKind::notices:
+      if (mechanisms_.requests.all().outgrows_cache()) prefetch_receipted(header);
       while (!header.rest().empty() && !link_.aborted) {
         if (!take_notice(header)) return false;
       }
@@ -76,7 +78,7 @@ bool Intake::take_record(HeaderReader& header, Payload payload) {
   return false;
 }
 
-bool Intake::take_message(std::uint8_t first_byte, HeaderReader& header, Payload payload) {
+bool Intake::take_message(std::uint8_t first_byte, HeaderReader& header, Payload& payload) {
   const auto fields = header.take<MessageFields>();
   const bool untagged = (first_byte & kUntagged) != 0;
   Announcement message{.envelope = {untagged ? 0 : fields.tag, link_.peer, untagged},
@@ -96,7 +98,7 @@ bool Intake::take_message(std::uint8_t first_byte, HeaderReader& header, Payload
   return mechanisms_.inbox.message_arrived(link_, message, payload.first);
 }
 
-bool Intake::take_access(std::uint8_t first_byte, HeaderReader& header, Payload payload) {
+bool Intake::take_access(std::uint8_t first_byte, HeaderReader& header, Payload& payload) {
   Responder& responder = mechanisms_.responder;
   const auto access = header.take<AccessFields>();
   bool sensible = false;
@@ -110,6 +112,13 @@ bool Intake::take_access(std::uint8_t first_byte, HeaderReader& header, Payload 
     sensible = payload.settle(header) && responder.write_arrived(link_, access, size, data);
   }
   return sensible && payload.size <= Responder::expected(link_) && pour(Into::access, 0, payload);
+}
+
+// So that the cache misses of a run of receipts overlap.
+void Intake::prefetch_receipted(HeaderReader header) const {
+  while (header.take<NoticeKind>() == NoticeKind::done && header.ok()) {
+    mechanisms_.requests.all().prefetch(header.take<Done>().id);
+  }
 }
 
 bool Intake::take_notice(HeaderReader& header) {
@@ -155,7 +164,7 @@ bool Intake::take_answer(std::uint32_t id, Status status) {
 }
 
 // What came with the header goes the same way as what follows it. Always true, to end a chain of checks.
-bool Intake::pour(Into into, std::uint32_t id, Payload payload) {
+bool Intake::pour(Into into, std::uint32_t id, const Payload& payload) {
   link_.arrival = {static_cast<std::uint32_t>(payload.size), id, into};
   for (ConstBytes rest = payload.first; !rest.empty();) {
     const Landing place = landing();

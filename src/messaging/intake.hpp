@@ -25,14 +25,15 @@ class Intake {
     bool settle(const HeaderReader& header);
   };
 
-  bool take_record(HeaderReader& header, Payload payload);
-  bool take_message(std::uint8_t first_byte, HeaderReader& header, Payload payload);
-  bool take_access(std::uint8_t first_byte, HeaderReader& header, Payload payload);
+  bool take_record(HeaderReader& header, Payload& payload);
+  bool take_message(std::uint8_t first_byte, HeaderReader& header, Payload& payload);
+  bool take_access(std::uint8_t first_byte, HeaderReader& header, Payload& payload);
+  void prefetch_receipted(HeaderReader header) const;
   bool take_notice(HeaderReader& header);
   template <class Notice>
   bool pass_to_outbox(HeaderReader& header);
   bool take_answer(std::uint32_t id, Status status);
-  bool pour(Into into, std::uint32_t id, Payload payload);
+  bool pour(Into into, std::uint32_t id, const Payload& payload);
 
   Mechanisms& mechanisms_;
   Link& link_;

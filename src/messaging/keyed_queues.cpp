@@ -18,7 +18,7 @@ void KeyedQueues::remove(std::uint32_t hash, std::uint32_t item) {
 void KeyedQueues::make_room(std::uint32_t item) {
   if (item >= rings_.size()) rings_.resize(std::bit_ceil(item + 1));
   if (2 * keys_ < buckets_.size()) return;
-  const auto old = std::exchange(buckets_, std::vector<Bucket>(std::max<std::size_t>(16, 2 * buckets_.size())));
+  const auto old = std::exchange(buckets_, HugeVector<Bucket>(std::max<std::size_t>(16, 2 * buckets_.size())));
   for (const Bucket& bucket : old) {
     if (bucket.first != kNone) buckets_[locate(bucket.hash, [](std::uint32_t) { return false; })] = bucket;
   }

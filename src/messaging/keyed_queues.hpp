@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <utility>
+
+#include "base/huge_page_allocator.hpp"
 
 namespace sennit::messaging {
 
@@ -16,7 +18,12 @@ class KeyedQueues {
 
   template <class HasKey>
   std::uint32_t front(std::uint32_t hash, HasKey has_key) const {
-    return empty() ? kNone : buckets_[locate(hash, has_key)].first;
+    if (empty()) return kNone;
+    const auto test = [&](std::uint32_t item) {
+      __builtin_prefetch(&rings_[item]);  // What is found is about to be removed.
+      return has_key(item);
+    };
+    return buckets_[locate(hash, test)].first;
   }
   /// The next in the item's queue; after the last comes the first.
   std::uint32_t after(std::uint32_t item) const { return rings_[item].next; }
@@ -29,7 +36,20 @@ class KeyedQueues {
   }
   void remove(std::uint32_t hash, std::uint32_t item);
 
+  /// Calls `enter(item)`, which pushes it, for `first` and each after it in its list. Buckets are fetched ahead.
+  template <class List, class Item, class Hash, class Enter>
+  void enter_from(Item* first, Hash hash_of, Enter enter) {
+    Item* ahead = first;
+    for (int lead = 0; first; ++lead) {
+      if (ahead && !buckets_.empty()) __builtin_prefetch(&buckets_[hash_of(*ahead) & (buckets_.size() - 1)]);
+      if (ahead) ahead = List::next(*ahead);
+      if (lead >= kLookAhead || !ahead) enter(*std::exchange(first, List::next(*first)));
+    }
+  }
+
  private:
+  static constexpr int kLookAhead = 16;
+
   struct Bucket {
     std::uint32_t hash = 0;
     std::uint32_t first = kNone;
@@ -53,8 +73,8 @@ class KeyedQueues {
   void link(Bucket& bucket, std::uint32_t hash, std::uint32_t item);
   void erase_bucket(std::size_t at);
 
-  std::vector<Bucket> buckets_;  ///< Linear probing; a power of two in size, and at most half full.
-  std::vector<Ring> rings_;      ///< By item.
+  HugeVector<Bucket> buckets_;  ///< Linear probing; a power of two in size, and at most half full.
+  HugeVector<Ring> rings_;      ///< By item.
   std::size_t keys_ = 0;
 };
 

@@ -52,7 +52,10 @@ class MessageIndex {
   };
 
   auto matching(const Pattern& pattern) const {
-    return [this, &pattern](std::uint32_t slot) { return pattern.matches(messages_.in_slot(slot).envelope()); };
+    return [this, &pattern](std::uint32_t slot) {
+      messages_.prefetch(slot);
+      return pattern.matches(messages_.in_slot(slot).envelope());
+    };
   }
 
   /// Brings the shape's table to the front, and enters what it lacks, which is always a tail of the list.
@@ -65,10 +68,11 @@ class MessageIndex {
            message = list.previous(*message)) {
         missing = message;
       }
-      for (; missing; missing = List::next(*missing)) {
-        const Pattern key = Pattern::of(missing->envelope(), shape);
-        queues.push_back(key.hash(), slot_of(missing->id), matching(key));
-      }
+      const auto hash_of = [&](const Message& message) { return Pattern::of(message.envelope(), shape).hash(); };
+      queues.enter_from<List>(missing, hash_of, [&](const Message& message) {
+        const Pattern key = Pattern::of(message.envelope(), shape);
+        queues.push_back(key.hash(), slot_of(message.id), matching(key));
+      });
     });
   }
 

@@ -6,7 +6,10 @@ namespace sennit::messaging {
 namespace {
 
 auto having(const Slab<Receive>& receives, const Pattern& pattern) {
-  return [&](std::uint32_t slot) { return receives.in_slot(slot).pattern == pattern; };
+  return [&](std::uint32_t slot) {
+    receives.prefetch(slot);
+    return receives.in_slot(slot).pattern == pattern;
+  };
 }
 
 }  // namespace
@@ -27,7 +30,8 @@ bool PostedReceives::catch_up(const ReceiveList& list) {
     missing = receive;
   }
   return try_allocating([&] {
-    for (; missing; missing = ReceiveList::next(*missing)) index(*missing);
+    index_.enter_from<ReceiveList>(missing, [](const Receive& receive) { return receive.pattern.hash(); },
+                                   [this](const Receive& receive) { index(receive); });
   });
 }
 

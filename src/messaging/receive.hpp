@@ -1,6 +1,7 @@
 // What the receiving side keeps: receives, the messages on their way into them, and messages that came early.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "base/intrusive_list.hpp"
@@ -59,6 +60,8 @@ struct Early {
   std::uint32_t id = 0;
   bool lent = false;
   Errc lost = Errc::ok;  ///< Claimed, and then its session ended for this reason.
+  /// `payload` points here if it fits, and then counts against no budget.
+  std::array<std::byte, 18> tiny;
 
   const Envelope& envelope() const { return message.envelope; }
   ConstBytes bytes() const { return {payload, filled}; }

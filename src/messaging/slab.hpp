@@ -1,10 +1,11 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <new>
 #include <vector>
 
-#include "base/chunked_array.hpp"
+#include "base/huge_page_allocator.hpp"
 
 namespace sennit::messaging {
 
@@ -30,11 +31,15 @@ class Slab {
  public:
   /// Null if memory or ids have run out.
   T* take() {
-    if (free_.empty() && !grow()) [[unlikely]] {
+    T* object = nullptr;
+    if (!free_.empty()) {
+      object = free_.back();
+      free_.pop_back();
+    } else if (fresh_ < size_ || grow()) {
+      object = &in_slot(fresh_++);
+    } else {
       return nullptr;
     }
-    T* object = free_.back();
-    free_.pop_back();
     object->lent = true;
     return object;
   }
@@ -43,6 +48,11 @@ class Slab {
     object.lent = false;
     object.id += kSlots;
     free_.push_back(&object);
+    // Starting afresh lays the next deep queue out in order, however this one was taken apart.
+    if (free_.size() == fresh_ && fresh_ > kChunk) [[unlikely]] {
+      free_.clear();
+      fresh_ = 0;
+    }
   }
 
   /// Null unless `id` names an object that is lent.
@@ -50,34 +60,48 @@ class Slab {
     T* object = find_in_slot(slot_of(id));
     return object && object->id == id ? object : nullptr;
   }
-  T* find_in_slot(std::uint32_t slot) const {
-    T* object = objects_.find(slot);
-    return object && object->lent ? object : nullptr;
+  T* find_in_slot(std::uint32_t slot) const { return slot < fresh_ && in_slot(slot).lent ? &in_slot(slot) : nullptr; }
+  T& in_slot(std::uint32_t slot) const { return chunks_[slot / kChunk][slot % kChunk]; }
+  std::size_t lent() const { return fresh_ - free_.size(); }
+
+  /// Whether there are so many that one picked at random is unlikely to be in the cache.
+  bool outgrows_cache() const { return fresh_ > kManyObjects; }
+  void prefetch(std::uint32_t id) const {
+    if (slot_of(id) >= fresh_) return;
+    const auto* first = reinterpret_cast<const char*>(&in_slot(slot_of(id)));
+    for (std::size_t at = 0; at < sizeof(T); at += 64) __builtin_prefetch(first + at);
   }
-  T& in_slot(std::uint32_t slot) const { return *objects_.find(slot); }
-  std::size_t lent() const { return size_ - free_.size(); }
 
   /// Calls `visit(object)` for each that is lent; it may give them back.
   template <class Visit>
   void for_each(Visit visit) const {
-    for (std::uint32_t slot = 0; slot < size_; ++slot) {
+    for (std::uint32_t slot = 0; slot < fresh_; ++slot) {
       if (T& object = in_slot(slot); object.lent) visit(object);
     }
   }
 
  private:
+  static constexpr std::uint32_t kChunk = 32;
+  /// More than the default queues hold. From here on the slab grows by this many at a time, on huge pages.
+  static constexpr std::uint32_t kManyObjects = 1 << 16;
+
   [[gnu::noinline]] bool grow() {
+    const std::uint32_t count = size_ < kManyObjects ? kChunk : kManyObjects;
     return size_ < kSlots && try_allocating([&] {
-             if (free_.capacity() <= size_) free_.reserve(2 * size_ + 16);  // So that giving back cannot fail.
-             T& object = objects_[size_];
-             object.id = size_++;
-             free_.push_back(&object);
+             free_.reserve(std::bit_ceil(size_ + count));  // So that giving back cannot fail.
+             chunks_.reserve(free_.capacity() / kChunk);
+             for (T& object : blocks_.emplace_back(count)) {
+               if (size_ % kChunk == 0) chunks_.push_back(&object);
+               object.id = size_++;
+             }
            });
   }
 
-  ChunkedArray<T, std::uint32_t> objects_;
+  std::vector<T*> chunks_;
   std::vector<T*> free_;
+  std::uint32_t fresh_ = 0;  ///< The slots from here on are free too, without being listed.
   std::uint32_t size_ = 0;
+  std::vector<HugeVector<T>> blocks_;
 };
 
 }  // namespace sennit::messaging
