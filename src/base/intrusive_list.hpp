@@ -1,5 +1,7 @@
 #pragma once
 
+#include <initializer_list>
+
 namespace sennit {
 
 /// A member of `T` through which it joins one list at a time.
@@ -20,6 +22,11 @@ class IntrusiveList {
   T* back() const { return first_ ? (first_->*Hook).previous : nullptr; }
   static T* next(const T& item) { return (item.*Hook).next; }
   T* previous(const T& item) const { return &item == first_ ? nullptr : (item.*Hook).previous; }
+
+  /// Before removing an item whose neighbours are unlikely to be in the cache.
+  static void prefetch_neighbours(const T& item) {
+    for (T* neighbour : {(item.*Hook).next, (item.*Hook).previous}) __builtin_prefetch(neighbour, 1);
+  }
 
   void push_back(T& item) { insert_before(nullptr, item); }
   void push_front(T& item) { insert_before(first_, item); }

@@ -11,7 +11,8 @@ namespace sennit::messaging {
 /// Whether a list of the application's has bytes at a null pointer.
 template <class Piece>
 bool has_null_piece(std::span<const Piece> pieces) {
-  return std::ranges::any_of(pieces, [](const Piece& piece) { return piece.data() == nullptr && !piece.empty(); });
+  const auto is_null = [](const Piece& piece) { return piece.data() == nullptr && !piece.empty(); };
+  return pieces.size() == 1 ? is_null(pieces[0]) : std::ranges::any_of(pieces, is_null);
 }
 
 /// From `offset` into the pieces, joined, to the end of the piece in which it lies. Empty if it lies in none.
@@ -48,6 +49,14 @@ struct Buffer {
   }
 
   void write(std::uint64_t offset, ConstBytes from) const {
+    pieces == 0 ? copy_bytes(data + offset, from) : scatter(offset, from);
+  }
+  void read(std::uint64_t offset, Bytes to) const {
+    pieces == 0 ? copy_bytes(to.data(), {data + offset, to.size()}) : gather(offset, to);
+  }
+
+ private:
+  [[gnu::noinline]] void scatter(std::uint64_t offset, ConstBytes from) const {
     while (!from.empty()) {
       const Bytes to = at(offset);
       const std::size_t count = std::min(to.size(), from.size());
@@ -57,7 +66,7 @@ struct Buffer {
     }
   }
 
-  void read(std::uint64_t offset, Bytes to) const {
+  [[gnu::noinline]] void gather(std::uint64_t offset, Bytes to) const {
     while (!to.empty()) {
       const Bytes from = at(offset);
       const std::size_t count = std::min(to.size(), from.size());

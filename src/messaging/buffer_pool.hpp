@@ -33,7 +33,11 @@ class BufferPool {
   bool allocate(Buffer& buffer, std::size_t size);
   bool copy(Buffer& buffer, std::span<const ConstBytes> pieces, std::size_t size);
   template <class Byte>
-  bool refer(Buffer& buffer, std::span<const std::span<Byte>> pieces);
+  bool refer(Buffer& buffer, std::span<const std::span<Byte>> pieces) {
+    if (pieces.size() != 1) return refer_to_list(buffer, pieces);
+    buffer = {writable(pieces[0]).data(), pieces[0].size()};
+    return true;
+  }
 
   void release(const Buffer& buffer) {
     if (buffer.copy) give_back(buffer.data, buffer.size);
@@ -56,6 +60,10 @@ class BufferPool {
     return 4 * doublings + ((size - 1) >> doublings) / (kSmallest / 4) - 3;
   }
 
+  /// A sender's pieces lose their const here, and are only ever read.
+  static Bytes writable(ConstBytes piece) { return {const_cast<std::byte*>(piece.data()), piece.size()}; }
+  template <class Byte>
+  [[gnu::noinline]] bool refer_to_list(Buffer& buffer, std::span<const std::span<Byte>> pieces);
   std::byte* pop_spare(std::size_t index);
   std::byte* make(std::size_t size);
 
@@ -66,13 +74,7 @@ class BufferPool {
 };
 
 template <class Byte>
-bool BufferPool::refer(Buffer& buffer, std::span<const std::span<Byte>> pieces) {
-  // A sender's pieces lose their const here, and are only ever read.
-  const auto writable = [](std::span<Byte> piece) { return Bytes(const_cast<std::byte*>(piece.data()), piece.size()); };
-  if (pieces.size() == 1) [[likely]] {
-    buffer = {writable(pieces[0]).data(), pieces[0].size()};
-    return true;
-  }
+bool BufferPool::refer_to_list(Buffer& buffer, std::span<const std::span<Byte>> pieces) {
   std::byte* list = take(pieces.size() * sizeof(Bytes));
   if (list == nullptr) return false;
   buffer = {.data = list, .pieces = static_cast<std::uint8_t>(pieces.size())};

@@ -2,7 +2,7 @@
 
 namespace sennit::messaging {
 
-void Deliveries::begin(Link& link, Receive& receive, const Announcement& message, ConstBytes first) {
+void Deliveries::begin_in_steps(Link& link, Receive& receive, const Announcement& message, ConstBytes first) {
   const Receives::Share share = receives_.assign(receive, message);
   first = first.first(std::min<std::uint64_t>(first.size(), share.size));
   receive.buffer.write(share.start, first);

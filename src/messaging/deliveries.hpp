@@ -13,7 +13,15 @@ class Deliveries {
   Deliveries(Commons& commons, Receives& receives) : commons_(commons), receives_(receives) {}
 
   /// `first` is what has come of the eager part. If that is not all, the rest is what the peer sends next.
-  void begin(Link& link, Receive& receive, const Announcement& message, ConstBytes first);
+  void begin(Link& link, Receive& receive, const Announcement& message, ConstBytes first) {
+    if (receive.role != Role::receive || first.size() != message.size || message.size > receive.buffer.size) {
+      return begin_in_steps(link, receive, message, first);
+    }
+    receive.buffer.write(0, first);
+    ++commons_.statistics.messages_received;
+    commons_.notices.receipt(link, message.id);
+    receives_.succeed(link, receive, message);
+  }
 
   /// The delivery that a `pulled` record names, if it is the peer's and lacks at least `size` pulled bytes.
   Delivery* find_pulled(const Link& link, std::uint32_t id, std::size_t size) const;
@@ -26,6 +34,7 @@ class Deliveries {
   const Slab<Delivery>& all() const { return slab_; }
 
  private:
+  void begin_in_steps(Link& link, Receive& receive, const Announcement& message, ConstBytes first);
   void finish(Link& link, Receive& receive, const Announcement& message, Receives::Share share);
   void remove(Link& link, Delivery& delivery);
 

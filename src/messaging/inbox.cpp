@@ -132,7 +132,7 @@ bool Inbox::no_offer_arrived(Link& link) {
 }
 
 // Returns whether the message was taken.
-bool Inbox::match(Link& link, const Announcement& message, ConstBytes first, std::uint64_t posted_before) {
+inline bool Inbox::match(Link& link, const Announcement& message, ConstBytes first, std::uint64_t posted_before) {
   while (true) {
     Receive* receive = receives_.posted().earliest(link, message.envelope);
     if (receive == nullptr || receive->order >= posted_before) return false;
@@ -141,7 +141,7 @@ bool Inbox::match(Link& link, const Announcement& message, ConstBytes first, std
 }
 
 // Returns whether the message was taken, which a peek that only looks does not do.
-bool Inbox::give(Link& link, Receive& receive, const Announcement& message, ConstBytes first) {
+inline bool Inbox::give(Link& link, Receive& receive, const Announcement& message, ConstBytes first) {
   if (receive.role == Role::peek_look) {
     show(receive, message, {});
     return false;

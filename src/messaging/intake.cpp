@@ -42,7 +42,7 @@ void Intake::record_arrived(ConstBytes bytes, std::size_t payload_size, ConstByt
   mechanisms_.commons.links.abort(link_.peer, Errc::protocol_error);
 }
 
-bool Intake::take_record(HeaderReader& header, Payload& payload) {
+[[gnu::always_inline]] inline bool Intake::take_record(HeaderReader& header, Payload& payload) {
   const auto first_byte = header.take<std::uint8_t>();
   switch (kind_of(first_byte)) {
     case RecordKind::notices:
@@ -116,12 +116,19 @@ bool Intake::take_access(std::uint8_t first_byte, HeaderReader& header, Payload&
 
 // So that the cache misses of a run of receipts overlap.
 void Intake::prefetch_receipted(HeaderReader header) const {
-  while (header.take<NoticeKind>() == NoticeKind::done && header.ok()) {
-    mechanisms_.requests.all().prefetch(header.take<Done>().id);
-  }
+  const Slab<Request>& requests = mechanisms_.requests.all();
+  const auto for_each_receipt = [header](auto visit) {
+    for (HeaderReader rest = header; rest.take<NoticeKind>() == NoticeKind::done && rest.ok();) {
+      visit(rest.take<Done>().id);
+    }
+  };
+  for_each_receipt([&](std::uint32_t id) { requests.prefetch(id); });
+  for_each_receipt([&](std::uint32_t id) {
+    if (const Request* request = requests.find(id)) RequestList::prefetch_neighbours(*request);
+  });
 }
 
-bool Intake::take_notice(HeaderReader& header) {
+[[gnu::always_inline]] inline bool Intake::take_notice(HeaderReader& header) {
   // clang-format off
   switch (header.take<NoticeKind>()) {
     case NoticeKind::done: {
@@ -156,7 +163,7 @@ bool Intake::pass_to_outbox(HeaderReader& header) {
   return header.ok() && mechanisms_.outbox.take(link_, notice);
 }
 
-bool Intake::take_answer(std::uint32_t id, Status status) {
+[[gnu::always_inline]] inline bool Intake::take_answer(std::uint32_t id, Status status) {
   Request* request = mechanisms_.requests.find(link_, id);
   if (request == nullptr) return false;
   return request->is_access() ? mechanisms_.initiator.answer(link_, *request, status)

@@ -17,9 +17,9 @@ struct IncomingAccess;
 /// One record's worth of notices.
 struct NoticeBlock {
   ListHook<NoticeBlock> hook;
+  std::size_t size = 0;
   std::uint32_t id = 0;
   bool lent = false;
-  std::uint8_t size = 0;
   std::uint8_t answers = 0;  ///< How many of them answer accesses.
   std::array<std::byte, kMaxRecordHeader> header;
 };

@@ -28,7 +28,9 @@ class MessageIndex {
       if (pattern.matches(message->envelope()) && eligible(*message)) return message;
       // Without memory for the table, the walk goes on.
       if (++depth == kScanDepth && List::next(*message) && catch_up(list, pattern.shape())) {
-        return look_up(pattern, eligible);
+        Message* found = look_up(pattern, eligible);
+        if (found) List::prefetch_neighbours(*found);
+        return found;
       }
     }
     return nullptr;

@@ -58,7 +58,8 @@ bool Outbox::next_message(Link& link, std::size_t room, OutRecord& record) {
   return true;
 }
 
-void Outbox::announce(Request& request, std::uint8_t flags, std::size_t room, OutRecord& record) {
+[[gnu::always_inline]] inline void Outbox::announce(Request& request, std::uint8_t flags, std::size_t room,
+                                                    OutRecord& record) {
   const std::size_t size = Requests::next_size(request, request.until, room);
   const bool whole = size == request.buffer.size;
   flags |= (request.has_data ? kHasData : 0) | (request.untagged ? kUntagged : 0);

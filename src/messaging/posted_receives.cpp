@@ -24,14 +24,31 @@ Receive* PostedReceives::first_from(const ReceiveList& list, std::uint64_t order
   return front;
 }
 
+Receive* PostedReceives::search(const Link& link, const Envelope& envelope) {
+  return earlier(earliest_in(link.posted, envelope), earliest_in(any_source_, envelope));
+}
+
+Receive* PostedReceives::earliest_in(const ReceiveList& list, const Envelope& envelope) {
+  int depth = 0;
+  for (Receive* receive = list.front(); receive; receive = ReceiveList::next(*receive)) {
+    if (receive->pattern.matches(envelope)) return receive;
+    // Without memory for the index, the walk goes on.
+    if (++depth == kScanDepth && ReceiveList::next(*receive) && catch_up(list)) {
+      return look_up(envelope, &list == &any_source_);
+    }
+  }
+  return nullptr;
+}
+
 bool PostedReceives::catch_up(const ReceiveList& list) {
   Receive* missing = nullptr;
   for (Receive* receive = list.back(); receive && !indexed(*receive); receive = list.previous(*receive)) {
     missing = receive;
   }
   return try_allocating([&] {
-    index_.enter_from<ReceiveList>(missing, [](const Receive& receive) { return receive.pattern.hash(); },
-                                   [this](const Receive& receive) { index(receive); });
+    index_.enter_from<ReceiveList>(
+        missing, [](const Receive& receive) { return receive.pattern.hash(); },
+        [this](const Receive& receive) { index(receive); });
   });
 }
 
@@ -56,6 +73,7 @@ Receive* PostedReceives::look_up(const Envelope& envelope, bool any_source) cons
     const std::uint32_t slot = index_.front(key.hash(), having(receives_, key));
     if (slot != KeyedQueues::kNone) best = earlier(best, &receives_.in_slot(slot));
   }
+  if (best) ReceiveList::prefetch_neighbours(*best);
   return best;
 }
 

@@ -28,7 +28,8 @@ class PostedReceives {
 
   /// The earliest that matches a message from this link's peer.
   Receive* earliest(const Link& link, const Envelope& envelope) {
-    return earlier(earliest_in(link.posted, envelope), earliest_in(any_source_, envelope));
+    Receive* oldest = earlier(link.posted.front(), any_source_.front());
+    return oldest == nullptr || oldest->pattern.matches(envelope) ? oldest : search(link, envelope);
   }
 
   std::uint64_t next_order() const { return next_order_; }
@@ -57,18 +58,8 @@ class PostedReceives {
   ReceiveList& list_of(Link* source) { return source ? source->posted : any_source_; }
   bool indexed(const Receive& receive) const { return !index_.empty() && index_.contains(slot_of(receive.id)); }
 
-  Receive* earliest_in(const ReceiveList& list, const Envelope& envelope) {
-    int depth = 0;
-    for (Receive* receive = list.front(); receive; receive = ReceiveList::next(*receive)) {
-      if (receive->pattern.matches(envelope)) return receive;
-      // Without memory for the index, the walk goes on.
-      if (++depth == kScanDepth && ReceiveList::next(*receive) && catch_up(list)) {
-        return look_up(envelope, &list == &any_source_);
-      }
-    }
-    return nullptr;
-  }
-
+  Receive* search(const Link& link, const Envelope& envelope);
+  Receive* earliest_in(const ReceiveList& list, const Envelope& envelope);
   bool catch_up(const ReceiveList& list);
   void index(const Receive& receive);
   void unindex(const Receive& receive);

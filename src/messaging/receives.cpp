@@ -3,6 +3,25 @@
 #include "sennit/limits.hpp"
 
 namespace sennit::messaging {
+namespace {
+
+inline Completion completion_of(const Receive& receive, const Announcement& message, Receives::Share placed) {
+  const Buffer& buffer = receive.buffer;
+  return {.context = receive.context,
+          .tag = message.envelope.tag,
+          .data = message.data,
+          .size = placed.size,
+          .message_size = message.size,
+          .buffer = (buffer.pieces == 0 ? buffer.data : buffer.at(0).data()) + placed.start,
+          .label = receive.label,
+          .operation = receive.is_peek()               ? Operation::peek
+                       : receive.role == Role::discard ? Operation::discard
+                                                       : Operation::receive,
+          .untagged = receive.pattern.untagged,
+          .has_data = message.has_data};
+}
+
+}  // namespace
 
 Errc Receives::admit(Role role, const Pattern& pattern, const Scatter& buffer, const ReceiveOptions& options,
                      bool queued, Receive*& admitted) {
@@ -60,18 +79,21 @@ Receives::Share Receives::assign(Receive& receive, const Announcement& message) 
 
 void Receives::conclude(Receive& receive, const Announcement& message, Share placed, Status status, Claim claim) {
   const bool finished = --receive.outstanding == 0 && !receive.accepting;
-  Completion completion = completion_of(receive);
-  completion.tag = message.envelope.tag;
-  completion.data = message.data;
-  completion.has_data = message.has_data;
-  completion.size = placed.size;
-  completion.message_size = message.size;
-  completion.buffer += placed.start;
+  Completion completion = completion_of(receive, message, placed);
   completion.claim = claim;
   completion.status = status;
   completion.buffer_released = finished && receive.ending == Errc::ok && receive.role == Role::multi_receive;
   commons_.report(completion, message.envelope.peer, receive.counter, receive.quiet && !completion.buffer_released);
   if (finished) retire(receive);
+}
+
+void Receives::succeed(Link& link, Receive& receive, const Announcement& message) {
+  receive.accepting = false;
+  if (receive.hook.linked()) posted_.remove(receive.pattern.source == kAnySource ? nullptr : &link, receive);
+  Completion completion = completion_of(receive, message, {0, message.size});
+  commons_.report(completion, link.peer, receive.counter, receive.quiet);
+  commons_.buffers.release(receive.buffer);
+  slab_.give_back(receive);
 }
 
 void Receives::fail(Receive& receive, Errc reason) {
@@ -110,21 +132,9 @@ void Receives::stop_accepting(Receive& receive) {
   }
 }
 
-Completion Receives::completion_of(const Receive& receive) {
-  const Buffer& buffer = receive.buffer;
-  return {.context = receive.context,
-          .tag = receive.pattern.tag,
-          .buffer = buffer.pieces == 0 ? buffer.data : buffer.at(0).data(),
-          .label = receive.label,
-          .operation = receive.is_peek()               ? Operation::peek
-                       : receive.role == Role::discard ? Operation::discard
-                                                       : Operation::receive,
-          .untagged = receive.pattern.untagged};
-}
-
 void Receives::retire(Receive& receive) {
   if (receive.ending != Errc::ok) [[unlikely]] {
-    Completion completion = completion_of(receive);
+    Completion completion = completion_of(receive, {.envelope = {receive.pattern.tag}}, {});
     completion.status = receive.ending;
     completion.buffer_released = receive.role == Role::multi_receive;
     commons_.report(completion, receive.pattern.source, receive.counter, false);

@@ -30,6 +30,8 @@ class Receives {
   Share assign(Receive& receive, const Announcement& message);
   /// Reports one message, of which `placed` is in the buffer.
   void conclude(Receive& receive, const Announcement& message, Share placed, Status status, Claim claim = {});
+  /// Both at once, for the commonest case: a plain receive has all of a message from this link's peer.
+  void succeed(Link& link, Receive& receive, const Announcement& message);
   /// Ends a receive that is still accepting.
   void fail(Receive& receive, Errc reason);
 
@@ -45,7 +47,6 @@ class Receives {
   static constexpr std::size_t kReserve = 1024;
 
   void stop_accepting(Receive& receive);
-  static Completion completion_of(const Receive& receive);
   void retire(Receive& receive);
 
   Commons& commons_;

@@ -78,7 +78,7 @@ void Requests::start_or_fence(Link& link, Request& request) {
   fenced.push_back(request);
 }
 
-void Requests::start(Link& link, Request& request) {
+inline void Requests::start(Link& link, Request& request) {
   request.stage = request.is_access() ? Stage::access : Stage::queued;
   link.requests[request.stage].push_back(request);
   (request.is_access() ? link.requests.access_bytes : link.requests.queued_bytes) += kTypicalHeader + request.until;
@@ -129,7 +129,7 @@ void Requests::abandon() {
   slab_.for_each([this](Request& request) { complete(request); });
 }
 
-void Requests::leave(Link& link, Request& request) {
+inline void Requests::leave(Link& link, Request& request) {
   link.requests[request.stage].remove(request);
   if (request.stage != Stage::fenced) --link.requests.started;
   request.stage = Stage::orphaned;

@@ -61,7 +61,7 @@ class Requests {
     return left <= kInlineBytes ? left : std::min({left, room, kChunkBytes, request.buffer.at(request.moved).size()});
   }
   /// Makes that many the payload of a record whose fields are written: inline if they are few, else as a loan.
-  static void attach(Request& request, std::size_t size, OutRecord& record) {
+  [[gnu::always_inline]] static void attach(Request& request, std::size_t size, OutRecord& record) {
     if (size <= kInlineBytes) {
       request.buffer.read(request.moved, {record.header + record.header_size, size});
       record.header_size += size;

@@ -79,7 +79,13 @@ bool Responder::atomic_arrived(Link& link, const AccessFields& access, const Ato
 IncomingAccess* Responder::begin(Link& link, const AccessFields& access, std::uint64_t size) {
   link.incoming = incoming_.take();
   if (link.incoming) {
-    *link.incoming = {.access = access, .size = size, .id = link.incoming->id, .lent = true};
+    IncomingAccess& incoming = *link.incoming;
+    incoming.access = access;
+    incoming.size = size;
+    incoming.arrived = 0;
+    incoming.atomic.reset();
+    incoming.operands = {};
+    incoming.status = {};
   } else {
     commons_.links.abort(link.peer, Errc::out_of_resources);
   }

@@ -32,9 +32,8 @@ class Slab {
   /// Null if memory or ids have run out.
   T* take() {
     T* object = nullptr;
-    if (!free_.empty()) {
-      object = free_.back();
-      free_.pop_back();
+    if (free_count_ != 0) {
+      object = free_[--free_count_];
     } else if (fresh_ < size_ || grow()) {
       object = &in_slot(fresh_++);
     } else {
@@ -47,11 +46,10 @@ class Slab {
   void give_back(T& object) {
     object.lent = false;
     object.id += kSlots;
-    free_.push_back(&object);
+    free_[free_count_++] = &object;
     // Starting afresh lays the next deep queue out in order, however this one was taken apart.
-    if (free_.size() == fresh_ && fresh_ > kChunk) [[unlikely]] {
-      free_.clear();
-      fresh_ = 0;
+    if (free_count_ == fresh_ && fresh_ > kChunk) [[unlikely]] {
+      free_count_ = fresh_ = 0;
     }
   }
 
@@ -62,7 +60,7 @@ class Slab {
   }
   T* find_in_slot(std::uint32_t slot) const { return slot < fresh_ && in_slot(slot).lent ? &in_slot(slot) : nullptr; }
   T& in_slot(std::uint32_t slot) const { return chunks_[slot / kChunk][slot % kChunk]; }
-  std::size_t lent() const { return fresh_ - free_.size(); }
+  std::size_t lent() const { return fresh_ - free_count_; }
 
   /// Whether there are so many that one picked at random is unlikely to be in the cache.
   bool outgrows_cache() const { return fresh_ > kManyObjects; }
@@ -70,6 +68,7 @@ class Slab {
     if (slot_of(id) >= fresh_) return;
     const auto* first = reinterpret_cast<const char*>(&in_slot(slot_of(id)));
     for (std::size_t at = 0; at < sizeof(T); at += 64) __builtin_prefetch(first + at);
+    __builtin_prefetch(first + sizeof(T) - 1);
   }
 
   /// Calls `visit(object)` for each that is lent; it may give them back.
@@ -88,8 +87,8 @@ class Slab {
   [[gnu::noinline]] bool grow() {
     const std::uint32_t count = size_ < kManyObjects ? kChunk : kManyObjects;
     return size_ < kSlots && try_allocating([&] {
-             free_.reserve(std::bit_ceil(size_ + count));  // So that giving back cannot fail.
-             chunks_.reserve(free_.capacity() / kChunk);
+             free_.resize(std::bit_ceil(size_ + count));  // So that giving back cannot fail.
+             chunks_.reserve(free_.size() / kChunk);
              for (T& object : blocks_.emplace_back(count)) {
                if (size_ % kChunk == 0) chunks_.push_back(&object);
                object.id = size_++;
@@ -99,6 +98,7 @@ class Slab {
 
   std::vector<T*> chunks_;
   std::vector<T*> free_;
+  std::uint32_t free_count_ = 0;
   std::uint32_t fresh_ = 0;  ///< The slots from here on are free too, without being listed.
   std::uint32_t size_ = 0;
   std::vector<HugeVector<T>> blocks_;
