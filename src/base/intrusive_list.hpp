@@ -1,6 +1,6 @@
 #pragma once
 
-#include <initializer_list>
+#include "base/prefetch.hpp"
 
 namespace sennit {
 
@@ -25,7 +25,8 @@ class IntrusiveList {
 
   /// Before removing an item whose neighbours are unlikely to be in the cache.
   static void prefetch_neighbours(const T& item) {
-    for (T* neighbour : {(item.*Hook).next, (item.*Hook).previous}) __builtin_prefetch(neighbour, 1);
+    prefetch((item.*Hook).next);
+    prefetch((item.*Hook).previous);
   }
 
   void push_back(T& item) { insert_before(nullptr, item); }

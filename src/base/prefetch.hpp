@@ -6,6 +6,12 @@
 
 namespace sennit {
 
+/// Starts to fetch a cache line. Any address will do, even null.
+inline void prefetch(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");  // Else g++ takes a function that only prefetches for one without effect, and drops its calls.
+}
+
 /// For a walk through `rest` that is about to use its first `step` bytes: asks the cache for as many, a page further
 /// on. The processor's own prefetcher stops at each page's end, which is every third packet (journal/kernel-udp.md).
 /// Left to itself, GCC finds that the function has no effect, and drops the call.

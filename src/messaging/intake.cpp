@@ -122,7 +122,7 @@ void Intake::prefetch_receipted(HeaderReader header) const {
       visit(rest.take<Done>().id);
     }
   };
-  for_each_receipt([&](std::uint32_t id) { requests.prefetch(id); });
+  for_each_receipt([&](std::uint32_t id) { requests.fetch_ahead(id); });
   for_each_receipt([&](std::uint32_t id) {
     if (const Request* request = requests.find(id)) RequestList::prefetch_neighbours(*request);
   });

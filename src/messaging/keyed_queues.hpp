@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/huge_page_allocator.hpp"
+#include "base/prefetch.hpp"
 
 namespace sennit::messaging {
 
@@ -20,7 +21,7 @@ class KeyedQueues {
   std::uint32_t front(std::uint32_t hash, HasKey has_key) const {
     if (empty()) return kNone;
     const auto test = [&](std::uint32_t item) {
-      __builtin_prefetch(&rings_[item]);  // What is found is about to be removed.
+      prefetch(&rings_[item]);  // What is found is about to be removed.
       return has_key(item);
     };
     return buckets_[locate(hash, test)].first;
@@ -41,7 +42,7 @@ class KeyedQueues {
   void enter_from(Item* first, Hash hash_of, Enter enter) {
     Item* ahead = first;
     for (int lead = 0; first; ++lead) {
-      if (ahead && !buckets_.empty()) __builtin_prefetch(&buckets_[hash_of(*ahead) & (buckets_.size() - 1)]);
+      if (ahead && !buckets_.empty()) prefetch(&buckets_[hash_of(*ahead) & (buckets_.size() - 1)]);
       if (ahead) ahead = List::next(*ahead);
       if (lead >= kLookAhead || !ahead) enter(*std::exchange(first, List::next(*first)));
     }

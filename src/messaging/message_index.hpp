@@ -55,7 +55,7 @@ class MessageIndex {
 
   auto matching(const Pattern& pattern) const {
     return [this, &pattern](std::uint32_t slot) {
-      messages_.prefetch(slot);
+      messages_.fetch_ahead(slot);
       return pattern.matches(messages_.in_slot(slot).envelope());
     };
   }

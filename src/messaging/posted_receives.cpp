@@ -7,7 +7,7 @@ namespace {
 
 auto having(const Slab<Receive>& receives, const Pattern& pattern) {
   return [&](std::uint32_t slot) {
-    receives.prefetch(slot);
+    receives.fetch_ahead(slot);
     return receives.in_slot(slot).pattern == pattern;
   };
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/huge_page_allocator.hpp"
+#include "base/prefetch.hpp"
 
 namespace sennit::messaging {
 
@@ -64,11 +65,11 @@ class Slab {
 
   /// Whether there are so many that one picked at random is unlikely to be in the cache.
   bool outgrows_cache() const { return fresh_ > kManyObjects; }
-  void prefetch(std::uint32_t id) const {
+  void fetch_ahead(std::uint32_t id) const {
     if (slot_of(id) >= fresh_) return;
     const auto* first = reinterpret_cast<const char*>(&in_slot(slot_of(id)));
-    for (std::size_t at = 0; at < sizeof(T); at += 64) __builtin_prefetch(first + at);
-    __builtin_prefetch(first + sizeof(T) - 1);
+    for (std::size_t at = 0; at < sizeof(T); at += 64) prefetch(first + at);
+    prefetch(first + sizeof(T) - 1);
   }
 
   /// Calls `visit(object)` for each that is lent; it may give them back.

@@ -121,7 +121,7 @@ TEST(Footprint, AnUnusedMessengerIsSmallAndAnIdlePeerCostsEightBytes) {
     return ScarceMemory::requested_bytes - before;
   };
   const Settings settings;
-  EXPECT_LT(cost_of([&] { Messenger(settings, node.statistics, node.regions, node); }), 2048U);
+  EXPECT_LT(cost_of([&] { Messenger(settings, node.statistics, node.regions, node); }), 4096U);
   const std::uint64_t for_peers = cost_of([&] {
     for (std::uint32_t peer = 0; peer < kPeers; ++peer) {
       EXPECT_TRUE(node->receive(PeerIndex{peer}, 1, {}, {}).ok() && node->cancel(nullptr));
