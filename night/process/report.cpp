@@ -30,7 +30,7 @@ std::string routes(const Library::Counters& counters) {
     if (!name.starts_with(kPrefix) || ranks == 0) continue;
     text += fmt::format("{}{} ({} ranks)", text.empty() ? "" : ", ", name.substr(kPrefix.size()), ranks);
   }
-  return text;
+  return text.empty() ? "none" : text;
 }
 
 }  // namespace
