@@ -196,6 +196,8 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flag
   const std::lock_guard lock(mutex_);
   if (held_.empty() || held_.front().status.ok()) return -FI_EAGAIN;
   const Completion& failure = held_.front();
+  // Open MPI crashes on an entry without a context, before it says anything.
+  if ((failure.label & label::kInjected) != 0) show_once(failure.describe());
   fill(*entry, failure);
   entry->olen = failure.status == Errc::truncated ? std::max(failure.message_size, failure.size) - failure.size : 0;
   entry->err = to_fi_errno(failure.status.code());

@@ -1,20 +1,12 @@
 #include "plugin/errors.hpp"
 
 #include <algorithm>
-#include <cstdio>
 #include <cstring>
-#include <mutex>
 
 #include "plugin/provider.hpp"
 
 namespace sennit::plugin {
 namespace {
-
-// libfabric's log is off by default, and a mistyped setting would look like a missing provider.
-void show_bad_setting(const Error& error) {
-  static std::once_flag shown;
-  std::call_once(shown, [&] { std::fprintf(stderr, "%s: %s\n", kName, error.what()); });
-}
 
 int logged(int code, const std::exception& error) {
   // Clients routinely ask every provider for things that only some offer.
@@ -32,7 +24,7 @@ int refuse_for_exception() noexcept {
   } catch (const Refusal& refusal) {
     return logged(refusal.code(), refusal);
   } catch (const Error& error) {
-    if (error.code() == Errc::bad_setting) show_bad_setting(error);
+    if (error.code() == Errc::bad_setting) show_once(error.what());  // Or it would look like a missing provider.
     return logged(to_fi_errno(error.code()), error);
   } catch (const std::bad_alloc& error) {
     return logged(FI_ENOMEM, error);

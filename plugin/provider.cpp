@@ -1,5 +1,8 @@
 #include "plugin/provider.hpp"
 
+#include <atomic>
+#include <cstdio>
+
 #include "plugin/fabric.hpp"
 #include "plugin/info.hpp"
 #include "plugin/open_endpoints.hpp"
@@ -39,6 +42,11 @@ fi_provider provider = {
 
 void log(fi_log_level level, std::string_view text) {
   FI_LOG(&provider, level, FI_LOG_CORE, "%.*s\n", static_cast<int>(text.size()), text.data());
+}
+
+void show_once(std::string_view text) {
+  static std::atomic_flag shown;
+  if (!shown.test_and_set()) std::fprintf(stderr, "%s: %.*s\n", kName, static_cast<int>(text.size()), text.data());
 }
 
 bool report_wanted() {

@@ -13,6 +13,9 @@ inline constexpr char kName[] = "sennit";
 /// Writes to libfabric's log, which `FI_LOG_LEVEL` turns on.
 void log(fi_log_level level, std::string_view text);
 
+/// For what would otherwise end a program without a word: the first such text of a process goes to standard error.
+void show_once(std::string_view text);
+
 /// Whether `FI_SENNIT_REPORT` asks for each endpoint's statistics when it closes.
 bool report_wanted();
 

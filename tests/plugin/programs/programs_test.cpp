@@ -128,6 +128,20 @@ TEST_P(Programs, Mpi4pyRunsCollectivesAndMatchedProbes) {
   expect_carried(result, 4, 400'000);
 }
 
+TEST_P(Programs, AJobWithASilentRankEndsAndSaysWhy) {
+  const ShellResult result = run(R"(mpi 2 /usr/bin/python3 -c '
+import os, signal
+from mpi4py import MPI
+MPI.COMM_WORLD.Barrier()
+if MPI.COMM_WORLD.rank == 1:
+    os.kill(os.getpid(), signal.SIGSTOP)
+while True:
+    MPI.COMM_WORLD.Send(bytes(1000), 1)
+')");
+  EXPECT_NE(result.status, 0);
+  EXPECT_THAT(result.output, testing::ContainsRegex("sennit: send to peer .* peer_unreachable"));
+}
+
 // Only the one-sided operations move as many bytes as are looked for here.
 TEST_P(Programs, MpiPutsGetsAndFetches) {
   const ShellResult result = run(
