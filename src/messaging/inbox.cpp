@@ -12,14 +12,13 @@ Inbox::Inbox(Commons& commons, const Settings& settings)
 Status Inbox::receive(PeerIndex from, Tag tag, const Scatter& buffer, const ReceiveOptions& options) {
   const bool multi = options.multi_min_free.has_value();
   if (multi && (!options.untagged || buffer.pieces().size() != 1)) return Errc::invalid_argument;
-  const Pattern pattern = Pattern::of(from, tag, options.ignore, options.untagged);
   Receive* receive = nullptr;
-  const Errc refusal =
-      receives_.admit(multi ? Role::multi_receive : Role::receive, pattern, buffer, options, true, receive);
+  const Errc refusal = receives_.admit(multi ? Role::multi_receive : Role::receive, buffer, options, true, receive);
   if (refusal != Errc::ok) return refusal;
+  receive->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
 
   // A receive that is gone still reads as not accepting: nothing can have taken its place yet.
-  while (Early* early = early_.find(pattern)) {
+  while (Early* early = early_.find(receive->pattern)) {
     give_early(*receive, *early);
     if (!receive->accepting) return {};
   }
@@ -31,12 +30,12 @@ Status Inbox::peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOpti
   const Role role = action == PeekAction::look    ? Role::peek_look
                     : action == PeekAction::claim ? Role::peek_claim
                                                   : Role::peek_discard;
-  const Pattern pattern = Pattern::of(from, tag, options.ignore, options.untagged);
   Receive* peek = nullptr;
-  if (const Errc refusal = receives_.admit(role, pattern, {}, options, false, peek); refusal != Errc::ok) {
+  if (const Errc refusal = receives_.admit(role, {}, options, false, peek); refusal != Errc::ok) {
     return refusal;
   }
-  if (Early* early = early_.find(pattern)) {
+  peek->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
+  if (Early* early = early_.find(peek->pattern)) {
     give_early(*peek, *early);
   } else if (const std::uint32_t holders = arbiter_.holders(from); holders == 0) {
     receives_.fail(*peek, Errc::no_message);
@@ -53,8 +52,9 @@ Status Inbox::take_claimed(Claim claim, Role role, const Scatter& buffer, const 
   Early* early = early_.find_claimed(claim);
   if (early == nullptr || options.multi_min_free) return Errc::invalid_argument;
   Receive* receive = nullptr;
-  const Errc refusal = receives_.admit(role, Pattern::of(early->envelope(), {}), buffer, options, false, receive);
+  const Errc refusal = receives_.admit(role, buffer, options, false, receive);
   if (refusal != Errc::ok) return refusal;
+  receive->pattern = Pattern::of(early->envelope(), {});
   if (early->lost == Errc::ok) {
     give_early(*receive, *early);
   } else {

@@ -23,8 +23,7 @@ inline Completion completion_of(const Receive& receive, const Announcement& mess
 
 }  // namespace
 
-Errc Receives::admit(Role role, const Pattern& pattern, const Scatter& buffer, const ReceiveOptions& options,
-                     bool queued, Receive*& admitted) {
+Errc Receives::admit(Role role, const Scatter& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted) {
   if (commons_.closing) return Errc::closed;
   if (buffer.pieces().size() > Limits::pieces) return Errc::too_large;
   if (has_null_piece(buffer.pieces())) return Errc::invalid_argument;
@@ -38,7 +37,6 @@ Errc Receives::admit(Role role, const Pattern& pattern, const Scatter& buffer, c
     slab_.give_back(*receive);
     return Errc::out_of_resources;
   }
-  receive->pattern = pattern;
   receive->quiet = options.quiet;
   receive->accepting = true;
   receive->role = role;

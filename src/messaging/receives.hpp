@@ -20,9 +20,9 @@ class Receives {
   Receives(Commons& commons, const Settings& settings)
       : commons_(commons), posted_(slab_), limit_(settings.receive_queue) {}
 
-  /// The new receive is not posted yet. `queued` is false for those that must work with a full queue.
-  Errc admit(Role role, const Pattern& pattern, const Scatter& buffer, const ReceiveOptions& options, bool queued,
-             Receive*& admitted);
+  /// The new receive lacks its pattern, and is not posted yet. `queued` is false for those that must work with a full
+  /// queue.
+  Errc admit(Role role, const Scatter& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted);
   /// Makes it wait for a message. Returns false if it had to be failed for lack of memory.
   bool post(Receive& receive);
 
