@@ -85,8 +85,7 @@ Job Job::join(const JoinOptions& options) {
     launch = {.rank = pmix->rank(),
               .size = pmix->size(),
               .root = process_environment(kRootVariable),
-              .hosts_root = pmix->rank() == 0,
-              .key = launch.key};
+              .hosts_root = pmix->rank() == 0};
   } else if (launch.pmix && launch.root.empty()) {
     throw Error(Errc::unsupported, "the launcher speaks PMIx, but libpmix.so.2 is not here: install libpmix2");
   }

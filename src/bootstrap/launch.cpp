@@ -70,7 +70,6 @@ Launch read_launch(const Environment& environment) {
     // mpirun starts its daemons with srun, whose variables then describe those and not us.
     if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) launch = from_slurm(environment);
     launch.pmix = has("PMIX_NAMESPACE");
-    launch.key = environment("OMPI_MCA_orte_precondition_transports");  // Open MPI's random key for each job
   }
   if (has(kRootVariable)) launch.root = environment(kRootVariable);
   if (launch.size > 1 && launch.root.empty()) {

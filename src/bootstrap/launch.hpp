@@ -21,7 +21,7 @@ struct Launch {
   std::string root;         ///< HOST:PORT of the rendezvous. Empty if there is none, or PMIx carries it.
   bool hosts_root = false;  ///< This process runs the rendezvous.
   bool pmix = false;        ///< Ask PMIx, if its library is here. The fields above are then the fall-back.
-  std::string key;          ///< The launcher's, if it has one.
+  std::string key;          ///< From `sennit run`, if it has one.
 };
 
 /// A variable's value; empty if it is not set.
