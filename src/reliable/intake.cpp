@@ -127,7 +127,8 @@ void Intake::finish() {
   link_.active_at = now_;
   if (link_.goodbyes_left == 0) link_.courtesy = {};
 
-  const bool met_queue = Congestion::met_queue(link_.session->gauge.measure(last_stamp_, arrived_), packets_);
+  const bool met_queue =
+      Congestion::met_queue(link_.session->gauge.measure(last_stamp_, arrived_, link_.out.take_sample()), packets_);
   if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, packets_, met_queue);
   if (repaired_ && std::exchange(link_.in.suspects_overflow, false) && commons_.congestion.overflowed()) {
     ++commons_.statistics.budget_cuts;

@@ -96,6 +96,7 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
     if (echoed_ >= request_stamp_) request_stamp_ = 0;
     if (control.held) {
       const Duration sample = std::max(arrived - wire::time_of(echoed_) - *control.held, Duration::zero());
+      sample_ = sample;
       round_trip_.add(sample);
       weather.typical_round_trip.add(sample);
     }

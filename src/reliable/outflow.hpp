@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <utility>
+
 #include "reliable/backoff.hpp"
 #include "reliable/loss_recovery.hpp"
 #include "reliable/send_stream.hpp"
@@ -41,6 +44,8 @@ class Outflow {
 
   /// Takes in the peer's half of a control block. `newest`: no later block has come. Returns false if it is nonsense.
   bool take(const wire::Control& control, bool newest, Time arrived, Time now, Weather& weather);
+  /// The round trip that was measured since the last call, if one was.
+  std::optional<Duration> take_sample() { return std::exchange(sample_, std::nullopt); }
   /// The peer has probed us. If our last small packet has had time to arrive and has not, it goes with the answer.
   void doubt_tail(std::size_t packet_payload, Time probe_arrived);
 
@@ -73,6 +78,7 @@ class Outflow {
   Time suspects_due_ = kNever;
   Duration reordering_{};
   RoundTrip round_trip_;
+  std::optional<Duration> sample_;
   Backoff probe_;
   int futile_repairs_ = 0;
   bool prompt_ = false;  ///< The last transmission asked to be answered promptly.

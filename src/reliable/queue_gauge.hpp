@@ -1,33 +1,52 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "wire/packet.hpp"
 
 namespace sennit::reliable {
 
 /// How long a peer's packets wait in queues on their way here. The two clocks share no origin, so it compares each
-/// packet's transit with the shortest seen, and lets that rise a little faster than clocks drift apart.
+/// packet's transit with the shortest that is possible. Clocks drift, so after a quiet time that is no longer known,
+/// and it assumes the worst. Round trips need no second clock, and bound the error: a packet cannot have waited for
+/// longer than its round trip exceeds the shortest. journal/incast.md has the reasons.
 class QueueGauge {
  public:
-  Duration measure(wire::Stamp sent, Time arrived) {
+  /// `round_trip` is the one that this packet completes, if it does.
+  Duration measure(wire::Stamp sent, Time arrived, std::optional<Duration> round_trip) {
     const auto transit = static_cast<std::uint32_t>(wire::stamp_of(arrived) - sent);
-    const auto period = static_cast<std::uint32_t>(arrived.time_since_epoch() / kPeriod) + 1;
-    const std::uint32_t periods = period + 1 == period_ ? 0 : period - period_;  // Arrival times may step back.
-    const auto excess = static_cast<std::int32_t>(transit - shortest_) - std::int64_t{periods};
-    const bool known = period_ != 0 && periods < kForgetAfterPeriods && excess > 0;
-    shortest_ = known ? shortest_ + periods : transit;
-    period_ += periods;
-    return known ? excess * wire::kTick : Duration::zero();
+    const auto period = static_cast<std::uint16_t>(arrived.time_since_epoch() / kPeriod);
+    const auto periods = static_cast<std::uint16_t>(period - period_);
+    if (periods != kStepBack) {
+      period_ = period;
+      shortest_ -= periods * kTicksInStep;
+    }
+    std::int64_t waited = std::max(static_cast<std::int32_t>(transit - shortest_), 0);
+    if (least_round_trip_ == kUnknown) waited = 0;
+    if (round_trip) waited = std::min(waited, excess_of(*round_trip, periods == 1));
+    shortest_ = transit - static_cast<std::uint32_t>(waited);
+    return waited * wire::kTick;
   }
 
  private:
-  /// One tick in each period is 122 parts in a million.
-  static constexpr Duration kPeriod = wire::kTick * 8192;
-  static constexpr std::uint32_t kForgetAfterPeriods = 1 << 16;
+  /// One step in each period is 122 parts in a million.
+  static constexpr std::uint32_t kTicksInStep = 4;
+  static constexpr Duration kPeriod = wire::kTick * kTicksInStep * 8192;
+  static constexpr std::uint16_t kStepBack = 0xffff;  ///< Arrival times may.
+  static constexpr std::uint16_t kUnknown = 0xffff;
 
-  std::uint32_t shortest_ = 0;  ///< In wrapping ticks.
-  std::uint32_t period_ = 0;    ///< Of the last measurement; 0 before the first.
+  /// In ticks. While traffic lasts the least round trip rises slowly, in case the path has become longer.
+  std::int64_t excess_of(Duration round_trip, bool rises) {
+    const std::int64_t steps = std::min<std::int64_t>(round_trip / (wire::kTick * kTicksInStep), kUnknown - 1);
+    least_round_trip_ = static_cast<std::uint16_t>(std::min<std::int64_t>(least_round_trip_ + rises, steps));
+    return round_trip / wire::kTick - least_round_trip_ * kTicksInStep;
+  }
+
+  std::uint32_t shortest_ = 0;                 ///< In wrapping ticks.
+  std::uint16_t period_ = 0;                   ///< Of the last measurement.
+  std::uint16_t least_round_trip_ = kUnknown;  ///< In steps.
 };
 
 }  // namespace sennit::reliable
