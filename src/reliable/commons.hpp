@@ -7,6 +7,7 @@
 #include "reliable/grants.hpp"
 #include "reliable/loans.hpp"
 #include "reliable/outbox.hpp"
+#include "reliable/overflow_detector.hpp"
 #include "reliable/sessions.hpp"
 #include "reliable/weather.hpp"
 #include "transport/liveness.hpp"
@@ -39,6 +40,7 @@ struct Commons {
   Loans loans;
   Sessions sessions;
   Liveness liveness;
+  OverflowDetector overflows;
   Congestion congestion;
   Grants grants;
   Agenda agenda;

@@ -1,7 +1,6 @@
 #include "reliable/congestion.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 namespace sennit::reliable {
 namespace {
@@ -12,13 +11,11 @@ using std::chrono::microseconds;
 constexpr double kFirstBudget = 64 << 10;
 constexpr double kLeastPackets = 6;
 constexpr double kCut = 0.7;
-constexpr double kGrowthWhenEmpty = 1.0 / 8;  // Of the budget, for each budget that arrives.
-constexpr double kPacketsWhenQueued = 0.5;    // Likewise. With `kCut`, the same share as Reno takes.
+constexpr double kGrowthWhenEmpty = 1.0 / 8;   // Of the budget, for each budget that arrives.
+constexpr double kPacketsWhenQueued = 0.5;     // Likewise. With `kCut`, the same share as Reno takes.
+constexpr double kPacketsWhenCrowded = 0.125;  // Half of that share, for half as many drops.
 constexpr Duration kQueueDelay = microseconds(50);
 constexpr Duration kDelayPerPacket = microseconds(5);  // A burst waits for itself.
-constexpr double kGapMemoryPackets = 512;
-constexpr double kLeastGapRate = 0.02;
-constexpr double kChance = 1e-4;
 
 }  // namespace
 
@@ -32,14 +29,7 @@ bool Congestion::met_queue(Duration delay, std::size_t packets) {
   return delay > kQueueDelay + static_cast<std::int64_t>(packets) * kDelayPerPacket;
 }
 
-bool Congestion::saw_gap(std::size_t packets) {
-  const double loss = std::max(gap_rate_, kLeastGapRate);
-  gap_rate_ += 1 / kGapMemoryPackets;
-  return packets > 1 && std::pow(loss, static_cast<double>(packets - 1)) < kChance;
-}
-
-void Congestion::arrived(std::size_t bytes, std::size_t packets, bool met_queue) {
-  gap_rate_ *= kGapMemoryPackets / (kGapMemoryPackets + static_cast<double>(packets));
+void Congestion::arrived(std::size_t bytes, bool met_queue, bool crowded) {
   const auto size = static_cast<double>(bytes);
   if (settling_ > 0) {
     settling_ -= size;
@@ -47,8 +37,9 @@ void Congestion::arrived(std::size_t bytes, std::size_t packets, bool met_queue)
   }
   if (growth_left_ <= 0) return;
   growth_left_ -= size;
+  const double packets_when_queued = crowded ? kPacketsWhenCrowded : kPacketsWhenQueued;
   const double when_empty = starting_ ? 1 : kGrowthWhenEmpty;
-  budget_ = std::min(most_, budget_ + size * (met_queue ? kPacketsWhenQueued * packet_bytes_ / budget_ : when_empty));
+  budget_ = std::min(most_, budget_ + size * (met_queue ? packets_when_queued * packet_bytes_ / budget_ : when_empty));
 }
 
 bool Congestion::overflowed() {

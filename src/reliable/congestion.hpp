@@ -1,7 +1,7 @@
 // How many bytes may be on their way to this endpoint at once, from all senders together: the budget for grants.
 //
 // The receiver decides, because only it sees an incast. Random loss is not congestion, so a loss cuts the budget only
-// when it looks like a full queue: the packets around it had waited, or more were lost in a row than chance explains.
+// when it looks like a full queue, which is for `OverflowDetector` to say.
 // While queues are empty the budget grows quickly. While they are not it grows and shrinks as TCP's window does, so
 // the two share a bottleneck. journal/congestion.md has the measurements.
 #pragma once
@@ -22,10 +22,8 @@ class Congestion {
 
   /// Whether packets that arrived together, this much later than they could have, met a queue.
   static bool met_queue(Duration delay, std::size_t packets);
-  /// Notes a gap of so many packets. Returns whether it is too long to be chance.
-  bool saw_gap(std::size_t packets);
 
-  void arrived(std::size_t bytes, std::size_t packets, bool met_queue);
+  void arrived(std::size_t bytes, bool met_queue, bool crowded);
   /// A sender had to ask for more than it was given. Only a budget that is in use grows.
   void wanted() { growth_left_ = 2 * budget_; }
   /// A gap that looked like a full queue has proved to be loss. Returns whether that cut the budget.
@@ -38,7 +36,6 @@ class Congestion {
   double budget_;
   double growth_left_ = 0;  ///< Bytes whose arrival may still grow the budget.
   double settling_ = 0;     ///< Bytes still to come that were granted before the last cut.
-  double gap_rate_ = 0;     ///< Recent gaps for each packet.
   bool starting_ = true;
 };
 

@@ -10,6 +10,9 @@ namespace {
 constexpr std::uint64_t kLargestSizeRanked = 1 << 20;
 constexpr std::uint64_t kSizeWeight = 16;
 constexpr std::uint64_t kLargestQuantum = 256 << 10;
+// A sender that is repairing a loss holds its share and sends little. Among many small shares that evens out.
+constexpr std::uint64_t kSharesInCrowd = 8;
+constexpr std::uint64_t kLeastPacketsInShare = 8;
 
 }  // namespace
 
@@ -19,8 +22,14 @@ std::uint64_t Credit::expected() const {
   return wants_more() && bytes < kCrumbBytes ? 0 : bytes;
 }
 
+std::uint64_t Grants::contested_share() const {
+  const std::uint64_t half = congestion_.budget() / 2;
+  if (!crowded()) return half;
+  return std::min(half, std::max<std::uint64_t>(congestion_.budget() / kSharesInCrowd, kLeastPacketsInShare * packet_));
+}
+
 std::uint64_t Grants::quantum() const {
-  return std::clamp<std::uint64_t>(congestion_.budget() / 4, packet_, kLargestQuantum);
+  return std::clamp<std::uint64_t>(contested_share() / 2, packet_, kLargestQuantum);
 }
 
 std::uint64_t Grants::worth_granting(const Credit& credit) const {
@@ -28,8 +37,7 @@ std::uint64_t Grants::worth_granting(const Credit& credit) const {
   // Twice the crumb, so that a backlog that was counted a little short still fits.
   const std::uint64_t wanted = credit.demand - credit.limit + 2 * kCrumbBytes;
   // One busy sender must not hold the whole budget while others could use it.
-  const std::uint64_t share =
-      queue_.size() > (credit.place != 0 ? 1 : 0) ? congestion_.budget() / 2 : congestion_.budget();
+  const std::uint64_t share = queue_.size() > (credit.place != 0 ? 1 : 0) ? contested_share() : congestion_.budget();
   const std::uint64_t room =
       std::min(share - std::min<std::uint64_t>(share, credit.counted), credit.ceiling - credit.limit);
   return room >= std::min(wanted, quantum()) ? std::min(wanted, room) : 0;

@@ -47,9 +47,13 @@ class Grants {
   wire::Offset announce(Credit& credit) const;
   void forget(Credit& credit);
 
+  /// Whether so many senders wait that this is an incast.
+  bool crowded() const { return queue_.size() >= kCrowd; }
   std::size_t in_flight() const { return in_flight_; }
 
  private:
+  static constexpr std::size_t kCrowd = 32;
+
   struct Waiter {
     std::uint64_t place;
     Credit* credit;
@@ -57,6 +61,8 @@ class Grants {
 
   /// How much the sender could be granted now if the budget were free. 0 if too little to be worth a packet.
   std::uint64_t worth_granting(const Credit& credit) const;
+  /// The most that one sender may hold while others wait.
+  std::uint64_t contested_share() const;
   std::uint64_t quantum() const;
   void leave_queue();
 

@@ -48,6 +48,7 @@ void Intake::take_data(const wire::SessionPacket& packet, wire::Stamp stamp) {
     if (!reader_.read(bytes)) links_.doom(link_.peer, Errc::protocol_error);
   });
   new_bytes_ += reassembly.total() - total;
+  if (!packet.header.repair && offset >= highest) ++leading_;
   owe(packet.header.repair ? Urgency::soon : Urgency::lazy);
 
   if (kept == Reassembly::Kept::duplicate) {
@@ -67,10 +68,8 @@ void Intake::take_data(const wire::SessionPacket& packet, wire::Stamp stamp) {
 }
 
 void Intake::note_gap(std::uint64_t bytes) {
-  if (bytes == 0) return;
-  gap_ = true;
   const std::size_t payload = commons_.payload_in(link_.session->packet_bytes);
-  gap_beyond_chance_ |= commons_.congestion.saw_gap((bytes + payload - 1) / payload);
+  missing_ += (bytes + payload - 1) / payload;
 }
 
 void Intake::take_control(const wire::Control& control, wire::Stamp stamp) {
@@ -129,12 +128,12 @@ void Intake::finish() {
 
   const bool met_queue =
       Congestion::met_queue(link_.session->gauge.measure(last_stamp_, arrived_, link_.out.take_sample()), packets_);
-  if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, packets_, met_queue);
+  if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, met_queue, commons_.grants.crowded());
   if (repaired_ && std::exchange(link_.in.suspects_overflow, false) && commons_.congestion.overflowed()) {
     ++commons_.statistics.budget_cuts;
   }
   const bool has_gaps = !link_.in.reassembly.ranges().empty();
-  if (gap_ && (met_queue || gap_beyond_chance_)) link_.in.suspects_overflow = true;
+  if (commons_.overflows.observe(leading_, missing_, met_queue)) link_.in.suspects_overflow = true;
   // While there is a gap, every arrival is evidence that the sender needs: its repair may be lost too.
   if (has_gaps && urgency_ != Urgency::none) owe(Urgency::now);
 

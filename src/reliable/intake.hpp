@@ -33,11 +33,12 @@ class Intake {
   Time now_;
 
   std::size_t packets_ = 0;  ///< That were sound.
+  std::size_t leading_ = 0;  ///< First copies at the front of the stream. Only their loss shows as a new gap.
+  std::size_t missing_ = 0;  ///< Packets, in gaps that are new.
   std::size_t new_bytes_ = 0;
   wire::Stamp last_stamp_ = 0;
   Urgency urgency_ = Urgency::none;
-  bool gap_ = false;
-  bool gap_beyond_chance_ = false;
+
   bool repaired_ = false;
 };
 

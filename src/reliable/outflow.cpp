@@ -72,7 +72,8 @@ void Outflow::restart_timer(Time now, Weather& weather) {
   } else if (!recovery.empty() || request_stamp_ != 0) {
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
     const Duration weariness = futile_repairs_ > 2 ? stuck_for(now) / 8 : Duration::zero();
-    const bool wary = prompt_ && (weather.lossy() || echoed_ == 0);
+    // A first packet that goes unanswered on a calm network is likelier one of a crowd than lost by chance.
+    const bool wary = prompt_ && (weather.lossy() || (echoed_ == 0 && probe_.level() > 0));
     probe_.start(now, round_trip_.overdue() + weariness + (wary ? Duration::zero() : Weather::kLazyWait),
                  weather.random);
   } else if (!must_request()) {

@@ -1,0 +1,44 @@
+#include "reliable/overflow_detector.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sennit::reliable {
+namespace {
+
+// All from journal/incast.md.
+constexpr double kMemoryPackets = 1024;
+constexpr double kLossOfOverflow = 0.1;  // On top of the path's own.
+constexpr double kLeastLoss = 0.001;
+constexpr double kMostLoss = 0.6;
+constexpr double kEnoughEvidence = 4.5;  // Odds of 90 to 1: just below what one loss gives at `kLeastLoss`.
+constexpr double kLeastLossForGaps = 0.02;
+constexpr double kChanceOfGap = 1e-4;
+
+}  // namespace
+
+bool OverflowDetector::observe(std::size_t arrived, std::size_t missing, bool met_queue) {
+  const auto good = static_cast<double>(arrived), bad = static_cast<double>(missing);
+  const bool too_long = too_long_for_chance(missing);
+  if (!met_queue) {
+    const double counted = too_long ? 1 : bad;
+    const double packets = calm_packets_ + good + counted;
+    random_loss_ = std::min(kMostLoss, (random_loss_ * calm_packets_ + counted) / packets);
+    calm_packets_ = std::min(packets, kMemoryPackets);
+    return too_long;
+  }
+  if (missing == 0 && evidence_ == 0) return false;
+  const double own = std::max(random_loss_, kLeastLoss), overflowing = own + kLossOfOverflow;
+  evidence_ =
+      std::max(0.0, evidence_ + good * std::log((1 - overflowing) / (1 - own))) + bad * std::log(overflowing / own);
+  if (!too_long && evidence_ < kEnoughEvidence) return false;
+  evidence_ = 0;
+  return true;
+}
+
+bool OverflowDetector::too_long_for_chance(std::size_t missing) const {
+  return missing > 1 &&
+         std::pow(std::max(random_loss_, kLeastLossForGaps), static_cast<double>(missing - 1)) < kChanceOfGap;
+}
+
+}  // namespace sennit::reliable
