@@ -126,8 +126,10 @@ void Intake::finish() {
   link_.active_at = now_;
   if (link_.goodbyes_left == 0) link_.courtesy = {};
 
-  const bool met_queue =
-      Congestion::met_queue(link_.session->gauge.measure(last_stamp_, arrived_, link_.out.take_sample()), packets_);
+  QueueGauge& gauge = link_.session->gauge;
+  const auto round_trip = link_.out.take_sample();
+  if (round_trip && commons_.grants.crowded()) gauge.presume_least(commons_.weather.least_round_trip);
+  const bool met_queue = Congestion::met_queue(gauge.measure(last_stamp_, arrived_, round_trip), packets_);
   if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, met_queue, commons_.grants.crowded());
   if (repaired_ && std::exchange(link_.in.suspects_overflow, false) && commons_.congestion.overflowed()) {
     ++commons_.statistics.budget_cuts;

@@ -100,6 +100,7 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
       sample_ = sample;
       round_trip_.add(sample);
       weather.typical_round_trip.add(sample);
+      weather.least_round_trip = std::min(weather.least_round_trip, sample);
     }
   }
   if (control.received > stream.acknowledged()) {

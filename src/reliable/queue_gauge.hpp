@@ -30,6 +30,13 @@ class QueueGauge {
     return waited * wire::kTick;
   }
 
+  /// If no round trip has been measured yet, takes this as the least. In a crowd the first has met the queue already.
+  void presume_least(Duration round_trip) {
+    if (least_round_trip_ != kUnknown) return;
+    excess_of(round_trip, false);
+    shortest_ -= kUnknown * kTicksInStep;  // So had the first transit.
+  }
+
  private:
   /// One step in each period is 122 parts in a million.
   static constexpr std::uint32_t kTicksInStep = 4;

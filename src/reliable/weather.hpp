@@ -27,6 +27,7 @@ class Weather {
   Statistics& statistics;
   Random random;
   RoundTrip typical_round_trip;
+  Duration least_round_trip = kForever;
   std::optional<FixedPolicy> fixed_policy;
 
  private:
