@@ -15,7 +15,7 @@ class Backoff {
 
   /// At 30% loss half of all tries fail, so doubling would make the mean wait grow without bound. It is for
   /// silence that may be a crowd's doing.
-  enum class Pace : std::uint8_t { gentle = 1, doubling = 2 };
+  enum class Pace : std::uint8_t { steady = 0, gentle = 1, doubling = 2 };
 
   void start(Time now, Duration first_wait, Random& random) {
     const Duration wait = std::min(first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2, kLongest);

@@ -104,7 +104,9 @@ bool Inflow::run_timers(Time now, Grants& grants, Weather& weather) {
     ack_due_ = kNever;
     urgency_ = Urgency::now;
   }
-  if (!nudge_.expire(now, Backoff::Pace::gentle)) return false;
+  // The unluckiest of a thousand senders ends an incast, so in a storm only one wait in four is made longer.
+  const bool steady = weather.stormy && credit.stalled && weather.random.chance(0.75);
+  if (!nudge_.expire(now, steady ? Backoff::Pace::steady : Backoff::Pace::gentle)) return false;
   ++weather.statistics.grants_repeated;
   if (nudge_.level() >= kLevelOfStall && !credit.stalled) {
     credit.stalled = true;

@@ -15,6 +15,8 @@ class OverflowDetector {
   /// So many packets have arrived, behind a gap of `missing`. Returns whether that gap shows an overflow.
   bool observe(std::size_t arrived, std::size_t missing, bool met_queue);
 
+  double random_loss() const { return random_loss_; }
+
  private:
   bool too_long_for_chance(std::size_t missing) const;
 

@@ -18,6 +18,7 @@ class Weather {
  public:
   /// How much longer an answer may take that was not asked for promptly.
   static constexpr Duration kLazyWait = wire::kLazyAckDelay * 5 / 2;
+  static constexpr double kStormLoss = 0.1;
 
   Weather(Statistics& statistics, std::uint64_t seed) : statistics(statistics), random(seed) {}
 
@@ -28,6 +29,7 @@ class Weather {
   Random random;
   RoundTrip typical_round_trip;
   Duration least_round_trip = kForever;
+  bool stormy = false;  ///< So much is lost at random that a dozen losses in a row are to be expected.
   std::optional<FixedPolicy> fixed_policy;
 
  private:
