@@ -13,13 +13,8 @@ template <class T, class Index = std::size_t>
 class ChunkedArray {
  public:
   T& operator[](Index index) {
-    if (T* element = find(index)) [[likely]] {
-      return *element;
-    }
-    const std::size_t chunk = static_cast<std::size_t>(index) / kChunk;
-    if (chunk >= chunks_.size()) chunks_.resize(chunk + 1);
-    chunks_[chunk] = std::make_unique<std::array<T, kChunk>>();
-    return *find(index);
+    T* element = find(index);
+    return element ? *element : add_chunk_for(index);
   }
 
   /// Null if neither this element nor a neighbour was ever touched.
@@ -37,6 +32,13 @@ class ChunkedArray {
   }
 
  private:
+  [[gnu::noinline]] T& add_chunk_for(Index index) {
+    const std::size_t chunk = static_cast<std::size_t>(index) / kChunk;
+    if (chunk >= chunks_.size()) chunks_.resize(chunk + 1);
+    chunks_[chunk] = std::make_unique<std::array<T, kChunk>>();
+    return *find(index);
+  }
+
   static constexpr std::size_t kChunk = 64;
   std::vector<std::unique_ptr<std::array<T, kChunk>>> chunks_;
 };

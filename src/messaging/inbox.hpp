@@ -24,6 +24,20 @@ class Inbox {
 
   /// `first` is what has come of the message's eager part.
   bool message_arrived(Link& link, const Announcement& message, ConstBytes first);
+  /// A shortcut for a message that has come whole. Returns false, having done nothing, unless the case is the plainest.
+  bool place_expected(Link& link, const Announcement& message, const std::byte* payload) {
+    if (link.eager_delivery || link.early.arriving || link.holding) return false;
+    Receive* receive = receives_.posted().oldest(link);
+    if (receive == nullptr || !receive->pattern.matches(message.envelope) || receive->role != Role::receive ||
+        receive->buffer.pieces != 0 || receive->buffer.size < message.size) {
+      return false;
+    }
+    copy_bytes(receive->buffer.data, {payload, message.size});
+    ++commons_.statistics.messages_received;
+    commons_.notices.receipt(link, message.id);
+    receives_.conclude_plain(link, *receive, message);
+    return true;
+  }
   bool no_offer_arrived(Link& link);
 
   /// Where the eager bytes that come next belong; empty if they are not wanted.

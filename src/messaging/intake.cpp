@@ -31,8 +31,25 @@ bool Intake::Payload::settle(const HeaderReader& header) {
   return only_inline;
 }
 
+// The commonest record by far: a whole tagged message, for the receive that has waited longest. This shortcut must do
+// exactly what `take_message` would, or nothing (journal/one-host.md).
+inline bool Intake::take_expected(ConstBytes header, std::size_t payload_size, ConstBytes first) {
+  const auto first_byte = static_cast<std::uint8_t>(header.empty() ? std::byte{} : header[0]);
+  const bool has_data = (first_byte & kHasData) != 0;
+  const std::size_t fields_end = 1 + sizeof(MessageFields) + (has_data ? sizeof(std::uint64_t) : 0);
+  if ((first_byte & ~kHasData) != static_cast<std::uint8_t>(RecordKind::message) || header.size() < fields_end ||
+      first.size() != payload_size || (payload_size != 0 && header.size() != fields_end)) {
+    return false;
+  }
+  const auto fields = load<MessageFields>(&header[1]);
+  const ConstBytes payload = payload_size != 0 ? first : header.subspan(fields_end);
+  const std::uint64_t data = has_data ? load<std::uint64_t>(&header[1 + sizeof fields]) : 0;
+  return mechanisms_.inbox.place_expected(
+      link_, {{fields.tag, link_.peer}, payload.size(), data, fields.id, 0, has_data}, payload.data());
+}
+
 void Intake::record_arrived(ConstBytes bytes, std::size_t payload_size, ConstBytes first) {
-  if (link_.aborted) return;
+  if (link_.aborted || take_expected(bytes, payload_size, first)) return;
   HeaderReader header(bytes);
   Payload payload{payload_size, first};
   if (take_record(header, payload) || link_.aborted) [[likely]] {

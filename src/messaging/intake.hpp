@@ -25,6 +25,7 @@ class Intake {
     bool settle(const HeaderReader& header);
   };
 
+  bool take_expected(ConstBytes header, std::size_t payload_size, ConstBytes first);
   bool take_record(HeaderReader& header, Payload& payload);
   bool take_message(std::uint8_t first_byte, HeaderReader& header, Payload& payload);
   bool take_access(std::uint8_t first_byte, HeaderReader& header, Payload& payload);

@@ -32,6 +32,9 @@ class PostedReceives {
     return oldest == nullptr || oldest->pattern.matches(envelope) ? oldest : search(link, envelope);
   }
 
+  /// The earliest that names this link's peer or nobody, whatever its tag.
+  Receive* oldest(const Link& link) const { return earlier(link.posted.front(), any_source_.front()); }
+
   std::uint64_t next_order() const { return next_order_; }
 
   /// Calls `visit(receive)`, in order and until it returns false, for each from `order` on that names this link's peer
