@@ -24,8 +24,9 @@ bool QueueState::make_room() noexcept try {
 }
 
 std::size_t QueueState::take(std::span<Completion> out) {
-  std::size_t count = 0;
-  while (count < out.size() && first_ < entries_.size()) out[count++] = entries_[first_++];
+  std::size_t count = std::min(out.size(), entries_.size() - first_);
+  std::copy_n(entries_.data() + first_, count, out.data());
+  first_ += count;
   if (first_ < entries_.size()) return count;
   entries_.clear();
   first_ = 0;

@@ -17,6 +17,7 @@ constexpr Duration kQuietAfter = 2ms;        // A costly lane counts as busy thi
 constexpr Duration kCheapQuietAfter = 50us;  // and a cheap one this long.
 constexpr Duration kFullPassInterval = 20us;
 constexpr std::size_t kMostLanesAlwaysAwake = 8;
+constexpr int kDwellPolls = 64;
 constexpr int kMostWakesPerPass = 64;
 
 }  // namespace
@@ -42,6 +43,7 @@ Lane::~Lane() {
   noted();
   set_.by_descriptor_.erase(descriptor_);
   std::erase(set_.awake_, this);
+  if (set_.last_busy_ == this) set_.last_busy_ = nullptr;
 }
 
 LaneSet::LaneSet() : epoll_(own_or_throw(epoll_create1(EPOLL_CLOEXEC), "make an epoll descriptor")) {}
@@ -81,8 +83,23 @@ bool LaneSet::receive(Time now) {
     lane.polled_ = cheap || full_pass || now < lane.last_traffic_ + kQuietAfter;
     if (!lane.polled_ || !lane.transport_.receive(now)) return;
     traffic = true;
+    last_busy_ = &lane;
     lane.last_traffic_ = now;
     busy_until_ = std::max(busy_until_, now + (cheap ? kCheapQuietAfter : kQuietAfter));
+  });
+  return traffic;
+}
+
+bool LaneSet::dwell(Time now) {
+  if (now > busy_until_ || busy_until_ > now + kCheapQuietAfter) return false;
+  bool traffic = false;
+  for_each_awake([&](Lane& lane) {
+    lane.polled_ = &lane == last_busy_ && lane.cost_ == Lane::Cost::memory;
+    if (!lane.polled_) return;
+    for (int polls = 0; polls < kDwellPolls && !traffic; ++polls) traffic = lane.transport_.receive(now);
+    if (!traffic) return;
+    lane.last_traffic_ = now;
+    busy_until_ = now + kCheapQuietAfter;
   });
   return traffic;
 }
@@ -100,7 +117,15 @@ bool LaneSet::transmit(Time now, Moment moment) {
   return more;
 }
 
+void LaneSet::transmit_cheap() {
+  posts_waiting_ = 0;
+  for_each_awake([&](Lane& lane) {
+    if (lane.noted_ && lane.cost_ == Lane::Cost::memory) lane.transport_.transmit(recent_time(), Moment::posting);
+  });
+}
+
 bool LaneSet::transmit_posted() {
+  posts_waiting_ = 0;
   bool left = false;
   for_each_awake([&](Lane& lane) {
     if (!std::exchange(lane.noted_, false)) return;

@@ -81,10 +81,17 @@ class LaneSet {
 
   /// Takes in what has arrived, and returns whether there was anything.
   bool receive(Time now);
+  /// For a caller with nothing to do. If only cheap lanes are busy, it polls the last that had traffic many times over,
+  /// which notices a message sooner than whole passes would. Returns whether one came.
+  bool dwell(Time now);
   /// Runs the lanes that the last `receive` polled and those with notes. Returns whether more could be sent at once.
   bool transmit(Time now, Moment moment);
   /// Runs only the lanes with notes. Returns whether anything is left for later.
   bool transmit_posted();
+  /// A post waits for those that follow. Cheap lanes still send now and then, so that the receiver works meanwhile.
+  void more_follows() {
+    if (++posts_waiting_ == kMostPostsWaiting) transmit_cheap();
+  }
   /// Whether a lane that the last `transmit` ran wants another at once.
   bool holding_back(Time now) const;
 
@@ -106,6 +113,9 @@ class LaneSet {
  private:
   friend Lane;
 
+  static constexpr int kMostPostsWaiting = 16;
+
+  void transmit_cheap();
   void wake(Lane& lane);
   void wake_the_called(Time now);
   void let_doze(Time now, Duration quiet_for);
@@ -119,6 +129,8 @@ class LaneSet {
   Time clock_{};
   Time busy_until_{};  ///< Until then, some lane counts as busy.
   Time next_full_pass_{};
+  Lane* last_busy_ = nullptr;
+  int posts_waiting_ = 0;
 };
 
 Transport& Lane::noted() {

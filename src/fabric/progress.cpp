@@ -28,6 +28,7 @@ Progress::~Progress() {
 }
 
 void Progress::posted(bool more) {
+  if (more) lanes_.more_follows();
   const bool holding_back = more || lanes_.transmit_posted();
   lanes_stirred_ = true;
   if (driver_ == nullptr) takeover_.posted(lanes_.recent_time(), holding_back);
@@ -69,9 +70,9 @@ void Progress::recall_watchers() {
   while (watchers_ != 0) sched_yield();
 }
 
-Progress::Pass Progress::pass(Time now, Goal goal) {
+Progress::Pass Progress::pass(Time now, Goal goal, bool dwell) {
   lanes_stirred_ = true;
-  const bool traffic = lanes_.receive(now);
+  const bool traffic = (dwell && lanes_.dwell(now)) || lanes_.receive(now);
   const bool satisfied = goal.met();
   const bool more = lanes_.transmit(now, satisfied ? Moment::returning : Moment::waiting);
   return {traffic || more, satisfied || goal.met()};
@@ -82,10 +83,11 @@ void Progress::leave(Time now, bool with_results) {
 }
 
 bool Progress::drive(Goal goal, Time& now, Time deadline) {
-  for (;; now = lanes_.read_clock()) {
+  for (bool idle = false;; now = lanes_.read_clock()) {
     if (takeover_.attended()) takeover_.served(now);
-    const auto [busy, satisfied] = pass(now, goal);
+    const auto [busy, satisfied] = pass(now, goal, idle);
     if (satisfied || now >= deadline) return satisfied;
+    idle = !busy;
     if (!followers_.empty()) rouse_waiters();
     if (busy) spin_.saw_traffic(now);
     const SpinPolicy::Step step = busy ? SpinPolicy::Step::spin : spin_.next_step(now);

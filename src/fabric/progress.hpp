@@ -71,7 +71,7 @@ class Progress {
     bool satisfied;  ///< The goal is met.
   };
 
-  Pass pass(Time now, Goal goal);
+  Pass pass(Time now, Goal goal, bool dwell = false);
   void leave(Time now, bool with_results);
   bool drive(Goal goal, Time& now, Time deadline);
   void sleep_as_driver(Time now, Time deadline);
