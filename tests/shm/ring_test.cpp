@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <cstring>
 #include <deque>
 #include <memory>
 
@@ -15,16 +14,10 @@ namespace {
 class Ring : public testing::Test {
  protected:
   std::unique_ptr<SessionMemory> memory = std::make_unique<SessionMemory>();
+  FrameDraft draft;
   RingWriter writer{(*memory)[0], (*memory)[1]};
   RingReader reader{(*memory)[0], (*memory)[1]};
 };
-
-TEST_F(Ring, AnUnpublishedFrameDoesNotExist) {
-  std::memset(writer.body(), 0xff, kMaxFrameBody);
-  EXPECT_EQ(reader.next_size(), 0U);
-  writer.publish(1);
-  EXPECT_EQ(reader.next_size(), 1U);
-}
 
 // Every body is made of the very words that the reader will look for on the next lap.
 TEST_F(Ring, OldPayloadNeverPassesForAFrame) {
@@ -34,9 +27,9 @@ TEST_F(Ring, OldPayloadNeverPassesForAFrame) {
     if (random.chance(0.5) && writer.has_room()) {
       const std::size_t size = 4 * (1 + random.below(random.chance(0.5) ? 40 : kMaxFrameBody / 4));
       const auto bait = static_cast<std::uint32_t>((writer.position() / kRingBytes + 1) << 16 | 8);
-      for (std::size_t at = kCacheLine - kFrameWordBytes; at < size; at += kCacheLine) store(writer.body() + at, bait);
-      store(writer.body(), bait);
-      writer.publish(size);
+      for (std::size_t at = kCacheLine - kFrameWordBytes; at < size; at += kCacheLine) store(draft.body() + at, bait);
+      store(draft.body(), bait);
+      writer.publish(draft, size);
       unread.emplace_back(size, bait);
     } else if (unread.empty()) {
       ASSERT_EQ(reader.next_size(), 0U);

@@ -2,15 +2,15 @@
 
 namespace sennit::shm {
 
-Link::Link(PeerIndex peer, Introduction introduction, const Context& context)
+Link::Link(PeerIndex peer, Introduction introduction, const RecordWriter::Shared& shared, Ringer& ringer)
     : peer_(peer),
       memory_(std::move(introduction)),
-      ringer_(context.ringer),
+      ringer_(ringer),
       ours_(memory_.our_side()),
       theirs_(memory_.their_side()),
       lobby_(*memory_.lobby.as<Lobby>()),
-      reader_(peer, context.client, context.statistics, memory_),
-      writer_(peer, context.client, context.statistics, context.outbox, ours_, theirs_) {
+      reader_(peer, shared.client, shared.statistics, memory_),
+      writer_(peer, shared, ours_, theirs_) {
   ours_.flag.store(number(peer) % Lobby::kFlags);
   ours_.fetches.store(memory_.peer_memory.has_value());
 }

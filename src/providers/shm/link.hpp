@@ -11,15 +11,7 @@ namespace sennit::shm {
 
 class Link {
  public:
-  /// What all links of an endpoint share.
-  struct Context {
-    TransportClient& client;
-    Statistics& statistics;
-    Outbox& outbox;
-    Ringer& ringer;
-  };
-
-  Link(PeerIndex peer, Introduction introduction, const Context& context);
+  Link(PeerIndex peer, Introduction introduction, const RecordWriter::Shared& shared, Ringer& ringer);
 
   PeerIndex peer() const { return peer_; }
 

@@ -1,6 +1,6 @@
 #include "providers/shm/outbox.hpp"
 
-#include <cstring>
+#include "providers/shm/handover.hpp"
 
 namespace sennit::shm {
 
@@ -17,7 +17,7 @@ std::size_t Outbox::Account::place(ConstBytes payload, std::uint64_t frame) {
   Block& block = *held_.back();
   block.last_frame = frame;
   const std::size_t offset = static_cast<std::size_t>(&block - outbox_.blocks_.data()) * kBlockBytes + filled_;
-  std::memcpy(outbox_.memory_.as<std::byte>() + offset, payload.data(), payload.size());
+  copy_claiming(outbox_.memory_.as<std::byte>() + offset, payload);
   filled_ += (payload.size() + kCacheLine - 1) / kCacheLine * kCacheLine;
   return offset;
 }

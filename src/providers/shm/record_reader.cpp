@@ -7,7 +7,11 @@
 namespace sennit::shm {
 namespace {
 
-constexpr std::size_t kBytesAtOnce = 1 << 20;
+// A slice is short, so that its receipts set the sender going while we work on the next. Each record counts for this
+// much besides its payload.
+constexpr std::size_t kSliceBytes = 64 << 10, kRecordWeight = kSliceBytes / 16;
+// Copied whole, without a call. The ring's slack has a line to spare for the excess.
+constexpr std::size_t kShortHeader = 32;
 constexpr std::size_t kStagingBytes = 8 << 10;
 
 // Without the fence the compiler might check one reading of the peer's memory and use another.
@@ -28,14 +32,15 @@ RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& 
       ring_(memory.their_side(), memory.our_side()) {}
 
 void RecordReader::receive(Errc& verdict) {
-  std::size_t bytes = 0;
-  for (std::size_t frames = 0; frames < kFramesAtOnce && bytes < kBytesAtOnce && verdict == Errc::ok; ++frames) {
+  for (std::size_t bytes = 0; bytes < kSliceBytes && verdict == Errc::ok;) {
     const std::size_t size = ring_.next_size();
     if (size == 0) return;
     if (size > kMaxFrameBody) {
       verdict = Errc::protocol_error;
       return;
     }
+    for (std::size_t at = kCacheLine; at < size + kFrameWordBytes; at += kCacheLine)
+      __builtin_prefetch(ring_.body() + at);
     bytes += deliver({ring_.body(), size}, verdict);
     ring_.consume(size);
   }
@@ -50,7 +55,11 @@ std::size_t RecordReader::deliver(ConstBytes frame, Errc& verdict) {
       break;
     }
     std::array<std::byte, kMaxRecordHeader> copy;
-    std::memcpy(copy.data(), frame.data() + sizeof word, word.header_size());
+    if (word.header_size() <= kShortHeader) [[likely]] {
+      std::memcpy(copy.data(), frame.data() + sizeof word, kShortHeader);
+    } else {
+      std::memcpy(copy.data(), frame.data() + sizeof word, word.header_size());
+    }
     const ConstBytes header(copy.data(), word.header_size());
     const std::byte* rest = frame.data() + sizeof word + header.size();
     const std::size_t size = word.payload_size();
@@ -67,7 +76,7 @@ std::size_t RecordReader::deliver(ConstBytes frame, Errc& verdict) {
       verdict = Errc::protocol_error;
     }
     statistics_.shm_bytes_received += header.size() + size;
-    bytes += size;
+    bytes += size + kRecordWeight;
     frame = frame.subspan(word.size());
   }
   return bytes;

@@ -20,7 +20,7 @@ class RecordReader {
   void receive(Errc& verdict);
 
  private:
-  /// Returns the bytes of payload.
+  /// Returns what the frame counts for in a slice.
   std::size_t deliver(ConstBytes frame, Errc& verdict);
   void fetch(Reference address, std::size_t size, Errc& verdict);
   Errc fetch_piece(Reference address, Bytes into) const;

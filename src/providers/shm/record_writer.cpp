@@ -15,20 +15,22 @@ constexpr std::size_t kSmallPayload = 512;
 constexpr std::size_t kFullFrame = 448;
 // What a session that can get no block puts in its ring.
 constexpr std::size_t kMaxRingPayload = kMaxFrameBody - kFullFrame - sizeof(RecordWord) - kMaxRecordHeader;
+// Then other sessions get their turn.
+constexpr std::size_t kFramesAtOnce = 32;
 // One fetch keeps the reader from its other peers for about 0.1 ms.
 constexpr std::size_t kMaxFetch = 1 << 20;
 static_assert(kMaxFetch <= RecordWord::kMaxPayload);
 
 }  // namespace
 
-RecordWriter::RecordWriter(PeerIndex peer, TransportClient& client, Statistics& statistics, Outbox& outbox, Side& ours,
-                           const Side& theirs)
+RecordWriter::RecordWriter(PeerIndex peer, const Shared& shared, Side& ours, const Side& theirs)
     : peer_(peer),
-      client_(client),
-      statistics_(statistics),
+      client_(shared.client),
+      statistics_(shared.statistics),
+      draft_(shared.draft),
       theirs_(theirs),
       ring_(ours, theirs),
-      account_(outbox, theirs) {}
+      account_(shared.outbox, theirs) {}
 
 bool RecordWriter::send(const Errc& verdict) {
   if (stalled()) ring_.look_at_reader();
@@ -41,14 +43,14 @@ bool RecordWriter::send(const Errc& verdict) {
     std::size_t size = 0;
     bool full = false;
     while (has_room && !full && verdict == Errc::ok) {
-      std::byte* at = ring_.body() + size;
+      std::byte* at = draft_.body() + size;
       OutRecord record{.header = at + sizeof(RecordWord), .fetch_room = fetch_room};
       if (!client_.next_record(peer_, room, record)) break;
       const RecordWord word = write_record(at, record, room);
       size += word.size();
       full = size >= kFullFrame || word.place() != Place::ring;
     }
-    if (size != 0) ring_.publish(size);
+    if (size != 0) ring_.publish(draft_, size);
     if (full) continue;
     blocked_ = room == 0 && client_.backlog(peer_).bytes != 0;
     return false;

@@ -14,8 +14,15 @@ namespace sennit::shm {
 
 class RecordWriter {
  public:
-  RecordWriter(PeerIndex peer, TransportClient& client, Statistics& statistics, Outbox& outbox, Side& ours,
-               const Side& theirs);
+  /// What all writers of an endpoint use.
+  struct Shared {
+    TransportClient& client;
+    Statistics& statistics;
+    Outbox& outbox;
+    FrameDraft& draft;
+  };
+
+  RecordWriter(PeerIndex peer, const Shared& shared, Side& ours, const Side& theirs);
 
   /// Pulls a bounded number of records, and none once `verdict` is set. Returns whether more could be pulled at once.
   bool send(const Errc& verdict);
@@ -44,6 +51,7 @@ class RecordWriter {
   const PeerIndex peer_;
   TransportClient& client_;
   Statistics& statistics_;
+  FrameDraft& draft_;
   const Side& theirs_;
   RingWriter ring_;
   Outbox::Account account_;

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "providers/shm/handover.hpp"
 #include "providers/shm/layout.hpp"
 #include "sennit/buffers.hpp"
 
@@ -15,8 +16,13 @@ namespace sennit::shm {
 inline constexpr std::size_t kFrameWordBytes = sizeof(std::uint32_t);
 inline constexpr std::size_t kMaxFrameBody = kMaxFrameBytes - kFrameWordBytes;
 
-/// How many frames one call writes or reads, before other sessions get their turn.
-inline constexpr std::size_t kFramesAtOnce = 32;
+/// Private room for the frame that is being made. Whole lines of it are published, so a peer may see the end of
+/// an earlier frame, as it may see all of the outbox.
+struct FrameDraft {
+  std::byte* body() { return bytes.data() + kFrameWordBytes; }
+
+  alignas(kCacheLine) std::array<std::byte, kMaxFrameBytes> bytes{};
+};
 
 /// Where the next frame starts. Writer and reader each keep their own, so the other cannot lead them out of the ring.
 class RingCursor {
@@ -24,6 +30,7 @@ class RingCursor {
   explicit RingCursor(Side& writer) : ring_(writer.ring.data()) {}
 
   std::uint64_t position() const { return position_; }
+  std::size_t line() const { return offset_ / kCacheLine; }
   std::byte* body() const { return ring_ + offset_ + kFrameWordBytes; }
   std::atomic_ref<std::uint32_t> word() const {
     return std::atomic_ref(*reinterpret_cast<std::uint32_t*>(ring_ + offset_));
@@ -65,25 +72,36 @@ class RingWriter {
   bool all_read() const { return consumed_.load(std::memory_order_acquire) == position(); }
 
   std::uint64_t position() const { return cursor_.position(); }
-  /// Room for `kMaxFrameBody` bytes, if `has_room`.
-  std::byte* body() const { return cursor_.body(); }
 
-  void publish(std::size_t body_size) {
+  /// The frame is drafted elsewhere, so that the line which the reader polls is written in one go and crosses once.
+  void publish(const FrameDraft& draft, std::size_t body_size) {
     const RingCursor frame = cursor_;
     cursor_.pass(body_size);
-    // Old bytes where the next frame will start could pass for its word. Only we write them, so looking is cheap.
-    if (cursor_.announced_by(cursor_.word().load(std::memory_order_relaxed)) != 0) [[unlikely]] {
-      cursor_.word().store(0, std::memory_order_relaxed);
+    std::byte* start = frame.body() - kFrameWordBytes;
+    claim_line(start + kClaimedAhead);
+    // Old bytes where the next frame will start could pass for its word.
+    if (inside_frame_[cursor_.line()]) cursor_.word().store(0, std::memory_order_relaxed);
+    inside_frame_[cursor_.line()] = false;
+    for (std::size_t at = kCacheLine; at < kFrameWordBytes + body_size; at += kCacheLine) {
+      claim_line(start + at + kClaimedAhead);
+      std::memcpy(start + at, draft.bytes.data() + at, kCacheLine);
+      inside_frame_[frame.line() + at / kCacheLine] = true;
     }
+    std::memcpy(frame.body(), draft.bytes.data() + kFrameWordBytes, kCacheLine - kFrameWordBytes);
     frame.word().store(frame.word_for(body_size), std::memory_order_release);
   }
 
  private:
+  /// Far enough to leave alone the lines that a waiting reader looks at.
+  static constexpr std::size_t kClaimedAhead = 8 * kCacheLine;
+
   bool fits() const { return position() - known_consumed_ <= kRingBytes - kMaxFrameBytes; }
 
   RingCursor cursor_;
   const std::atomic<std::uint64_t>& consumed_;
   std::uint64_t known_consumed_ = 0;
+  /// Kept here because a look at the line itself would fetch it from the reader's cache.
+  std::array<bool, (kRingBytes + kMaxFrameBytes) / kCacheLine> inside_frame_{};
 };
 
 class RingReader {

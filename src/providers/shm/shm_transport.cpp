@@ -19,6 +19,8 @@ constexpr Duration kListenGap = 250us;
 // Traffic is reported as a proof of life no more often than this.
 constexpr Duration kProofGap = 50ms;
 constexpr Duration kRetiredCheckGap = 500ms;
+constexpr std::size_t kLoneReceiptBytes = 8;
+constexpr std::uint32_t kHoldsSkippedAfterLoss = 256;
 
 Life draw_life() { return Life{load<std::uint64_t>(Secret::generate().bytes().data()) | 1}; }
 
@@ -78,9 +80,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     if (now >= next_chores_) [[unlikely]] {
       do_chores(now);
     }
-    serving_.swap(noted_);
-    for (const PeerIndex peer : serving_) serve(peer, now);
-    serving_.clear();
+    if (!noted_.empty() && moment == Moment::returning && hold_lone_receipt()) return false;
+    if (!noted_.empty()) serve_noted(now, moment);
     if (moment == Moment::waiting) attention_.confirm_announcements();
     return !noted_.empty();
   }
@@ -117,6 +118,22 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
 
   void note(Record& record, PeerIndex peer) {
     if (!std::exchange(record.noted, true)) noted_.push_back(peer);
+  }
+
+  // A receipt and a prompt reply cost one cache line between them if they go together. Holding back is a bet on that
+  // reply, which only a busy endpoint makes, and not for a while after losing it.
+  bool hold_lone_receipt() {
+    if (holding_ || noted_.size() != 1) return false;
+    if (holds_to_skip_ != 0) return --holds_to_skip_, false;
+    const Backlog backlog = client_.backlog(noted_.front());
+    return holding_ = backlog.only_receipts && backlog.bytes <= kLoneReceiptBytes;
+  }
+
+  void serve_noted(Time now, Moment moment) {
+    if (std::exchange(holding_, false) && moment != Moment::posting) holds_to_skip_ = kHoldsSkippedAfterLoss;
+    const std::size_t count = noted_.size();
+    for (std::size_t i = 0; i < count; ++i) serve(noted_[i], now);
+    noted_.erase(noted_.begin(), noted_.begin() + static_cast<std::ptrdiff_t>(count));
   }
 
   void serve(PeerIndex peer, Time now) {
@@ -201,7 +218,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
       end_session(peer, record.link->verdict());
     }
     record.last_life = introduction.life;
-    record.link = std::make_unique<AttendedLink>(peer, std::move(introduction), context_);
+    record.link = std::make_unique<AttendedLink>(peer, std::move(introduction), shared_, ringer_);
     record.link->condemn(record.abort_reason);
     ++links_;
     ++statistics_.sessions_opened;
@@ -283,15 +300,18 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   Switchboard switchboard_;
   FileDescriptor marker_;
   Liveness liveness_;
-  const Link::Context context_{client_, statistics_, outbox_, ringer_};
+  FrameDraft draft_;
+  const RecordWriter::Shared shared_{client_, statistics_, outbox_, draft_};
 
   PerPeer<Record> records_;
   std::vector<std::unique_ptr<AttendedLink>> retired_;  ///< Ended, but their peers may be paused in mid-copy.
-  std::vector<PeerIndex> noted_, serving_;
+  std::vector<PeerIndex> noted_;
   Attention attention_;
   std::size_t links_ = 0;
   Time next_listen_{};
   Time next_chores_ = kNever;
+  std::uint32_t holds_to_skip_ = kHoldsSkippedAfterLoss;
+  bool holding_ = false;
   bool closing_ = false;
 };
 

@@ -1,0 +1,32 @@
+// Writing to memory that another core has just read. Each such cache line must first be taken back from that core, and
+// stores wait for that one after another; asking ahead of time lets the waits overlap. See journal/shm-rings.md.
+#pragma once
+
+#include <cstring>
+
+#include "providers/shm/layout.hpp"
+#include "sennit/buffers.hpp"
+
+namespace sennit::shm {
+
+/// Harmless at any address.
+[[gnu::always_inline]] inline void claim_line(const std::byte* line) {
+#ifdef __x86_64__
+  asm volatile("prefetchw (%0)" : : "r"(line));  // The built-in asks only to read, unless the target is raised.
+#else
+  __builtin_prefetch(line, 1);
+#endif
+}
+
+/// Also claims the lines that follow the copy, for the next one.
+inline void copy_claiming(std::byte* to, ConstBytes from) {
+  constexpr std::size_t kAhead = 1024;
+  std::size_t at = 0;
+  for (; at + kCacheLine <= from.size(); at += kCacheLine) {
+    claim_line(to + at + kAhead);
+    std::memcpy(to + at, from.data() + at, kCacheLine);
+  }
+  if (at < from.size()) std::memcpy(to + at, from.data() + at, from.size() - at);
+}
+
+}  // namespace sennit::shm
