@@ -19,7 +19,9 @@ void* allocate_preferring_huge_pages(std::size_t bytes) {
 }
 
 void free_preferring_huge_pages(void* memory, std::size_t bytes) {
-  bytes < kHugePage ? ::operator delete(memory) : ::operator delete(memory, std::align_val_t{kHugePage});
+  // Not a conditional expression: clang 19 compiles that one to call both.
+  if (bytes < kHugePage) return ::operator delete(memory);
+  ::operator delete(memory, std::align_val_t{kHugePage});
 }
 
 }  // namespace sennit

@@ -209,7 +209,7 @@ class Run {
     for (Posted& posted : posted_) {
       const bool open = posted.reports.empty() || (posted.multi && !posted.reports.back().buffer_released);
       EXPECT_FALSE(open && posted.peek) << "a peek hangs";
-      std::ranges::stable_sort(posted.reports, {}, &Report::data);
+      std::ranges::sort(posted.reports, {}, &Report::data);
       for (const Report& report : posted.reports) {
         if (!report.has_data) continue;
         Sent& sent = sent_[report.data];
