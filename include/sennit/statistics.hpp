@@ -39,6 +39,8 @@ namespace sennit {
   X(grants, "grants issued to waiting senders")                                                    \
   X(grants_repeated, "reminders of a grant that went unused")                                      \
   X(grants_taken_back, "grants that stayed unused, and were given to others")                      \
+  X(requests_turned_away, "requests for a grant that found the queue full")                        \
+  X(sends_deferred, "times that sending to a peer waited for working state")                       \
   X(budget_cuts, "times that congestion cut the budget for grants")                                \
   X(packets_overtaken, "packets that came late without being lost")                                \
   X(packets_shrunk, "times that packets were made smaller because large ones vanished")            \

@@ -14,7 +14,11 @@ constexpr Node kHub = 0;
 class Hub {
  public:
   Hub(const ScenarioOptions& scenario, const PeersOptions& options)
-      : cluster_(scenario, options.peers + 1), hub_(cluster_[kHub]), source_(options.message_bytes), sink_(source_) {}
+      : any_source_(options.any_source),
+        cluster_(scenario, options.peers + 1),
+        hub_(cluster_[kHub]),
+        source_(options.message_bytes),
+        sink_(source_) {}
 
   Figures run() {
     figures_.add("peers", cluster_.size() - 1);
@@ -68,7 +72,10 @@ class Hub {
   }
 
   void post_receives() {
-    while (next_receive_ < cluster_.size() && hub_.receive(next_receive_, 0, sink_)) ++next_receive_;
+    while (next_receive_ < cluster_.size() &&
+           (any_source_ ? hub_.receive_any(sink_) : hub_.receive(next_receive_, 0, sink_))) {
+      ++next_receive_;
+    }
   }
 
   /// In the same instant, every peer sends to the hub and the hub to every peer.
@@ -97,6 +104,7 @@ class Hub {
     figures_.add("most_bytes_when_all_active", most);
   }
 
+  bool any_source_;
   Cluster cluster_;
   Member& hub_;
   std::vector<std::byte> source_, sink_;

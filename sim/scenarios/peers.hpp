@@ -7,6 +7,7 @@ namespace sennit::sim {
 struct PeersOptions {
   Node peers = 8000;
   std::size_t message_bytes = 4096;
+  bool any_source = false;  ///< The hub's receives name nobody.
 };
 
 /// One process and its many peers: what they cost it when idle, when receives name them, and when all are active.

@@ -49,6 +49,7 @@ class Grants {
 
   /// Whether so many senders wait that this is an incast.
   bool crowded() const { return queue_.size() >= kCrowd; }
+  std::size_t waiting() const { return queue_.size(); }
   std::size_t in_flight() const { return in_flight_; }
 
  private:

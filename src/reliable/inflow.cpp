@@ -55,6 +55,12 @@ std::uint64_t Inflow::widen_gap(wire::Offset highest, wire::Offset end) {
   return gaps_end_ - known;
 }
 
+bool Inflow::turn_away() {
+  if (credit.active || !credit.wants_more()) return false;
+  credit.demand = credit.limit;
+  return true;
+}
+
 void Inflow::settle(bool progressed, Grants& grants) {
   credit.arrived = reassembly.total();
   credit.ceiling = reassembly.in_order() + kMaxWindow;

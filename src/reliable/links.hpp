@@ -14,6 +14,9 @@ class Links {
 
   /// The peer's link, lent now if it had none.
   Link& of(PeerIndex peer, Time now);
+  /// Whether sending to one more peer should wait. Links that wait for our grants do not count: two crowded
+  /// endpoints would otherwise wait for each other.
+  bool scarce() const { return pool_.lent() > commons_.grants.waiting() + commons_.options.most_waiters / 2; }
   /// Sets the link's streams to where its session stands.
   void rewind(Link& link, Time now);
   /// Whether the link has nothing unfinished.

@@ -50,6 +50,7 @@ class ReliableTransport final : public Transport {
     const Duration courtesy = std::exchange(more_may_have_arrived_, false) ? kTimerCourtesy : Duration::zero();
     if (moment != Moment::posting && now - courtesy >= warden_.next_deadline()) warden_.run_timers(now);
     warden_.end_doomed(now);
+    take_up_deferred(now);
     take_up_wanted(now);
     return sender_.run(now, moment) || !wanted_.empty();
   }
@@ -104,6 +105,12 @@ class ReliableTransport final : public Transport {
     if (intake) intake->finish();
   }
 
+  void take_up_deferred(Time now) {
+    for (; !deferred_.empty() && !links_.scarce(); deferred_.pop_front()) {
+      if (commons_.sessions[deferred_.front()].usable()) commons_.agenda.look_at(links_.of(deferred_.front(), now));
+    }
+  }
+
   /// Notes from the client carry no time, so what they start is started here.
   void take_up_wanted(Time now) {
     std::size_t taken = 0;
@@ -113,7 +120,12 @@ class ReliableTransport final : public Transport {
       const bool has_backlog = commons_.client.backlog(peer).bytes != 0;
       if (session.state != Session::State::closed) {
         commons_.liveness.watch(peer, now);
-        if (has_backlog) commons_.agenda.look_at(links_.of(peer, now));
+        if (has_backlog && session.link == nullptr && links_.scarce()) {
+          ++commons_.statistics.sends_deferred;
+          deferred_.push_back(peer);
+        } else if (has_backlog) {
+          commons_.agenda.look_at(links_.of(peer, now));
+        }
       } else if (has_backlog || commons_.client.waiting_on(peer)) {
         if (warden_.closing()) {
           links_.doom(peer, Errc::closed);
@@ -132,6 +144,8 @@ class ReliableTransport final : public Transport {
   Warden warden_{commons_, links_, greeter_};
 
   std::deque<PeerIndex> wanted_;
+  /// Waiting for a link. If dead peers hold them all, the liveness probe lends one within a quiet period.
+  std::deque<PeerIndex> deferred_;
   std::array<Arrival, kArrivalsInSlice> arrivals_;
   std::vector<wire::Range> range_storage_;
   bool more_may_have_arrived_ = false;

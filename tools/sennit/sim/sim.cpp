@@ -91,6 +91,7 @@ void define_peers(CLI::App& command) {
   const auto options = std::make_shared<sim::PeersOptions>();
   add_count(command, "--peers", options->peers, "How many", 2);
   add_size(command, "--size", options->message_bytes, "Of each message");
+  command.add_flag("--any-source", options->any_source, "Post receives that name no peer");
   define_scenario(command, 8, [options](const auto& scenario) { return sim::run_peers(scenario, *options); });
 }
 
