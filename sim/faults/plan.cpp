@@ -91,7 +91,7 @@ Mix draw_mix(Random& random) {
           .refused = sometimes(random, 0.3),
           .largest_bytes = pick<std::size_t>(random, {300, 8 << 10, 8 << 10, 64 << 10, 64 << 10, 600 << 10}),
           .tags = pick<std::uint32_t>(random, {1, 3, 16}),
-          .most_at_once = pick<std::uint32_t>(random, {2, 8, 8, 24})};
+          .most_at_once = pick<std::uint32_t>(random, {2, 8, 8, 24}) * (random.chance(0.005) ? 16 : 1)};
 }
 
 Duration draw_length(Random& random, bool gentle) {

@@ -19,6 +19,7 @@ class Failures final : public Checker {
 
   void completed(const Report& report) override {
     const Errc code = report.completion.status.code();
+    if (report.op != nullptr && code == Errc::peer_closed) check_closed_in_order(*report.op, report.now);
     if (report.op == nullptr || is_asked_for(*report.op, code) || has_cause(report.at, report.peer, report.now)) return;
     throw Violation(kNoNeedlessFailure, "{} failed with {}", report.op->name(), name(code));
   }
@@ -45,6 +46,16 @@ class Failures final : public Checker {
         // The end of a session was judged when it happened; these only report it late.
         return op.peer != kAnyNode && (op.claim != nullptr ? *op.claim : op).session != op.owner->of[op.peer].session;
     }
+  }
+
+  /// A peer that closes lingers until we have its receipts.
+  void check_closed_in_order(const Op& op, Time now) const {
+    const auto disturbs = [&](const Fault& fault) {
+      return fault.kind != Fault::Kind::close && fault.touches(op.owner->node, op.peer) && fault.begin <= now &&
+             fault.end >= op.posted;
+    };
+    if (!op.is_message() || !op.delivered || std::ranges::any_of(ledger_.plan.faults, disturbs)) return;
+    throw Violation(kNoNeedlessFailure, "{} was delivered, but its receiver closed without saying so", op.name());
   }
 
   bool has_cause(const Life& at, Node peer, Time now) const {

@@ -1,0 +1,100 @@
+// Small versions of the scenarios of scale. Their times are virtual, so a loaded machine does not change them.
+#include <gtest/gtest.h>
+
+#include "scenarios/flood.hpp"
+#include "scenarios/incast.hpp"
+#include "scenarios/night.hpp"
+#include "scenarios/peers.hpp"
+
+namespace sennit::sim {
+namespace {
+
+constexpr double kMiB = 1 << 20;
+const ScenarioOptions kEightToAHost{.topology = {.nodes_per_host = 8}};
+
+/// A sanitizer's allocator cannot be weighed.
+#define SKIP_UNLESS_WEIGHED(bytes) \
+  if ((bytes) == 0) GTEST_SKIP() << "this allocator does not report its use"
+
+TEST(Incast, FillsTheLinkAndDropsLittle) {
+  const Figures figures = run_incast({}, {});
+  EXPECT_EQ(figures["delivered"], 999);
+  EXPECT_EQ(figures["failures"], 0);
+  EXPECT_GE(figures["goodput_percent"], 90);
+  EXPECT_LT(figures["dropped_percent"], 3);
+}
+
+TEST(Incast, SmallMessagesFinishWithinTwiceTheIdealTime) {
+  EXPECT_LE(run_incast({}, {.message_bytes = 4096})["times_ideal"], 2);
+}
+
+TEST(Incast, EightReceiversShareOnePort) {
+  const Figures figures = run_incast(kEightToAHost, {.senders = 1000, .receivers = 8, .message_bytes = 128 << 10});
+  EXPECT_GE(figures["goodput_percent"], 90);
+  EXPECT_LT(figures["dropped_percent"], 3);
+}
+
+TEST(Incast, RandomLossIsNotTakenForCongestion) {
+  const Figures figures = run_incast({.loss = 0.3}, {.message_bytes = 256 << 10});
+  EXPECT_EQ(figures["failures"], 0);
+  EXPECT_GE(figures["goodput_percent"], 70);
+}
+
+TEST(Incast, FillsABottleneckInMidNetwork) {
+  const IncastOptions options{.senders = 64, .receivers = 8, .message_bytes = 1 << 20, .trunk_gbit = 10};
+  EXPECT_GE(run_incast({}, options)["goodput_percent"], 85);
+}
+
+TEST(Incast, CollapsesUnderTheNaivePolicy) {
+  const Figures figures = run_incast({.naive = true}, {.senders = 200});
+  EXPECT_LT(figures["goodput_percent"], 10);
+  EXPECT_GT(figures["dropped_percent"], 30);
+}
+
+TEST(Flood, IsPushedBackAndThenArrivesInOrder) {
+  const Figures figures = run_flood({}, {.senders = 3, .messages = 120'000});
+  EXPECT_EQ(figures["told_to_try_again"], 1);
+  EXPECT_EQ(figures["arrived_in_order"], 120'000);
+  EXPECT_EQ(figures["failures"], 0);
+  EXPECT_LE(figures["receiver_bytes_after"], 32 * kMiB);
+  EXPECT_LE(figures["sender_bytes_after"], 32 * kMiB);
+}
+
+TEST(Flood, FillsMemoryUnderTheNaivePolicy) {
+  const Figures figures = run_flood({.naive = true}, {.senders = 3, .messages = 24'000});
+  SKIP_UNLESS_WEIGHED(figures["receiver_bytes_while_held"]);
+  EXPECT_GE(figures["receiver_bytes_while_held"], 24'000 * 4096);
+}
+
+TEST(Peers, CostLittleWhenIdleAndStayBoundedWhenActive) {
+  ScenarioOptions scenario = kEightToAHost;
+  scenario.loss = 0.01;
+  const Figures figures = run_peers(scenario, {.peers = 4096});
+  EXPECT_EQ(figures["finished"], 1);
+  EXPECT_EQ(figures["failures"], 0);
+  EXPECT_EQ(figures["turns_in_an_idle_minute"], 0);
+  EXPECT_LT(figures["liveness_percent_of_link"], 0.5);
+  SKIP_UNLESS_WEIGHED(figures["most_bytes_when_all_active"]);
+  EXPECT_LE(figures["bytes_per_idle_peer"], 128);
+  EXPECT_LE(figures["most_bytes_when_all_active"], 16 * kMiB);
+}
+
+TEST(AllToAll, GivesTheSameRunEveryTimeOnSeveralThreads) {
+  const ScenarioOptions scenario{.topology = {.nodes_per_host = 8, .shards = 3}, .loss = 0.01};
+  const Figures first = run_all_to_all(scenario, {.peers = 96, .message_bytes = 64});
+  const Figures second = run_all_to_all(scenario, {.peers = 96, .message_bytes = 64});
+  EXPECT_EQ(first["messages"], 96 * 95);
+  EXPECT_EQ(first["time_ms"], second["time_ms"]);
+  EXPECT_EQ(first["packets"], second["packets"]);
+}
+
+TEST(Night, EveryByteIsRightUnderLoss) {
+  ScenarioOptions scenario = kEightToAHost;
+  scenario.loss = 0.01;
+  const Figures figures = run_night(scenario, {.steps = 10, .step_bytes = 200'000}, 64);
+  EXPECT_EQ(figures["finished"], 1);
+  EXPECT_EQ(figures["wrong"], 0);
+}
+
+}  // namespace
+}  // namespace sennit::sim
