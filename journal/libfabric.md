@@ -1,0 +1,112 @@
+# The libfabric plug-in
+
+The aim was an adapter so thin that it cannot break a promise: no protocol, no thread, and no record of its own for an
+operation. All figures are from a 32-core virtual machine that other builds and tests kept at a load of 35 or more.
+
+## Where an operation's state lives
+
+libfabric wants flags in each completion (`FI_TAGGED | FI_RECV`), and lets a provider demand scratch space in the
+client's context for such things. Demanding it shuts out clients that do not offer `FI_CONTEXT`; a pool of wrappers
+costs a lock for each operation. All the flags known at the post lie in libfabric's low 12 bits, so they ride in
+`SendOptions::label`, with the endpoint's serial number above them. That number lets `fi_close` drop its own canceled
+receives from a queue that other endpoints share. A claim waits in the `fi_context` that `FI_CLAIM` requires anyway.
+
+## One queue, two ways of reading it
+
+libfabric reads failures through a second call, and Sennit's `poll` cannot put an entry back. Successes are translated
+straight from a batch on the stack, without a lock. A failure and what follows it go to a locked side queue.
+
+The first version (c05e103) had two faults here. A timed `fi_cq_sread` returned early when it woke for an entry that is
+not passed on; a test found that. And a thread asleep in the library never learnt of entries that another thread had
+moved to the side queue; reading the code found that. Moving them now interrupts the sleeper, and the plug-in counts
+`fi_cq_signal`s itself to tell the two kinds of interruption apart.
+
+## Injects
+
+`Endpoint::inject` looks like the twin of `fi_inject`, but it reports to no queue, and a client that only injects would
+feed a dead peer for ever. So `fi_inject` is `send` with `copy` and `quiet`, whose failure gets an entry.
+
+That entry has no context, as libfabric specifies, and Open MPI 4.1 dereferences it. We cut a host off under a running
+job: the first failure came 9 s later, and the user saw only a segmentation fault in `ompi_mtl_ofi_progress`. Hiding the
+entry would break P4 for every other client, so it stays, and the first one's description also goes to standard error.
+Two causes are not passed on at all, a receive that was too small and a receiver that closed first: both are legal or
+harmless on every other provider, and would crash a sender whose program is right.
+
+## Keys: a wrong guess
+
+We meant to use Sennit's unguessable keys whenever a client's hints allow `FI_MR_PROV_KEY`. fabtests' `fi_multi_mr`
+allows it, and then uses its own keys and offsets regardless; real clients may too. The mode bits are what a provider
+*requires*, so we require none, and honour them when a client sets them on purpose. The price: by default the keys of a
+libfabric client are only as good as the client makes them, behind the job's key.
+
+## Exit without close
+
+Over TCP the kernel delivers what a process sent just before `exit`. Here an injected message, or the last
+acknowledgement, would die with the process, and the peer would fail 8.5 s later. So endpoints left open are closed at
+exit, for at most 2 s. The first version used `atexit`, which runs before the handlers that a client registered earlier,
+and those may still call `MPI_Finalize`. libfabric's `cleanup` call comes after them all. The closing runs on a thread
+of its own, because `exit` may be called by a signal handler while the domain's lock is held.
+
+## What it costs
+
+`build/bin/plugin-latency` alternates native and plug-in ping-pongs in the same two processes, 101 rounds each, with
+fresh endpoints every round, and takes the median of the differences. Nanoseconds added, one way, in every run made:
+
+| | send | inject |
+|---|---|---|
+| the first run, on an earlier library and beside two runs of fabtests | 88 | 72 |
+| later runs | 10, 9, -39, -50, -22, 23, 14, -12 | 6, 8, 19, 19, 5, 6, 6, 9 |
+| with every call flattened into one function | 7, 16 | 9, 2 |
+
+The first run never came back, and we do not know its cause. It made us suspect a copy of `Gather` that stalls on
+store forwarding, but `[[gnu::flatten]]` changed nothing, and added 37 KB of code, so it was never committed. A negative
+figure is no miracle: the plug-in's copy of the library lies elsewhere in memory, and that is worth as much.
+
+The night, 4 hosts x 2 ranks, `bench/compare -c sennit sennit-plugin`. The ratio is the median over rounds of plug-in
+time to native time, with its quartiles.
+
+| network | rounds x steps | native | plug-in | ratio |
+|---|---|---|---|---|
+| clean | 21 x 100 | 0.117 s | 0.111 s | 0.96 (0.84-1.01) |
+| wire | 21 x 100 | 0.280 s | 0.272 s | 0.92 (0.63-1.06) |
+| lossy | 21 x 100 | 0.303 s | 0.325 s | 1.05 (0.93-1.27) |
+| lossy | 31 x 200 | 0.508 s | 0.531 s | 0.99 (0.93-1.14) |
+| shallow | 21 x 100 | 1.731 s | 1.728 s | 1.00 (0.99-1.01) |
+| clean, lossy | 9 x 200 | 0.228, 0.656 s | 0.219, 0.714 s | |
+| clean, lossy, at a load of 100 to 240 | 5 x 200 | 1.01, 2.64 s | 0.585, 0.946 s | |
+
+This compares two clients as well as two paths: the libfabric night polls without sleeping and injects up to 16 KiB,
+while the native one sleeps in `wait` and never injects. That is probably why the plug-in won on an overloaded machine.
+The noise is larger than the 5% that we wanted to rule out; a quiet machine should settle it.
+
+## Applications
+
+`bench/plugin/applications`, 4 hosts with a rank each, turn and turn about. TCP is tuned and uses this kernel's default,
+BBR. LAMMPS printed the same 15 digits in all 20 runs.
+
+| | Sennit | TCP |
+|---|---|---|
+| LAMMPS, lossy, s | 1.13, 1.01, 1.11, 0.97, 0.88 | 2.29, 2.98, 3.26, 3.34, 3.19 |
+| the same, at a load of 100 to 240 | 1.28, 1.63, 1.57 | 2.73, 2.87, 3.36 |
+| LAMMPS, clean, s | 1.03, 1.38 | 1.28, 0.92 |
+| hpcc, lossy, s | 3.1, 3.1, 3.8, 5.2, 8.0 | 9.3, 10.0, 11.3, 19.6, 11.6 |
+| the same, at a load of 100 to 240 | 6.3, 4.1, 6.1 | 10.6, 9.8, 11.6 |
+| hpcc, clean, s | 3.2, 3.3 | 3.4, 3.4 |
+| hpcc's random ring latency, lossy, µs | 15.5, 15.1, 15.2, 20.0, 20.2 | 6.3, 11.2, 9.4, 10.2, 6.2 |
+| the same, clean | 12.8, 13.2 | 9.2, 10.0 |
+
+We lose the ring's latency. The likely cause is P1: each hop's send waits for word of its match, where TCP's ends in the
+socket buffer. We have not proved that.
+
+hpcc and the two mpi4py programs of `tests/plugin/programs` also passed on 6 ranks at 10% loss: over `direct`, with
+`SENNIT_EARLY_BYTES=64K`, and with `SENNIT_EARLY_MESSAGES=16`. A job of collectives came through a cut of 4 s.
+
+## Faults that were not ours
+
+- A one-sided test read wrong data. The test had let Python free the buffer of a `Put` before the fence.
+- `MPI_Compare_and_swap` on a rank's own window crashes in `osc/rdma` when the job is on one machine. It does the same
+  over libfabric's `sockets` provider and over Open MPI's own shared memory.
+- The NetPIPE test once failed on two cores, because it forbade the word "failed" and `mpirun` had warned that `setpgid`
+  did. It now forbids NetPIPE's own "check failed", and demands all 36 "check passed".
+- ThreadSanitizer reports a race when two endpoints of one process are ordered only through shared memory, which each
+  maps at an address of its own. The tests take the target's lock before they look.
