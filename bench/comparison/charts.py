@@ -44,7 +44,9 @@ def draw_sweep(axes, results):
     axes.set_xticks(range(len(losses)), [loss.removeprefix(LOSS_PREFIX) for loss in losses])
     axes.set(yscale="log", xlabel="packets lost, % (no point: no run finished)", ylabel="seconds: median and range",
              title="time against loss, {shape}, {pattern}".format(**results[0]))
+    axes.yaxis.set_major_locator(ticker.LogLocator(subs=(1, 2, 5)))
     axes.yaxis.set_major_formatter(ticker.FormatStrFormatter("%g"))
+    axes.yaxis.set_minor_formatter(ticker.NullFormatter())
     axes.legend(fontsize=8)
 
 
