@@ -16,10 +16,10 @@ template <class Byte>
 class BufferList {
  public:
   using Piece = std::span<Byte>;
+  using Pointer = std::conditional_t<std::is_const_v<Byte>, const void*, void*>;
 
   BufferList() = default;
-  BufferList(std::conditional_t<std::is_const_v<Byte>, const void*, void*> data, std::size_t size_bytes)
-      : only_(static_cast<Byte*>(data), size_bytes) {}
+  BufferList(Pointer data, std::size_t size_bytes) : only_(piece_of(data, size_bytes)) {}
 
   /// From a vector, array, span or string: of plain values, or of `Piece`s.
   template <std::ranges::contiguous_range Range>
@@ -31,7 +31,7 @@ class BufferList {
     } else {
       static_assert(!std::is_same_v<Value, Bytes> && !std::is_same_v<Value, ConstBytes>,
                     "gather from a list of ConstBytes, and scatter to a list of Bytes");
-      *this = BufferList(std::ranges::data(range), std::ranges::size(range) * sizeof(Value));
+      only_ = piece_of(std::ranges::data(range), std::ranges::size(range) * sizeof(Value));
     }
   }
 
@@ -45,6 +45,8 @@ class BufferList {
   }
 
  private:
+  static Piece piece_of(Pointer data, std::size_t size_bytes) { return {static_cast<Byte*>(data), size_bytes}; }
+
   Piece only_;
   std::span<const Piece> list_;
 };

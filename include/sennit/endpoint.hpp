@@ -59,22 +59,22 @@ class SENNIT_API Endpoint {
 
   Address address() const;
 
-  Status send(Peer to, Tag tag, Gather data, const SendOptions& options = {});
+  Status send(Peer to, Tag tag, const Gather& data, const SendOptions& options = {});
   /// Copies the data and reports no completion, so it claims nothing. A failure shows in `flush` and in an event.
-  Status inject(Peer to, Tag tag, Gather data, const SendOptions& options = {});
+  Status inject(Peer to, Tag tag, const Gather& data, const SendOptions& options = {});
   /// Waits until everything injected so far is delivered. Returns the first failure since the last flush, if any.
   Status flush(Duration timeout = kForever);
 
-  Status receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options = {});
+  Status receive(Peer from, Tag tag, const Scatter& buffer, const ReceiveOptions& options = {});
   /// Completes with the message that such a receive would get now, or with `no_message`.
   Status peek(Peer from, Tag tag, PeekAction action = PeekAction::look, const ReceiveOptions& options = {});
-  Status receive_claimed(Claim claim, Scatter buffer, const ReceiveOptions& options = {});
+  Status receive_claimed(Claim claim, const Scatter& buffer, const ReceiveOptions& options = {});
   Status discard(Claim claim, const ReceiveOptions& options = {});
   /// Completes the earliest unmatched receive with this context as `canceled`. Returns false if there is none.
   bool cancel(void* context);
 
-  Status read(Peer from, RemoteAddress source, Scatter buffer, const SendOptions& options = {});
-  Status write(Peer to, RemoteAddress target, Gather data, const SendOptions& options = {});
+  Status read(Peer from, RemoteAddress source, const Scatter& buffer, const SendOptions& options = {});
+  Status write(Peer to, RemoteAddress target, const Gather& data, const SendOptions& options = {});
   Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options = {});
 
   template <class T>
