@@ -10,6 +10,9 @@ namespace {
 // A poll must return soon even under a flood; what it leaves is the next one's, or the helper's.
 constexpr int kMostPassesPerPoll = 4;
 
+// To a thread that has waited this long, a hand-off through the helper adds little. See journal/progress.md.
+constexpr Duration kLongWait = std::chrono::milliseconds(10);
+
 constexpr auto kNoGoal = [] { return false; };
 
 }  // namespace
@@ -45,17 +48,22 @@ void Progress::poll(Goal goal) {
 bool Progress::wait(Goal goal, Duration timeout) {
   Time now = lanes_.read_clock();
   const Time deadline = deadline_after(now, timeout);
-  for (; driver_ != nullptr; now = lanes_.read_clock()) {
-    if (goal.met() || now >= deadline) return goal.met();
-    follow(goal, deadline);
+  const Time long_after = now + kLongWait;
+  for (bool standing_by = false;; now = lanes_.read_clock()) {
+    if (driver_ != nullptr || standing_by) {
+      if (goal.met() || now >= deadline) return goal.met();
+      follow(goal, deadline, standing_by);
+      continue;
+    }
+    driver_ = &goal;
+    spin_.wait_began(now);
+    const std::optional<bool> verdict = drive(goal, now, deadline, long_after);
+    if (verdict && timeout > Duration::zero()) spin_.wait_ended(now, *verdict);
+    driver_ = nullptr;
+    leave(now, verdict.value_or(false));
+    if (verdict) return *verdict;
+    standing_by = true;
   }
-  driver_ = &goal;
-  spin_.wait_began(now);
-  const bool satisfied = drive(goal, now, deadline);
-  if (timeout > Duration::zero()) spin_.wait_ended(now, satisfied);
-  driver_ = nullptr;
-  leave(now, satisfied);
-  return satisfied;
 }
 
 void Progress::hand_over() {
@@ -82,7 +90,7 @@ void Progress::leave(Time now, bool with_results) {
   if (driver_ == nullptr) takeover_.served(now, with_results && lanes_.holding_back(now));
 }
 
-bool Progress::drive(Goal goal, Time& now, Time deadline) {
+std::optional<bool> Progress::drive(Goal goal, Time& now, Time deadline, Time long_after) {
   for (bool idle = false;; now = lanes_.read_clock()) {
     if (takeover_.attended()) takeover_.served(now);
     const auto [busy, satisfied] = pass(now, goal, idle);
@@ -92,7 +100,7 @@ bool Progress::drive(Goal goal, Time& now, Time deadline) {
     if (busy) spin_.saw_traffic(now);
     const SpinPolicy::Step step = busy ? SpinPolicy::Step::spin : spin_.next_step(now);
     if (step == SpinPolicy::Step::sleep) {
-      sleep_as_driver(now, deadline);
+      if (sleep_as_driver(now, deadline) && (now = lanes_.read_clock()) > long_after) return std::nullopt;
     } else if (step == SpinPolicy::Step::offer_core) {
       lock_.unlock();
       const bool taken = SpinPolicy::offer_core();
@@ -103,10 +111,10 @@ bool Progress::drive(Goal goal, Time& now, Time deadline) {
   }
 }
 
-void Progress::sleep_as_driver(Time now, Time deadline) {
+bool Progress::sleep_as_driver(Time now, Time deadline) {
   Watchlist watched(driver_bell_.descriptor());
   const std::optional<Time> next_pass = lanes_.prepare_to_sleep(now, watched);
-  if (!next_pass || driver_->met()) return;
+  if (!next_pass || driver_->met()) return false;
   takeover_.stand_in(kNever);
   driver_asleep_ = true;
   lanes_stirred_ = false;
@@ -117,10 +125,12 @@ void Progress::sleep_as_driver(Time now, Time deadline) {
   lock_.lock();
   driver_asleep_ = false;
   driver_bell_.lower();
+  return lanes_stirred_;
 }
 
-void Progress::follow(Goal goal, Time deadline) {
-  Follower self{goal};
+void Progress::follow(Goal goal, Time deadline, bool standing_by) {
+  Follower self{goal, standing_by};
+  lanes_stirred_ |= !standing_by;  // So that a driver who has slept long makes way.
   rouse_waiters();
   followers_.push_back(self);
   if (deadline == kNever) {
@@ -135,7 +145,8 @@ void Progress::rouse_waiters() {
   if (driver_asleep_ && (lanes_stirred_ || driver_->met())) driver_bell_.raise();
   bool post_vacant = driver_ == nullptr;
   for (Follower* follower = followers_.front(); follower != nullptr; follower = follower->hook.next) {
-    if (follower->goal.met() || std::exchange(post_vacant, false)) follower->turn.notify_one();
+    if (follower->goal.met() || (!follower->standing_by && std::exchange(post_vacant, false)))
+      follower->turn.notify_one();
   }
 }
 
@@ -182,6 +193,7 @@ bool Progress::stand_in(Watchlist& watched) {
         return true;
       }
     }
+    rouse_waiters();
     lock_.let_others_in();
   }
   return false;

@@ -2,7 +2,8 @@
 //
 // The caller's thread does, while it is in the library. Of the threads that wait, one is the driver: it spins, then
 // sleeps on the transports' own descriptors. The others follow: each sleeps until what it waits for has come, or the
-// driver has left. With no caller about, the helper thread stands in.
+// driver has left. A driver that has waited long and is disturbed by other callers stands by: it follows, and is never
+// asked to drive again. With no caller about, the helper thread stands in.
 #pragma once
 
 #include <condition_variable>
@@ -63,6 +64,7 @@ class Progress {
  private:
   struct Follower {
     Goal goal;
+    bool standing_by;
     std::condition_variable_any turn{};
     ListHook<Follower> hook{};
   };
@@ -73,9 +75,11 @@ class Progress {
 
   Pass pass(Time now, Goal goal, bool dwell = false);
   void leave(Time now, bool with_results);
-  bool drive(Goal goal, Time& now, Time deadline);
-  void sleep_as_driver(Time now, Time deadline);
-  void follow(Goal goal, Time deadline);
+  /// Returns whether the goal was met in time, or nothing if the driver is in others' way.
+  std::optional<bool> drive(Goal goal, Time& now, Time deadline, Time long_after);
+  /// Returns whether another caller came meanwhile.
+  bool sleep_as_driver(Time now, Time deadline);
+  void follow(Goal goal, Time deadline, bool standing_by);
   void rouse_waiters();
   void run_helper();
   bool stand_in(Watchlist& watched);

@@ -1,0 +1,40 @@
+// Threads that share a domain. The conformance suite has more.
+#include <gtest/gtest.h>
+
+#include <ctime>
+#include <latch>
+#include <thread>
+
+#include "support/node.hpp"
+
+namespace sennit::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Threads, OneThatWaitsLongIsLeftAsleepByABusyOneAndStillGetsItsEvent) {
+  const Settings settings = private_settings("shm,udp");
+  Node node(settings), peer(settings);
+  const Peer self = node.peers.insert(node.endpoint.address());
+  std::latch started(1);
+  const std::jthread monitor([&] {
+    started.count_down();
+    EXPECT_EQ(node.endpoint.next_event(kPatience).value().kind, PeerEvent::Kind::closed);
+    timespec worked{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &worked);
+    EXPECT_LT(worked.tv_sec * 1s + worked.tv_nsec * 1ns, 100ms);  // It may work for its first 10 ms, and no longer.
+  });
+  started.wait();
+  std::this_thread::sleep_for(50ms);
+  for (int i = 0; i < 20'000; ++i) {
+    node.endpoint.receive(self, 1, {}).check();
+    node.endpoint.send(self, 1, {}).check();
+    node.finish(2);
+  }
+  node.endpoint.receive(kAnyPeer, 2, {}).check();
+  peer.finish(peer.endpoint.send(peer.peers.insert(node.endpoint.address()), 2, {}));
+  peer.endpoint.close();
+}
+
+}  // namespace
+}  // namespace sennit::test
