@@ -2,10 +2,13 @@
 
 #include <linux/futex.h>
 #include <linux/membarrier.h>
-#include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <climits>
+#include <utility>
+
+#include "base/clock.hpp"
 #include "fabric/helper_thread.hpp"
 
 namespace sennit::fabric {
@@ -13,8 +16,25 @@ namespace {
 
 // A withdrawal costs a few microseconds, about what this many turns through the mutex cost.
 constexpr std::uint32_t kStreakForPrivilege = 256;
-// Holders let others in within microseconds, and a sleep costs tens of them.
-constexpr int kTriesBeforeSleeping = 64;
+// A running holder lets others in within microseconds, and a sleep costs tens of them. Yielding instead of sleeping
+// costs far more where cores are short: see journal/progress.md.
+constexpr Duration kSpinBeforeSleeping = std::chrono::microseconds(10);
+
+template <class Condition>
+bool comes_soon(Condition condition) {
+  for (const Time end = now() + kSpinBeforeSleeping; !condition();) {
+    if (now() > end) return false;
+  }
+  return true;
+}
+
+void sleep_while(std::atomic<std::uint32_t>& word, std::uint32_t value) {
+  const auto changed = [&] { return word.load(std::memory_order_acquire) != value; };
+  if (comes_soon(changed)) return;
+  while (!changed()) syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, value, nullptr);
+}
+
+void wake_sleepers(std::atomic<std::uint32_t>& word) { syscall(SYS_futex, &word, FUTEX_WAKE_PRIVATE, INT_MAX); }
 
 }  // namespace
 
@@ -23,14 +43,13 @@ BiasedLock::BiasedLock() : can_bias_(syscall(SYS_membarrier, MEMBARRIER_CMD_REGI
 void BiasedLock::lock_mutex() {
   if (!mutex_.try_lock()) {
     ++contenders_;
-    int tries = 0;
-    while (++tries < kTriesBeforeSleeping && !mutex_.try_lock()) sched_yield();
-    if (tries == kTriesBeforeSleeping) mutex_.lock();
+    if (!comes_soon([this] { return mutex_.try_lock(); })) mutex_.lock();
     --contenders_;
   }
   if (privileged_.load(std::memory_order_relaxed)) withdraw_privilege();
-  mutex_held_ = true;
+  mutex_held_.store(true, std::memory_order_relaxed);
   turns_.store(turns_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  if (std::exchange(stepped_aside_, false)) wake_sleepers(turns_);
   count_streak();
 }
 
@@ -39,15 +58,13 @@ void BiasedLock::withdraw_privilege() {
   withdrawing_ = true;
   privileged_ = false;
   syscall(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED, 0, 0);
-  while (favourite_inside_.load(std::memory_order_acquire) != 0) {
-    syscall(SYS_futex, &favourite_inside_, FUTEX_WAIT_PRIVATE, 1, nullptr);
-  }
+  sleep_while(favourite_inside_, 1);
   withdrawing_ = false;
   --contenders_;
 }
 
 void BiasedLock::wake_withdrawer() {
-  if (withdrawing_) syscall(SYS_futex, &favourite_inside_, FUTEX_WAKE_PRIVATE, 1);
+  if (withdrawing_) wake_sleepers(favourite_inside_);
 }
 
 void BiasedLock::count_streak() {
@@ -61,8 +78,9 @@ void BiasedLock::count_streak() {
 
 void BiasedLock::step_aside() {
   const std::uint32_t turn = turns_;
+  stepped_aside_ = true;
   unlock();
-  while (turns_ == turn) sched_yield();
+  sleep_while(turns_, turn);
   lock();
 }
 

@@ -29,12 +29,17 @@ class BiasedLock {
   }
 
   void unlock() {
-    if (!mutex_held_) [[likely]] {
+    if (!mutex_held_.load(std::memory_order_relaxed)) [[likely]] {
       leave_as_favourite();
     } else {
-      mutex_held_ = false;
+      mutex_held_.store(false, std::memory_order_relaxed);
       mutex_.unlock();
     }
+  }
+
+  /// A hint, for whoever would rather come back later than wait.
+  bool seems_held() const {
+    return favourite_inside_.load(std::memory_order_relaxed) != 0 || mutex_held_.load(std::memory_order_relaxed);
   }
 
   /// For a holder that stays long: if somebody waits, lets one in and then takes the lock again.
@@ -63,10 +68,11 @@ class BiasedLock {
   std::atomic<bool> privileged_ = false;
   std::atomic<bool> withdrawing_ = false;
   std::atomic<std::uint32_t> contenders_ = 0;
-  std::atomic<std::uint32_t> turns_ = 0;  ///< How often the lock was taken through the mutex.
+  std::atomic<std::uint32_t> turns_ = 0;  ///< How often the lock was taken through the mutex. Also a futex.
 
   // The holder's.
-  bool mutex_held_ = false;
+  std::atomic<bool> mutex_held_ = false;
+  bool stepped_aside_ = false;
   void* last_holder_ = nullptr;
   std::uint32_t streak_ = 0;
 

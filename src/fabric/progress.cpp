@@ -13,6 +13,8 @@ constexpr int kMostPassesPerPoll = 4;
 // To a thread that has waited this long, a hand-off through the helper adds little. See journal/progress.md.
 constexpr Duration kLongWait = std::chrono::milliseconds(10);
 
+constexpr Duration kLookAgain = std::chrono::milliseconds(1);
+
 constexpr auto kNoGoal = [] { return false; };
 
 }  // namespace
@@ -164,6 +166,10 @@ void Progress::run_helper() {
       const Time woke = now();
       if (woke < takeover_.due()) {  // The caller is about, and need not be disturbed.
         next_look = takeover_.next_look(woke);
+        continue;
+      }
+      if (lock_.seems_held()) {  // It is not away, but has lost its core. Contending would cost it the core again.
+        next_look = woke + kLookAgain;
         continue;
       }
     } else if (!timer_fired && !was_standing_in) {
