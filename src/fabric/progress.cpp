@@ -105,9 +105,12 @@ std::optional<bool> Progress::drive(Goal goal, Time& now, Time deadline, Time lo
       if (sleep_as_driver(now, deadline) && (now = lanes_.read_clock()) > long_after) return std::nullopt;
     } else if (step == SpinPolicy::Step::offer_core) {
       lock_.unlock();
-      const bool taken = SpinPolicy::offer_core();
+      const Time offered = sennit::now();
+      sched_yield();
       lock_.lock();
-      spin_.offered_core(lanes_.read_clock(), taken);
+      spin_.offered_core(offered, lanes_.read_clock());
+    } else if (step == SpinPolicy::Step::relax) {
+      SpinPolicy::relax();
     }
     lock_.let_others_in();
   }

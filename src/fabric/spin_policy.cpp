@@ -1,33 +1,35 @@
 #include "fabric/spin_policy.hpp"
 
-#include <sched.h>
-#include <sys/resource.h>
-
 namespace sennit::fabric {
 namespace {
 
-// One taken offer may be a kernel thread's errand. Each further one lengthens the respite; each refusal shortens it.
-constexpr Duration kShortestRespite = std::chrono::microseconds(100);
-constexpr Duration kLongestRespite = std::chrono::milliseconds(50);
+using namespace std::chrono_literals;
 
-long times_displaced() {
-  rusage usage{};
-  getrusage(RUSAGE_THREAD, &usage);
-  return usage.ru_nivcsw;
-}
+constexpr Duration kRelaxAfter = 30us;  // Longer than a round trip, which it would lengthen.
+constexpr Duration kOfferTaken = 4us;
+constexpr int kMostFruitlessOffers = 16;
+constexpr int kPauses = 32;
 
 }  // namespace
 
-void SpinPolicy::offered_core(Time now, bool taken) {
-  next_offer_ = now + kOfferInterval;
-  if (taken) crowded_until_ = now + respite_;
-  respite_ = taken ? std::clamp(respite_ * 4, kShortestRespite, kLongestRespite) : respite_ * 3 / 4;
+SpinPolicy::Step SpinPolicy::next_step(Time now) const {
+  if (now >= spin_until_ || fruitless_offers_ >= kMostFruitlessOffers) return Step::sleep;
+  if (shared_ || now >= next_offer_) return Step::offer_core;
+  return now - quiet_since_ < kRelaxAfter ? Step::spin : Step::relax;
 }
 
-bool SpinPolicy::offer_core() {
-  const long before = times_displaced();
-  sched_yield();
-  return times_displaced() != before;
+void SpinPolicy::offered_core(Time from, Time now) {
+  next_offer_ = now + kOfferInterval;
+  shared_ = now - from >= kOfferTaken;
+  fruitless_offers_ = shared_ ? fruitless_offers_ + 1 : 0;
+}
+
+void SpinPolicy::relax() {
+  for (int i = 0; i < kPauses; ++i) {
+#ifdef __x86_64__
+    __builtin_ia32_pause();
+#endif
+  }
 }
 
 }  // namespace sennit::fabric

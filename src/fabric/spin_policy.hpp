@@ -1,9 +1,10 @@
-// How long a waiting caller spins before it sleeps.
+// What a waiting caller does when a pass has found nothing.
 //
 // A wake-up costs tens of microseconds in a virtual machine, so a rank with a core to itself spins through the gaps of
-// a lock-step job. Two things cut that short. Waits that run long anyway shrink the allowance, so that an idle process
-// costs nothing. And a spinner offers its core now and then: if anybody takes it, the core is crowded, and for a while
-// waits sleep at once. See journal/progress.md.
+// a lock-step job. Waits that run long anyway shrink that allowance, so that an idle process costs nothing. A spinner
+// offers its core now and then. If anybody takes it, it offers it at every turn: passing a core round is cheaper than
+// waking each other, and leaves the kernel free to move one of them. It sleeps once that has long brought nothing.
+// See journal/waiting.md.
 #pragma once
 
 #include <algorithm>
@@ -15,38 +16,42 @@ namespace sennit::fabric {
 
 class SpinPolicy {
  public:
-  enum class Step { spin, offer_core, sleep };
+  enum class Step { spin, relax, offer_core, sleep };
 
   void wait_began(Time now) {
     began_ = now;
     spin_until_ = now + allowance_;
-    next_offer_ = now + kOfferInterval;
+    saw_traffic(now, Duration::zero());
   }
   /// Something arrived, though not what is waited for. More is likely to follow.
-  void saw_traffic(Time now) { spin_until_ = std::max(spin_until_, now + kAfterTraffic); }
-  Step next_step(Time now) const {
-    if (now >= spin_until_ || now < crowded_until_) return Step::sleep;
-    return now < next_offer_ ? Step::spin : Step::offer_core;
+  void saw_traffic(Time now, Duration likely_for = kAfterTraffic) {
+    spin_until_ = std::max(spin_until_, now + likely_for);
+    quiet_since_ = now;
+    next_offer_ = now + kOfferInterval;
+    fruitless_offers_ = 0;
   }
-  void offered_core(Time now, bool taken);
+  Step next_step(Time now) const;
+  /// The core was offered at `from` and was back at `now`.
+  void offered_core(Time from, Time now);
   void wait_ended(Time now, bool satisfied) {
-    allowance_ = satisfied && now - began_ < 4 * kLongestSpin ? kLongestSpin : allowance_ / 8;
+    allowance_ = satisfied && now - began_ < 2 * kLongestSpin ? kLongestSpin : allowance_ / 8;
   }
 
-  /// Lets other threads of this core run, and returns whether one did.
-  static bool offer_core();
+  /// Idles for about a microsecond in a way that leaves the core's units to its other hardware thread.
+  static void relax();
 
  private:
-  static constexpr Duration kLongestSpin = std::chrono::milliseconds(4);
+  static constexpr Duration kLongestSpin = std::chrono::milliseconds(20);
   static constexpr Duration kAfterTraffic = std::chrono::microseconds(100);
-  static constexpr Duration kOfferInterval = std::chrono::microseconds(20);
+  static constexpr Duration kOfferInterval = std::chrono::microseconds(40);
 
   Duration allowance_ = kLongestSpin;
   Time began_{};
   Time spin_until_{};
+  Time quiet_since_{};
   Time next_offer_{};
-  Time crowded_until_{};
-  Duration respite_{};  ///< How long the next taken offer stops the spinning.
+  int fruitless_offers_ = 0;  ///< Taken since the last traffic.
+  bool shared_ = false;       ///< The last offer was taken.
 };
 
 }  // namespace sennit::fabric
