@@ -32,6 +32,7 @@ class Agenda {
   const Link* first_held() const { return held_.front(); }
   /// Whether the link would get the next turn for bulk.
   bool is_next(const Link& link) const { return bulk_.empty() || bulk_.front() == &link; }
+  bool has_bulk() const { return !bulk_.empty(); }
   bool has_work() const { return !quick_.empty() || !bulk_.empty(); }
   static bool lists(const Link& link) { return link.quick_hook.linked() || link.bulk_hook.linked(); }
 

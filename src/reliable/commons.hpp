@@ -9,6 +9,7 @@
 #include "reliable/outbox.hpp"
 #include "reliable/overflow_detector.hpp"
 #include "reliable/sessions.hpp"
+#include "reliable/tempo.hpp"
 #include "reliable/weather.hpp"
 #include "transport/liveness.hpp"
 
@@ -44,6 +45,7 @@ struct Commons {
   Congestion congestion;
   Grants grants;
   Agenda agenda;
+  Tempo tempo;
   Pool<SentRecord> records;
   PagePool pages;
 };

@@ -39,6 +39,7 @@ class ReliableTransport final : public Transport {
   void abort(PeerIndex peer, Errc reason) override { links_.doom(peer, reason); }
 
   bool receive(Time now) override {
+    commons_.tempo.called(now);
     const std::size_t count = commons_.provider.receive(arrivals_);
     for (const Arrival& arrival : std::span(arrivals_).first(count)) take(arrival, now);
     more_may_have_arrived_ = count != 0;
@@ -47,12 +48,13 @@ class ReliableTransport final : public Transport {
 
   bool transmit(Time now, Moment moment) override {
     // While posting, the caller has not looked at what has arrived, so no answer can be called late.
-    const Duration courtesy = std::exchange(more_may_have_arrived_, false) ? kTimerCourtesy : Duration::zero();
+    const bool arrivals_flowing = std::exchange(more_may_have_arrived_, false);
+    const Duration courtesy = arrivals_flowing ? kTimerCourtesy : Duration::zero();
     if (moment != Moment::posting && now - courtesy >= warden_.next_deadline()) warden_.run_timers(now);
     warden_.end_doomed(now);
     take_up_deferred(now);
     take_up_wanted(now);
-    return sender_.run(now, moment) || !wanted_.empty();
+    return sender_.run(now, moment, arrivals_flowing) || !wanted_.empty();
   }
 
   Time next_deadline() const override {
@@ -80,6 +82,7 @@ class ReliableTransport final : public Transport {
     const Time arrived = std::min(arrival.at.value_or(now), now);
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
     commons_.statistics.bytes_received += arrival.bytes.size();
+    if (arrival.bytes.size() > 2 * packet_bytes) commons_.tempo.saw_bulk(now);
     std::optional<Intake> intake;
     std::uint64_t intake_id = 0;
     for (Bytes rest = arrival.bytes; !rest.empty();) {

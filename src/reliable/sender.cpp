@@ -14,8 +14,17 @@ constexpr Duration kDeviceRetry = std::chrono::microseconds(50);
 
 }  // namespace
 
-bool Sender::run(Time now, Moment moment) {
+bool Sender::run(Time now, Moment moment, bool arrivals_flowing) {
   Agenda& agenda = commons_.agenda;
+  Tempo& tempo = commons_.tempo;
+  tempo.called(now);
+  if (moment != Moment::posting) {
+    tempo.end_run();
+  } else if (agenda.has_work() && tempo.defers_post(now)) {
+    return false;
+  }
+  const bool occupied = moment != Moment::waiting || arrivals_flowing || agenda.has_bulk();
+  in_flurry_ = occupied && tempo.in_flurry(now);
   if (moment != Moment::posting) ++run_of_posts_;
   const Link* held = agenda.first_held();
   if (held && (moment != Moment::posting || now - held->packing.held_since() >= Packing::kLongestHold)) {
@@ -31,11 +40,14 @@ bool Sender::run(Time now, Moment moment) {
   }
   for (Link* link; links < kLinksInSlice && has_room() && (link = agenda.next_bulk()); ++links) {
     give_turn(*link, kTurnBytes / link->packet_bytes, now);
+    tempo.saw_bulk(now);
+    if (moment == Moment::posting) tempo.posted_bulk(now);
   }
   jammed_ = !commons_.outbox.flush();
   commons_.loans.settle();
   retry_at_ = jammed_ || commons_.loans.waiting() ? now + kDeviceRetry : kNever;
-  return !jammed_ && agenda.has_work();
+  if (!agenda.has_work()) tempo.caught_up(now);
+  return !jammed_ && (agenda.has_work() || (moment == Moment::waiting && agenda.first_held()));
 }
 
 Time Sender::next_deadline() const {
@@ -64,6 +76,10 @@ void Sender::serve_quick(Link& link, Time now, Moment moment) {
   const std::size_t payload = commons_.payload_in(link.packet_bytes);
   // A little short of a whole burst, so that the message that crosses the line still fits in it.
   if (link.packing.holds(backlog, moment, run_of_posts_, turn_packets * payload * 7 / 8, now) && !urgent) {
+    commons_.agenda.hold(link);
+  } else if (!urgent && in_flurry_ && (backlog.bytes == 0 || backlog.only_receipts) &&
+             now - link.packing.held_since() < Tempo::kLongestDelay) {
+    commons_.tempo.bet();
     commons_.agenda.hold(link);
   } else if (backlog.bytes <= kQuickPackets * payload) {
     give_turn(link, kQuickPackets + 1, now);

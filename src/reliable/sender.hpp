@@ -11,7 +11,7 @@ class Sender {
   Sender(Commons& commons, Links& links) : commons_(commons), links_(links) {}
 
   /// Returns whether more could be sent at once.
-  bool run(Time now, Moment moment);
+  bool run(Time now, Moment moment, bool arrivals_flowing);
   /// When `run` is next needed.
   Time next_deadline() const;
 
@@ -25,6 +25,7 @@ class Sender {
   Links& links_;
   std::uint32_t run_of_posts_ = 1;
   Time retry_at_ = kNever;  ///< Set while the provider has no room, or holds memory that is wanted back.
+  bool in_flurry_ = false;  ///< During this `run`.
   bool jammed_ = false;
 };
 

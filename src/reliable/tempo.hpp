@@ -1,0 +1,63 @@
+// Whether the caller can be trusted to be back at once, so that things may wait for company.
+//
+// A caller that posts many operations and then waits loses nothing if all but the first wait with it, and gains full
+// bursts. One that is taking in a flurry of bulk loses nothing if its receipts wait for the end of it. But a caller
+// that goes off to compute leaves them to the helper thread. So we bet that it comes back, and when it does not, we
+// stop betting for twenty times as long as it stayed away: lost bets cost at most a twentieth of the time.
+// journal/packing.md has the measurements.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "transport/transport.hpp"
+
+namespace sennit::reliable {
+
+class Tempo {
+ public:
+  static constexpr Duration kLongestDelay = std::chrono::microseconds(400);
+
+  /// The transport is running. Settles the last bet.
+  void called(Time now) {
+    const Duration away = now - std::exchange(called_at_, now);
+    if (!std::exchange(betting_, false) || away <= kPromptReturn) return;
+    doubt_until_ = now + kDoubtFactor * std::min(away, kLongestAbsence);
+  }
+
+  /// Bulk was posted. Small things in a run, such as the fan-out of a broadcast, never wait for each other's sake.
+  void posted_bulk(Time now) {
+    if (!in_bulk_run_) run_began_ = now;
+    in_bulk_run_ = true;
+  }
+  /// Whether what was just posted may wait.
+  bool defers_post(Time now) {
+    in_bulk_run_ &= now - std::exchange(posted_at_, now) <= kPromptReturn;
+    if (!in_bulk_run_ || now < doubt_until_ || now - run_began_ > kLongestDelay) return false;
+    return betting_ = true;
+  }
+  void end_run() { in_bulk_run_ = false; }
+  /// All that was posted has left, so later posts of this run may wait afresh.
+  void caught_up(Time now) { run_began_ = now; }
+
+  void saw_bulk(Time now) { flurry_until_ = now + kFlurry; }
+  /// Whether receipts and acknowledgements may wait, given that the caller is not idle.
+  bool in_flurry(Time now) const { return now < flurry_until_ && now >= doubt_until_; }
+  void bet() { betting_ = true; }
+
+ private:
+  static constexpr Duration kPromptReturn = std::chrono::microseconds(200);
+  static constexpr Duration kLongestAbsence = std::chrono::milliseconds(2);  // By then the helper has come.
+  static constexpr int kDoubtFactor = 20;
+  static constexpr Duration kFlurry = std::chrono::microseconds(100);
+
+  Time called_at_{};
+  Time posted_at_{};
+  Time run_began_{};
+  Time flurry_until_{};
+  Time doubt_until_{};
+  bool in_bulk_run_ = false;
+  bool betting_ = false;
+};
+
+}  // namespace sennit::reliable
