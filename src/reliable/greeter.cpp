@@ -5,8 +5,6 @@ namespace {
 
 using wire::Kind;
 
-constexpr Duration kRebuffCost = std::chrono::microseconds(500);
-constexpr Duration kRebuffCredit = 64 * kRebuffCost;
 // A hello is answered by the peer's thread and not by its network, and that may be asleep.
 constexpr Duration kAnswerTime = std::chrono::microseconds(500);
 
@@ -140,8 +138,7 @@ void Greeter::send(const wire::Hello& hello) {
 }
 
 void Greeter::rebuff(const Address& to, Kind kind, std::uint64_t id, Time now) {
-  if (rebuffs_paid_until_ > now + kRebuffCredit) return;
-  rebuffs_paid_until_ = std::max(rebuffs_paid_until_, now) + kRebuffCost;
+  if (!rebuffs_.allows(now)) return;
   commons_.outbox.send_or_drop(to, wire::make_rebuff(kind, id));
 }
 

@@ -28,7 +28,7 @@ class Greeter {
 
   Commons& commons_;
   Links& links_;
-  Time rebuffs_paid_until_{};
+  RateLimit rebuffs_{std::chrono::microseconds(500), 64};
   bool closing_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/rate_limit.hpp"
 #include "base/timer_heap.hpp"
 #include "reliable/commons.hpp"
 
@@ -16,7 +17,13 @@ class Links {
   Link& of(PeerIndex peer, Time now);
   /// Whether sending to one more peer should wait. Links that wait for our grants do not count: two crowded
   /// endpoints would otherwise wait for each other.
-  bool scarce() const { return pool_.lent() > commons_.grants.waiting() + commons_.options.most_waiters / 2; }
+  bool scarce() const { return pool_.lent() > commons_.grants.waiting() + commons_.options.most_waiters / 4; }
+  /// Whether a packet from this peer may be taken in. When far too many links are lent, new ones are lent at a fixed
+  /// rate and other packets are dropped: not none, since dead peers may be holding the rest.
+  bool admits(PeerIndex peer, Time now) {
+    return pool_.lent() <= commons_.options.most_waiters * 9 / 8 || commons_.sessions[peer].link != nullptr ||
+           beyond_limit_.allows(now);
+  }
   /// Sets the link's streams to where its session stands.
   void rewind(Link& link, Time now);
   /// Whether the link has nothing unfinished.
@@ -51,6 +58,7 @@ class Links {
   Pool<Link> pool_;
   TimerHeap<PeerIndex> timers_;
   std::vector<PeerIndex> doomed_;
+  RateLimit beyond_limit_{std::chrono::microseconds(50), 64};
 };
 
 }  // namespace sennit::reliable

@@ -22,8 +22,8 @@ struct Options {
   Secret life;
   /// Where each session's stream starts counting. The simulator starts near the end, to see the wrap.
   std::uint64_t first_offset = 0;
-  /// Bounds the working state, whatever the number of peers: so many senders may wait here for a grant, and half as
-  /// many links are lent to start sending. The others wait their turn without one.
+  /// Bounds the working state, whatever the number of peers: so many senders may wait here for a grant, and a quarter
+  /// as many links are lent to start sending. The others wait their turn without one.
   std::size_t most_waiters = 8192;
   std::optional<FixedPolicy> fixed_policy{};
 };

@@ -97,6 +97,10 @@ class ReliableTransport final : public Transport {
       if (!intake && in_session) {
         intake_id = wire::id_of(packet);
         const auto peer = commons_.sessions.addressed_by(intake_id);
+        if (peer && !links_.admits(*peer, now)) {
+          ++commons_.statistics.dropped_no_room;
+          continue;
+        }
         if (peer) intake.emplace(commons_, links_, *peer, range_storage_, arrived, now);
       }
       if (intake) {

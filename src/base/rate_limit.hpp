@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+
+#include "sennit/time.hpp"
+
+namespace sennit {
+
+/// Allows something once in each interval, and `burst` times at once after a rest.
+class RateLimit {
+ public:
+  RateLimit(Duration interval, int burst) : interval_(interval), credit_(interval * burst) {}
+
+  bool allows(Time now) {
+    if (paid_until_ > now + credit_) return false;
+    paid_until_ = std::max(paid_until_, now) + interval_;
+    return true;
+  }
+
+ private:
+  Duration interval_, credit_;
+  Time paid_until_{};
+};
+
+}  // namespace sennit
