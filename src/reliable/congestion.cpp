@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "reliable/delay_window.hpp"
-
 namespace sennit::reliable {
 namespace {
 
@@ -35,11 +33,6 @@ void Congestion::arrived(std::size_t bytes, bool met_queue, bool crowded) {
   const auto size = static_cast<double>(bytes);
   if (settling_ > 0) {
     settling_ -= size;
-    return;
-  }
-  if (trial("delay") && met_queue) {
-    starting_ = false;
-    budget_ = std::max(least_, budget_ - size / 8);
     return;
   }
   if (growth_left_ <= 0) return;

@@ -1,6 +1,5 @@
 #include "reliable/inflow.hpp"
 
-#include "reliable/delay_window.hpp"
 #include "wire/cursor.hpp"
 
 namespace sennit::reliable {
@@ -98,7 +97,7 @@ void Inflow::describe(Control& control, const Grants& grants, Time now) {
 }
 
 void Inflow::expect(bool afresh, Duration overdue, Time now, Weather& weather) {
-  if (credit.expected() == 0 || weather.fixed_policy || trial("window")) {
+  if (credit.expected() == 0 || weather.fixed_policy) {
     nudge_.stop();
   } else if (afresh || !nudge_.running()) {
     // The sender's own probe is the quicker remedy for all but a lost grant, so this waits for two.

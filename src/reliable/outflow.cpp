@@ -11,11 +11,7 @@ Outflow::Outflow(wire::Offset start, const Weather& weather, Time now)
       told_demand_(start),
       stamp_(wire::stamp_of(now)),
       progressed_at_(now),
-      round_trip_(weather.typical_round_trip.as_guess()) {
-  window_.limit = start + 4 * 1448;
-  window_.grant = start;
-  if (window_trial()) apply_window();
-}
+      round_trip_(weather.typical_round_trip.as_guess()) {}
 
 std::uint64_t Outflow::credit(std::uint64_t backlog, std::size_t packet_payload) const {
   const std::uint64_t granted = limit_ >= stream.end() + kCrumbBytes ? limit_ - stream.end() : 0;
@@ -57,7 +53,7 @@ void Outflow::describe(wire::Control& control, std::uint64_t backlog, bool stopp
   told_demand_ = starved ? demand : 0;
 
   const bool wary = weather.lossy() || echoed_ == 0;
-  if (must_probe_ || (window_trial() && !idle() && !recovery.empty())) {
+  if (must_probe_) {
     control.ask = wire::Ask::ack_now;
   } else if (stopping && (requests || (wary && !idle()))) {
     control.ask = wire::Ask::ack_soon;
@@ -102,8 +98,6 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
     if (control.held) {
       const Duration sample = std::max(arrived - wire::time_of(echoed_) - *control.held, Duration::zero());
       sample_ = sample;
-      if (!recovery.empty())
-        window_.sample(sample, std::max(control.received, stream.acknowledged()) - stream.acknowledged(), now);
       round_trip_.add(sample);
       weather.typical_round_trip.add(sample);
       weather.least_round_trip = std::min(weather.least_round_trip, sample);
@@ -115,16 +109,6 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
   }
   const bool news = control.received >= stream.acknowledged() && recovery.acknowledge(control);
   judge_suspects(now, weather);
-  if (window_trial()) {
-    if (newest) window_.grant = control.limit;
-    if (window_.packets >= 1) {
-      window_.limit = control.received + static_cast<std::uint64_t>(window_.packets * DelayWindow::kPacketBytes);
-    } else if (news && recovery.empty()) {
-      window_.limit = control.received;
-      window_.opens_at = now + window_.pause(round_trip_.smoothed(), weather.random);
-    }
-    apply_window();
-  }
   if (answers || news) {
     probe_.answered();
     restart_timer(now, weather);
@@ -138,7 +122,6 @@ void Outflow::judge_suspects(Time now, Weather& weather) {
   const bool had_losses = recovery.has_losses();
   suspects_due_ = recovery.judge_suspects(now, patience);
   if (recovery.has_losses() && !had_losses) weather.saw_loss();
-  if (recovery.has_losses() && !had_losses) window_.shrink(0.5, round_trip_.smoothed(), now);
 }
 
 void Outflow::doubt_tail(std::size_t packet_payload, Time probe_arrived) {
@@ -147,12 +130,6 @@ void Outflow::doubt_tail(std::size_t packet_payload, Time probe_arrived) {
 
 void Outflow::run_timers(Time now, std::size_t packet_payload, Weather& weather) {
   if (now >= suspects_due_) judge_suspects(now, weather);
-  if (now >= window_.opens_at) {
-    window_.opens_at = kNever;
-    window_.limit = stream.end() + 1420;
-    apply_window();
-    must_probe_ = told_demand_ != 0;
-  }
   if (!probe_.expire(now, Backoff::Pace::gentle)) return;
   must_probe_ = true;
   ++weather.statistics.probes;

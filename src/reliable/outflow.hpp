@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "reliable/backoff.hpp"
-#include "reliable/delay_window.hpp"
 #include "reliable/loss_recovery.hpp"
 #include "reliable/send_stream.hpp"
 #include "reliable/weather.hpp"
@@ -51,7 +50,7 @@ class Outflow {
   void doubt_tail(std::size_t packet_payload, Time probe_arrived);
 
   void run_timers(Time now, std::size_t packet_payload, Weather& weather);
-  Time next_deadline() const { return std::min({probe_.deadline(), suspects_due_, window_.opens_at}); }
+  Time next_deadline() const { return std::min(probe_.deadline(), suspects_due_); }
 
   /// How long the oldest unacknowledged byte has been so.
   Duration stuck_for(Time now) const { return recovery.empty() ? Duration::zero() : now - progressed_at_; }
@@ -79,8 +78,6 @@ class Outflow {
   Time suspects_due_ = kNever;
   Duration reordering_{};
   RoundTrip round_trip_;
-  DelayWindow window_;
-  void apply_window() { limit_ = trial("both") ? std::min(window_.limit, window_.grant) : window_.limit; }
   std::optional<Duration> sample_;
   Backoff probe_;
   int futile_repairs_ = 0;
