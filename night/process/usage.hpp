@@ -16,14 +16,19 @@ inline Duration cpu_time(clockid_t clock = CLOCK_PROCESS_CPUTIME_ID) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-/// The most memory that has been resident at once, shared pages and code included.
-inline std::uint64_t peak_resident_bytes() {
+/// One of the sizes in /proc/self/status.
+inline std::uint64_t status_bytes(const char* label) {
   std::ifstream status("/proc/self/status");
   std::uint64_t kibibytes = 0;
-  for (std::string word; status >> word && word != "VmHWM:";) {
+  for (std::string word; status >> word && word != label;) {
   }
   status >> kibibytes;
   return kibibytes << 10;
 }
+
+/// The most memory that has been resident at once, shared pages and code included.
+inline std::uint64_t peak_resident_bytes() { return status_bytes("VmHWM:"); }
+/// What is resident now, without code and shared pages.
+inline std::uint64_t private_resident_bytes() { return status_bytes("RssAnon:"); }
 
 }  // namespace sennit::night

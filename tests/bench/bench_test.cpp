@@ -1,6 +1,8 @@
 // Every benchmark runs to its end with the right data. How fast is not looked at.
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "support/shell.hpp"
 
 namespace sennit::test {
@@ -30,6 +32,44 @@ TEST_P(Bench, MovesMessagesReadsAndWrites) {
 TEST_P(Bench, RunsAtomicsBesideIdlePeers) { expect_output("atomic", "idle_peers=3", 5); }
 
 INSTANTIATE_TEST_SUITE_P(, Bench, testing::Values("shm", "udp", "direct"), [](const auto& info) { return info.param; });
+
+/// Each of these exits with a failure if an operation fails, a byte or the order is wrong, or a peer is given up.
+class BenchCrowd : public testing::TestWithParam<const char*> {
+ protected:
+  static nlohmann::json last_row(int ranks, const std::string& arguments, const std::string& variables = "") {
+    const ShellResult result = shell(variables + " sennit run -n " + std::to_string(ranks) + " --providers " +
+                                     GetParam() + " -- sennit bench " + arguments + " --json");
+    EXPECT_EQ(result.status, 0) << arguments << ": " << result;
+    return nlohmann::json::parse(result.output).at("rows").back();
+  }
+};
+
+TEST_P(BenchCrowd, HubsExchangeWithManyEndpointsUnderLoss) {
+  last_row(5, "peers --hubs 2 --endpoints 16 --rest 0.01 --rounds 2", "SENNIT_INJECT_LOSS=1");
+}
+
+TEST_P(BenchCrowd, AnIncastArrivesThroughAStockSocketBuffer) {
+  for (const std::string sessions : {"", " --first-contact"}) {
+    const auto row = last_row(20, "incast --senders 3,18 --receivers 2 --volume 2M --rounds 2" + sessions,
+                              "SENNIT_SOCKET_BYTES=208K");
+    EXPECT_EQ(row.at("senders"), 18);
+  }
+}
+
+TEST_P(BenchCrowd, AFloodIsPushedBackAndThenArrivesInOrder) {
+  EXPECT_GT(last_row(4, "flood --messages 120000 --pause 1").at("try_again"), 0);
+  last_row(4, "flood --messages 30 --size 8M --pause 0.2");
+}
+
+INSTANTIATE_TEST_SUITE_P(, BenchCrowd, testing::Values("shm", "udp", "direct"),
+                         [](const auto& info) { return info.param; });
+
+TEST(BenchAlone, RunsAnIncastOverTcp) {
+  for (const std::string sessions : {"", " --first-contact"}) {
+    const ShellResult result = shell("sennit run -n 5 -- sennit bench incast --tcp --senders 2,4" + sessions);
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
 
 TEST(BenchAlone, SaysHowToStartIt) {
   const ShellResult result = shell("SENNIT_KEY=k sennit bench latency");

@@ -23,4 +23,10 @@ Benchmark::Benchmark(const char* name, const char* summary, Command::Define defi
   benchmarks()[name] = {summary, define};
 }
 
+void add_sizes(CLI::App& app, std::vector<std::size_t>& sizes) {
+  app.add_option("--sizes", sizes, "Sizes in bytes, such as 8,4K,1M")
+      ->delimiter(',')
+      ->transform(CLI::AsSizeValue(false).description(""));
+}
+
 }  // namespace sennit::tool::bench

@@ -10,4 +10,7 @@ class Benchmark {
   Benchmark(const char* name, const char* summary, Command::Define define);
 };
 
+/// Adds --sizes, which takes a list.
+void add_sizes(CLI::App& app, std::vector<std::size_t>& sizes);
+
 }  // namespace sennit::tool::bench

@@ -6,6 +6,7 @@
 
 #include "base/byte_order.hpp"
 #include "base/random.hpp"
+#include "bench/benchmark.hpp"
 
 namespace sennit::tool::bench {
 namespace {
@@ -47,9 +48,7 @@ void PairOptions::define(CLI::App& app) {
 
 void PairOptions::define_transfers(CLI::App& app, std::vector<std::size_t> default_sizes) {
   sizes = std::move(default_sizes);
-  app.add_option("--sizes", sizes, "Sizes in bytes, such as 8,4K,1M")
-      ->delimiter(',')
-      ->transform(CLI::AsSizeValue(false).description(""));
+  add_sizes(app, sizes);
   app.add_option("--op", operation, "send (the default), read or write")
       ->transform(CLI::CheckedTransformer(kOperations).description(""))
       ->type_name("NAME");

@@ -1,0 +1,107 @@
+#include "bench/crowd.hpp"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/clock.hpp"
+#include "night/process/usage.hpp"
+
+namespace sennit::tool::bench {
+namespace {
+
+constexpr int kFanOut = 16;
+constexpr Tag kSignalTag = 0;
+
+void allow_most_descriptors() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+}  // namespace
+
+Crowd::Crowd(const char* name) : bytes_before_joining_(night::peak_resident_bytes()), job_(Job::join()) {
+  if (size() < 2) {
+    throw Error(Errc::invalid_argument, fmt::format("this needs more ranks: sennit run -n 8 -- sennit bench {}", name));
+  }
+  allow_most_descriptors();
+  std::map<decltype(Address::ip), std::size_t> numbers;
+  for (int rank = 0; rank < size(); ++rank) {
+    const auto [entry, is_new] = numbers.try_emplace(job_.peers().address_of(Peer(rank))->ip, machines_.size());
+    if (is_new) machines_.emplace_back();
+    machines_[entry->second].push_back(rank);
+  }
+}
+
+std::vector<int> Crowd::ranks_across_machines(std::size_t first_machine) const {
+  std::vector<int> ranks;
+  for (std::size_t place = 0;; ++place) {
+    const std::size_t before = ranks.size();
+    for (const std::vector<int>& machine : std::span(machines_).subspan(first_machine)) {
+      if (place < machine.size()) ranks.push_back(machine[place]);
+    }
+    if (ranks.size() == before) return ranks;
+  }
+}
+
+Time Crowd::start() {
+  total({});
+  return release();
+}
+
+Time Crowd::release() {
+  if (!leads()) await(parent(), {});
+  const Time released = now();
+  for (const Peer child : children()) job_.endpoint().inject(child, kSignalTag, {}).check();
+  return released;
+}
+
+void Crowd::await_few(std::span<const int> ranks) {
+  for (const int other : ranks) {
+    if (other == 0) continue;
+    if (leads()) await(Peer(other), {});
+    if (other == rank()) job_.endpoint().inject(Peer(0), kSignalTag, {}).check();
+  }
+}
+
+Tally Crowd::total(Tally mine) {
+  for (const Peer child : children()) {
+    Tally theirs;
+    await(child, bytes_of(theirs));
+    mine.merge(theirs);
+  }
+  if (!leads()) job_.endpoint().inject(parent(), kSignalTag, bytes_of(mine)).check();
+  clean_ = clean_ && mine.clean();
+  return mine;
+}
+
+std::uint64_t Crowd::library_bytes(std::size_t buffer_bytes) const {
+  const std::uint64_t peak = night::peak_resident_bytes();
+  return peak - std::min(peak, bytes_before_joining_ + buffer_bytes);
+}
+
+void Crowd::finish() {
+  job_.barrier();
+  if (leads() && !clean_) throw std::runtime_error("operations failed, data was wrong or a live peer was given up");
+}
+
+std::vector<Peer> Crowd::children() const {
+  std::vector<Peer> found;
+  for (int child = rank() * kFanOut + 1; child <= (rank() + 1) * kFanOut && child < size(); ++child) {
+    found.push_back(Peer(child));
+  }
+  return found;
+}
+
+Peer Crowd::parent() const { return Peer((rank() - 1) / kFanOut); }
+
+void Crowd::await(Peer from, Bytes signal) {
+  job_.endpoint().receive(from, kSignalTag, signal).check();
+  job_.queue().next()->check();
+}
+
+}  // namespace sennit::tool::bench

@@ -1,0 +1,60 @@
+#include "bench/carrier.hpp"
+#include "bench/station.hpp"
+
+namespace sennit::tool::bench {
+namespace {
+
+class SennitCarrier final : public Carrier {
+ public:
+  SennitCarrier(Crowd& crowd, const Payloads& payloads, bool first_contact)
+      : rank_(crowd.rank()),
+        payloads_(payloads),
+        first_contact_(first_contact),
+        station_(std::in_place, payloads),
+        addresses_(crowd.job().all_gather(station_->endpoint().address())) {}
+
+  void prepare(const Part& part) override {
+    if (first_contact_ && !part.receives && !part.partners.empty()) {
+      earlier_.merge(station_->take_tally());
+      station_.emplace(payloads_);
+    }
+    for (std::size_t partner = 0; part.receives && partner < part.partners.size(); ++partner) {
+      const int sender = part.partners[partner];
+      const Peer from = first_contact_ ? kAnyPeer : station_->insert(addresses_[sender]);
+      for (std::size_t number = 0; number < part.messages; ++number) {
+        station_->receive(from, part.tag(sender, number), part.buffer(partner, number));
+      }
+    }
+  }
+
+  void move(const Part& part) override {
+    if (!part.receives && !part.partners.empty()) {
+      const Peer to = station_->insert(addresses_[part.partners[0]]);
+      for (std::size_t number = 0; number < part.messages; ++number) {
+        station_->send(to, part.tag(rank_, number), part.size);
+      }
+    }
+    station_->complete_all();
+  }
+
+  Tally take_tally() override {
+    earlier_.merge(station_->take_tally());
+    return std::exchange(earlier_, {});
+  }
+
+ private:
+  int rank_;
+  const Payloads& payloads_;
+  bool first_contact_;
+  std::optional<Station> station_;
+  std::vector<Address> addresses_;
+  Tally earlier_;  ///< Of stations that have been replaced.
+};
+
+}  // namespace
+
+std::unique_ptr<Carrier> make_sennit_carrier(Crowd& crowd, const Payloads& payloads, bool first_contact) {
+  return std::make_unique<SennitCarrier>(crowd, payloads, first_contact);
+}
+
+}  // namespace sennit::tool::bench
