@@ -1,0 +1,90 @@
+# Incast: what the simulator changed in grants and congestion
+
+All figures here are simulated: 10 Gbit/s, a 50 µs round trip, 128 KB queues. *Machine* is
+`sennit sim incast --senders 7992 --receivers 8 --per-host 8`; *one* is `sennit sim incast`, 999 senders to one process.
+Goodput is in percent of what the link can carry, and drops in percent of the senders' packets.
+
+The first version of the grants already won *one* (97% goodput, 0.3% drops). It missed three targets.
+
+## 21% drops on a machine: the gauge was blind
+
+*Machine* with 256 KB messages filled the link, but dropped 21% of all packets. The obvious guess was the trap in the
+design notes: eight processes grant eight budgets. That was wrong. The budgets were never cut, because a loss counts
+only if the packets around it met a queue, and none seemed to. The gauge compared each packet's one-way transit with
+that peer's shortest, and let the shortest rise by 122 ppm to allow for clock drift. After 10 s of quiet that is 1.2 ms,
+ten times the whole queue. So each sender's first packet, which had stood in the full queue, became its baseline.
+
+The options were:
+
+- *Round trips instead of one-way delay.* They need no second clock, but they include our own adapter's queue. In a job
+  where everyone sends at once that would throttle what comes in because of what goes out. Not built.
+- *No allowance for drift.* Right in a simulator with perfect clocks, and wrong anywhere else. To keep ourselves honest,
+  simulated machines got clocks that drift by up to 50 ppm first.
+- *Both* (138fa12). After a quiet time the gauge assumes the worst, and each round trip bounds the error: a packet cannot
+  have waited longer than its round trip exceeds the least. It costs no more state. **Drops fell from 21% to 1.8%.**
+
+At first contact the least round trip is itself measured in the full queue (*one*, 64 KB, `--first-contact`: 18% drops).
+In a crowd a new session now starts from the least that the endpoint has seen on any path: 3.9% (749ce43). Seeding the
+round trip alone, and not the transit too, had left it at 17%.
+
+With 64 KB messages *machine* still dropped 4.6%, mostly requests. 7,992 of them overflow the queue once, which nobody
+can prevent (1.9%); but a new link probed after about 130 µs, into the same queue, and then again. The first probe now
+waits 5 ms unless the sender has seen loss lately: 2.4%. Growing the budget four times more slowly while 32 or more
+senders wait made it 1.8%. The price is that a crowd takes about half of a Reno flow's share against TCP (by the
+square-root law; not measured).
+
+## 50% goodput at 30% random loss: two causes
+
+With a third of all packets missing, every queued moment has a gap, so the budget was cut whenever a queue formed at
+all. `OverflowDetector` learns the loss rate of packets that met no queue, and sums the evidence that queued ones fare
+worse. Its first version gave 54%, with a cut every 600 packets: it counted repairs as arrivals, though a lost repair makes no
+new gap, and repairs travel when the queue is empty, so the calm rate came out low. Counting only first copies: 65%.
+
+The rest was lumpiness. Two senders could hold the whole budget, and a sender that is repairing its last losses sends
+almost nothing. Smaller shares in a crowd even that out, and cost more grants:
+
+| largest share | *one*, 1 MiB, 30% loss | *one*, 64 KB, 30% loss | *machine*, 64 KB, no loss |
+|---|---|---|---|
+| 1/2 of the budget | 65 | 73 | 96.3 |
+| 1/4 | 81 | 80 | 94.7 |
+| 1/8 | 88 | 84 | 92.4 |
+| 1/16 | 91 | 84 | 91.0 |
+| **1/8, but at least 8 packets** | 88 | 72 to 85 | 95.9 |
+
+With 64 KB the unluckiest sender sets the time. In the worst of 12 seeds (57%) one grant was lost eleven times in a row,
+and the waits between its repeats had grown to 17 ms. Where over 10% is lost at random, only one such wait in four is
+now lengthened; 30 seeds then gave 76% to 85% (b8ddd7e; `--loss 30 --network-seed N`).
+
+The real night did not change: 4 hosts of 2, five rounds on a loaded machine, after against before: `wire` 0.278 s
+against 0.265, `lossy` 0.305 against 0.303, `shallow` 1.74 against 1.87, with overlapping ranges.
+
+## Grants, delay-based windows, or both
+
+459c94a has three rivals, chosen by `TRIAL=window|both|delay`. The window is in the manner of Swift: a target of 110 µs,
+halved on loss, below one packet by pacing. It had one attempt and no tuning, so take its figures as a floor.
+
+| goodput / drops | grants | window alone | both | grants, cut on delay too |
+|---|---|---|---|---|
+| *one*, 64 KB | 96 / 0.0 | 59 / 23 | 96 / 0.3 | 78 / 0.0 |
+| *one*, 4 KB, times the ideal | 1.15 | 2.98 | 1.17 | 2.92 |
+| *machine*, 64 KB | 96 / 1.8 | 29 / 35 | 90 / 1.4 | 95 / 1.5 |
+| *one*, 256 KB, 30% loss | 88 / 1.6 | 4 / 3.4 | 33 / 0.0 | 85 / 0.5 |
+| 256 senders, 64 receivers, one trunk | 85 / 34 | **92 / 0.8** | 84 / 0.3 | 91 / 33 |
+| night, 64 ranks, 20 steps, ms | 186 | 1,517 | 1,326 | **174** |
+| the same at 1% loss | 195 | 3,972 | 2,023 | **187** |
+
+A window must find the crowd's size by losing packets, and a short message is over before it has. In the night it reads
+the sender's own adapter queue as congestion. Grants stay. The window does win where the design notes said it would:
+with many receivers behind one trunk, whose smallest budgets (6 packets each) add up to more than the queue. Grants keep
+that link full but drop a third of all packets, which is hard on whoever shares it. A smallest budget of 2 packets
+halved that and moved goodput by 2 points either way; the real cure is a budget below one packet, and is not built.
+
+Cutting on delay makes the simulated night 4 to 7% faster, but loses the plain incast, and would yield to any TCP flow
+that fills the queue. It was not tried on a real network.
+
+## A budget for each process, or for each machine
+
+The best that a shared budget could do was imitated by capping each of the eight at an eighth of what the path holds
+(*machine*, 64 KB, `--socket 24k`): 94.9% goodput and 1.5% drops, against 95.9% and 1.8% for eight budgets that know
+nothing of each other. Most of what is left is the first wave of requests, which no budget controls. That does not pay
+for state shared between processes that may die or pause while they hold part of it. Each process keeps its own.

@@ -1,0 +1,56 @@
+# The simulator, and what it found
+
+## Choices
+
+- **Checkers judge from outside.** They read a ledger of posts and completions, and the processes' memory. A spy between
+  the two layers would have made P4 and P5 easier to state, by saying which session an operation belongs to; but it would
+  take the library's word for the very thing in question.
+- **Many small runs.** A run has about 125 operations and 2,000 packets, and takes 5 ms. Each leaves out some kinds of
+  operation and weather altogether, and posts most of its work just before a fault begins or ends.
+- **Workers are processes**, so a crash or an endless loop is one more finding with a seed.
+- **Bugs are planted in a copy of the source**, at build time. A stale one fails its test and not the build.
+- **Memory is weighed by forking**, destroying one process in the child, and asking the allocator what that freed.
+  Replacing `operator new` would have slowed every benchmark in the same program.
+- **Threads by lookahead.** Hosts cannot affect each other within 12.5 µs, so groups of them run that long in parallel.
+  A packet costs 3 to 8 µs to simulate, spread flat over cache misses in the library, the copies and the event heap
+  (12%). Keeping only each link's first packet in the heap could not have won more than that, and was dropped.
+
+## Bugs in the library
+
+| seeds | checker | what happened | fix |
+|---|---|---|---|
+| 3768, 3903 | P4 | The answer to a hello was replayed seconds after its sender died. It opened the session and restarted the deadline: operations ended after 13.8 s. | An answer proves life as of the challenge (be5fdf2). |
+| 4049 | no needless failure | With no room to reorder, behind a 20 KB queue, a sender's own repairs kept the queue full just when the oldest packet was repeated: for 8.5 s. | After three futile repairs the oldest goes alone (be5fdf2). |
+| 13266, 23673 | no needless failure | A process restarted within a round trip. Both its lives were offered the same nonce; the peer opened with the old one, and the new life's first operations failed with `session_reset`. | A flag in the hello proves that the peer never held that session, and its streams carry on (f810801). |
+| 61179, 62938, 70895, 79056 | P4 | A cut gave way to a path that drops only large packets. The deadline started afresh, and operations took up to 13.3 s. | The silence before counts, once probes are answered and data is not (f810801). |
+
+A seed names a run only for one version of the code and the workload. These stay in the tests, but what guards against
+their return is the number of seeds: the rarest showed once in 40,000.
+
+## Mistakes in the checkers
+
+Each of these accused the library wrongly in the first runs, and was corrected:
+
+- The end of an injected message was guessed from session events, and a refusal by a closing peer has none. Injects now
+  carry a counter, and are checked like any send.
+- The bound for half-received wildcard receives was also applied to those that a *new* life had satisfied.
+- One peek had to find a buried message, though it might still be on its way. The peek is now repeated, also behind fences.
+- A claim was tied to the session at the time of posting its receive, not of the peek.
+- `session_reset` was taken as the end of a dead life. It is the start of a new session with the same life, whose
+  packets may have arrived just before it died.
+
+## Working state for 100,000 peers
+
+`sennit sim peers --peers 100000 --loss 1`, simulated: everyone sends to one process and it to them, in one instant.
+
+| | receives name a peer | any source |
+|---|---|---|
+| every active peer has a link (b8ddd7e) | 153 MiB | |
+| at most 8,192 wait for a grant; starting to send waits for a link | 141 MiB | 111 MiB |
+| beyond 12,288 links, newcomers' packets are admitted at 20,000 a second | 92 MiB | 51.5 MiB |
+| beyond 9,216 (e66bc8d) | see docs/scale.md | 47.8 MiB |
+
+The first remedy did little, against expectation: an overloaded process lends a link to answer each packet, and answers
+queue faster than they leave. Under overload something must be dropped. It cannot be everything, or links held by dead
+peers would make the living look dead too. Waiters and senders have separate limits because two crowded processes would
+otherwise each wait for the other.
