@@ -4,7 +4,6 @@
 
 #include "base/byte_order.hpp"
 
-#include "/tmp/simeng/k.hpp"
 namespace sennit::sim {
 namespace {
 
@@ -101,9 +100,6 @@ void Network::enter_port(Packet& packet) {
   // The weather strikes behind the queue, so that a lost packet has used up its share of the link.
   const Time due = port.carry(packet.bytes.size(), now) + topology_.hop();
   const Weather::Fate fate = weather_.draw_fate(topology_.host_of(packet.from), topology_.host_of(packet.to), now);
-  if (K(T, 0) && trace_.seconds(now) > 5)
-    printf("P %.3f %u>%u %zu %s\n", trace_.seconds(now) * 1e3, packet.from, packet.to, packet.bytes.size(),
-           fate.lost ? "LOST" : "");
   if (fate.copy_delay != kForever) {
     Packet& copy = new_packet(packet.from, packet.to);
     copy.bytes = packet.bytes;
