@@ -14,6 +14,7 @@ const Network kNetworks[] = {
     {.name = "udp", .providers = {"udp"}, .settings = {kEthernet}, .carries_gigabytes = true},
     {.name = "udp_ipv6", .providers = {"udp"}, .settings = {{"interface", "::1"}}, .carries_gigabytes = true},
     {.name = "udp_no_offload", .providers = {"udp"}, .settings = {kEthernet, {"offload", "off"}}},
+    {.name = "udp_encrypted", .providers = {"udp"}, .settings = {kEthernet, {"encrypt", "on"}}},
     {.name = "shm", .providers = {"shm"}, .carries_gigabytes = true},
     {.name = "shm_and_udp", .providers = {"shm,udp", "shm,udp", "udp"}, .settings = {kEthernet}},
     {.name = "direct", .providers = {"direct"}, .settings = {kEthernet}, .carries_gigabytes = true},
