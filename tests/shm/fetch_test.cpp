@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "providers/shm/fetch_gauge.hpp"
 #include "shm/station.hpp"
 
 namespace sennit::shm {
@@ -18,7 +19,7 @@ TEST(Fetch, LargePayloadsArriveAndTheirLoansComeBack) {
     Station a({.attach = true}), b({.attach = true});
     b.scratch = scratch;
     ASSERT_TRUE(delivers(a, b, kLarge));
-    EXPECT_GT(b.statistics().shm_bytes_fetched, kLarge / 2);
+    EXPECT_GT(b.statistics().shm_bytes_fetched, FetchGauge::kTrialBytes);
     EXPECT_TRUE(run_until({&a}, [&] { return a.loans() == 0; }));
   }
 }

@@ -40,7 +40,7 @@ struct Side {
   std::atomic<Ending> ending;
   std::atomic<std::uint32_t> polling;     ///< This side looks at the session without being flagged.
   std::atomic<std::uint32_t> wants_room;  ///< This side must be told when `consumed` moves.
-  std::atomic<std::uint32_t> fetches;     ///< This side can read the other's private memory.
+  std::atomic<std::uint32_t> fetches;     ///< This side can read the other's private memory, and would rather.
   std::atomic<std::uint32_t> flag;        ///< The session's flag in this side's lobby.
 
   alignas(kApart) std::atomic<std::uint64_t> consumed;  ///< How far this side has read the other's ring.
@@ -48,6 +48,11 @@ struct Side {
   /// A frame never wraps: one that starts near the end runs on into the slack.
   alignas(kApart) std::array<std::byte, kRingBytes + kMaxFrameBytes> ring;
 };
+
+/// A store would take the line out of the peer's cache even if it changed nothing.
+inline void update(std::atomic<std::uint32_t>& word, bool value) {
+  if (word.load(std::memory_order_relaxed) != value) word.store(value, std::memory_order_relaxed);
+}
 
 /// Made afresh for each session, so nothing of an old one can appear in it. The side that dialed comes first.
 using SessionMemory = std::array<Side, 2>;

@@ -12,7 +12,6 @@ Link::Link(PeerIndex peer, Introduction introduction, const RecordWriter::Shared
       reader_(peer, shared.client, shared.statistics, memory_),
       writer_(peer, shared, ours_, theirs_) {
   ours_.flag.store(number(peer) % Lobby::kFlags);
-  ours_.fetches.store(memory_.peer_memory.has_value());
 }
 
 void Link::take_notice() {

@@ -40,9 +40,9 @@ class Link {
   bool peer_wants_room() const { return theirs_.wants_room.load(std::memory_order_relaxed) != 0; }
   /// Flags and wakes the peer as needed, if it has anything to do.
   void signal_if_owed();
-  void set_polling(bool polling) { publish(ours_.polling, polling); }
+  void set_polling(bool polling) { update(ours_.polling, polling); }
   /// Before we look away, and after we are back: whether we need a signal when the peer has read something.
-  void want_room(bool wanted) { publish(ours_.wants_room, wanted); }
+  void want_room(bool wanted) { update(ours_.wants_room, wanted); }
 
   // Life and death.
 
@@ -62,10 +62,6 @@ class Link {
   bool holds_blocks();
 
  private:
-  // A store would take the line out of the peer's cache even if it changed nothing.
-  static void publish(std::atomic<std::uint32_t>& word, bool value) {
-    if (word.load(std::memory_order_relaxed) != value) word.store(value, std::memory_order_relaxed);
-  }
   bool has_notice() const { return theirs_.notices.load(std::memory_order_acquire) != notices_seen_; }
   void take_notice();
   void notify();

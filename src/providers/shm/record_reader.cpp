@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/byte_order.hpp"
+#include "base/clock.hpp"
 
 namespace sennit::shm {
 namespace {
@@ -29,7 +30,9 @@ RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& 
       client_(client),
       statistics_(statistics),
       memory_(memory),
-      ring_(memory.their_side(), memory.our_side()) {}
+      ring_(memory.their_side(), memory.our_side()) {
+  update(memory.our_side().fetches, memory.peer_memory.has_value());
+}
 
 void RecordReader::receive(Errc& verdict) {
   for (std::size_t bytes = 0; bytes < kSliceBytes && verdict == Errc::ok;) {
@@ -63,23 +66,33 @@ std::size_t RecordReader::deliver(ConstBytes frame, Errc& verdict) {
     const ConstBytes header(copy.data(), word.header_size());
     const std::byte* rest = frame.data() + sizeof word + header.size();
     const std::size_t size = word.payload_size();
-    const Reference reference = word.place() == Place::ring ? 0 : load_once<Reference>(rest);
-
-    if (word.place() == Place::ring) {
+    if (word.place() == Place::ring) [[likely]] {
       client_.record_arrived(peer_, header, size, {rest, size});
-    } else if (word.place() == Place::outbox && reference <= kOutboxBytes && size <= kOutboxBytes - reference) {
-      client_.record_arrived(peer_, header, size, {memory_.outbox.as<std::byte>() + reference, size});
-    } else if (word.place() == Place::sender && memory_.peer_memory) {
-      client_.record_arrived(peer_, header, size, {});
-      fetch(reference, size, verdict);
     } else {
-      verdict = Errc::protocol_error;
+      deliver_distant(header, word, load_once<Reference>(rest), verdict);
     }
     statistics_.shm_bytes_received += header.size() + size;
     bytes += size + kRecordWeight;
     frame = frame.subspan(word.size());
   }
   return bytes;
+}
+
+void RecordReader::deliver_distant(ConstBytes header, RecordWord word, Reference reference, Errc& verdict) {
+  const std::size_t size = word.payload_size();
+  const bool gauged = size >= kBlockBytes && memory_.peer_memory;
+  const Time start = gauged ? now() : Time{};
+  if (word.place() == Place::outbox && reference <= kOutboxBytes && size <= kOutboxBytes - reference) {
+    client_.record_arrived(peer_, header, size, {memory_.outbox.as<std::byte>() + reference, size});
+  } else if (word.place() == Place::sender && memory_.peer_memory) {
+    client_.record_arrived(peer_, header, size, {});
+    fetch(reference, size, verdict);
+  } else {
+    verdict = Errc::protocol_error;
+  }
+  if (!gauged) return;
+  gauge_.observe(word.place() == Place::sender, size, now() - start);
+  update(memory_.our_side().fetches, gauge_.fetching());
 }
 
 void RecordReader::fetch(Reference address, std::size_t size, Errc& verdict) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "providers/shm/fetch_gauge.hpp"
 #include "providers/shm/handshake.hpp"
 #include "providers/shm/record.hpp"
 #include "providers/shm/ring.hpp"
@@ -22,6 +23,7 @@ class RecordReader {
  private:
   /// Returns what the frame counts for in a slice.
   std::size_t deliver(ConstBytes frame, Errc& verdict);
+  void deliver_distant(ConstBytes header, RecordWord word, Reference reference, Errc& verdict);
   void fetch(Reference address, std::size_t size, Errc& verdict);
   Errc fetch_piece(Reference address, Bytes into) const;
 
@@ -30,6 +32,7 @@ class RecordReader {
   Statistics& statistics_;
   const Introduction& memory_;
   RingReader ring_;
+  FetchGauge gauge_;
 };
 
 }  // namespace sennit::shm
