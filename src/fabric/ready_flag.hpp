@@ -11,7 +11,8 @@ namespace sennit::fabric {
 class ReadyFlag {
  public:
   void raise() {
-    if (!std::exchange(raised_, true) && event_) eventfd_write(event_.get(), 1);
+    if (!std::exchange(raised_, true) && event_) [[unlikely]]
+      eventfd_write(event_.get(), 1);
   }
 
   void lower() {

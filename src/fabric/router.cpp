@@ -33,6 +33,11 @@ bool Router::has_route(PeerIndex peer) const try {
   return true;  // The operation's note will ask again, and can report the shortage.
 }
 
+Route Router::assign(PeerIndex peer) {
+  Record& record = records_[peer];
+  return record.route = choose(peer);
+}
+
 // A note cannot be refused. Without a route it goes to a transport that will end the attempt with an error.
 Route Router::choose(PeerIndex peer) const {
   const Route route = route_of(peer);

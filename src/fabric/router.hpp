@@ -66,7 +66,8 @@ class Router final : public TransportNotes {
     }
     void released(std::uint64_t loan) override { client_.released(loan); }
     void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) override {
-      if (serves(peer)) client_.record_arrived(peer, header, payload_size, first);
+      // In parts, as the caller wrote it: one wide load would have to wait for both stores to finish.
+      if (serves(peer)) client_.record_arrived(peer, header, payload_size, {first.data(), first.size()});
     }
     Landing landing(PeerIndex peer) override {
       return serves(peer) ? client_.landing(peer) : Landing{.size = kMaxRecordPayload};
@@ -93,15 +94,13 @@ class Router final : public TransportNotes {
   // The client is in mid-step when it leaves a note, and could not cope with an exception.
   template <class Leave>
   void note(PeerIndex peer, Leave leave) try {
-    Record& record = records_[peer];
-    if (record.route == Route::none) [[unlikely]] {
-      record.route = choose(peer);
-    }
-    leave(lane_of(record.route).noted());
+    const Record* record = records_.find(peer);
+    leave(lane_of(record != nullptr && record->route != Route::none ? record->route : assign(peer)).noted());
   } catch (const std::bad_alloc&) {
     (shm_lane_ != nullptr ? shm_lane_ : datagram_lane_)->break_down();
   }
   bool has_route(PeerIndex peer) const;
+  [[gnu::cold]] Route assign(PeerIndex peer);
   Route choose(PeerIndex peer) const;
   bool datagrams_reach(PeerIndex peer) const;
   bool is_local(PeerIndex peer) const;

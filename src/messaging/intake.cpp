@@ -33,7 +33,7 @@ bool Intake::Payload::settle(const HeaderReader& header) {
 
 // The commonest record by far: a whole tagged message, for the receive that has waited longest. This shortcut must do
 // exactly what `take_message` would, or nothing (journal/one-host.md).
-inline bool Intake::take_expected(ConstBytes header, std::size_t payload_size, ConstBytes first) {
+[[gnu::flatten]] inline bool Intake::take_expected(ConstBytes header, std::size_t payload_size, ConstBytes first) {
   const auto first_byte = static_cast<std::uint8_t>(header.empty() ? std::byte{} : header[0]);
   const bool has_data = (first_byte & kHasData) != 0;
   const std::size_t fields_end = 1 + sizeof(MessageFields) + (has_data ? sizeof(std::uint64_t) : 0);
@@ -41,15 +41,19 @@ inline bool Intake::take_expected(ConstBytes header, std::size_t payload_size, C
       first.size() != payload_size || (payload_size != 0 && header.size() != fields_end)) {
     return false;
   }
-  const auto fields = load<MessageFields>(&header[1]);
+  const auto id = load<std::uint32_t>(&header[1 + offsetof(MessageFields, id)]);
+  const auto tag = load<Tag>(&header[1 + offsetof(MessageFields, tag)]);
   const ConstBytes payload = payload_size != 0 ? first : header.subspan(fields_end);
-  const std::uint64_t data = has_data ? load<std::uint64_t>(&header[1 + sizeof fields]) : 0;
-  return mechanisms_.inbox.place_expected(
-      link_, {{fields.tag, link_.peer}, payload.size(), data, fields.id, 0, has_data}, payload.data());
+  const std::uint64_t data = has_data ? load<std::uint64_t>(&header[1 + sizeof(MessageFields)]) : 0;
+  return mechanisms_.inbox.place_expected(link_, {{tag, link_.peer}, payload.size(), data, id, 0, has_data},
+                                          payload.data());
 }
 
 void Intake::record_arrived(ConstBytes bytes, std::size_t payload_size, ConstBytes first) {
-  if (link_.aborted || take_expected(bytes, payload_size, first)) return;
+  if (!link_.aborted && !take_expected(bytes, payload_size, first)) take_any(bytes, payload_size, first);
+}
+
+void Intake::take_any(ConstBytes bytes, std::size_t payload_size, const ConstBytes& first) {
   HeaderReader header(bytes);
   Payload payload{payload_size, first};
   if (take_record(header, payload) || link_.aborted) [[likely]] {

@@ -26,6 +26,7 @@ class Intake {
   };
 
   bool take_expected(ConstBytes header, std::size_t payload_size, ConstBytes first);
+  [[gnu::noinline]] void take_any(ConstBytes header, std::size_t payload_size, const ConstBytes& first);
   bool take_record(HeaderReader& header, Payload& payload);
   bool take_message(std::uint8_t first_byte, HeaderReader& header, Payload& payload);
   bool take_access(std::uint8_t first_byte, HeaderReader& header, Payload& payload);

@@ -16,7 +16,14 @@ class Notices {
   Notices(Links& links, std::size_t max_blocks_per_peer) : links_(links), max_blocks_(max_blocks_per_peer) {}
 
   /// Word that a message was placed. It may wait for a prompt reply to ride on.
-  void receipt(Link& link, std::uint32_t id) { queue(link, Done{id}, {}); }
+  void receipt(Link& link, std::uint32_t id) {
+    // One that joins other notices needs no note of its own: the transport will come for them.
+    if (NoticeBlock* last = link.notices.blocks.back(); last && last->size + 1 + sizeof(Done) <= kMaxRecordHeader) {
+      append_to(*last, Done{id}, {});
+    } else {
+      queue(link, Done{id}, {});
+    }
+  }
 
   template <class Notice>
   void urgent(Link& link, const Notice& notice) {
@@ -53,13 +60,18 @@ class Notices {
     NoticeBlock* block = link.notices.blocks.back();
     if (block == nullptr || block->size + size > kMaxRecordHeader) block = add_block(link);
     if (block == nullptr) return nullptr;
-    std::byte* at = block->header.data() + block->size;
-    block->size += size;
+    append_to(*block, notice, tail);
+    links_.request_send(link);
+    return block;
+  }
+
+  template <class Notice>
+  static void append_to(NoticeBlock& block, const Notice& notice, ConstBytes tail) {
+    std::byte* at = block.header.data() + block.size;
+    block.size += 1 + sizeof notice + tail.size();
     store(at, Notice::kKind);
     store(at + 1, notice);
     copy_bytes(at + 1 + sizeof notice, tail);
-    links_.request_send(link);
-    return block;
   }
 
   NoticeBlock* add_block(Link& link);

@@ -31,7 +31,27 @@ bool Outbox::next_offer(Link& link, OutRecord& record) {
   return true;
 }
 
+// The first branch is a shortcut for the commonest message, and does just what `next_any_message` would.
 bool Outbox::next_message(Link& link, std::size_t room, OutRecord& record) {
+  Request* request = link.requests[Stage::queued].front();
+  if (request == nullptr || link.streaming || link.held || request->buffer.size > kInlineBytes ||
+      request->buffer.pieces != 0 || request->untagged) {
+    return next_any_message(link, room, record);
+  }
+  const ConstBytes payload(request->buffer.data, request->buffer.size);
+  link.requests.queued_bytes -= kTypicalHeader + payload.size();
+  Requests::move(link, *request, Stage::announced);
+  request->moved = payload.size();
+  request->handed = true;
+  begin_header(record, RecordKind::message, request->has_data ? kHasData : 0);
+  append(record, request->id);
+  append(record, request->tag);
+  if (request->has_data) append(record, request->data);
+  copy_bytes(record.header + std::exchange(record.header_size, record.header_size + payload.size()), payload);
+  return true;
+}
+
+bool Outbox::next_any_message(Link& link, std::size_t room, OutRecord& record) {
   if (Request* request = link.streaming) {
     const std::size_t size = Requests::next_size(*request, eager_size(*request), room);
     begin_header(record, RecordKind::eager);

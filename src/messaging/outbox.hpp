@@ -39,6 +39,7 @@ class Outbox {
     return request.buffer.size <= kInlineBytes ? request.buffer.size
                                                : std::min(request.buffer.size, commons_.eager_bytes);
   }
+  [[gnu::noinline]] bool next_any_message(Link& link, std::size_t room, OutRecord& record);
   static void announce(Request& request, std::uint8_t flags, std::size_t room, OutRecord& record);
   static void cut_eager_part(Link& link);
 

@@ -8,15 +8,16 @@ enum Lane : std::uint8_t { kMessages, kAccesses, kPulledSmall, kReplies, kPulled
 /// A lane keeps its turn for this long. Turns of one record would send one small message for each chunk of bulk.
 constexpr std::size_t kTurnBytes = 32 << 10;
 
+std::size_t message_room(std::size_t room, const OutRecord& record) { return std::max(room, record.fetch_room); }
+
 bool next_in_lane(Mechanisms& mechanisms, Link& link, std::size_t room, OutRecord& record) {
-  const std::size_t message_room = std::max(room, record.fetch_room);
   // clang-format off
   switch (link.lane) {
-    case kMessages:    return mechanisms.outbox.next_message(link, message_room, record);
+    case kMessages:    return mechanisms.outbox.next_message(link, message_room(room, record), record);
     case kAccesses:    return Initiator::next_record(link, room, record);
-    case kPulledSmall: return Outbox::next_pulled(link, Stage::pulled_small, message_room, record);
+    case kPulledSmall: return Outbox::next_pulled(link, Stage::pulled_small, message_room(room, record), record);
     case kReplies:     return mechanisms.responder.replies().next_record(link, room, record);
-    default:           return Outbox::next_pulled(link, Stage::pulled_large, message_room, record);
+    default:           return Outbox::next_pulled(link, Stage::pulled_large, message_room(room, record), record);
   }
   // clang-format on
 }
@@ -24,6 +25,18 @@ bool next_in_lane(Mechanisms& mechanisms, Link& link, std::size_t room, OutRecor
 void pass_turn(Link& link) {
   link.lane = link.lane + 1 == kLanes ? 0 : link.lane + 1;
   link.lane_bytes = 0;
+}
+
+[[gnu::noinline]] bool take_turns(Mechanisms& mechanisms, Link& link, std::size_t room, OutRecord& record) {
+  for (int tried = 0; tried < kLanes; ++tried) {
+    if (next_in_lane(mechanisms, link, room, record)) {
+      link.lane_bytes += record.header_size + record.payload.size();
+      if (link.lane_bytes >= kTurnBytes) pass_turn(link);
+      return true;
+    }
+    pass_turn(link);
+  }
+  return false;
 }
 
 }  // namespace
@@ -43,17 +56,8 @@ bool schedule_record(Mechanisms& mechanisms, Link& link, std::size_t room, OutRe
   }
   if (link.held && mechanisms.outbox.next_offer(link, record)) return true;
   if (room == 0) return Initiator::next_record(link, 0, record);
-  if ((link.requests.queued_bytes | link.requests.access_bytes | link.owed_bytes) == 0) return false;
-
-  for (int tried = 0; tried < kLanes; ++tried) {
-    if (next_in_lane(mechanisms, link, room, record)) {
-      link.lane_bytes += record.header_size + record.payload.size();
-      if (link.lane_bytes >= kTurnBytes) pass_turn(link);
-      return true;
-    }
-    pass_turn(link);
-  }
-  return false;
+  if ((link.requests.access_bytes | link.owed_bytes) != 0) return take_turns(mechanisms, link, room, record);
+  return link.requests.queued_bytes != 0 && mechanisms.outbox.next_message(link, message_room(room, record), record);
 }
 
 }  // namespace sennit::messaging

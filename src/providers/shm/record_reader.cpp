@@ -11,8 +11,9 @@ namespace {
 // A slice is short, so that its receipts set the sender going while we work on the next. Each record counts for this
 // much besides its payload.
 constexpr std::size_t kSliceBytes = 64 << 10, kRecordWeight = kSliceBytes / 16;
-// Copied whole, without a call. The ring's slack has a line to spare for the excess.
-constexpr std::size_t kShortHeader = 32;
+// Headers are copied in whole steps, or GCC would use `rep movsq`. The ring's slack has a line to spare for the excess.
+constexpr std::size_t kHeaderStep = 16;
+static_assert(kMaxRecordHeader % kHeaderStep == 0);
 constexpr std::size_t kStagingBytes = 8 << 10;
 
 // Without the fence the compiler might check one reading of the peer's memory and use another.
@@ -58,10 +59,9 @@ std::size_t RecordReader::deliver(ConstBytes frame, Errc& verdict) {
       break;
     }
     std::array<std::byte, kMaxRecordHeader> copy;
-    if (word.header_size() <= kShortHeader) [[likely]] {
-      std::memcpy(copy.data(), frame.data() + sizeof word, kShortHeader);
-    } else {
-      std::memcpy(copy.data(), frame.data() + sizeof word, word.header_size());
+    for (std::size_t at = 0; at < kMaxRecordHeader; at += kHeaderStep) {
+      std::memcpy(copy.data() + at, frame.data() + sizeof word + at, kHeaderStep);
+      if (at + kHeaderStep >= word.header_size()) break;
     }
     const ConstBytes header(copy.data(), word.header_size());
     const std::byte* rest = frame.data() + sizeof word + header.size();

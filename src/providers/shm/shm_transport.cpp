@@ -54,16 +54,18 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     return listening ? Presence::foreign : Presence::absent;
   }
 
-  void request_send(PeerIndex peer) override { note(records_[peer], peer); }
+  void request_send(PeerIndex peer) override {
+    if (const Record* record = records_.find(peer); record == nullptr || !record->noted) note(peer);
+  }
   void watch(PeerIndex peer) override {
-    Record& record = records_[peer];
-    if (!record.link || !liveness_.watching(peer)) note(record, peer);
+    const Record* record = records_.find(peer);
+    if (record == nullptr || !record->link || !liveness_.watching(peer)) note(peer);
   }
   void abort(PeerIndex peer, Errc reason) override {
     Record& record = records_[peer];
     if (record.link) record.link->condemn(reason);
     if (record.abort_reason == Errc::ok) record.abort_reason = reason;
-    note(record, peer);
+    note(peer);
   }
 
   bool receive(Time now) override {
@@ -99,7 +101,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     closing_ = true;
     records_.for_each([this](PeerIndex peer, Record& record) {
       record.may_call_while_closing = record.noted;
-      if (record.link) note(record, peer);
+      if (record.link) note(peer);
     });
   }
   std::size_t lingering_peers() const override { return std::max(links_ + switchboard_.calls(), noted_.size()); }
@@ -116,8 +118,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
 
   // Sending.
 
-  void note(Record& record, PeerIndex peer) {
-    if (!std::exchange(record.noted, true)) noted_.push_back(peer);
+  [[gnu::noinline]] void note(PeerIndex peer) {
+    if (!std::exchange(records_[peer].noted, true)) noted_.push_back(peer);
   }
 
   // A receipt and a prompt reply cost one cache line between them if they go together. Holding back is a bet on that
@@ -148,7 +150,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     // The client's notes during `send` were about records that it has since been asked for.
     record.noted = false;
     attention_.announce(link);
-    if (more) note(record, peer);
+    if (more) note(peer);
     if (link.writer().stalled()) {
       attention_.heat(link);
     } else if (closing_ && !more) {
@@ -187,7 +189,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
       liveness_.alive_at(link.peer(), now);
       record.next_proof = now + kProofGap;
     }
-    if (link.writer().stalled() || link.verdict() != Errc::ok) note(record, link.peer());
+    if (link.writer().stalled() || link.verdict() != Errc::ok) note(link.peer());
   }
 
   void heat_flagged(std::uint32_t flag) {
@@ -224,7 +226,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     ++statistics_.sessions_opened;
     liveness_.alive_at(peer, now);
     attention_.heat(*record.link);
-    note(record, peer);
+    note(peer);
     client_.session_opened(peer, new_life);
   }
 
