@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/file_descriptor.hpp"
 #include "providers/udp/interface.hpp"
 #include "providers/udp/socket_address.hpp"
 #include "sennit/status.hpp"
@@ -47,6 +48,19 @@ Address resolve_root(const std::string& host_and_port, const Address& own, Time 
     }
     std::this_thread::sleep_for(kLookupPause);
   }
+}
+
+std::string interface_towards(const std::string& host_and_port, Time deadline) {
+  const Address usual = udp::choose_interface(udp::list_interfaces(), "").address;
+  const Address root = resolve_root(host_and_port, usual, deadline);
+  const FileDescriptor probe(::socket(root.is_ipv4() ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  // Connecting sends nothing, and makes the kernel choose the source address.
+  udp::SocketAddress end = udp::SocketAddress::from(root);
+  socklen_t size = end.size();
+  if (::connect(probe.get(), &end.generic, size) != 0 || ::getsockname(probe.get(), &end.generic, &size) != 0)
+    return {};
+  const Address source = udp::to_address(end.generic);
+  return is_loopback(source) ? std::string() : udp::host_text(source);
 }
 
 bool is_this_machine(const Address& address) {

@@ -11,6 +11,10 @@ namespace sennit::bootstrap {
 /// Kubernetes pod's name appears only some time after the pod. Throws `Error`.
 Address resolve_root(const std::string& host_and_port, const Address& own, Time deadline);
 
+/// The value for `Settings::interface` that faces the rendezvous, which need not be the way of the default route.
+/// Empty if any will do. It waits for the name as `resolve_root` does.
+std::string interface_towards(const std::string& host_and_port, Time deadline);
+
 /// Whether the IP address is one of this machine's.
 bool is_this_machine(const Address& address);
 

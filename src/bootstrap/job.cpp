@@ -92,6 +92,7 @@ Job Job::join(const JoinOptions& options) {
 
   Settings settings = options.settings;
   if (settings.key.empty()) settings.key = launch.key;
+  if (settings.interface.empty() && !launch.root.empty()) settings.interface = interface_towards(launch.root, deadline);
   auto state = std::make_unique<State>(std::move(settings), launch);
   if (launch.size > 1) {
     state->find_root(launch, pmix, deadline);

@@ -72,6 +72,20 @@ TEST(Launchers, MachinesJoinThroughTheirRelaysUnderLossThoughTheRootIsLate) {
                 32);
 }
 
+TEST(Launchers, MachinesUseTheNetworkThatLeadsToTheRootAndNotTheirDefaultRoute) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  expect_all_ok(lab_script(Netlab(2), R"(
+    for node in 0 1; do
+      $lab on $node sh -ec 'ip link add out type veth peer name beyond; ip address add 192.0.2.2/24 dev out
+                            ip link set out up; ip link set beyond up; ip route replace default via 192.0.2.1'
+    done
+    for node in 0 1; do
+      $lab on $node sennit run -n 4 --nodes 2 --node-rank $node --root h0:7000 -- job_rank ring & started
+    done
+    wait_all)"),
+                4);
+}
+
 TEST(Launchers, EveryRankBehindARelayLearnsOfAWrongKey) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   const ShellResult result = lab_script(Netlab(2), R"(
