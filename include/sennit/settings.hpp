@@ -21,6 +21,8 @@ struct SENNIT_API Settings {
   /// Silence after which a peer is given up. The default leaves slack to both of P4's bounds, 5 s and 10 s.
   Duration peer_timeout = std::chrono::milliseconds(8500);
 
+  /// Addresses that may call before the application has inserted them. Each is remembered for good.
+  std::size_t unlisted_peers = 1 << 18;
   std::size_t send_queue = 32768;       ///< Sends, reads, writes and atomics that an endpoint holds at once.
   std::size_t receive_queue = 32768;    ///< Posted receives.
   std::size_t eager_bytes = 256 << 10;  ///< How much of a message may travel before it is matched.

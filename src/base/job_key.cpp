@@ -41,6 +41,18 @@ void require_private(const FileDescriptor& file, const std::string& path) {
   }
 }
 
+// In /tmp another user may have made the folder first, and in it a link to some file of ours whose text it knows.
+void require_own_folder(const std::filesystem::path& folder) {
+  struct stat entry{}, facts{};
+  if (lstat(folder.c_str(), &entry) != 0 || stat(folder.c_str(), &facts) != 0) {
+    throw_system_error("examine the key's folder " + folder.string());
+  }
+  if (entry.st_uid != geteuid() || (facts.st_mode & S_IWOTH) != 0) {
+    throw Error(Errc::bad_setting,
+                fmt::format("others can change the key's folder {}; remove it, or set SENNIT_KEY", folder.string()));
+  }
+}
+
 // mpirun draws a random key for each job. Without mpirun, Open MPI sets the same variable from the job's number, which
 // anyone can guess.
 const char* key_from_mpirun() {
@@ -66,6 +78,7 @@ std::filesystem::path key_file_path() {
 
 std::string read_or_make_key_file(const std::filesystem::path& path) {
   if (access(path.c_str(), F_OK) != 0) make_key_file(path);
+  require_own_folder(path.parent_path());
   const std::string what = "read the key file " + path.string();
   const FileDescriptor file = own_or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), what);
   require_private(file, path);

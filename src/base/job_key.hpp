@@ -15,7 +15,7 @@ Secret job_key(const Settings& settings);
 /// ~/.sennit/key, which a shared home makes the same on every machine. Without a home, a place in /tmp.
 std::filesystem::path key_file_path();
 /// The text of a key file. A missing one is made, and racing processes all get the winner's key. Throws `Error` if
-/// the file is another user's or others can read it.
+/// the file or its folder is another user's or open to others.
 std::string read_or_make_key_file(const std::filesystem::path& path);
 
 /// 256 random bits in hexadecimal.

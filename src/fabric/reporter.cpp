@@ -60,6 +60,8 @@ void Reporter::peer_changed(PeerEvent& event, PeerIndex peer) try {
   // The operations that failed with the peer have told the same story.
 }
 
+bool Reporter::swamped() const { return receive_queue_ && receive_queue_->size() >= Limits::unread_completions; }
+
 std::optional<PeerEvent> Reporter::take_event() {
   if (events_.empty()) return std::nullopt;
   const PeerEvent event = events_.front();

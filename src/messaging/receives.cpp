@@ -70,7 +70,10 @@ Receives::Share Receives::assign(Receive& receive, const Announcement& message) 
   const Share share{receive.used, std::min(message.size, receive.buffer.size - receive.used)};
   receive.used += share.size;
   const std::uint64_t left = receive.buffer.size - receive.used;
-  if (receive.role != Role::multi_receive || left == 0 || left < receive.min_free) stop_accepting(receive);
+  // Empty messages never fill a buffer.
+  const bool goes_on =
+      receive.role == Role::multi_receive && left != 0 && left >= receive.min_free && !commons_.sink.swamped();
+  if (!goes_on) stop_accepting(receive);
   ++receive.outstanding;
   return share;
 }

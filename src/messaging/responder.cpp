@@ -58,6 +58,7 @@ bool Responder::write_arrived(Link& link, const AccessFields& access, std::uint6
   if (write == nullptr) return false;
   const Region* region = regions_.find(access.key);
   write->status = check(region, access, size, Rights::write);
+  if (data && write->status.ok() && commons_.sink.swamped()) write->status = Errc::out_of_resources;
   write->serial = region ? region->serial : 0;
   write->data = data;
   if (size == 0) landed(link, 0);

@@ -29,6 +29,8 @@ class Sink {
   /// `event` is complete but for `peer` and `address`. It follows the completions of what failed with the session,
   /// except those whose buffers the transport still holds.
   virtual void peer_changed(PeerEvent& event, PeerIndex peer) = 0;
+  /// Whether so many completions lie unread that peers must cause no more than the application has posted.
+  virtual bool swamped() const { return false; }
 };
 
 }  // namespace sennit::messaging

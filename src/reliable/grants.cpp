@@ -13,6 +13,8 @@ constexpr std::uint64_t kLargestQuantum = 256 << 10;
 // A sender that is repairing a loss holds its share and sends little. Among many small shares that evens out.
 constexpr std::uint64_t kSharesInCrowd = 8;
 constexpr std::uint64_t kLeastPacketsInShare = 8;
+// A sender that claims much and sends a trickle never counts as stalled. It may keep the others waiting this long.
+constexpr Duration kLongestStandstill = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -64,13 +66,23 @@ void Grants::leave_queue() {
   queue_.pop_back();
 }
 
-Credit* Grants::grant_next() {
+std::uint64_t Grants::free_budget(Time now) {
+  if (now >= write_off_at_) written_off_ = in_flight_;
+  written_off_ = std::min(written_off_, in_flight_);
+  return congestion_.budget() - std::min(congestion_.budget(), in_flight_ - written_off_);
+}
+
+Credit* Grants::grant_next(Time now) {
   for (; !queue_.empty(); leave_queue()) {
     Credit& credit = *queue_.front().credit;
     const std::uint64_t worth = credit.place == queue_.front().place ? worth_granting(credit) : 0;
     if (worth == 0) continue;
-    const std::uint64_t free = congestion_.budget() - std::min(congestion_.budget(), in_flight_);
-    if (free < std::min(worth, quantum())) return nullptr;
+    const std::uint64_t free = free_budget(now);
+    if (free < std::min(worth, quantum())) {
+      write_off_at_ = std::min(write_off_at_, now + kLongestStandstill);
+      return nullptr;
+    }
+    write_off_at_ = kNever;
 
     std::uint64_t bytes = std::min(worth, free);
     if (credit.limit + bytes < credit.demand && bytes > packet_) bytes -= bytes % packet_;
@@ -80,6 +92,7 @@ Credit* Grants::grant_next() {
     update(credit);
     return &credit;
   }
+  write_off_at_ = kNever;
   return nullptr;
 }
 

@@ -42,7 +42,7 @@ class Grants {
   /// Call after changing the credit's demand, arrivals, ceiling or `stalled`.
   void update(Credit& credit);
   /// Raises the limit of the next sender in the queue, if the budget allows, and returns its credit.
-  Credit* grant_next();
+  Credit* grant_next(Time now);
   /// The limit to tell the sender now.
   wire::Offset announce(Credit& credit) const;
   void forget(Credit& credit);
@@ -65,6 +65,7 @@ class Grants {
   /// The most that one sender may hold while others wait.
   std::uint64_t contested_share() const;
   std::uint64_t quantum() const;
+  std::uint64_t free_budget(Time now);
   void leave_queue();
 
   Congestion& congestion_;
@@ -72,7 +73,9 @@ class Grants {
   std::vector<Waiter> queue_;  ///< A heap. An entry whose place is not its credit's is stale.
   std::uint64_t granted_ = 1;  ///< All bytes ever granted: the clock by which waiters age.
   std::size_t in_flight_ = 0;
-  std::size_t senders_ = 0;  ///< Active credits.
+  std::size_t written_off_ = 0;  ///< The part of that which has held everyone up, and no longer counts.
+  Time write_off_at_ = kNever;   ///< Set while somebody waits and nothing can be granted.
+  std::size_t senders_ = 0;      ///< Active credits.
 };
 
 }  // namespace sennit::reliable

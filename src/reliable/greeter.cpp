@@ -56,28 +56,33 @@ void Greeter::take_hello(const Address& from, ConstBytes packet, Time now) {
   }
   if (hello->to != commons_.provider.address()) {
     ++commons_.statistics.dropped_stale_hello;
-    return;
+  } else if (const auto peer = commons_.peers.admit(hello->from, commons_.options.settings.unlisted_peers)) {
+    take_hello(*peer, *hello, now);
+  } else {
+    ++commons_.statistics.unlisted_turned_away;
   }
-  const PeerIndex peer = commons_.peers.intern(hello->from);
+}
+
+void Greeter::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
   const Session& session = commons_.sessions[peer];
   if (session.doom != Errc::ok) links_.end_session(peer, session.doom);
   if (closing_ && session.state == Session::State::closed) return;
 
-  switch (commons_.sessions.judge(peer, *hello, now)) {
+  switch (commons_.sessions.judge(peer, hello, now)) {
     case Sessions::Verdict::ignore:
       ++commons_.statistics.dropped_stale_hello;
       break;
     case Sessions::Verdict::answer:
-      send(commons_.sessions.answer_to(peer, *hello, now));
+      send(commons_.sessions.answer_to(peer, hello, now));
       break;
     case Sessions::Verdict::open:
-      open(peer, *hello, now);
+      open(peer, hello, now);
       break;
     case Sessions::Verdict::confirmed:
       confirmed(links_.of(peer, now), now);
       break;
     case Sessions::Verdict::reconfirm:
-      send(commons_.sessions.hello_to(peer, hello->stamp, now));
+      send(commons_.sessions.hello_to(peer, hello.stamp, now));
       break;
   }
 }
@@ -138,7 +143,8 @@ void Greeter::send(const wire::Hello& hello) {
 }
 
 void Greeter::rebuff(const Address& to, Kind kind, std::uint64_t id, Time now) {
-  if (!rebuffs_.allows(now)) return;
+  RateLimit& limit = commons_.peers.find(to) ? rebuffs_to_peers_ : rebuffs_to_strangers_;
+  if (!limit.allows(now)) return;
   commons_.outbox.send_or_drop(to, wire::make_rebuff(kind, id));
 }
 

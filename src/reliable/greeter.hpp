@@ -20,6 +20,7 @@ class Greeter {
 
  private:
   void take_hello(const Address& from, ConstBytes packet, Time now);
+  void take_hello(PeerIndex peer, const wire::Hello& hello, Time now);
   void take_no_session(const Address& from, std::uint64_t session_id, Time now);
   void open(PeerIndex peer, const wire::Hello& hello, Time now);
   void confirmed(Link& link, Time now);
@@ -28,7 +29,9 @@ class Greeter {
 
   Commons& commons_;
   Links& links_;
-  RateLimit rebuffs_{std::chrono::microseconds(500), 64};
+  RateLimit rebuffs_to_peers_{std::chrono::microseconds(500), 64};
+  /// One to a forged address on our own subnet holds room in the socket until ARP gives up (journal/security.md).
+  RateLimit rebuffs_to_strangers_{std::chrono::milliseconds(50), 64};
   bool closing_ = false;
 };
 

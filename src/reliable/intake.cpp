@@ -3,6 +3,12 @@
 #include <utility>
 
 namespace sennit::reliable {
+namespace {
+
+// Each transmission takes a new stamp, so in a rush they run a little ahead of the clock.
+constexpr Duration kStampLead = std::chrono::milliseconds(100);
+
+}  // namespace
 
 Intake::Intake(Commons& commons, Links& links, PeerIndex peer, std::vector<wire::Range>& range_storage, Time arrived,
                Time now)
@@ -81,7 +87,8 @@ void Intake::take_control(const wire::Control& control, wire::Stamp stamp) {
   }
   link_.out.stream.acknowledge(control.received, commons_.records,
                                [&](const SentRecord& record) { commons_.loans.retire(record); });
-  if (control.echo) {
+  // Stamps are short, so the echo in a recording that is days old can seem to be from the future.
+  if (control.echo && wire::time_of(*control.echo) <= now_ + kStampLead) {
     link_.silence.ended(commons_.liveness.silence(link_.peer, now_), now_);
     commons_.liveness.alive_at(link_.peer, std::min(wire::time_of(*control.echo), now_));
   }

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace sennit::reliable {
+namespace {
+
+// Bounds what a peer can make us keep by acknowledging every other byte. Ranges that are not heeded are sent again.
+constexpr std::size_t kMostFlights = 8192;
+
+}  // namespace
 
 void LossRecovery::sent(wire::Range range, wire::Stamp stamp) {
   if (!flights_.empty() && flights_.back().stamp == stamp && flights_.back().range.end == range.begin) {
@@ -16,7 +22,9 @@ bool LossRecovery::acknowledge(const wire::Control& control) {
   if (control.echo) newest_arrived_ = std::max(newest_arrived_, {*control.echo, 0});
   bool any = false;
   std::size_t at = remove({0, control.received}, 0, control.echo, any);
-  for (const wire::Range& range : control.ranges) at = remove(range, at, control.echo, any);
+  for (const wire::Range& range : control.ranges) {
+    if (flights_.size() < kMostFlights) at = remove(range, at, control.echo, any);
+  }
 
   const std::size_t reported = control.more_ranges ? at : flights_.size();
   for (Flight& flight : std::span(flights_).first(reported)) {

@@ -58,7 +58,7 @@ Time Sender::next_deadline() const {
 bool Sender::has_room() const { return !jammed_ && commons_.outbox.waiting_bytes() < kSliceBytes; }
 
 void Sender::issue_grants(Time now) {
-  while (const Credit* credit = commons_.grants.grant_next()) {
+  while (const Credit* credit = commons_.grants.grant_next(now)) {
     Link& link = links_.of(credit->peer, now);
     link.in.owe(Urgency::now, now);
     commons_.agenda.look_at(link);

@@ -15,6 +15,13 @@ PeerIndex PeerTable::intern(const Address& address) {
   return PeerIndex{size_++};
 }
 
+std::optional<PeerIndex> PeerTable::admit(const Address& address, std::size_t most) {
+  if (const auto known = find(address)) return known;
+  if (admitted_ >= most) return std::nullopt;
+  ++admitted_;
+  return intern(address);
+}
+
 std::optional<PeerIndex> PeerTable::find(const Address& address) const {
   const std::uint32_t index = slots_[slot_of(address)];
   return index == kEmpty ? std::nullopt : std::optional(PeerIndex{index});

@@ -26,6 +26,8 @@ class PeerTable {
 
   /// The address's index, new if need be. Throws `Error` when the table is full.
   PeerIndex intern(const Address& address);
+  /// As `intern`, for an address that a peer claims: nothing if it is new, and `most` have come in this way before.
+  std::optional<PeerIndex> admit(const Address& address, std::size_t most);
   std::optional<PeerIndex> find(const Address& address) const;
   const Address& address_of(PeerIndex peer) const { return *addresses_.find(peer); }
   std::uint32_t size() const { return size_; }
@@ -39,6 +41,7 @@ class PeerTable {
   PerPeer<Address> addresses_;
   std::vector<std::uint32_t> slots_ = std::vector<std::uint32_t>(16, kEmpty);  ///< Open addressing; holds indexes.
   std::uint32_t size_ = 0;
+  std::uint32_t admitted_ = 0;
 };
 
 }  // namespace sennit

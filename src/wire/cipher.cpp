@@ -1,5 +1,6 @@
 #include "wire/cipher.hpp"
 
+#include <openssl/crypto.h>
 #include <openssl/evp.h>
 
 #include "sennit/status.hpp"
@@ -23,6 +24,8 @@ Cipher::Cipher(const Secret& job_key)
     : job_key_(job_key), encryptor_(make_engine(true)), decryptor_(make_engine(false)) {}
 
 Cipher::Engine Cipher::make_engine(bool encrypting) {
+  // An endpoint that is left open goes on running while the process exits, so OpenSSL must not clean up then.
+  require(OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1);
   Engine engine{{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free}, {}};
   require(engine.context &&
           EVP_CipherInit_ex(engine.context.get(), EVP_aes_256_gcm(), nullptr, nullptr, nullptr, encrypting) == 1);

@@ -21,7 +21,7 @@ bool parse_ranges(Reader& reader, std::size_t count, Offset received, std::vecto
   for (Offset previous_end = received; ranges.size() < count; previous_end = ranges.back().end) {
     const Offset begin = received + reader.get<3>();
     const std::uint64_t size = reader.get<3>();
-    if (begin <= previous_end || size == 0) return false;
+    if (begin <= previous_end || begin + size <= begin) return false;
     ranges.push_back({begin, begin + size});
   }
   return true;

@@ -36,6 +36,12 @@ TEST_F(KeyFile, IsRefusedIfOthersCanReadIt) {
   EXPECT_THAT([&] { read_or_make_key_file(path); }, testing::ThrowsMessage<Error>(testing::HasSubstr("chmod 600")));
 }
 
+TEST_F(KeyFile, IsRefusedIfOthersCouldHavePutItThere) {
+  read_or_make_key_file(path);
+  fs::permissions(path.parent_path(), fs::perms::all);
+  EXPECT_THAT([&] { read_or_make_key_file(path); }, testing::ThrowsMessage<Error>(testing::HasSubstr("folder")));
+}
+
 TEST(JobKey, TheSettingComesFirst) { EXPECT_EQ(job_key({.key = "abc"}).bytes(), Secret::from_text("abc").bytes()); }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -26,6 +27,10 @@ bool cannot_fault(const FileDescriptor& file, std::size_t size) {
 }  // namespace
 
 Segment Segment::create(std::size_t size, Access others, FileDescriptor& file) {
+  // Even this counts as a file, and the kernel would answer with a deadly signal.
+  if (rlimit most{}; getrlimit(RLIMIT_FSIZE, &most) == 0 && most.rlim_cur < size) {
+    throw Error(Errc::out_of_resources, "cannot create shared memory: raise `ulimit -f`");
+  }
   file = own_or_throw(memfd_create("sennit", MFD_CLOEXEC | MFD_ALLOW_SEALING), "create shared memory");
   if (ftruncate(file.get(), static_cast<off_t>(size)) != 0) throw_system_error("size shared memory");
   Segment segment(file, size, Access::read_write);

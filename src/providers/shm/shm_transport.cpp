@@ -31,6 +31,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
       : client_(client),
         peers_(peers),
         statistics_(statistics),
+        most_unlisted_(settings.unlisted_peers),
         doorbell_(life),
         self_{self, life, key, settings.attach, doorbell_.lobby_file(), outbox_.file()},
         switchboard_(self_, std::move(listener), doorbell_.socket(), peers, *this),
@@ -209,7 +210,12 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
 
   // Sessions.
 
-  bool admits(const Address&) const override { return !closing_; }
+  bool admits(const Address& caller) override {
+    if (closing_) return false;
+    const bool admitted = peers_.admit(caller, most_unlisted_).has_value();
+    if (!admitted) ++statistics_.unlisted_turned_away;
+    return admitted;
+  }
 
   void introduced(PeerIndex peer, Introduction introduction, Time now) override {
     Record& record = records_[peer];
@@ -295,6 +301,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   TransportClient& client_;
   PeerTable& peers_;
   Statistics& statistics_;
+  const std::size_t most_unlisted_;
   Outbox outbox_;
   Doorbell doorbell_;
   Ringer ringer_;

@@ -17,7 +17,7 @@ class Switchboard {
   class Owner {
    public:
     virtual ~Owner() = default;
-    virtual bool admits(const Address& caller) const = 0;
+    virtual bool admits(const Address& caller) = 0;
     /// A session is open, whoever called. Any call of ours to that peer is over.
     virtual void introduced(PeerIndex peer, Introduction introduction, Time now) = 0;
     /// `no_route` means that nobody listens there.
