@@ -1,5 +1,6 @@
 add_subdirectory(limits)
 add_subdirectory(micro)
+add_subdirectory(stranger)
 
 add_executable(delay-line delay_line.cpp)
 target_link_libraries(delay-line PRIVATE Threads::Threads)

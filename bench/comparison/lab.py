@@ -76,6 +76,14 @@ class Lab:
             self.__enter__()
         return ending, lines
 
+    def address(self, host):
+        return self._netlab("addr", str(host)).strip()
+
+    def in_network_of(self, host):
+        """A prefix for a command that is to use a host's network, and yet be our own child."""
+        pid = Path(f"/run/netlab/{self._environment['NETLAB']}/h{host}.pid").read_text().strip()
+        return ["nsenter", "--target", pid, "--net", "--"]
+
     def _commands(self, contender, command):
         ranks = str(self.shape.hosts * self.shape.slots)
         variables = [f"{name}={value}" for name, value in contender.environment().items()]

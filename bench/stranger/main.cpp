@@ -1,0 +1,54 @@
+// Floods endpoints of your own until it is told to stop, and then prints the rate that it reached.
+//   stranger junk|hellos|sessions|rebuffs|forged PACKETS_PER_SECOND ADDRESS...
+// `forged` is hellos from a hundred unused addresses of the victim's own subnet.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "stranger.hpp"
+
+using namespace sennit;
+using bench::Stranger;
+
+namespace {
+
+constexpr std::array<std::string_view, 4> kTricks{"junk", "hellos", "sessions", "rebuffs"};
+volatile std::sig_atomic_t stopped = 0;
+
+std::vector<Stranger> strangers_for(std::span<char*> victims, bool forged) {
+  std::vector<Stranger> strangers;
+  for (const char* text : victims) {
+    const Address victim = Address::parse(text).value();
+    if (!forged) strangers.emplace_back(victim);
+    for (Address source{victim.ip}; forged && source.ip.back() < victim.ip.back() + 200; ++source.ip.back()) {
+      if (source.ip.back() >= victim.ip.back() + 100) strangers.emplace_back(victim, source);
+    }
+  }
+  return strangers;
+}
+
+}  // namespace
+
+int main(int count, char** arguments) {
+  const std::string_view name = count > 3 ? arguments[1] : "";
+  const auto trick = std::ranges::find(kTricks, name == "forged" ? "hellos" : name);
+  if (trick == kTricks.end()) {
+    fmt::print(stderr, "usage: stranger junk|hellos|sessions|rebuffs|forged PACKETS_PER_SECOND ADDRESS...\n");
+    return 2;
+  }
+  const double rate = std::stod(arguments[2]);
+  std::vector<Stranger> strangers = strangers_for({arguments + 3, arguments + count}, name == "forged");
+  std::signal(SIGTERM, [](int) { stopped = 1; });
+  const auto seconds = [start = now()] { return std::chrono::duration<double>(now() - start).count(); };
+  std::size_t sent = 0;
+  while (stopped == 0) {
+    for (const auto due = static_cast<std::size_t>(seconds() * rate); sent < due && stopped == 0; ++sent) {
+      strangers[sent % strangers.size()].send(Stranger::Trick(trick - kTricks.begin()));
+    }
+    std::this_thread::sleep_for(std::chrono::microseconds(20));
+  }
+  fmt::print("{:.0f}\n", static_cast<double>(sent) / seconds());
+}

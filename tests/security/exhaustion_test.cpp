@@ -1,0 +1,101 @@
+// The operating system says no, at each point in turn. tests/out_of_memory does the same with `operator new`.
+#include <gtest/gtest.h>
+#include <sys/mount.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "support/memory.hpp"
+#include "support/netlab.hpp"
+#include "support/node.hpp"
+#include "support/process.hpp"
+
+namespace sennit::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Whether two new endpoints can exchange a message. If not, they must say so, and in time.
+bool can_talk(const Settings& settings, ConstBytes message, Bytes buffer) try {
+  Node a(settings), b(settings);
+  const Status posts[] = {b.endpoint.receive(b.peers.insert(a.endpoint.address()), 0, buffer),
+                          a.endpoint.send(a.peers.insert(b.endpoint.address()), 0, message)};
+  (void)a.queue.descriptor();
+  const bool sent = a.outcome(posts[1]).ok();
+  if (!sent) b.endpoint.cancel(nullptr);
+  const bool received = b.outcome(posts[0]).ok();
+  EXPECT_TRUE(!(sent || received) || std::ranges::equal(message, buffer));
+  return sent && received;
+} catch (const Error&) {
+  return false;
+} catch (const std::bad_alloc&) {  // The test's own copy of the settings, or an error's text.
+  return false;
+}
+
+std::size_t mapped_bytes() {
+  std::size_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  return pages * getpagesize();
+}
+
+class Exhaustion : public testing::TestWithParam<std::tuple<const char*, bool>> {
+ protected:
+  Exhaustion() {
+    settings.encrypt = std::get<1>(GetParam());
+    settings.peer_timeout = 300ms;
+  }
+
+  /// In a process of its own, after `restrict`.
+  bool works_after(const std::function<void()>& restrict) {
+    Process child([&](const Channel& test) {
+      restrict();
+      test.put(can_talk(settings, message_, buffer_));
+    });
+    const bool works = child.channel().get();
+    child.join();
+    return works;
+  }
+
+  /// Raises a limit from nothing until all works.
+  void raise_limit(int resource, rlim_t step, const std::function<rlim_t()>& floor = [] { return 0; }) {
+    rlim_t room = 0;
+    const auto restrict = [&] {
+      const rlimit limit{floor() + room, floor() + room};
+      ASSERT_EQ(setrlimit(resource, &limit), 0);
+    };
+    while (!works_after(restrict) && !HasFailure()) ASSERT_LT(room += step, 4000 * step);
+    EXPECT_FALSE(HasFailure()) << "with room for " << room;
+  }
+
+  Settings settings = private_settings(std::get<0>(GetParam()));
+
+ private:
+  std::vector<std::byte> message_ = pattern(1 << 20, 1), buffer_ = pattern(1 << 20, 2);
+};
+INSTANTIATE_TEST_SUITE_P(Over, Exhaustion,
+                         testing::Values(std::tuple("shm", false), std::tuple("shm,udp", false),
+                                         std::tuple("udp", true), std::tuple("direct", false)));
+
+TEST_P(Exhaustion, OfDescriptorsIsAnError) { raise_limit(RLIMIT_NOFILE, 1); }
+
+TEST_P(Exhaustion, OfAddressSpaceIsAnError) {
+  if (mapped_bytes() > std::size_t{1} << 40) GTEST_SKIP() << "a sanitizer dies when it cannot map its own memory";
+  raise_limit(RLIMIT_AS, 64 << 10, mapped_bytes);
+}
+
+// Shared memory counts as a file, and the kernel answers one that is too large with a signal.
+TEST_P(Exhaustion, OfFileSizeIsAnError) { raise_limit(RLIMIT_FSIZE, 256 << 10); }
+
+TEST_P(Exhaustion, OfDevShmDoesNotMatter) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  EXPECT_TRUE(works_after([this] {
+    settings.peer_timeout = Settings().peer_timeout;
+    ASSERT_EQ(unshare(CLONE_NEWNS), 0);
+    ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+    ASSERT_EQ(mount("none", "/dev/shm", "tmpfs", MS_RDONLY, "size=4k"), 0);
+  }));
+}
+
+}  // namespace
+}  // namespace sennit::test

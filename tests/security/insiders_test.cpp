@@ -1,0 +1,119 @@
+// A peer that holds the job's key and misbehaves. tests/shm_processes has the one that scribbles in shared memory.
+#include <algorithm>
+#include <thread>
+
+#include "security/tap.hpp"
+#include "security/victim.hpp"
+#include "sennit/limits.hpp"
+#include "stranger.hpp"
+#include "wire/hello.hpp"
+
+namespace sennit::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Insider, NonsenseWithValidChecksumsReachesOnlyWhatItHasRightsTo) {
+  Settings settings = private_settings("udp");
+  Victim victim(settings);
+  Process([&](const Channel&) {
+    settings.providers = "tap";
+    Random random(1);
+    const auto garble = [&](Bytes packet) {
+      if (wire::kind_of(packet) != wire::Kind::session || !random.chance(0.2)) return;
+      const std::size_t reach = std::min<std::size_t>(packet.size(), 100) - wire::kPrefixBytes;
+      packet[wire::kPrefixBytes + random.below(reach)] ^= std::byte(1 << random.below(8));
+      wire::add_checksum(packet);
+    };
+    std::vector<std::byte> data = pattern(5000, 2), got(5000);
+    std::uint64_t before = 0;
+    for (std::uint64_t life = 0; life < 300; ++life) {
+      Node node(settings, {}, Tap::with(garble));
+      const Peer peer = node.peers.insert(victim.address());
+      for (const RemoteAddress place :
+           {Victim::kGuessable, Victim::kForPeers, Victim::kForPeers + ((1 << 20) - life)}) {
+        node.endpoint.write(peer, place, data).check();
+        node.endpoint.fetch_add(peer, place, 1, before).check();
+        node.endpoint.read(peer, place, got).check();
+        node.endpoint.send(peer, life, data).check();
+        node.queue.next(1ms);
+      }
+      node.endpoint.close(1ms);
+    }
+  }).join();
+  const Victim::Harm harm = victim.examine();
+  EXPECT_FALSE(harm.memory_touched);
+  EXPECT_GT(harm.statistics.accesses_refused, 0U);
+}
+
+TEST(Insider, CannotMakeUpPeersWithoutEnd) {
+  Settings settings = private_settings("udp");
+  settings.unlisted_peers = 100;
+  Victim victim(settings);
+  Process([&](const Channel&) {
+    bench::Stranger socket(victim.address());
+    for (std::uint32_t host = 0; host < 50'000; ++host) {
+      const wire::Hello hello{
+          .nonce = 1, .from = Address::ipv4(0x7f010000 + host, 9), .to = victim.address(), .packet_bytes = 1472};
+      socket.send(wire::sign(hello, Secret::from_text(settings.key)));
+      if (host % 100 == 0) std::this_thread::sleep_for(500us);
+    }
+  }).join();
+  EXPECT_GT(victim.expect_unharmed().unlisted_turned_away, 0U);
+}
+
+TEST(Insider, CannotMakeUpLocalPeersWithoutEnd) {
+  Settings settings = private_settings("shm");
+  settings.unlisted_peers = 1;
+  Victim victim(settings);
+  Process([&](const Channel&) {
+    settings.peer_timeout = 1s;
+    Node node(settings);
+    EXPECT_FALSE(node.outcome(node.endpoint.send(node.peers.insert(victim.address()), 0, {})).ok());
+  }).join();
+  victim.expect_unharmed();
+}
+
+/// Posts until one fails, which it returns, or until there is no doubt that none will.
+template <class Post>
+Status post_until_failure(Node& node, Post post) {
+  constexpr std::size_t kBatch = 1000;
+  for (std::size_t posted = 0; posted < Limits::unread_completions + 2 * kBatch; posted += kBatch) {
+    for (std::size_t i = 0; i < kBatch; ++i) post().check();
+    for (std::size_t i = 0; i < kBatch; ++i) {
+      if (const Status status = node.next().status; !status.ok()) return status;
+    }
+  }
+  return {};
+}
+
+TEST(Insider, CannotFillAQueueThatNobodyReads) {
+  const Settings settings = private_settings("shm");
+  Victim victim(settings);
+  Process([&](const Channel&) {
+    Node node(settings);
+    const Peer peer = node.peers.insert(victim.address());
+    const auto write = [&] { return node.endpoint.write(peer, Victim::kForPeers, {}, {.data = 1}); };
+    EXPECT_EQ(post_until_failure(node, write), Errc::out_of_resources);
+  }).join();
+  EXPECT_EQ(victim.examine().messages, Limits::unread_completions);
+}
+
+TEST(Insider, CannotFillAQueueThroughOneMultiReceive) {
+  Process([settings = private_settings("shm")](const Channel&) {
+    Node sender(settings);
+    CompletionQueue unread(sender.domain);
+    Endpoint receiver(sender.domain, sender.peers, unread);
+    std::array<std::byte, 8> buffer;
+    receiver.receive(kAnyPeer, 0, buffer, {.untagged = true, .multi_min_free = 1}).check();
+    const Peer peer = sender.peers.insert(receiver.address());
+    for (std::size_t i = 0; i <= Limits::unread_completions; ++i) {
+      sender.finish(sender.endpoint.send(peer, 0, {}, {.untagged = true}));
+    }
+    for (std::size_t i = 0; i < Limits::unread_completions; ++i) ASSERT_FALSE(unread.next()->buffer_released);
+    EXPECT_TRUE(unread.next()->buffer_released);
+  }).join();
+}
+
+}  // namespace
+}  // namespace sennit::test
