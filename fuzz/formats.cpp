@@ -1,0 +1,55 @@
+// Any bytes at all, straight into each decoder. What one accepts must be written and read back unchanged.
+#include "bootstrap/messages.hpp"
+#include "harness/input.hpp"
+#include "wire/session_packet.hpp"
+
+namespace sennit::fuzz {
+namespace {
+
+void read_as_packet(Input& input) {
+  const wire::Bearings bearings{input.number(), input.number(), input.number()};
+  const ConstBytes packet = input.bytes(SIZE_MAX);
+  std::vector<wire::Range> ranges, ranges_again;
+  wire::SessionPacket parsed, again;
+  if (!wire::parse(packet, bearings, ranges, parsed) || !parsed.header.has_control) return;
+  Data written(packet.size());
+  wire::write_header(written.data(), parsed.header);
+  wire::write_control(&written[wire::Header::kBytes], parsed.control, parsed.header.offset);
+  require(wire::parse(written, bearings, ranges_again, again) && ranges_again == ranges &&
+              again.header.offset == parsed.header.offset && again.control.received == parsed.control.received &&
+              again.data.size() == parsed.data.size(),
+          "a packet reads as it was written");
+  for (const wire::Range& range : ranges) {
+    require(parsed.control.received < range.begin && range.begin < range.end, "ranges lie beyond what was received");
+  }
+}
+
+template <class Decode>
+void read_as_message(ConstBytes bytes, Decode decode) {
+  const auto decoded = decode(bytes);
+  require(!decoded || decode(bootstrap::encode(*decoded)) == decoded, "a message reads as it was written");
+}
+
+void read_as_address(ConstBytes bytes) {
+  const auto address = Address::parse({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  require(!address || Address::parse(address->to_string()) == address, "an address reads as it was written");
+}
+
+void attack(Input input) {
+  // clang-format off
+  switch (input.below(4)) {
+    case 0:  return read_as_packet(input);
+    case 1:  return read_as_message(input.bytes(SIZE_MAX), bootstrap::decode_request);
+    case 2:  return read_as_message(input.bytes(SIZE_MAX), bootstrap::decode_answer);
+    default: return read_as_address(input.bytes(SIZE_MAX));
+  }
+  // clang-format on
+}
+
+}  // namespace
+}  // namespace sennit::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  sennit::fuzz::attack({data, size});
+  return 0;
+}

@@ -1,0 +1,78 @@
+#include "harness/conversation.hpp"
+
+namespace sennit::fuzz {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kMostSlices = 10'000;
+
+}  // namespace
+
+Conversation::Party::Party(unsigned side, const reliable::Options& options, bool trusting)
+    : slot(address_of(side), [this](const Address&, Data packet) { sent.push_back(std::move(packet)); }),
+      application(options.settings, trusting),
+      transport(reliable::make_transport(slot, application, peers, application.statistics(), options)) {
+  peers.intern(address_of(1 - side));
+  application.attach(*transport);
+}
+
+Conversation::Conversation(Input& input, bool encrypted, bool trusting)
+    : options_{.settings = cramped_settings(input.get()), .job_key = key(), .life = key()}, trusting_(trusting) {
+  options_.settings.encrypt = encrypted;
+  if (input.flag()) options_.first_offset = (std::uint64_t{1} << 48) - 1000;
+  restart(0);
+  restart(1);
+}
+
+const Secret& Conversation::key() {
+  static const Secret key = Secret::from_text("the job's key");
+  return key;
+}
+
+void Conversation::restart(unsigned side) {
+  options_.life = Secret(options_.life.sign("next life", {}));
+  parties_[side].emplace(side, options_, trusting_);
+}
+
+void Conversation::act(unsigned deed, unsigned side, Input& input) {
+  Party& party = *parties_[side];
+  if (deed < 3) {
+    party.application.post(input);
+  } else if (deed == 3) {
+    run(1 + static_cast<int>(input.below(6)));
+  } else if (deed == 4) {
+    step(side, Moment(input.below(3)));
+  } else if (deed == 5) {
+    wait(input.get() * 20us);
+  } else if (deed == 6) {
+    party.application.replace_region([&](ConstBytes memory) { party.transport->memory_deregistered(memory); });
+  } else if (!party.sent.empty()) {
+    const auto packet = party.sent.begin() + input.get() % std::ssize(party.sent);
+    if (input.flag()) parties_[1 - side]->slot.deliver(address_of(side), *packet);
+    if (input.flag()) party.sent.erase(packet);
+  }
+}
+
+void Conversation::run(int rounds) {
+  for (unsigned turn = 0; turn < 2U * rounds; ++turn) {
+    carry(1 - turn % 2);
+    step(turn % 2, Moment::waiting);
+  }
+}
+
+void Conversation::carry(unsigned side) {
+  for (Data& packet : parties_[side]->sent) parties_[1 - side]->slot.deliver(address_of(side), std::move(packet));
+  parties_[side]->sent.clear();
+}
+
+void Conversation::step(unsigned side, Moment moment) {
+  Transport& transport = *parties_[side]->transport;
+  wait(10us);
+  while (transport.receive(now_)) {
+  }
+  for (int slices = 0; transport.transmit(now_, moment); ++slices)
+    require(slices < kMostSlices, "work comes to an end");
+}
+
+}  // namespace sennit::fuzz

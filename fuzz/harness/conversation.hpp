@@ -1,0 +1,49 @@
+// Two whole stacks, messaging over the reliable layer, on virtual time. Their packets wait on a wire that the fuzz
+// target may tamper with.
+#pragma once
+
+#include "harness/application.hpp"
+#include "harness/mailslot.hpp"
+#include "reliable/reliable_transport.hpp"
+
+namespace sennit::fuzz {
+
+class Conversation {
+ public:
+  struct Party {
+    Party(unsigned side, const reliable::Options& options, bool trusting);
+
+    std::vector<Data> sent;  ///< On the wire.
+    Mailslot slot;
+    PeerTable peers;
+    Application application;
+    std::unique_ptr<Transport> transport;
+  };
+
+  Conversation(Input& input, bool encrypted, bool trusting);
+
+  static const Secret& key();
+  static Address address_of(unsigned side) { return Address::ipv4(0x7f000001, 1 + side); }
+  Party& operator[](unsigned side) { return *parties_[side]; }
+  Time now() const { return now_; }
+
+  /// One of `kHonestDeeds` things that an application or a plain network does. None of them ends a session.
+  void act(unsigned deed, unsigned side, Input& input);
+  static constexpr unsigned kHonestDeeds = 8;
+
+  void wait(Duration time) { now_ += time; }
+  /// Lets both sides work, and carries all their packets, so many times.
+  void run(int rounds);
+  void restart(unsigned side);
+  void step(unsigned side, Moment moment);
+  /// Hands over all that this side has sent.
+  void carry(unsigned side);
+
+ private:
+  reliable::Options options_;
+  bool trusting_;
+  Time now_{std::chrono::hours(1)};
+  std::array<std::optional<Party>, 2> parties_;
+};
+
+}  // namespace sennit::fuzz

@@ -1,0 +1,114 @@
+// Two messengers joined by shared rings, in which anything may be scribbled between any two steps.
+#include <sys/socket.h>
+
+#include "base/byte_order.hpp"
+#include "harness/application.hpp"
+#include "providers/shm/record_reader.hpp"
+#include "providers/shm/record_writer.hpp"
+
+namespace sennit::fuzz {
+namespace {
+
+using namespace shm;
+
+/// Made once, since mapping it takes far longer than an input does.
+struct SharedMemory {
+  SharedMemory() {
+    FileDescriptor file;
+    Segment::create(sizeof(SessionMemory), Access::read_write, file);
+    std::array<int, 2> sockets{};
+    require(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, sockets.data()) == 0, "a pair of sockets opens");
+    for (const std::size_t side : {0, 1}) {
+      Introduction& view = views[side];
+      view.ours = side;
+      view.theirs = 1 - side;
+      view.session = Segment::map(file, sizeof(SessionMemory), Access::read_write);
+      view.outbox = Segment::map(outboxes[1 - side].file(), kOutboxBytes, Access::read_only);
+      view.peer_memory =
+          PeerMemory::attach(FileDescriptor(sockets[side]), life, reinterpret_cast<std::uintptr_t>(&life));
+    }
+  }
+
+  Life life{1};
+  std::array<Outbox, 2> outboxes;
+  std::array<Introduction, 2> views;
+  FrameDraft draft;
+};
+
+class Party final : TransportNotes {
+ public:
+  Party(const Settings& settings, SharedMemory& memory, std::size_t side)
+      : application_(settings, false),
+        ours_(memory.views[side].our_side()),
+        reader_(kPeer, application_, application_.statistics(), memory.views[side]),
+        writer_(kPeer, {application_, application_.statistics(), memory.outboxes[side], memory.draft}, ours_,
+                memory.views[side].their_side()) {
+    application_.attach(*this);
+  }
+
+  Application& application() { return application_; }
+
+  void step() {
+    reader_.receive(verdict_);
+    writer_.send(verdict_);
+    if (verdict_ == Errc::ok || std::exchange(ended_, true)) return;
+    ours_.ending = Ending::reset;
+    writer_.recall_loans();
+    static_cast<TransportClient&>(application_).session_ended(kPeer, verdict_);
+  }
+
+  void scribble(Input& input) {
+    const unsigned choice = input.get();
+    if (choice == 0) {
+      ours_.ending = Ending(input.below(4));
+    } else if (choice < 16) {
+      ours_.fetches = choice % 2;
+    } else if (choice < 48) {
+      ours_.consumed += input.number();
+    } else {
+      const std::size_t at = (input.get() * kCacheLine + choice % kCacheLine) % (ours_.ring.size() - 8);
+      store(&ours_.ring[at], load<std::uint64_t>(&ours_.ring[at]) + input.number());
+    }
+  }
+
+ private:
+  void request_send(PeerIndex) override {}
+  void watch(PeerIndex) override {}
+  void abort(PeerIndex, Errc reason) override { verdict_ = reason; }
+
+  Application application_;
+  Side& ours_;
+  RecordReader reader_;
+  RecordWriter writer_;
+  Errc verdict_ = Errc::ok;
+  bool ended_ = false;
+};
+
+void attack(Input input) {
+  static SharedMemory memory;
+  std::memset(memory.views[0].session.as<std::byte>(), 0, sizeof(SessionMemory));
+  const Settings settings = cramped_settings(input.get());
+  std::array<Party, 2> parties{Party(settings, memory, 0), Party(settings, memory, 1)};
+  while (!input.empty()) {
+    const unsigned choice = input.get();
+    Party& party = parties[choice % 2];
+    // clang-format off
+    switch (choice / 2 % 8) {
+      case 0:         party.scribble(input); break;
+      case 1:         party.application().forge(input); break;
+      case 2:         party.application().replace_region([](ConstBytes) {}); break;
+      case 3: case 4: party.step(); break;
+      default:        party.application().post(input);
+    }
+    // clang-format on
+  }
+  for (std::size_t turn = 0; turn < 4; ++turn) parties[turn % 2].step();
+}
+
+}  // namespace
+}  // namespace sennit::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  sennit::fuzz::attack({data, size});
+  return 0;
+}
