@@ -1,0 +1,75 @@
+// P1: what each sender was told, against what was in its receivers' memory.
+#include <algorithm>
+
+#include "chaos/check/checks.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+using Fate = MessageRun::Fate;
+
+/// All messages from one life to one seat.
+struct Stream {
+  Spans& operator[](Fate fate) { return fates[static_cast<std::size_t>(fate)]; }
+
+  std::array<Spans, 5> fates;
+};
+
+void check_stream(const History& history, LifeId sender, Seat to, Stream& stream, Verdict& verdict) {
+  const auto report = [&](Check check, Span numbers, std::string_view what) {
+    verdict.violation(check, "life {} to seat {}, among messages {} to {}: {}", life_text(sender), to, numbers.begin,
+                      numbers.end - 1, what);
+  };
+  const auto& lives = history.lives_at(seat_of(sender));
+  const bool sender_recorded = lives.contains(sender) && lives.at(sender).digest != nullptr;
+  for (const auto& [begin, end] : stream[Fate::taken]) {
+    if (stream[Fate::did_not_happen].overlap({begin, end}) != 0) {
+      report(Check::true_reports, {begin, end}, "one that \"did not happen\" was received");
+    }
+    const Span invented = stream[Fate::posted].longest_gap({begin, end});
+    if (sender_recorded && invented.length() > 0) report(Check::delivered, invented, "received, and never sent");
+  }
+  stream[Fate::taken].add(stream[Fate::perhaps_discarded]);
+  for (const auto& [begin, end] : stream[Fate::succeeded]) {
+    const Span missing = stream[Fate::taken].longest_gap({begin, end});
+    if (missing.length() > 0 && !history.has_lost_life(to)) {
+      report(Check::delivered, missing, "the sends succeeded, and the bytes never were in the receiver's memory");
+    }
+  }
+}
+
+void check_times(const History& history, Verdict& verdict, Figures& figures) {
+  std::vector<MessageTime> times;
+  for (const Digest& digest : history.digests) times.insert(times.end(), digest.times.begin(), digest.times.end());
+  const auto message = [](const MessageTime& one) { return std::tuple(one.sender, one.to, one.sequence); };
+  std::ranges::sort(times, {}, [&](const MessageTime& one) { return std::pair(message(one), one.at_receiver); });
+  for (std::size_t index = 1; index < times.size(); ++index) {
+    const MessageTime &send = times[index - 1], &receive = times[index];
+    if (send.at_receiver || message(send) != message(receive)) continue;
+    ++figures.timed_sends;
+    if (send.time + history.skew >= receive.time) continue;
+    verdict.violation(
+        Check::delivered, "life {} to seat {}: send {} succeeded at {}, {:.6f} s before its receive was posted",
+        life_text(send.sender), send.to, send.sequence, time_text(send.time), seconds(receive.time - send.time));
+  }
+}
+
+}  // namespace
+
+void check_messages(const History& history, Verdict& verdict, Figures& figures) {
+  std::map<std::pair<LifeId, Seat>, Stream> streams;
+  for (const Digest& digest : history.digests) {
+    for (const MessageRun& run : digest.runs) {
+      Spans& numbers = streams[{run.sender, run.to}][run.fate];
+      if (run.fate == Fate::taken && numbers.overlap(run.numbers) != 0) {
+        verdict.violation(Check::not_twice, "life {} and another at its seat both got one of {} to {} from {}",
+                          life_text(digest.life()), run.numbers.begin, run.numbers.end - 1, life_text(run.sender));
+      }
+      numbers.add(run.numbers);
+    }
+  }
+  for (auto& [ends, stream] : streams) check_stream(history, ends.first, ends.second, stream, verdict);
+  check_times(history, verdict, figures);
+}
+
+}  // namespace sennit::chaos

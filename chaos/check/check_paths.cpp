@@ -1,0 +1,165 @@
+// P4, P5 and progress: what happened between one life and one seat, against what stood between them.
+#include "chaos/check/checks.hpp"
+#include "chaos/check/path.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+constexpr Instant kDeadline = 10 * kSecond;
+/// No document bounds one operation among many under load. This much untroubled time is a hang.
+constexpr Instant kHang = 30 * kSecond;
+
+class PathChecker {
+ public:
+  PathChecker(const History& history, const Digest& digest, const Neighbour& to, Verdict& verdict, Figures& figures)
+      : history_(history),
+        digest_(digest),
+        seat_(to.seat),
+        path_(history, digest, to),
+        verdict_(verdict),
+        figures_(figures) {
+    accesses_blocked_ = path_.troubled;
+    accesses_blocked_.add(path_.away);
+    messages_blocked_ = accesses_blocked_;
+    messages_blocked_.add(path_.peer_computing);
+  }
+
+  void check() {
+    for (const Wait& wait : digest_.waits) {
+      if (wait.seat != seat_) continue;
+      if (wait.code != Errc::ok) check_cause(wait);
+      check_deadline(wait);
+      check_hang(wait);
+    }
+    check_traffic(false);
+    check_traffic(true);
+    check_old_senders();
+    check_old_receivers();
+  }
+
+ private:
+  std::string describe(const Wait& wait) const {
+    return fmt::format("life {}: {} x {} with seat {}, posted {} to {}, {} at {}", life_text(digest_.life()),
+                       wait.count, name(wait.kind), seat_, time_text(wait.posted.begin), time_text(wait.posted.end),
+                       wait.code == Errc::ok ? "no error" : name(wait.code), time_text(wait.ended.end));
+  }
+
+  /// Whether a session with the seat must have been open at that time.
+  bool in_session(Instant time) const {
+    return time > path_.troubled.advance(digest_.totals.facts.ready, 3 * kSecond) && !path_.excuses({time, time});
+  }
+
+  void check_cause(const Wait& wait) {
+    const Span pending{wait.posted.end, wait.ended.begin};
+    const bool old_key =
+        wait.code == Errc::bad_key && wait.target != 0 && history_.life(wait.target).well_until <= wait.ended.begin;
+    figures_.half_received += wait.half_received;
+    if (old_key || (is_peer_failure(wait.code) && path_.excused_by_death(pending))) {
+      figures_.failed_by_death += wait.count;
+    } else if (is_peer_failure(wait.code) && path_.excuses(pending)) {
+      figures_.failed_by_silence += wait.count;
+    } else {
+      verdict_.violation(Check::no_needless_failure, "{}; the path was troubled for {:.3f} of the 10 s before",
+                         describe(wait), seconds(path_.troubled.overlap({pending.end - kDeadline, pending.end})));
+    }
+  }
+
+  void check_deadline(const Wait& wait) {
+    // Until it matches, a receive from anyone waits for nobody. So its time counts from the fault, if it fails.
+    const Span pending{wait.posted.begin, wait.ended.end};
+    for (const Path::Outage& outage : path_.outages) {
+      if (!outage.only_large_packets || !is_receive(wait.kind))
+        measure(wait, pending.within(outage.time), outage.cause);
+    }
+    for (const auto& [id, life] : history_.lives_at(seat_)) {
+      const bool was_with_it = life.ready < pending.begin && pending.begin < life.well_until;
+      if (was_with_it && wait.kind != Kind::receive_any && in_session(pending.begin)) {
+        measure(wait, {life.gone_by, pending.end}, "dead, whoever came after");
+      }
+    }
+  }
+
+  void measure(const Wait& wait, Span unanswered, std::string_view cause) {
+    if (unanswered.length() <= 0) return;
+    const Instant away = path_.away.overlap(unanswered), taken = unanswered.length() - away;
+    if (taken > kDeadline) {
+      verdict_.violation(Check::bounded, "{}: {:.3f} s (and {:.3f} s away) with its peer {} from {}", describe(wait),
+                         seconds(taken), seconds(away), cause, time_text(unanswered.begin));
+    }
+    if (wait.code == Errc::ok) return;
+    const auto raise = [taken](Instant& longest) { longest = std::max(longest, taken); };
+    raise(figures_.longest_to_error[static_cast<std::size_t>(wait.kind)]);
+    if (wait.half_received != 0) raise(figures_.longest_half_received);
+    if (away == 0) raise(figures_.longest_undisturbed);
+  }
+
+  void check_hang(const Wait& wait) {
+    if (is_receive(wait.kind)) return;
+    const Span pending{wait.posted.begin, wait.ended.end};
+    const Instant free = pending.length() - messages_blocked_.overlap(pending);
+    if (free > kHang)
+      verdict_.violation(Check::progress, "{}: {:.3f} s with nothing in its way", describe(wait), seconds(free));
+  }
+
+  // Accesses need nothing of the peer's program, so they go on while it computes, once its key is known.
+  void check_traffic(bool accesses) {
+    Spans accounted = accesses ? accesses_blocked_ : messages_blocked_;
+    for (const Traffic& traffic : digest_.traffic) {
+      if (traffic.seat == seat_ && traffic.accesses == accesses) accounted.add(traffic.time);
+    }
+    for (const auto& [begin, end] : path_.peer_computing) {
+      if (!in_session(begin)) accounted.add({begin, end});
+    }
+    const Span lull = accounted.longest_gap({digest_.totals.facts.ready, digest_.totals.facts.last_sign});
+    if (digest_.totals.facts.ready == 0) return;
+    figures_.longest_lull = std::max(figures_.longest_lull, lull.length());
+    if (lull.length() <= kDeadline) return;
+    verdict_.violation(Check::progress, "life {}: no {} to seat {} succeeded for {:.3f} untroubled s from {}",
+                       life_text(digest_.life()), accesses ? "access" : "send", seat_, seconds(lull.length()),
+                       time_text(lull.begin));
+  }
+
+  // A dead life opens no new session, so what comes from it after its seat was given up is of the old one.
+  void check_old_senders() {
+    for (const Source& source : digest_.sources) {
+      const Instant gone_by = history_.life(source.life).gone_by;
+      if (seat_of(source.life) != seat_ || source.given_up <= gone_by + kSecond + history_.skew) continue;
+      verdict_.violation(Check::fresh, "life {} gave up {} (dead since {}) at {}, and heard from it at {}",
+                         life_text(digest_.life()), life_text(source.life), time_text(gone_by),
+                         time_text(source.given_up), time_text(source.delivered.end));
+    }
+  }
+
+  void check_old_receivers() {
+    for (const auto& [id, life] : history_.lives_at(seat_)) {
+      if (life.digest == nullptr) continue;
+      for (const Source& source : life.digest->sources) {
+        if (source.life != digest_.life() || source.earliest_posted + history_.skew >= birth_of(id)) continue;
+        if (!in_session(source.earliest_posted)) continue;
+        verdict_.violation(Check::fresh,
+                           "life {} got a message that {} posted at {}, in a session with an earlier life",
+                           life_text(id), life_text(source.life), time_text(source.earliest_posted));
+      }
+    }
+  }
+
+  const History& history_;
+  const Digest& digest_;
+  Seat seat_;
+  Path path_;
+  Verdict& verdict_;
+  Figures& figures_;
+  Spans accesses_blocked_, messages_blocked_;
+};
+
+}  // namespace
+
+void check_paths(const History& history, Verdict& verdict, Figures& figures) {
+  for (const Digest& digest : history.digests) {
+    for (const Remains& remains : digest.remains) {
+      PathChecker(history, digest, remains.neighbour, verdict, figures).check();
+    }
+  }
+}
+
+}  // namespace sennit::chaos

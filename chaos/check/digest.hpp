@@ -1,0 +1,134 @@
+// A digest is what the checks across lives need of one life's record: a few kilobytes, however many operations it has.
+// The checks that need no other life are made on the way, on every operation.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "chaos/check/spans.hpp"
+#include "chaos/check/verdict.hpp"
+#include "chaos/record/record.hpp"
+
+namespace sennit::chaos {
+
+/// A run of messages from one life to one seat that fared alike.
+struct MessageRun {
+  enum class Fate : std::uint8_t {
+    posted,
+    succeeded,
+    did_not_happen,
+    taken,              ///< Found whole in the receiver's memory, or discarded by it.
+    perhaps_discarded,  ///< The discard was posted, and did not succeed.
+  };
+
+  LifeId sender = 0;
+  Span numbers;
+  Seat to = 0;
+  Fate fate = Fate::posted;
+};
+
+/// Of a sample of messages: when the send succeeded, or when the receive that took it was posted.
+struct MessageTime {
+  LifeId sender = 0;
+  Instant time = 0;
+  std::uint32_t sequence = 0;
+  Seat to = 0;
+  bool at_receiver = false;
+};
+
+/// Operations of one kind with one seat that ended alike and together, having failed, been slow or never ended.
+struct Wait {
+  Span posted, ended;  ///< The first and the last.
+  LifeId target = 0;   ///< Of accesses.
+  std::uint32_t count = 0;
+  std::uint32_t half_received = 0;
+  Seat seat = 0;
+  Kind kind = Kind::send;
+  Errc code = Errc::ok;
+};
+
+/// What was delivered from one life.
+struct Source {
+  LifeId life = 0;
+  Instant earliest_posted = 0;  ///< By the sender's clock.
+  Span delivered;
+  Instant given_up = 0;  ///< The last time, before the last delivery, that its seat was reported unreachable.
+};
+
+/// Bounds on how many additions were applied.
+struct Tally {
+  std::uint64_t least = 0, most = 0;
+};
+
+/// What was done to one life's region.
+struct Target {
+  LifeId life = 0;
+  Instant last_success_posted = 0;
+  Tally own, shared;
+  std::array<std::uint32_t, kCells> last_write{};  ///< That succeeded.
+};
+
+/// A neighbour, and what our memory held of its doing in the end.
+struct Remains {
+  struct Written {
+    LifeId life = 0;
+    std::uint64_t guard = 0;
+    std::uint32_t sequence = 0;  ///< 0 unless the cell holds a whole write.
+  };
+
+  Neighbour neighbour;
+  std::uint64_t counter = 0;
+  std::array<Written, kCells> cells{};
+};
+
+/// A time in which messages, or accesses, to a seat kept succeeding.
+struct Traffic {
+  Span time;
+  Seat seat = 0;
+  bool accesses = false;
+};
+
+struct Digest {
+  static constexpr std::string_view kExtension = ".digest";
+
+  struct Totals {
+    LifeFacts facts;
+    std::array<std::uint64_t, kKinds> posted{}, succeeded{};
+    std::uint64_t bytes = 0;
+    std::uint64_t found_after_death = 0;  ///< Whole messages in receives that had not completed.
+    Tally shared;                         ///< The lowest and the highest of its shared counters.
+  };
+
+  /// Keeps the times of one message in `sample`.
+  static Digest of(const Record& record, std::uint32_t sample);
+  static Digest load(const std::filesystem::path& file);
+  void save(const std::filesystem::path& folder) const;
+
+  LifeId life() const { return totals.facts.life; }
+  Spans noted(std::initializer_list<Note::Topic> topics) const;
+
+  Totals totals;
+  Verdict verdict;
+  std::vector<Note> notes;
+  std::vector<MessageRun> runs;
+  std::vector<MessageTime> times;
+  std::vector<Wait> waits;
+  std::vector<Source> sources;
+  std::vector<Target> targets;
+  std::vector<Remains> remains;
+  std::vector<Traffic> traffic;
+};
+
+// The parts of `Digest::of`.
+void digest_messages(const Record& record, std::uint32_t sample, Digest& digest);
+void digest_sources(const Record& record, Digest& digest);
+void digest_accesses(const Record& record, Digest& digest);
+void digest_waits(const Record& record, Digest& digest);
+
+/// The files with this extension anywhere under the folders, in order.
+std::vector<std::filesystem::path> files_under(std::span<const std::string> folders, std::string_view extension);
+
+/// Writes a digest of each record under the folders into `destination`. Their workers must have ended.
+void digest_all(std::span<const std::string> folders, const std::filesystem::path& destination, std::uint32_t sample);
+
+}  // namespace sennit::chaos

@@ -1,0 +1,98 @@
+// What became of each message, at its sender and at its receiver; and the order of matching (P2).
+#include <algorithm>
+
+#include "chaos/check/digest.hpp"
+#include "chaos/record/stamp.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+using Fate = MessageRun::Fate;
+
+class MessageDigester {
+ public:
+  MessageDigester(const Record& record, std::uint32_t sample, Digest& digest)
+      : record_(record), sample_(sample), digest_(digest) {}
+
+  /// In the order of posting.
+  void add(const Entry& entry) {
+    if (is_send(entry.kind) && entry.kind != Kind::oversized) sent(entry);
+    if (entry.kind == Kind::discard && !entry.succeeded()) mark(entry.life, own_seat(), Fate::perhaps_discarded, entry);
+    if ((is_receive(entry.kind) || entry.kind == Kind::discard) && entry.succeeded() && entry.life != 0) taken(entry);
+    if (is_receive(entry.kind) && entry.ended == 0) look_in_buffer(entry);
+  }
+
+  void finish() {
+    for (const auto& [key, numbers] : runs_) {
+      const auto& [sender, to, fate] = key;
+      for (const auto& [begin, end] : numbers) digest_.runs.push_back({sender, {begin, end}, to, fate});
+    }
+  }
+
+ private:
+  Seat own_seat() const { return seat_of(digest_.life()); }
+
+  /// Returns false if it was marked so before.
+  bool mark(LifeId sender, Seat to, Fate fate, const Entry& entry) {
+    Spans& numbers = runs_[{sender, to, fate}];
+    const Span number{entry.sequence, std::int64_t{entry.sequence} + 1};
+    const bool fresh = numbers.overlap(number) == 0;
+    numbers.add(number);
+    return fresh;
+  }
+
+  void sent(const Entry& entry) {
+    mark(digest_.life(), entry.seat, Fate::posted, entry);
+    if (entry.did_not_happen()) mark(digest_.life(), entry.seat, Fate::did_not_happen, entry);
+    if (!entry.succeeded()) return;
+    mark(digest_.life(), entry.seat, Fate::succeeded, entry);
+    if (entry.sequence % sample_ == 0)
+      digest_.times.push_back({digest_.life(), entry.ended, entry.sequence, entry.seat});
+  }
+
+  // The worker was killed with this receive pending. Its sender may have been told of success all the same.
+  void look_in_buffer(Entry entry) {
+    const auto* memory = reinterpret_cast<const std::byte*>(&record_.memory());
+    const std::optional<Stamp> stamp = whole_payload({memory + entry.value, kRoles[entry.slot].capacity}, own_seat());
+    if (!stamp) return;
+    entry.life = stamp->life;
+    entry.sequence = stamp->sequence;
+    entry.lane = stamp->lane;
+    ++digest_.totals.found_after_death;
+    taken(entry);
+  }
+
+  void taken(const Entry& entry) {
+    if (!mark(entry.life, own_seat(), Fate::taken, entry)) {
+      return digest_.verdict.violation(Check::not_twice, "{}: it had been received", describe(digest_.life(), entry));
+    }
+    if (entry.sequence % sample_ == 0) {
+      digest_.times.push_back({entry.life, entry.posted, entry.sequence, own_seat(), true});
+    }
+    std::array<std::uint32_t, kLanes>& floors = floors_[entry.life];
+    if (entry.lane < kLanes && entry.sequence < floors[entry.lane]) {
+      digest_.verdict.violation(Check::ordered, "{}: an earlier receive that could have had it got number {}",
+                                describe(digest_.life(), entry), floors[entry.lane]);
+    }
+    for (std::uint8_t lane = 0; lane < kLanes; ++lane) {
+      if (kRoles[entry.slot].takes(lane)) floors[lane] = std::max(floors[lane], entry.sequence);
+    }
+  }
+
+  const Record& record_;
+  std::uint32_t sample_;
+  Digest& digest_;
+  std::map<std::tuple<LifeId, Seat, Fate>, Spans> runs_;
+  /// For each sender and lane, the latest message that went to a receive which could also match that lane.
+  std::map<LifeId, std::array<std::uint32_t, kLanes>> floors_;
+};
+
+}  // namespace
+
+void digest_messages(const Record& record, std::uint32_t sample, Digest& digest) {
+  MessageDigester digester(record, sample, digest);
+  for (const Entry& entry : record.entries()) digester.add(entry);
+  digester.finish();
+}
+
+}  // namespace sennit::chaos

@@ -1,0 +1,54 @@
+// The operations that failed, were slow or never ended, and the times when traffic flowed.
+#include "chaos/check/digest.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+constexpr Instant kSlow = 5 * kSecond;
+constexpr Instant kTogether = 50 * kMillisecond;
+constexpr Instant kTrafficTick = 500 * kMillisecond;
+
+/// The code, or ok if it is the one that the workload asked for.
+Errc unexpected_code(const Entry& entry, const LifeFacts& facts) {
+  const Errc code = entry.code;
+  const bool closing = facts.closing != 0 && entry.ended >= facts.closing;
+  const bool asked_for = (code == Errc::truncated && entry.lane == kOversized) ||
+                         (code == Errc::no_message && entry.kind == Kind::peek) ||
+                         (code == Errc::canceled && (closing || is_receive(entry.kind))) ||
+                         ((code == Errc::bad_key || code == Errc::out_of_bounds) && entry.kind == Kind::trespass);
+  return asked_for ? Errc::ok : code;
+}
+
+void widen(Span& span, Instant time) { span = {std::min(span.begin, time), std::max(span.end, time)}; }
+
+}  // namespace
+
+void digest_waits(const Record& record, Digest& digest) {
+  const LifeFacts& facts = digest.totals.facts;
+  std::map<std::tuple<Seat, Kind, Errc, LifeId, Instant>, Wait> waits;
+  std::map<std::pair<Seat, bool>, Spans> traffic;
+  for (const Entry& entry : record.entries()) {
+    if (entry.succeeded() && (entry.kind == Kind::send || is_access(entry.kind))) {
+      Spans& flowing = traffic[{entry.seat, is_access(entry.kind)}];
+      const Instant tick = entry.ended - entry.ended % kTrafficTick;
+      if (flowing.overlap({tick, tick + 1}) == 0) flowing.add({tick, tick + kTrafficTick});
+    }
+    const Instant ended = entry.ended != 0 ? entry.ended : facts.last_sign;
+    const Errc code = entry.ended != 0 ? unexpected_code(entry, facts) : Errc::ok;
+    if (code == Errc::ok && (ended - entry.posted < kSlow || entry.kind == Kind::receive_any)) continue;
+
+    const LifeId target = is_access(entry.kind) ? entry.life : 0;
+    const Wait first{{entry.posted, entry.posted}, {ended, ended}, target, 0, 0, entry.seat, entry.kind, code};
+    Wait& wait = waits.try_emplace({entry.seat, entry.kind, code, target, ended / kTogether}, first).first->second;
+    widen(wait.posted, entry.posted);
+    widen(wait.ended, ended);
+    ++wait.count;
+    wait.half_received += is_receive(entry.kind) && is_peer_failure(code) && entry.size != 0;
+  }
+  for (const auto& [key, wait] : waits) digest.waits.push_back(wait);
+  for (const auto& [key, flowing] : traffic) {
+    for (const auto& [begin, end] : flowing) digest.traffic.push_back({{begin, end}, key.first, key.second});
+  }
+}
+
+}  // namespace sennit::chaos

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "chaos/check/spans.hpp"
+#include "chaos/record/entry.hpp"
+
+namespace sennit::chaos {
+
+/// One line of a file of faults: `KIND SEATS BEGIN END [SLACK]`, as docs/chaos.md describes.
+struct Fault {
+  /// The checker acts on kill, pause, cut, cut-in, cut-out and narrow. Others are counted, and excuse nothing.
+  std::string kind;
+  Spans seats;
+  Span time;
+  Instant slack = 0;  ///< How far off each end of `time` may be.
+
+  bool hits(Seat seat) const { return seats.overlap({seat, seat + 1}) != 0; }
+  Span surely() const { return {time.begin + slack, time.end - slack}; }
+  Span possibly() const { return {time.begin - slack, time.end + slack}; }
+};
+
+std::vector<Fault> read_faults(const std::string& path);
+
+}  // namespace sennit::chaos

@@ -1,0 +1,75 @@
+#include "chaos/check/path.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+/// P4: a pause or cut shorter than this fails nothing.
+constexpr Instant kHarmless = 5 * kSecond;
+/// Troubles with less than this between them add up to one.
+constexpr Instant kRespite = 1 * kSecond;
+/// After this much untroubled time, what is posted must no longer fail for what came before.
+constexpr Instant kSettling = 3 * kSecond;
+
+}  // namespace
+
+Path::Path(const History& history, const Digest& from, const Neighbour& to)
+    : troubled(from.noted({Note::Topic::frozen, Note::Topic::starved})),
+      away(from.noted({Note::Topic::frozen, Note::Topic::starved, Note::Topic::computing})) {
+  add_lives(history, to.seat);
+  add_faults(history, seat_of(from.life()), to);
+  // What a closing endpoint leaves unfinished may fail for any reason.
+  if (from.totals.facts.closing != 0) vacant_.add({from.totals.facts.closing, kEndOfTime});
+  troubled.add(vacant_);
+  find_excuses();
+}
+
+void Path::add_lives(const History& history, Seat seat) {
+  Life before;
+  for (const auto& [id, life] : history.lives_at(seat)) {
+    vacant_.add({before.well_until - history.skew, life.ready + history.skew});
+    outages.push_back({{before.gone_by, birth_of(id) - history.skew}, "dead"});
+    before = life;
+    if (life.digest == nullptr) {
+      peer_computing.add({birth_of(id), life.gone_by});
+      continue;
+    }
+    troubled.add(life.digest->noted({Note::Topic::frozen, Note::Topic::starved}));
+    peer_computing.add(life.digest->noted({Note::Topic::computing}));
+    for (const auto& [begin, end] : life.digest->noted({Note::Topic::frozen})) {
+      outages.push_back({{begin, end - history.skew}, "paused"});
+    }
+  }
+  vacant_.add({before.well_until - history.skew, kEndOfTime});
+  outages.push_back({{before.gone_by, kEndOfTime}, "dead"});
+}
+
+void Path::add_faults(const History& history, Seat own, const Neighbour& to) {
+  for (const Fault& fault : history.faults) {
+    const bool ours = fault.hits(own), theirs = fault.hits(to.seat);
+    if (fault.kind == "pause" && (ours || theirs)) {
+      troubled.add(fault.possibly());
+      if (theirs) outages.push_back({fault.surely(), "paused"});
+    } else if ((fault.kind.starts_with("cut") || fault.kind == "narrow") && ours != theirs && !to.same_host) {
+      troubled.add(fault.possibly());
+      outages.push_back({fault.surely(), fault.kind, fault.kind == "narrow"});
+    }
+  }
+}
+
+void Path::find_excuses() {
+  for (const auto& [begin, end] : vacant_) after_deaths_.add({begin, troubled.advance(end, kSettling)});
+  Instant silence = 0, last_end = 0;
+  for (const auto& [begin, end] : troubled) {
+    if (begin - last_end >= kRespite) silence = 0;
+    const Instant harmful_from = begin + std::max<Instant>(0, kHarmless - silence);
+    if (harmful_from <= end) after_silences_.add({harmful_from, troubled.advance(end, kSettling)});
+    silence += end - begin;
+    last_end = end;
+  }
+}
+
+bool Path::excuses(Span pending) const {
+  return excused_by_death(pending) || after_silences_.overlap({pending.begin, pending.end + 1}) != 0;
+}
+
+}  // namespace sennit::chaos

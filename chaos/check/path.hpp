@@ -1,0 +1,36 @@
+#pragma once
+
+#include "chaos/check/history.hpp"
+
+namespace sennit::chaos {
+
+/// What stood between one life and one of its neighbours' seats, and when. It knows nothing of what the library said.
+class Path {
+ public:
+  /// A time during which the seat surely could not answer.
+  struct Outage {
+    Span time;
+    std::string_view cause;
+    bool only_large_packets = false;
+  };
+
+  Path(const History& history, const Digest& from, const Neighbour& to);
+
+  /// Whether a death, or 5 s of pauses and cuts, had come by the span's end and was not long over at its beginning.
+  bool excuses(Span pending) const;
+  bool excused_by_death(Span pending) const { return after_deaths_.overlap({pending.begin, pending.end + 1}) != 0; }
+
+  std::vector<Outage> outages;
+  Spans troubled;        ///< When anything, however brief, may have been in the way.
+  Spans away;            ///< When this life could not take completions.
+  Spans peer_computing;  ///< When the peer posted no receives.
+
+ private:
+  void add_lives(const History& history, Seat seat);
+  void add_faults(const History& history, Seat own, const Neighbour& to);
+  void find_excuses();
+
+  Spans vacant_, after_deaths_, after_silences_;
+};
+
+}  // namespace sennit::chaos

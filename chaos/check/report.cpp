@@ -1,0 +1,112 @@
+#include <algorithm>
+#include <numeric>
+
+#include "chaos/check/checks.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+/// Pools fill for a while, so only a long life shows a leak: its last third is held against its middle third.
+constexpr Instant kLongLife = 600 * kSecond;
+constexpr double kFlatGrowth = 1.1;
+constexpr std::uint64_t kFlatBytes = 1 << 20;
+constexpr std::uint32_t kFlatDescriptors = 16;
+
+void check_footprint(const Digest& digest, Verdict& verdict) {
+  const Instant birth = birth_of(digest.life()), length = digest.totals.facts.last_sign - birth + 1;
+  if (length < kLongLife) return;
+  std::array<Note, 3> peaks{};
+  for (const Note& note : digest.notes) {
+    if (note.topic != Note::Topic::footprint) continue;
+    Note& peak = peaks.at(std::clamp<Instant>(3 * (note.begin - birth) / length, 0, 2));
+    peak.resident_bytes = std::max(peak.resident_bytes, note.resident_bytes);
+    peak.descriptors = std::max(peak.descriptors, note.descriptors);
+  }
+  const std::string text = fmt::format(
+      "life {}, peaks in the thirds of {:.0f} s: {}, {}, {} KiB; {}, {}, {} descriptors", life_text(digest.life()),
+      seconds(length), peaks[0].resident_bytes >> 10, peaks[1].resident_bytes >> 10, peaks[2].resident_bytes >> 10,
+      peaks[0].descriptors, peaks[1].descriptors, peaks[2].descriptors);
+  fmt::print("memory: {}\n", text);
+  if (peaks[2].resident_bytes > peaks[1].resident_bytes * kFlatGrowth + kFlatBytes ||
+      peaks[2].descriptors > peaks[1].descriptors + kFlatDescriptors) {
+    verdict.violation(Check::memory_flat, "{}", text);
+  }
+}
+
+void print_faults(const History& history) {
+  std::map<std::string, int> kinds;
+  for (const Fault& fault : history.faults) ++kinds[fault.kind];
+  fmt::print("faults: {}", history.faults.size());
+  for (const auto& [kind, count] : kinds) fmt::print(", {} {}", count, kind);
+  Instant longest = 0;
+  std::size_t stalls = 0;
+  for (const Digest& digest : history.digests) {
+    for (const auto& [begin, end] : digest.noted({Note::Topic::starved}))
+      ++stalls, longest = std::max(longest, end - begin);
+  }
+  fmt::print("\nlives: {} recorded, {} lost; {} waits for a processor of 0.1 s or more, the longest {:.3f} s\n",
+             history.digests.size(), history.lost_lives(), stalls, seconds(longest));
+}
+
+void print_operations(const History& history, const Figures& figures, Verdict& verdict) {
+  Digest::Totals sum;
+  for (const Digest& digest : history.digests) {
+    for (std::size_t kind = 0; kind < kKinds; ++kind) {
+      sum.posted[kind] += digest.totals.posted[kind];
+      sum.succeeded[kind] += digest.totals.succeeded[kind];
+    }
+    sum.bytes += digest.totals.bytes;
+    sum.found_after_death += digest.totals.found_after_death;
+  }
+  fmt::print("{:<20} {:>12} {:>12}  longest to an error\n", "", "posted", "succeeded");
+  for (std::size_t kind = 0; kind < kKinds; ++kind) {
+    const Instant longest = figures.longest_to_error[kind];
+    fmt::print("{:<20} {:>12} {:>12}  {}\n", kKindNames[kind], sum.posted[kind], sum.succeeded[kind],
+               longest != 0 ? fmt::format("{:.3f} s", seconds(longest)) : "");
+  }
+  const auto landings = sum.posted[static_cast<std::size_t>(Kind::landing)];
+  fmt::print("operations: {}, moving {:.2f} GB\n", std::reduce(sum.posted.begin(), sum.posted.end()) - landings,
+             static_cast<double>(sum.bytes) / 1e9);
+  fmt::print("failed: {} with an absent peer, {} after 5 s of silence; {} receives were half filled\n",
+             figures.failed_by_death, figures.failed_by_silence, figures.half_received);
+  fmt::print("seen: {} messages only in a killed receiver's memory; {} sends timed against their receives\n",
+             sum.found_after_death, figures.timed_sends);
+  fmt::print("longest time to an error: {:.3f} s ({:.3f} s where the owner ran throughout, {:.3f} s half received)\n",
+             seconds(std::ranges::max(figures.longest_to_error)), seconds(figures.longest_undisturbed),
+             seconds(figures.longest_half_received));
+  fmt::print("longest lull on an untroubled path: {:.3f} s\n", seconds(figures.longest_lull));
+  for (const Kind kind : {Kind::send, Kind::write, Kind::read, Kind::fetch_add}) {
+    if (sum.succeeded[static_cast<std::size_t>(kind)] == 0)
+      verdict.violation(Check::progress, "no {} succeeded", name(kind));
+  }
+}
+
+}  // namespace
+
+bool check_and_report(const CheckOptions& options) {
+  std::vector<Digest> digests;
+  for (const auto& file : files_under(options.folders, Digest::kExtension)) digests.push_back(Digest::load(file));
+  const History history(std::move(digests), options.faults.empty() ? std::vector<Fault>() : read_faults(options.faults),
+                        static_cast<Instant>(options.skew_seconds * kSecond));
+  Verdict verdict;
+  Figures figures;
+  print_faults(history);
+  for (const Digest& digest : history.digests) {
+    verdict.add(digest.verdict);
+    check_footprint(digest, verdict);
+  }
+  for (const Fault& fault : history.faults) {
+    if (fault.kind != "crash") continue;
+    verdict.violation(Check::no_crash, "the worker at seat {} had ended by itself, or would not close, at {}",
+                      fault.seats.begin()->first, time_text(fault.time.begin));
+  }
+  check_messages(history, verdict, figures);
+  check_regions(history, verdict);
+  check_paths(history, verdict, figures);
+  print_operations(history, figures, verdict);
+  verdict.print();
+  fmt::print("{}\n", verdict.clean() ? "no violation" : "PROMISES BROKEN");
+  return verdict.clean();
+}
+
+}  // namespace sennit::chaos

@@ -1,0 +1,34 @@
+#include "chaos/check/verdict.hpp"
+
+namespace sennit::chaos {
+
+void Verdict::add(const Verdict& other) {
+  auto shown = counts;
+  for (const Example& example : other.examples) {
+    if (++shown[static_cast<std::size_t>(example.check)] <= kExamples) examples.push_back(example);
+  }
+  for (std::size_t check = 0; check < counts.size(); ++check) counts[check] += other.counts[check];
+}
+
+void Verdict::print() const {
+  for (std::size_t check = 0; check < counts.size(); ++check) {
+    fmt::print("{:<20} {}\n", kCheckNames[check],
+               counts[check] ? fmt::format("VIOLATED, {} times", counts[check]) : "ok");
+    for (const Example& example : examples) {
+      if (static_cast<std::size_t>(example.check) == check) fmt::print("    {}\n", example.text.data());
+    }
+  }
+}
+
+std::string life_text(LifeId life) { return fmt::format("{}-{}", seat_of(life), birth_of(life) / kMillisecond); }
+
+std::string time_text(Instant time) { return fmt::format("{:.3f}", seconds(time)); }
+
+std::string describe(LifeId owner, const Entry& entry) {
+  return fmt::format("life {}: {} (seat {}, life {}, number {}, {} bytes, lane {}) posted {}, {}", life_text(owner),
+                     name(entry.kind), entry.seat, life_text(entry.life), entry.sequence, entry.size, entry.lane,
+                     time_text(entry.posted),
+                     entry.ended ? fmt::format("{} at {}", name(entry.code), time_text(entry.ended)) : "pending");
+}
+
+}  // namespace sennit::chaos

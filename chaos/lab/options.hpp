@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace sennit::chaos {
+
+struct LabOptions {
+  std::uint64_t seed = 1;
+  int hosts = 4;
+  int per_host = 2;
+  int faults = 16;
+  std::vector<std::string> kinds;  ///< Empty: all.
+  double gap_seconds = 8;          ///< The mean time for which a worker is left alone between faults.
+  double seconds = 0;              ///< The least length of the run.
+  double loss_percent = 0.3;
+  double rate = 0;
+  bool calm = false;
+  bool lose_host = false;
+  bool keep = false;
+  std::string folder, netlab, worker;
+
+  int workers() const { return hosts * per_host; }
+  /// With faults each worker has a second seat, on the next host, to restart at a new address.
+  int seats_each() const { return faults > 0 ? 2 : 1; }
+  int host_of(int seat) const { return (seat / seats_each() / per_host + seat % seats_each()) % hosts; }
+};
+
+}  // namespace sennit::chaos

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "chaos/lab/options.hpp"
+#include "chaos/record/entry.hpp"
+
+namespace sennit::chaos {
+
+/// One fault, and the calm before it.
+struct Blow {
+  std::string_view kind;
+  std::vector<std::string_view> sets;  ///< Of `Filters`, for faults of the network.
+  Instant calm = 0;
+  Instant length = 0;  ///< For a kill or a close, until the restart.
+  bool new_address = false;
+  bool clock_set_back = false;
+};
+
+/// What befalls one worker, in order. It depends on the options alone.
+std::vector<Blow> schedule_for(const LabOptions& options, int worker);
+
+}  // namespace sennit::chaos

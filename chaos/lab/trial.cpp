@@ -1,0 +1,107 @@
+#include "chaos/lab/trial.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <deque>
+#include <fstream>
+#include <future>
+
+#include "chaos/check/checks.hpp"
+#include "chaos/lab/victim.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+/// After the last fault, long enough for the deadline and then for traffic to show that it has resumed.
+constexpr auto kAftermath = std::chrono::seconds(12);
+/// The lost host's peers hold operations for it about this long.
+constexpr Instant kLatencyWindow = 10 * kSecond;
+constexpr std::uint32_t kTimedOneIn = 16;
+
+void write_roster(const LabOptions& options) {
+  std::ofstream roster(options.folder + "/roster");
+  for (int seat = 0; seat < options.workers() * options.seats_each(); ++seat) {
+    roster << Lab::ip_of(options.host_of(seat)) << ':' << Filters::kFirstPort + seat << '\n';
+  }
+}
+
+template <class Act>
+void for_each_at_once(std::deque<Victim>& victims, Act act) {
+  std::vector<std::future<void>> threads;
+  for (std::size_t worker = 0; worker < victims.size(); ++worker) {
+    threads.push_back(std::async(std::launch::async, act, std::ref(victims[worker]), worker));
+  }
+  for (std::future<void>& thread : threads) thread.get();
+}
+
+/// Returns when the faults were over, and host 0 was killed if that was asked for.
+Instant run_workers(const LabOptions& options) {
+  const Lab lab(options.netlab, options.hosts);
+  const Filters filters(lab, options.loss_percent, options.calm, options.seed);
+  std::deque<Victim> victims;
+  for (int worker = 0; worker < options.workers(); ++worker) victims.emplace_back(options, lab, filters, worker);
+  const auto earliest_end = std::chrono::steady_clock::now() + std::chrono::duration<double>(options.seconds);
+  for_each_at_once(victims, [&](Victim& victim, int worker) {
+    for (const Blow& blow : schedule_for(options, worker)) victim.suffer(blow);
+  });
+  std::this_thread::sleep_until(earliest_end);
+
+  const Instant over = wall_clock();
+  if (options.lose_host) {
+    for_each_at_once(victims, [&](Victim& victim, int worker) {
+      if (worker < options.per_host) victim.kill();
+    });
+  }
+  if (options.faults > 0 || options.lose_host) std::this_thread::sleep_for(kAftermath);
+  for_each_at_once(victims, [](Victim& victim, int) { victim.close(); });
+  fmt::print("weather: {}\n", filters.summary());
+  return over;
+}
+
+void print_latency_of_survivors(const LabOptions& options, Instant death) {
+  std::array<std::vector<Instant>, 2> latencies;
+  for (const auto& file : files_under({&options.folder, 1}, Record::kExtension)) {
+    const Record record(file);
+    if (options.host_of(seat_of(record.facts().life)) == 0) continue;
+    for (const Entry& entry : record.entries()) {
+      const bool initiated = entry.kind == Kind::send || is_access(entry.kind);
+      if (!initiated || options.host_of(entry.seat) == 0 || std::abs(entry.posted - death) > kLatencyWindow) continue;
+      latencies[entry.posted > death].push_back((entry.ended != 0 ? entry.ended : kEndOfTime) - entry.posted);
+    }
+  }
+  for (const bool after : {false, true}) {
+    std::vector<Instant>& all = latencies[after];
+    std::ranges::sort(all);
+    fmt::print("among the others, in the 10 s {} host 0 died: {} operations, median {:.3f} ms, p99 {:.3f} ms\n",
+               after ? "after" : "before", all.size(), 1000 * seconds(all.at(all.size() / 2)),
+               1000 * seconds(all.at(all.size() * 99 / 100)));
+  }
+}
+
+}  // namespace
+
+bool run_trial(LabOptions options) {
+  if (options.folder.empty()) options.folder = fmt::format("/dev/shm/sennit-chaos-{}", getpid());
+  if (!options.worker.empty()) options.worker = std::filesystem::absolute(options.worker);
+  if (!std::filesystem::create_directories(options.folder)) throw std::invalid_argument(options.folder + " exists");
+  const std::string faults = options.folder + "/faults";
+  std::ofstream(faults) << "# KIND SEATS BEGIN END SLACK\n";
+  write_roster(options);
+
+  const Instant began = wall_clock(), over = run_workers(options);
+  fmt::print("seed {}: {} workers on {} hosts for {:.0f} s\n", options.seed, options.workers(), options.hosts,
+             seconds(wall_clock() - began));
+  if (options.lose_host) print_latency_of_survivors(options, over);
+  digest_all({&options.folder, 1}, options.folder, kTimedOneIn);
+  const bool held = check_and_report({{options.folder}, faults});
+  if (held && !options.keep) {
+    std::filesystem::remove_all(options.folder);
+  } else {
+    fmt::print("the records are in {}\n", options.folder);
+  }
+  return held;
+}
+
+}  // namespace sennit::chaos

@@ -1,0 +1,124 @@
+#include "chaos/lab/victim.hpp"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+
+namespace sennit::chaos {
+namespace {
+
+/// `close` never takes more than 10 s.
+constexpr Instant kLongestClose = 15 * kSecond;
+
+void rest(Instant time) { std::this_thread::sleep_for(std::chrono::nanoseconds(time)); }
+
+template <class Act>
+Span timed(Act act) {
+  const Instant before = wall_clock();
+  act();
+  return {before, wall_clock()};
+}
+
+}  // namespace
+
+Victim::Victim(const LabOptions& options, const Lab& lab, const Filters& filters, int worker)
+    : options_(options),
+      lab_(lab),
+      filters_(filters),
+      seat_(worker * options.seats_each()),
+      dice_(options.seed + 1, worker) {
+  start(false);
+}
+
+Victim::~Victim() {
+  if (process_ != 0) end_life(SIGKILL);
+}
+
+std::vector<std::string> Victim::command(bool clock_set_back) {
+  // No life has a home, so none can find what the one before it left on a disk.
+  std::vector<std::string> words = {
+      "env", "HOME=/nonexistent", fmt::format("SENNIT_KEY=chaos-trial-key-{:016}", options_.seed),
+      options_.host_of(seat_) % 4 == 1 ? "SENNIT_PROVIDERS=shm,direct" : "SENNIT_PROVIDERS=shm,udp"};
+  // Some lives have so little room for early messages that they must push back, and some may not attach memory.
+  if (dice_.one_in(4)) words.insert(words.end(), {"SENNIT_EARLY_BYTES=65536", "SENNIT_EARLY_MESSAGES=16"});
+  if (dice_.one_in(4)) words.emplace_back("SENNIT_ATTACH=0");
+  const auto uptime = std::chrono::steady_clock::now().time_since_epoch() / std::chrono::seconds(1);
+  const auto back = dice_.one_in(2) ? uptime : std::min(uptime, dice_.between(1, 60));
+  if (clock_set_back) words.insert(words.end(), {"unshare", "--time", fmt::format("--monotonic=-{}", back)});
+  if (options_.worker.empty()) {
+    words.insert(words.end(), {std::filesystem::read_symlink("/proc/self/exe"), "chaos", "worker"});
+  } else {
+    words.push_back(options_.worker);
+  }
+  words.insert(words.end(),
+               {"--roster=roster", fmt::format("--seat={}", seat_), fmt::format("--rate={}", options_.rate),
+                fmt::format("--reach={}", options_.lose_host ? options_.workers() / 2 : 4 * options_.seats_each()),
+                fmt::format("--seed={}", dice_.below(1'000'000'000))});
+  if (options_.lose_host) words.emplace_back("--steady");
+  return words;
+}
+
+void Victim::start(bool clock_set_back) {
+  process_ = lab_.start(options_.host_of(seat_), options_.folder, command(clock_set_back));
+}
+
+Span Victim::end_life(int signal) {
+  const Instant before = wall_clock();
+  ::kill(process_, signal);
+  // No instruction of a process runs once SIGKILL is sent, but its memory takes a while to free.
+  const Instant sent = wall_clock();
+  int status = 0;
+  bool hung = false;
+  while (waitpid(process_, &status, WNOHANG) == 0) {
+    rest(kMillisecond);
+    if (wall_clock() - before > kLongestClose && signal != SIGKILL) hung = ::kill(process_, SIGKILL) == 0;
+  }
+  process_ = 0;
+  const Span took{before, signal == SIGKILL ? sent : wall_clock()};
+  if (hung || (status != 0 && !(WIFSIGNALED(status) && WTERMSIG(status) == signal))) write_down("crash", took, took);
+  return took;
+}
+
+void Victim::suffer(const Blow& blow) {
+  rest(blow.calm);
+  if (blow.kind == "kill" || blow.kind == "close") {
+    const Span ended = end_life(blow.kind == "kill" ? SIGKILL : SIGTERM);
+    rest(blow.length);
+    const Instant now = wall_clock();
+    write_down(blow.kind, ended, {now, now});
+    if (blow.new_address) seat_ ^= 1;
+    return start(blow.clock_set_back);
+  }
+  const auto apply = [&](bool on) {
+    return timed([&] {
+      if (blow.sets.empty()) {
+        ::kill(process_, on ? SIGSTOP : SIGCONT);
+      } else {
+        filters_.put(seat_, blow.sets, on);
+      }
+    });
+  };
+  const Span began = apply(true);
+  rest(blow.length - 2 * began.length());
+  write_down(blow.kind, began, apply(false));
+}
+
+void Victim::kill() {
+  const Span ended = end_life(SIGKILL);
+  write_down("kill", ended, ended);
+}
+
+void Victim::close() {
+  if (process_ != 0) end_life(SIGTERM);
+}
+
+void Victim::write_down(std::string_view kind, Span begin, Span end) const {
+  const auto middle = [](Span span) { return seconds(span.begin + span.length() / 2); };
+  std::ofstream(options_.folder + "/faults", std::ios::app)
+      << fmt::format("{} {} {:.6f} {:.6f} {:.6f}\n", kind, seat_, middle(begin), middle(end),
+                     seconds(std::max(begin.length(), end.length()) / 2));
+}
+
+}  // namespace sennit::chaos

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "chaos/check/spans.hpp"
+#include "chaos/lab/filters.hpp"
+#include "chaos/lab/schedule.hpp"
+
+namespace sennit::chaos {
+
+/// One worker through all its lives. It writes down each fault as it really happened, in `faults` in the folder.
+class Victim {
+ public:
+  Victim(const LabOptions& options, const Lab& lab, const Filters& filters, int worker);
+  Victim(const Victim&) = delete;
+  Victim& operator=(const Victim&) = delete;
+  ~Victim();
+
+  void suffer(const Blow& blow);
+  /// For good.
+  void kill();
+  void close();
+
+ private:
+  void start(bool clock_set_back);
+  std::vector<std::string> command(bool clock_set_back);
+  /// Returns from when to when it took.
+  Span end_life(int signal);
+  void write_down(std::string_view kind, Span begin, Span end) const;
+
+  const LabOptions& options_;
+  const Lab& lab_;
+  const Filters& filters_;
+  Seat seat_;
+  pid_t process_ = 0;
+  Dice dice_;
+};
+
+}  // namespace sennit::chaos

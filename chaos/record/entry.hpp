@@ -1,0 +1,113 @@
+// What a worker writes down: one entry for each operation, filled in when it is posted and again when it ends.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <string_view>
+
+#include "sennit/status.hpp"
+
+namespace sennit::chaos {
+
+/// Nanoseconds of the wall clock, which machines share, and which a time namespace leaves alone.
+using Instant = std::int64_t;
+inline constexpr Instant kMillisecond = 1'000'000;
+inline constexpr Instant kSecond = 1000 * kMillisecond;
+
+inline Instant wall_clock() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
+}
+inline double seconds(Instant span) { return static_cast<double>(span) / kSecond; }
+
+/// An address of the roster, by number. Lives take a seat one after another.
+using Seat = std::uint16_t;
+
+/// Names one run of one worker. Later lives of a seat have larger ids.
+using LifeId = std::uint64_t;
+inline LifeId life_id(Seat seat, Instant birth) { return static_cast<LifeId>(birth / kMillisecond) << 16 | seat; }
+inline Seat seat_of(LifeId life) { return static_cast<Seat>(life); }
+inline Instant birth_of(LifeId life) { return static_cast<Instant>(life >> 16) * kMillisecond; }
+
+enum class Kind : std::uint8_t {
+  send,
+  greeting,   ///< A send that tells a peer who we are.
+  oversized,  ///< A send that is too large for its receive.
+  inject,     ///< Ends with the flush that follows it.
+  receive,
+  receive_any,
+  peek,
+  discard,
+  write,
+  read,
+  swap,
+  fetch_add,
+  add,
+  shared_add,  ///< To a vector of counters that all peers and the owner share.
+  trespass,    ///< An access that the target must refuse.
+  landing,     ///< A peer's write with immediate data.
+};
+inline constexpr std::array<std::string_view, 16> kKindNames = {
+    "send",  "greeting", "oversized send", "inject",    "named receive", "any-source receive", "peek",     "discard",
+    "write", "read",     "swap",           "fetch-add", "add",           "vector add",         "trespass", "landing"};
+inline constexpr std::size_t kKinds = kKindNames.size();
+
+inline std::string_view name(Kind kind) { return kKindNames[static_cast<std::size_t>(kind)]; }
+inline bool is_send(Kind kind) { return kind <= Kind::inject; }
+inline bool is_receive(Kind kind) { return kind == Kind::receive || kind == Kind::receive_any; }
+inline bool is_access(Kind kind) { return kind >= Kind::write && kind <= Kind::trespass; }
+
+/// Whether the code blames the peer or the path to it.
+inline bool is_peer_failure(Errc code) { return code >= Errc::no_route && code <= Errc::path_drops_data; }
+
+/// What a worker saw to be wrong when it held a completion against its memory.
+enum class Flaw : std::uint8_t {
+  none,
+  wrong_bytes,     ///< A receive's buffer does not hold a whole message.
+  wrong_report,    ///< The completion's peer, tag, size or outcome is not that of the operation.
+  not_truncated,   ///< A message that cannot fit was said to.
+  write_unseen,    ///< A completed write is not what a read, or the target itself, finds.
+  wrong_fetch,     ///< A swap returned what was not there, or an update of a shared counter was lost.
+  not_refused,     ///< A trespass succeeded.
+  touched_late,    ///< A buffer changed after its completion, or beyond its message.
+  completed_again  ///< A second completion came.
+};
+
+struct Entry {
+  Instant posted = 0;
+  Instant ended = 0;  ///< 0 while pending. It rises with each completion, so it also gives their order.
+  LifeId life = 0;    ///< The sender of what was received; else the life that we believed to be at `seat`.
+  /// Atomics: what was fetched. Receives: the buffer's offset while pending, and then when the message was posted.
+  std::uint64_t value = 0;
+  std::uint32_t sequence = 0;  ///< Of the message or write.
+  std::uint32_t size = 0;
+  Seat seat = 0;
+  Kind kind = Kind::send;
+  std::uint8_t slot = 0;  ///< Which of the worker's buffers for this seat and kind.
+  std::uint8_t lane = 0;
+  Errc code = Errc::ok;
+  Outcome outcome = Outcome::happened;
+  Flaw flaw = Flaw::none;
+
+  bool succeeded() const { return ended != 0 && code == Errc::ok; }
+  bool did_not_happen() const { return ended != 0 && code != Errc::ok && outcome == Outcome::did_not_happen; }
+};
+static_assert(sizeof(Entry) == 48);
+
+/// What a worker observes of itself.
+struct Note {
+  enum class Topic : std::uint32_t {
+    frozen,     ///< A thread that only sleeps woke late: the process was paused, or the machine stalled.
+    starved,    ///< The main thread was runnable and got no processor.
+    computing,  ///< It stayed out of the library on purpose, or was closing.
+    footprint,
+  };
+
+  Instant begin = 0;
+  Instant end = 0;
+  Topic topic = Topic::frozen;
+  std::uint32_t descriptors = 0;
+  std::uint64_t resident_bytes = 0;  ///< Not counting the record and the worker's buffers.
+};
+
+}  // namespace sennit::chaos

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "sennit/endpoint.hpp"
+
+namespace sennit::chaos {
+
+/// The library on trial: Sennit, a rival, or a wrapper that plants a bug. Each call means what `Endpoint`'s does.
+class Library {
+ public:
+  virtual ~Library() = default;
+
+  virtual RegionKey key() const = 0;
+  virtual Status send(Peer to, Tag tag, Gather data, const SendOptions& options) = 0;
+  virtual Status inject(Peer to, Tag tag, Gather data) = 0;
+  /// Does not wait.
+  virtual Status flush() = 0;
+  virtual Status receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options) = 0;
+  /// A peek that claims.
+  virtual Status peek(Peer from, Tag tag, const ReceiveOptions& options) = 0;
+  virtual Status receive_claimed(Claim claim, Scatter buffer, const ReceiveOptions& options) = 0;
+  virtual Status discard(Claim claim, const ReceiveOptions& options) = 0;
+  virtual void cancel(void* context) = 0;
+  virtual Status read(Peer from, RemoteAddress source, Scatter buffer, const SendOptions& options) = 0;
+  virtual Status write(Peer to, RemoteAddress target, Gather data, const SendOptions& options) = 0;
+  virtual Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) = 0;
+  virtual std::size_t wait(std::span<Completion> out, Duration timeout) = 0;
+  virtual void close(Duration linger) = 0;
+};
+
+/// Opens an endpoint at `roster[self]`, for which `Peer(s)` is `roster[s]`, and registers the region.
+using OpenLibrary =
+    std::function<std::unique_ptr<Library>(std::span<const Address> roster, std::size_t self, Bytes region)>;
+
+std::unique_ptr<Library> open_sennit(std::span<const Address> roster, std::size_t self, Bytes region);
+
+}  // namespace sennit::chaos

@@ -1,0 +1,114 @@
+#include "chaos/worker/load.hpp"
+
+#include <utility>
+
+namespace sennit::chaos {
+namespace {
+
+constexpr double kLargestAllowance = 1000;
+constexpr std::uint64_t kLongestInjectBatch = 24;
+
+}  // namespace
+
+void Load::add_neighbour(Seat seat, std::size_t plot) {
+  Memory& memory = shop_.record.memory();
+  const std::size_t index = partners_.size();
+  by_seat_[seat] = &partners_.emplace_back(shop_, Contact{seat, plot}, memory.desks[index], memory.region.plots[index]);
+}
+
+void Load::post(Instant now) {
+  const double earned = rate_ > 0 ? rate_ * seconds(now - last_post_) : kLargestAllowance;
+  allowance_ = std::min(allowance_ + earned, kLargestAllowance);
+  last_post_ = now;
+  for (Partner& partner : partners_) {
+    partner.receiver.post_what_is_due(now);
+    partner.sender.greet_if_due(now);
+  }
+  if (shop_.dice.one_in(200)) any_partner().receiver.cancel_one();
+  add_locally();
+  inject_and_flush();
+  const std::size_t first = shop_.dice.below(partners_.size());
+  for (std::size_t offset = 0; offset < partners_.size(); ++offset) {
+    Partner& partner = partners_[(first + offset) % partners_.size()];
+    while (allowance_ >= 1 && start_one(partner)) --allowance_;
+  }
+}
+
+bool Load::start_one(Partner& partner) {
+  if (!partner.contact.reachable || partner.contact.life == 0) return false;
+  const std::uint64_t draw = shop_.dice.below(4);
+  return (draw == 0 && partner.accessor.count()) || (draw == 1 && partner.accessor.advance_a_cell()) ||
+         partner.sender.send() || partner.accessor.advance_a_cell() || partner.accessor.count();
+}
+
+// A batch goes to one peer, so that what `flush` says is about that peer.
+void Load::inject_and_flush() {
+  if (flushing_) {
+    const Status status = shop_.library.flush();
+    if (status == Errc::timed_out) return;
+    for (Entry* entry : injected_) {
+      if (entry->ended == 0)
+        shop_.end(*entry, status.ok() ? status : Status(status.code(), Outcome::may_have_happened));
+    }
+    injected_.clear();
+    flushing_ = !status.ok();
+  } else if (Partner& partner = any_partner(); partner.contact.reachable && allowance_ >= 1 && shop_.dice.one_in(8)) {
+    for (std::uint64_t left = 1 + shop_.dice.below(kLongestInjectBatch); left > 0; --left, --allowance_) {
+      if (Entry* entry = partner.sender.inject()) injected_.push_back(entry);
+    }
+    flushing_ = true;
+  }
+}
+
+// If peers' atomics were not the processor's own, one of them would sooner or later undo one of these.
+void Load::add_locally() {
+  const std::uint64_t before = std::atomic_ref(shop_.record.memory().region.shared[0]).fetch_add(kOwnersAddend);
+  if (before / kOwnersAddend != added_locally_ / kOwnersAddend) {
+    Entry lost{.posted = wall_clock(), .kind = Kind::landing, .flaw = Flaw::wrong_fetch};
+    shop_.end(lost, Errc::ok);
+    shop_.record.add(lost);
+  }
+  added_locally_ = before + kOwnersAddend;
+}
+
+std::size_t Load::take_completions(Duration timeout) {
+  for (const Completion& refusal : std::exchange(shop_.refused, {})) complete(refusal);
+  const std::size_t count = shop_.library.wait(completions_, timeout);
+  for (const Completion& done : std::span(completions_).first(count)) complete(done);
+  return count;
+}
+
+void Load::complete(const Completion& done) {
+  if (done.operation == Operation::remote_write) {
+    return inspect_landing(shop_, done, by_seat_.at(static_cast<Seat>(done.peer))->plot);
+  }
+  Entry& entry = *static_cast<Entry*>(done.context);
+  if (entry.ended != 0) return void(entry.flaw = Flaw::completed_again);
+  Partner& partner = *by_seat_.at(entry.seat);
+  if (is_peer_failure(done.status.code()) && entry.kind != Kind::receive_any) {
+    partner.contact.reachable = false;
+    if (done.peer != Peer(entry.seat) || done.status.outcome() == Outcome::happened) entry.flaw = Flaw::wrong_report;
+  }
+  // A receive from anyone can fail only once it has matched, and then the failure is that sender's.
+  const bool blames_sender = entry.kind == Kind::receive_any && is_peer_failure(done.status.code());
+  if (is_send(entry.kind)) {
+    partner.sender.complete(entry, done);
+  } else if (is_access(entry.kind)) {
+    partner.accessor.complete(entry, done);
+  } else {
+    if (blames_sender) entry.seat = static_cast<Seat>(done.peer);
+    partner.receiver.complete(entry, done);
+    if (entry.lane == kGreeting && entry.life != 0) meet(entry.life, RegionKey(done.data));
+  }
+}
+
+void Load::meet(LifeId life, RegionKey key) {
+  Partner& partner = *by_seat_.at(seat_of(life));
+  if (life < partner.contact.life) return;
+  if (life > partner.contact.life) partner.sender.greet_soon();
+  partner.contact.life = life;
+  partner.contact.key = key;
+  partner.contact.reachable = true;
+}
+
+}  // namespace sennit::chaos

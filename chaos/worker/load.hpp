@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "chaos/worker/accessor.hpp"
+#include "chaos/worker/receiver.hpp"
+#include "chaos/worker/sender.hpp"
+
+namespace sennit::chaos {
+
+/// Keeps every kind of operation going with every neighbour, and hands each completion to whoever posted it.
+class Load {
+ public:
+  /// `rate` limits the sends and accesses that start in a second; 0 does not.
+  Load(Workshop& shop, double rate) : shop_(shop), rate_(rate) {}
+
+  /// In the order of the record's neighbours. `plot` is our number among its neighbours.
+  void add_neighbour(Seat seat, std::size_t plot);
+  void post(Instant now);
+  /// Returns how many there were.
+  std::size_t take_completions(Duration timeout);
+
+ private:
+  struct Partner {
+    Partner(Workshop& shop, const Contact& known, Desk& desk, const Plot& its_plot)
+        : contact(known),
+          sender(shop, contact, desk),
+          receiver(shop, contact, desk),
+          accessor(shop, contact, desk),
+          plot(its_plot) {}
+
+    Contact contact;
+    Sender sender;
+    Receiver receiver;
+    Accessor accessor;
+    const Plot& plot;
+  };
+
+  bool start_one(Partner& partner);
+  void inject_and_flush();
+  void add_locally();
+  void complete(const Completion& done);
+  void meet(LifeId life, RegionKey key);
+  Partner& any_partner() { return partners_[shop_.dice.below(partners_.size())]; }
+
+  Workshop& shop_;
+  double rate_;
+  double allowance_ = 0;
+  Instant last_post_ = 0;
+  std::deque<Partner> partners_;
+  std::map<Seat, Partner*> by_seat_;
+  std::vector<Entry*> injected_;
+  bool flushing_ = false;
+  std::uint64_t added_locally_ = 0;
+  std::array<Completion, 256> completions_;
+};
+
+}  // namespace sennit::chaos

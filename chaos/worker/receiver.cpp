@@ -1,0 +1,132 @@
+#include "chaos/worker/receiver.hpp"
+
+#include <cstring>
+
+#include "chaos/record/stamp.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+constexpr Instant kRestAfterFailure = 300 * kMillisecond;
+constexpr Instant kRestAfterVainPeek = 10 * kMillisecond;
+constexpr Instant kRestAfterPeekAtNobody = 200 * kMillisecond;
+/// How far beyond a message its buffer is watched.
+constexpr std::size_t kMargin = 64;
+
+}  // namespace
+
+Bytes Receiver::buffer(std::uint8_t index, bool turn) const {
+  return {desk_.receives[index][turn].data(), kRoles[index].capacity};
+}
+
+void Receiver::post_what_is_due(Instant now) {
+  for (std::uint8_t index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    if (slot.pending == nullptr && slot.due <= now) slot.pending = post(index);
+  }
+}
+
+void Receiver::cancel_one() {
+  Entry* entry = slots_[shop_.dice.below(slots_.size())].pending;
+  if (entry != nullptr && entry->lane != kPeeked) shop_.library.cancel(entry);
+}
+
+Entry* Receiver::post(std::uint8_t index) {
+  const Role& role = kRoles[index];
+  const Bytes bytes = buffer(index, slots_[index].turn);
+  Entry operation{.value = std::uint64_t(bytes.data() - reinterpret_cast<std::byte*>(&shop_.record.memory())),
+                  .seat = contact_.seat,
+                  .kind = role.any_source ? Kind::receive_any : Kind::receive,
+                  .slot = index,
+                  .lane = role.lane};
+  if (slots_[index].claimed) return take_claimed(operation, bytes);
+  if (role.lane == kPeeked) operation.kind = Kind::peek;
+  return shop_.post(operation, [&](Entry& entry) {
+    const Peer from = role.any_source ? kAnyPeer : contact_.peer();
+    if (role.lane == kPeeked) {
+      return shop_.library.peek(from, tag_of(kPeeked), {.context = &entry, .ignore = kSequenceBits});
+    }
+    return shop_.library.receive(
+        from, tag_of(role.lane), Pieces(bytes.data(), bytes.size(), shop_.dice),
+        {.context = &entry, .ignore = role.either_side ? tag_of(kRight) : 0, .untagged = role.lane == kUntagged});
+  });
+}
+
+Entry* Receiver::take_claimed(Entry operation, Bytes bytes) {
+  std::optional<Completion>& claimed = slots_[operation.slot].claimed;
+  operation.life = claimed->data;
+  operation.sequence = claimed->tag & kSequenceBits;
+  if (shop_.dice.one_in(3)) operation.kind = Kind::discard;
+  Entry* posted = shop_.post(operation, [&](Entry& entry) {
+    return entry.kind == Kind::discard ? shop_.library.discard(claimed->claim, {.context = &entry})
+                                       : shop_.library.receive_claimed(claimed->claim, bytes, {.context = &entry});
+  });
+  if (posted != nullptr) claimed.reset();
+  return posted;
+}
+
+void Receiver::complete(Entry& entry, const Completion& done) {
+  Slot& slot = slots_[entry.slot];
+  slot.pending = nullptr;
+  if (entry.kind == Kind::peek && done.status.ok()) {
+    slot.claimed = done;
+    entry.life = done.data;
+    entry.sequence = done.tag & kSequenceBits;
+  }
+  Instant message_posted = 0;
+  if (is_receive(entry.kind) && done.status.ok()) {
+    inspect(entry, done);
+    std::memcpy(&message_posted, buffer(entry.slot, slot.turn).data() + offsetof(Stamp, posted), sizeof(Instant));
+  }
+  shop_.end(entry, done.status);
+  if (is_receive(entry.kind)) {
+    entry.value = message_posted;
+    retire_buffer(entry);
+  }
+  if (done.status == Errc::no_message) {
+    slot.due = entry.ended + (contact_.reachable ? kRestAfterVainPeek : kRestAfterPeekAtNobody);
+  } else if (!done.status.ok() && done.status != Errc::truncated && done.status != Errc::canceled) {
+    slot.due = entry.ended + kRestAfterFailure;
+  }
+}
+
+void Receiver::inspect(Entry& entry, const Completion& done) const {
+  const Role& role = kRoles[entry.slot];
+  const std::optional<Stamp> stamp = whole_payload(buffer(entry.slot, slots_[entry.slot].turn), seat_of(shop_.life()));
+  if (!stamp) {
+    entry.flaw = role.lane == kOversized ? Flaw::not_truncated : Flaw::wrong_bytes;
+    entry.life = 0;
+    return;
+  }
+  const bool as_asked = role.takes(stamp->lane) && (role.any_source || seat_of(stamp->life) == entry.seat) &&
+                        (role.lane != kPeeked || (stamp->life == entry.life && stamp->sequence == entry.sequence));
+  const bool as_reported = done.size == stamp->size && done.peer == Peer(seat_of(stamp->life)) &&
+                           (role.lane == kUntagged || (done.tag & ~kSequenceBits) == tag_of(stamp->lane));
+  if (!as_asked || !as_reported) entry.flaw = Flaw::wrong_report;
+  entry.life = stamp->life;
+  entry.sequence = stamp->sequence;
+  entry.size = stamp->size;
+  entry.lane = stamp->lane;
+}
+
+void Receiver::retire_buffer(Entry& entry) {
+  Slot& slot = slots_[entry.slot];
+  const Bytes used = buffer(entry.slot, slot.turn);
+  std::size_t dirty = entry.life != 0 && entry.succeeded() ? entry.size : used.size();
+  if (!entry.succeeded() && is_peer_failure(entry.code)) {
+    // A size marks a message that was cut off half way.
+    entry.size = is_blank(used) ? 0 : 1;
+    if (entry.size != 0) std::memset(used.data(), 0, dirty);
+  } else {
+    std::memset(used.data(), 0, dirty);
+  }
+  slot.turn = !slot.turn;
+  const Bytes next(buffer(entry.slot, slot.turn).data(), std::min(slot.idle_bytes + kMargin, kLargestPayload));
+  if (!is_blank(next)) {
+    entry.flaw = Flaw::touched_late;
+    std::memset(next.data(), 0, next.size());
+  }
+  slot.idle_bytes = dirty;
+}
+
+}  // namespace sennit::chaos

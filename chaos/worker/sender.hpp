@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "chaos/record/stamp.hpp"
+#include "chaos/worker/workshop.hpp"
+
+namespace sennit::chaos {
+
+/// Sends to one neighbour: a full window of messages while it is reachable, and greetings always.
+class Sender {
+ public:
+  Sender(Workshop& shop, Contact& contact, Desk& desk);
+
+  void greet_if_due(Instant now);
+  void greet_soon() { next_greeting_ = 0; }
+  /// Returns false if the window is full.
+  bool send();
+  Entry* inject();
+  void complete(Entry& entry, const Completion& done);
+
+ private:
+  static constexpr std::uint8_t kGreetingSlot = 0;
+  static constexpr std::uint8_t kInjectSlot = 1;
+  static constexpr std::uint8_t kFirstLargeSlot = kSendSlots - 8;
+
+  Entry* post(Kind kind, Lane lane, std::uint8_t slot, std::uint32_t size);
+  Status call(Entry& entry);
+
+  Workshop& shop_;
+  Contact& contact_;
+  Desk& desk_;
+  std::vector<std::uint8_t> free_slots_;
+  Instant next_greeting_ = 0;
+  bool greeting_ = false;
+};
+
+}  // namespace sennit::chaos

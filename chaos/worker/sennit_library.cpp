@@ -1,0 +1,68 @@
+#include <cstdio>
+
+#include "chaos/worker/library.hpp"
+#include "sennit/memory_region.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+class SennitLibrary final : public Library {
+ public:
+  SennitLibrary(std::span<const Address> roster, std::size_t self, Bytes region)
+      : region_(domain_, region), endpoint_(domain_, {.address = roster[self]}) {
+    for (const Address& address : roster) peers_.insert(address);
+    endpoint_.enable(peers_, {.send_queue = &queue_, .receive_queue = &queue_});
+  }
+
+  RegionKey key() const override { return region_.key(); }
+  Status send(Peer to, Tag tag, Gather data, const SendOptions& options) override {
+    return endpoint_.send(to, tag, data, options);
+  }
+  Status inject(Peer to, Tag tag, Gather data) override { return endpoint_.inject(to, tag, data); }
+  Status flush() override { return endpoint_.flush(Duration::zero()); }
+  Status receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options) override {
+    return endpoint_.receive(from, tag, buffer, options);
+  }
+  Status peek(Peer from, Tag tag, const ReceiveOptions& options) override {
+    return endpoint_.peek(from, tag, PeekAction::claim, options);
+  }
+  Status receive_claimed(Claim claim, Scatter buffer, const ReceiveOptions& options) override {
+    return endpoint_.receive_claimed(claim, buffer, options);
+  }
+  Status discard(Claim claim, const ReceiveOptions& options) override { return endpoint_.discard(claim, options); }
+  void cancel(void* context) override { endpoint_.cancel(context); }
+  Status read(Peer from, RemoteAddress source, Scatter buffer, const SendOptions& options) override {
+    return endpoint_.read(from, source, buffer, options);
+  }
+  Status write(Peer to, RemoteAddress target, Gather data, const SendOptions& options) override {
+    return endpoint_.write(to, target, data, options);
+  }
+  Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) override {
+    return endpoint_.atomic(to, target, atomic, options);
+  }
+  std::size_t wait(std::span<Completion> out, Duration timeout) override { return queue_.wait(out, timeout); }
+
+  void close(Duration linger) override {
+    endpoint_.close(linger);
+    endpoint_.statistics().for_each([](const char* counter, const char*, std::uint64_t value) {
+      if (value != 0) std::printf("%s=%lu ", counter, value);
+    });
+    std::puts("");
+  }
+
+ private:
+  Fabric fabric_;
+  Domain domain_{fabric_};
+  AddressVector peers_{domain_};
+  CompletionQueue queue_{domain_};
+  MemoryRegion region_;
+  Endpoint endpoint_;
+};
+
+}  // namespace
+
+std::unique_ptr<Library> open_sennit(std::span<const Address> roster, std::size_t self, Bytes region) {
+  return std::make_unique<SennitLibrary>(roster, self, region);
+}
+
+}  // namespace sennit::chaos

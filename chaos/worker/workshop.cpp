@@ -1,0 +1,26 @@
+#include "chaos/worker/workshop.hpp"
+
+#include "chaos/record/stamp.hpp"
+
+namespace sennit::chaos {
+
+void Workshop::end(Entry& entry, Status status) {
+  entry.code = status.code();
+  entry.outcome = status.outcome();
+  last_end_ = std::max(wall_clock(), last_end_ + 1);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  entry.ended = last_end_;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+std::uint32_t Workshop::draw_size(std::size_t largest) {
+  const std::uint64_t draw = dice.below(1000);
+  const std::size_t limit = draw < 650 ? 64 : draw < 920 ? 1600 : draw < 985 ? 8192 : draw < 996 ? 65536 : largest;
+  return dice.between(kSmallestPayload, std::min(limit, largest));
+}
+
+SendOptions Workshop::draw_options(Entry& entry) {
+  return {.context = &entry, .fence = dice.one_in(500), .more = dice.one_in(2)};
+}
+
+}  // namespace sennit::chaos

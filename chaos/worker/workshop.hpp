@@ -1,0 +1,78 @@
+#pragma once
+
+#include <vector>
+
+#include "chaos/dice.hpp"
+#include "chaos/record/record.hpp"
+#include "chaos/worker/library.hpp"
+
+namespace sennit::chaos {
+
+/// What a worker knows of one neighbour.
+struct Contact {
+  Seat seat = 0;
+  std::size_t plot = 0;  ///< Ours, in its region.
+  LifeId life = 0;       ///< The latest that greeted us.
+  RegionKey key{};
+  bool reachable = false;  ///< Nothing has failed since a greeting got through.
+  std::uint32_t next_sequence = 0;
+
+  Peer peer() const { return Peer(seat); }
+};
+
+/// What all parts of a worker share. Every operation goes through here, so none goes unrecorded.
+class Workshop {
+ public:
+  Workshop(Record& own_record, Library& on_trial, Dice seeded) : record(own_record), library(on_trial), dice(seeded) {}
+
+  LifeId life() const { return record.facts().life; }
+
+  /// Records the operation and then calls `call(entry)`; the entry's address is to be the context. Returns null if
+  /// the library says to try again. Any other refusal is treated as a completion.
+  template <class Call>
+  Entry* post(const Entry& operation, Call call) {
+    Entry& entry = record.add(operation);
+    entry.posted = wall_clock();
+    const Status status = call(entry);
+    if (status == Errc::try_again) {
+      record.remove_last_entry();
+      return nullptr;
+    }
+    if (!status.ok()) refused.push_back({.context = &entry, .peer = Peer(entry.seat), .status = status});
+    return &entry;
+  }
+
+  /// Marks the entry as ended. All else in it must be final, and its buffer not yet cleared: a kill can come at once.
+  void end(Entry& entry, Status status);
+
+  /// Mostly small, so that operations are many; but most bytes are in large ones.
+  std::uint32_t draw_size(std::size_t largest);
+  SendOptions draw_options(Entry& entry);
+
+  Record& record;
+  Library& library;
+  Dice dice;
+  std::vector<Completion> refused;
+
+ private:
+  Instant last_end_ = 0;
+};
+
+/// A buffer as one piece or, now and then, as a list of three.
+template <class Byte>
+class Pieces {
+ public:
+  Pieces(Byte* data, std::size_t size, Dice& dice) : count_(dice.one_in(8) ? 3 : 1) {
+    const std::size_t first = count_ == 1 ? size : dice.below(std::min<std::size_t>(size, 3000));
+    const std::size_t second = count_ == 1 ? 0 : dice.below(size - first);
+    pieces_ = {{{data, first}, {data + first, second}, {data + first + second, size - first - second}}};
+  }
+
+  operator BufferList<Byte>() const { return std::span(pieces_.data(), count_); }
+
+ private:
+  std::size_t count_;
+  std::array<std::span<Byte>, 3> pieces_;
+};
+
+}  // namespace sennit::chaos
