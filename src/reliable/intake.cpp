@@ -143,7 +143,6 @@ void Intake::finish() {
   }
   const bool has_gaps = !link_.in.reassembly.ranges().empty();
   if (commons_.overflows.observe(leading_, missing_, met_queue)) link_.in.suspects_overflow = true;
-  commons_.weather.random_loss = commons_.overflows.random_loss();
   commons_.weather.stormy = commons_.overflows.random_loss() > Weather::kStormLoss;
   // While there is a gap, every arrival is evidence that the sender needs: its repair may be lost too.
   if (has_gaps && urgency_ != Urgency::none) owe(Urgency::now);

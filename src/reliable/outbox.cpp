@@ -116,17 +116,6 @@ Bytes Outbox::end_plain_packet() {
   return {packet_, packet_size_};
 }
 
-bool Outbox::repeat_packet(std::size_t most_bytes) {
-  Draft& burst = waiting_.back();
-  if (burst.packets != 1 || burst.bytes > most_bytes || limits_.burst_packets < 2 || burst.first_piece + 1 != pieces_.size()) return false;
-  burst.packet_bytes = burst.bytes;
-  const std::byte* original = packet_;
-  packet_size_ = 0;
-  std::memcpy(extend(burst.bytes), original, burst.bytes);
-  end_plain_packet();
-  return true;
-}
-
 void Outbox::send_or_drop(const Address& to, ConstBytes packet) {
   if (!begin_packet(to, limits_.packet_bytes)) return;
   add(packet, std::nullopt);

@@ -35,7 +35,6 @@ class Outbox {
   void end_packet();
   /// Ends a packet that was given no keys, and returns it for the caller to seal.
   Bytes end_plain_packet();
-  bool repeat_packet(std::size_t most_bytes);
   /// Sends a finished packet, or drops it if there is no room.
   void send_or_drop(const Address& to, ConstBytes packet);
 

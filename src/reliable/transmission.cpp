@@ -35,9 +35,6 @@ bool Transmission::run(std::size_t most_packets) {
     send_lone_control();
   }
 
-  if (packets_ == 1 && (sent_new_data_ || sent_repair_) && commons_.weather.random_loss > 0.003) {
-    commons_.outbox.repeat_packet(300);
-  }
   if (packets_ != 0) link_.active_at = now_;
   if (sent_new_data_ || sent_repair_ || ask_ != wire::Ask::nothing) {
     const std::size_t ahead = commons_.outbox.waiting_bytes() / link_.packet_bytes;

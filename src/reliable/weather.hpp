@@ -29,7 +29,6 @@ class Weather {
   Random random;
   RoundTrip typical_round_trip;
   Duration least_round_trip = kForever;
-  double random_loss = 0;
   bool stormy = false;  ///< So much is lost at random that a dozen losses in a row are to be expected.
   std::optional<FixedPolicy> fixed_policy;
 
