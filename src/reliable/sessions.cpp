@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/random.hpp"
 #include "reliable/link.hpp"
 #include "wire/cursor.hpp"
 
@@ -14,11 +13,6 @@ namespace {
 // packet takes no hash table.
 constexpr std::uint64_t kIndexBits = PeerTable::kMaxPeers - 1;
 constexpr std::size_t kLeastPacketBytes = 512;
-
-// Both nonces go into the id, because two lives of a peer may have been offered the same nonce of ours.
-std::uint64_t session_id(std::uint64_t receiver_nonce, std::uint64_t sender_nonce) {
-  return receiver_nonce ^ (mix(sender_nonce) & ~kIndexBits);
-}
 
 std::uint64_t draw(const Secret& life, std::string_view purpose, std::uint64_t which = 0) {
   return load<std::uint64_t>(life.sign(purpose, {bytes_of(which)}).data());
@@ -32,7 +26,14 @@ Sessions::Sessions(const Options& options, const Address& own_address, std::size
       own_address_(own_address),
       packet_bytes_(packet_bytes),
       incarnation_(std::max<std::uint64_t>(draw(options.life, "incarnation"), 1)),
-      index_mask_(draw(options.life, "index mask") & kIndexBits) {}
+      index_mask_(draw(options.life, "index mask") & kIndexBits),
+      id_hash_(load<SipHash::Key>(options.job_key.sign("sennit session id 1", {}).data())) {}
+
+// Both nonces go into the id, because two lives of a peer may have been offered the same nonce of ours. So does the
+// job's key, because whoever takes a dead peer's port is sent both nonces.
+std::uint64_t Sessions::session_id(std::uint64_t receiver_nonce, std::uint64_t sender_nonce) const {
+  return receiver_nonce ^ (id_hash_(receiver_nonce, sender_nonce) & ~kIndexBits);
+}
 
 PeerIndex Sessions::index_in(std::uint64_t nonce_or_id) const {
   return PeerIndex{static_cast<std::uint32_t>(nonce_or_id & kIndexBits) ^ index_mask_};
@@ -49,9 +50,13 @@ std::optional<PeerIndex> Sessions::addressed_by(std::uint64_t id) const {
   return incoming_id(*session) == id ? std::optional(index_in(id)) : std::nullopt;
 }
 
-std::uint64_t Sessions::outgoing_id(const Session& session) { return session_id(session.peer_nonce, session.nonce); }
+std::uint64_t Sessions::outgoing_id(const Session& session) const {
+  return session_id(session.peer_nonce, session.nonce);
+}
 
-std::uint64_t Sessions::incoming_id(const Session& session) { return session_id(session.nonce, session.peer_nonce); }
+std::uint64_t Sessions::incoming_id(const Session& session) const {
+  return session_id(session.nonce, session.peer_nonce);
+}
 
 std::optional<PeerIndex> Sessions::greeted_with(std::uint64_t nonce) const {
   const PeerIndex peer = index_in(nonce);

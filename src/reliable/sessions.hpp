@@ -16,6 +16,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/sip_hash.hpp"
 #include "reliable/options.hpp"
 #include "reliable/queue_gauge.hpp"
 #include "sennit/status.hpp"
@@ -67,8 +68,8 @@ class Sessions {
   /// Whose open session an arriving packet belongs to.
   std::optional<PeerIndex> addressed_by(std::uint64_t session_id) const;
   /// The id on the packets that we send in a session.
-  static std::uint64_t outgoing_id(const Session& session);
-  static std::uint64_t incoming_id(const Session& session);
+  std::uint64_t outgoing_id(const Session& session) const;
+  std::uint64_t incoming_id(const Session& session) const;
   /// Whom we are greeting with this nonce.
   std::optional<PeerIndex> greeted_with(std::uint64_t nonce) const;
   wire::KeyName outgoing_key(const Session& session) const;
@@ -91,6 +92,7 @@ class Sessions {
 
  private:
   PeerIndex index_in(std::uint64_t nonce_or_id) const;
+  std::uint64_t session_id(std::uint64_t receiver_nonce, std::uint64_t sender_nonce) const;
   std::uint64_t next_nonce(PeerIndex peer, const Session& session) const;
 
   const Options& options_;
@@ -99,6 +101,7 @@ class Sessions {
   std::size_t packet_bytes_;
   std::uint64_t incarnation_;
   std::uint32_t index_mask_;
+  SipHash id_hash_;
   PerPeer<Session> sessions_;
   std::size_t live_ = 0;
 };

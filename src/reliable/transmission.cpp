@@ -19,6 +19,7 @@ Transmission::Transmission(Commons& commons, Link& link, Time now)
       link_(link),
       out_(link.out),
       address_(commons.peers.address_of(link.peer)),
+      session_id_(commons.sessions.outgoing_id(*link.session)),
       now_(now),
       stamp_(out_.next_stamp(now)),
       payload_(commons.payload_in(link.packet_bytes)),
@@ -121,7 +122,7 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_con
     out_.sent_new(range.size(), stamp_);
   }
 
-  wire::write_header(outbox.extend(wire::Header::kBytes), {.session_id = Sessions::outgoing_id(*link_.session),
+  wire::write_header(outbox.extend(wire::Header::kBytes), {.session_id = session_id_,
                                                            .offset = range.begin,
                                                            .stamp = stamp_,
                                                            .has_control = with_control,

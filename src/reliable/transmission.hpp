@@ -33,6 +33,7 @@ class Transmission {
   Link& link_;
   Outflow& out_;
   const Address& address_;
+  std::uint64_t session_id_;
   Time now_;
   wire::Stamp stamp_;
   std::size_t payload_;        ///< Of a full packet.

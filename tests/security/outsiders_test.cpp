@@ -2,8 +2,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
-#include <filesystem>
 #include <algorithm>
+#include <filesystem>
 #include <fstream>
 #include <set>
 #include <thread>
@@ -100,7 +100,6 @@ void pester(const std::string& name, int type) {
 }
 
 TEST(AnotherUser, GetsNoMemoryAndDoesNoHarm) {
-  constexpr uid_t kNobody = 65534;
   if (geteuid() != 0) GTEST_SKIP() << "needs root, to become another user";
   Victim victim(private_settings("shm,udp"));
   const std::vector<std::string> names = socket_names(victim.id());

@@ -37,7 +37,7 @@ Handshake::Step Handshake::advance() {
   const Arrival arrival = receive_with_files(socket_, bytes_of(greeting), files);
   if (arrival != Arrival::message) return arrival == Arrival::broken ? Step::broken : Step::waiting;
   if (greeting.version != kLayoutVersion || greeting.kind != expected_ ||
-      !same_signature(greeting.signature, signature_of(greeting))) {
+      !same_signature(greeting.signature, signature_of(greeting)) || !comes_first_hand(greeting)) {
     // Unsigned and empty: a stranger gets nothing to guess the key against.
     const Greeting refusal{.kind = Kind::refusal};
     send_with_files(socket_, bytes_of(refusal), {});
@@ -84,8 +84,15 @@ Digest Handshake::signature_of(const Greeting& greeting) const {
   return self_.key.sign("shm greeting", {bytes_of(callee_), last_signature_, content});
 }
 
+// Our own user counts too, since in a container it may know itself by another number.
+bool Handshake::comes_first_hand(const Greeting& greeting) const {
+  const auto sender = other_end(socket_);
+  return sender && (sender->uid == greeting.user || sender->uid == geteuid());
+}
+
 bool Handshake::say(Kind kind, std::initializer_list<int> files) {
-  Greeting greeting{.kind = kind, .from = self_.address, .life = self_.life, .nonce = Secret::generate().bytes()};
+  Greeting greeting{
+      .kind = kind, .from = self_.address, .user = geteuid(), .life = self_.life, .nonce = Secret::generate().bytes()};
   if (files.size() != 0 && self_.may_attach) greeting.life_address = reinterpret_cast<std::uintptr_t>(&self_.life);
   last_signature_ = greeting.signature = signature_of(greeting);
   return send_with_files(socket_, bytes_of(greeting), files);

@@ -6,7 +6,8 @@
 //   offer      + its lobby, its outbox, the session's memory  ->
 //                             <-    acceptance + its lobby, its outbox
 //
-// Every greeting is signed over the address that was called and the greeting before it.
+// Every greeting is signed over the address that was called and the greeting before it. It also names its
+// sender's user, or another user could pass the greetings on and keep the memory.
 #pragma once
 
 #include <array>
@@ -85,6 +86,7 @@ class Handshake {
     Kind kind{};
     Address from;
     std::uint16_t unused = 0;
+    std::uint64_t user = 0;
     Life life{};
     std::uint64_t life_address = 0;  ///< Where the sender keeps `life`; told only to a peer that has proved itself.
     Digest nonce{};
@@ -92,6 +94,7 @@ class Handshake {
   };
 
   Digest signature_of(const Greeting& greeting) const;
+  bool comes_first_hand(const Greeting& greeting) const;
   bool say(Kind kind, std::initializer_list<int> files = {});
   Step answer(const Greeting& greeting, const std::vector<FileDescriptor>& files);
   void map_peer(const std::vector<FileDescriptor>& files);

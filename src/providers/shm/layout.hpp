@@ -11,7 +11,7 @@
 namespace sennit::shm {
 
 /// Raised with every change to this file, to the frames of ring.hpp and record.hpp, or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 1;
+inline constexpr std::uint16_t kLayoutVersion = 2;
 
 inline constexpr std::size_t kCacheLine = 64;
 /// Processors fetch lines in pairs, so words with different writers are kept this far apart.

@@ -50,6 +50,12 @@ FileDescriptor bind_local_socket(int type, const SocketName& name) {
   return {};
 }
 
+std::optional<ucred> other_end(const FileDescriptor& socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? std::optional(peer) : std::nullopt;
+}
+
 bool send_with_files(const FileDescriptor& socket, ConstBytes message, std::span<const int> files) {
   Envelope envelope(const_cast<std::byte*>(message.data()), message.size());
   if (!files.empty()) {

@@ -6,6 +6,7 @@
 #include <sys/un.h>
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -54,5 +55,8 @@ enum class Arrival : std::uint8_t { nothing_yet, message, broken };
 
 /// Takes one message, which must fill `message` exactly, and the descriptors that came with it.
 Arrival receive_with_files(const FileDescriptor& socket, Bytes message, std::vector<FileDescriptor>& files);
+
+/// The process and user at the other end of a connection, as the kernel knows them.
+std::optional<ucred> other_end(const FileDescriptor& socket);
 
 }  // namespace sennit::shm

@@ -5,12 +5,10 @@
 namespace sennit::shm {
 
 std::optional<PeerMemory> PeerMemory::attach(const FileDescriptor& socket, Life life, std::uint64_t life_address) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
+  const auto peer = other_end(socket);
   // Another user could make us read, with our rights, a process that it may not, or stall us on a page of its own.
-  if (peer.pid == 0 || peer.uid != geteuid()) return std::nullopt;
-  const PeerMemory memory(peer.pid, life, life_address);
+  if (!peer || peer->pid == 0 || peer->uid != geteuid()) return std::nullopt;
+  const PeerMemory memory(peer->pid, life, life_address);
   return memory.read(0, {}) ? std::optional(memory) : std::nullopt;
 }
 
