@@ -50,7 +50,7 @@ class PathChecker {
   }
 
   void check_cause(const Wait& wait) {
-    const Span pending{wait.posted.end, wait.ended.begin};
+    const Span pending{wait.posted.end, std::max(wait.posted.end, wait.ended.begin)};
     const bool old_key =
         wait.code == Errc::bad_key && wait.target != 0 && history_.life(wait.target).well_until <= wait.ended.begin;
     figures_.half_received += wait.half_received;
@@ -65,11 +65,15 @@ class PathChecker {
   }
 
   void check_deadline(const Wait& wait) {
-    // Until it matches, a receive from anyone waits for nobody. So its time counts from the fault, if it fails.
     const Span pending{wait.posted.begin, wait.ended.end};
     for (const Path::Outage& outage : path_.outages) {
-      if (!outage.only_large_packets || !is_receive(wait.kind))
-        measure(wait, pending.within(outage.time), outage.cause);
+      const Span during = pending.within(outage.time);
+      if (!outage.only_large_packets) {
+        measure(wait, during, outage.cause);
+      } else if (!is_receive(wait.kind)) {
+        // The peer still answers, so a wait for it to post a receive is no more bounded than on a good path.
+        measure(wait, path_.peer_computing.longest_gap(during), outage.cause);
+      }
     }
     for (const auto& [id, life] : history_.lives_at(seat_)) {
       const bool was_with_it = life.ready < pending.begin && pending.begin < life.well_until;
@@ -108,7 +112,7 @@ class PathChecker {
       if (traffic.seat == seat_ && traffic.accesses == accesses) accounted.add(traffic.time);
     }
     for (const auto& [begin, end] : path_.peer_computing) {
-      if (!in_session(begin)) accounted.add({begin, end});
+      if (uses_fences(digest_.life()) || !in_session(begin)) accounted.add({begin, end});
     }
     const Span lull = accounted.longest_gap({digest_.totals.facts.ready, digest_.totals.facts.last_sign});
     if (digest_.totals.facts.ready == 0) return;

@@ -18,6 +18,8 @@ struct Figures {
 void check_messages(const History& history, Verdict& verdict, Figures& figures);
 void check_regions(const History& history, Verdict& verdict);
 void check_paths(const History& history, Verdict& verdict, Figures& figures);
+/// Prints the figures of a life that is long enough to judge.
+void check_footprint(const Digest& digest, Verdict& verdict);
 
 struct CheckOptions {
   std::vector<std::string> folders;

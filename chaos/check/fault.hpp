@@ -10,7 +10,8 @@ namespace sennit::chaos {
 
 /// One line of a file of faults: `KIND SEATS BEGIN END [SLACK]`, as docs/chaos.md describes.
 struct Fault {
-  /// The checker acts on kill, pause, cut, cut-in, cut-out and narrow. Others are counted, and excuse nothing.
+  /// The checker acts on kill, pause, cut, cut-in, cut-out, narrow and narrower. Others are counted, and excuse
+  /// nothing.
   std::string kind;
   Spans seats;
   Span time;

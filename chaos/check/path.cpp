@@ -45,13 +45,13 @@ void Path::add_lives(const History& history, Seat seat) {
 
 void Path::add_faults(const History& history, Seat own, const Neighbour& to) {
   for (const Fault& fault : history.faults) {
-    const bool ours = fault.hits(own), theirs = fault.hits(to.seat);
+    const bool ours = fault.hits(own), theirs = fault.hits(to.seat), narrow = fault.kind.starts_with("narrow");
     if (fault.kind == "pause" && (ours || theirs)) {
       troubled.add(fault.possibly());
       if (theirs) outages.push_back({fault.surely(), "paused"});
-    } else if ((fault.kind.starts_with("cut") || fault.kind == "narrow") && ours != theirs && !to.same_host) {
+    } else if ((fault.kind.starts_with("cut") || narrow) && ours != theirs && !to.same_host) {
       troubled.add(fault.possibly());
-      outages.push_back({fault.surely(), fault.kind, fault.kind == "narrow"});
+      outages.push_back({fault.surely(), fault.kind, narrow});
     }
   }
 }

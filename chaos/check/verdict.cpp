@@ -1,12 +1,28 @@
 #include "chaos/check/verdict.hpp"
 
+#include <cstring>
+
 namespace sennit::chaos {
+namespace {
+
+constexpr int kExamplesOfCheck = 16;
+/// One mishap breaks many operations. Examples begin with a life, and two for each leave room for other mishaps.
+constexpr int kExamplesOfLife = 2;
+constexpr std::size_t kLifeText = 20;
+
+}  // namespace
+
+void Verdict::keep(const Example& example) {
+  int of_check = 0, of_life = 0;
+  for (const Example& kept : examples) {
+    of_check += kept.check == example.check;
+    of_life += kept.check == example.check && std::memcmp(kept.text.data(), example.text.data(), kLifeText) == 0;
+  }
+  if (of_check < kExamplesOfCheck && of_life < kExamplesOfLife) examples.push_back(example);
+}
 
 void Verdict::add(const Verdict& other) {
-  auto shown = counts;
-  for (const Example& example : other.examples) {
-    if (++shown[static_cast<std::size_t>(example.check)] <= kExamples) examples.push_back(example);
-  }
+  for (const Example& example : other.examples) keep(example);
   for (std::size_t check = 0; check < counts.size(); ++check) counts[check] += other.counts[check];
 }
 

@@ -34,8 +34,6 @@ inline constexpr std::array<std::string_view, 14> kCheckNames = {
 
 /// Counts each check's violations, and keeps the evidence of the first few.
 struct Verdict {
-  static constexpr std::uint64_t kExamples = 12;
-
   struct Example {
     Check check;
     std::array<char, 319> text;
@@ -43,11 +41,13 @@ struct Verdict {
 
   template <class... Arguments>
   void violation(Check check, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    if (++counts[static_cast<std::size_t>(check)] > kExamples) return;
-    Example& example = examples.emplace_back(Example{check, {}});
+    ++counts[static_cast<std::size_t>(check)];
+    Example example{check, {}};
     fmt::format_to_n(example.text.data(), example.text.size() - 1, format, std::forward<Arguments>(arguments)...);
+    keep(example);
   }
 
+  void keep(const Example& example);
   void add(const Verdict& other);
   bool clean() const { return examples.empty(); }
   void print() const;

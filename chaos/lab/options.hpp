@@ -11,9 +11,10 @@ struct LabOptions {
   int hosts = 4;
   int per_host = 2;
   int faults = 16;
-  std::vector<std::string> kinds;  ///< Empty: all.
-  double gap_seconds = 8;          ///< The mean time for which a worker is left alone between faults.
-  double seconds = 0;              ///< The least length of the run.
+  std::vector<std::string> kinds;   ///< Empty: all.
+  std::vector<std::string> script;  ///< Faults as WORKER:KIND:CALM:LENGTH, in place of those that the seed draws.
+  double gap_seconds = 8;           ///< The mean time for which a worker is left alone between faults.
+  double seconds = 0;               ///< The least length of the run.
   double loss_percent = 0.3;
   double rate = 0;
   bool calm = false;

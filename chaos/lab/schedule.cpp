@@ -1,6 +1,7 @@
 #include "chaos/lab/schedule.hpp"
 
 #include <algorithm>
+#include <sstream>
 
 #include "chaos/dice.hpp"
 
@@ -10,32 +11,43 @@ namespace {
 /// Every fourth worker is never ended, so that some lives see hundreds of others come and go.
 constexpr int kSurvivorEvery = 4;
 
-std::vector<Blow> menu(const LabOptions& options, bool survivor) {
-  const Blow kill{"kill"}, pause{"pause"}, cut{"cut", {"mute", "deaf"}};
-  std::vector<Blow> blows = {kill,
-                             kill,
-                             kill,
-                             kill,
-                             kill,
-                             kill,
-                             {"close"},
-                             pause,
-                             pause,
-                             pause,
-                             cut,
-                             cut,
-                             {"cut-out", {"mute"}},
-                             {"cut-in", {"deaf"}},
-                             {"narrow", {"narrow"}},
-                             {"narrow", {"narrower"}},
-                             {"loss", {"lossy"}},
-                             {"storm", {"stormy"}}};
-  std::erase_if(blows, [&](const Blow& blow) {
-    return !options.kinds.empty() && std::ranges::find(options.kinds, blow.kind) == options.kinds.end();
-  });
+const std::vector<std::pair<Blow, int>> kWeighted = {
+    {{"kill"}, 6},
+    {{"close"}, 1},
+    {{"pause"}, 3},
+    {{"cut", {"mute", "deaf"}}, 2},
+    {{"cut-out", {"mute"}}, 1},
+    {{"cut-in", {"deaf"}}, 1},
+    {{"narrow", {"narrow"}}, 1},
+    {{"narrower", {"narrower"}}, 1},
+    {{"loss", {"lossy"}}, 1},
+    {{"storm", {"stormy"}}, 1},
+};
+
+std::vector<Blow> menu(const std::vector<std::string>& kinds, bool survivor) {
+  std::vector<Blow> blows;
+  for (const auto& [blow, weight] : kWeighted) {
+    const bool wanted = kinds.empty() ? !(survivor && blow.ends_life()) : std::ranges::count(kinds, blow.kind) != 0;
+    if (wanted) blows.insert(blows.end(), weight, blow);
+  }
   if (blows.empty()) throw std::invalid_argument("there is no such kind of fault");
-  if (survivor && options.kinds.empty()) {
-    std::erase_if(blows, [](const Blow& blow) { return blow.kind == "kill" || blow.kind == "close"; });
+  return blows;
+}
+
+std::vector<Blow> scripted(const std::vector<std::string>& script, int worker) {
+  std::vector<Blow> blows;
+  for (std::string line : script) {
+    std::ranges::replace(line, ':', ' ');
+    int victim = 0;
+    std::string kind;
+    double calm = 0, length = 0;
+    if (!(std::istringstream(line) >> victim >> kind >> calm >> length)) {
+      throw std::invalid_argument("not WORKER:KIND:CALM:LENGTH: " + line);
+    }
+    if (victim != worker) continue;
+    Blow& blow = blows.emplace_back(menu({kind}, false).front());
+    blow.calm = static_cast<Instant>(calm * kSecond);
+    blow.length = static_cast<Instant>(length * kSecond);
   }
   return blows;
 }
@@ -53,8 +65,9 @@ Instant draw_length(Dice& dice, bool ends_life) {
 }  // namespace
 
 std::vector<Blow> schedule_for(const LabOptions& options, int worker) {
+  if (!options.script.empty()) return scripted(options.script, worker);
   Dice dice(options.seed, 1 + worker);
-  const std::vector<Blow> choices = menu(options, worker % kSurvivorEvery == kSurvivorEvery - 1);
+  const std::vector<Blow> choices = menu(options.kinds, worker % kSurvivorEvery == kSurvivorEvery - 1);
   std::vector<Blow> blows;
   for (int fault = worker; fault < options.faults; fault += options.workers()) {
     Blow& blow = blows.emplace_back(choices[dice.below(choices.size())]);
@@ -62,7 +75,7 @@ std::vector<Blow> schedule_for(const LabOptions& options, int worker) {
     // Some blows fall on a life that is still opening its sessions, or on a path that is still healing.
     const bool at_once = blows.size() > 1 && dice.one_in(8);
     blow.calm = at_once ? dice.between(0, 200 * kMillisecond) : dice.between(gap / 2, 3 * gap / 2);
-    blow.length = draw_length(dice, blow.sets.empty() && blow.kind != "pause");
+    blow.length = draw_length(dice, blow.ends_life());
     blow.new_address = dice.one_in(4);
     blow.clock_set_back = dice.one_in(2);
   }

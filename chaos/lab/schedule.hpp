@@ -13,6 +13,8 @@ struct Blow {
   Instant length = 0;  ///< For a kill or a close, until the restart.
   bool new_address = false;
   bool clock_set_back = false;
+
+  bool ends_life() const { return kind == "kill" || kind == "close"; }
 };
 
 /// What befalls one worker, in order. It depends on the options alone.

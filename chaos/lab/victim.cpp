@@ -6,6 +6,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "chaos/check/digest.hpp"
+
 namespace sennit::chaos {
 namespace {
 
@@ -81,10 +83,22 @@ Span Victim::end_life(int signal) {
   return took;
 }
 
+// A life's buffers take some 200 MB, nearly all of it blank, and a run has hundreds of lives.
+void Victim::shrink_record() {
+  std::filesystem::path latest;
+  for (const auto& file : files_under({&options_.folder, 1}, Record::kExtension)) {
+    if (file.filename().string().starts_with(fmt::format("{}-", seat_))) latest = file;
+  }
+  if (latest.empty()) return;
+  const std::string command = fmt::format("fallocate --dig-holes '{}'", latest.string());
+  shrinking_.push_back(std::async(std::launch::async, [command] { return std::system(command.c_str()); }));
+}
+
 void Victim::suffer(const Blow& blow) {
   rest(blow.calm);
-  if (blow.kind == "kill" || blow.kind == "close") {
+  if (blow.ends_life()) {
     const Span ended = end_life(blow.kind == "kill" ? SIGKILL : SIGTERM);
+    shrink_record();
     rest(blow.length);
     const Instant now = wall_clock();
     write_down(blow.kind, ended, {now, now});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "chaos/check/spans.hpp"
 #include "chaos/lab/filters.hpp"
 #include "chaos/lab/schedule.hpp"
@@ -24,6 +26,7 @@ class Victim {
   std::vector<std::string> command(bool clock_set_back);
   /// Returns from when to when it took.
   Span end_life(int signal);
+  void shrink_record();
   void write_down(std::string_view kind, Span begin, Span end) const;
 
   const LabOptions& options_;
@@ -32,6 +35,7 @@ class Victim {
   Seat seat_;
   pid_t process_ = 0;
   Dice dice_;
+  std::vector<std::future<int>> shrinking_;
 };
 
 }  // namespace sennit::chaos

@@ -28,6 +28,8 @@ using LifeId = std::uint64_t;
 inline LifeId life_id(Seat seat, Instant birth) { return static_cast<LifeId>(birth / kMillisecond) << 16 | seat; }
 inline Seat seat_of(LifeId life) { return static_cast<Seat>(life); }
 inline Instant birth_of(LifeId life) { return static_cast<Instant>(life >> 16) * kMillisecond; }
+/// Behind a fence, accesses wait for sends, and so for the peer's program. Half of the lives show that they need not.
+inline bool uses_fences(LifeId life) { return (life >> 16) % 2 != 0; }
 
 enum class Kind : std::uint8_t {
   send,

@@ -20,7 +20,7 @@ std::uint32_t Workshop::draw_size(std::size_t largest) {
 }
 
 SendOptions Workshop::draw_options(Entry& entry) {
-  return {.context = &entry, .fence = dice.one_in(500), .more = dice.one_in(2)};
+  return {.context = &entry, .fence = dice.one_in(500) && uses_fences(life()), .more = dice.one_in(2)};
 }
 
 }  // namespace sennit::chaos

@@ -1,0 +1,237 @@
+// A worker for `sennit chaos --worker` over the libfabric provider that FI_PROVIDER names, such as "tcp;ofi_rxm".
+// It asks for the strongest that libfabric offers: delivery-complete, automatic progress and ordering.
+#include <netinet/in.h>
+#include <rdma/fabric.h>
+#include <rdma/fi_atomic.h>
+#include <rdma/fi_cm.h>
+#include <rdma/fi_rma.h>
+#include <rdma/fi_tagged.h>
+
+#include <cstring>
+#include <random>
+#include <thread>
+#include <unordered_map>
+
+#include "chaos/record/stamp.hpp"
+#include "chaos/worker/worker.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+void must(long result, const char* what) {
+  if (result < 0) throw std::runtime_error(std::string(what) + ": " + fi_strerror(static_cast<int>(-result)));
+}
+
+sockaddr_in socket_address(const Address& address) {
+  sockaddr_in result{.sin_family = AF_INET, .sin_port = htons(address.port)};
+  std::memcpy(&result.sin_addr, &address.ip[12], sizeof result.sin_addr);
+  return result;
+}
+
+Status status_of(int error) {
+  if (error == FI_ETRUNC) return Errc::truncated;
+  if (error == FI_ENOMSG) return Errc::no_message;
+  return {error == FI_ECANCELED ? Errc::canceled : Errc::peer_unreachable, Outcome::may_have_happened};
+}
+
+class Libfabric final : public Library {
+ public:
+  Libfabric(std::span<const Address> roster, std::size_t self, Bytes region) : region_bytes_(region.size()) {
+    fi_info* info = find_provider(socket_address(roster[self]));
+    fi_av_attr table{.type = FI_AV_TABLE, .count = roster.size()};
+    fi_cq_attr queue{.size = 16384, .format = FI_CQ_FORMAT_TAGGED};
+    must(fi_fabric(info->fabric_attr, &fabric_, nullptr), "fi_fabric");
+    must(fi_domain(fabric_, info, &domain_, nullptr), "fi_domain");
+    must(fi_av_open(domain_, &table, &peers_, nullptr), "fi_av_open");
+    must(fi_cq_open(domain_, &queue, &queue_, nullptr), "fi_cq_open");
+    must(fi_endpoint(domain_, info, &endpoint_, nullptr), "fi_endpoint");
+    must(fi_ep_bind(endpoint_, &peers_->fid, 0), "fi_ep_bind");
+    must(fi_ep_bind(endpoint_, &queue_->fid, FI_TRANSMIT | FI_RECV), "fi_ep_bind");
+    must(fi_enable(endpoint_), "fi_enable");
+    must(fi_mr_reg(domain_, region.data(), region.size(), FI_REMOTE_READ | FI_REMOTE_WRITE, 0, std::random_device()(),
+                   0, &region_, nullptr),
+         "fi_mr_reg");
+    for (const Address& address : roster) {
+      const sockaddr_in name = socket_address(address);
+      must(fi_av_insert(peers_, &name, 1, nullptr, 0, nullptr), "fi_av_insert");
+    }
+  }
+
+  RegionKey key() const override { return RegionKey(fi_mr_key(region_)); }
+
+  Status send(Peer to, Tag tag, Gather data, const SendOptions& options) override {
+    // libfabric does not tell a sender of truncation, and never said that it would.
+    if (options.context != nullptr && static_cast<Entry*>(options.context)->kind == Kind::oversized) {
+      return Errc::truncated;
+    }
+    Posted& posted = prepare(options.context, to, data);
+    if (options.copy) {
+      posted.copy.assign(data.pieces()[0].data(), data.pieces()[0].data() + data.size_bytes());
+      posted.bytes.iov_base = posted.copy.data();
+    }
+    const fi_msg_tagged message{&posted.bytes, nullptr, 1, fi_addr_t(to), tag, 0, &posted, options.data.value_or(0)};
+    return accepted(posted, fi_tsendmsg(endpoint_, &message, kDelivered | (options.data ? FI_REMOTE_CQ_DATA : 0)));
+  }
+
+  Status inject(Peer to, Tag tag, Gather data) override {
+    const Status status = send(to, tag, data, {.copy = true});
+    injecting_ += status.ok();
+    return status;
+  }
+  Status flush() override { return injecting_ > 0 ? Status(Errc::timed_out) : std::exchange(inject_failure_, {}); }
+
+  Status receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options) override {
+    return match(prepare(options.context, from, buffer), tag, options.ignore, 0);
+  }
+  Status peek(Peer from, Tag tag, const ReceiveOptions& options) override {
+    Posted& posted = prepare(options.context, from, Scatter());
+    posted.claims = true;
+    return match(posted, tag, options.ignore, FI_PEEK | FI_CLAIM);
+  }
+  Status receive_claimed(Claim claim, Scatter buffer, const ReceiveOptions& options) override {
+    return take(claim, buffer, options, FI_CLAIM);
+  }
+  Status discard(Claim claim, const ReceiveOptions& options) override {
+    return take(claim, {}, options, FI_CLAIM | FI_DISCARD);
+  }
+  void cancel(void*) override {}
+
+  Status read(Peer from, RemoteAddress source, Scatter buffer, const SendOptions& options) override {
+    return transfer(prepare(options.context, from, buffer), source, fi_readmsg);
+  }
+  Status write(Peer to, RemoteAddress target, Gather data, const SendOptions& options) override {
+    return transfer(prepare(options.context, to, data), target, fi_writemsg);
+  }
+
+  Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) override {
+    // A provider may drop the connection at a trespass, which is within its rights. So none is let through.
+    if (target.offset >= region_bytes_ || std::uint64_t(target.key) >> 32 != 0) return Errc::bad_key;
+    Posted& posted = prepare(options.context, to, Gather());
+    const auto* operand = static_cast<const std::byte*>(atomic.operand);
+    posted.copy.assign(operand, operand + atomic.count * sizeof(std::uint64_t));
+    const fi_ioc operands{posted.copy.data(), atomic.count};
+    const fi_rma_ioc remote{target.offset, atomic.count, std::uint64_t(target.key)};
+    const fi_op op = atomic.op == AtomicOp::sum ? FI_SUM : FI_ATOMIC_WRITE;
+    const fi_msg_atomic message{&operands, nullptr, 1, fi_addr_t(to), &remote, 1, FI_UINT64, op, &posted, 0};
+    fi_ioc result{atomic.result, atomic.count};
+    return accepted(posted, atomic.result != nullptr
+                                ? fi_fetch_atomicmsg(endpoint_, &message, &result, nullptr, 1, kDelivered)
+                                : fi_atomicmsg(endpoint_, &message, kDelivered));
+  }
+
+  std::size_t wait(std::span<Completion> out, Duration) override {
+    std::size_t count = 0;
+    for (fi_cq_err_entry entry{}; count < out.size(); entry = {}) {
+      const ssize_t result = fi_cq_read(queue_, &entry, 1);
+      if (result != 1 && (result != -FI_EAVAIL || fi_cq_readerr(queue_, &entry, 0) != 1)) break;
+      if (const std::optional<Completion> done = translate(entry)) out[count++] = *done;
+    }
+    if (count == 0) std::this_thread::sleep_for(std::chrono::microseconds(100));
+    return count;
+  }
+
+  // libfabric drops what is pending when an endpoint closes, as its manual says. So a life here ends as if killed.
+  void close(Duration) override { std::_Exit(0); }
+
+ private:
+  static constexpr std::uint64_t kDelivered = FI_COMPLETION | FI_DELIVERY_COMPLETE;
+
+  struct Posted {
+    fi_context2 for_provider;
+    void* context;
+    Peer peer;
+    iovec bytes;
+    std::vector<std::byte> copy;
+    bool claims;
+  };
+
+  static fi_info* find_provider(const sockaddr_in& own) {
+    fi_info *hints = fi_allocinfo(), *info = nullptr;
+    hints->caps = FI_TAGGED | FI_RMA | FI_ATOMIC | FI_DIRECTED_RECV;
+    hints->mode = FI_CONTEXT | FI_CONTEXT2;
+    hints->ep_attr->type = FI_EP_RDM;
+    hints->tx_attr->msg_order = hints->rx_attr->msg_order = FI_ORDER_SAS;
+    hints->tx_attr->op_flags = FI_DELIVERY_COMPLETE;
+    hints->domain_attr->data_progress = FI_PROGRESS_AUTO;
+    hints->addr_format = FI_SOCKADDR_IN;
+    hints->src_addr = const_cast<sockaddr_in*>(&own);
+    hints->src_addrlen = sizeof own;
+    must(fi_getinfo(FI_VERSION(1, 17), nullptr, nullptr, 0, hints, &info), "fi_getinfo");
+    return info;
+  }
+
+  /// The worker's pieces lie end to end, so they are passed as one.
+  template <class Byte>
+  Posted& prepare(void* context, Peer peer, const BufferList<Byte>& buffer) {
+    const iovec bytes{const_cast<std::byte*>(buffer.pieces()[0].data()), buffer.size_bytes()};
+    auto posted = std::make_unique<Posted>(Posted{{}, context, peer, bytes});
+    Posted& made = *posted;
+    pending_[&made] = std::move(posted);
+    return made;
+  }
+
+  Status accepted(Posted& posted, ssize_t result) {
+    if (result == 0) return {};
+    pending_.erase(&posted);
+    return result == -FI_EAGAIN ? Status(Errc::try_again) : status_of(static_cast<int>(-result));
+  }
+
+  Status match(Posted& posted, Tag tag, Tag ignore, std::uint64_t flags) {
+    const fi_addr_t from = posted.peer == kAnyPeer ? FI_ADDR_UNSPEC : fi_addr_t(posted.peer);
+    const fi_msg_tagged message{&posted.bytes, nullptr, 1, from, tag, ignore, &posted, 0};
+    return accepted(posted, fi_trecvmsg(endpoint_, &message, flags | FI_COMPLETION));
+  }
+
+  Status take(Claim claim, Scatter buffer, const ReceiveOptions& options, std::uint64_t flags) {
+    Posted& posted = *pending_.at(reinterpret_cast<void*>(claim));
+    posted.context = options.context;
+    posted.bytes = {buffer.pieces()[0].data(), buffer.size_bytes()};
+    posted.claims = false;
+    return match(posted, 0, 0, flags);
+  }
+
+  template <class Call>
+  Status transfer(Posted& posted, RemoteAddress place, Call call) {
+    const fi_rma_iov remote{place.offset, posted.bytes.iov_len, std::uint64_t(place.key)};
+    const fi_msg_rma message{&posted.bytes, nullptr, 1, fi_addr_t(posted.peer), &remote, 1, &posted, 0};
+    return accepted(posted, call(endpoint_, &message, kDelivered));
+  }
+
+  std::optional<Completion> translate(const fi_cq_err_entry& entry) {
+    const auto found = pending_.find(entry.op_context);
+    if (found == pending_.end()) return std::nullopt;
+    const Posted& posted = *found->second;
+    Completion done{.context = posted.context, .tag = entry.tag, .data = entry.data, .size = entry.len};
+    done.claim = Claim(reinterpret_cast<std::uintptr_t>(&posted));
+    done.peer = posted.peer == kAnyPeer ? Peer(seat_of(static_cast<Stamp*>(posted.bytes.iov_base)->life)) : posted.peer;
+    if (entry.err != 0) done.status = status_of(entry.err);
+    if (!posted.claims || entry.err != 0) pending_.erase(found);
+    if (done.context != nullptr) return done;
+    --injecting_;
+    if (inject_failure_.ok()) inject_failure_ = done.status;
+    return std::nullopt;
+  }
+
+  std::size_t region_bytes_;
+  fid_fabric* fabric_ = nullptr;
+  fid_domain* domain_ = nullptr;
+  fid_av* peers_ = nullptr;
+  fid_cq* queue_ = nullptr;
+  fid_ep* endpoint_ = nullptr;
+  fid_mr* region_ = nullptr;
+  std::unordered_map<void*, std::unique_ptr<Posted>> pending_;
+  int injecting_ = 0;
+  Status inject_failure_;
+};
+
+}  // namespace
+}  // namespace sennit::chaos
+
+int main(int argc, char** argv) {
+  using namespace sennit::chaos;
+  CLI::App program("A chaos worker over the libfabric provider that FI_PROVIDER names");
+  define_worker(program, [](auto roster, std::size_t self, sennit::Bytes region) {
+    return std::make_unique<Libfabric>(roster, self, region);
+  });
+  CLI11_PARSE(program, argc, argv);
+}

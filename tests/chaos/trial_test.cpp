@@ -1,0 +1,81 @@
+#include <gmock/gmock.h>
+
+#include "support/netlab.hpp"
+#include "support/shell.hpp"
+
+namespace sennit::test {
+namespace {
+
+using testing::ContainsRegex;
+
+/// Removes the records whatever the verdict.
+ShellResult trial(const std::string& variables, const std::string& arguments) {
+  return shell("folder=$(mktemp -d -p /dev/shm); trap 'rm -r $folder' EXIT; " + variables +
+               " sennit chaos --folder $folder/run " + arguments);
+}
+
+class Trial : public testing::Test {
+ protected:
+  void SetUp() override { SENNIT_SKIP_WITHOUT_NETLAB(); }
+};
+
+TEST_F(Trial, EveryPromiseHoldsUnderFaults) {
+  const ShellResult result = trial("", "--seed 1 --hosts 3 --faults 12 --gap 3 --rate 2000");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST_F(Trial, EveryPromiseHoldsWithEncryption) {
+  const ShellResult result = trial("SENNIT_ENCRYPT=1", "--seed 2 --hosts 2 --faults 8 --gap 3 --rate 2000");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+// Found by `--seed 1 --hosts 12 --per-host 3 --faults 250`: the new life's session inherited the old one's deadline.
+TEST_F(Trial, ANewLifeOutlastsAShortLossOfLargePackets) {
+  const ShellResult result =
+      trial("", "--hosts 2 --per-host 1 --calm --rate 2000 --script 0:kill:3:6 1:narrower:8:4.5");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+struct Plant {
+  std::string bug, check, arguments, variables;
+
+  friend std::ostream& operator<<(std::ostream& out, const Plant& plant) { return out << plant.bug; }
+};
+
+class PlantedBug : public Trial, public testing::WithParamInterface<Plant> {};
+
+TEST_P(PlantedBug, IsCaught) {
+  const Plant& plant = GetParam();
+  const ShellResult result = trial(plant.variables + " CHAOS_BUG=" + plant.bug,
+                                   "--worker $(which chaos_planted) --hosts 2 --per-host 1 --calm " + plant.arguments);
+  EXPECT_EQ(result.status, 1) << result;
+  EXPECT_THAT(result.output, ContainsRegex(plant.check + " +VIOLATED"));
+}
+
+const std::string kNoFaults = "--faults 0 --seconds 3 --rate 5000";
+const std::string kOneRestart = "--script 0:kill:8:1";
+
+INSTANTIATE_TEST_SUITE_P(
+    , PlantedBug,
+    testing::Values(
+        Plant{"loses-a-message", "P1-delivered", kNoFaults}, Plant{"buffers-sends", "P1-delivered", kNoFaults},
+        Plant{"corrupts", "P1-delivered", kNoFaults}, Plant{"sends-twice", "P1-not-twice", kNoFaults},
+        Plant{"reorders", "P2-ordered", kNoFaults}, Plant{"adds-twice", "P3-once", kNoFaults},
+        Plant{"loses-an-addition", "P3-once", kNoFaults}, Plant{"loses-a-write", "P3-visible", kNoFaults},
+        Plant{"reports-death-late", "P4-bounded", "--script 0:kill:2:15 --rate 2000"},
+        Plant{"keeps-old-messages", "P5-fresh", kOneRestart + " --rate 2000"},
+        Plant{"resends-to-new-life", "P5-fresh", kOneRestart}, Plant{"completes-twice", "one-completion", kNoFaults},
+        Plant{"forgets-a-send", "one-completion", kNoFaults}, Plant{"writes-late", "buffers-untouched", kNoFaults},
+        Plant{"denies-a-send", "true-reports", kNoFaults},
+        Plant{"fails-everything", "no-needless-failure", "--faults 0 --seconds 10 --rate 2000"},
+        Plant{"gives-up-soon", "no-needless-failure", "--script 0:pause:8:3.5 --rate 2000", "SENNIT_PEER_TIMEOUT=2s"},
+        Plant{"tries-for-ever", "progress", "--faults 0 --seconds 20 --rate 2000"},
+        Plant{"crashes", "no-crash", kNoFaults}),
+    [](const testing::TestParamInfo<Plant>& info) {
+      std::string name = info.param.bug;
+      std::ranges::replace(name, '-', '_');
+      return name;
+    });
+
+}  // namespace
+}  // namespace sennit::test
