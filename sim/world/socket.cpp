@@ -66,20 +66,26 @@ std::size_t Socket::receive(std::span<Arrival> arrivals) {
 }
 
 Arrival Socket::next_arrival() {
+  const std::size_t start = taken_;
   Packet& first = take();
   const std::size_t packet_bytes = first.bytes.size();
   const auto continues = [&](const Packet& next) {
     return next.from == first.from && !next.bytes.empty() && next.bytes.size() <= packet_bytes &&
-           first.bytes.size() % packet_bytes == 0 && first.bytes.size() < packet_bytes * options_.limits.burst_packets;
+           packets_[taken_ - 1]->bytes.size() == packet_bytes && taken_ - start < options_.limits.burst_packets;
   };
-  while (options_.merges && has_waiting() && continues(*packets_[taken_])) {
-    const Packet& next = take();
-    first.bytes.insert(first.bytes.end(), next.bytes.begin(), next.bytes.end());
-  }
+  while (options_.merges && has_waiting() && continues(*packets_[taken_])) take();
   return {.from = world_.topology().address_of(first.from),
-          .bytes = first.bytes,
+          .bytes = taken_ - start == 1 ? first.bytes : merge(std::span(packets_).subspan(start, taken_ - start)),
           .packet_bytes = packet_bytes,
           .at = options_.stamps ? std::optional(options_.clock.read(first.arrived)) : std::nullopt};
+}
+
+// Not into the first packet: in time every packet of the network's pool would have grown to a whole burst.
+std::vector<std::byte>& Socket::merge(std::span<Packet* const> run) {
+  std::vector<std::byte>& merged = merged_.emplace_back();
+  merged.reserve(run.size() * run.front()->bytes.size());
+  for (const Packet* packet : run) merged.insert(merged.end(), packet->bytes.begin(), packet->bytes.end());
+  return merged;
 }
 
 Packet& Socket::take() {
@@ -95,6 +101,7 @@ bool Socket::prepare_to_sleep() {
 }
 
 void Socket::recycle_taken() {
+  merged_.clear();
   for (Packet* packet : std::span(packets_).first(taken_)) world_.network.recycle(*packet);
   packets_.erase(packets_.begin(), packets_.begin() + static_cast<std::ptrdiff_t>(std::exchange(taken_, 0)));
 }

@@ -55,13 +55,15 @@ class Socket : public DatagramProvider, private Listener {
   bool has_waiting() const { return taken_ < packets_.size(); }
   Packet& take();
   Arrival next_arrival();
-  void recycle_taken();
+  std::vector<std::byte>& merge(std::span<Packet* const> run);
+ void recycle_taken();
 
   Node node_;
   SocketOptions options_;
   Owner* owner_ = nullptr;
   std::vector<Packet*> packets_;  ///< The first `taken_` are lent to the caller of `receive`; the rest wait.
-  std::size_t taken_ = 0;
+  std::vector<std::vector<std::byte>> merged_;  ///< Lent too.
+ std::size_t taken_ = 0;
   std::size_t waiting_bytes_ = 0;
 };
 
