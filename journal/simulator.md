@@ -39,6 +39,12 @@ Each of these accused the library wrongly in the first runs, and was corrected:
 - `session_reset` was taken as the end of a dead life. It is the start of a new session with the same life, whose
   packets may have arrived just before it died.
 
+Two more showed among 200,000 seeds, both in the bound for a path that drops only large packets. A write that waits
+behind a fence has nothing to send, so its 10 s now start when the fence lifts. And if the peer falls silent for good
+before the hole could be told from a pause, the silence's own bound applies (seed 44784: 10.08 s, of which 4.3 s were a
+pause, followed by one answer and a crash). The second is a real loosening, though no library could do better and also
+survive two pauses of 4.9 s in a row.
+
 ## Working state for 100,000 peers
 
 `sennit sim peers --peers 100000 --loss 1`, simulated: everyone sends to one process and it to them, in one instant.

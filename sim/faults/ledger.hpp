@@ -90,6 +90,11 @@ struct Op {
   bool truncated = false;
 };
 
+/// Posted by one life, for one peer, in one session.
+inline bool same_stream(const Op& a, const Op& b) {
+  return a.owner == b.owner && a.peer == b.peer && a.session == b.session;
+}
+
 struct Ledger {
   explicit Ledger(const Plan& plan) : plan(plan), current(plan.topology.nodes()) {}
 

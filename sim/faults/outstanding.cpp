@@ -15,7 +15,7 @@ bool is_behind_fence(const Ledger& ledger, const Op& op) {
   bool fenced = false;
   for (std::uint64_t id = op.id + 1; id-- > 0;) {
     const Op& other = ledger.ops[id];
-    if (other.owner != op.owner || other.peer != op.peer || other.session != op.session) continue;
+    if (!same_stream(other, op)) continue;
     if (fenced && other.is_message() && !other.done() && other.taker == nullptr) return true;
     fenced = fenced || other.fenced;
   }

@@ -56,14 +56,14 @@ class Socket : public DatagramProvider, private Listener {
   Packet& take();
   Arrival next_arrival();
   std::vector<std::byte>& merge(std::span<Packet* const> run);
- void recycle_taken();
+  void recycle_taken();
 
   Node node_;
   SocketOptions options_;
   Owner* owner_ = nullptr;
   std::vector<Packet*> packets_;  ///< The first `taken_` are lent to the caller of `receive`; the rest wait.
   std::vector<std::vector<std::byte>> merged_;  ///< Lent too.
- std::size_t taken_ = 0;
+  std::size_t taken_ = 0;
   std::size_t waiting_bytes_ = 0;
 };
 

@@ -35,18 +35,42 @@ class Bounded final : public Checker {
   void check(const Op& op, Time pending_until) const {
     if (op.meant_for != nullptr) check_span(op, op.meant_for->died, kNever, pending_until);
     for (const Fault& fault : ledger_.plan.faults) {
-      if (blocks(fault, op)) check_span(op, fault.begin, fault.end, pending_until);
+      if (op.peer == op.owner->node || !fault.touches(op.owner->node, op.peer)) continue;
+      if (fault.kind == Fault::Kind::black_hole) {
+        check_black_hole(op, fault, pending_until);
+      } else if (fault.is_on_path() || (fault.node == op.peer && fault.kind != Fault::Kind::close)) {
+        check_span(op, fault.begin, fault.end, pending_until);
+      }
     }
   }
 
-  static bool blocks(const Fault& fault, const Op& op) {
-    if (op.peer == op.owner->node || !fault.touches(op.owner->node, op.peer)) return false;
-    if (fault.kind == Fault::Kind::black_hole) {
-      // Only a write is sure to be free to send large packets, and only if it was posted into the hole.
-      return op.kind == Operation::write && fault.node == op.owner->node && op.posted >= fault.begin &&
-             op.buffer.size() > 4 * kBlackHoleBytes && !op.access->refused && !op.fenced;
+  /// Only a write is sure to need large packets, and only if it was posted into the hole.
+  void check_black_hole(const Op& op, const Fault& hole, Time pending_until) const {
+    if (op.kind != Operation::write || hole.node != op.owner->node || op.posted < hole.begin ||
+        op.buffer.size() <= 4 * kBlackHoleBytes || op.access->refused) {
+      return;
     }
-    return fault.is_on_path() || (fault.node == op.peer && fault.kind != Fault::Kind::close);
+    const Time begin = passed_fences(op);
+    if (begin == kNever) return;
+    // A hole shows only while probes are answered. A silence that begins later and lasts has a bound of its own.
+    const auto hides = [&](const Fault& fault) {
+      return fault.kind != Fault::Kind::black_hole && fault.touches(op.owner->node, op.peer) && fault.begin > begin &&
+             fault.begin < begin + kBound && fault.end > begin + kBound;
+    };
+    if (std::ranges::none_of(ledger_.plan.faults, hides)) check_span(op, begin, hole.end, pending_until);
+  }
+
+  /// When the operation was free to start.
+  Time passed_fences(const Op& op) const {
+    Time time = op.posted;
+    bool fenced = op.fenced;
+    for (std::uint64_t id = op.id; id-- > 0;) {
+      const Op& earlier = ledger_.ops[id];
+      if (!same_stream(earlier, op) || !(earlier.is_message() || earlier.access != nullptr)) continue;
+      if (fenced) time = std::max(time, earlier.ended);
+      fenced = fenced || earlier.fenced;
+    }
+    return time;
   }
 
   void check_span(const Op& op, Time begin, Time end, Time pending_until) const {

@@ -12,8 +12,6 @@ bool surely_before(const Op& seeker, const Op& other) {
   return seeker.kind == Operation::peek ? seeker.posted_before_end <= other.id : seeker.id < other.id;
 }
 
-bool same_stream(const Op& a, const Op& b) { return a.owner == b.owner && a.peer == b.peer && a.session == b.session; }
-
 class Ordered final : public Checker {
  public:
   using Checker::Checker;
