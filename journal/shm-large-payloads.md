@@ -1,0 +1,56 @@
+# Shared memory: large payloads
+
+**The problem.** The aim is 1.2 times the best rival's bandwidth at 1 MiB. The rivals all use cross-memory attach (one
+copy, by the kernel); the first guess was that two pipelined copies would beat it. Both were built: copies in `2ecbf51`,
+attach in `d6242ce`. Neither lost, so both stay.
+
+## Two bare processes
+
+GB/s, medians of 31 interleaved rounds on a shared virtual machine. Near: a cache line takes about 60 ns between the cores.
+
+| 1 MiB from | attach | 16 blocks of 32 KiB | 16 of 64 KiB | `vmsplice` and `read` |
+|---|---|---|---|---|
+| one unchanged buffer, near | **16.2** | 13.1 | 14.6 | 17.1 |
+| one unchanged buffer, probably far | **15.3** | | 9.0 | |
+| one buffer, rewritten each time (the writing is included) | 7.1 | **10.7** | 11.0 | 6.6 |
+| a 16 MiB region | 7.9 | **11.9** | 12.5 | 8.6 |
+
+The usual benchmark sends one unchanged buffer, which stays in the *receiver's* cache, so attach never crosses between
+cores. Programs send fresh bytes, and then two cores that copy at once win by half. Also tried: streaming stores (9.9),
+`cldemote` (5.6), part attach and part copies (15.5 to 16.0). Pipes need a descriptor for each peer, for 5%.
+
+## The night
+
+CPU seconds for each GB, three runs each, `SENNIT_ATTACH=1` (then: always attach) against `0`, at `6a69728`:
+
+| `sennit night` | attach | copies |
+|---|---|---|
+| 8 ranks on 8 cores | 0.58, 0.95, 0.89 | 0.84, 0.78, 0.90 |
+| the same, `--step-bytes 8M` | 0.86, 0.88, 0.85 | 1.06, 1.00, 0.86 |
+| 32 ranks on 2 cores | 1.73, 1.79, 1.72 | 1.74, 1.84, 1.68 |
+| 16 ranks on 2 cores, `--step-bytes 8M` | 1.10, 1.03, 0.96 | 1.23, 1.08, 1.04 |
+
+With no idle core to share the work, attach is level or up to a tenth cheaper.
+
+## The choice: ask the clock
+
+Neither size nor address tells whether a buffer was rewritten. So the reader times the way in use, tries the other for
+4 MiB in every 196, and asks for copies when they save it a sixth or more (`c456e99`). `sennit bench bandwidth --sizes 1M`,
+GB/s, medians and ranges of 4 runs, with cores that moved between near and far:
+
+| | `--hot`: one buffer | 64 buffers |
+|---|---|---|
+| always attach | 13.5 (12.9-14.3) | 4.2 (3.4-4.8) |
+| always copy | 7.7 (4.7-12.8) | 5.9 (4.1-8.5) |
+| **timed** | 13.7 (12.8-14.8) | 6.0 (3.4-8.1) |
+
+Letting a session hold 32 blocks, or making them 64 KiB, gave about 7.0 in the last column, within the noise; either leaves
+less for the other 25 neighbours of a halo exchange. For whole blocks the claiming loop of [the rings](shm-rings.md) gave
+13.7 where `memcpy` gave 10.8.
+
+## What would give 1.2 times on one buffer
+
+There we make the same system call as the rivals, so level is the most that it can give. Two things could do better, and
+neither was built. The sender could write half with `process_vm_writev`; but paused just before that call, it would write
+into a buffer whose receive has long failed. Or the library could allocate buffers in shared memory, where a plain copy
+measured 26 GB/s; that is a new interface, and no comparison with programs that use `malloc`.

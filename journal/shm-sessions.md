@@ -1,0 +1,30 @@
+# Shared memory: meeting a peer
+
+**The problem.** Prove that a peer is local and holds the key, give it memory, notice its death, and leave nothing after
+SIGKILL; with 1,000 local peers under an open-file limit of 1,024. These options were weighed on paper, not built.
+
+| option | why not |
+|---|---|
+| Named files in `/dev/shm` | They outlive SIGKILL, are capped at 64 MB in containers, and raise SIGBUS when full. |
+| A socket kept open for each peer | Death shows at once, but 999 descriptors do not fit. |
+| A handshake by datagrams, without state | A datagram goes to a *name*. If the proved peer dies and a stranger takes its name, the next message hands the stranger our memory. A datagram socket's queue also holds only 10. |
+| An `eventfd` or futex as the doorbell | The first is a descriptor for each peer; the second cannot be slept on together with a UDP socket. |
+
+**Chosen:** a sequenced-packet connection for the four greetings, closed afterwards; sealed `memfd`s; and a datagram
+socket as the doorbell, named after the incarnation. That name doubles as the death notice: a probe that gets
+`ECONNREFUSED` proves that this life is over. So a kill is noticed at the first probe, within 1.4 s, with no descriptor.
+
+Three things that were not obvious:
+
+- A ring that a paused peer has not heard is charged to the *sender's* socket buffer. Enough paused peers would leave it
+  unable to wake healthy ones. On `EAGAIN` the ringer takes a fresh socket.
+- Anyone can bind an abstract name. If the router trusted the listener's name, another user could make every remote peer
+  look local, and so unreachable. It asks for a second name, which is a signature of the address.
+- With crossed calls, the loser's offer may already lie in the winner's queue, and would replace the good session. The
+  loser hangs up before it accepts, and an offer counts only if its acceptance can still be sent.
+  `CrossedCallsOpenOneSessionWhateverTheInterleaving` steps both sides in 200 random orders.
+
+**A paused reader.** The first guess was that every reader re-checks the sender's generation after each copy, and stages
+remote writes until then. That would put 4 KB messages on the slow, piecewise path, and cost writes a third copy. Instead
+the sender never reuses a block that a living reader has not passed, even after the session has ended. The check remains
+only for cross-memory attach, where the buffer is the application's.
