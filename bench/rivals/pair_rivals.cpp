@@ -128,21 +128,25 @@ struct Test {
     driver.finish(0);
   }
 
-  // The receiver stays a window ahead, and its answer stops the clock.
+  // The receiver keeps two windows of receives posted and answers each window, and the sender stays within those two.
+  // Sends that complete at once would otherwise run far ahead, and measure the queue of unexpected messages.
   void stream(auto& driver, long count) {
-    for (long posted = 0, buffer = 0; posted < count; ++posted) {
-      char* data = memory.data() + buffer * stride;
-      leads ? driver.send(data, size) : driver.receive(data, size);
-      driver.finish(leads ? kWindow - 1 : 2 * kWindow - 1);
-      if (++buffer == buffers) buffer = 0;
+    char answer = 0;
+    for (long window = 0, buffer = 0; window < count / kWindow + 1; ++window) {
+      for (int i = 0; i < kWindow && window < count / kWindow; ++i) {
+        char* data = memory.data() + buffer * stride;
+        leads ? driver.send(data, size) : driver.receive(data, size);
+        if (++buffer == buffers) buffer = 0;
+      }
+      if (window == 0) continue;
+      if (leads) driver.receive(&answer, 1);
+      driver.finish(leads || window == count / kWindow ? 0 : kWindow);
+      if (!leads) driver.send_now(&answer, 1);
     }
-    driver.finish(0);
-    leads ? driver.receive(memory.data(), 1) : driver.send(memory.data(), 1);
-    driver.finish(0);
   }
 
   void measure(auto&& driver) {
-    for (long count = 4;;) {
+    for (long count = kWindow;;) {
       const double start = MPI_Wtime();
       buffers == 0 ? ping_pong(driver, count) : stream(driver, count);
       double seconds = MPI_Wtime() - start;
@@ -151,7 +155,7 @@ struct Test {
         if (leads) std::printf("%f\n", buffers == 0 ? seconds / count / 2 * 1e6 : count / seconds);
         return;
       }
-      count = seconds < kSeconds / 10 ? 4 * count : static_cast<long>(count * kSeconds / seconds);
+      count = seconds < kSeconds / 10 ? 4 * count : static_cast<long>(count * kSeconds / seconds) / kWindow * kWindow;
     }
   }
 };
