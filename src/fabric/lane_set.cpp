@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/clock.hpp"
+#include "fabric/spin_policy.hpp"
 
 namespace sennit::fabric {
 namespace {
@@ -16,8 +17,11 @@ using namespace std::chrono_literals;
 constexpr Duration kQuietAfter = 2ms;        // A costly lane counts as busy this long after its last traffic,
 constexpr Duration kCheapQuietAfter = 50us;  // and a cheap one this long.
 constexpr Duration kFullPassInterval = 20us;
+// Beside a busy lane, a costly one is polled the more seldom the longer it has been quiet (journal/one-host.md).
+constexpr int kQuietPerPoll = 256;
+constexpr Duration kLongestPollGap = 200us;
 constexpr std::size_t kMostLanesAlwaysAwake = 8;
-constexpr int kDwellPolls = 64;
+constexpr int kDwellPolls = 16;
 constexpr int kMostWakesPerPass = 64;
 
 }  // namespace
@@ -71,7 +75,8 @@ void LaneSet::for_each_awake(Visit visit) {
 }
 
 bool LaneSet::receive(Time now) {
-  const bool full_pass = now >= next_full_pass_ || now > busy_until_;
+  const bool all_quiet = now > busy_until_;
+  const bool full_pass = now >= next_full_pass_ || all_quiet;
   if (full_pass) {
     next_full_pass_ = now + kFullPassInterval;
     if (awake_.size() > kMostLanesAlwaysAwake) let_doze(now, kCheapQuietAfter);
@@ -80,7 +85,10 @@ bool LaneSet::receive(Time now) {
   bool traffic = false;
   for_each_awake([&](Lane& lane) {
     const bool cheap = lane.cost_ == Lane::Cost::memory;
-    lane.polled_ = cheap || full_pass || now < lane.last_traffic_ + kQuietAfter;
+    const Duration quiet = now - lane.last_traffic_;
+    lane.polled_ = cheap || quiet < kQuietAfter || all_quiet || (full_pass && now >= lane.next_poll_);
+    if (lane.polled_ && !cheap)
+      lane.next_poll_ = all_quiet ? now : now + std::min(quiet / kQuietPerPoll, kLongestPollGap);
     if (!lane.polled_ || !lane.transport_.receive(now)) return;
     traffic = true;
     last_busy_ = &lane;
@@ -96,7 +104,10 @@ bool LaneSet::dwell(Time now) {
   for_each_awake([&](Lane& lane) {
     lane.polled_ = &lane == last_busy_ && lane.cost_ == Lane::Cost::memory;
     if (!lane.polled_) return;
-    for (int polls = 0; polls < kDwellPolls && !traffic; ++polls) traffic = lane.transport_.receive(now);
+    for (int polls = 0; polls < kDwellPolls && !traffic; ++polls) {
+      SpinPolicy::pause();
+      traffic = lane.transport_.receive(now);
+    }
     if (!traffic) return;
     lane.last_traffic_ = now;
     busy_until_ = now + kCheapQuietAfter;
@@ -150,6 +161,7 @@ std::optional<Time> LaneSet::prepare_to_sleep(Time now, Watchlist& watched) {
   bool ready = true;
   Time deadline = alarms_.next_deadline();
   for_each_awake([&](Lane& lane) {
+    lane.next_poll_ = now;  // Whatever ends the sleep must be seen.
     deadline = std::min(deadline, lane.transport_.next_deadline());
     ready = ready && !lane.noted_ && deadline > now && lane.transport_.prepare_to_sleep();
   });

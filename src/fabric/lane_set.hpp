@@ -72,6 +72,7 @@ class Lane {
   bool broken_ = false;
   bool polled_ = false;  ///< In this pass.
   Time last_traffic_{};
+  Time next_poll_{};
   Time alarm_ = kNever;  ///< Its earliest entry among the set's alarms.
 };
 

@@ -25,11 +25,7 @@ void SpinPolicy::offered_core(Time from, Time now) {
 }
 
 void SpinPolicy::relax() {
-  for (int i = 0; i < kPauses; ++i) {
-#ifdef __x86_64__
-    __builtin_ia32_pause();
-#endif
-  }
+  for (int i = 0; i < kPauses; ++i) pause();
 }
 
 }  // namespace sennit::fabric

@@ -37,6 +37,12 @@ class SpinPolicy {
     allowance_ = satisfied && now - began_ < 2 * kLongestSpin ? kLongestSpin : allowance_ / 8;
   }
 
+  /// Tells the processor that this is a spin, which it then leaves sooner.
+  static void pause() {
+#ifdef __x86_64__
+    __builtin_ia32_pause();
+#endif
+  }
   /// Idles for about a microsecond in a way that leaves the core's units to its other hardware thread.
   static void relax();
 
