@@ -24,6 +24,12 @@ Three things that were not obvious:
   loser hangs up before it accepts, and an offer counts only if its acceptance can still be sent.
   `CrossedCallsOpenOneSessionWhateverTheInterleaving` steps both sides in 200 random orders.
 
+**What root does not see.** 1,000 ranks ran as root and failed as an ordinary user under `ulimit -n 1024`, with
+`peer_unreachable` and three times as much system time as user time. The kernel counts all the descriptors that a user has
+*under way in sockets* against that limit. A greeting that met `ETOOMANYREFS` hung up, and the whole handshake began again
+within 4 ms, in every process at once. Now it keeps its line and tries again with a gap that doubles up to 128 ms. The
+same job (`sennit run -n 1000 -- sennit night --steps 3`, on 12 cores) then opened all its sessions within a first step of 3 s.
+
 **A paused reader.** The first guess was that every reader re-checks the sender's generation after each copy, and stages
 remote writes until then. That would put 4 KB messages on the slow, piecewise path, and cost writes a third copy. Instead
 the sender never reuses a block that a living reader has not passed, even after the session has ended. The check remains

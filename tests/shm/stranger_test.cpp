@@ -5,9 +5,11 @@
 
 #include <filesystem>
 
+#include "base/clock.hpp"
 #include "providers/shm/local_socket.hpp"
 #include "providers/shm/outbox.hpp"
 #include "shm/station.hpp"
+#include "support/process.hpp"
 
 namespace sennit::shm {
 namespace {
@@ -67,6 +69,28 @@ TEST(Stranger, NoPeerCanWriteToAnOutbox) {
   const Outbox outbox;
   EXPECT_THROW(Segment::map(outbox.file(), kOutboxBytes, Access::read_write), Error);
   EXPECT_LT(write(outbox.file().get(), "x", 1), 0);
+}
+
+// The kernel counts the descriptors that a user has under way in sockets against the open-file limit, except for root.
+TEST(Descriptors, AGreetingWaitsWhileTooManyAreUnderWay) {
+  test::Process([](const test::Channel&) {
+    const rlimit few{64, 64};
+    ASSERT_TRUE(setrlimit(RLIMIT_NOFILE, &few) == 0 && (geteuid() != 0 || setuid(65533) == 0));
+    for (int steps_before_clog = 0; steps_before_clog < 4; ++steps_before_clog) {
+      Station a, b;
+      a.send(b.address(), 1);
+      for (int i = 0; i < steps_before_clog; ++i) (i % 2 == 0 ? a : b).step();
+      int pair[2];
+      ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair), 0);
+      FileDescriptor in(pair[0]), out(pair[1]);
+      while (send_with_files(in, bytes_of(few), std::array{STDERR_FILENO})) continue;
+      const Time end = now() + std::chrono::milliseconds(30);
+      run_until({&a, &b}, [&] { return now() > end; });
+      out = {};
+      ASSERT_TRUE(run_until({&a, &b}, [&] { return b.log(a.address()).received == 1; }));
+      EXPECT_EQ(a.log(b.address()).endings.size() + b.log(a.address()).endings.size(), 0U);
+    }
+  }).join();
 }
 
 TEST(Descriptors, RunningOutIsAnErrorThatPasses) {

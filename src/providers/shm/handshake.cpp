@@ -1,5 +1,7 @@
 #include "providers/shm/handshake.hpp"
 
+#include <cerrno>
+
 namespace sennit::shm {
 
 Introduction::~Introduction() {
@@ -35,6 +37,7 @@ Handshake::Step Handshake::advance() {
   Greeting greeting;
   std::vector<FileDescriptor> files;
   const Arrival arrival = receive_with_files(socket_, bytes_of(greeting), files);
+  if (arrival == Arrival::nothing_yet && held_up_) return session_file_ ? offer() : Step::offered;
   if (arrival != Arrival::message) return arrival == Arrival::broken ? Step::broken : Step::waiting;
   if (greeting.version != kLayoutVersion || greeting.kind != expected_ ||
       !same_signature(greeting.signature, signature_of(greeting)) || !comes_first_hand(greeting)) {
@@ -52,14 +55,12 @@ Handshake::Step Handshake::advance() {
 Handshake::Step Handshake::answer(const Greeting& greeting, const std::vector<FileDescriptor>& files) {
   if (greeting.kind == Kind::hello) {
     expected_ = Kind::offer;
-    return say(Kind::challenge) ? Step::waiting : Step::broken;
+    return say(Kind::challenge);
   }
   if (greeting.kind == Kind::challenge) {
     expected_ = Kind::acceptance;
-    FileDescriptor file;
-    introduction_.session = Segment::create(sizeof(SessionMemory), Access::read_write, file);
-    const bool sent = say(Kind::offer, {self_.lobby_file.get(), self_.outbox_file.get(), file.get()});
-    return sent ? Step::waiting : Step::broken;
+    introduction_.session = Segment::create(sizeof(SessionMemory), Access::read_write, session_file_);
+    return offer();
   }
   map_peer(files);
   if (self_.may_attach) introduction_.peer_memory = PeerMemory::attach(socket_, greeting.life, greeting.life_address);
@@ -74,7 +75,16 @@ void Handshake::map_peer(const std::vector<FileDescriptor>& files) {
   if (with_session) introduction_.session = Segment::map(files[2], sizeof(SessionMemory), Access::read_write);
 }
 
-bool Handshake::accept() { return say(Kind::acceptance, {self_.lobby_file.get(), self_.outbox_file.get()}); }
+Handshake::Step Handshake::offer() {
+  const Step step = say(Kind::offer, {self_.lobby_file.get(), self_.outbox_file.get(), session_file_.get()});
+  if (step != Step::held_up) session_file_ = {};
+  return step;
+}
+
+Handshake::Step Handshake::accept() {
+  const Step step = say(Kind::acceptance, {self_.lobby_file.get(), self_.outbox_file.get()});
+  return step == Step::waiting ? Step::accepted : step;
+}
 
 void Handshake::stop_listening() { shutdown(socket_.get(), SHUT_RD); }
 
@@ -90,12 +100,17 @@ bool Handshake::comes_first_hand(const Greeting& greeting) const {
   return sender && (sender->uid == greeting.user || sender->uid == geteuid());
 }
 
-bool Handshake::say(Kind kind, std::initializer_list<int> files) {
+Handshake::Step Handshake::say(Kind kind, std::initializer_list<int> files) {
   Greeting greeting{
       .kind = kind, .from = self_.address, .user = geteuid(), .life = self_.life, .nonce = Secret::generate().bytes()};
   if (files.size() != 0 && self_.may_attach) greeting.life_address = reinterpret_cast<std::uintptr_t>(&self_.life);
-  last_signature_ = greeting.signature = signature_of(greeting);
-  return send_with_files(socket_, bytes_of(greeting), files);
+  greeting.signature = signature_of(greeting);
+  const bool sent = send_with_files(socket_, bytes_of(greeting), files);
+  // All of a user's processes together may have only as many descriptors under way as one may have open.
+  held_up_ = !sent && errno == ETOOMANYREFS;
+  if (!sent) return held_up_ ? Step::held_up : Step::broken;
+  last_signature_ = greeting.signature;
+  return Step::waiting;
 }
 
 }  // namespace sennit::shm

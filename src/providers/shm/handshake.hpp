@@ -55,6 +55,7 @@ class Handshake {
  public:
   enum class Step : std::uint8_t {
     waiting,
+    held_up,   ///< The kernel lets no more descriptors travel just now. Call `advance` again later.
     offered,   ///< A caller has proved itself: `accept`, or hang up.
     accepted,  ///< Our call was accepted.
     refused,   ///< The other side holds another key, or speaks another version.
@@ -68,13 +69,14 @@ class Handshake {
 
   /// Reads and answers the next greeting, if it has come. Throws `Error` if memory cannot be made or mapped.
   Step advance();
-  /// Returns false if the caller has hung up, and so will never use the session.
-  bool accept();
+  /// Gives `accepted`; `held_up`; or `broken` if the caller has hung up, and so will never use the session.
+  Step accept();
   /// After this the other side cannot accept, so one more `advance` gives the last word.
   void stop_listening();
 
   /// Whether the other side has shown a valid signature yet.
   bool credible() const { return expected_ != Kind::hello; }
+  bool held_up() const { return held_up_; }
   const FileDescriptor& socket() const { return socket_; }
   Introduction& introduction() { return introduction_; }
 
@@ -95,7 +97,8 @@ class Handshake {
 
   Digest signature_of(const Greeting& greeting) const;
   bool comes_first_hand(const Greeting& greeting) const;
-  bool say(Kind kind, std::initializer_list<int> files = {});
+  Step say(Kind kind, std::initializer_list<int> files = {});
+  Step offer();
   Step answer(const Greeting& greeting, const std::vector<FileDescriptor>& files);
   void map_peer(const std::vector<FileDescriptor>& files);
 
@@ -104,6 +107,8 @@ class Handshake {
   Address callee_;
   Kind expected_;
   Digest last_signature_{};
+  bool held_up_ = false;
+  FileDescriptor session_file_;  ///< Until the offer has gone.
   Introduction introduction_;
 };
 

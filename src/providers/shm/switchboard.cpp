@@ -17,7 +17,8 @@ constexpr std::size_t kMostLines = 96;
 constexpr std::ptrdiff_t kMostStrangers = 16;
 // When lines are short, one that has taken this long gives way, so that paused peers cannot hold them all.
 constexpr Duration kPatience = 1s;
-constexpr Duration kRetryGap = 4ms;
+// The gap doubles while greetings are held up, or a thousand processes would spend their cores on trying.
+constexpr Duration kShortestRetryGap = 4ms, kLongestRetryGap = 128ms;
 // A peer that is running answers within this time.
 constexpr Duration kPromptAnswer = 200us;
 constexpr int kEventsAtOnce = 32;
@@ -36,7 +37,8 @@ Switchboard::Switchboard(const Identity& self, FileDescriptor listener, const Fi
       owner_(owner),
       listener_(std::move(listener)),
       events_(own_or_throw(epoll_create1(EPOLL_CLOEXEC), "create an event set")),
-      random_(static_cast<std::uint64_t>(self.life)) {
+      random_(static_cast<std::uint64_t>(self.life)),
+      retry_gap_(kShortestRetryGap) {
   if (::listen(listener_.get(), SOMAXCONN) != 0 || !set_events(events_, EPOLL_CTL_ADD, listener_, EPOLLIN) ||
       !set_events(events_, EPOLL_CTL_ADD, doorbell, EPOLLIN)) {
     throw_system_error("listen on a unix socket");
@@ -57,6 +59,8 @@ void Switchboard::dial(Time now) {
   if (now < next_round_) return;
   next_round_ = kNever;
   if (muted_) mute_listener(false);
+  const bool held_up = !resume(incoming_, now) || !resume(outgoing_, now);
+  retry_gap_ = held_up ? std::min(2 * retry_gap_, kLongestRetryGap) : kShortestRetryGap;
   if (!queue_.empty() && outgoing_.size() == kMostLines && now - outgoing_.front().since > kPatience) {
     outgoing_.front().handshake.stop_listening();  // It now reads as broken, unless it was accepted just in time.
   }
@@ -67,6 +71,15 @@ void Switchboard::dial(Time now) {
     if (call != wanted_.end() && call->second == nullptr && !place_call(peer, now)) queue_.push_back(peer);
   }
   if (!queue_.empty()) schedule_round(now);
+}
+
+// Returns false if a line is still held up.
+bool Switchboard::resume(Lines& lines, Time now) {
+  for (auto line = lines.begin(); line != lines.end();) {
+    Line& current = *line++;
+    if (current.handshake.held_up() && !advance(current, now)) return false;
+  }
+  return true;
 }
 
 // Returns false if it is worth trying again.
@@ -140,7 +153,8 @@ void Switchboard::add_line(Lines& lines, Line line, Time now) {
   expecting_until_ = now + kPromptAnswer;
 }
 
-void Switchboard::advance(Line& line, Time now) {
+// Returns false if the line is held up.
+bool Switchboard::advance(Line& line, Time now) {
   const std::optional<PeerIndex> callee = line.callee;
   Handshake::Step step = Handshake::Step::refused;
   Errc reason = Errc::peer_refused;
@@ -149,35 +163,38 @@ void Switchboard::advance(Line& line, Time now) {
   } catch (const Error& error) {
     reason = error.code();
   }
+  if (step == Handshake::Step::offered) step = consider_offer(line, now);
   if (step == Handshake::Step::waiting) {
     expecting_until_ = now + kPromptAnswer;
-  } else if (step == Handshake::Step::offered) {
-    consider_offer(line, now);
+  } else if (step == Handshake::Step::held_up) {
+    schedule_round(now);
+  } else if (step == Handshake::Step::accepted) {
+    connect_through(line, now);
   } else if (!callee) {
     hang_up(line);
-  } else if (step == Handshake::Step::accepted) {
-    Introduction introduction = std::move(line.handshake.introduction());
-    cancel(*callee);
-    owner_.introduced(*callee, std::move(introduction), now);
   } else if (step == Handshake::Step::broken) {
     call_again(*callee, now);
   } else {
     fail(*callee, reason);
   }
+  return step != Handshake::Step::held_up;
 }
 
 // When two endpoints call each other at once, the call from the lower address wins. The other hangs up its own call
 // before it accepts, so an offer that it had already made can no longer be accepted.
-void Switchboard::consider_offer(Line& line, Time now) {
+Handshake::Step Switchboard::consider_offer(Line& line, Time now) {
   const Address caller = line.handshake.introduction().address;
   const std::optional<PeerIndex> known = peers_.find(caller);
   const bool crossed = known && calling(*known);
   const bool welcome = crossed ? caller < self_.address : caller != self_.address && owner_.admits(caller);
   if (welcome && crossed) call_again(*known, now);
-  if (!welcome || !line.handshake.accept()) return hang_up(line);
+  return welcome ? line.handshake.accept() : Handshake::Step::broken;
+}
+
+void Switchboard::connect_through(Line& line, Time now) {
   Introduction introduction = std::move(line.handshake.introduction());
-  hang_up(line);
-  const PeerIndex peer = peers_.intern(caller);
+  const PeerIndex peer = line.callee ? *line.callee : peers_.intern(introduction.address);
+  if (!line.callee) hang_up(line);
   cancel(peer);
   owner_.introduced(peer, std::move(introduction), now);
 }
@@ -203,7 +220,7 @@ void Switchboard::fail(PeerIndex peer, Errc reason) {
 }
 
 void Switchboard::schedule_round(Time now) {
-  next_round_ = std::min(next_round_, now + random_.between(kRetryGap / 2, kRetryGap));
+  next_round_ = std::min(next_round_, now + random_.between(retry_gap_ / 2, retry_gap_));
 }
 
 }  // namespace sennit::shm

@@ -55,8 +55,10 @@ class Switchboard {
   bool free_incoming_line(Time now);
   void mute_listener(bool muted);
   void add_line(Lines& lines, Line line, Time now);
-  void advance(Line& line, Time now);
-  void consider_offer(Line& line, Time now);
+  bool resume(Lines& lines, Time now);
+  bool advance(Line& line, Time now);
+  Handshake::Step consider_offer(Line& line, Time now);
+  void connect_through(Line& line, Time now);
   void hang_up(Line& line);
   void call_again(PeerIndex peer, Time now);
   void fail(PeerIndex peer, Errc reason);
@@ -68,6 +70,7 @@ class Switchboard {
   FileDescriptor listener_;
   FileDescriptor events_;
   Random random_;
+  Duration retry_gap_;
   std::unordered_map<PeerIndex, Line*> wanted_;  ///< Null while the call waits in `queue_`.
   std::deque<PeerIndex> queue_;                  ///< May also hold peers that are no longer wanted.
   Lines outgoing_, incoming_;                    ///< Oldest first.
