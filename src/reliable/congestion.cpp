@@ -11,9 +11,12 @@ using std::chrono::microseconds;
 constexpr double kFirstBudget = 64 << 10;
 constexpr double kLeastPackets = 6;
 constexpr double kCut = 0.7;
-constexpr double kGrowthWhenEmpty = 1.0 / 8;   // Of the budget, for each budget that arrives.
-constexpr double kPacketsWhenQueued = 0.5;     // Likewise. With `kCut`, the same share as Reno takes.
-constexpr double kPacketsWhenCrowded = 0.125;  // Half of that share, for half as many drops.
+constexpr double kLargeBudget = 256 << 10;  // Grown while all was well, and likely far too large once it is not.
+constexpr double kLargeCut = 0.5;
+constexpr double kGrowthWhenEmpty = 1.0 / 8;     // Of the budget, for each budget that arrives.
+constexpr double kGrowthNearTrouble = 1.0 / 50;  // The same, near the budget that last overflowed.
+constexpr double kPacketsWhenQueued = 0.5;       // Likewise. With `kCut`, the same share as Reno takes.
+constexpr double kPacketsWhenCrowded = 0.125;    // Half of that share, for half as many drops.
 constexpr Duration kQueueDelay = microseconds(50);
 constexpr Duration kDelayPerPacket = microseconds(5);  // A burst waits for itself.
 
@@ -38,7 +41,8 @@ void Congestion::arrived(std::size_t bytes, bool met_queue, bool crowded) {
   if (growth_left_ <= 0) return;
   growth_left_ -= size;
   const double packets_when_queued = crowded ? kPacketsWhenCrowded : kPacketsWhenQueued;
-  const double when_empty = starting_ ? 1 : kGrowthWhenEmpty;
+  const bool near_trouble = budget_ > overflowed_at_ * kCut && budget_ < overflowed_at_ / kCut;
+  const double when_empty = starting_ ? 1 : near_trouble ? kGrowthNearTrouble : kGrowthWhenEmpty;
   budget_ = std::min(most_, budget_ + size * (met_queue ? packets_when_queued * packet_bytes_ / budget_ : when_empty));
 }
 
@@ -46,7 +50,8 @@ bool Congestion::overflowed() {
   if (settling_ > 0) return false;
   starting_ = false;
   settling_ = budget_;
-  budget_ = std::max(least_, budget_ * kCut);
+  overflowed_at_ = budget_;
+  budget_ = std::max(least_, budget_ * (budget_ > kLargeBudget ? kLargeCut : kCut));
   return true;
 }
 

@@ -34,8 +34,9 @@ class Congestion {
   double least_;
   double most_;
   double budget_;
-  double growth_left_ = 0;  ///< Bytes whose arrival may still grow the budget.
-  double settling_ = 0;     ///< Bytes still to come that were granted before the last cut.
+  double growth_left_ = 0;    ///< Bytes whose arrival may still grow the budget.
+  double settling_ = 0;       ///< Bytes still to come that were granted before the last cut.
+  double overflowed_at_ = 0;  ///< The budget before the last cut.
   bool starting_ = true;
 };
 

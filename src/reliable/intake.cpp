@@ -75,7 +75,9 @@ void Intake::take_data(const wire::SessionPacket& packet, wire::Stamp stamp) {
 
 void Intake::note_gap(std::uint64_t bytes) {
   const std::size_t payload = commons_.payload_in(link_.session->packet_bytes);
-  missing_ += (bytes + payload - 1) / payload;
+  const std::size_t packets = (bytes + payload - 1) / payload;
+  missing_ += packets;
+  longest_gap_ = std::max(longest_gap_, packets);
 }
 
 void Intake::take_control(const wire::Control& control, wire::Stamp stamp) {
@@ -112,7 +114,7 @@ void Intake::obey(wire::Ask ask) {
       owe(Urgency::soon);
       break;
     case wire::Ask::ack_now:
-      owe(Urgency::now);
+      owe(Urgency::soon);
       if (commons_.weather.lossy()) link_.out.doubt_tail(commons_.lone_payload(link_), arrived_);
       break;
     case wire::Ask::goodbye:
@@ -143,7 +145,7 @@ void Intake::finish() {
     ++commons_.statistics.budget_cuts;
   }
   const bool has_gaps = !link_.in.reassembly.ranges().empty();
-  if (commons_.overflows.observe(leading_, missing_, met_queue)) link_.in.suspects_overflow = true;
+  if (commons_.overflows.observe(leading_, missing_, longest_gap_, met_queue)) link_.in.suspects_overflow = true;
   commons_.weather.stormy = commons_.overflows.random_loss() > Weather::kStormLoss;
   // While there is a gap, every arrival is evidence that the sender needs: its repair may be lost too.
   if (has_gaps && urgency_ != Urgency::none) owe(Urgency::now);

@@ -36,6 +36,7 @@ class Intake {
   std::size_t leading_ = 0;  ///< First copies at the front of the stream. Only their loss shows as a new gap.
   std::size_t missing_ = 0;  ///< Packets, in gaps that are new.
   std::size_t new_bytes_ = 0;
+  std::size_t longest_gap_ = 0;
   wire::Stamp last_stamp_ = 0;
   Urgency urgency_ = Urgency::none;
 

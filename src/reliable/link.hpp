@@ -44,6 +44,7 @@ struct Link {
   bool first_meeting = false;   ///< For our confirmation to say.
   wire::Stamp hello_stamp = 0;  ///< The peer's, for our confirmation to echo.
 
+  Time turn_at{};          ///< When it last sent.
   Time active_at{};        ///< Of the last packet either way.
   Time keep_until{};       ///< Set when packets shrink, so that it is not learned anew for every message.
   Time timer_at = kNever;  ///< Its earliest entry among the timers.

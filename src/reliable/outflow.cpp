@@ -62,7 +62,7 @@ void Outflow::describe(wire::Control& control, std::uint64_t backlog, bool stopp
 }
 
 void Outflow::await_answer(bool prompt, Time gone, Weather& weather) {
-  prompt_ = prompt;
+  prompt_stamp_ = prompt ? stamp_ : 0;
   restart_timer(gone, weather);
 }
 
@@ -73,9 +73,11 @@ void Outflow::restart_timer(Time now, Weather& weather) {
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
     const Duration weariness = futile_repairs_ > 2 ? stuck_for(now) / 8 : Duration::zero();
     // A first packet that goes unanswered on a calm network is likelier one of a crowd than lost by chance.
-    const bool wary = prompt_ && (weather.lossy() || (echoed_ == 0 && probe_.level() > 0));
-    probe_.start(now, round_trip_.overdue() + weariness + (wary ? Duration::zero() : Weather::kLazyWait),
-                 weather.random);
+    const bool wary = prompt_stamp_ != 0 && (weather.lossy() || (echoed_ == 0 && probe_.level() > 0));
+    probe_.start(
+        now,
+        round_trip_.overdue() + weather.time_to_answer() + weariness + (wary ? Duration::zero() : Weather::kLazyWait),
+        weather.random);
   } else if (!must_request()) {
     // The peer knows what we want, and repeats a grant that is lost. This is only in case it has forgotten.
     probe_.start(now, Backoff::kLongest, weather.random);
@@ -98,6 +100,7 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
     if (control.held) {
       const Duration sample = std::max(arrived - wire::time_of(echoed_) - *control.held, Duration::zero());
       sample_ = sample;
+      if (echoed_ == prompt_stamp_) weather.saw_answer_held(*control.held);
       round_trip_.add(sample);
       weather.typical_round_trip.add(sample);
       weather.least_round_trip = std::min(weather.least_round_trip, sample);
@@ -130,7 +133,7 @@ void Outflow::doubt_tail(std::size_t packet_payload, Time probe_arrived) {
 
 void Outflow::run_timers(Time now, std::size_t packet_payload, Weather& weather) {
   if (now >= suspects_due_) judge_suspects(now, weather);
-  if (!probe_.expire(now, Backoff::Pace::gentle)) return;
+  if (!probe_.expire(now, weather.stormy || echoed_ == 0 ? Backoff::Pace::gentle : Backoff::Pace::doubling)) return;
   must_probe_ = true;
   ++weather.statistics.probes;
   if (weather.fixed_policy) recovery.presume_tail_lost(kMaxRecordPayload, now);

@@ -74,6 +74,7 @@ class Outflow {
   wire::Stamp stamp_ = 0;          ///< The last that we used.
   wire::Stamp request_stamp_ = 0;  ///< Of a request for a grant that the peer is not known to have; else 0.
   wire::Stamp echoed_ = 0;         ///< The highest that has come back; 0 before any.
+  wire::Stamp prompt_stamp_ = 0;   ///< Of the last transmission, if it asked to be answered promptly; else 0.
   Time progressed_at_{};
   Time suspects_due_ = kNever;
   Duration reordering_{};
@@ -81,7 +82,6 @@ class Outflow {
   std::optional<Duration> sample_;
   Backoff probe_;
   int futile_repairs_ = 0;
-  bool prompt_ = false;  ///< The last transmission asked to be answered promptly.
   bool must_probe_ = false;
 };
 

@@ -12,14 +12,16 @@ constexpr double kLossOfOverflow = 0.1;  // On top of the path's own.
 constexpr double kLeastLoss = 0.001;
 constexpr double kMostLoss = 0.6;
 constexpr double kEnoughEvidence = 4.5;  // Odds of 90 to 1: just below what one loss gives at `kLeastLoss`.
+constexpr double kCleanLoss = 0.0015;
+constexpr double kEnoughOnLossyPath = 9;  // Where losses are many, odds of 90 to 1 come up every few steps.
 constexpr double kLeastLossForGaps = 0.02;
 constexpr double kChanceOfGap = 1e-4;
 
 }  // namespace
 
-bool OverflowDetector::observe(std::size_t arrived, std::size_t missing, bool met_queue) {
+bool OverflowDetector::observe(std::size_t arrived, std::size_t missing, std::size_t longest_gap, bool met_queue) {
   const auto good = static_cast<double>(arrived), bad = static_cast<double>(missing);
-  const bool too_long = too_long_for_chance(missing);
+  const bool too_long = too_long_for_chance(longest_gap);
   if (!met_queue) {
     const double counted = too_long ? 1 : bad;
     const double packets = calm_packets_ + good + counted;
@@ -29,9 +31,10 @@ bool OverflowDetector::observe(std::size_t arrived, std::size_t missing, bool me
   }
   if (missing == 0 && evidence_ == 0) return false;
   const double own = std::max(random_loss_, kLeastLoss), overflowing = own + kLossOfOverflow;
-  evidence_ =
-      std::max(0.0, evidence_ + good * std::log((1 - overflowing) / (1 - own))) + bad * std::log(overflowing / own);
-  if (!too_long && evidence_ < kEnoughEvidence) return false;
+  const double for_loss = std::log(overflowing / own), for_arrival = std::log((1 - overflowing) / (1 - own));
+  // An overflow may have begun at the longest gap, whatever came before it.
+  evidence_ = std::max(evidence_ + good * for_arrival + bad * for_loss, static_cast<double>(longest_gap) * for_loss);
+  if (!too_long && evidence_ < (own > kCleanLoss ? kEnoughOnLossyPath : kEnoughEvidence)) return false;
   evidence_ = 0;
   return true;
 }

@@ -2,7 +2,7 @@
 //
 // It learns the path's own loss rate from packets that met no queue. Loss among those that did is evidence of overflow
 // only as far as it exceeds that rate, and the evidence is summed until chance is no longer a likely cause. So on a
-// clean path one loss is enough, as it is for TCP; at 1% it takes two close together, and at 30% dozens. A gap that is
+// clean path one loss is enough, as it is for TCP; at 1% it takes four close together, and at 30% dozens. A gap that is
 // too long for chance counts whatever the delay, since some queues are too short to measure.
 #pragma once
 
@@ -12,8 +12,9 @@ namespace sennit::reliable {
 
 class OverflowDetector {
  public:
-  /// So many packets have arrived, behind a gap of `missing`. Returns whether that gap shows an overflow.
-  bool observe(std::size_t arrived, std::size_t missing, bool met_queue);
+  /// So many packets have arrived, with `missing` between them and at most `longest_gap` of those in a row. Returns
+  /// whether that shows an overflow.
+  bool observe(std::size_t arrived, std::size_t missing, std::size_t longest_gap, bool met_queue);
 
   double random_loss() const { return random_loss_; }
 

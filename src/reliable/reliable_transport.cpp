@@ -83,6 +83,7 @@ class ReliableTransport final : public Transport {
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
     commons_.statistics.bytes_received += arrival.bytes.size();
     if (arrival.bytes.size() > 2 * packet_bytes) commons_.tempo.saw_bulk(now);
+    commons_.tempo.saw_backlog(now - arrived);
     std::optional<Intake> intake;
     std::uint64_t intake_id = 0;
     for (Bytes rest = arrival.bytes; !rest.empty();) {

@@ -24,6 +24,7 @@ bool Sender::run(Time now, Moment moment, bool arrivals_flowing) {
     return false;
   }
   const bool occupied = moment != Moment::waiting || arrivals_flowing || agenda.has_bulk();
+  behind_ = arrivals_flowing && moment == Moment::waiting;
   in_flurry_ = occupied && tempo.in_flurry(now);
   if (moment != Moment::posting) ++run_of_posts_;
   const Link* held = agenda.first_held();
@@ -77,8 +78,7 @@ void Sender::serve_quick(Link& link, Time now, Moment moment) {
   // A little short of a whole burst, so that the message that crosses the line still fits in it.
   if (link.packing.holds(backlog, moment, run_of_posts_, turn_packets * payload * 7 / 8, now) && !urgent) {
     commons_.agenda.hold(link);
-  } else if (!urgent && in_flurry_ && (backlog.bytes == 0 || backlog.only_receipts) &&
-             now - link.packing.held_since() < Tempo::kLongestDelay) {
+  } else if (answer_can_wait(link, backlog, now)) {
     commons_.tempo.bet();
     commons_.agenda.hold(link);
   } else if (backlog.bytes <= kQuickPackets * payload) {
@@ -90,9 +90,17 @@ void Sender::serve_quick(Link& link, Time now, Moment moment) {
   }
 }
 
+bool Sender::answer_can_wait(const Link& link, const Backlog& backlog, Time now) const {
+  if ((backlog.bytes != 0 && !backlog.only_receipts) || link.out.must_repair()) return false;
+  if (in_flurry_ && !link.is_urgent() && now - link.packing.held_since() < Tempo::kLongestDelay) return true;
+  // While packets queue for us, we are the bottleneck, and what an answer sets off would only join that queue.
+  return behind_ && now - link.turn_at < commons_.tempo.backlog_age();
+}
+
 void Sender::give_turn(Link& link, std::size_t most_packets, Time now) {
   if (!link.session->usable()) return;
   link.packing.sent();
+  link.turn_at = now;
   if (Transmission(commons_, link, now).run(most_packets)) commons_.agenda.add_bulk(link);
   links_.arm(link, now);
 }

@@ -18,6 +18,8 @@ class Sender {
  private:
   void issue_grants(Time now);
   void serve_quick(Link& link, Time now, Moment moment);
+  /// Whether all that the link has is acknowledgements, grants and receipts, and they are better sent later.
+  bool answer_can_wait(const Link& link, const Backlog& backlog, Time now) const;
   void give_turn(Link& link, std::size_t most_packets, Time now);
   bool has_room() const;
 
@@ -26,6 +28,7 @@ class Sender {
   std::uint32_t run_of_posts_ = 1;
   Time retry_at_ = kNever;  ///< Set while the provider has no room, or holds memory that is wanted back.
   bool in_flurry_ = false;  ///< During this `run`.
+  bool behind_ = false;     ///< Likewise: more has probably arrived, and the caller will look at once.
   bool jammed_ = false;
 };
 

@@ -43,14 +43,19 @@ class Tempo {
   void saw_bulk(Time now) { flurry_until_ = now + kFlurry; }
   /// Whether receipts and acknowledgements may wait, given that the caller is not idle.
   bool in_flurry(Time now) const { return now < flurry_until_ && now >= doubt_until_; }
+  /// The last packet had waited this long for us to read it.
+  void saw_backlog(Duration age) { backlog_age_ = age; }
+  Duration backlog_age() const { return std::min(backlog_age_, kMostBacklog); }
   void bet() { betting_ = true; }
 
  private:
   static constexpr Duration kPromptReturn = std::chrono::microseconds(200);
   static constexpr Duration kLongestAbsence = std::chrono::milliseconds(2);  // By then the helper has come.
   static constexpr int kDoubtFactor = 20;
+  static constexpr Duration kMostBacklog = std::chrono::milliseconds(1);
   static constexpr Duration kFlurry = std::chrono::microseconds(100);
 
+  Duration backlog_age_{};
   Time called_at_{};
   Time posted_at_{};
   Time run_began_{};

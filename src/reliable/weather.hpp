@@ -25,6 +25,13 @@ class Weather {
   void saw_loss() { calm_after_packets_ = packets() + kPacketsUntilCalm; }
   bool lossy() const { return packets() < calm_after_packets_; }
 
+  /// A peer that was asked for a prompt answer took this long to get round to it.
+  void saw_answer_held(Duration held) {
+    typical_hold_ += (std::min(held, 4 * typical_hold_ + kHoldStep) - typical_hold_) / 16;
+  }
+  /// Probing a peer that is merely busy makes it busier, so timers allow this much beyond the round trip.
+  Duration time_to_answer() const { return typical_hold_ * 3 / 2; }
+
   Statistics& statistics;
   Random random;
   RoundTrip typical_round_trip;
@@ -35,9 +42,12 @@ class Weather {
  private:
   static constexpr std::uint64_t kPacketsUntilCalm = 32768;  // journal/tail-loss.md
 
+  static constexpr Duration kHoldStep = std::chrono::microseconds(100);  // One long pause says little.
+
   std::uint64_t packets() const { return statistics.packets_sent + statistics.packets_received; }
 
   std::uint64_t calm_after_packets_ = 0;
+  Duration typical_hold_{};
 };
 
 }  // namespace sennit::reliable

@@ -17,7 +17,8 @@ int alarms(OverflowDetector& detector, double loss, bool met_queue) {
     if (random.chance(loss)) {
       ++missing;
     } else {
-      count += detector.observe(1, std::exchange(missing, 0), met_queue);
+      count += detector.observe(1, missing, missing, met_queue);
+      missing = 0;
     }
   }
   return count;
@@ -26,9 +27,9 @@ int alarms(OverflowDetector& detector, double loss, bool met_queue) {
 TEST(OverflowDetector, OnACleanPathOneLossInAQueueIsEnough) {
   OverflowDetector detector;
   EXPECT_EQ(alarms(detector, 0, false), 0);
-  EXPECT_TRUE(detector.observe(1, 1, true));
-  EXPECT_FALSE(detector.observe(1, 1, false));
-  EXPECT_TRUE(detector.observe(1, 10, false));
+  EXPECT_TRUE(detector.observe(1, 1, 1, true));
+  EXPECT_FALSE(detector.observe(1, 1, 1, false));
+  EXPECT_TRUE(detector.observe(1, 10, 10, false));
 }
 
 TEST(OverflowDetector, OnALossyPathOnlyMoreLossIs) {
