@@ -41,7 +41,7 @@ void Congestion::arrived(std::size_t bytes, bool met_queue, bool crowded) {
   if (growth_left_ <= 0) return;
   growth_left_ -= size;
   const double packets_when_queued = crowded ? kPacketsWhenCrowded : kPacketsWhenQueued;
-  const bool near_trouble = budget_ > overflowed_at_ * kCut && budget_ < overflowed_at_ / kCut;
+  const bool near_trouble = !crowded && budget_ > overflowed_at_ * kCut && budget_ < overflowed_at_ / kCut;
   const double when_empty = starting_ ? 1 : near_trouble ? kGrowthNearTrouble : kGrowthWhenEmpty;
   budget_ = std::min(most_, budget_ + size * (met_queue ? packets_when_queued * packet_bytes_ / budget_ : when_empty));
 }

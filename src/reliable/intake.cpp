@@ -114,7 +114,7 @@ void Intake::obey(wire::Ask ask) {
       owe(Urgency::soon);
       break;
     case wire::Ask::ack_now:
-      owe(Urgency::soon);
+      owe(Urgency::soon);  // A gap that the probe shows makes it urgent.
       if (commons_.weather.lossy()) link_.out.doubt_tail(commons_.lone_payload(link_), arrived_);
       break;
     case wire::Ask::goodbye:

@@ -133,7 +133,7 @@ void Outflow::doubt_tail(std::size_t packet_payload, Time probe_arrived) {
 
 void Outflow::run_timers(Time now, std::size_t packet_payload, Weather& weather) {
   if (now >= suspects_due_) judge_suspects(now, weather);
-  if (!probe_.expire(now, weather.stormy || echoed_ == 0 ? Backoff::Pace::gentle : Backoff::Pace::doubling)) return;
+  if (!probe_.expire(now, Backoff::Pace::gentle)) return;
   must_probe_ = true;
   ++weather.statistics.probes;
   if (weather.fixed_policy) recovery.presume_tail_lost(kMaxRecordPayload, now);

@@ -13,7 +13,7 @@ constexpr double kLeastLoss = 0.001;
 constexpr double kMostLoss = 0.6;
 constexpr double kEnoughEvidence = 4.5;  // Odds of 90 to 1: just below what one loss gives at `kLeastLoss`.
 constexpr double kCleanLoss = 0.0015;
-constexpr double kEnoughOnLossyPath = 9;  // Where losses are many, odds of 90 to 1 come up every few steps.
+constexpr double kEnoughInLightLoss = 9;  // There, two losses close together would do, and chance gives many.
 constexpr double kLeastLossForGaps = 0.02;
 constexpr double kChanceOfGap = 1e-4;
 
@@ -34,7 +34,8 @@ bool OverflowDetector::observe(std::size_t arrived, std::size_t missing, std::si
   const double for_loss = std::log(overflowing / own), for_arrival = std::log((1 - overflowing) / (1 - own));
   // An overflow may have begun at the longest gap, whatever came before it.
   evidence_ = std::max(evidence_ + good * for_arrival + bad * for_loss, static_cast<double>(longest_gap) * for_loss);
-  if (!too_long && evidence_ < (own > kCleanLoss ? kEnoughOnLossyPath : kEnoughEvidence)) return false;
+  const bool light_loss = own > kCleanLoss && own < kLossOfOverflow;
+  if (!too_long && evidence_ < (light_loss ? kEnoughInLightLoss : kEnoughEvidence)) return false;
   evidence_ = 0;
   return true;
 }

@@ -25,7 +25,8 @@ bool Sender::run(Time now, Moment moment, bool arrivals_flowing) {
   }
   const bool occupied = moment != Moment::waiting || arrivals_flowing || agenda.has_bulk();
   behind_ = arrivals_flowing && moment == Moment::waiting;
-  in_flurry_ = occupied && tempo.in_flurry(now);
+  // In a storm most packets draw a probe, and the answer is what the sender is waiting for.
+  in_flurry_ = occupied && tempo.in_flurry(now) && !commons_.weather.stormy;
   if (moment != Moment::posting) ++run_of_posts_;
   const Link* held = agenda.first_held();
   if (held && (moment != Moment::posting || now - held->packing.held_since() >= Packing::kLongestHold)) {

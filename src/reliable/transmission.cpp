@@ -1,5 +1,7 @@
 #include "reliable/transmission.hpp"
 
+#include <utility>
+
 namespace sennit::reliable {
 namespace {
 
@@ -29,6 +31,9 @@ bool Transmission::run(std::size_t most_packets) {
   fill_stream(most_packets == 0 ? 0 : most_packets * payload_ - std::min(control_bytes_, payload_ / 2));
   // Only an acknowledgement frees records.
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.demand_answer();
+  // A device with little room could otherwise be filled with repairs turn after turn, and the peer never hear from us.
+  if (link_.control_crowded_out) send_lone_control();
+  const bool control_went_first = std::exchange(sent_control_, false);
   send_repairs();
   send_new_data();
   const bool requests = backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull();
@@ -36,6 +41,7 @@ bool Transmission::run(std::size_t most_packets) {
     send_lone_control();
   }
 
+  link_.control_crowded_out = jammed_ && !sent_control_ && !control_went_first;
   if (packets_ != 0) link_.active_at = now_;
   if (sent_new_data_ || sent_repair_ || ask_ != wire::Ask::nothing) {
     const std::size_t ahead = commons_.outbox.waiting_bytes() / link_.packet_bytes;
