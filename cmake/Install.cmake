@@ -5,6 +5,8 @@ install(TARGETS sennit EXPORT Sennit INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUD
 install(TARGETS sennit_tool)
 install(DIRECTORY include/sennit TYPE INCLUDE)
 install(DIRECTORY docs/ TYPE DOC FILES_MATCHING PATTERN *.md PATTERN *.png PATTERN *.svg)
+# Where Wireshark looks for Lua plug-ins, given the same prefix.
+install(FILES tools/wireshark/sennit.lua DESTINATION ${CMAKE_INSTALL_LIBDIR}/wireshark/plugins)
 if(TARGET sennit-fi)
   # Where libfabric looks, given the same prefix. With another, point FI_PROVIDER_PATH here.
   install(TARGETS sennit-fi DESTINATION ${CMAKE_INSTALL_LIBDIR}/libfabric)

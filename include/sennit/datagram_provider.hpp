@@ -27,6 +27,12 @@ struct ProviderLimits {
   bool needs_registration = false;       ///< Every piece sent must lie in registered memory and carry its key.
 };
 
+/// Arriving packets that a provider has had no room for, since it was opened.
+struct ProviderDrops {
+  std::uint64_t by_kernel = 0;
+  std::uint64_t by_adapter = 0;
+};
+
 /// A provider's name for a range of registered memory.
 enum class MemoryKey : std::uint32_t {};
 
@@ -59,6 +65,8 @@ class SENNIT_API DatagramProvider {
   virtual ProviderLimits limits() const = 0;
   /// The largest packet that the path to `to` is known to carry, if anything is known. It may take some microseconds.
   virtual std::optional<std::size_t> path_packet_bytes(const Address& /*to*/) { return std::nullopt; }
+  /// For statistics. It may take some microseconds.
+  virtual ProviderDrops drops() const { return {}; }
 
   /// Accepts the first so many bursts and returns that count; the rest are offered again later. A burst that can
   /// never be sent is accepted and dropped. The lists are read during the call, the bytes until the burst finishes.

@@ -8,6 +8,7 @@
 #include "sennit/atomic.hpp"
 #include "sennit/buffers.hpp"
 #include "sennit/completion_queue.hpp"
+#include "sennit/inspection.hpp"
 #include "sennit/limits.hpp"
 #include "sennit/operation.hpp"
 #include "sennit/statistics.hpp"
@@ -60,7 +61,8 @@ class SENNIT_API Endpoint {
   Address address() const;
 
   Status send(Peer to, Tag tag, const Gather& data, const SendOptions& options = {});
-  /// Copies the data and reports no completion, so it claims nothing. A failure shows in `flush` and in an event.
+  /// Copies the data and reports no completion, so it claims nothing. Every failure shows in `flush`. One that
+  /// comes of the peer's failing or closing is also counted in that event; `truncated` is not, and raises none.
   Status inject(Peer to, Tag tag, const Gather& data, const SendOptions& options = {});
   /// Waits until everything injected so far is delivered. Returns the first failure since the last flush, if any.
   Status flush(Duration timeout = kForever);
@@ -88,6 +90,8 @@ class SENNIT_API Endpoint {
   /// The name of the provider that reaches the peer, or nothing if no allowed one does.
   std::optional<std::string> route(Peer peer);
   Statistics statistics() const;
+  /// What `sennit stat` shows. It holds the domain's lock for a time in proportion to the peers and the queues.
+  Inspection inspect() const;
 
   /// Cancels unmatched receives, lets everything else finish, and lingers until peers have our last
   /// acknowledgements: for at most `linger`, and never beyond 10 s.

@@ -35,6 +35,7 @@ struct SENNIT_API Settings {
   bool attach = true;  ///< Let `shm` read large messages straight from the sender, where the kernel allows it.
   std::size_t direct_ring = 64;  ///< Descriptors in each ring of the `direct` adapter.
   double inject_loss = 0;        ///< Percent of outgoing packets dropped on purpose, for trials.
+  std::string trace;             ///< A file to which each endpoint adds a trace for Perfetto as it closes.
 
   /// The defaults, changed by `SENNIT_*` variables. Throws `Error` on a bad name or value, and suggests a name.
   static Settings from_environment();

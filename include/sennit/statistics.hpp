@@ -57,6 +57,8 @@ namespace sennit {
   X(dropped_no_session, "packets for no open session, as from an old life")                        \
   X(dropped_duplicate, "packets whose data had arrived before")                                    \
   X(dropped_no_room, "packets ahead of a loss for which there was no room")                        \
+  X(dropped_by_kernel, "packets, or merged runs of them, that found the socket's buffer full")     \
+  X(dropped_by_adapter, "packets that found no buffer posted in the adapter")                      \
   X(shm_bytes_sent, "bytes sent through shared memory")                                            \
   X(shm_bytes_received, "bytes received through shared memory")                                    \
   X(shm_bytes_fetched, "of those, bytes read straight from the sender's memory")                   \

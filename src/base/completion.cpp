@@ -2,8 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "base/naming.hpp"
+
 namespace sennit {
-namespace {
 
 std::string_view phrase_of(Operation operation) {
   switch (operation) {
@@ -32,8 +33,6 @@ std::string name_of(Peer peer, const Address& address) {
   const std::string who = peer == kUnlistedPeer ? "an unlisted peer" : fmt::format("peer {}", std::uint32_t(peer));
   return address == Address{} ? who : fmt::format("{} at {}", who, address.to_string());
 }
-
-}  // namespace
 
 std::string Completion::describe() const {
   std::string text = fmt::format("{} {}", phrase_of(operation), name_of(peer, address));

@@ -110,6 +110,7 @@ void for_each_setting(Row row) {
       "let shm read large messages straight from the sender, where the kernel allows it");
   row("direct_ring", &S::direct_ring, Count{8, 4096}, "descriptors in each ring of the direct adapter");
   row("inject_loss", &S::inject_loss, Percent{}, "percent of outgoing packets dropped on purpose, for trials");
+  row("trace", &S::trace, Text{}, "a file to which each endpoint adds a trace for Perfetto as it closes");
 }
 
 /// "early_bytes" and "SENNIT_EARLY_BYTES" both give the latter.

@@ -17,6 +17,7 @@ class AddressVectorState : public InDomain {
   using InDomain::InDomain;
 
   PeerTable& table() { return table_; }
+  const PeerTable& table() const { return table_; }
 
   Peer insert(const Address& address);
   Status replace(Peer peer, const Address& address);

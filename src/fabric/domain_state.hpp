@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "fabric/fabric_state.hpp"
+#include "fabric/inspector.hpp"
 #include "fabric/progress.hpp"
 #include "messaging/region_table.hpp"
 
@@ -15,7 +16,8 @@ class DomainState {
 
   const std::shared_ptr<FabricState> fabric;
   messaging::RegionTable regions;
-  Progress progress;
+  Inspector inspector;
+  Progress progress{inspector.errand()};
 };
 
 /// A base for the state of whatever belongs to a domain, and keeps it alive.

@@ -88,6 +88,10 @@ std::optional<std::string> Endpoint::route(Peer peer) { return state_->route(pee
 
 Statistics Endpoint::statistics() const { return state_->statistics(); }
 
+Inspection Endpoint::inspect() const {
+  return fabric::setting_up([&] { return state_->inspect(); });
+}
+
 CloseReport Endpoint::close(Duration linger) { return state_->close(linger); }
 
 }  // namespace sennit

@@ -13,7 +13,7 @@ void EndpointState::enable(std::shared_ptr<AddressVectorState> peers, const Bind
   if (&peers->domain() != &domain()) {
     throw Error(Errc::invalid_argument, "an endpoint's address vector must belong to its own domain");
   }
-  stack_.emplace(port_, std::move(peers), bindings, statistics_);
+  stack_.emplace(port_, std::move(peers), bindings);
   progress().posted();
 }
 
@@ -43,9 +43,14 @@ std::optional<std::string> EndpointState::route(Peer peer) {
   return route == Route::shm ? std::string(kShmName) : port_.provider_name();
 }
 
-Statistics EndpointState::statistics() const {
+Statistics EndpointState::statistics() {
   const auto locked = lock();
-  return statistics_;
+  return stack_ ? stack_->statistics() : Statistics{};
+}
+
+Inspection EndpointState::inspect() {
+  const auto locked = lock();
+  return stack_ ? fabric::inspect(*stack_) : Inspection{.address = address()};
 }
 
 CloseReport EndpointState::close(Duration linger) {

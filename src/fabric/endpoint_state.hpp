@@ -26,6 +26,7 @@ class EndpointState : public InDomain {
     if (const Errc refusal = refusal_of(options.counter); refusal != Errc::ok) [[unlikely]] {
       return refusal;
     }
+    progress().wind_clock();
     const Status status = call(stack_->messenger());
     if (stack_->messenger().take_transmit_due()) progress().posted(more_follows(options));
     if (status == Errc::try_again) [[unlikely]] {
@@ -48,7 +49,8 @@ class EndpointState : public InDomain {
   Status flush(Duration timeout);
   std::optional<PeerEvent> next_event(Duration timeout);
   std::optional<std::string> route(Peer peer);
-  Statistics statistics() const;
+  Statistics statistics();
+  Inspection inspect();
   CloseReport close(Duration linger);
 
  private:
@@ -64,7 +66,6 @@ class EndpointState : public InDomain {
   }
 
   Port port_;
-  Statistics statistics_;
   std::optional<Stack> stack_;
   bool closed_unused_ = false;
 };

@@ -157,7 +157,7 @@ std::optional<Time> LaneSet::prepare_to_sleep(Time now, Watchlist& watched) {
   next_full_pass_ = now;
   if (awake_.size() > kMostLanesAlwaysAwake) let_doze(now, Duration::zero());
   // Left awake are only those with work to do, or that epoll had no room for.
-  if (awake_.size() + 2 > Watchlist::kCapacity) return std::nullopt;
+  if (awake_.size() + 3 > Watchlist::kCapacity) return std::nullopt;
   bool ready = true;
   Time deadline = alarms_.next_deadline();
   for_each_awake([&](Lane& lane) {

@@ -32,6 +32,8 @@ class Watchlist {
   void add(int descriptor) { entries_[size_++] = {descriptor, POLLIN, 0}; }
   /// Returns whether the first is readable.
   bool sleep_until(Time deadline);
+  /// After a sleep.
+  bool readable(std::size_t index) const { return entries_[index].revents != 0; }
 
  private:
   std::array<pollfd, kCapacity> entries_{};
@@ -110,6 +112,8 @@ class LaneSet {
   Time read_clock();
   /// The last reading, unless that is more than a few milliseconds old. It is several times cheaper.
   Time recent_time();
+  /// Where the last reading is kept.
+  const Time& clock() const { return clock_; }
 
  private:
   friend Lane;

@@ -19,9 +19,9 @@ constexpr auto kNoGoal = [] { return false; };
 
 }  // namespace
 
-Progress::Progress() {
+Progress::Progress(Errand errand) {
   driver_bell_.descriptor();  // Made now, since waiting must not fail.
-  helper_.emplace([this] { run_helper(); });
+  helper_.emplace([this, errand = std::move(errand)] { run_helper(errand); });
 }
 
 Progress::~Progress() {
@@ -155,15 +155,17 @@ void Progress::rouse_waiters() {
   }
 }
 
-void Progress::run_helper() {
-  const Watchlist timer_alone(takeover_.descriptor());
-  Watchlist watched = timer_alone;
+void Progress::run_helper(const Errand& errand) {
+  Watchlist always(takeover_.descriptor());
+  always.add(errand.descriptor);
+  Watchlist watched = always;
   Time next_look = kNever;
   for (bool standing_in = false;;) {
     const bool timer_fired = watched.sleep_until(std::exchange(next_look, kNever));
-    watched = timer_alone;
+    const bool errand_due = std::exchange(watched, always).readable(1);
     const bool was_standing_in = std::exchange(standing_in, false);
     if (was_standing_in) --watchers_;
+    if (errand_due) errand.run(*this);
     if (timer_fired) takeover_.acknowledge();
     if (takeover_.attended()) {
       const Time woke = now();

@@ -37,7 +37,13 @@ class Goal {
 /// Also the domain's lock, which all else here needs. Unlocking wakes the waiters whose goals were met meanwhile.
 class Progress {
  public:
-  Progress();
+  /// A side job for the helper, which it runs without the lock whenever the descriptor is readable.
+  struct Errand {
+    int descriptor;
+    std::function<void(Progress&)> run;
+  };
+
+  explicit Progress(Errand errand);
   ~Progress();
 
   void lock() { lock_.lock(); }
@@ -50,6 +56,12 @@ class Progress {
 
   LaneSet& lanes() { return lanes_; }
 
+  /// Before a post. The lanes' clock stands still while everyone sleeps, and operations take their ages from it.
+  void wind_clock() {
+    if (!takeover_.attended()) [[unlikely]] {
+      lanes_.recent_time();
+    }
+  }
   /// After lanes were left notes. With `more`, they may wait for the next call.
   void posted(bool more = false);
   /// A bounded slice of work. Once the goal is met, what a reply could carry is held back for one.
@@ -81,7 +93,7 @@ class Progress {
   bool sleep_as_driver(Time now, Time deadline);
   void follow(Goal goal, Time deadline, bool standing_by);
   void rouse_waiters();
-  void run_helper();
+  void run_helper(const Errand& errand);
   bool stand_in(Watchlist& watched);
 
   BiasedLock lock_;

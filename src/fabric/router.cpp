@@ -7,9 +7,10 @@ constexpr std::uint8_t bit(Route route) { return static_cast<std::uint8_t>(route
 
 }  // namespace
 
-Router::Router(TransportClient& client, const PeerTable& peers, const Address& self)
+Router::Router(TransportClient& client, const PeerTable& peers, const Address& self, IncidentObserver& observer)
     : client_(client),
       peers_(peers),
+      observer_(observer),
       ipv4_(self.is_ipv4()),
       gates_{Gate(*this, Route::shm), Gate(*this, Route::datagram)} {}
 
@@ -74,13 +75,14 @@ void Router::opened(PeerIndex peer, Route route, bool new_life) {
     if (route == Route::shm && !is_local(peer)) return dismiss(peer, Route::shm);
     dismiss(peer, record.route);
     record.route = route;
-    client_.session_ended(peer, Errc::peer_restarted);
+    report_end(peer, Errc::peer_restarted);
   } else if (record.route != route && record.route != Route::none) {
     dismiss(peer, record.route);
   }
   new_life |= record.last_opened != Route::none && record.last_opened != route;
   record.route = record.last_opened = route;
   record.open = 1;
+  observer_.noticed(Incident::session_opened, peer, 0);
   client_.session_opened(peer, new_life);
   repeat_notes(peer);
 }
@@ -97,7 +99,12 @@ void Router::ended(PeerIndex peer, Route route, Errc reason) {
   record.open = 0;
   // With a network to hand, shared memory was chosen only because the peer was there a moment ago.
   const bool vanished = route == Route::shm && reason == Errc::no_route && datagrams_reach(peer);
-  client_.session_ended(peer, vanished ? Errc::peer_unreachable : reason);
+  report_end(peer, vanished ? Errc::peer_unreachable : reason);
+}
+
+void Router::report_end(PeerIndex peer, Errc reason) {
+  observer_.noticed(Incident::session_ended, peer, std::uint64_t(reason));
+  client_.session_ended(peer, reason);
 }
 
 void Router::dismiss(PeerIndex peer, Route route) {

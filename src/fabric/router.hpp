@@ -15,6 +15,7 @@
 
 #include "fabric/lane_set.hpp"
 #include "providers/shm/shm_transport.hpp"
+#include "transport/observer.hpp"
 
 namespace sennit::fabric {
 
@@ -22,7 +23,7 @@ enum class Route : std::uint8_t { none, shm, datagram };
 
 class Router final : public TransportNotes {
  public:
-  Router(TransportClient& client, const PeerTable& peers, const Address& self);
+  Router(TransportClient& client, const PeerTable& peers, const Address& self, IncidentObserver& observer);
 
   /// What the transport of a route is to call.
   TransportClient& gate(Route route) { return gates_[route == Route::datagram ? 1 : 0]; }
@@ -106,11 +107,13 @@ class Router final : public TransportNotes {
   bool is_local(PeerIndex peer) const;
   void opened(PeerIndex peer, Route route, bool new_life);
   void ended(PeerIndex peer, Route route, Errc reason);
+  void report_end(PeerIndex peer, Errc reason);
   void dismiss(PeerIndex peer, Route route);
   void repeat_notes(PeerIndex peer);
 
   TransportClient& client_;
   const PeerTable& peers_;
+  IncidentObserver& observer_;
   const bool ipv4_;
   Lane* shm_lane_ = nullptr;
   Lane* datagram_lane_ = nullptr;

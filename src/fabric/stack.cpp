@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "base/naming.hpp"
 #include "reliable/reliable_transport.hpp"
 
 namespace sennit::fabric {
@@ -17,21 +18,40 @@ constexpr Duration kLongestLinger = 9700ms;
 
 }  // namespace
 
-Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindings& bindings, Statistics& statistics)
+Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindings& bindings)
     : port_(port),
       peers_(std::move(peers)),
+      witness_(port.settings()),
       reporter_(*peers_, bindings),
-      messenger_(port.settings(), statistics, peers_->domain().regions, reporter_),
-      router_(messenger_, peers_->table(), port.address()) {
+      messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
+      router_(messenger_, peers_->table(), port.address(), witness_) {
   messenger_.attach(router_);
-  if (port.allows_shm()) open_shm(statistics);
-  if (port.provider() != nullptr) open_datagrams(statistics);
+  messenger_.observe(peers_->progress().lanes().clock(), witness_.trace());
+  if (port.allows_shm()) open_shm();
+  if (port.provider() != nullptr) open_datagrams();
   router_.attach(shm_ ? &*shm_lane_ : nullptr, shm_.get(), datagrams_ ? &*datagram_lane_ : nullptr);
-  messenger_.attach(router_);
+  peers_->domain().inspector.add(*this);
 }
 
-void Stack::open_shm(Statistics& statistics) {
-  shm_ = shm::make_transport(port_.address(), router_.gate(Route::shm), peers_->table(), statistics, port_.settings(),
+const Statistics& Stack::statistics() {
+  count_drops();
+  return statistics_;
+}
+
+void Stack::count_drops() {
+  if (port_.provider() == nullptr) return;
+  const ProviderDrops drops = port_.provider()->drops();
+  statistics_.dropped_by_kernel = drops.by_kernel;
+  statistics_.dropped_by_adapter = drops.by_adapter;
+}
+
+std::string Stack::name_of(PeerIndex peer) const {
+  if (peer == messaging::kAnySource) return sennit::name_of(kAnyPeer, {});
+  return sennit::name_of(peers_->number_of(peer), peers_->table().address_of(peer));
+}
+
+void Stack::open_shm() {
+  shm_ = shm::make_transport(port_.address(), router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
                              peers_->domain().fabric->key());
   if (shm_) return join(shm_lane_, *shm_, Lane::Cost::memory);
   if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
@@ -39,11 +59,13 @@ void Stack::open_shm(Statistics& statistics) {
                                         port_.address().to_string()));
 }
 
-void Stack::open_datagrams(Statistics& statistics) {
-  const reliable::Options options{
-      .settings = port_.settings(), .job_key = peers_->domain().fabric->key(), .life = Secret::generate()};
+void Stack::open_datagrams() {
+  const reliable::Options options{.settings = port_.settings(),
+                                  .job_key = peers_->domain().fabric->key(),
+                                  .life = Secret::generate(),
+                                  .observer = &witness_};
   datagrams_ =
-      reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics, options);
+      reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics_, options);
   join(datagram_lane_, *datagrams_, Lane::Cost::system_call);
 }
 
@@ -88,6 +110,8 @@ void Stack::stop(Errc cause) {
   if (health_ != Errc::ok) return;
   health_ = cause;
   const std::size_t unconfirmed = cause == Errc::closed ? lingering_peers() : 0;
+  peers_->domain().inspector.remove(*this);
+  count_drops();
   peers_->progress().recall_watchers();
   shm_lane_.reset();
   datagram_lane_.reset();
@@ -97,6 +121,8 @@ void Stack::stop(Errc cause) {
   if (cause != Errc::closed) reporter_.blame(cause);
   report_ = messenger_.abandon();
   report_.unconfirmed_peers = unconfirmed;
+  if (const observe::Trace* trace = witness_.trace())
+    trace->write(port_.address(), [this](PeerIndex peer) { return name_of(peer); });
 }
 
 }  // namespace sennit::fabric

@@ -7,13 +7,14 @@
 #include "fabric/reporter.hpp"
 #include "fabric/router.hpp"
 #include "messaging/messenger.hpp"
+#include "observe/witness.hpp"
 
 namespace sennit::fabric {
 
 /// The layers of an enabled endpoint, wired together: messenger, router, transports. Needs the domain's lock.
 class Stack {
  public:
-  Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindings& bindings, Statistics& statistics);
+  Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
   Stack(const Stack&) = delete;
   Stack& operator=(const Stack&) = delete;
 
@@ -21,6 +22,12 @@ class Stack {
   Reporter& reporter() { return reporter_; }
   messaging::Messenger& messenger() { return messenger_; }
   const Router& router() const { return router_; }
+  const Port& port() const { return port_; }
+  const observe::Witness& witness() const { return witness_; }
+  /// Null if there is no datagram provider, or no longer.
+  const Transport* datagrams() const { return datagrams_.get(); }
+  const Statistics& statistics();
+  std::string name_of(PeerIndex peer) const;
 
   /// Ok while the transports run, and afterwards why they do not.
   Errc health() const { return health_; }
@@ -28,16 +35,19 @@ class Stack {
   CloseReport close(Duration linger);
 
  private:
-  void open_shm(Statistics& statistics);
-  void open_datagrams(Statistics& statistics);
+  void open_shm();
+  void open_datagrams();
   void join(std::optional<Lane>& lane, Transport& transport, Lane::Cost cost);
   std::size_t lingering_peers() const;
+  void count_drops();
   void stop(Errc cause);
 
   Port& port_;
   const std::shared_ptr<AddressVectorState> peers_;
   Errc health_ = Errc::ok;
   bool closing_ = false;
+  Statistics statistics_;
+  observe::Witness witness_;
   Reporter reporter_;
   messaging::Messenger messenger_;
   Router router_;

@@ -28,6 +28,9 @@ class BufferPool {
   std::byte* take(std::size_t size);
   void give_back(std::byte* block, std::size_t size);
 
+  /// Lent or spare.
+  std::size_t held_bytes() const { return held_bytes_; }
+
   // Each of these fills in an empty buffer, or returns false if memory has run out.
 
   bool allocate(Buffer& buffer, std::size_t size);

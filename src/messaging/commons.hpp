@@ -9,11 +9,14 @@
 #include "messaging/sink.hpp"
 #include "sennit/settings.hpp"
 #include "sennit/statistics.hpp"
+#include "transport/observer.hpp"
 
 namespace sennit::messaging {
 
 /// What may be held of copies: injects, operations with `copy`, and atomics' operands.
 inline constexpr std::size_t kCopyBytes = 2 << 20;
+/// About a millisecond, so that ages wrap after 52 days.
+inline constexpr Duration kAgeUnit{1 << 20};
 
 /// What every mechanism of one messenger uses.
 struct Commons {
@@ -34,13 +37,30 @@ struct Commons {
     if (enqueue || counter) sink.completed(completion, peer, counter, enqueue);
   }
 
+  /// The time, in wrapping units of `kAgeUnit`.
+  std::uint32_t stamp() const {
+    return static_cast<std::uint64_t>(clock->time_since_epoch().count()) / kAgeUnit.count();
+  }
+
+  void note_beginning(OperationSlot operation) const {
+    if (observer != nullptr) [[unlikely]] {
+      observer->began(operation);
+    }
+  }
+  void note_end(OperationSlot operation, const Completion& completion, PeerIndex peer) const {
+    if (observer != nullptr) [[unlikely]] {
+      observer->ended(operation, completion, peer);
+    }
+  }
+
   Statistics& statistics;
   Sink& sink;
   const std::uint64_t eager_bytes;
   BufferPool buffers;
   Links links;
   Notices notices;
-  std::uint32_t now_seconds = 0;  ///< Only for ages.
+  const Time* clock = &kNever;  ///< Only for ages.
+  OperationObserver* observer = nullptr;
   bool closing = false;
   std::uint64_t canceled_by_closing = 0;
 };

@@ -25,7 +25,7 @@ Early* EarlyMessages::keep(Link& link, const Announcement& message, ConstBytes f
   early->payload = nullptr;
   early->claim = {};
   early->filled = 0;
-  early->arrived_at = commons_.now_seconds;
+  early->arrived_at = commons_.stamp();
   early->lost = Errc::ok;
   link.early.unclaimed.push_back(*early);
   arrived_.push_back(*early);

@@ -1,7 +1,5 @@
 #include "messaging/messenger.hpp"
 
-#include <optional>
-
 #include "messaging/intake.hpp"
 #include "messaging/mechanisms.hpp"
 #include "messaging/scheduler.hpp"
@@ -25,8 +23,6 @@ struct Messenger::Parts : Mechanisms {
     commons.links.tidy(link);
     return lost_injects;
   }
-
-  std::optional<Time> first_time;
 };
 
 Messenger::Messenger(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink)
@@ -97,9 +93,16 @@ CloseReport Messenger::abandon() {
   return {.undelivered_injects = parts_->requests.injects().failures(), .canceled = commons.canceled_by_closing};
 }
 
-void Messenger::set_time(Time now) {
-  if (!parts_->first_time) parts_->first_time = now;
-  parts_->commons.now_seconds = (now - *parts_->first_time) / std::chrono::seconds(1);
+void Messenger::observe(const Time& clock, OperationObserver* observer) {
+  parts_->commons.clock = &clock;
+  parts_->commons.observer = observer;
+}
+
+void Messenger::measure(Gauges& gauges) const {
+  gauges.operations_pending = parts_->requests.all().lent();
+  gauges.receives_pending = parts_->inbox.receives().all().lent();
+  gauges.early_messages = parts_->inbox.early().all().lent();
+  gauges.buffer_bytes = parts_->commons.buffers.held_bytes();
 }
 
 std::vector<Pending> Messenger::pending(std::size_t limit) const { return list_pending(*parts_, limit); }

@@ -13,6 +13,7 @@
 #include "sennit/endpoint.hpp"
 #include "sennit/settings.hpp"
 #include "sennit/statistics.hpp"
+#include "transport/observer.hpp"
 #include "transport/transport.hpp"
 
 namespace sennit::messaging {
@@ -74,10 +75,12 @@ class Messenger final : public TransportClient {
 
   // Looking inside.
 
-  /// A coarse clock for the ages in `pending`. Optional.
-  void set_time(Time now);
-  /// Up to `limit` pending operations and early messages. Takes time in proportion to the queues.
+  /// Optional. `clock` is a time that the caller keeps roughly current, for the ages in `pending`. `observer` may be
+  /// null.
+  void observe(const Time& clock, OperationObserver* observer);
+  /// The oldest `limit` requests, then receives, then early messages. Takes time in proportion to the queues.
   std::vector<Pending> pending(std::size_t limit) const;
+  void measure(Gauges& gauges) const;
 
   // For the transport.
 

@@ -1,5 +1,8 @@
 #include "messaging/pending.hpp"
 
+#include <algorithm>
+#include <span>
+
 #include "messaging/mechanisms.hpp"
 
 namespace sennit::messaging {
@@ -38,10 +41,14 @@ std::string_view waits_for(const Early& early) {
 
 std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
   std::vector<Pending> list;
+  std::size_t kind_begins = 0;
   const auto add = [&](const auto& item, std::uint32_t since, Pending pending) {
-    pending.age = std::chrono::seconds(mechanisms.commons.now_seconds - since);
+    pending.age = (mechanisms.commons.stamp() - since) * kAgeUnit;
     pending.waits_for = waits_for(item);
-    if (list.size() < limit) list.push_back(pending);
+    const auto same_kind = std::span(list).subspan(kind_begins);
+    const auto place = std::ranges::upper_bound(same_kind, pending.age, std::greater{}, &Pending::age);
+    list.insert(list.end() - (same_kind.end() - place), pending);
+    if (list.size() - kind_begins > limit) list.pop_back();
   };
   mechanisms.requests.all().for_each([&](const Request& request) {
     add(request, request.posted_at,
@@ -52,6 +59,7 @@ std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
          .context = request.context,
          .untagged = request.untagged});
   });
+  kind_begins = list.size();
   mechanisms.inbox.receives().all().for_each([&](const Receive& receive) {
     add(receive, receive.posted_at,
         {.operation = receive.is_peek() ? Operation::peek : Operation::receive,
@@ -62,6 +70,7 @@ std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
          .context = receive.context,
          .untagged = receive.pattern.untagged});
   });
+  kind_begins = list.size();
   mechanisms.inbox.early().all().for_each([&](const Early& early) {
     const Envelope& envelope = early.envelope();
     add(early, early.arrived_at,

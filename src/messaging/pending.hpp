@@ -22,7 +22,7 @@ struct Pending {
   bool untagged = false;
   /// Not an operation of ours: a message that came before its receive. `operation` is `send`.
   bool early = false;
-  Duration age{};              ///< To the second, by the times given to `Messenger::set_time`.
+  Duration age{};              ///< By the clock given to `Messenger::observe`.
   std::string_view waits_for;  ///< Such as "no matching receive". Static text.
 };
 

@@ -45,7 +45,8 @@ Errc Receives::admit(Role role, const Scatter& buffer, const ReceiveOptions& opt
   receive->used = receive->outstanding = 0;
   receive->min_free = options.multi_min_free.value_or(0);
   receive->label = options.label;
-  receive->posted_at = commons_.now_seconds;
+  receive->posted_at = commons_.stamp();
+  commons_.note_beginning({true, slot_of(receive->id)});
   receive->ending = Errc::ok;
   admitted = receive;
   return Errc::ok;
@@ -84,6 +85,7 @@ void Receives::conclude(Receive& receive, const Announcement& message, Share pla
   completion.claim = claim;
   completion.status = status;
   completion.buffer_released = finished && receive.ending == Errc::ok && receive.role == Role::multi_receive;
+  commons_.note_end({true, slot_of(receive.id)}, completion, message.envelope.peer);
   commons_.report(completion, message.envelope.peer, receive.counter, receive.quiet && !completion.buffer_released);
   if (finished) retire(receive);
 }
@@ -92,6 +94,7 @@ void Receives::succeed(Link& link, Receive& receive, const Announcement& message
   receive.accepting = false;
   if (receive.hook.linked()) posted_.remove(receive.pattern.source == kAnySource ? nullptr : &link, receive);
   Completion completion = completion_of(receive, message, {0, message.size});
+  commons_.note_end({true, slot_of(receive.id)}, completion, link.peer);
   commons_.report(completion, link.peer, receive.counter, receive.quiet);
   commons_.buffers.release(receive.buffer);
   slab_.give_back(receive);
@@ -138,6 +141,7 @@ void Receives::retire(Receive& receive) {
     Completion completion = completion_of(receive, {.envelope = {receive.pattern.tag}}, {});
     completion.status = receive.ending;
     completion.buffer_released = receive.role == Role::multi_receive;
+    commons_.note_end({true, slot_of(receive.id)}, completion, receive.pattern.source);
     commons_.report(completion, receive.pattern.source, receive.counter, false);
   }
   commons_.buffers.release(receive.buffer);

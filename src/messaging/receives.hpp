@@ -45,6 +45,7 @@ class Receives {
                           .label = receive.label,
                           .operation = Operation::receive,
                           .has_data = message.has_data};
+    commons_.note_end({true, slot_of(receive.id)}, completion, link.peer);
     commons_.report(completion, link.peer, receive.counter, receive.quiet);
     slab_.give_back(receive);
   }

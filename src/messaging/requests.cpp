@@ -64,7 +64,8 @@ Errc Requests::admit(Link& link, const Draft& draft, Request*& admitted) {
   request->counter = options.counter;
   request->label = options.label;
   request->moved = request->loans = 0;
-  request->posted_at = commons_.now_seconds;
+  request->posted_at = commons_.stamp();
+  commons_.note_beginning({false, slot_of(request->id)});
   if (draft.injected) request->flush_epoch = injects_.began();
   admitted = request;
   return Errc::ok;
@@ -140,7 +141,7 @@ inline void Requests::leave(Link& link, Request& request) {
 
 void Requests::complete(Request& request) {
   if (request.injected) injects_.ended(request.flush_epoch, request.status);
-  if (!request.injected || request.counter) {
+  if (!request.injected || request.counter || commons_.observer) {
     Completion completion{.context = request.context,
                           .tag = request.is_access() ? 0 : request.tag,
                           .size = request.status.ok() ? request.size() : 0,
@@ -148,6 +149,7 @@ void Requests::complete(Request& request) {
                           .status = request.status,
                           .operation = request.operation,
                           .untagged = request.untagged};
+    commons_.note_end({false, slot_of(request.id)}, completion, request.peer);
     if (request.injected) {
       commons_.sink.completed(completion, request.peer, request.counter, false);
     } else {

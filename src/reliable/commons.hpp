@@ -29,6 +29,10 @@ struct Commons {
     return payload_in(link.packet_bytes) - wire::Control::kFixedBytes;
   }
 
+  void notice(Incident incident, const Link& link, std::uint64_t detail = 0) const {
+    if (options.observer != nullptr) options.observer->noticed(incident, link.peer, detail);
+  }
+
   DatagramProvider& provider;
   TransportClient& client;
   PeerTable& peers;

@@ -63,6 +63,7 @@ void Intake::take_data(const wire::SessionPacket& packet, wire::Stamp stamp) {
     ++commons_.statistics.dropped_no_room;
   } else if (offset > highest) {
     note_gap(link_.in.widen_gap(highest, offset));
+    commons_.notice(Incident::gap, link_, offset - highest);
   } else if (packet.header.repair) {
     repaired_ = true;
     commons_.weather.saw_loss();
@@ -143,6 +144,7 @@ void Intake::finish() {
   if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, met_queue, commons_.grants.crowded());
   if (repaired_ && std::exchange(link_.in.suspects_overflow, false) && commons_.congestion.overflowed()) {
     ++commons_.statistics.budget_cuts;
+    commons_.notice(Incident::budget_cut, link_);
   }
   const bool has_gaps = !link_.in.reassembly.ranges().empty();
   if (commons_.overflows.observe(leading_, missing_, longest_gap_, met_queue)) link_.in.suspects_overflow = true;

@@ -5,6 +5,7 @@
 
 #include "base/secret.hpp"
 #include "sennit/settings.hpp"
+#include "transport/observer.hpp"
 
 namespace sennit::reliable {
 
@@ -26,6 +27,7 @@ struct Options {
   /// as many links are lent to start sending. The others wait their turn without one.
   std::size_t most_waiters = 8192;
   std::optional<FixedPolicy> fixed_policy{};
+  IncidentObserver* observer = nullptr;
 };
 
 }  // namespace sennit::reliable

@@ -37,6 +37,11 @@ class QueueGauge {
     shortest_ -= kUnknown * kTicksInStep;  // So had the first transit.
   }
 
+  /// 0 before the first.
+  Duration least_round_trip() const {
+    return least_round_trip_ == kUnknown ? Duration::zero() : least_round_trip_ * kTicksInStep * wire::kTick;
+  }
+
  private:
   /// One step in each period is 122 parts in a million.
   static constexpr std::uint32_t kTicksInStep = 4;

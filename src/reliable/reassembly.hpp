@@ -26,6 +26,7 @@ class PagePool {
     return pages_.lent() < most ? &pages_.take() : nullptr;
   }
   void give_back(Page& page) { pages_.give_back(page); }
+  std::size_t lent_bytes() const { return pages_.lent() * kPageBytes; }
 
  private:
   static constexpr std::size_t kFewPages = 16;

@@ -77,6 +77,25 @@ class ReliableTransport final : public Transport {
   }
   std::size_t lingering_peers() const override { return warden_.lingering_peers(); }
 
+  PathState path_to(PeerIndex peer, Time now) const override {
+    const Session* session = commons_.sessions.all().find(peer);
+    if (session == nullptr || !session->usable()) return {session && session->state == Session::State::greeting};
+    PathState path{.least_round_trip = session->gauge.least_round_trip()};
+    if (const Link* link = session->link) {
+      path.stuck_for = link->out.stuck_for(now);
+      path.unacknowledged_bytes = link->out.sent() - link->out.stream.acknowledged();
+      path.shrunk_to = link->packet_bytes < session->packet_bytes ? link->packet_bytes : 0;
+      path.round_trip = link->out.round_trip().if_measured();
+    }
+    return path;
+  }
+
+  void measure(Gauges& gauges) const override {
+    gauges.reorder_bytes = commons_.pages.lent_bytes();
+    gauges.datagram_sessions = commons_.sessions.live();
+    gauges.round_trip_us = commons_.weather.typical_round_trip.if_measured() / std::chrono::microseconds(1);
+  }
+
  private:
   void take(const Arrival& arrival, Time now) {
     const Time arrived = std::min(arrival.at.value_or(now), now);

@@ -30,6 +30,7 @@ class RoundTrip {
   }
 
   Duration smoothed() const { return smoothed_; }
+  Duration if_measured() const { return measured_ ? smoothed_ : Duration::zero(); }
   /// An answer that takes longer than this is probably not coming.
   Duration overdue() const { return smoothed_ + 2 * variation_ + kTurnaround; }
 

@@ -98,6 +98,7 @@ void Transmission::send_repairs() {
     const bool alone = range.end == out_.stream.end() && range.size() + control_bytes_ <= payload_;
     if (!send_packet(range, Carries::repair, alone)) return;
     ++commons_.statistics.retransmissions;
+    commons_.notice(Incident::retransmission, link_, range.size());
     sent_repair_ = true;
   }
 }

@@ -50,7 +50,9 @@ void Warden::tend(Link& link, Time now) {
   }
   if (link.session->usable()) {
     mind_path(link, now);
+    const std::uint64_t probes = commons_.statistics.probes;
     link.out.run_timers(now, commons_.lone_payload(link), commons_.weather);
+    if (commons_.statistics.probes != probes) commons_.notice(Incident::probe, link);
     if (link.in.run_timers(now, commons_.grants, commons_.weather)) link.out.demand_answer();
     if (link.is_urgent()) commons_.agenda.look_at(link);
     if (links_.reclaim(link, now)) return;
@@ -73,6 +75,7 @@ void Warden::mind_path(Link& link, Time now) {
     link.keep_until = now + kShrunkFor;
     link.out.forget_futile_repairs();
     ++commons_.statistics.packets_shrunk;
+    commons_.notice(Incident::packets_shrunk, link, link.packet_bytes);
   } else if (now >= link.keep_until) {
     link.packet_bytes = link.session->packet_bytes;
   }

@@ -14,6 +14,7 @@
 #include <cstdint>
 
 #include "sennit/buffers.hpp"
+#include "sennit/inspection.hpp"
 #include "sennit/status.hpp"
 #include "sennit/time.hpp"
 #include "transport/peer_table.hpp"
@@ -100,6 +101,15 @@ class TransportNotes {
   virtual void abort(PeerIndex peer, Errc reason) = 0;
 };
 
+/// How the network is treating one peer.
+struct PathState {
+  bool greeting = false;
+  Duration stuck_for{};  ///< How long the oldest unacknowledged byte has been so.
+  std::uint64_t unacknowledged_bytes = 0;
+  std::size_t shrunk_to = 0;                  ///< The size of packets, if larger ones have been vanishing.
+  Duration round_trip{}, least_round_trip{};  ///< 0 if not known.
+};
+
 class Transport : public TransportNotes {
  public:
   // Work. Each call does a bounded slice. Repeat with a fresh time for as long as it returns true.
@@ -131,6 +141,11 @@ class Transport : public TransportNotes {
   /// After `begin_close`: how many peers are still owed something. The transport may be destroyed at any time, and
   /// then touches no payload again; it does not call the client from its destructor.
   virtual std::size_t lingering_peers() const = 0;
+
+  // Looking inside. A transport without a network has nothing to show.
+
+  virtual PathState path_to(PeerIndex /*peer*/, Time /*now*/) const { return {}; }
+  virtual void measure(Gauges& /*gauges*/) const {}
 };
 
 }  // namespace sennit

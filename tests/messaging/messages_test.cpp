@@ -166,13 +166,14 @@ TEST_F(Messages, SmallOnesPassAHugeOne) {
 }
 
 TEST_F(Messages, PendingSaysWhatEachWaitsFor) {
-  a()->set_time(Time{std::chrono::seconds(100)});
+  static Time clock;
+  a()->observe(clock, nullptr);
   ASSERT_OK(a()->send(kB, 0x2a, {}, {}));
   world().settle();
-  a()->set_time(Time{std::chrono::seconds(103)});
+  clock += std::chrono::seconds(3);
   const Pending send = a()->pending(10).at(0);
   EXPECT_EQ(std::tuple(send.peer, send.tag, send.waits_for), std::tuple(kB, 0x2aU, "no matching receive"));
-  EXPECT_EQ(send.age, std::chrono::seconds(3));
+  EXPECT_EQ(std::chrono::round<std::chrono::seconds>(send.age), std::chrono::seconds(3));
   EXPECT_TRUE(b()->pending(10).at(0).early);
 }
 

@@ -6,6 +6,7 @@
 #include "command.hpp"
 #include "sennit/fabric.hpp"
 #include "sennit/limits.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -31,6 +32,7 @@ Json gather(const Fabric& fabric) {
     report["settings"][setting.variable] = {
         {"value", setting.value}, {"default", setting.default_value}, {"help", setting.help}};
   }
+  Statistics{}.for_each([&](const char* name, const char* help, auto) { report["counters"][name] = help; });
   return report;
 }
 
@@ -52,9 +54,11 @@ void print_text(const Json& report) {
     fmt::print("{} {:32} {}\n", setting["value"] == setting["default"] ? ' ' : '*',
                variable + "=" + setting.value("value", ""), setting.value("help", ""));
   }
+  fmt::print("\nCounters (`sennit stat PID --json` reads them)\n");
+  for (const auto& [name, help] : report["counters"].items()) fmt::print("  {:32} {}\n", name, help.get<std::string>());
 }
 
-const Command info("info", "Show the providers, limits and settings", [](CLI::App& command) {
+const Command info("info", "Show the providers, limits, settings and counters", [](CLI::App& command) {
   const CLI::Option* as_json = command.add_flag("--json")->description("Print JSON");
   command.callback([as_json] {
     const Fabric fabric;

@@ -27,6 +27,7 @@ class Driver final : public DatagramProvider {
   std::optional<std::size_t> path_packet_bytes(const Address& to) override {
     return adapter_.port().path_packet_bytes(to);
   }
+  ProviderDrops drops() const override { return {adapter_.port().drops(), adapter_.dropped_packets()}; }
 
   ProviderLimits limits() const override {
     ProviderLimits limits = adapter_.port().limits();

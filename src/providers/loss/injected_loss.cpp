@@ -36,6 +36,7 @@ class LossyProvider final : public DatagramProvider {
 
   Address address() const override { return inner_->address(); }
   std::optional<std::size_t> path_packet_bytes(const Address& to) override { return inner_->path_packet_bytes(to); }
+  ProviderDrops drops() const override { return inner_->drops(); }
   std::size_t receive(std::span<Arrival> arrivals) override { return inner_->receive(arrivals); }
   int wait_descriptor() const override { return inner_->wait_descriptor(); }
   bool prepare_to_sleep() override { return inner_->prepare_to_sleep(); }

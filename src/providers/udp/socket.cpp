@@ -1,6 +1,7 @@
 #include "providers/udp/socket.hpp"
 
 #include <fmt/core.h>
+#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
 #include <algorithm>
@@ -87,6 +88,13 @@ std::size_t Socket::size_buffers(std::size_t wanted_bytes) {
   set_option(SOL_SOCKET, SO_SNDBUF, bytes);
   set_option(SOL_SOCKET, SO_RCVBUF, bytes);
   return read_option(descriptor(), SOL_SOCKET, SO_RCVBUF);
+}
+
+std::uint64_t Socket::drops() const {
+  std::uint32_t figures[SK_MEMINFO_VARS]{};
+  socklen_t size = sizeof figures;
+  getsockopt(descriptor(), SOL_SOCKET, SO_MEMINFO, figures, &size);
+  return figures[SK_MEMINFO_DROPS];
 }
 
 bool Socket::set_option(int level, int name, int value) {

@@ -31,6 +31,8 @@ class Socket {
   bool merges() const { return merges_; }
   /// As `DatagramProvider::path_packet_bytes`.
   std::optional<std::size_t> path_packet_bytes(const Address& to) const;
+  /// How often the kernel has dropped what arrived, nearly always for lack of room.
+  std::uint64_t drops() const;
 
  private:
   void bind(std::uint16_t port);

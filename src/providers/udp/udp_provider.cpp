@@ -19,6 +19,7 @@ class UdpProvider final : public DatagramProvider {
   Address address() const override { return socket_.address(); }
   ProviderLimits limits() const override { return socket_.limits(); }
   std::optional<std::size_t> path_packet_bytes(const Address& to) override { return socket_.path_packet_bytes(to); }
+  ProviderDrops drops() const override { return {.by_kernel = socket_.drops()}; }
 
   std::size_t send(std::span<const Burst> bursts) override { return sender_.send(bursts); }
   std::size_t receive(std::span<Arrival> arrivals) override {

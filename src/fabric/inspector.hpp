@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "fabric/progress.hpp"
+#include "observe/hatch.hpp"
+#include "sennit/inspection.hpp"
+
+namespace sennit::fabric {
+
+class Stack;
+
+/// Needs the domain's lock. It takes time in proportion to the endpoint's peers and queues.
+Inspection inspect(Stack& stack);
+
+/// Answers `sennit stat` for a domain's running endpoints, on its helper thread.
+class Inspector {
+ public:
+  // These need the domain's lock.
+  void add(Stack& stack) { stacks_.push_back(&stack); }
+  void remove(Stack& stack) { std::erase(stacks_, &stack); }
+
+  Progress::Errand errand();
+
+ private:
+  std::vector<Stack*> stacks_;
+  observe::Hatch hatch_;
+};
+
+}  // namespace sennit::fabric

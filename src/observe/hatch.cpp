@@ -1,0 +1,93 @@
+#include "observe/hatch.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <thread>
+
+#include "base/clock.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit::observe {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+// The board's name ends with the bell's descriptor. It holds a serial number, a newline, the report and a zero byte.
+constexpr std::string_view kBoardName = "sennit-stat:";
+constexpr int kBellBytes = 4096;  // Pipes count against a limit for each user, by their size.
+constexpr Duration kLeastRest = 10ms;
+constexpr int kRestPerWork = 20;
+
+std::string contents_of(const fs::path& path) { return (std::ostringstream() << std::ifstream(path).rdbuf()).str(); }
+
+std::string visit(const fs::path& board, const fs::path& bell_path, Time deadline) {
+  // With the reading end too, a process that dies meanwhile sends us no SIGPIPE.
+  const FileDescriptor bell =
+      own_or_throw(open(bell_path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "open " + bell_path.string());
+  const auto serial_of = [](const std::string& text) { return std::strtoull(text.c_str(), nullptr, 10); };
+  const std::uint64_t stale = serial_of(contents_of(board));
+  for (; now() < deadline; std::this_thread::sleep_for(kLeastRest)) {
+    const std::string text = contents_of(board);
+    if (text.ends_with('\0') && serial_of(text) != stale && text == contents_of(board)) {
+      return text.c_str() + text.find('\n') + 1;
+    }
+    if (write(bell.get(), "?", 1) < 0 && errno != EAGAIN) throw_system_error("ring " + bell_path.string());
+  }
+  throw Error(Errc::timed_out,
+              "the process does not answer: it has ended, or is stopped (see `ps -o stat`), or is a "
+              "forked child that only inherited its parent's endpoints");
+}
+
+}  // namespace
+
+Hatch::Hatch() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) != 0) return;
+  bell_ = FileDescriptor(ends[0]);
+  bell_pull_ = FileDescriptor(ends[1]);
+  fcntl(bell_.get(), F_SETPIPE_SZ, kBellBytes);
+  board_ = FileDescriptor(memfd_create(fmt::format("{}{}", kBoardName, bell_.get()).c_str(), MFD_CLOEXEC));
+  fchmod(board_.get(), S_IRUSR);
+}
+
+void Hatch::answer(const std::function<std::string()>& report) try {
+  std::array<char, kBellBytes> rings;
+  const Time start = now();
+  if (read(bell_.get(), rings.data(), rings.size()) <= 0 || start < rest_until_) return;
+  const std::string text = fmt::format("{}\n{}", ++answers_, report());
+  if (ftruncate(board_.get(), 0) != 0 || pwrite(board_.get(), text.c_str(), text.size() + 1, 0) < 0) --answers_;
+  const Time end = now();
+  rest_until_ = end + std::max(kLeastRest, kRestPerWork * (end - start));
+} catch (const std::bad_alloc&) {
+  // The visitor rings again.
+}
+
+std::vector<std::string> visit_hatches(pid_t process, Duration timeout) {
+  const fs::path folder = fmt::format("/proc/{}/fd", process);
+  const std::string prefix = fmt::format("/memfd:{}", kBoardName);
+  const Time deadline = deadline_after(now(), timeout);
+  std::vector<std::string> reports;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+    const std::string target = fs::read_symlink(entry, error);
+    if (error == std::errc::permission_denied) break;
+    if (!target.starts_with(prefix)) continue;
+    reports.push_back(visit(entry, folder / std::to_string(std::stoi(target.substr(prefix.size()))), deadline));
+  }
+  if (!reports.empty()) return reports;
+  if (error == std::errc::permission_denied) {
+    throw Error(Errc::access_denied, fmt::format("process {} is another user's, or has changed its user", process));
+  }
+  throw Error(Errc::invalid_argument, fs::exists(folder) ? fmt::format("process {} has no Sennit domain open", process)
+                                                         : fmt::format("there is no process {}", process));
+}
+
+}  // namespace sennit::observe

@@ -1,0 +1,32 @@
+#include "observe/witness.hpp"
+
+#include <limits>
+
+namespace sennit::observe {
+namespace {
+
+template <class Count>
+void count_up(Count& count) {
+  if (count != std::numeric_limits<Count>::max()) ++count;
+}
+
+}  // namespace
+
+void Witness::noticed(Incident incident, PeerIndex peer, std::uint64_t detail) noexcept try {
+  if (trace_) trace_->noticed(incident, peer, detail);
+  const auto reason = Errc(detail);
+  if (incident == Incident::retransmission) {
+    count_up(histories_[peer].retransmissions);
+  } else if (incident == Incident::probe) {
+    count_up(histories_[peer].probes);
+  } else if (incident == Incident::session_ended && reason != Errc::closed && reason != Errc::peer_closed) {
+    count_up(histories_[peer].sessions_failed);
+    histories_[peer].last_failure = reason;
+  } else if (History* history = histories_.find(peer); history != nullptr && incident == Incident::session_opened) {
+    history->last_failure = Errc::ok;
+  }
+} catch (const std::bad_alloc&) {
+  // It goes uncounted.
+}
+
+}  // namespace sennit::observe

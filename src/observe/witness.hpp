@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "observe/trace.hpp"
+#include "sennit/settings.hpp"
+
+namespace sennit::observe {
+
+/// What has gone wrong with one peer so far.
+struct History {
+  std::uint32_t retransmissions = 0;
+  std::uint32_t probes = 0;
+  std::uint16_t sessions_failed = 0;
+  Errc last_failure = Errc::ok;  ///< Ok once a session has opened since.
+};
+
+/// An endpoint's observer. It keeps each peer's history, at no cost in memory while all is well, and the trace if the
+/// settings ask for one.
+class Witness final : public IncidentObserver {
+ public:
+  explicit Witness(const Settings& settings) {
+    if (!settings.trace.empty()) trace_.emplace(settings.trace);
+  }
+
+  void noticed(Incident incident, PeerIndex peer, std::uint64_t detail) noexcept override;
+
+  History history_of(PeerIndex peer) const {
+    const History* history = histories_.find(peer);
+    return history != nullptr ? *history : History{};
+  }
+  Trace* trace() { return trace_ ? &*trace_ : nullptr; }
+
+ private:
+  PerPeer<History> histories_;
+  std::optional<Trace> trace_;
+};
+
+}  // namespace sennit::observe

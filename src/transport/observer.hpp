@@ -1,0 +1,44 @@
+// Observers hear what the layers do, for people. Nothing depends on them, and they must not call the layers back.
+#pragma once
+
+#include <cstdint>
+
+#include "sennit/completion.hpp"
+#include "transport/peer_table.hpp"
+
+namespace sennit {
+
+/// Something out of the ordinary with a peer, and what its `detail` is.
+enum class Incident : std::uint8_t {
+  gap,             ///< Bytes of the peer's that were skipped: lost, or overtaken.
+  retransmission,  ///< Bytes sent again.
+  probe,           ///< 0. An answer is overdue.
+  budget_cut,      ///< 0. A loss from this peer looked like a full queue.
+  packets_shrunk,  ///< Their new size.
+  session_opened,  ///< 0.
+  session_ended,   ///< An `Errc`.
+};
+
+/// Names an operation between its beginning and its end. Slots are small numbers, and are used again.
+struct OperationSlot {
+  bool receive;
+  std::uint32_t slot;
+};
+
+class IncidentObserver {
+ public:
+  virtual ~IncidentObserver() = default;
+
+  virtual void noticed(Incident incident, PeerIndex peer, std::uint64_t detail) noexcept = 0;
+};
+
+class OperationObserver {
+ public:
+  virtual ~OperationObserver() = default;
+
+  virtual void began(OperationSlot operation) noexcept = 0;
+  /// A multi-receive ends once for each message.
+  virtual void ended(OperationSlot operation, const Completion& completion, PeerIndex peer) noexcept = 0;
+};
+
+}  // namespace sennit

@@ -1,0 +1,61 @@
+// `sennit stat PID`: looks into a running process.
+#include <fmt/core.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "command.hpp"
+#include "observe/fields.hpp"
+#include "observe/hatch.hpp"
+
+namespace sennit::tool {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kPatience = std::chrono::seconds(5);
+
+/// A field that the process's version of the library lacks keeps its default.
+template <class Value>
+void read(const json& from, Value& value) {
+  if (from.is_null()) return;
+  if constexpr (std::is_same_v<Value, Address>) {
+    value = Address::parse(from.get<std::string>()).value_or(Address{});
+  } else if constexpr (std::is_scalar_v<Value> || std::is_same_v<Value, std::string>) {
+    from.get_to(value);
+  } else if constexpr (std::ranges::range<Value>) {
+    for (const json& item : from) read(item, value.emplace_back());
+  } else {
+    observe::for_each_field(value, [&](const char* name, auto& field, auto) { read(from.value(name, json()), field); });
+  }
+}
+
+std::string heading_of(pid_t process) {
+  std::string name, kilobytes;
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  for (std::string word; status >> word;) {
+    if (word == "Name:") status >> name;
+    if (word == "VmRSS:") status >> kilobytes;
+  }
+  return fmt::format("process {} ({}), {} kB resident\n", process, name, kilobytes);
+}
+
+const Command stat("stat", "Look into a running process: traffic, losses, and what it waits for",
+                   [](CLI::App& command) {
+                     const CLI::Option* pid = command.add_option("pid")->description("A process of yours")->required();
+                     CLI::Option* as_json = command.add_flag("--json")->description("Print JSON");
+                     const CLI::Option* as_metrics =
+                         command.add_flag("--prometheus")->description("Print Prometheus text")->excludes(as_json);
+                     command.callback([=] {
+                       std::vector<Inspection> endpoints;
+                       for (const std::string& report : observe::visit_hatches(pid->as<pid_t>(), kPatience)) {
+                         read(json::parse(report), endpoints);
+                       }
+                       if (*as_json) return fmt::print("{}", to_json(endpoints));
+                       if (*as_metrics) return fmt::print("{}", to_prometheus(endpoints));
+                       fmt::print("{}{}", heading_of(pid->as<pid_t>()), to_text(endpoints));
+                     });
+                   });
+
+}  // namespace
+}  // namespace sennit::tool
