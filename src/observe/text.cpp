@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/naming.hpp"
 #include "observe/fields.hpp"
 
@@ -38,22 +40,27 @@ std::string summary_of(const Inspection& endpoint) {
 }
 
 std::string line_of(const InspectedOperation& operation) {
-  return fmt::format("    {} ({}): {} for {:.1f} s\n", operation.what, in_units(operation.size), operation.waits_for,
+  return fmt::format("{} ({}): {} for {:.1f} s", operation.what, in_units(operation.size), operation.waits_for,
                      double(operation.age_ms) / 1e3);
 }
 
 std::string line_of(const InspectedPeer& peer) {
-  std::string text = fmt::format("    {}: {} retransmissions, {} probes", name_of(peer.peer, peer.address),
+  std::string text = fmt::format("{}: {} retransmissions, {} probes", name_of(peer.peer, peer.address),
                                  peer.retransmissions, peer.probes);
   if (peer.round_trip_us != 0) text += fmt::format(", round trip {} us", peer.round_trip_us);
   if (peer.least_round_trip_us != 0) text += fmt::format(", least round trip {} us", peer.least_round_trip_us);
   if (peer.unacknowledged_bytes != 0) text += fmt::format(", {} unacknowledged", in_units(peer.unacknowledged_bytes));
-  return text + (peer.trouble.empty() ? "\n" : fmt::format("\n      {}\n", peer.trouble));
+  return peer.trouble.empty() ? text : text + "\n      " + peer.trouble;
 }
 
 std::string section(const char* heading, const auto& items) {
   std::string text = items.empty() ? "" : fmt::format("  {}\n", heading);
-  for (const auto& item : items) text += line_of(item);
+  for (auto item = items.begin(); item != items.end();) {
+    const std::string line = line_of(*item);
+    const auto next = std::find_if(item, items.end(), [&](const auto& other) { return line_of(other) != line; });
+    text += fmt::format("    {}{}\n", line, next - item > 1 ? fmt::format(" ({} times)", next - item) : "");
+    item = next;
+  }
   return text;
 }
 

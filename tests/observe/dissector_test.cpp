@@ -21,8 +21,9 @@ std::map<std::string, int> count_frames(const std::string& variables, const std:
       sleep 1'
     # Some builds of tshark run no script for root.
     cp {}/tools/wireshark/sennit.lua $dir; chmod -R a+rX $dir
-    HOME=$dir setpriv --reuid 65534 tshark -2 -X lua_script:$dir/sennit.lua -r $dir/capture -q -z 'io,stat,0,{}' |
-      grep '<>' | awk -F'|' '{{ for (i = 3; i < NF; i += 2) print $i }}'
+    HOME=$dir setpriv --reuid 65534 tshark -2 -X lua_script:$dir/sennit.lua -r $dir/capture -q \
+      -z 'io,stat,0,{}' >$dir/table 2>$dir/log || {{ cat $dir/log; exit 1; }}
+    awk -F'|' '/<>/ {{ for (i = 3; i < NF; i += 2) print $i }}' $dir/table
   )",
                                                     variables, SENNIT_SOURCE_DIR, fmt::join(filters, ",")));
   EXPECT_EQ(result.status, 0) << result;

@@ -129,6 +129,16 @@ TEST(Inspection, AnAgeCountsFromThePostEvenAfterALongSleep) {
   EXPECT_LT(receive.age_ms * 1ms, std::chrono::steady_clock::now() - before + 500ms);
 }
 
+TEST(Inspection, DoesNotBlameAMissingReceiveForASilentPeer) {
+  Node node(private_settings("udp"));
+  const Endpoint deaf(node.domain);
+  node.endpoint.send(node.peers.insert(deaf.address()), 1, {}).check();
+  const Inspection seen = node.endpoint.inspect();
+  EXPECT_EQ(seen.waiting.at(0).waits_for, "no answer from the peer");
+  EXPECT_THAT(seen.worst_peers.at(0).trouble, HasSubstr("has not answered our greeting"));
+  node.endpoint.close(0s);
+}
+
 TEST(Inspection, ListsTheOldestOfManyAndTheLossiestPeerFirst) {
   Settings settings = private_settings("udp");
   Node quiet(settings), busy(settings);
