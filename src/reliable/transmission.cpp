@@ -23,7 +23,6 @@ Transmission::Transmission(Commons& commons, Link& link, Time now)
       address_(commons.peers.address_of(link.peer)),
       session_id_(commons.sessions.outgoing_id(*link.session)),
       now_(now),
-      stamp_(out_.next_stamp(now)),
       payload_(commons.payload_in(link.packet_bytes)),
       control_bytes_(link.in.control_bytes()) {}
 
@@ -114,7 +113,7 @@ void Transmission::send_new_data() {
 
 void Transmission::send_lone_control() {
   // Under a later stamp than the data before it, so that its echo shows whether that was lost.
-  if (packets_ != 0) stamp_ = out_.next_stamp(now_);
+  stamp_ = 0;
   send_packet({out_.sent(), out_.sent()}, Carries::new_data, true);
 }
 
@@ -123,6 +122,8 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_con
   jammed_ = jammed_ || !outbox.begin_packet(address_, link_.packet_bytes);
   if (jammed_) return false;
   ++packets_;
+  // Only now: turns that find no room come faster than the clock ticks, and would carry the stamps into the future.
+  if (stamp_ == 0) stamp_ = out_.next_stamp(now_);
   if (carries == Carries::repair) {
     out_.sent_repair(range.size(), stamp_);
   } else if (range.size() != 0) {

@@ -35,7 +35,7 @@ class Transmission {
   const Address& address_;
   std::uint64_t session_id_;
   Time now_;
-  wire::Stamp stamp_;
+  wire::Stamp stamp_ = 0;      ///< 0 until a packet needs one.
   std::size_t payload_;        ///< Of a full packet.
   std::size_t control_bytes_;  ///< Of our control block.
   std::uint64_t backlog_ = 0;  ///< What the client has left.

@@ -1,4 +1,5 @@
 #include "reliable/pair.hpp"
+#include "wire/session_packet.hpp"
 
 namespace sennit::reliable::testing {
 namespace {
@@ -25,6 +26,30 @@ TEST_F(Delivery, RepeatsNothingOnACleanPathAndCrossesTheOffsetWrap) {
   EXPECT_EQ(a.statistics.retransmissions, 0U);
   EXPECT_EQ(a.statistics.sessions_opened, 1U);
   EXPECT_EQ(b.statistics.offset_wraps, 1U);
+}
+
+// An echo from the future proves nothing, so a peer that echoed such stamps would be given up as dead.
+TEST_F(Delivery, StampsKeepToTheClockWhileTheDeviceIsStalled) {
+  const auto take_turn = [&](Side& side, Side& other) {
+    side.source = other.address();
+    side.incoming = std::exchange(other.outgoing, {});
+    while (side.transport->receive(wire.now)) continue;
+    for (int i = 0; i < 100; ++i) side.transport->transmit(wire.now, Moment::waiting);
+  };
+  a.send_to(b, 10 * kBytes);
+  for (int round = 0; round < 400; ++round, wire.now += 10us) {
+    a.device_stalled = b.received > kBytes;
+    take_turn(a, b);
+    take_turn(b, a);
+  }
+  ASSERT_TRUE(a.device_stalled);
+  a.device_stalled = false;
+  a.transport->transmit(wire.now, Moment::waiting);
+  ASSERT_FALSE(a.outgoing.empty());
+  std::vector<sennit::wire::Range> ranges;
+  sennit::wire::SessionPacket last;
+  ASSERT_TRUE(sennit::wire::parse(a.outgoing.back(), {}, ranges, last));
+  EXPECT_LT(sennit::wire::time_of(last.header.stamp) - wire.now, 1ms);
 }
 
 TEST_F(Delivery, RepeatsLittleMoreThanWasLost) {

@@ -44,6 +44,7 @@ class Side final : public DatagramProvider, public TransportClient {
     }
     return bursts.size();
   }
+  std::size_t unfinished_sends() override { return device_stalled ? ~std::size_t{0} : 0; }
   std::size_t receive(std::span<Arrival> arrivals) override {
     if (incoming.empty()) return 0;
     current_ = std::move(incoming.front());
@@ -86,6 +87,7 @@ class Side final : public DatagramProvider, public TransportClient {
   std::uint64_t unsent = 0, received = 0, loans_out = 0, loans_back = 0;
   std::vector<Errc> endings;
   bool waiting = false;
+  bool device_stalled = false;
   bool met_new_life = false;
 
  private:
