@@ -8,6 +8,8 @@ namespace {
 constexpr Instant kDeadline = 10 * kSecond;
 /// No document bounds one operation among many under load. This much untroubled time is a hang.
 constexpr Instant kHang = 30 * kSecond;
+/// The longest that a running worker takes to see a completion that is in its queue.
+constexpr Instant kNews = 500 * kMillisecond;
 
 class PathChecker {
  public:
@@ -134,12 +136,26 @@ class PathChecker {
     }
   }
 
+  // Receives that name the seat are always pending. So the session lasts until just before one is seen to fail.
+  bool meant_for_earlier_life(Instant posted) const {
+    const auto& lives = history_.lives_at(seat_);
+    const auto later = lives.upper_bound(life_id(seat_, posted));
+    if (later == lives.begin()) return false;
+    const Instant last_well = std::min(posted, std::prev(later)->second.well_until - history_.skew - 1);
+    Span unaware{posted, digest_.totals.facts.last_sign};
+    for (const Wait& wait : digest_.waits) {
+      const bool tells = wait.seat == seat_ && is_peer_failure(wait.code) && wait.ended.end > last_well;
+      if (tells) unaware.end = std::min(unaware.end, wait.ended.begin);
+    }
+    return in_session(last_well) && (last_well == posted || unaware.length() - path_.away.overlap(unaware) > kNews);
+  }
+
   void check_old_receivers() {
     for (const auto& [id, life] : history_.lives_at(seat_)) {
       if (life.digest == nullptr) continue;
       for (const Source& source : life.digest->sources) {
         if (source.life != digest_.life() || source.earliest_posted + history_.skew >= birth_of(id)) continue;
-        if (!in_session(source.earliest_posted)) continue;
+        if (!meant_for_earlier_life(source.earliest_posted)) continue;
         verdict_.violation(Check::fresh,
                            "life {} got a message that {} posted at {}, in a session with an earlier life",
                            life_text(id), life_text(source.life), time_text(source.earliest_posted));

@@ -53,7 +53,7 @@ TEST_P(PlantedBug, IsCaught) {
 }
 
 const std::string kNoFaults = "--faults 0 --seconds 3 --rate 5000";
-const std::string kOneRestart = "--script 0:kill:8:1";
+const std::string kOneRestart = "--script 0:kill:8:3 --rate 2000";
 
 INSTANTIATE_TEST_SUITE_P(
     , PlantedBug,
@@ -63,10 +63,9 @@ INSTANTIATE_TEST_SUITE_P(
         Plant{"reorders", "P2-ordered", kNoFaults}, Plant{"adds-twice", "P3-once", kNoFaults},
         Plant{"loses-an-addition", "P3-once", kNoFaults}, Plant{"loses-a-write", "P3-visible", kNoFaults},
         Plant{"reports-death-late", "P4-bounded", "--script 0:kill:2:15 --rate 2000"},
-        Plant{"keeps-old-messages", "P5-fresh", kOneRestart + " --rate 2000"},
-        Plant{"resends-to-new-life", "P5-fresh", kOneRestart}, Plant{"completes-twice", "one-completion", kNoFaults},
-        Plant{"forgets-a-send", "one-completion", kNoFaults}, Plant{"writes-late", "buffers-untouched", kNoFaults},
-        Plant{"denies-a-send", "true-reports", kNoFaults},
+        Plant{"keeps-old-messages", "P5-fresh", kOneRestart}, Plant{"resends-to-new-life", "P5-fresh", kOneRestart},
+        Plant{"completes-twice", "one-completion", kNoFaults}, Plant{"forgets-a-send", "one-completion", kNoFaults},
+        Plant{"writes-late", "buffers-untouched", kNoFaults}, Plant{"denies-a-send", "true-reports", kNoFaults},
         Plant{"fails-everything", "no-needless-failure", "--faults 0 --seconds 10 --rate 2000"},
         Plant{"gives-up-soon", "no-needless-failure", "--script 0:pause:8:3.5 --rate 2000", "SENNIT_PEER_TIMEOUT=2s"},
         Plant{"tries-for-ever", "progress", "--faults 0 --seconds 20 --rate 2000"},
