@@ -1,0 +1,52 @@
+# One host, end to end
+
+**The aim:** level with the best of UCX, Open MPI and libfabric on 8-byte latency and on 8-byte and 4 KB rates.
+[The result](../docs/performance.md#one-host): ahead at 4 KB, and two thirds of the best at 8 bytes.
+
+## Measuring on a busy virtual machine
+
+The same binary gave 0.44 or 0.62 µs as the host moved the cores, and 9 or 5 M/s, probably as their other hardware threads
+idled or worked. So `bench/one-host` probes the cache line around each run, and can discard runs by it. Plain `chrt -f`
+misleads: threads inherit it, so UCX hung, and our helper, which then ran only when the caller yielded, made the core look
+crowded (30 µs a message). `--reset-on-fork` cures both.
+
+The first stream over libfabric let the sender inject without limit. That measured its queue of unexpected messages, and
+made its main branch look 15 times slower than it is (0.76 against 14.7 M/s, partly load). Rivals' senders now stay within
+the posted receives, as ours must.
+
+## Steps
+
+`sennit bench latency --sizes 8` and `rate --hot --sizes 8`, near cores. Each row was measured in turn with the one before.
+
+| | µs | M/s |
+|---|---|---|
+| first working version (median latency) | 0.517 | 4.3 |
+| [the rings' changes](shm-rings.md), dwelling, and a shortcut for a message that the oldest receive takes (`6a69728`) | 0.458 | 7.5 |
+| shortcuts for sending and for receipts; slow paths moved out of line (`6be9307`) | 0.44 | 9.6 |
+| the same, as a mean | 0.477 | 9.7 |
+| a long-quiet UDP socket polled every 200 µs, not every 20 | 0.458 | 9.9 |
+| `pause` in the polling loop (both `f61a53a`) | 0.436 | 9.9 |
+
+Taken out one at a time, between far cores (0.627 µs): without holding the receipt 0.764, without dwelling 0.654, without
+claiming ring lines 0.649. Between near cores, holding the receipt gains nothing.
+
+## What did not pay
+
+None of these was committed.
+
+| | result |
+|---|---|
+| Link-time optimisation with `-O3` | 0.418 against 0.44 µs and 10.1 against 9.6 M/s at best, for 15 to 30 s more in each link |
+| The same with `flatten` on the entry points | 13% fewer instructions, and no gain that the noise let us see |
+| Building completions in place in the queue | `perf` blamed the copy for 8%. In place it was slower (0.472 against 0.436 µs), as GCC cleared the entry with `rep stos`; with that forbidden, no better than before. |
+| `cldemote` after publishing a frame | no change |
+| Publishing before asking the client for a further record | 1% |
+| Fetching 1 MiB at a time, not 256 KiB | 16.0 against 15.7 GB/s, for a fourfold wait behind a large transfer |
+
+GCC also turned the copy of a header, known to be at most 80 bytes, into `rep movsq`: 7% of a sender's time.
+
+## What is left
+
+A small message still takes about 2,200 instructions over both sides (callgrind), spread thinly over four layers, and a
+fifth or so of them are for the receipt that no rival sends. No single place is worth more than a few percent. To be level
+would take a path from `Endpoint::send` straight into the ring, past the pulling seam.
