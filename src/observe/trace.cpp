@@ -10,8 +10,8 @@
 namespace sennit::observe {
 namespace {
 
-constexpr std::string_view kOpening = R"({"otherData":{"writer":"sennit"},"displayTimeUnit":"ns","traceEvents":[)";
-constexpr std::string_view kClosing = "\n]}\n";
+constexpr std::string_view kOpening = R"({"traceEvents":[)";
+constexpr std::string_view kClosing = "\n],\"otherData\":{\"writer\":\"sennit\"}}\n";
 constexpr std::size_t kWriteBytes = 64 << 10;
 
 constexpr const char* kIncidentNames[] = {
