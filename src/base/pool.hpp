@@ -18,6 +18,10 @@ class Pool {
     return object;
   }
   void give_back(T& object) { free_.push_back(&object); }
+  /// Frees every object, if none is out.
+  void trim() {
+    if (lent() == 0) *this = {};
+  }
   std::size_t lent() const { return all_.size() - free_.size(); }
 
   /// Calls `visit(object)` for every object, lent or not.

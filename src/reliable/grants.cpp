@@ -106,7 +106,7 @@ wire::Offset Grants::announce(Credit& credit) const {
 
 void Grants::forget(Credit& credit) {
   in_flight_ -= credit.counted;
-  if (credit.active) --senders_;
+  if (credit.active && --senders_ == 0) queue_ = std::vector<Waiter>();
   credit = {};
 }
 

@@ -18,7 +18,7 @@ namespace sennit::reliable {
 /// Less of a grant than this is no use, so both sides take it as spent.
 inline constexpr std::uint64_t kCrumbBytes = 128;
 
-/// What one sender has been allowed. It must stay in place for as long as `Grants` lives.
+/// What one sender has been allowed. It must stay in place until `Grants` has forgotten every credit.
 struct Credit {
   wire::Offset limit = 0;
   wire::Offset demand = 0;    ///< Where the sender's stream would end if it sent all that it has.

@@ -95,6 +95,7 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   // has taken nothing from it, so the streams carry on in the new session and nothing need fail.
   const bool carries_on = session.state == Session::State::open && !first_meeting && hello.first_meeting &&
                           hello.nonce != session.peer_nonce && session.link != nullptr;
+  const bool greeted_same_life = session.state == Session::State::greeting && !first_meeting;
   if (session.state == Session::State::open && !carries_on) {
     ++commons_.statistics.sessions_replaced;
     links_.end_session(peer, new_life ? Errc::peer_restarted : Errc::session_reset);
@@ -106,7 +107,8 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   link.first_meeting = first_meeting;
   link.hello_stamp = hello.stamp;
   link.courtesy.answered();
-  link.silence.ended(commons_.liveness.silence(peer, now), now);
+  // The silence of an earlier life or session is not this one's to answer for.
+  if (greeted_same_life) link.silence.ended(commons_.liveness.silence(peer, now), now);
   // The answer may have been on its way for seconds, and its sender dead for as long.
   commons_.liveness.alive_at(peer, Sessions::challenged_at(hello, now));
   if (hello.holds_open()) {

@@ -48,6 +48,7 @@ bool Links::reclaim(Link& link, Time now) {
   link.session->sent = link.out.sent();
   link.session->received = link.in.reassembly.in_order();
   give_back(link);
+  pool_.trim();
   return true;
 }
 
