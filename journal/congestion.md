@@ -1,0 +1,34 @@
+# One budget at the receiver, cut only by loss that looks like a queue
+
+**The problem.** One rule must serve a 1 Gbit/s port with a 128 KB queue, where a full queue is 1 ms; a simulated 10 Gbit/s
+port, where it is 100 µs; `wire`, where there is no queue but a burst takes 100 µs to cross the kernel; and 1% to 30% of
+random loss on top of any of them. No fixed delay target fits the first three, and a delay target starves beside CUBIC.
+
+**The design.** Delay never cuts the budget. It only says what a loss means. A loss among delayed packets, or a long gap,
+cuts it as TCP would; other loss cuts nothing. Without loss the budget rises to what the socket holds, so the noisy delays
+of a busy machine cost nothing. [incast.md](incast.md) has the alternatives that were simulated. This page has what the
+night on real kernels changed.
+
+**Growth near the last overflow.** With an empty queue the budget grew by an eighth a round. In a lock-step job the queue
+is empty at the start of every step, so it overflowed in nearly every step.
+
+| `bench/compare -n shallow --steps 100`, one run each | 4x2, s | drops | 8x3, s | drops |
+|---|---|---|---|---|
+| an eighth | 1.69 | 1.24% | 3.32 | 1.28% |
+| a fiftieth near the last overflow (chosen) | 1.64 | 0.53% | 3.28 | 0.61% |
+| and 0.2 packets a round when queued, not 0.5 | 1.63 | 0.42% | 3.33 | 0.40% |
+| chosen, but grants first come first served | 1.77 | 0.55% | 3.25 | 0.56% |
+| chosen, but grants twice as large | 1.73 | 0.56% | 3.28 | 0.68% |
+
+The busiest ports need 1.44 s and 3.00 s. We kept 0.5, which is what shares a bottleneck evenly with TCP.
+
+**`wire` is not lossless.** When 21 ranks send to one, the kernel drops packets that the switch's counters never see. A
+budget of 4 MB took too many cuts of 0.7 to come down. Halving a large one, with the slower growth above, took the
+99th-percentile step at 8 x 3 from 13.2 ms to 8.9, and repeats from 1.3% to 0.6%.
+
+**False cuts.** On `lossy`, a burst's own passage through the kernel often looks like a queue, and two chance losses close
+together then cut the budget: 2 cuts a step among 8 ranks. Asking for four losses where loss is light, and judging a gap by
+its own length and not by all gaps of an arrival, brought that to 0.7. Their cost is now a few grants a step.
+
+**The price.** The simulated incast of 1 MiB at 30% loss fell from 88% goodput to 81% over this group of changes. We did
+not find which one did it.

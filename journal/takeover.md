@@ -1,0 +1,23 @@
+# The helper fought the caller three times a step
+
+**The problem.** With the checksum mended, the night on `clean` (4 hosts x 2) still took 1.9 ms a step against the rivals'
+1.2, and used more CPU than 8 ranks have wall time, so helper threads were running. A timeline of every system call showed
+why. The caller kept the helper away by pushing a kernel timer ahead of itself, and brought it in to 250 µs whenever
+something was held back. Moving a timer costs 13 µs in a virtual machine, and it did so 7 or 8 times a step. And a caller
+that was only busy filling buffers or taking in a batch let the timer fire: the helper took the lock 3 times a step, and
+each hand-over stalled the caller for 100 µs or more.
+
+**Options.**
+
+| | median step |
+|---|---|
+| the caller moves a timer, and the helper never wakes beside it | 1.92 ms |
+| the caller notes the time of each visit, and the helper wakes once a millisecond to look | 1.08 ms |
+
+One traced run each of `sennit night --steps 300`, at real-time priority on a loaded machine. The second landed as
+6099432.
+
+**The cost.** The helper's looks are about 3% more CPU than the ranks' wall time. Something held back by a caller that then
+computes can wait 1 ms the first time; for the next 5 ms the helper looks every 250 µs.
+
+**The wrong guess** was that a thread that never wakes is the cheapest. It is, if keeping it asleep is free.
