@@ -19,6 +19,7 @@ ProcessOptions process_options(const ScenarioOptions& scenario) {
   ProcessOptions options;
   Settings& settings = options.library.settings = scenario.settings;
   options.socket.limits.receive_bytes = scenario.socket_bytes;
+  options.core_wait = scenario.core_wait;
   if (scenario.naive) {
     settings.send_queue = settings.receive_queue = settings.early_messages = 1 << 24;
     settings.eager_bytes = 1 << 30;

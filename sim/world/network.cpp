@@ -98,7 +98,7 @@ void Network::enter_port(Packet& packet) {
   Link& port = ports_[topology_.host_of(packet.to)];
   if (!fits(packet, port)) return drop(packet, traffic_.queue_drops, "the port's queue is full");
   // The weather strikes behind the queue, so that a lost packet has used up its share of the link.
-  const Time due = port.carry(packet.bytes.size(), now) + topology_.hop();
+  const Time due = std::max(port.carry(packet.bytes.size(), now), path_opens(packet)) + topology_.hop();
   const Weather::Fate fate = weather_.draw_fate(topology_.host_of(packet.from), topology_.host_of(packet.to), now);
   if (fate.copy_delay != kForever) {
     Packet& copy = new_packet(packet.from, packet.to);
@@ -118,6 +118,12 @@ void Network::enter_socket(Packet& packet) {
   Listener* listener = listeners_[packet.to];
   if (listener == nullptr) return drop(packet, traffic_.lost, "nobody is there");
   if (!listener->offer(packet)) drop(packet, traffic_.socket_drops, "the socket buffer is full");
+}
+
+Time Network::path_opens(const Packet& packet) {
+  if (topology_.path_setup == Duration::zero()) return Time{};
+  const std::pair hosts(topology_.host_of(packet.from), topology_.host_of(packet.to));
+  return paths_.try_emplace(hosts, scheduler_.now() + topology_.path_setup).first->second;
 }
 
 bool Network::fits(const Packet& packet, const Link& link) const {

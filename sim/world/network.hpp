@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -76,6 +77,7 @@ class Network {
   void enter_trunk(Packet& packet);
   void enter_port(Packet& packet);
   void enter_socket(Packet& packet);
+  Time path_opens(const Packet& packet);
   bool fits(const Packet& packet, const Link& link) const;
   void drop(Packet& packet, std::uint64_t& count, const char* why);
 
@@ -83,6 +85,7 @@ class Network {
   Trace& trace_;
   Topology topology_;
   Weather weather_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Time> paths_;  ///< When each opens, by its two hosts.
   Traffic traffic_;
   Pool<Packet> packets_;
   std::vector<Link> adapters_, ports_;  ///< For each host: towards the switch, and back.

@@ -38,6 +38,7 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       node_(node),
       program_(program),
       wake_delay_(options.wake_delay),
+      core_wait_(options.core_wait),
       clock_(options.socket.clock),
       messenger_(options.library.settings, statistics_, regions_, *this),
       socket_(open_socket(world, node, options)),
@@ -72,6 +73,12 @@ void Process::pause_until(Time end) {
   free_at_ = std::max(free_at_, end);
   spinning_since_ = kNever;
   if (world_.scheduler.time_of(*this) < free_at_) world_.scheduler.schedule(*this, free_at_);
+}
+
+void Process::packet_waiting() {
+  const Time now = world_.now();
+  if (core_wait_ > Duration::zero() && free_at_ <= now) pause_until(now + world_.random.between({}, core_wait_));
+  wake(now + wake_delay_);
 }
 
 void Process::close(Duration linger) {

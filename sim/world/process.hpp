@@ -28,6 +28,7 @@ struct ProcessOptions {
   SocketOptions socket;
   std::optional<DeviceOptions> device;
   Duration wake_delay = std::chrono::microseconds(2);  ///< From a packet's arrival to the turn that takes it.
+  Duration core_wait{};  ///< If not 0, a process that a packet wakes first waits up to so long for its core.
 };
 
 class Process final : private Event, private Socket::Owner, private messaging::Sink {
@@ -62,7 +63,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
 
   /// One turn of the progress loop.
   void fire() override;
-  void packet_waiting() override { wake(world_.now() + wake_delay_); }
+  void packet_waiting() override;
   void continue_closing(Time now);
   /// The processor time of the turn that has just ended.
   Duration charge_turn(Time now, bool busy);
@@ -75,6 +76,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   Node node_;
   Program& program_;
   Duration wake_delay_;
+  Duration core_wait_;
   Clock clock_;
   Statistics statistics_;
   PeerTable peers_;

@@ -22,6 +22,8 @@ struct Topology {
   double link_gbit = 10;
   Duration round_trip = std::chrono::microseconds(50);  ///< With empty queues and packets of no length.
   std::size_t queue_bytes = 128 << 10;                  ///< In front of each switch port, and of the trunk.
+  /// Packets from one host to another are held until so long after the first, as when a tunnel is set up on demand.
+  Duration path_setup{};
   /// If not 0, the first so many hosts reach the others through a trunk of `trunk_gbit` each way.
   std::uint32_t hosts_behind_trunk = 0;
   double trunk_gbit = 10;

@@ -21,7 +21,8 @@ void Greeter::greet(PeerIndex peer, Time now) {
 
 void Greeter::repeat(Link& link, Time now) {
   send(commons_.sessions.hello_to(link.peer, link.hello_stamp, now));
-  link.courtesy.start(now, link.out.round_trip().overdue() + kAnswerTime, commons_.weather.random);
+  link.courtesy.start(now, link.out.round_trip().overdue() + commons_.weather.lag.allowance() + kAnswerTime,
+                      commons_.weather.random);
   links_.arm(link, now);
 }
 

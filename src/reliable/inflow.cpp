@@ -101,7 +101,9 @@ void Inflow::expect(bool afresh, Duration overdue, Time now, Weather& weather) {
     nudge_.stop();
   } else if (afresh || !nudge_.running()) {
     // The sender's own probe is the quicker remedy for all but a lost grant, so this waits for two.
-    nudge_.start(now, 2 * overdue + (weather.lossy() ? Duration::zero() : Weather::kLazyWait), weather.random);
+    nudge_.start(now,
+                 2 * (overdue + weather.lag.allowance()) + (weather.lossy() ? Duration::zero() : Weather::kLazyWait),
+                 weather.random);
   }
 }
 

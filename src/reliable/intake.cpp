@@ -140,7 +140,8 @@ void Intake::finish() {
   QueueGauge& gauge = link_.session->gauge;
   const auto round_trip = link_.out.take_sample();
   if (round_trip && commons_.grants.crowded()) gauge.presume_least(commons_.weather.least_round_trip);
-  const bool met_queue = Congestion::met_queue(gauge.measure(last_stamp_, arrived_, round_trip), packets_);
+  const Duration noise = commons_.weather.lag.delay_noise();
+  const bool met_queue = Congestion::met_queue(gauge.measure(last_stamp_, arrived_, round_trip) - noise, packets_);
   if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, met_queue, commons_.grants.crowded());
   if (repaired_ && std::exchange(link_.in.suspects_overflow, false) && commons_.congestion.overflowed()) {
     ++commons_.statistics.budget_cuts;

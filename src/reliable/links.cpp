@@ -7,6 +7,7 @@ using std::chrono::milliseconds;
 
 // A link that is kept keeps its standing grant, so the next step of a job starts at once. Of a crowd, few will be back.
 constexpr Duration kLinger = milliseconds(50);
+constexpr int kLagsInStep = 8;  // Where answers lag, so do steps.
 constexpr Duration kLingerInCrowd = milliseconds(2);
 constexpr std::size_t kCrowd = 256;
 
@@ -40,7 +41,8 @@ bool Links::idle(const Link& link) {
 }
 
 Time Links::reclaim_at(const Link& link) const {
-  return std::max(link.keep_until, link.active_at + (pool_.lent() > kCrowd ? kLingerInCrowd : kLinger));
+  const Duration linger = kLinger + kLagsInStep * commons_.weather.lag.allowance();
+  return std::max(link.keep_until, link.active_at + (pool_.lent() > kCrowd ? kLingerInCrowd : linger));
 }
 
 bool Links::reclaim(Link& link, Time now) {

@@ -96,6 +96,9 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
   const bool answers = control.echo && *control.echo > echoed_ && *control.echo <= stamp_;
   if (answers) {
     echoed_ = *control.echo;
+    if (!recovery.empty() || request_stamp_ != 0) {
+      weather.lag.answered_after(arrived - wire::time_of(echoed_), weather.lossy());
+    }
     if (echoed_ >= request_stamp_) request_stamp_ = 0;
     if (control.held) {
       const Duration sample = std::max(arrived - wire::time_of(echoed_) - *control.held, Duration::zero());

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/random.hpp"
+#include "reliable/lag.hpp"
 #include "reliable/options.hpp"
 #include "reliable/round_trip.hpp"
 #include "sennit/statistics.hpp"
@@ -30,12 +31,13 @@ class Weather {
     typical_hold_ += (std::min(held, 4 * typical_hold_ + kHoldStep) - typical_hold_) / 16;
   }
   /// Probing a peer that is merely busy makes it busier, so timers allow this much beyond the round trip.
-  Duration time_to_answer() const { return typical_hold_ * 3 / 2; }
+  Duration time_to_answer() const { return std::max(typical_hold_ * 3 / 2, lag.allowance()); }
 
   Statistics& statistics;
   Random random;
   RoundTrip typical_round_trip;
   Duration least_round_trip = kForever;
+  Lag lag;
   bool stormy = false;  ///< So much is lost at random that a dozen losses in a row are to be expected.
   std::optional<FixedPolicy> fixed_policy;
 

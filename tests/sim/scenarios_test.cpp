@@ -96,5 +96,24 @@ TEST(Night, EveryByteIsRightUnderLoss) {
   EXPECT_EQ(figures["wrong"], 0);
 }
 
+ScenarioOptions crowded_cores() {
+  return {.topology = {.nodes_per_host = 8, .round_trip = std::chrono::milliseconds(1), .queue_bytes = 4 << 20},
+          .core_wait = std::chrono::milliseconds(40)};
+}
+
+TEST(Night, RanksThatWaitForTheirCoreAreSeldomProbed) {
+  const Figures figures = run_night(crowded_cores(), {.steps = 10}, 64);
+  EXPECT_EQ(figures["finished"], 1);
+  EXPECT_LT(figures["probes_percent"], 2);
+}
+
+TEST(Night, FirstPacketsThatTakeSecondsFailNothing) {
+  ScenarioOptions scenario = crowded_cores();
+  scenario.topology.path_setup = std::chrono::milliseconds(2400);  // Each way.
+  const Figures figures = run_night(scenario, {.steps = 3, .step_bytes = 200'000}, 64);
+  EXPECT_EQ(figures["finished"], 1);
+  EXPECT_EQ(figures["wrong"], 0);
+}
+
 }  // namespace
 }  // namespace sennit::sim
