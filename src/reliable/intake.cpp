@@ -140,15 +140,16 @@ void Intake::finish() {
   QueueGauge& gauge = link_.session->gauge;
   const auto round_trip = link_.out.take_sample();
   if (round_trip && commons_.grants.crowded()) gauge.presume_least(commons_.weather.least_round_trip);
-  const Duration noise = commons_.weather.lag.delay_noise();
-  const bool met_queue = Congestion::met_queue(gauge.measure(last_stamp_, arrived_, round_trip) - noise, packets_);
+  const Duration delay = gauge.measure(last_stamp_, arrived_, round_trip);
+  const bool met_queue = Congestion::met_queue(delay, packets_);
   if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, met_queue, commons_.grants.crowded());
   if (repaired_ && std::exchange(link_.in.suspects_overflow, false) && commons_.congestion.overflowed()) {
     ++commons_.statistics.budget_cuts;
     commons_.notice(Incident::budget_cut, link_);
   }
   const bool has_gaps = !link_.in.reassembly.ranges().empty();
-  if (commons_.overflows.observe(leading_, missing_, longest_gap_, met_queue)) link_.in.suspects_overflow = true;
+  const bool met_long_queue = Congestion::met_queue(delay - commons_.weather.lag.delay_noise(), packets_);
+  if (commons_.overflows.observe(leading_, missing_, longest_gap_, met_long_queue)) link_.in.suspects_overflow = true;
   commons_.weather.stormy = commons_.overflows.random_loss() > Weather::kStormLoss;
   // While there is a gap, every arrival is evidence that the sender needs: its repair may be lost too.
   if (has_gaps && urgency_ != Urgency::none) owe(Urgency::now);
