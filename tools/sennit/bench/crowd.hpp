@@ -15,6 +15,7 @@ class Crowd {
   explicit Crowd(const char* name);
 
   Job& job() { return job_; }
+  Address host() { return {job_.endpoint().address().ip}; }
   int rank() const { return job_.rank(); }
   int size() const { return job_.size(); }
   bool leads() const { return rank() == 0; }

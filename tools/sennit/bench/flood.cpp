@@ -105,7 +105,7 @@ class Flood {
   std::vector<std::optional<Completion>> slots_;
   std::vector<std::byte> space_;
   Payloads payloads_{options_.size};
-  Station station_{payloads_};
+  Station station_{payloads_, crowd_.host()};
 };
 
 const Benchmark kFlood("flood", "All ranks send to one that posts nothing for a while", [](CLI::App& app) {

@@ -37,7 +37,7 @@ class Peers {
       : options_(options),
         ranks_(crowd_.ranks_across_machines()),
         place_(std::ranges::find(ranks_, crowd_.rank()) - ranks_.begin()),
-        station_(payloads_, is_hub() ? 1 : options.endpoints) {
+        station_(payloads_, crowd_.host(), is_hub() ? 1 : options.endpoints) {
     if (options.hubs >= ranks_.size()) throw Error(Errc::invalid_argument, "there must be more ranks than hubs");
     space_.resize(pairs() * std::ranges::max(options.sizes));
     learn_addresses();
@@ -109,7 +109,7 @@ class Peers {
   /// Rank 0 plays ping-pong with the first spoke's rank: from the hub, and from a twin that has no other peer.
   void compare_latency(Row& heading) {
     std::optional<Station> fresh;
-    if (crowd_.leads() || place_ == options_.hubs) fresh.emplace(payloads_);
+    if (crowd_.leads() || place_ == options_.hubs) fresh.emplace(payloads_, crowd_.host());
     const auto addresses = crowd_.job().all_gather(fresh ? fresh->endpoint().address() : Address{});
     if (!fresh) return;
     if (!crowd_.leads())

@@ -10,13 +10,14 @@ class SennitCarrier final : public Carrier {
       : rank_(crowd.rank()),
         payloads_(payloads),
         first_contact_(first_contact),
-        station_(std::in_place, payloads),
+        host_(crowd.host()),
+        station_(std::in_place, payloads, host_),
         addresses_(crowd.job().all_gather(station_->endpoint().address())) {}
 
   void prepare(const Part& part) override {
     if (first_contact_ && !part.receives && !part.partners.empty()) {
       earlier_.merge(station_->take_tally());
-      station_.emplace(payloads_);
+      station_.emplace(payloads_, host_);
     }
     for (std::size_t partner = 0; part.receives && partner < part.partners.size(); ++partner) {
       const int sender = part.partners[partner];
@@ -46,6 +47,7 @@ class SennitCarrier final : public Carrier {
   int rank_;
   const Payloads& payloads_;
   bool first_contact_;
+  Address host_;
   std::optional<Station> station_;
   std::vector<Address> addresses_;
   Tally earlier_;  ///< Of stations that have been replaced.

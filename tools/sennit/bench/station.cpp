@@ -12,8 +12,8 @@ constexpr Duration kStall = std::chrono::minutes(10);
 
 }  // namespace
 
-Station::Station(const Payloads& payloads, std::size_t endpoints) : payloads_(payloads) {
-  const EndpointOptions any_port{.address = Address{fabric_.default_address().ip}};
+Station::Station(const Payloads& payloads, const Address& host, std::size_t endpoints) : payloads_(payloads) {
+  const EndpointOptions any_port{.address = host};
   while (endpoints_.size() < endpoints) endpoints_.emplace_back(domain_, peers_, queue_, any_port);
 }
 

@@ -13,7 +13,8 @@ namespace sennit::tool::bench {
 /// from its tag.
 class Station {
  public:
-  explicit Station(const Payloads& payloads, std::size_t endpoints = 1);
+  /// `host` is this machine on the job's network.
+  Station(const Payloads& payloads, const Address& host, std::size_t endpoints = 1);
 
   Endpoint& endpoint(std::size_t number = 0) { return endpoints_[number]; }
   std::vector<Address> addresses() const;
