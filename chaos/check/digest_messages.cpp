@@ -19,10 +19,13 @@ class MessageDigester {
     if (is_send(entry.kind) && entry.kind != Kind::oversized) sent(entry);
     if (entry.kind == Kind::discard && !entry.succeeded()) mark(entry.life, own_seat(), Fate::perhaps_discarded, entry);
     if ((is_receive(entry.kind) || entry.kind == Kind::discard) && entry.succeeded() && entry.life != 0) taken(entry);
-    if (is_receive(entry.kind) && entry.ended == 0) look_in_buffer(entry);
+    if (is_receive(entry.kind) && entry.ended == 0) {
+      entry.kind == Kind::multi_receive ? unreleased_.push_back(entry) : look_in_buffer(entry);
+    }
   }
 
   void finish() {
+    for (const Entry& entry : unreleased_) search_buffer(entry);
     for (const auto& [key, numbers] : runs_) {
       const auto& [sender, to, fate] = key;
       for (const auto& [begin, end] : numbers) digest_.runs.push_back({sender, {begin, end}, to, fate});
@@ -52,14 +55,28 @@ class MessageDigester {
 
   // The worker was killed with this receive pending. Its sender may have been told of success all the same.
   void look_in_buffer(Entry entry) {
-    const auto* memory = reinterpret_cast<const std::byte*>(&record_.memory());
-    const std::optional<Stamp> stamp = whole_payload({memory + entry.value, kRoles[entry.slot].capacity}, own_seat());
+    const std::optional<Stamp> stamp = whole_payload(buffer_of(entry, kRoles[entry.slot].capacity), own_seat());
     if (!stamp) return;
     entry.life = stamp->life;
     entry.sequence = stamp->sequence;
     entry.lane = stamp->lane;
     ++digest_.totals.found_after_death;
     taken(entry);
+  }
+
+  // The kill may have come while its messages were being recorded, so one that is known already is no duplicate.
+  void search_buffer(Entry entry) {
+    for (ConstBytes rest = buffer_of(entry, kMultiReceiveBytes); rest.size() >= kSmallestPayload;) {
+      const std::optional<Stamp> stamp = whole_payload(rest, own_seat());
+      rest = rest.subspan(stamp ? stamp->size : 1);
+      if (!stamp) continue;
+      entry.sequence = stamp->sequence;
+      mark(stamp->life, own_seat(), Fate::taken, entry);
+    }
+  }
+
+  ConstBytes buffer_of(const Entry& entry, std::size_t size) const {
+    return {reinterpret_cast<const std::byte*>(&record_.memory()) + entry.value, size};
   }
 
   void taken(const Entry& entry) {
@@ -82,6 +99,7 @@ class MessageDigester {
   const Record& record_;
   std::uint32_t sample_;
   Digest& digest_;
+  std::vector<Entry> unreleased_;
   std::map<std::tuple<LifeId, Seat, Fate>, Spans> runs_;
   /// For each sender and lane, the latest message that went to a receive which could also match that lane.
   std::map<LifeId, std::array<std::uint32_t, kLanes>> floors_;

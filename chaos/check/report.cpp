@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "chaos/check/checks.hpp"
 
@@ -58,7 +59,10 @@ void print_operations(const History& history, const Figures& figures, Verdict& v
 
 bool check_and_report(const CheckOptions& options) {
   std::vector<Digest> digests;
-  for (const auto& file : files_under(options.folders, Digest::kExtension)) digests.push_back(Digest::load(file));
+  std::set<std::filesystem::path> lives;
+  for (const auto& file : files_under(options.folders, Digest::kExtension)) {
+    if (lives.insert(file.filename()).second) digests.push_back(Digest::load(file));
+  }
   const History history(std::move(digests), options.faults.empty() ? std::vector<Fault>() : read_faults(options.faults),
                         static_cast<Instant>(options.skew_seconds * kSecond));
   Verdict verdict;

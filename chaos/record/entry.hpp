@@ -38,6 +38,7 @@ enum class Kind : std::uint8_t {
   inject,     ///< Ends with the flush that follows it.
   receive,
   receive_any,
+  multi_receive,  ///< The buffer. Each message in it is also recorded as a `receive`.
   peek,
   discard,
   write,
@@ -49,14 +50,15 @@ enum class Kind : std::uint8_t {
   trespass,    ///< An access that the target must refuse.
   landing,     ///< A peer's write with immediate data.
 };
-inline constexpr std::array<std::string_view, 16> kKindNames = {
-    "send",  "greeting", "oversized send", "inject",    "named receive", "any-source receive", "peek",     "discard",
-    "write", "read",     "swap",           "fetch-add", "add",           "vector add",         "trespass", "landing"};
+inline constexpr std::array<std::string_view, 17> kKindNames = {
+    "send",          "greeting", "oversized send", "inject",   "named receive", "any-source receive",
+    "multi-receive", "peek",     "discard",        "write",    "read",          "swap",
+    "fetch-add",     "add",      "vector add",     "trespass", "landing"};
 inline constexpr std::size_t kKinds = kKindNames.size();
 
 inline std::string_view name(Kind kind) { return kKindNames[static_cast<std::size_t>(kind)]; }
 inline bool is_send(Kind kind) { return kind <= Kind::inject; }
-inline bool is_receive(Kind kind) { return kind == Kind::receive || kind == Kind::receive_any; }
+inline bool is_receive(Kind kind) { return kind >= Kind::receive && kind <= Kind::multi_receive; }
 inline bool is_access(Kind kind) { return kind >= Kind::write && kind <= Kind::trespass; }
 
 /// Whether the code blames the peer or the path to it.

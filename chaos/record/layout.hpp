@@ -40,6 +40,10 @@ inline constexpr std::array<Role, 11> kRoles = {{{kLeft},
                                                  {kPeeked},
                                                  {kOversized, false, false, kTooSmallReceive},
                                                  {kGreeting, false, true, kMediumPayload}}};
+inline constexpr std::uint8_t kUntaggedSlot = 7;
+static_assert(kRoles[kUntaggedSlot].lane == kUntagged);
+/// For half of the neighbours that slot is a multi-receive.
+inline constexpr std::size_t kMultiReceiveBytes = 4 * kMediumPayload;
 
 /// More than there are receives, so that messages come early.
 inline constexpr std::size_t kSendSlots = 20;

@@ -13,6 +13,7 @@ class Library {
  public:
   virtual ~Library() = default;
 
+  virtual bool has_multi_receive() const { return true; }
   virtual RegionKey key() const = 0;
   virtual Status send(Peer to, Tag tag, Gather data, const SendOptions& options) = 0;
   virtual Status inject(Peer to, Tag tag, Gather data) = 0;

@@ -7,13 +7,16 @@
 namespace sennit::chaos {
 namespace {
 
-constexpr Instant kRestAfterFailure = 300 * kMillisecond;
 constexpr Instant kRestAfterVainPeek = 10 * kMillisecond;
 constexpr Instant kRestAfterPeekAtNobody = 200 * kMillisecond;
 /// How far beyond a message its buffer is watched.
 constexpr std::size_t kMargin = 64;
 
 }  // namespace
+
+Receiver::Receiver(Workshop& shop, const Contact& contact, Desk& desk) : shop_(shop), contact_(contact), desk_(desk) {
+  if (shop.library.has_multi_receive() && shop.dice.one_in(2)) multi_.emplace(shop, contact, desk);
+}
 
 Bytes Receiver::buffer(std::uint8_t index, bool turn) const {
   return {desk_.receives[index][turn].data(), kRoles[index].capacity};
@@ -22,7 +25,11 @@ Bytes Receiver::buffer(std::uint8_t index, bool turn) const {
 void Receiver::post_what_is_due(Instant now) {
   for (std::uint8_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
-    if (slot.pending == nullptr && slot.due <= now) slot.pending = post(index);
+    if (index == kUntaggedSlot && multi_) {
+      multi_->post_if_due(now);
+    } else if (slot.pending == nullptr && slot.due <= now) {
+      slot.pending = post(index);
+    }
   }
 }
 
@@ -34,7 +41,7 @@ void Receiver::cancel_one() {
 Entry* Receiver::post(std::uint8_t index) {
   const Role& role = kRoles[index];
   const Bytes bytes = buffer(index, slots_[index].turn);
-  Entry operation{.value = std::uint64_t(bytes.data() - reinterpret_cast<std::byte*>(&shop_.record.memory())),
+  Entry operation{.value = shop_.offset_of(bytes),
                   .seat = contact_.seat,
                   .kind = role.any_source ? Kind::receive_any : Kind::receive,
                   .slot = index,
@@ -66,6 +73,7 @@ Entry* Receiver::take_claimed(Entry operation, Bytes bytes) {
 }
 
 void Receiver::complete(Entry& entry, const Completion& done) {
+  if (entry.kind == Kind::multi_receive) return multi_->complete(entry, done);
   Slot& slot = slots_[entry.slot];
   slot.pending = nullptr;
   if (entry.kind == Kind::peek && done.status.ok()) {

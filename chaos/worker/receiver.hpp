@@ -1,13 +1,13 @@
 #pragma once
 
-#include "chaos/worker/workshop.hpp"
+#include "chaos/worker/multi_receiver.hpp"
 
 namespace sennit::chaos {
 
 /// Keeps one receive posted in each role for one neighbour, and holds what they report against their buffers.
 class Receiver {
  public:
-  Receiver(Workshop& shop, const Contact& contact, Desk& desk) : shop_(shop), contact_(contact), desk_(desk) {}
+  Receiver(Workshop& shop, const Contact& contact, Desk& desk);
 
   void post_what_is_due(Instant now);
   void cancel_one();
@@ -32,6 +32,7 @@ class Receiver {
   const Contact& contact_;
   Desk& desk_;
   std::array<Slot, kRoles.size()> slots_{};
+  std::optional<MultiReceiver> multi_;
 };
 
 }  // namespace sennit::chaos

@@ -24,7 +24,8 @@ bool Sender::send() {
   const std::uint8_t slot = free_slots_.back();
   const std::uint64_t draw = shop_.dice.below(400);
   const Lane lane = draw < 1 ? kPeeked : draw < 5 ? kOversized : draw < 40 ? kUntagged : draw % 2 ? kLeft : kRight;
-  const std::uint32_t size = shop_.draw_size(slot >= kFirstLargeSlot ? kLargestPayload : kMediumPayload);
+  const std::uint32_t size =
+      shop_.draw_size(slot >= kFirstLargeSlot && lane != kUntagged ? kLargestPayload : kMediumPayload);
   const Entry* entry = lane == kOversized
                            ? post(Kind::oversized, lane, slot, std::max<std::uint32_t>(size, kTooSmallReceive + 1))
                            : post(Kind::send, lane, slot, size);

@@ -8,6 +8,8 @@
 
 namespace sennit::chaos {
 
+inline constexpr Instant kRestAfterFailure = 300 * kMillisecond;
+
 /// What a worker knows of one neighbour.
 struct Contact {
   Seat seat = 0;
@@ -26,6 +28,7 @@ class Workshop {
   Workshop(Record& own_record, Library& on_trial, Dice seeded) : record(own_record), library(on_trial), dice(seeded) {}
 
   LifeId life() const { return record.facts().life; }
+  std::uint64_t offset_of(Bytes buffer) const { return buffer.data() - reinterpret_cast<std::byte*>(&record.memory()); }
 
   /// Records the operation and then calls `call(entry)`; the entry's address is to be the context. Returns null if
   /// the library says to try again. Any other refusal is treated as a completion.
@@ -38,7 +41,8 @@ class Workshop {
       record.remove_last_entry();
       return nullptr;
     }
-    if (!status.ok()) refused.push_back({.context = &entry, .peer = Peer(entry.seat), .status = status});
+    if (!status.ok())
+      refused.push_back({.context = &entry, .peer = Peer(entry.seat), .status = status, .buffer_released = true});
     return &entry;
   }
 

@@ -61,6 +61,7 @@ class Planted final : public Library {
     return count;
   }
 
+  bool has_multi_receive() const override { return false; }
   RegionKey key() const override { return real_->key(); }
   Status inject(Peer to, Tag tag, Gather data) override { return real_->inject(to, tag, data); }
   Status flush() override { return real_->flush(); }
