@@ -128,6 +128,12 @@ TEST_P(Programs, Mpi4pyRunsCollectivesAndMatchedProbes) {
   expect_carried(result, 4, 400'000);
 }
 
+TEST_P(Programs, TwentyThousandSendsThenABarrierThenTheReceives) {
+  const ShellResult result = run(R"(mpi 2 /usr/bin/python3 -m mpi4py "$source/tests/plugin/programs/deep_queue.py")");
+  EXPECT_THAT(result.output, HasSubstr("passed"));
+  expect_carried(result, 2, 400'000'000);
+}
+
 TEST_P(Programs, AJobWithASilentRankEndsAndSaysWhy) {
   const ShellResult result = run(R"(mpi 2 /usr/bin/python3 -c '
 import os, signal
