@@ -49,7 +49,8 @@ void Outflow::describe(wire::Control& control, std::uint64_t backlog, bool stopp
   const wire::Offset demand = control.sent + control.backlog;
   const bool starved = backlog != 0 && demand > limit_;
   const bool requests = starved && (must_request() || must_probe_);
-  if (requests) request_stamp_ = stamp_;
+  // A probe repeats the request, so an answer to any copy will do. Else a slow peer's answers would all be too old.
+  if (requests && (must_request() || request_stamp_ == 0)) request_stamp_ = stamp_;
   told_demand_ = starved ? demand : 0;
 
   const bool wary = weather.lossy() || echoed_ == 0;

@@ -15,6 +15,10 @@ namespace {
 constexpr std::size_t kArrivalsInSlice = 16;
 // A timer that is due while packets keep coming waits this long for them, since its answer may be among them.
 constexpr Duration kTimerCourtesy = std::chrono::milliseconds(1);
+// When packets have waited this long for us, reading goes first. Else, with thousands of peers, the probes for
+// answers that lie unread take all the time that there is. See journal/scale.md.
+constexpr Duration kFarBehind = std::chrono::milliseconds(2);
+constexpr std::uint64_t kPacketsWhenFarBehind = 512;
 
 class ReliableTransport final : public Transport {
  public:
@@ -40,10 +44,14 @@ class ReliableTransport final : public Transport {
 
   bool receive(Time now) override {
     commons_.tempo.called(now);
-    const std::size_t count = commons_.provider.receive(arrivals_);
-    for (const Arrival& arrival : std::span(arrivals_).first(count)) take(arrival, now);
+    const std::uint64_t enough = commons_.statistics.packets_received + kPacketsWhenFarBehind;
+    std::size_t count = read_some(now);
     more_may_have_arrived_ = count != 0;
-    return count != 0;
+    while (count != 0 && now - arrivals_[count - 1].at.value_or(now) > kFarBehind &&
+           commons_.statistics.packets_received < enough) {
+      count = read_some(now);
+    }
+    return more_may_have_arrived_;
   }
 
   bool transmit(Time now, Moment moment) override {
@@ -97,6 +105,12 @@ class ReliableTransport final : public Transport {
   }
 
  private:
+  std::size_t read_some(Time now) {
+    const std::size_t count = commons_.provider.receive(arrivals_);
+    for (const Arrival& arrival : std::span(arrivals_).first(count)) take(arrival, now);
+    return count;
+  }
+
   void take(const Arrival& arrival, Time now) {
     const Time arrived = std::min(arrival.at.value_or(now), now);
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
