@@ -21,6 +21,7 @@ constexpr std::size_t kPageBytes = 4096;
 
 // See journal/direct-adapter.md.
 constexpr Duration kSpinTime = 40us;
+constexpr timespec kSendRetry{0, 50'000};  // A full port may never signal room: see udp::Outlet.
 constexpr unsigned kMostSleepsBetweenSpins = 128;
 constexpr int kArrivalsPerTurn = 16;
 
@@ -108,9 +109,8 @@ bool Adapter::spin_for_work() {
 
 void Adapter::sleep() {
   doorbell_.arm();
-  const short port_events = sends_.has_work() ? POLLIN | POLLOUT : POLLIN;
-  std::array<pollfd, 2> watched{{{doorbell_.descriptor(), POLLIN, 0}, {port_.descriptor(), port_events, 0}}};
-  if (!stopping_) ::poll(watched.data(), watched.size(), -1);
+  std::array<pollfd, 2> watched{{{doorbell_.descriptor(), POLLIN, 0}, {port_.descriptor(), POLLIN, 0}}};
+  if (!stopping_) ::ppoll(watched.data(), watched.size(), sends_.has_work() ? &kSendRetry : nullptr, nullptr);
   doorbell_.disarm();
 }
 

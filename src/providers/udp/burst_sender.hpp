@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "providers/udp/socket.hpp"
+#include "providers/udp/outlet.hpp"
 #include "providers/udp/socket_address.hpp"
 
 namespace sennit::udp {
@@ -15,7 +15,8 @@ class BurstSender {
  public:
   explicit BurstSender(const Socket& socket);
 
-  /// As `DatagramProvider::send`. It stops early only when the socket's buffer is full.
+  /// As `DatagramProvider::send`. It stops early only when the socket's buffer is full: call again
+  /// soon, since room may be made only by calling.
   std::size_t send(std::span<const Burst> bursts);
 
  private:
@@ -36,7 +37,7 @@ class BurstSender {
   void ask_to_segment(msghdr& message, std::size_t packet_bytes);
   int flush();
 
-  int descriptor_;
+  Outlet outlet_;
   bool segments_;
   bool cut_burst_went_whole_ = false;
   // Reserved once and never outgrown, since messages point into them.

@@ -20,6 +20,7 @@ constexpr std::size_t kSmallestPacket = 512;
 constexpr std::size_t kLargestBurstBytes = 65507;  // What fits one IPv4 datagram.
 constexpr std::size_t kLargestBurstPackets = 64;   // UDP_MAX_SEGMENTS before Linux 6.9.
 constexpr std::size_t kLargestBurstPieces = 256;
+constexpr std::uint16_t kDiscardPort = 9;
 
 int family_of(const Address& address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
 
@@ -47,20 +48,32 @@ int read_option(int descriptor, int level, int name) {
   return ::getsockopt(descriptor, level, name, &value, &size) == 0 ? value : 0;
 }
 
+bool set_option(int descriptor, int level, int name, int value) {
+  return ::setsockopt(descriptor, level, name, &value, sizeof value) == 0;
+}
+
+int open_socket(const Address& local) {
+  return ::socket(family_of(local), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+}
+
+bool forbid_fragments(int descriptor, const Address& local) {
+  return local.is_ipv4() ? set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
+                         : set_option(descriptor, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
+}
+
 }  // namespace
 
 Socket::Socket(const Settings& settings)
     : interface_(choose_interface(list_interfaces(), settings.interface)),
-      descriptor_(own_or_throw(::socket(family_of(interface_.address), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                               "open a UDP socket")) {
+      descriptor_(own_or_throw(open_socket(interface_.address), "open a UDP socket")) {
   limits_.packet_bytes = choose_packet_bytes(interface_, settings.mtu);
   limits_.burst_packets = std::min(kLargestBurstBytes / limits_.packet_bytes, kLargestBurstPackets);
   limits_.burst_pieces = kLargestBurstPieces;
   limits_.receive_bytes = payload_that_fits(size_buffers(settings.socket_bytes), limits_.packet_bytes);
-  segments_ = settings.offload && set_option(SOL_UDP, UDP_SEGMENT, 0);
-  merges_ = settings.offload && set_option(SOL_UDP, UDP_GRO, 1);
-  set_option(SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  forbid_fragments();
+  segments_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_SEGMENT, 0);
+  merges_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
+  set_option(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (!forbid_fragments(descriptor(), interface_.address)) throw_system_error("forbid IP fragments");
   bind(settings.port);
 }
 
@@ -77,16 +90,10 @@ void Socket::bind(std::uint16_t port) {
   address_ = to_address(local.generic);
 }
 
-void Socket::forbid_fragments() {
-  const bool done = interface_.address.is_ipv4() ? set_option(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
-                                                 : set_option(IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_DO);
-  if (!done) throw_system_error("forbid IP fragments");
-}
-
 std::size_t Socket::size_buffers(std::size_t wanted_bytes) {
   const int bytes = static_cast<int>(std::min<std::size_t>(wanted_bytes, INT_MAX / 2));
-  set_option(SOL_SOCKET, SO_SNDBUF, bytes);
-  set_option(SOL_SOCKET, SO_RCVBUF, bytes);
+  set_option(descriptor(), SOL_SOCKET, SO_SNDBUF, bytes);
+  set_option(descriptor(), SOL_SOCKET, SO_RCVBUF, bytes);
   return read_option(descriptor(), SOL_SOCKET, SO_RCVBUF);
 }
 
@@ -97,8 +104,21 @@ std::uint64_t Socket::drops() const {
   return figures[SK_MEMINFO_DROPS];
 }
 
-bool Socket::set_option(int level, int name, int value) {
-  return ::setsockopt(descriptor(), level, name, &value, sizeof value) == 0;
+FileDescriptor Socket::open_twin() const {
+  FileDescriptor twin(open_socket(address_));
+  const SocketAddress local = SocketAddress::from(address_);
+  const SocketAddress nobody = SocketAddress::from({address_.ip, kDiscardPort});
+  const auto share_port = [&](bool share) {
+    return set_option(descriptor(), SOL_SOCKET, SO_REUSEADDR, share) &&
+           set_option(twin.get(), SOL_SOCKET, SO_REUSEADDR, share);
+  };
+  // A connected socket still sends wherever it is told to, but gets no packet from anywhere else.
+  const bool opened = share_port(true) && ::bind(twin.get(), &local.generic, local.size()) == 0 &&
+                      ::connect(twin.get(), &nobody.generic, nobody.size()) == 0;
+  share_port(false);
+  // The kernel reports twice the size that was set.
+  set_option(twin.get(), SOL_SOCKET, SO_SNDBUF, read_option(descriptor(), SOL_SOCKET, SO_SNDBUF) / 2);
+  return opened && forbid_fragments(twin.get(), address_) ? std::move(twin) : FileDescriptor();
 }
 
 std::optional<std::size_t> Socket::path_packet_bytes(const Address& to) const {

@@ -33,12 +33,13 @@ class Socket {
   std::optional<std::size_t> path_packet_bytes(const Address& to) const;
   /// How often the kernel has dropped what arrived, nearly always for lack of room.
   std::uint64_t drops() const;
+  /// Opens another socket that sends from the same address, with a buffer of its own, and receives nothing. Empty if
+  /// the kernel refuses.
+  FileDescriptor open_twin() const;
 
  private:
   void bind(std::uint16_t port);
-  void forbid_fragments();
   std::size_t size_buffers(std::size_t wanted_bytes);
-  bool set_option(int level, int name, int value);
 
   Interface interface_;
   FileDescriptor descriptor_;
