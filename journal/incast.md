@@ -77,7 +77,7 @@ A window must find the crowd's size by losing packets, and a short message is ov
 the sender's own adapter queue as congestion. Grants stay. The window does win where the design notes said it would:
 with many receivers behind one trunk, whose smallest budgets (6 packets each) add up to more than the queue. Grants keep
 that link full but drop a third of all packets, which is hard on whoever shares it. A smallest budget of 2 packets
-halved that and moved goodput by 2 points either way; the real cure is a budget below one packet, and is not built.
+halved that with 64 receivers and moved goodput by -2 to +7 points, but the real night was too noisy to show it harmless; the real cure is a budget below one packet, and is not built.
 
 Cutting on delay makes the simulated night 4 to 7% faster, but loses the plain incast, and would yield to any TCP flow
 that fills the queue. It was not tried on a real network.
