@@ -27,11 +27,11 @@ class Shape(NamedTuple):
 
 
 class Lab:
-    def __init__(self, shape, network, build):
+    def __init__(self, shape, network, build, **netlab_variables):
         self.shape, self.network = shape, network
         self._ports = itertools.count(7000)
         self._counts_after_launch = {}
-        self._environment = {**os.environ, "NETLAB": f"compare{os.getpid()}", "SLOTS": str(shape.slots),
+        self._environment = {**os.environ, **netlab_variables, "NETLAB": f"compare{os.getpid()}", "SLOTS": str(shape.slots),
                              "DELAY_LINE": str(build.resolve() / "bin/delay-line"), "SENNIT_KEY": secrets.token_hex(16)}
 
     def __enter__(self):
