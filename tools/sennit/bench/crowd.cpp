@@ -79,9 +79,11 @@ Tally Crowd::total(Tally mine) {
   return mine;
 }
 
-std::uint64_t Crowd::library_bytes(std::size_t buffer_bytes) const {
+void Crowd::note_memory(Tally& tally, bool at_centre, std::size_t buffer_bytes) const {
   const std::uint64_t peak = night::peak_resident_bytes();
-  return peak - std::min(peak, bytes_before_joining_ + buffer_bytes);
+  const std::uint64_t bytes = peak - std::min(peak, bytes_before_joining_ + buffer_bytes);
+  (at_centre ? tally.centre_bytes : tally.others_bytes) = bytes;
+  if (at_centre) tally.centre_own_bytes = bytes - std::min(bytes, night::others_resident_bytes());
 }
 
 void Crowd::finish() {

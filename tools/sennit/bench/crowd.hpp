@@ -33,8 +33,8 @@ class Crowd {
   void await_few(std::span<const int> ranks);
   /// Merges every rank's tally. The result is whole only on rank 0.
   Tally total(Tally mine);
-  /// The process's peak resident memory, less what it had before it joined and the buffers that it has filled.
-  std::uint64_t library_bytes(std::size_t buffer_bytes) const;
+  /// Notes the process's peak resident memory, less what it had before it joined and the buffers that it has filled.
+  void note_memory(Tally& tally, bool at_centre, std::size_t buffer_bytes) const;
   /// Waits for all ranks. Then throws on rank 0 unless every total was clean.
   void finish();
 

@@ -39,8 +39,7 @@ class Flood {
     crowd_.start();
     Tally tally = crowd_.leads() ? drain() : offer(other);
     tally.merge(station_.take_tally());
-    (crowd_.leads() ? tally.centre_bytes : tally.others_bytes) =
-        crowd_.library_bytes(payloads_.size_bytes() + space_.size());
+    crowd_.note_memory(tally, crowd_.leads(), payloads_.size_bytes() + space_.size());
     tally = crowd_.total(tally);
     if (crowd_.leads()) report(tally, station_.endpoint().route(other).value_or("none"));
     crowd_.finish();

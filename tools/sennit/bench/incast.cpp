@@ -101,8 +101,7 @@ class Incast {
     crowd_.release();  // The senders' tallies would otherwise join the incast.
     tally.merge(carrier_->take_tally());
     tally.wrong = part.receives ? count_wrong(part) : 0;
-    (part.receives ? tally.centre_bytes : tally.others_bytes) =
-        crowd_.library_bytes(payloads_.size_bytes() + space_.size());
+    crowd_.note_memory(tally, part.receives, payloads_.size_bytes() + space_.size());
     return crowd_.total(tally);
   }
 

@@ -150,7 +150,7 @@ class Peers {
     for (std::size_t round = 0; round < options_.rounds; ++round) elapsed += exchange_once(size);
     Tally tally = station_.take_tally();
     if (is_hub()) tally.elapsed = elapsed / options_.rounds;
-    (is_hub() ? tally.centre_bytes : tally.others_bytes) = crowd_.library_bytes(payloads_.size_bytes() + space_.size());
+    crowd_.note_memory(tally, is_hub(), payloads_.size_bytes() + space_.size());
     tally = crowd_.total(tally);
     Row row{{"bytes", size}, {"round_s", seconds(tally.elapsed)}};
     tally.add_to(row, "hub", "spoke");

@@ -13,12 +13,14 @@ void Tally::merge(const Tally& other) {
   wrong += other.wrong;
   elapsed = std::max(elapsed, other.elapsed);
   centre_bytes = std::max(centre_bytes, other.centre_bytes);
+  centre_own_bytes = std::max(centre_own_bytes, other.centre_own_bytes);
   others_bytes = std::max(others_bytes, other.others_bytes);
 }
 
 void Tally::add_to(Row& row, const std::string& centre, const std::string& others) const {
   constexpr double kMebibyte = 1 << 20;
   row[centre + "_MiB"] = centre_bytes / kMebibyte;
+  row["its_own_MiB"] = centre_own_bytes / kMebibyte;
   row[others + "_MiB"] = others_bytes / kMebibyte;
   row["packets"] = packets;
   row["retransmitted"] = retransmissions;

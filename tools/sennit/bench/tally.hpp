@@ -17,8 +17,9 @@ struct Tally {
   std::uint64_t wrong = 0;         ///< Messages with a wrong byte, size or place in the order.
   // Maxima.
   Duration elapsed{};
-  std::uint64_t centre_bytes = 0;  ///< The library's peak memory in a hub or receiver,
-  std::uint64_t others_bytes = 0;  ///< and in any other rank.
+  std::uint64_t centre_bytes = 0;      ///< The library's peak memory in a hub or receiver,
+  std::uint64_t others_bytes = 0;      ///< and in any other rank.
+  std::uint64_t centre_own_bytes = 0;  ///< As the first, with shared pages divided among those who map them.
 
   void merge(const Tally& other);
   bool clean() const { return false_deaths + failed + wrong == 0; }
