@@ -11,7 +11,7 @@
 namespace sennit::shm {
 
 /// Raised with every change to this file, to the frames of ring.hpp and record.hpp, or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 2;
+inline constexpr std::uint16_t kLayoutVersion = 3;
 
 inline constexpr std::size_t kCacheLine = 64;
 /// Processors fetch lines in pairs, so words with different writers are kept this far apart.
@@ -42,6 +42,7 @@ struct Side {
   std::atomic<std::uint32_t> wants_room;  ///< This side must be told when `consumed` moves.
   std::atomic<std::uint32_t> fetches;     ///< This side can read the other's private memory, and would rather.
   std::atomic<std::uint32_t> flag;        ///< The session's flag in this side's lobby.
+  std::atomic<std::uint32_t> crowded;     ///< This side has so many sessions that each should lend it few blocks.
 
   alignas(kApart) std::atomic<std::uint64_t> consumed;  ///< How far this side has read the other's ring.
 

@@ -28,6 +28,7 @@ class Link {
     }
     reader_.receive(verdict_);
   }
+  void set_crowded(bool crowded) { update(ours_.crowded, crowded); }
   /// Gives the client all that a peer who will write no more has left.
   void receive_rest();
 

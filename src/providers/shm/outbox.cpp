@@ -23,13 +23,13 @@ std::size_t Outbox::Account::place(ConstBytes payload, std::uint64_t frame) {
 }
 
 void Outbox::Account::settle() {
-  const std::uint64_t consumed = consumed_.load(std::memory_order_acquire);
+  const std::uint64_t consumed = reader_.consumed.load(std::memory_order_acquire);
   while (!empty() && held_.front()->last_frame < consumed) return_oldest();
 }
 
 bool Outbox::Account::make_room() {
   settle();
-  if (may_borrow() || count_ == kMostHeld) return may_borrow();
+  if (may_borrow() || count_ >= most_held()) return may_borrow();
   for (Block& block : outbox_.blocks_) {
     if (block.holder != nullptr && &block == block.holder->held_.front()) block.holder->settle();
   }

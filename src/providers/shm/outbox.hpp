@@ -42,7 +42,7 @@ class Outbox {
 /// What one session has borrowed. Destroy it only once the session's reader will read no more.
 class Outbox::Account {
  public:
-  Account(Outbox& outbox, const Side& reader) : outbox_(outbox), consumed_(reader.consumed) {}
+  Account(Outbox& outbox, const Side& reader) : outbox_(outbox), reader_(reader) {}
   Account(const Account&) = delete;
   ~Account();
 
@@ -57,14 +57,19 @@ class Outbox::Account {
  private:
   /// Enough to keep both sides copying at once (journal/shm-large-payloads.md).
   static constexpr std::size_t kMostHeld = 16;
+  /// Every block that a reader has touched stays resident in it, and in a crowd other senders keep it busy.
+  static constexpr std::size_t kMostHeldInCrowd = 2;
 
-  bool may_borrow() const { return count_ < kMostHeld && count_ < outbox_.free_count_; }
+  std::size_t most_held() const {
+    return reader_.crowded.load(std::memory_order_relaxed) ? kMostHeldInCrowd : kMostHeld;
+  }
+  bool may_borrow() const { return count_ < most_held() && count_ < outbox_.free_count_; }
   bool make_room();
   void borrow();
   void return_oldest();
 
   Outbox& outbox_;
-  const std::atomic<std::uint64_t>& consumed_;
+  const Side& reader_;
   BlockList held_;
   std::size_t count_ = 0;
   std::size_t filled_ = 0;  ///< Of the newest block.

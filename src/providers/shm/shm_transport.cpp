@@ -19,6 +19,7 @@ constexpr Duration kListenGap = 250us;
 // Traffic is reported as a proof of life no more often than this.
 constexpr Duration kProofGap = 50ms;
 constexpr Duration kRetiredCheckGap = 500ms;
+constexpr std::size_t kCrowd = 32;  // Sessions. See journal/scale.md.
 constexpr std::size_t kLoneReceiptBytes = 8;
 constexpr std::uint32_t kHoldsSkippedAfterLoss = 256;
 
@@ -189,6 +190,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     if (now >= record.next_proof) [[unlikely]] {
       liveness_.alive_at(link.peer(), now);
       record.next_proof = now + kProofGap;
+      link.set_crowded(links_ > kCrowd);
     }
     if (link.writer().stalled() || link.verdict() != Errc::ok) note(link.peer());
   }
@@ -228,7 +230,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     record.last_life = introduction.life;
     record.link = std::make_unique<AttendedLink>(peer, std::move(introduction), shared_, ringer_);
     record.link->condemn(record.abort_reason);
-    ++links_;
+    record.link->set_crowded(++links_ > kCrowd);
     ++statistics_.sessions_opened;
     liveness_.alive_at(peer, now);
     attention_.heat(*record.link);

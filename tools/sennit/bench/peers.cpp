@@ -96,6 +96,7 @@ class Peers {
     }
     heading["idle_bytes_each"] =
         (night::private_resident_bytes() - bytes_after_first) / std::max<std::size_t>(spokes() - batch, 1);
+    station_.rest(rest);  // A wait spins at first, unless the last ones came to nothing.
     const Duration before = night::cpu_time();
     station_.rest(rest);
     heading["idle_cpu_percent"] = 100 * seconds(night::cpu_time() - before) / options_.rest;
