@@ -36,6 +36,20 @@ TEST_F(Trial, ANewLifeOutlastsAShortLossOfLargePackets) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+TEST_F(Trial, ANewLifeDoesNotInheritAHandshakesDeadline) {
+  const ShellResult result =
+      trial("", "--hosts 2 --per-host 1 --calm --rate 2000 --script 0:kill:3:15 1:narrower:17:4.5");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+// Found by `--seed 2 --hosts 12 --per-host 3 --faults 1000`: the 10 s began again at the pause. It takes full load.
+TEST_F(Trial, LargePacketsDroppedAndThenThePeerPauses) {
+  const ShellResult result = trial("",
+                                   "--hosts 8 --per-host 1 --script 0:narrower:5:15 1:pause:8:12 2:narrower:5:15 "
+                                   "3:pause:9:12 4:narrower:5:15 5:pause:10:12 6:narrower:5:15 7:pause:11:12");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 struct Plant {
   std::string bug, check, arguments, variables;
 
