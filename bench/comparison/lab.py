@@ -90,8 +90,10 @@ class Lab:
         if contender.uses_mpirun:
             return [["mpirun", "-np", ranks, *(word for each in variables for word in ("-x", each)), *command]]
         job = ["-n", ranks, "--nodes", str(self.shape.hosts), "--root", f"h0:{next(self._ports)}", "--grace", "1"]
-        return [["on", str(host), contender.program("sennit"), "run", *job, "--node-rank", str(host), "--",
-                 "env", *variables, *command] for host in range(self.shape.hosts)]
+        # The launcher holds the rendezvous, which must agree with the ranks about encryption.
+        launcher = ["env", *(each for each in variables if each.startswith("SENNIT_ENCRYPT=")), contender.program("sennit")]
+        return [["on", str(host), *launcher, "run", *job, "--node-rank", str(host), "--", "env", *variables, *command]
+                for host in range(self.shape.hosts)]
 
     def _await(self, netlab_commands, log, timeout):
         launchers = [subprocess.Popen([NETLAB, *command], env=self._environment, stdin=subprocess.DEVNULL, stdout=log,
