@@ -40,9 +40,9 @@ class Party final : TransportNotes {
   Party(const Settings& settings, SharedMemory& memory, std::size_t side)
       : application_(settings, false),
         ours_(memory.views[side].our_side()),
+        theirs_(memory.views[side].their_side()),
         reader_(kPeer, application_, application_.statistics(), memory.views[side]),
-        writer_(kPeer, {application_, application_.statistics(), memory.outboxes[side], memory.draft}, ours_,
-                memory.views[side].their_side()) {
+        writer_(kPeer, {application_, application_.statistics(), memory.outboxes[side], memory.draft}, ours_, theirs_) {
     application_.attach(*this);
   }
 
@@ -66,7 +66,8 @@ class Party final : TransportNotes {
     } else if (choice < 48) {
       ours_.consumed += input.number();
     } else {
-      const std::size_t at = (input.get() * kCacheLine + choice % kCacheLine) % (ours_.ring.size() - 8);
+      // Mostly in the frames that are about to be read.
+      const std::size_t at = (theirs_.consumed + (choice % 2 == 0 ? input.below(64) : input.number())) % kRingBytes;
       store(&ours_.ring[at], load<std::uint64_t>(&ours_.ring[at]) + input.number());
     }
   }
@@ -78,6 +79,7 @@ class Party final : TransportNotes {
 
   Application application_;
   Side& ours_;
+  const Side& theirs_;
   RecordReader reader_;
   RecordWriter writer_;
   Errc verdict_ = Errc::ok;
