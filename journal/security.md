@@ -1,0 +1,94 @@
+# Attacking it
+
+The admission and the cipher were designed with the protocol. This is what a review, attacks with real processes and
+fuzzing then found. Every defect below came from reading the code with an attacker in mind. The fuzzers found none.
+
+## Two ways in without the key
+
+Both need only an ordinary account on one of the job's machines, and both worked at the first try
+(`tests/security/squatter_test.cpp`, before and after eb377a4).
+
+**Taking a dead process's port.** The id was `receiver's nonce ^ mix(sender's nonce)`, on the belief that only somebody
+on the path sees a hello. But whoever binds the port of a crashed process is on the path. It answers the next packet with
+no-session, is sent a confirmation that holds both nonces, and can then speak in the session: acknowledge, send, write.
+
+| option | |
+|---|---|
+| Ignore no-session | A restarted peer would be found only after the 8.5 s deadline. |
+| Hide the nonces in the hello | Nothing on the data path, but a refusal must quote one, so it needs a keyed permutation of our own making. |
+| Keep an HMAC of the nonces for each session | 16 more bytes in a record that is held to 64. |
+| **SipHash of the nonces, under the job's key** | Once for each transmission and each run of packets that arrives. |
+
+The low 24 bits of an id are an index and follow from the nonce, so the squatter has 40 bits to guess within the 8.5 s
+that the session has left.
+
+**Relaying the shared-memory handshake.** Each greeting is signed over the address called and the greeting before it,
+which stops a replay but not a live relay. The attacker listens at an address before its owner starts, takes a call,
+gives the name up, and passes the greetings between caller and owner. The descriptors of the rings travel through it.
+Greetings now name their sender's user, and the kernel (`SO_PEERCRED`) must agree. Demanding our own user would have been
+simpler, but would shut out two users who share a key.
+
+## A flood that costs more than its packets
+
+A stranger's hello drew a refusal, up to 2,000 a second, which looked cheap. With a forged source on the victim's own
+subnet it is not: the kernel holds each refusal for the 3 s that ARP takes to give up, and charges it to our socket, which
+then has no room for real traffic.
+
+`bench/flood -r 2 -n clean -t forged --steps 1000 -c sennit:SENNIT_SOCKET_BYTES=208K` (the stock socket buffer):
+
+| refusals to unknown addresses | no flood | 50,000 packets a second | speed kept |
+|---|---|---|---|
+| 2,000 a second | 1.13 s | 11.6 s (11.0-12.2) | 10% |
+| 20 a second, 64 at once | 1.10 s | 1.10 s (1.03-1.17) | 100% |
+
+Known peers keep the old rate, from a budget of their own, so a flood cannot use up the no-sessions by which they learn
+of a restart. The price: of very many ranks with a wrong key, most will report `peer_unreachable` and not `peer_refused`.
+Left as it is: the answer to a *signed* hello is not limited, so a holder of the key can slow a peer in the same way.
+
+## What a holder of the key could do
+
+| | now |
+|---|---|
+| Acknowledge "-5" with a range that wraps past 0. Only the range's end was held against what had been sent. | Such a range does not parse. |
+| Claim a whole window and send a byte now and then. It never counted as stalled, nobody else was granted anything, and waiting for a grant never times out. | After a second without any grant, what is outstanding is written off. |
+| Sign hellos from 16 million made-up addresses, after which the endpoint stopped. | `SENNIT_UNLISTED_PEERS`. |
+| Acknowledge every other byte, splitting one flight into millions. | Ranges are ignored beyond 8,192 flights. |
+| Fill a queue that nobody reads, with empty writes that carry data, or empty messages for a multi-receive. | `Limits::unread_completions`. |
+
+Smaller ones: stamps are 40 bits, so a packet replayed after 39 hours seemed to come from the future and proved a dead
+peer alive for ever; the key's folder in `/tmp` could be another user's; and `ulimit -f` killed the process with SIGXFSZ
+when it sized its shared memory.
+
+## Encryption's cost
+
+`build/bin/micro-cipher`, one packet encrypted and then decrypted:
+
+| packet | one session | sessions take turns |
+|---|---|---|
+| 100 B | 0.61 µs | 1.48 µs |
+| 1,472 B | 1.22 µs | 2.01 µs |
+
+The guess was that deriving the key anew at each change of peer would be the cost to remove. It is 0.4 µs a side, once
+for each burst, beside a system call of several, so no cache of keys was built. What the night pays for is bulk: OpenSSL
+3.0 does 4.2 GB/s here (`openssl speed -evp aes-256-gcm`), its per-packet calls nearly halve that, and the payload can no
+longer be sent from where it lies. SECURITY.md has the night's figures.
+
+## The fuzzers
+
+Random packets die at the checksum, and random ids at the session table. So the deep targets run two real stacks against
+each other, and the input is a script: post this, forge that record, alter this packet and seal it again, let time pass.
+That reaches messaging at once, and costs speed: a few thousand inputs a second, where the bare decoders take a quarter of
+a million. Most of the count in SECURITY.md is therefore the shallowest target's, and the table says which is which.
+
+Finding nothing proves little, so eight bugs were planted by hand, one line each, and a target was given 25 s and its corpus:
+
+| bug | target | inputs until it failed |
+|---|---|---|
+| A region's length is not checked | `packets` | 930 |
+| An acknowledgement may exceed what was sent | `packets` | 12,213 |
+| The wrapping range, from above | `packets` | missed; `formats` took 72,489 |
+| A packet with a bad tag is accepted | `wiretap` | 1,455 |
+| A reply may exceed its read | `rings` | 3,278 |
+| A reference may lie beyond the outbox | `rings` | missed; 9,666 once scribbles were aimed at unread frames |
+| The registry takes one rank too many | `rendezvous` | 39 |
+| A receive can be canceled in mid-delivery | `calls` | 2,777 |
