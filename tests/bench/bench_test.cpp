@@ -64,6 +64,15 @@ TEST_P(BenchCrowd, AFloodIsPushedBackAndThenArrivesInOrder) {
 INSTANTIATE_TEST_SUITE_P(, BenchCrowd, testing::Values("shm", "udp", "direct"),
                          [](const auto& info) { return info.param; });
 
+TEST(BenchAlone, AReceiverOfManyLocalSendersMapsLittleOfTheirMemory) {
+  const ShellResult result =
+      shell("sennit run -n 81 -- sennit bench flood --messages 160 --size 4M --pause 0.5 --json");
+  ASSERT_EQ(result.status, 0) << result;
+  const auto row = nlohmann::json::parse(result.output).at("rows").back();
+  // The senders' half of what it maps: 20 MiB if each lends all the blocks that it would lend a lone reader.
+  EXPECT_LT(row.at("receiver_MiB").get<double>() - row.at("its_own_MiB").get<double>(), 14);
+}
+
 TEST(BenchAlone, RunsAnIncastOverTcp) {
   for (const std::string sessions : {"", " --first-contact"}) {
     const ShellResult result = shell("sennit run -n 5 -- sennit bench incast --tcp --senders 2,4" + sessions);
