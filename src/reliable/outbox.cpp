@@ -45,7 +45,10 @@ bool Outbox::begin_packet(const Address& to, std::size_t packet_bytes) {
   const Draft* last = waiting_.empty() ? nullptr : &waiting_.back();
   const bool joins = last && last->packets < limits_.burst_packets && last->packet_bytes == packet_bytes &&
                      last->bytes == last->packets * packet_bytes && last->to == to;
-  if (!joins && !begin_burst(to, packet_bytes)) return false;
+  if (!joins && !begin_burst(to, packet_bytes)) {
+    full_at_ = accepted_ + finished_;
+    return false;
+  }
   packet_ = &staging_[head_];
   packet_size_ = 0;
   extend(0);
@@ -137,7 +140,7 @@ bool Outbox::flush() {
     note_finished();
     if (taken < count) break;
   }
-  return waiting_.empty();
+  return waiting_.empty() && !full();
 }
 
 void Outbox::retire(std::size_t bursts) {

@@ -38,8 +38,10 @@ class Outbox {
   /// Sends a finished packet, or drops it if there is no room.
   void send_or_drop(const Address& to, ConstBytes packet);
 
-  /// Offers the provider what waits. Returns whether it took everything.
+  /// Offers the provider what waits. Returns whether it took everything, and there is room for more.
   bool flush();
+  /// Whether a packet found no room, and nothing has left or finished since.
+  bool full() const { return full_at_ == accepted_ + finished_; }
   bool device_busy() const { return !unfinished_.empty(); }
   bool empty() const { return waiting_.empty(); }
   std::size_t waiting_bytes() const { return waiting_bytes_; }
@@ -79,6 +81,7 @@ class Outbox {
   std::size_t waiting_bytes_ = 0;
   Ticket accepted_ = 0;
   Ticket finished_ = 0;
+  std::optional<Ticket> full_at_;
 
   // The packet being built.
   std::byte* packet_ = nullptr;

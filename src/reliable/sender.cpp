@@ -57,7 +57,9 @@ Time Sender::next_deadline() const {
   return has_work && !jammed_ ? Time{} : retry_at_;
 }
 
-bool Sender::has_room() const { return !jammed_ && commons_.outbox.waiting_bytes() < kSliceBytes; }
+bool Sender::has_room() const {
+  return !jammed_ && !commons_.outbox.full() && commons_.outbox.waiting_bytes() < kSliceBytes;
+}
 
 void Sender::issue_grants(Time now) {
   while (const Credit* credit = commons_.grants.grant_next(now)) {
