@@ -23,10 +23,11 @@ std::unique_ptr<Socket> open_socket(World& world, Node node, const ProcessOption
   return std::make_unique<Socket>(world, node, options.socket);
 }
 
-reliable::Options with_secrets(reliable::Options options, Random& random) {
+reliable::Options for_new_life(reliable::Options options, Time born, Random& random) {
   Digest life;
   for (std::byte& byte : life) byte = std::byte(random.next());
   options.life = Secret(life);
+  options.born = born;
   options.job_key = Secret::from_text("the simulated job");
   return options;
 }
@@ -43,7 +44,7 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       messenger_(options.library.settings, statistics_, regions_, *this),
       socket_(open_socket(world, node, options)),
       transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
-                                          with_secrets(options.library, world.random))) {
+                                          for_new_life(options.library, clock_.read(world.now()), world.random))) {
   socket_->set_owner(*this);
   messenger_.attach(*transport_);
 }

@@ -63,6 +63,7 @@ void Stack::open_datagrams() {
   const reliable::Options options{.settings = port_.settings(),
                                   .job_key = peers_->domain().fabric->key(),
                                   .life = Secret::generate(),
+                                  .born = now(),
                                   .observer = &witness_};
   datagrams_ =
       reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics_, options);

@@ -96,7 +96,7 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   // has taken nothing from it, so the streams carry on in the new session and nothing need fail.
   const bool carries_on = session.state == Session::State::open && !first_meeting && hello.first_meeting &&
                           hello.nonce != session.peer_nonce && session.link != nullptr;
-  const bool greeted_same_life = session.state == Session::State::greeting && !first_meeting;
+  const bool greeted = session.state == Session::State::greeting;
   if (session.state == Session::State::open && !carries_on) {
     ++commons_.statistics.sessions_replaced;
     links_.end_session(peer, new_life ? Errc::peer_restarted : Errc::session_reset);
@@ -109,7 +109,7 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   link.hello_stamp = hello.stamp;
   link.courtesy.answered();
   // The silence of an earlier life or session is not this one's to answer for.
-  if (greeted_same_life) link.silence.ended(commons_.liveness.silence(peer, now), now);
+  if (greeted) link.silence.ended(std::min<Duration>(commons_.liveness.silence(peer, now), hello.age), now);
   // The answer may have been on its way for seconds, and its sender dead for as long.
   commons_.liveness.alive_at(peer, Sessions::challenged_at(hello, now));
   if (hello.holds_open()) {

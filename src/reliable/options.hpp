@@ -21,6 +21,7 @@ struct Options {
   Secret job_key;
   /// Fresh for each life. The incarnation, the session ids and all jitter follow from it.
   Secret life;
+  Time born{};
   /// Where each session's stream starts counting. The simulator starts near the end, to see the wrap.
   std::uint64_t first_offset = 0;
   /// Bounds the working state, whatever the number of peers: so many senders may wait here for a grant, and a quarter

@@ -133,6 +133,7 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Stamp peer_stamp, Time now)
           .from = own_address_,
           .to = peers_.address_of(peer),
           .packet_bytes = static_cast<std::uint16_t>(packet_bytes_),
+          .age = std::chrono::floor<std::chrono::milliseconds>(now - options_.born),
           .encrypted = options_.settings.encrypt,
           .first_meeting = open && session.link != nullptr && session.link->first_meeting};
 }

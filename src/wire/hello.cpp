@@ -31,7 +31,8 @@ std::array<std::byte, Hello::kBytes> sign(const Hello& hello, const Secret& job_
       .put<kStampBytes>(hello.echo_stamp)
       .put(hello.from)
       .put(hello.to)
-      .put<2>(hello.packet_bytes);
+      .put<2>(hello.packet_bytes)
+      .put_clamped<2>(hello.age.count());
   std::copy_n(signature_of(packet, job_key).begin(), kSignatureBytes, &packet[kSignedEnd]);
   add_checksum(packet);
   return packet;
@@ -56,6 +57,7 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.from = reader.get_address();
   hello.to = reader.get_address();
   hello.packet_bytes = static_cast<std::uint16_t>(reader.get<2>());
+  hello.age = std::chrono::milliseconds(reader.get<2>());
   return hello;
 }
 

@@ -12,7 +12,7 @@
 namespace sennit::wire {
 
 struct Hello {
-  static constexpr std::size_t kBytes = 101;
+  static constexpr std::size_t kBytes = 103;
 
   std::uint64_t nonce = 0;       ///< The sender's half of the session.
   std::uint64_t echo = 0;        ///< The receiver's half, or 0 in a first greeting.
@@ -22,7 +22,8 @@ struct Hello {
   Stamp echo_stamp = 0;  ///< The stamp that came with `echo`.
   Address from;
   Address to;
-  std::uint16_t packet_bytes = 0;  ///< The largest that the sender can take.
+  std::uint16_t packet_bytes = 0;   ///< The largest that the sender can take.
+  std::chrono::milliseconds age{};  ///< Of the sender's life, up to about a minute.
   bool encrypted = false;
   bool first_meeting = false;  ///< The sender has held no other session with the life that it is answering.
 

@@ -3,7 +3,7 @@
 
 local sennit = Proto("sennit", "Sennit")
 
-local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 28, 101, 24
+local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 28, 103, 24
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
 local SESSION, HELLO = 0, 1
 
@@ -12,7 +12,7 @@ local ASKS = { [0] = "nothing", "acknowledge soon", "acknowledge now", "goodbye"
 
 -- A layout lists fields as name:bytes. One with a question mark is there only with immediate data.
 local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 stamp:5 echo_stamp:5 from:16 from_port:2 to:16 to_port:2 "
-  .. "packet_bytes:2"
+  .. "packet_bytes:2 age_ms:2"
 local HEADER_LAYOUT = "offset:6 stamp:5"
 local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 ahead:3 backlog:4"
 local RECORDS = {
