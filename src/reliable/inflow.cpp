@@ -73,6 +73,16 @@ void Inflow::settle(bool progressed, Grants& grants) {
   if (progressed || credit.active || credit.demand > credit.arrived) grants.update(credit);
 }
 
+void Inflow::time_gap(Time now) {
+  const wire::Offset next = reassembly.in_order();
+  if (next >= std::max(gaps_end_, reassembly.highest())) {
+    stuck_since_ = kNever;
+  } else if (stuck_since_ == kNever || next != stuck_at_) {
+    stuck_at_ = next;
+    stuck_since_ = now;
+  }
+}
+
 void Inflow::owe(Urgency urgency, Time now) {
   if (urgency_ == Urgency::none && urgency == Urgency::lazy) ack_due_ = now + wire::kLazyAckDelay;
   urgency_ = std::max(urgency_, urgency);

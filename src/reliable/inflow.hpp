@@ -43,6 +43,11 @@ class Inflow {
   /// After a run of packets: brings the credit up to date.
   void settle(bool progressed, Grants& grants);
 
+  /// After a run of packets: starts, restarts or stops the clock of `stuck_for`.
+  void time_gap(Time now);
+  /// How long the stream's next byte is known to have been sent, and has not come.
+  Duration stuck_for(Time now) const { return stuck_since_ == kNever ? Duration::zero() : now - stuck_since_; }
+
   void owe(Urgency urgency, Time now);
   Urgency urgency() const { return urgency_; }
   /// Fills in our half of a control block.
@@ -64,6 +69,8 @@ class Inflow {
   Time stamp_arrived_{};
   wire::Stamp control_stamp_ = 0;
   wire::Offset gaps_end_ = 0;
+  wire::Offset stuck_at_ = 0;
+  Time stuck_since_ = kNever;
   Duration reordering_{};
   Time ack_due_ = kNever;
   Backoff nudge_;

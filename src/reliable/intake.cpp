@@ -155,6 +155,7 @@ void Intake::finish() {
   if (has_gaps && urgency_ != Urgency::none) owe(Urgency::now);
 
   link_.in.owe(urgency_, now_);
+  link_.in.time_gap(now_);
   if (commons_.grants.waiting() >= commons_.options.most_waiters && link_.in.turn_away())
     ++commons_.statistics.requests_turned_away;
   link_.in.settle(new_bytes_ != 0, commons_.grants);

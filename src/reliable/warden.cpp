@@ -65,8 +65,10 @@ void Warden::mind_path(Link& link, Time now) {
   const Duration stuck = link.out.stuck_for(now);
   const bool futile = link.out.futile_repairs() >= kFutileRepairs;
   const Duration out_of_reach = futile && stuck >= kFutileFor ? now - link.silence.backdate(now - stuck) : stuck;
-  if (out_of_reach >= commons_.options.settings.peer_timeout && !commons_.liveness.just_woke(now)) {
-    const bool answers = now - link.out.last_answered() < stuck / 2;
+  // The peer would fail the session over its own stuck data and tell us, unless it is paused or killed first.
+  const Duration longest = std::max(out_of_reach, link.in.stuck_for(now));
+  if (longest >= commons_.options.settings.peer_timeout && !commons_.liveness.just_woke(now)) {
+    const bool answers = now - link.out.last_answered() < std::max(stuck, link.in.stuck_for(now)) / 2;
     links_.doom(link.peer, answers ? Errc::path_drops_data : Errc::peer_unreachable);
   } else if (futile && stuck >= kFutileFor && link.packet_bytes > kSmallestPacketBytes) {
     const std::size_t guess = link.packet_bytes > kSafePacketBytes ? kSafePacketBytes : kSmallestPacketBytes;

@@ -84,6 +84,14 @@ TEST_F(Delivery, FailsWhenNoDataGetsThroughThoughProbesDo) {
   EXPECT_EQ(a.loans_out, 0U);
 }
 
+TEST_F(Delivery, AReceiverKeepsTheDeadlineOfMissingDataThoughTheSenderFallsSilent) {
+  wire.fate = [](const Side&, Packet& packet) { return packet.size() > 300 ? std::nullopt : std::optional(20us); };
+  a.send_to(b, kBytes);
+  wire.run(a, b, 6s);
+  wire.fate = [](const Side&, Packet&) { return std::nullopt; };
+  EXPECT_TRUE(wire.run(a, b, 3s, [&] { return !b.endings.empty(); }));
+}
+
 TEST_F(Delivery, FallsSilentWhenIdle) {
   exchange(a, b);
   wire.run(a, b, 5s);
