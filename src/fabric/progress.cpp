@@ -43,6 +43,7 @@ void Progress::poll(Goal goal) {
   for (int passes = 1;; ++passes) {
     const Time now = lanes_.read_clock();
     const auto [busy, satisfied] = pass(now, goal);
+    if (spin_.polled(now, satisfied || busy)) SpinPolicy::relax();
     if (satisfied || !busy || passes == kMostPassesPerPoll) return leave(now, satisfied || busy);
   }
 }

@@ -5,7 +5,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRelaxAfter = 30us;  // Longer than a round trip, which it would lengthen.
 constexpr Duration kOfferTaken = 4us;
 constexpr int kMostFruitlessOffers = 16;
 constexpr int kPauses = 32;

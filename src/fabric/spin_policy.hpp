@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include "sennit/time.hpp"
 
@@ -37,6 +38,12 @@ class SpinPolicy {
     allowance_ = satisfied && now - began_ < 2 * kLongestSpin ? kLongestSpin : allowance_ / 8;
   }
 
+  /// A caller has polled. Returns whether it is spinning in a loop of its own, and has long enough to relax.
+  bool polled(Time now, bool fruitful) {
+    if (now - std::exchange(polled_at_, now) > kTightLoop || fruitful) quiet_since_ = now;
+    return now - quiet_since_ >= kRelaxAfter;
+  }
+
   /// Tells the processor that this is a spin, which it then leaves sooner.
   static void pause() {
 #ifdef __x86_64__
@@ -50,11 +57,14 @@ class SpinPolicy {
   static constexpr Duration kLongestSpin = std::chrono::milliseconds(20);
   static constexpr Duration kAfterTraffic = std::chrono::microseconds(100);
   static constexpr Duration kOfferInterval = std::chrono::microseconds(40);
+  static constexpr Duration kRelaxAfter = std::chrono::microseconds(30);  // Beyond a round trip, which it would slow.
+  static constexpr Duration kTightLoop = std::chrono::microseconds(5);
 
   Duration allowance_ = kLongestSpin;
   Time began_{};
   Time spin_until_{};
   Time quiet_since_{};
+  Time polled_at_{};
   Time next_offer_{};
   int fruitless_offers_ = 0;  ///< Taken since the last traffic.
   bool shared_ = false;       ///< The last offer was taken.
