@@ -54,7 +54,8 @@ Time Crowd::start() {
 }
 
 Time Crowd::release() {
-  if (!leads()) await(parent(), {});
+  // Only the parent can have spoken. Naming it would have it probed, and rank 0 may be showing what idleness costs.
+  if (!leads()) await(kAnyPeer, {});
   const Time released = now();
   for (const Peer child : children()) job_.endpoint().inject(child, kSignalTag, {}).check();
   return released;

@@ -47,7 +47,7 @@ class Peers {
     Row heading{{"test", "peers"}, {"hubs", options_.hubs}, {"peers", spokes()}};
     crowd_.start();
     is_hub() ? contact_all(heading) : await_contact();
-    crowd_.start();
+    crowd_.release();
     compare_latency(heading);
     Table table(heading, options_.json);
     for (const std::size_t size : options_.sizes) {
