@@ -7,3 +7,4 @@ target_link_libraries(sennit-fi PRIVATE $<LINK_ONLY:sennit_internal> fmt::fmt Pk
 # nodelete: libfabric unloads its providers at exit, while the helper thread of a domain left open may still run.
 target_link_options(sennit-fi PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                     LINKER:-z,nodelete LINKER:--as-needed)
+set_target_properties(sennit-fi PROPERTIES SENNIT_WHOLE_PROGRAM ON)

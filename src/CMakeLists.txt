@@ -5,6 +5,7 @@ target_link_libraries(sennit_objects PUBLIC fmt::fmt OpenSSL::Crypto PkgConfig::
 # Only its header: libpmix is loaded at run time, under the launchers that have it.
 pkg_check_modules(pmix REQUIRED pmix)
 target_include_directories(sennit_objects SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})
+include(${PROJECT_SOURCE_DIR}/cmake/WholeProgram.cmake)
 
 # The library with its insides showing, for the simulator, the tools and the unit tests.
 add_library(sennit_internal STATIC)
@@ -17,5 +18,5 @@ target_link_libraries(sennit PRIVATE sennit_objects)
 target_include_directories(sennit PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_features(sennit PUBLIC cxx_std_20)
 target_link_options(sennit PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-set_target_properties(sennit PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
+set_target_properties(sennit PROPERTIES SENNIT_WHOLE_PROGRAM ON VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
                                         LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

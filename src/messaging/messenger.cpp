@@ -32,11 +32,13 @@ Messenger::~Messenger() = default;
 
 void Messenger::attach(TransportNotes& transport) { parts_->commons.links.attach(transport); }
 
-Status Messenger::send(PeerIndex to, Tag tag, const Gather& data, const SendOptions& options, Posting posting) {
+[[gnu::flatten]] Status Messenger::send(PeerIndex to, Tag tag, const Gather& data, const SendOptions& options,
+                                        Posting posting) {
   return parts_->outbox.send(to, tag, data, options, posting == Posting::inject);
 }
 
-Status Messenger::receive(PeerIndex from, Tag tag, const Scatter& buffer, const ReceiveOptions& options) {
+[[gnu::flatten]] Status Messenger::receive(PeerIndex from, Tag tag, const Scatter& buffer,
+                                           const ReceiveOptions& options) {
   return parts_->inbox.receive(from, tag, buffer, options);
 }
 
@@ -63,8 +65,8 @@ Status Messenger::write(PeerIndex to, RemoteAddress target, const Gather& data, 
   return parts_->initiator.write(to, target, data, options, posting == Posting::inject);
 }
 
-Status Messenger::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options,
-                         Posting posting) {
+[[gnu::flatten]] Status Messenger::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic,
+                                          const SendOptions& options, Posting posting) {
   return parts_->initiator.atomic(to, target, atomic, options, posting == Posting::inject);
 }
 
@@ -107,12 +109,12 @@ void Messenger::measure(Gauges& gauges) const {
 
 std::vector<Pending> Messenger::pending(std::size_t limit) const { return list_pending(*parts_, limit); }
 
-Backlog Messenger::backlog(PeerIndex peer) const {
+[[gnu::flatten]] Backlog Messenger::backlog(PeerIndex peer) const {
   const Link* link = parts_->commons.links.find(peer);
   return link ? backlog_of(*link) : Backlog{};
 }
 
-bool Messenger::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) {
+[[gnu::flatten]] bool Messenger::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) {
   Link* link = parts_->commons.links.find(peer);
   if (link == nullptr || !schedule_record(*parts_, *link, payload_room, record)) return false;
   parts_->commons.links.tidy(*link);
@@ -128,7 +130,8 @@ void Messenger::released(std::uint64_t loan) {
   }
 }
 
-void Messenger::record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) {
+[[gnu::flatten]] void Messenger::record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size,
+                                                ConstBytes first) {
   Links& links = parts_->commons.links;
   Link* link = links.get(peer);
   if (link == nullptr) return links.abort(peer, Errc::out_of_resources);

@@ -131,7 +131,7 @@ void Greeter::confirmed(Link& link, Time now) {
 void Greeter::take_no_session(const Address& from, std::uint64_t session_id, Time now) {
   const auto peer = commons_.peers.find(from);
   const Session* session = peer ? commons_.sessions.all().find(*peer) : nullptr;
-  if (!session || !session->usable() || commons_.sessions.outgoing_id(*session) != session_id) return;
+  if (!session || !session->usable() || commons_.sessions.ids_of(*session).outgoing != session_id) return;
   Link& link = links_.of(*peer, now);
   if (link.goodbyes_left != 0) {
     links_.doom(*peer, Errc::closed);

@@ -11,10 +11,10 @@ class Greeter {
   Greeter(Commons& commons, Links& links) : commons_(commons), links_(links) {}
 
   /// Starts an attempt at a session.
-  void greet(PeerIndex peer, Time now);
+  [[gnu::noinline]] void greet(PeerIndex peer, Time now);
   /// Sends the link's greeting or confirmation, and sets the timer that repeats it.
-  void repeat(Link& link, Time now);
-  void take(const Address& from, ConstBytes packet, Time now);
+  [[gnu::noinline]] void repeat(Link& link, Time now);
+  [[gnu::noinline]] void take(const Address& from, ConstBytes packet, Time now);
   /// From now on, opens only the sessions that we are asking for.
   void turn_away_newcomers() { closing_ = true; }
 

@@ -120,9 +120,8 @@ void Intake::obey(wire::Ask ask) {
       break;
     case wire::Ask::goodbye:
       // The answer is what any later copy will draw too.
-      commons_.outbox.send_or_drop(
-          commons_.peers.address_of(link_.peer),
-          wire::make_rebuff(wire::Kind::no_session, commons_.sessions.incoming_id(*link_.session)));
+      commons_.outbox.send_or_drop(commons_.peers.address_of(link_.peer),
+                                   wire::make_rebuff(wire::Kind::no_session, link_.ids.incoming));
       links_.doom(link_.peer, Errc::peer_closed);
       break;
     case wire::Ask::reset:

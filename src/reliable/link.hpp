@@ -34,6 +34,7 @@ struct Link {
   bool control_crowded_out = false;  ///< Its last turn ran out of room before the control block.
   bool held = false;                 ///< Which list `quick_hook` is in.
   Session* session = nullptr;
+  SessionIds ids;  ///< Kept here, because each costs a keyed hash.
 
   Outflow out;
   Inflow in;

@@ -22,6 +22,7 @@ Link& Links::of(PeerIndex peer, Time now) {
   Link& link = pool_.take();
   link.peer = peer;
   link.session = &session;
+  link.ids = commons_.sessions.ids_of(session);
   link.active_at = now;
   session.link = &link;
   rewind(link, now);

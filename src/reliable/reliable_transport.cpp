@@ -42,7 +42,7 @@ class ReliableTransport final : public Transport {
 
   void abort(PeerIndex peer, Errc reason) override { links_.doom(peer, reason); }
 
-  bool receive(Time now) override {
+  [[gnu::flatten]] bool receive(Time now) override {
     commons_.tempo.called(now);
     const std::uint64_t enough = commons_.statistics.packets_received + kPacketsWhenFarBehind;
     std::size_t count = read_some(now);
@@ -54,14 +54,14 @@ class ReliableTransport final : public Transport {
     return more_may_have_arrived_;
   }
 
-  bool transmit(Time now, Moment moment) override {
+  [[gnu::flatten]] bool transmit(Time now, Moment moment) override {
     // While posting, the caller has not looked at what has arrived, so no answer can be called late.
     const bool arrivals_flowing = std::exchange(more_may_have_arrived_, false);
     const Duration courtesy = arrivals_flowing ? kTimerCourtesy : Duration::zero();
     if (moment != Moment::posting && now - courtesy >= warden_.next_deadline()) warden_.run_timers(now);
     warden_.end_doomed(now);
     take_up_deferred(now);
-    take_up_wanted(now);
+    if (!wanted_.empty()) take_up_wanted(now);
     return sender_.run(now, moment, arrivals_flowing) || !wanted_.empty();
   }
 
@@ -153,7 +153,7 @@ class ReliableTransport final : public Transport {
   }
 
   /// Notes from the client carry no time, so what they start is started here.
-  void take_up_wanted(Time now) {
+  [[gnu::noinline]] void take_up_wanted(Time now) {
     std::size_t taken = 0;
     for (; taken < wanted_.size() && taken < kArrivalsInSlice; ++taken) {
       const PeerIndex peer = wanted_[taken];

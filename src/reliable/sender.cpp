@@ -100,7 +100,7 @@ bool Sender::answer_can_wait(const Link& link, const Backlog& backlog, Time now)
   return behind_ && now - link.turn_at < commons_.tempo.backlog_age();
 }
 
-void Sender::give_turn(Link& link, std::size_t most_packets, Time now) {
+[[gnu::flatten]] void Sender::give_turn(Link& link, std::size_t most_packets, Time now) {
   if (!link.session->usable()) return;
   link.packing.sent();
   link.turn_at = now;

@@ -20,7 +20,7 @@ class Sender {
   void serve_quick(Link& link, Time now, Moment moment);
   /// Whether all that the link has is acknowledgements, grants and receipts, and they are better sent later.
   bool answer_can_wait(const Link& link, const Backlog& backlog, Time now) const;
-  void give_turn(Link& link, std::size_t most_packets, Time now);
+  [[gnu::noinline]] void give_turn(Link& link, std::size_t most_packets, Time now);
   bool has_room() const;
 
   Commons& commons_;

@@ -47,15 +47,13 @@ std::uint64_t Sessions::next_nonce(PeerIndex peer, const Session& session) const
 std::optional<PeerIndex> Sessions::addressed_by(std::uint64_t id) const {
   const Session* session = sessions_.find(index_in(id));
   if (!session || session->state != Session::State::open) return std::nullopt;
-  return incoming_id(*session) == id ? std::optional(index_in(id)) : std::nullopt;
+  const std::uint64_t expected =
+      session->link ? session->link->ids.incoming : session_id(session->nonce, session->peer_nonce);
+  return expected == id ? std::optional(index_in(id)) : std::nullopt;
 }
 
-std::uint64_t Sessions::outgoing_id(const Session& session) const {
-  return session_id(session.peer_nonce, session.nonce);
-}
-
-std::uint64_t Sessions::incoming_id(const Session& session) const {
-  return session_id(session.nonce, session.peer_nonce);
+SessionIds Sessions::ids_of(const Session& session) const {
+  return {session_id(session.peer_nonce, session.nonce), session_id(session.nonce, session.peer_nonce)};
 }
 
 std::optional<PeerIndex> Sessions::greeted_with(std::uint64_t nonce) const {
@@ -113,6 +111,7 @@ void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
              .epoch = session.epoch + 1,
              .packet_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(packet_bytes_, hello.packet_bytes)),
              .state = Session::State::open};
+  if (session.link != nullptr) session.link->ids = ids_of(session);
 }
 
 void Sessions::close(PeerIndex peer) {

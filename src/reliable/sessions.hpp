@@ -49,6 +49,12 @@ struct Session {
 };
 static_assert(sizeof(Session) <= 64);
 
+/// What marks the packets of a session, in each direction.
+struct SessionIds {
+  std::uint64_t outgoing = 0;
+  std::uint64_t incoming = 0;
+};
+
 class Sessions {
  public:
   /// What a verified hello calls for.
@@ -68,8 +74,7 @@ class Sessions {
   /// Whose open session an arriving packet belongs to.
   std::optional<PeerIndex> addressed_by(std::uint64_t session_id) const;
   /// The id on the packets that we send in a session.
-  std::uint64_t outgoing_id(const Session& session) const;
-  std::uint64_t incoming_id(const Session& session) const;
+  SessionIds ids_of(const Session& session) const;
   /// Whom we are greeting with this nonce.
   std::optional<PeerIndex> greeted_with(std::uint64_t nonce) const;
   wire::KeyName outgoing_key(const Session& session) const;

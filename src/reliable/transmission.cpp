@@ -21,7 +21,6 @@ Transmission::Transmission(Commons& commons, Link& link, Time now)
       link_(link),
       out_(link.out),
       address_(commons.peers.address_of(link.peer)),
-      session_id_(commons.sessions.outgoing_id(*link.session)),
       now_(now),
       payload_(commons.payload_in(link.packet_bytes)),
       control_bytes_(link.in.control_bytes()) {}
@@ -130,7 +129,7 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_con
     out_.sent_new(range.size(), stamp_);
   }
 
-  wire::write_header(outbox.extend(wire::Header::kBytes), {.session_id = session_id_,
+  wire::write_header(outbox.extend(wire::Header::kBytes), {.session_id = link_.ids.outgoing,
                                                            .offset = range.begin,
                                                            .stamp = stamp_,
                                                            .has_control = with_control,

@@ -33,7 +33,6 @@ class Transmission {
   Link& link_;
   Outflow& out_;
   const Address& address_;
-  std::uint64_t session_id_;
   Time now_;
   wire::Stamp stamp_ = 0;      ///< 0 until a packet needs one.
   std::size_t payload_;        ///< Of a full packet.

@@ -100,17 +100,15 @@ void Warden::probe(PeerIndex peer, Time now) {
 
 void Warden::give_up(PeerIndex peer, Time /*now*/) { links_.doom(peer, Errc::peer_unreachable); }
 
-void Warden::end_doomed(Time now) {
-  while (const auto peer = links_.next_doomed()) {
-    const Session& session = commons_.sessions[*peer];
-    const Errc reason = session.doom;
-    const bool peer_knows = reason == Errc::closed || reason == Errc::peer_closed || reason == Errc::session_reset;
-    // If it can hear us, it need not wait for its own deadline.
-    if (session.state == Session::State::open && !peer_knows) {
-      Transmission(commons_, links_.of(*peer, now), now).say(wire::Ask::reset);
-    }
-    links_.end_session(*peer, reason);
+void Warden::end(PeerIndex peer, Time now) {
+  const Session& session = commons_.sessions[peer];
+  const Errc reason = session.doom;
+  const bool peer_knows = reason == Errc::closed || reason == Errc::peer_closed || reason == Errc::session_reset;
+  // If it can hear us, it need not wait for its own deadline.
+  if (session.state == Session::State::open && !peer_knows) {
+    Transmission(commons_, links_.of(peer, now), now).say(wire::Ask::reset);
   }
+  links_.end_session(peer, reason);
 }
 
 void Warden::begin_close() {

@@ -16,9 +16,11 @@ class Warden final : Liveness::Subject {
  public:
   Warden(Commons& commons, Links& links, Greeter& greeter) : commons_(commons), links_(links), greeter_(greeter) {}
 
-  void run_timers(Time now);
+  [[gnu::noinline]] void run_timers(Time now);
   Time next_deadline() const;
-  void end_doomed(Time now);
+  void end_doomed(Time now) {
+    while (const auto peer = links_.next_doomed()) end(*peer, now);
+  }
 
   void begin_close();
   bool closing() const { return closing_; }
@@ -29,6 +31,7 @@ class Warden final : Liveness::Subject {
   void probe(PeerIndex peer, Time now) override;
   void give_up(PeerIndex peer, Time now) override;
 
+  [[gnu::noinline]] void end(PeerIndex peer, Time now);
   void tend(Link& link, Time now);
   void mind_path(Link& link, Time now);
   void take_leave(Time now);

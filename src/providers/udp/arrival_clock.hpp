@@ -6,6 +6,8 @@
 
 namespace sennit::udp {
 
+/// The wall clock as of the kernel's last tick.
+Duration coarse_wall_time();
 /// The wall clock minus the monotonic clock. Slewing moves both alike, so it changes only when the time is set.
 Duration wall_clock_offset();
 

@@ -16,7 +16,11 @@ std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
   for (std::size_t i = 0; i < slots; ++i) envelopes_[i].slot = {&space[i * kLargestArrival], kLargestArrival};
   const std::size_t count = fill(slots);
 
-  if (count > 0) clock_.observe_offset(wall_clock_offset());
+  // Setting the time moves the coarse wall clock at once, so while that stands still there is nothing new to learn.
+  if (const Duration tick = count > 0 ? coarse_wall_time() : wall_tick_; tick != wall_tick_) {
+    wall_tick_ = tick;
+    clock_.observe_offset(wall_clock_offset());
+  }
   for (std::size_t i = 0; i < count; ++i) {
     arrivals[i] = describe(i);
     reset(i);

@@ -36,6 +36,7 @@ class ArrivalReader {
 
   int descriptor_;
   ArrivalClock clock_{wall_clock_offset()};
+  Duration wall_tick_{};  ///< When the offset was last looked at.
   std::array<mmsghdr, kBatch> messages_{};
   std::array<Envelope, kBatch> envelopes_{};
 };

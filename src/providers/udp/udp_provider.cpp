@@ -21,8 +21,8 @@ class UdpProvider final : public DatagramProvider {
   std::optional<std::size_t> path_packet_bytes(const Address& to) override { return socket_.path_packet_bytes(to); }
   ProviderDrops drops() const override { return {.by_kernel = socket_.drops()}; }
 
-  std::size_t send(std::span<const Burst> bursts) override { return sender_.send(bursts); }
-  std::size_t receive(std::span<Arrival> arrivals) override {
+  [[gnu::flatten]] std::size_t send(std::span<const Burst> bursts) override { return sender_.send(bursts); }
+  [[gnu::flatten]] std::size_t receive(std::span<Arrival> arrivals) override {
     // A caller that spins will meet the next packet alone, and asking for a second would only delay it.
     const bool spinning = empty_reads_ >= kEmptyReadsOfASpin;
     const std::size_t count = reader_.read({space_.get(), spinning ? kLargestArrival : kReceiveSpace}, arrivals);
