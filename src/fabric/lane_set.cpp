@@ -128,10 +128,11 @@ bool LaneSet::transmit(Time now, Moment moment) {
   return more;
 }
 
-void LaneSet::transmit_cheap() {
-  posts_waiting_ = 0;
+void LaneSet::transmit_early() {
   for_each_awake([&](Lane& lane) {
-    if (lane.noted_ && lane.cost_ == Lane::Cost::memory) lane.transport_.transmit(recent_time(), Moment::posting);
+    const bool cheap = lane.cost_ == Lane::Cost::memory;
+    if (!lane.noted_ || (!cheap && posts_waiting_ != kPostsWorthASystemCall)) return;
+    lane.transport_.transmit(cheap ? recent_time() : read_clock(), Moment::posting);
   });
 }
 

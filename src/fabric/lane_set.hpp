@@ -91,9 +91,9 @@ class LaneSet {
   bool transmit(Time now, Moment moment);
   /// Runs only the lanes with notes. Returns whether anything is left for later.
   bool transmit_posted();
-  /// A post waits for those that follow. Cheap lanes still send now and then, so that the receiver works meanwhile.
+  /// A post waits for those that follow. A long run still starts to leave, so that the receiver works meanwhile.
   void more_follows() {
-    if (++posts_waiting_ == kMostPostsWaiting) transmit_cheap();
+    if (++posts_waiting_ % kMostPostsWaiting == 0) transmit_early();
   }
   /// Whether a lane that the last `transmit` ran wants another at once.
   bool holding_back(Time now) const;
@@ -118,9 +118,10 @@ class LaneSet {
  private:
   friend Lane;
 
-  static constexpr int kMostPostsWaiting = 16;
+  static constexpr unsigned kMostPostsWaiting = 16;
+  static constexpr unsigned kPostsWorthASystemCall = 2 * kMostPostsWaiting;  ///< Once in a run.
 
-  void transmit_cheap();
+  void transmit_early();
   void wake(Lane& lane);
   void wake_the_called(Time now);
   void let_doze(Time now, Duration quiet_for);
@@ -135,7 +136,7 @@ class LaneSet {
   Time busy_until_{};  ///< Until then, some lane counts as busy.
   Time next_full_pass_{};
   Lane* last_busy_ = nullptr;
-  int posts_waiting_ = 0;
+  unsigned posts_waiting_ = 0;
 };
 
 Transport& Lane::noted() {
