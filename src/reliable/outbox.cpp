@@ -11,7 +11,8 @@ namespace {
 constexpr std::size_t kMostBurstBytes = 65507;  // One UDP datagram, which is what offload takes.
 constexpr std::size_t kMostWaitingBursts = 64;
 constexpr std::size_t kStagingBytes = 256 << 10;
-constexpr std::size_t kLeastLentBytes = 256;  // Below this a descriptor costs more than a copy.
+constexpr std::size_t kLeastSummedAsCopied = 192;  // Smaller pieces are summed together.
+constexpr std::size_t kLeastLentBytes = 256;       // Below this a descriptor costs more than a copy.
 
 ProviderLimits checked(ProviderLimits limits) {
   if (limits.packet_bytes < 512 || limits.burst_packets == 0 || limits.burst_pieces == 0 || limits.send_depth == 0) {
@@ -30,7 +31,7 @@ Outbox::Outbox(DatagramProvider& provider, Statistics& statistics)
       limits_(checked(provider.limits())),
       burst_bytes_(limits_.packet_bytes * limits_.burst_packets),
       staging_bytes_(std::min(kStagingBytes, burst_bytes_ * (kMostWaitingBursts + 2))),
-      staging_(std::make_unique_for_overwrite<std::byte[]>(staging_bytes_)) {
+      staging_(make_aligned_bytes(staging_bytes_)) {
   if (!limits_.needs_registration) return;
   const auto key = provider_.register_memory({staging_.get(), staging_bytes_});
   if (!key) throw Error(Errc::out_of_resources, "the provider cannot register even the endpoint's own buffers");
@@ -51,8 +52,8 @@ bool Outbox::begin_packet(const Address& to, std::size_t packet_bytes) {
   }
   packet_ = &staging_[head_];
   packet_size_ = 0;
-  extend(0);
-  packet_piece_ = pieces_.size() - 1;
+  checksum_ = {};
+  unsummed_ = head_ + wire::kChecksumBytes;
   return true;
 }
 
@@ -96,19 +97,27 @@ void Outbox::add(ConstBytes bytes, std::optional<MemoryKey> key) {
   // A lent piece must leave room for the staged one that follows it.
   if (key && bytes.size() >= kLeastLentBytes &&
       pieces_.size() - waiting_.back().first_piece + 2 <= limits_.burst_pieces) {
+    sum_staged();
+    checksum_.add(bytes);
     pieces_.push_back({bytes, *key});
     packet_size_ += bytes.size();
+  } else if (bytes.size() >= kLeastSummedAsCopied) {
+    sum_staged();
+    checksum_.add_copy(bytes, extend(bytes.size()));
+    unsummed_ = head_;
   } else {
-    std::memcpy(extend(bytes.size()), bytes.data(), bytes.size());
+    add_plain(bytes);
   }
 }
 
+void Outbox::sum_staged() {
+  if (head_ != unsummed_) checksum_.add({&staging_[unsummed_], head_ - unsummed_});
+  unsummed_ = head_;
+}
+
 void Outbox::end_packet() {
-  const ConstBytes first = pieces_[packet_piece_].bytes;
-  wire::Checksum checksum;
-  checksum.add(first.subspan(packet_ + wire::kChecksumBytes - first.data()));
-  for (const BurstPiece& piece : std::span(pieces_).subspan(packet_piece_ + 1)) checksum.add(piece.bytes);
-  store(packet_, checksum.value());
+  sum_staged();
+  store(packet_, checksum_.value());
   end_plain_packet();
 }
 
@@ -121,7 +130,7 @@ Bytes Outbox::end_plain_packet() {
 
 void Outbox::send_or_drop(const Address& to, ConstBytes packet) {
   if (!begin_packet(to, limits_.packet_bytes)) return;
-  add(packet, std::nullopt);
+  add_plain(packet);
   end_plain_packet();
 }
 

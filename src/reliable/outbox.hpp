@@ -3,13 +3,15 @@
 // registered if the provider needs that; those in a registered region of the application's are lent where they lie.
 #pragma once
 
+#include <cstring>
 #include <deque>
-#include <memory>
 #include <optional>
 #include <vector>
 
+#include "base/aligned_bytes.hpp"
 #include "sennit/datagram_provider.hpp"
 #include "sennit/statistics.hpp"
+#include "wire/checksum.hpp"
 
 namespace sennit::reliable {
 
@@ -29,11 +31,13 @@ class Outbox {
   bool begin_packet(const Address& to, std::size_t packet_bytes);
   /// The next bytes of the packet, to be filled in.
   std::byte* extend(std::size_t size);
-  /// Adds bytes, without a copy if they have a key and that pays.
+  /// Adds bytes to a packet that will get no checksum.
+  void add_plain(ConstBytes bytes) { std::memcpy(extend(bytes.size()), bytes.data(), bytes.size()); }
+  /// Adds bytes, without a copy if they have a key and that pays. All before them must have been filled in.
   void add(ConstBytes bytes, std::optional<MemoryKey> key);
   /// Ends the packet with its checksum.
   void end_packet();
-  /// Ends a packet that was given no keys, and returns it for the caller to seal.
+  /// Ends a packet of plain bytes, and returns it for the caller to seal.
   Bytes end_plain_packet();
   /// Sends a finished packet, or drops it if there is no room.
   void send_or_drop(const Address& to, ConstBytes packet);
@@ -62,6 +66,7 @@ class Outbox {
 
   bool begin_burst(const Address& to, std::size_t packet_bytes);
   bool has_staging_for_burst();
+  void sum_staged();
   void note_finished();
   void retire(std::size_t bursts);
 
@@ -70,7 +75,7 @@ class Outbox {
   ProviderLimits limits_;
   std::size_t burst_bytes_;
   std::size_t staging_bytes_;
-  std::unique_ptr<std::byte[]> staging_;
+  AlignedBytes staging_;
   MemoryKey staging_key_{};
   std::size_t head_ = 0;                ///< Where the next staged byte goes.
   std::deque<std::size_t> unfinished_;  ///< Where the staging of each burst that the device holds starts.
@@ -85,7 +90,8 @@ class Outbox {
 
   // The packet being built.
   std::byte* packet_ = nullptr;
-  std::size_t packet_piece_ = 0;  ///< The piece that it starts in.
+  wire::Checksum checksum_;
+  std::size_t unsummed_ = 0;  ///< Where the staged bytes begin that `checksum_` has yet to take in.
   std::size_t packet_size_ = 0;
 };
 

@@ -136,7 +136,9 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_con
                                                            .repair = carries == Carries::repair});
   if (with_control) add_control(range.begin);
   if (range.size() != 0) {
-    out_.stream.read(range, [&](ConstBytes bytes, std::optional<MemoryKey> key) { outbox.add(bytes, key); });
+    out_.stream.read(range, [&](ConstBytes bytes, std::optional<MemoryKey> key) {
+      commons_.cipher ? outbox.add_plain(bytes) : outbox.add(bytes, key);
+    });
   }
   if (commons_.cipher) {
     outbox.extend(wire::Cipher::kTrailerBytes);

@@ -10,6 +10,8 @@ namespace sennit::wire {
 class Checksum {
  public:
   Checksum& add(ConstBytes bytes);
+  /// Copies the bytes, and adds the copy.
+  Checksum& add_copy(ConstBytes bytes, std::byte* to);
   std::uint32_t value() const { return ~state_; }
 
  private:

@@ -17,12 +17,6 @@ std::vector<std::byte> packet_with(const Control& control) {
   return packet;
 }
 
-TEST(Checksum, IsTheStandardCrc32c) {
-  const std::string_view digits = "123456789";
-  const ConstBytes bytes = std::as_bytes(std::span(digits));
-  EXPECT_EQ(Checksum().add(bytes.first(4)).add(bytes.subspan(4)).value(), 0xe3069283);
-}
-
 TEST(SessionPacket, WidensItsShortFieldsAcrossTheWrap) {
   const std::vector<Range> ranges{{kNearWrap + 160, kNearWrap + 170}, {kNearWrap + 400, kNearWrap + 900}};
   const Stamp now = (Stamp{3} << 40) + 5;

@@ -1,5 +1,6 @@
 #include "providers/udp/udp_provider.hpp"
 
+#include "base/aligned_bytes.hpp"
 #include "providers/udp/arrival_reader.hpp"
 #include "providers/udp/burst_sender.hpp"
 #include "providers/udp/socket.hpp"
@@ -40,7 +41,7 @@ class UdpProvider final : public DatagramProvider {
   BurstSender sender_{socket_};
   ArrivalReader reader_{socket_};
   std::size_t empty_reads_ = 0;
-  std::unique_ptr<std::byte[]> space_ = std::make_unique_for_overwrite<std::byte[]>(kReceiveSpace);
+  AlignedBytes space_ = make_aligned_bytes(kReceiveSpace);
 };
 
 }  // namespace
