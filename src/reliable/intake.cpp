@@ -20,20 +20,8 @@ Intake::Intake(Commons& commons, Links& links, PeerIndex peer, std::vector<wire:
       arrived_(arrived),
       now_(now) {}
 
-// The middle of a long message is copied to its place as it is summed. The header only decides whether that is worth
-// trying: the place is the one that the verified stream has reached, and nobody looks there until the sum holds.
-bool Intake::verify(ConstBytes packet) {
-  const bool continues = wire::claims_only_data_at(packet, link_.in.reassembly.in_order());
-  const ConstBytes data = continues ? packet.subspan(wire::Header::kBytes) : ConstBytes{};
-  std::byte* place = reader_.scratch_for(data);
-  if (place == nullptr) return wire::checksum_holds(packet);
-  wire::Checksum checksum;
-  checksum.add(packet.first(wire::Header::kBytes).subspan(wire::kChecksumBytes)).add_copy(data, place);
-  return checksum.value() == load<std::uint32_t>(packet.data());
-}
-
 bool Intake::unseal(Bytes& packet) {
-  if (!commons_.cipher) return verify(packet);
+  if (!commons_.cipher) return wire::checksum_holds(packet);
   if (!commons_.cipher->decrypt(commons_.sessions.incoming_key(*link_.session), packet)) return false;
   packet = packet.first(packet.size() - wire::Cipher::kTrailerBytes);
   return true;

@@ -17,7 +17,6 @@ class Intake {
   void finish();
 
  private:
-  bool verify(ConstBytes packet);
   bool unseal(Bytes& packet);
   void take_data(const wire::SessionPacket& packet, wire::Stamp stamp);
   void take_control(const wire::Control& control, wire::Stamp stamp);

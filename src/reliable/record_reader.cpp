@@ -21,20 +21,12 @@ void RecordReader::finish() {
   if (filled_ != 0) client_.landed(peer_, std::exchange(filled_, 0));
 }
 
-std::byte* RecordReader::scratch_for(ConstBytes bytes) {
-  placed_ = nullptr;
-  if (filled_ == 0 || !landing_.scratch || landing_.data == nullptr || bytes.empty()) return nullptr;
-  if (bytes.size() > std::min<std::size_t>(position_.payload_left, landing_.size - filled_)) return nullptr;
-  placed_ = bytes.data();
-  return landing_.data + filled_;
-}
-
 std::size_t RecordReader::read_payload(ConstBytes bytes) {
   if (filled_ == 0) landing_ = client_.landing(peer_);
   const std::size_t size = std::min({bytes.size(), std::size_t{position_.payload_left}, landing_.size - filled_});
   if (landing_.data != nullptr) {
     prefetch_ahead({landing_.data + filled_, landing_.size - filled_}, size);
-    if (bytes.data() != placed_) std::memcpy(landing_.data + filled_, bytes.data(), size);
+    std::memcpy(landing_.data + filled_, bytes.data(), size);
   }
   filled_ += size;
   position_.payload_left -= size;

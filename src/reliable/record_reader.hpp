@@ -27,9 +27,6 @@ class RecordReader {
   /// Returns false if the bytes are not records.
   bool read(ConstBytes bytes);
   void finish();
-  /// Where these bytes would land if they were read next, provided that they may be put there unverified; else null.
-  /// The caller then copies them, and `read` does not.
-  std::byte* scratch_for(ConstBytes bytes);
 
  private:
   std::size_t read_payload(ConstBytes bytes);
@@ -43,7 +40,6 @@ class RecordReader {
   const Errc& doom_;
   Landing landing_;
   std::size_t filled_ = 0;
-  const std::byte* placed_ = nullptr;  ///< The bytes that `scratch_for` last found room for.
 };
 
 }  // namespace sennit::reliable

@@ -77,12 +77,6 @@ void write_control(std::byte* to, const Control& control, Offset offset) {
   for (const Range& range : control.ranges) writer.put<3>(range.begin - control.received).put<3>(range.size());
 }
 
-bool claims_only_data_at(ConstBytes packet, Offset offset) {
-  if (packet.size() <= Header::kBytes) return false;
-  Reader reader(&packet[kPrefixBytes - 1]);
-  return (reader.get<1>() & kHasControl) == 0 && reader.get<kOffsetBytes>() == (offset & kMostIn<kOffsetBytes>);
-}
-
 bool parse(ConstBytes packet, const Bearings& bearings, std::vector<Range>& storage, SessionPacket& out) {
   if (packet.size() < Header::kBytes) return false;
   Reader reader(&packet[kChecksumBytes]);

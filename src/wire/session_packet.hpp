@@ -91,7 +91,5 @@ bool parse(ConstBytes packet, const Bearings& bearings, std::vector<Range>& stor
 
 /// In the stream, a record is the size of its header (1 byte), that of its payload (3), the header and the payload.
 inline constexpr std::size_t kRecordPrefixBytes = 4;
-/// Whether a packet, which need not be verified, says that it holds stream bytes from this offset and nothing else.
-bool claims_only_data_at(ConstBytes packet, Offset offset);
 
 }  // namespace sennit::wire

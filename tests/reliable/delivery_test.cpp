@@ -70,17 +70,6 @@ TEST_F(Delivery, SurvivesReorderingCorruptionAndLossTogether) {
   EXPECT_GT(a.statistics.packets_overtaken, 0U);
 }
 
-TEST_F(Delivery, WritesUnverifiedBytesOnlyToScratchAndNeverDeliversThem) {
-  a.merges = b.merges = a.lands_in_scratch = true;
-  wire.fate = [&](const Side&, Packet& packet) {
-    if (random.chance(0.02)) packet[random.below(packet.size())] ^= std::byte{0x10};
-    return 20us;
-  };
-  exchange(a, b);
-  EXPECT_GT(a.stray_writes, 0U);
-  EXPECT_EQ(b.stray_writes, 0U);
-}
-
 TEST_F(Delivery, ShrinksItsPacketsWhenLargeOnesVanish) {
   wire.fate = [](const Side&, Packet& packet) { return packet.size() > 1000 ? std::nullopt : std::optional(20us); };
   exchange(a, b);

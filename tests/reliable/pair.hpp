@@ -4,7 +4,6 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -50,11 +49,7 @@ class Side final : public DatagramProvider, public TransportClient {
     if (incoming.empty()) return 0;
     current_ = std::move(incoming.front());
     incoming.pop_front();
-    const std::size_t packet_bytes = current_.size();
-    for (; merges && !incoming.empty() && incoming.front().size() == packet_bytes; incoming.pop_front()) {
-      current_.insert(current_.end(), incoming.front().begin(), incoming.front().end());
-    }
-    arrivals[0] = {source, current_, packet_bytes};
+    arrivals[0] = {source, current_, current_.size()};
     return 1;
   }
 
@@ -74,13 +69,8 @@ class Side final : public DatagramProvider, public TransportClient {
   void record_arrived(PeerIndex /*peer*/, ConstBytes /*header*/, std::size_t /*size*/, ConstBytes first) override {
     check(first);
   }
-  Landing landing(PeerIndex /*peer*/) override { return {landing_.data(), landing_.size(), lands_in_scratch}; }
-  void landed(PeerIndex /*peer*/, std::size_t size) override {
-    check(std::span(landing_).first(size));
-    if (std::ranges::any_of(std::span(landing_).subspan(size), [](std::byte byte) { return byte != std::byte{}; }))
-      ++stray_writes;
-    landing_ = {};
-  }
+  Landing landing(PeerIndex /*peer*/) override { return {landing_.data(), landing_.size()}; }
+  void landed(PeerIndex /*peer*/, std::size_t size) override { check(std::span(landing_).first(size)); }
   bool waiting_on(PeerIndex /*peer*/) const override { return waiting || unsent != 0; }
   void session_opened(PeerIndex /*peer*/, bool new_life) override { met_new_life |= new_life; }
   void session_ended(PeerIndex /*peer*/, Errc reason) override {
@@ -96,9 +86,6 @@ class Side final : public DatagramProvider, public TransportClient {
   std::deque<Packet> incoming, outgoing;
   std::uint64_t unsent = 0, received = 0, loans_out = 0, loans_back = 0;
   std::vector<Errc> endings;
-  std::uint64_t stray_writes = 0;  ///< Landings that were written beyond what landed.
-  bool merges = false;             ///< Packets of one size that wait together come as one arrival.
-  bool lands_in_scratch = false;
   bool waiting = false;
   bool device_stalled = false;
   bool met_new_life = false;

@@ -17,15 +17,6 @@ std::vector<std::byte> packet_with(const Control& control) {
   return packet;
 }
 
-TEST(SessionPacket, ClaimsOnlyDataAtItsOwnOffsetAndWithoutAControlBlock) {
-  std::vector<std::byte> packet(Header::kBytes + 1);
-  write_header(packet.data(), {.offset = kNearWrap + 200});
-  EXPECT_TRUE(claims_only_data_at(packet, kNearWrap + 200));
-  EXPECT_FALSE(claims_only_data_at(packet, kNearWrap + 201));
-  EXPECT_FALSE(claims_only_data_at(ConstBytes(packet).first(Header::kBytes - 1), kNearWrap + 200));
-  EXPECT_FALSE(claims_only_data_at(packet_with({}), kNearWrap + 200));
-}
-
 TEST(SessionPacket, WidensItsShortFieldsAcrossTheWrap) {
   const std::vector<Range> ranges{{kNearWrap + 160, kNearWrap + 170}, {kNearWrap + 400, kNearWrap + 900}};
   const Stamp now = (Stamp{3} << 40) + 5;
