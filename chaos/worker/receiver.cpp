@@ -23,7 +23,7 @@ Bytes Receiver::buffer(std::uint8_t index, bool turn) const {
 }
 
 void Receiver::post_what_is_due(Instant now) {
-  for (std::uint8_t index = 0; index < slots_.size(); ++index) {
+  for (std::size_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
     if (index == kUntaggedSlot && multi_) {
       multi_->post_if_due(now);
