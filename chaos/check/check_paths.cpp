@@ -136,18 +136,21 @@ class PathChecker {
     }
   }
 
-  // Receives that name the seat are always pending. So the session lasts until just before one is seen to fail.
+  // A session lasts until what is pending in it fails. One with nothing pending may end unseen, and so proves nothing.
   bool meant_for_earlier_life(Instant posted) const {
     const auto& lives = history_.lives_at(seat_);
     const auto later = lives.upper_bound(life_id(seat_, posted));
     if (later == lives.begin()) return false;
     const Instant last_well = std::min(posted, std::prev(later)->second.well_until - history_.skew - 1);
-    Span unaware{posted, digest_.totals.facts.last_sign};
+    Span unaware{posted, kEndOfTime};
+    bool had_pending = false;
     for (const Wait& wait : digest_.waits) {
-      const bool tells = wait.seat == seat_ && is_peer_failure(wait.code) && wait.ended.end > last_well;
-      if (tells) unaware.end = std::min(unaware.end, wait.ended.begin);
+      if (wait.seat != seat_ || !is_peer_failure(wait.code) || wait.ended.end <= last_well) continue;
+      unaware.end = std::min(unaware.end, wait.ended.begin);
+      had_pending |= wait.posted.begin <= last_well && wait.kind != Kind::receive_any;
     }
-    return in_session(last_well) && (last_well == posted || unaware.length() - path_.away.overlap(unaware) > kNews);
+    const bool still_open = had_pending && unaware.length() - path_.away.overlap(unaware) > kNews;
+    return in_session(last_well) && (last_well == posted || still_open);
   }
 
   void check_old_receivers() {
