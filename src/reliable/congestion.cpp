@@ -19,12 +19,6 @@ constexpr double kPacketsWhenQueued = 0.5;       // Likewise. With `kCut`, the s
 constexpr double kPacketsWhenCrowded = 0.125;    // Half of that share, for half as many drops.
 constexpr Duration kQueueDelay = microseconds(50);
 constexpr Duration kDelayPerPacket = microseconds(5);  // A burst waits for itself.
-constexpr Duration kLongQueue = microseconds(350);
-constexpr double kEasing = 0.1;  // Of the budget, for each budget that arrives.
-constexpr double kLeastEased = 20 << 10;
-constexpr double kMostEased = 128 << 10;  // A larger budget has met no shallow queue, and its delays may be noise.
-constexpr double kMostEasedInVain = 1 << 20;
-constexpr Duration kContestedFor = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -50,20 +44,6 @@ void Congestion::arrived(std::size_t bytes, bool met_queue, bool crowded) {
   const bool near_trouble = !crowded && budget_ > overflowed_at_ * kCut && budget_ < overflowed_at_ / kCut;
   const double when_empty = starting_ ? 1 : near_trouble ? kGrowthNearTrouble : kGrowthWhenEmpty;
   budget_ = std::min(most_, budget_ + size * (met_queue ? packets_when_queued * packet_bytes_ / budget_ : when_empty));
-}
-
-void Congestion::ease(std::size_t bytes, Duration delay, Time now) {
-  if (starting_ || budget_ > kMostEased || now < contested_until_) return;
-  const auto size = static_cast<double>(bytes);
-  if (delay < kLongQueue) {
-    eased_in_vain_ = std::max(0.0, eased_in_vain_ - size / 2);
-  } else if (budget_ > std::max(least_, kLeastEased)) {
-    budget_ -= kEasing * std::min(size, budget_);
-  } else if ((eased_in_vain_ += size) > kMostEasedInVain) {
-    eased_in_vain_ = 0;
-    budget_ = std::max(budget_, overflowed_at_ * kCut);
-    contested_until_ = now + kContestedFor;
-  }
 }
 
 bool Congestion::overflowed() {

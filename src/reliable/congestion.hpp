@@ -3,9 +3,7 @@
 // The receiver decides, because only it sees an incast. Random loss is not congestion, so a loss cuts the budget only
 // when it looks like a full queue, which is for `OverflowDetector` to say.
 // While queues are empty the budget grows quickly. While they are not it grows and shrinks as TCP's window does, so
-// the two share a bottleneck. A queue that is known to be shallow is kept short, since other peers' grants wait in it;
-// unless backing off does not drain it, which shows that somebody else is filling it. journal/congestion.md has the
-// measurements.
+// the two share a bottleneck. journal/congestion.md has the measurements.
 #pragma once
 
 #include <cstddef>
@@ -30,8 +28,6 @@ class Congestion {
   void wanted() { growth_left_ = 2 * budget_; }
   /// A gap that looked like a full queue has proved to be loss. Returns whether that cut the budget.
   bool overflowed();
-  /// These bytes waited so long. Gives a little of the budget back if that is long, and if doing so drains the queue.
-  void ease(std::size_t bytes, Duration delay, Time now);
 
  private:
   double packet_bytes_;
@@ -41,9 +37,6 @@ class Congestion {
   double growth_left_ = 0;    ///< Bytes whose arrival may still grow the budget.
   double settling_ = 0;       ///< Bytes still to come that were granted before the last cut.
   double overflowed_at_ = 0;  ///< The budget before the last cut.
-  double eased_in_vain_ =
-      0;  ///< Bytes that met a long queue though we had eased all that we can, less those that did not.
-  Time contested_until_{};
   bool starting_ = true;
 };
 

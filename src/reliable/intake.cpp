@@ -142,8 +142,6 @@ void Intake::finish() {
   const Duration delay = gauge.measure(last_stamp_, arrived_, round_trip);
   const bool met_queue = Congestion::met_queue(delay, packets_);
   if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, met_queue, commons_.grants.crowded());
-  if (!commons_.grants.crowded())
-    commons_.congestion.ease(new_bytes_, delay - commons_.weather.lag.delay_noise(), now_);
   if (repaired_ && std::exchange(link_.in.suspects_overflow, false) && commons_.congestion.overflowed()) {
     ++commons_.statistics.budget_cuts;
     commons_.notice(Incident::budget_cut, link_);
