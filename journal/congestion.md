@@ -32,3 +32,13 @@ its own length and not by all gaps of an arrival, brought that to 0.7. Their cos
 
 **The price.** The simulated incast of 1 MiB at 30% loss fell from 88% goodput to 81% over this group of changes. We did
 not find which one did it.
+
+**Easing on delay** (16eec3e, removed in 3dfe52e). On `shallow` a grant waits in its *sender's* full queue, so shorter queues should
+keep other ports busier. Giving back a tenth of the budget a round once delays passed 300 µs took the night at 4 x 2 from
+1.76 s to 1.60 and the drops from 0.52% to 0.06%. But beside CUBIC, Sennit kept only 27% of the port, and the simulated incast
+fell to 89%. With a rule that stops easing when it does not drain the queue, the shares were 42% and 60%, and the gain was
+gone: 1.63 s against 1.64, and 3.31 against 3.29 at 8 x 3, for nearly twice the grants. Drops were already under 1%.
+
+**Replies to reads first,** in the sender's turns and in the receiver's grants, was meant to start the night's chain of ticket,
+tile and image sooner. On a quiet machine it changed nothing (`shallow`: 1.77 s against 1.76, and 3.65 against 3.64), and nor
+did reading fewer packets at a time or sending several bursts between reads. None was kept.

@@ -23,3 +23,6 @@ ranks leave the core to those with work. On a loaded machine our slowest steps a
 **Resting between polls.** After 30 µs of quiet a waiter executes 32 `pause` instructions between polls, in case a rank that
 is still working shares its physical core. At 8 hosts x 3 on `clean`, 5 runs: 0.298 s (0.294-0.330) with, 0.335
 (0.311-0.357) without, and 0.321 (0.292-0.335) with 128. The ranges overlap, and it costs at most a microsecond.
+
+A caller that spins in a loop of its own, as MPI does through the plug-in, now rests in the same way. On a quiet machine, 3 runs
+on `lossy`: 0.751 s against 0.793 at 8 x 3, and 0.728 against 0.804 at 4 x 2. On `clean` and `wire` it made no difference.
