@@ -50,6 +50,14 @@ TEST_F(Trial, LargePacketsDroppedAndThenThePeerPauses) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+// Found by `--seed 3 --faults 880 --gap 11 --seconds 1800 --rate 5000`: each wake-up began a new time of grace.
+TEST_F(Trial, RepeatedPausesDoNotPutOffTheVerdict) {
+  const ShellResult result = trial("",
+                                   "--hosts 2 --per-host 1 --calm --rate 2000 --script 0:kill:3:22 1:pause:8:2 "
+                                   "1:pause:1.1:2 1:pause:1.1:2 1:pause:1.1:2 1:pause:1.1:2");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 struct Plant {
   std::string bug, check, arguments, variables;
 
