@@ -42,8 +42,21 @@ Each of these accused the library wrongly in the first runs, and was corrected:
 Two more showed among 200,000 seeds, both in the bound for a path that drops only large packets. A write that waits
 behind a fence has nothing to send, so its 10 s now start when the fence lifts. And if the peer falls silent for good
 before the hole could be told from a pause, the silence's own bound applies (seed 44784: 10.08 s, of which 4.3 s were a
-pause, followed by one answer and a crash). The second is a real loosening, though no library could do better and also
-survive two pauses of 4.9 s in a row.
+pause, followed by one answer and a crash).
+
+### A second opinion on those changes
+
+Somebody who had written none of them made each check as strict again as the promise allows, and ran 200,000 seeds at
+efa3085. Only 44784 failed. So no change had hidden a fault, but four had excused more than they needed to.
+
+| change | verdict | the check now |
+|---|---|---|
+| A black hole's bound starts when fences lift. | Right: the deadline is for data that is free to go. Fenced writes had been exempt altogether. | Unchanged. |
+| It gives way to any later lasting silence. | Too wide: it excused 6 s of hole and then a pause, the very pattern in which `sennit chaos` found a late error. Seed 44784 itself is innocent: the hole dropped its first packet after the crash, so the run is that of a harmless pause and then a death. | Gives way only if the pair was in touch for under 10 ms of the 10 s. |
+| `session_reset` does not fence a dead life. | Right, but then nothing checked that the old *session* is fenced. | No message arrives from a session that its receiver has failed, whether its sender lives or not. |
+| The wildcard bound holds only while the peer is dead. | Too wide: an error that came only with the restart, however late, went unchecked. | Waived only if the message is a later life's, or a later fault or closing may have failed the receive. |
+| The peek for a buried message is repeated. | The message may well be on its way, but a peek that wrongly finds nothing would have passed at the next try. | The message gets 60 s to arrive, and then the first peek must find it. |
+| Injects carry a counter; a claim belongs to its peek's session. | Right, and stricter than before. Injects without a counter are left to the other tests. | The buffer of an inject that never ended is checked again. |
 
 ## Working state for 100,000 peers
 

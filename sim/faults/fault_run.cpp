@@ -171,15 +171,15 @@ class FaultRun {
     }
   }
 
-  /// A peek finds nothing while the message is on its way, so it is repeated.
+  /// A peek finds nothing while the message is on its way. Once it has had time to arrive, the first must find it.
   void peek_for(const Op& message) {
+    world_.scheduler.run_for(kPatience);
     Actor& actor = *actors_[message.peer];
-    demand([&] {
-      Op* peek = nullptr;
-      perform(actor, [&] { peek = workload_.seek(actor, message, Operation::peek); });
-      settle();
-      return message.done() || (peek != nullptr && peek->succeeded()) ? "" : "no peek finds " + message.name();
-    });
+    Op* peek = nullptr;
+    perform(actor, [&] { peek = workload_.seek(actor, message, Operation::peek); });
+    settle();
+    if (message.done() || (peek != nullptr && peek->succeeded())) return;
+    throw Violation(kProgress, "no peek finds {}", message.name());
   }
 
   /// Everyone can reach everyone again. One message may be spent on finding out that an idle session is gone.

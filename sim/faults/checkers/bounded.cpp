@@ -8,6 +8,7 @@ namespace sennit::sim {
 namespace {
 
 constexpr Duration kBound = std::chrono::seconds(10);
+constexpr Duration kMoment = std::chrono::milliseconds(10);
 
 class Bounded final : public Checker {
  public:
@@ -20,7 +21,7 @@ class Bounded final : public Checker {
     // A wildcard receive depends on a peer from the match on, which a late packet can bring about.
     if (report.peer == kAnyNode || ledger_.plan.climate.replay > 0) return;
     for (const Fault& fault : ledger_.plan.faults) {
-      if (fault.kind == Fault::Kind::crash && fault.node == report.peer && report.now <= fault.end)
+      if (fault.kind == Fault::Kind::crash && fault.node == report.peer && !may_be_of_later_life(report, fault))
         check_span(op, fault.begin, fault.end, report.now);
     }
   }
@@ -32,6 +33,15 @@ class Bounded final : public Checker {
   }
 
  private:
+  /// A receive that failed does not say which life it had matched. But a later one needs a fault of its own to fail.
+  bool may_be_of_later_life(const Report& report, const Fault& crash) const {
+    if (report.now <= crash.end) return false;
+    if (report.origin != nullptr) return report.origin->owner->born >= crash.end;
+    return report.at.closing || std::ranges::any_of(ledger_.plan.faults, [&](const Fault& fault) {
+             return fault.touches(report.at.node, report.peer) && fault.end > crash.end && fault.begin <= report.now;
+           });
+  }
+
   void check(const Op& op, Time pending_until) const {
     if (op.meant_for != nullptr) check_span(op, op.meant_for->died, kNever, pending_until);
     for (const Fault& fault : ledger_.plan.faults) {
@@ -51,13 +61,21 @@ class Bounded final : public Checker {
       return;
     }
     const Time begin = passed_fences(op);
-    if (begin == kNever) return;
-    // A hole shows only while probes are answered. A silence that begins later and lasts has a bound of its own.
-    const auto hides = [&](const Fault& fault) {
-      return fault.kind != Fault::Kind::black_hole && fault.touches(op.owner->node, op.peer) && fault.begin > begin &&
-             fault.begin < begin + kBound && fault.end > begin + kBound;
-    };
-    if (std::ranges::none_of(ledger_.plan.faults, hides)) check_span(op, begin, hole.end, pending_until);
+    if (begin != kNever && !never_showed(op, begin)) check_span(op, begin, hole.end, pending_until);
+  }
+
+  /// Whether the pair was silent anyway, but for a moment, for the 10 s from `begin`. The run then looks like one
+  /// without the hole, in which a short pause must fail nothing and the last silence has a bound of its own.
+  bool never_showed(const Op& op, Time begin) const {
+    Duration in_touch{};
+    Time silent_until = begin;
+    for (const Fault& fault : ledger_.plan.faults) {
+      const bool silences = fault.kind != Fault::Kind::black_hole && fault.touches(op.owner->node, op.peer);
+      if (!silences || fault.begin >= begin + kBound) continue;
+      in_touch += std::max(fault.begin - silent_until, Duration::zero());
+      silent_until = std::max(silent_until, fault.end);
+    }
+    return in_touch < kMoment && silent_until > begin + kBound;
   }
 
   /// When the operation was free to start.

@@ -20,7 +20,7 @@ class Completions final : public Checker {
   void finished() override {
     for (const Op& op : ledger_.ops) {
       if (!op.done() && op.owner->closed) throw Violation(kOneCompletion, "{} never ended", op.name());
-      if (op.done() && !op.buffer.is_poisoned()) {
+      if ((op.done() || op.injected) && !op.buffer.is_poisoned()) {
         throw Violation(kUntouched, "the buffer of {} was overrun, or written after its completion", op.name());
       }
     }

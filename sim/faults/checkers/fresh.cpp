@@ -1,5 +1,8 @@
 // P5. What was meant for one life never reaches the next; and once a process has given a dead life up, or has heard
-// from a later one, nothing more of the old one is delivered or applied.
+// from a later one, nothing more of the old one is delivered or applied. Nor is any message of a session
+// that it has failed, though that life goes on.
+#include <algorithm>
+#include <map>
 #include <set>
 
 #include "faults/checkers/checker.hpp"
@@ -22,9 +25,15 @@ class Fresh final : public Checker {
       throw Violation(kFresh, "{} reached {}, which had seen that life end", origin.name(), report.at.name());
     }
     fence_lives(report.at, origin.owner->node, origin.owner->born);
+    Sessions& sessions = sessions_[{report.at.number, origin.owner->number}];
+    if (origin.session < sessions.failed) {
+      throw Violation(kFresh, "{} reached {}, which had seen that session end", origin.name(), report.at.name());
+    }
+    sessions.heard = std::max(sessions.heard, origin.session + 1);
   }
 
   void peer_changed(const Life& at, Node peer, const PeerEvent& event, Time now) override {
+    if (event.kind == PeerEvent::Kind::failed) fence_sessions(at, peer);
     if (event.reason == Errc::peer_unreachable) fence_lives(at, peer, now);
     const Life* known = at.of[peer].known;
     // A reset is the start of a new session with the same life, whose packets may be here already.
@@ -35,6 +44,17 @@ class Fresh final : public Checker {
   }
 
  private:
+  /// How many of a sender's sessions, by its own count, a life has heard from and has failed.
+  struct Sessions {
+    std::uint32_t heard = 0, failed = 0;
+  };
+
+  void fence_sessions(const Life& at, Node peer) {
+    for (auto& [lives, sessions] : sessions_) {
+      if (lives.first == at.number && ledger_.lives[lives.second].node == peer) sessions.failed = sessions.heard;
+    }
+  }
+
   /// `at` is through with the lives of `peer` that had ended by then.
   void fence_lives(const Life& at, Node peer, Time then) {
     for (const Life& life : ledger_.lives) {
@@ -46,6 +66,7 @@ class Fresh final : public Checker {
   }
 
   std::set<std::pair<std::uint32_t, std::uint32_t>> fenced_;  ///< The numbers of a life and of one that it has fenced.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Sessions> sessions_;  ///< By receiving and sending life.
 };
 
 }  // namespace
