@@ -24,6 +24,8 @@ class PathChecker {
     accesses_blocked_.add(path_.away);
     messages_blocked_ = accesses_blocked_;
     messages_blocked_.add(path_.peer_computing);
+    either_away_ = path_.away;
+    either_away_.add(path_.peer_computing);
   }
 
   void check() {
@@ -71,23 +73,24 @@ class PathChecker {
     for (const Path::Outage& outage : path_.outages) {
       const Span during = pending.within(outage.time);
       if (!outage.only_large_packets) {
-        measure(wait, during, outage.cause);
+        measure(wait, during, outage.cause, path_.away);
       } else if (!is_receive(wait.kind)) {
         // The peer still answers, so a wait for it to post a receive is no more bounded than on a good path.
-        measure(wait, path_.peer_computing.longest_gap(during), outage.cause);
+        const bool needs_program = !is_access(wait.kind) || uses_fences(digest_.life());
+        measure(wait, during, outage.cause, needs_program ? either_away_ : path_.away);
       }
     }
     for (const auto& [id, life] : history_.lives_at(seat_)) {
       const bool was_with_it = life.ready < pending.begin && pending.begin < life.well_until;
       if (was_with_it && wait.kind != Kind::receive_any && in_session(pending.begin)) {
-        measure(wait, {life.gone_by, pending.end}, "dead, whoever came after");
+        measure(wait, {life.gone_by, pending.end}, "dead, whoever came after", path_.away);
       }
     }
   }
 
-  void measure(const Wait& wait, Span unanswered, std::string_view cause) {
+  void measure(const Wait& wait, Span unanswered, std::string_view cause, const Spans& not_counted) {
     if (unanswered.length() <= 0) return;
-    const Instant away = path_.away.overlap(unanswered), taken = unanswered.length() - away;
+    const Instant away = not_counted.overlap(unanswered), taken = unanswered.length() - away;
     if (taken > kDeadline) {
       verdict_.violation(Check::bounded, "{}: {:.3f} s (and {:.3f} s away) with its peer {} from {}", describe(wait),
                          seconds(taken), seconds(away), cause, time_text(unanswered.begin));
@@ -172,7 +175,7 @@ class PathChecker {
   Path path_;
   Verdict& verdict_;
   Figures& figures_;
-  Spans accesses_blocked_, messages_blocked_;
+  Spans accesses_blocked_, messages_blocked_, either_away_;
 };
 
 }  // namespace
