@@ -36,7 +36,7 @@ in a set. The price: a thread in `ppoll` keeps a closed socket's port bound, so 
 With 1,000 idle endpoints in the domain, `micro-endpoint` takes 260 ns at best, against 261 with none.
 
 An idle process with contacted peers uses 0.005 to 0.011% of a core outside the library. In a wait of one second it
-uses up to 0.06%, which is what is left of the spin (`test_fabric --gtest_filter='Footprint.*'`).
+uses up to 0.26%, which is what is left of the spin: 23 ms in all after the last traffic, and then none (`test_fabric --gtest_filter='Footprint.*'`).
 
 ## A thread that waits for long
 

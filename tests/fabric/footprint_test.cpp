@@ -67,7 +67,9 @@ TEST(Footprint, AnIdleDomainNeverWakes) {
       getrusage(RUSAGE_SELF, &before);
       const std::clock_t start = std::clock();
       in_a_wait ? void(node.queue.next(1s)) : std::this_thread::sleep_for(1s);
-      std::printf("%.3f%% of a core\n", 100.0 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
+      const double percent = 100.0 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+      std::printf("%.3f%% of a core\n", percent);
+      EXPECT_LT(percent, 2) << "a thread that never sleeps never wakes either";
       getrusage(RUSAGE_SELF, &after);
       EXPECT_LT(after.ru_nvcsw - before.ru_nvcsw, 20);
     }

@@ -39,6 +39,7 @@ TEST(SpinPolicy, ARankWithItsOwnCoreNeverSleepsThroughShortGaps) {
 TEST(SpinPolicy, LongWaitsSoonCostNothingAndShortOnesBringTheSpinBack) {
   Waiter waiter;
   EXPECT_LT(waiter.wait_often(100, 100ms, false), 25ms);
+  EXPECT_EQ(waiter.wait_often(100, 100ms, false), 0ms);
   waiter.wait(1ms, false);
   EXPECT_EQ(waiter.wait(1ms, false), 1ms);
 }

@@ -21,6 +21,7 @@ void play_rounds(const Team& team, const Settings& settings) {
     const CloseReport report = node.endpoint.close();
     EXPECT_TRUE(buffer == message);
     EXPECT_EQ(report.canceled, 0U);
+    EXPECT_EQ(report.unconfirmed_peers, 0U);
     while (const auto event = node.endpoint.next_event()) {
       EXPECT_EQ(event->kind, PeerEvent::Kind::closed) << event->describe();
     }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 #include <deque>
-#include <utility>
 
 #include "base/clock.hpp"
 #include "base/random.hpp"
@@ -32,7 +31,6 @@ struct Lane {
   std::array<std::vector<std::byte>, 2> buffers;
   Tag tag = 0;  ///< Says which pattern, and how much of it.
   Time since = kNever;
-  std::size_t resting = 0;  ///< How much of the second buffer was used.
 };
 
 class Worker {
@@ -115,11 +113,11 @@ class Worker {
     }
   }
 
-  // Only what the operation could use, so that the time goes to the library and faults strike there.
+  // The bytes that the operation could not use are poison still, unless it overran.
   void rest(Lane& lane, std::size_t used) {
     std::memset(lane.buffers[0].data(), static_cast<int>(kPoison), used);
     std::swap(lane.buffers[0], lane.buffers[1]);
-    row_.late_writes += !all_are(ConstBytes(lane.buffers[0]).first(std::exchange(lane.resting, used)), kPoison);
+    row_.late_writes += !all_are(lane.buffers[0], kPoison);
     lane.since = kNever;
   }
 
