@@ -36,15 +36,7 @@ bool Sender::run(Time now, Moment moment, bool arrivals_flowing) {
 
   // Nothing new is built while the provider refuses the old: it would be stale by the time it left.
   jammed_ = jammed_ && !commons_.outbox.flush();
-  int links = 0;
-  for (Link* link; links < kLinksInSlice && has_room() && (link = agenda.next_quick()); ++links) {
-    serve_quick(*link, now, moment);
-  }
-  for (Link* link; links < kLinksInSlice && has_room() && (link = agenda.next_bulk()); ++links) {
-    give_turn(*link, kTurnBytes / link->packet_bytes, now);
-    tempo.saw_bulk(now);
-    if (moment == Moment::posting) tempo.posted_bulk(now);
-  }
+  serve_agenda(now, moment);
   jammed_ = !commons_.outbox.flush();
   commons_.loans.settle();
   retry_at_ = jammed_ || commons_.loans.waiting() ? now + kDeviceRetry : kNever;
@@ -52,14 +44,24 @@ bool Sender::run(Time now, Moment moment, bool arrivals_flowing) {
   return !jammed_ && (agenda.has_work() || (moment == Moment::waiting && agenda.first_held()));
 }
 
+void Sender::serve_agenda(Time now, Moment moment) {
+  Agenda& agenda = commons_.agenda;
+  Link* link = nullptr;
+  for (int i = 0; i < kLinksInSlice && has_room() && (link = agenda.next_quick()); ++i) serve_quick(*link, now, moment);
+  // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
+  for (int i = 0; i < kLinksInSlice && (i == 0 ? !blocked() : has_room()) && (link = agenda.next_bulk()); ++i) {
+    give_turn(*link, kTurnBytes / link->packet_bytes, now);
+    commons_.tempo.saw_bulk(now);
+    if (moment == Moment::posting) commons_.tempo.posted_bulk(now);
+  }
+}
+
 Time Sender::next_deadline() const {
   const bool has_work = commons_.agenda.has_work() || commons_.agenda.first_held() || !commons_.outbox.empty();
   return has_work && !jammed_ ? Time{} : retry_at_;
 }
 
-bool Sender::has_room() const {
-  return !jammed_ && !commons_.outbox.full() && commons_.outbox.waiting_bytes() < kSliceBytes;
-}
+bool Sender::has_room() const { return !blocked() && commons_.outbox.waiting_bytes() < kSliceBytes; }
 
 void Sender::issue_grants(Time now) {
   while (const Credit* credit = commons_.grants.grant_next(now)) {

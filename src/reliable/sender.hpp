@@ -17,10 +17,12 @@ class Sender {
 
  private:
   void issue_grants(Time now);
+  void serve_agenda(Time now, Moment moment);
   void serve_quick(Link& link, Time now, Moment moment);
   /// Whether all that the link has is acknowledgements, grants and receipts, and they are better sent later.
   bool answer_can_wait(const Link& link, const Backlog& backlog, Time now) const;
   [[gnu::noinline]] void give_turn(Link& link, std::size_t most_packets, Time now);
+  bool blocked() const { return jammed_ || commons_.outbox.full(); }
   bool has_room() const;
 
   Commons& commons_;
