@@ -26,3 +26,5 @@ is still working shares its physical core. At 8 hosts x 3 on `clean`, 5 runs: 0.
 
 A caller that spins in a loop of its own, as MPI does through the plug-in, now rests in the same way. On a quiet machine, 3 runs
 on `lossy`: 0.751 s against 0.793 at 8 x 3, and 0.728 against 0.804 at 4 x 2. On `clean` and `wire` it made no difference.
+It offers its core as a waiter does, too. Without that, 8 ranks on 2 cores did not finish 100 steps through the plug-in in 10 s;
+with it they take 0.61 s, against 0.46 natively.

@@ -43,8 +43,12 @@ void Progress::poll(Goal goal) {
   for (int passes = 1;; ++passes) {
     const Time now = lanes_.read_clock();
     const auto [busy, satisfied] = pass(now, goal);
-    if (spin_.polled(now, satisfied || busy)) SpinPolicy::relax();
-    if (satisfied || !busy || passes == kMostPassesPerPoll) return leave(now, satisfied || busy);
+    if (!satisfied && busy && passes < kMostPassesPerPoll) continue;
+    leave(now, satisfied || busy);
+    if (satisfied || busy || driver_ != nullptr) return;
+    // A caller that spins in a loop of its own, as MPI does, is as polite as one that waits, though it never sleeps.
+    rest(spin_.polled_in_vain(now));
+    return spin_.poll_ended(lanes_.read_clock());
   }
 }
 
@@ -89,6 +93,17 @@ Progress::Pass Progress::pass(Time now, Goal goal, bool dwell) {
   return {traffic || more, satisfied || goal.met()};
 }
 
+void Progress::rest(SpinPolicy::Step step) {
+  if (step == SpinPolicy::Step::relax) SpinPolicy::relax();
+  if (step != SpinPolicy::Step::offer_core) return;
+  if (driver_ == nullptr) rouse_waiters();
+  lock_.unlock();
+  const Time offered = now();
+  sched_yield();
+  lock_.lock();
+  spin_.offered_core(offered, lanes_.read_clock());
+}
+
 void Progress::leave(Time now, bool with_results) {
   if (driver_ == nullptr) takeover_.served(now, with_results && lanes_.holding_back(now));
 }
@@ -104,14 +119,8 @@ std::optional<bool> Progress::drive(Goal goal, Time& now, Time deadline, Time lo
     const SpinPolicy::Step step = busy ? SpinPolicy::Step::spin : spin_.next_step(now);
     if (step == SpinPolicy::Step::sleep) {
       if (sleep_as_driver(now, deadline) && (now = lanes_.read_clock()) > long_after) return std::nullopt;
-    } else if (step == SpinPolicy::Step::offer_core) {
-      lock_.unlock();
-      const Time offered = sennit::now();
-      sched_yield();
-      lock_.lock();
-      spin_.offered_core(offered, lanes_.read_clock());
-    } else if (step == SpinPolicy::Step::relax) {
-      SpinPolicy::relax();
+    } else {
+      rest(step);
     }
     lock_.let_others_in();
   }

@@ -86,6 +86,7 @@ class Progress {
   };
 
   Pass pass(Time now, Goal goal, bool dwell = false);
+  void rest(SpinPolicy::Step step);
   void leave(Time now, bool with_results);
   /// Returns whether the goal was met in time, or nothing if the driver is in others' way.
   std::optional<bool> drive(Goal goal, Time& now, Time deadline, Time long_after);

@@ -13,6 +13,10 @@ constexpr int kPauses = 32;
 
 SpinPolicy::Step SpinPolicy::next_step(Time now) const {
   if (now >= spin_until_ || fruitless_offers_ >= kMostFruitlessOffers) return Step::sleep;
+  return waking_step(now);
+}
+
+SpinPolicy::Step SpinPolicy::waking_step(Time now) const {
   if (shared_ || now >= next_offer_) return Step::offer_core;
   return now - quiet_since_ < kRelaxAfter ? Step::spin : Step::relax;
 }
@@ -20,7 +24,7 @@ SpinPolicy::Step SpinPolicy::next_step(Time now) const {
 void SpinPolicy::offered_core(Time from, Time now) {
   next_offer_ = now + kOfferInterval;
   shared_ = now - from >= kOfferTaken;
-  fruitless_offers_ = shared_ ? fruitless_offers_ + 1 : 0;
+  fruitless_offers_ = shared_ ? std::min(fruitless_offers_ + 1, kMostFruitlessOffers) : 0;
 }
 
 void SpinPolicy::relax() {

@@ -38,11 +38,13 @@ class SpinPolicy {
     allowance_ = satisfied && now - began_ < 2 * kLongestSpin ? kLongestSpin : allowance_ / 8;
   }
 
-  /// A caller has polled. Returns whether it is spinning in a loop of its own, and has long enough to relax.
-  bool polled(Time now, bool fruitful) {
-    if (now - std::exchange(polled_at_, now) > kTightLoop || fruitful) quiet_since_ = now;
-    return now - quiet_since_ >= kRelaxAfter;
+  /// A poll that began at `now` has found nothing. Only a caller who does nothing else is made to rest.
+  Step polled_in_vain(Time now) {
+    if (now - poll_ended_ <= kTightLoop) return waking_step(now);
+    saw_traffic(now, Duration::zero());
+    return Step::spin;
   }
+  void poll_ended(Time now) { poll_ended_ = now; }
 
   /// Tells the processor that this is a spin, which it then leaves sooner.
   static void pause() {
@@ -54,17 +56,19 @@ class SpinPolicy {
   static void relax();
 
  private:
+  Step waking_step(Time now) const;
+
   static constexpr Duration kLongestSpin = std::chrono::milliseconds(20);
   static constexpr Duration kAfterTraffic = std::chrono::microseconds(100);
   static constexpr Duration kOfferInterval = std::chrono::microseconds(40);
   static constexpr Duration kRelaxAfter = std::chrono::microseconds(30);  // Beyond a round trip, which it would slow.
-  static constexpr Duration kTightLoop = std::chrono::microseconds(5);
+  static constexpr Duration kTightLoop = std::chrono::microseconds(1);
 
   Duration allowance_ = kLongestSpin;
   Time began_{};
   Time spin_until_{};
   Time quiet_since_{};
-  Time polled_at_{};
+  Time poll_ended_{};
   Time next_offer_{};
   int fruitless_offers_ = 0;  ///< Taken since the last traffic.
   bool shared_ = false;       ///< The last offer was taken.

@@ -52,5 +52,17 @@ TEST(SpinPolicy, OnACrowdedCoreItHardlySpinsUntilTheCrowdLeaves) {
   EXPECT_EQ(waiter.wait(1ms, false), 1ms);
 }
 
+TEST(SpinPolicy, OnlyAPollerWhoDoesNothingElseIsMadeToRest) {
+  for (const Duration between_polls : {Duration(200ns), Duration(3us)}) {
+    SpinPolicy policy;
+    bool rested = false;
+    for (Time now{1s}; now < Time(1s + 100us); now += between_polls) {
+      rested |= policy.polled_in_vain(now) != SpinPolicy::Step::spin;
+      policy.poll_ended(now);
+    }
+    EXPECT_EQ(rested, between_polls < 1us);
+  }
+}
+
 }  // namespace
 }  // namespace sennit::fabric
