@@ -1,0 +1,82 @@
+# The independent check
+
+[`sennit chaos`](../docs/chaos.md) and [the list of promises](../docs/promises.md) were written from the documents and
+the public headers alone. All runs below shared a 32-core machine with other work, at load averages of 50 to 160.
+
+## Design
+
+**The problem.** A send's success must be held against the receiver's memory, after SIGKILL, for hundreds of millions
+of operations; and the same check must work where only a few kilobytes can be collected from each process.
+
+- *A log of posts and completions, joined by the checker* needs both ends' logs in one place: 35 GB for one full run.
+- *Checks inside the worker alone* are small, but know nothing of what the other side was told.
+- *Chosen:* one 48-byte entry for each operation in a mapped file that also holds the buffers, reduced on its own
+  machine to runs of sequence numbers. Successes come in long runs, so this is exact and takes 5 to 10 KB. Only the
+  comparison of a send's time with its receive's is sampled (one in 16 in the lab).
+
+Looking at the memory matters: in a full run about 2,000 messages are found only in the buffers of a killed receiver.
+A checker that took the receiver's word would have to forgive those, and with them every false success near a crash.
+
+All packets through a forwarder in user space would have capped the load at one core's worth. So nftables does the
+dropping, and only a share, with every handshake, takes the detour.
+
+## What it found
+
+Each has a script in `tests/chaos`. All three concern when errors come. No run showed a wrong byte, a duplicate, a
+wrong order, a false success or a crash.
+
+1. **A new life inherited the old session's deadline**, or a pending handshake's. While large packets were being dropped,
+   a session of two seconds failed with `path_drops_data`. (`--seed 1 --hosts 12 --per-host 3 --faults 250`)
+2. **A stuck session outlived the deadline.** While large packets were dropped, some sessions were not given
+   up. If the peer then paused or died, the 8.5 s began again: errors after up to 14.5 s. (`--seed 2`, 1,000 faults)
+3. **Repeated stalls put the verdict off for ever.** Each wake-up began a new 1.4 s in which nobody is blamed: an error
+   after 24 s, 12 s of them running. The machine's own stalls found this one, in the soak.
+
+## Runs
+
+| run | library | faults | operations | longest to an error | verdict |
+|---|---|---|---|---|---|
+| `--seed 1 --hosts 12 --per-host 3 --faults 250` | before the fixes | 250 | 203 M | 9.87 s | finding 1 |
+| `--seed 2 --hosts 12 --per-host 3 --faults 1000` | 1ab537e | 1,000 | 703 M | 10.80 s | findings 1 and 2 |
+| the same | e198de5, with 1 fixed | 1,000 | 732 M | 11.61 s | finding 2 |
+| the same | 613224e, with 1 and 2 fixed | 1,000 | 816 M | 9.92 s (8.67 s if never stalled) | clean |
+| `SENNIT_ENCRYPT=1`, `--seed 6 --hosts 6 --per-host 3 --faults 200` | e198de5 | 200 | 129 M | 9.64 s | clean |
+| `--seed 4 --faults 0 --seconds 600 --loss 30` | 1ab537e | | 156 M | | clean: no false death |
+| `--seed 5 --hosts 8 --per-host 4 --faults 0 --seconds 600`, 32 workers on 2 cores | 1ab537e | | 197 M | | clean: no false death |
+| `--seed 3 --faults 880 --gap 11 --seconds 1800 --rate 5000`, on 2 cores | before the fixes | 880 | 92 M | 12.63 s, for a dead peer | findings 1 and 3 |
+
+Times leave out those in which the operation's owner did not run. In the soak, the two workers that lived throughout
+peaked at 13.8, 16.2 and 16.1 MiB and at 14.5, 15.7 and 16.6 MiB in its three thirds, with 19 and 20 descriptors
+throughout, while 255 other lives came and went. The second is within the check's 10%, but had not stopped growing.
+
+One machine of eight dies at peak load (`--hosts 8 --per-host 1 --faults 0 --calm --loss 0 --seconds 13 --lose-host`,
+seeds 1 to 3, on 8 cores). The others' 99th percentile, in the 10 s before and after: 15.0 and 8.8 ms, 18.2 and
+19.8 ms, 24.8 and 26.1 ms. Windows are kept full, so these are mostly queueing, and the death frees a core.
+
+## A rival
+
+`tcp;ofi_rxm` of libfabric 1.17, asked for delivery-complete and automatic progress, under 24 kills and pauses on a
+perfect network (the command is in docs/chaos.md). It does not claim these promises; this shows that the checks bite.
+
+- P1, 7,025 times: sends succeed that never were in a receive's buffer. It does this with no fault at all.
+- P4, 111 times: receives that name a dead peer were still pending after 32 s.
+- P5, 8 times: messages of an old life are delivered up to 4 s after those of the new.
+
+Its workers also died of SIGSEGV, and we did not find out whose fault that was. `udp;ofi_rxd` refuses our hints.
+
+## Where the checker was wrong
+
+Each of these raised a false alarm, and was changed afterwards.
+
+- Failures are grouped by their time of ending. If a group's last was posted after its first had ended, its span was
+  negative and no death excused it.
+- While only large packets are dropped, a send that waited for a *computing* peer's receive counted as late. That peer
+  answers, and such a wait has no deadline. The rest of the wait still has one, which is how finding 2 came out.
+- Accesses were expected to flow while their target computes, even behind a fence, which waits for sends. Half of the
+  lives now use no fences, and the rule holds for those. (Five alarms in the first run at 30% loss, each during a
+  peer's 11 s computation; none in the second. Two of the same length in the soak, which had the old workers.)
+- A message counted as meant for a dead life if no failure had yet been reported. But a session with nothing pending
+  ends without one. Now something from before the death must have failed after the message was posted.
+
+And one was too weak: it looked only for messages posted *before* a death, and a planted bug that resends to the new
+life got past it, because a full window is refilled just *after*.
