@@ -86,7 +86,7 @@ each of which is charged nearly 1 KiB.
 around each call, which showed as 7% of a spinning rank's samples. Calling `syscall` instead took 8-byte latency from
 4.22 µs (4.11-4.34) to 4.15 µs (4.09-4.20), in 9 pinned runs each. The floor was 2.89 µs. Of the 1.26 µs between, about
 0.4 is the socket's, as priced above, and the rest is spread over the layers with no function standing out. A round trip
-is two packets. Link-time optimisation gave about 3% in one noisy trial, and was not pursued.
+is two packets. Link-time optimisation gave about 3% in one noisy trial, and was taken up later ([two-hosts.md](two-hosts.md)).
 
 **Cold memory.** The sender's largest item was the copy from the user's buffer, and a stream from one hot buffer ran half
 as fast again. The processor's prefetcher stops at each page's end, and between packets the core is busy with checksums

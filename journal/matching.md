@@ -48,5 +48,5 @@ from callgrind; the best of 15 runs):
 
 The profile pointed at stalls in store forwarding, and removing one changed nothing: the path runs at about five
 instructions a cycle, so only fewer instructions help. Flattening triples the layer's code and needs link-time optimisation,
-so it was not kept. A fetch-add went from 254 to 200 ns in the same commit, which also removed a `rep movs` and a `rep stos`
+so it was not kept at the time ([two-hosts.md](two-hosts.md) brought both in). A fetch-add went from 254 to 200 ns in the same commit, which also removed a `rep movs` and a `rep stos`
 that g++ had chosen for copying a notice and for clearing a record.

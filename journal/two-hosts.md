@@ -1,4 +1,42 @@
-# Two hosts: the first figures
+# Two hosts
+
+The present figures are in [docs/performance.md](../docs/performance.md#two-hosts). The first are at the end of this page.
+
+## Where a small message's time goes
+
+The profile was flat: no function of ours had more than 2%. So a preloaded `syscall` read the cycle counter around each
+system call of a pinned rank in `sennit bench latency --sizes 8`. Medians in ns, on an Intel machine whose floor was 2,990:
+
+| | one way | the `recvmsg` that succeeds | from there to `sendto` | an empty poll, ours + the kernel's |
+|---|---|---|---|---|
+| at first | 4,230 | 790 | 950 | 123 + 208 |
+| link-time optimisation | 4,130 | 800 | 850 | 103 + 206 |
+| entry points flattened, but session ids had become keyed hashes | 4,200 | 830 | 860 | 102 + 210 |
+| ids kept in the link, one clock read for an arrival, no `rep stos` (7b6c05d) | 4,150-4,240 | 830 | 770-840 | 101 + 207 |
+
+Paired runs gave 5% in all, there and on an AMD machine, and the night gained 7% ([checksum.md](checksum.md)). Marks
+inside the turn found no lump: about 140 ns to deliver two records, 110 to pull two, 90 to build the packet, 80 for the clock
+and the pass that ends the wait, and 20 to 70 for each of ten other steps.
+
+**The target of 1.2 times the floor is out of reach of this design.** It allows 600 ns, of which the unconnected socket,
+the source address and the time stamp take 400 ([kernel-udp.md](kernel-udp.md)). On the AMD machine, where 7,570 ns met a floor of
+4,950, our turn was 1,090 ns, so the kernel's share of the excess was the larger one. The ratio also depends on where the
+virtual cores lie: when they were far apart on the Intel machine, one run gave 5,940 against 5,200.
+
+## What else was tried
+
+| idea | result | |
+|---|---|---|
+| Send after 32 posts that say `more`, so that both sides work at once (4bb8529) | 8 bytes, window 64: 3.33 to 3.78 million a second on `clean`, 2.39 to 2.83 on `wire` (9 runs). Before, each side idled while the other worked. | kept |
+| Spin with `MSG_PEEK`, and free the packet after replying | 1.3% of latency (15 pairs), for a system call more | dropped |
+| Let the helper thread spin for 100 µs between bursts | Overlap of 64 MiB: sends 95% to 96%, writes 92% to 95% (5 runs, ranges overlapping) | dropped |
+| Avoid short bursts | Nothing to avoid: 33,010 of a stream's 33,051 sends were full bursts. Reads are the same. | |
+| A helper that carries bulk on a spare core; huge pages for staging | Not built. The first would cost the night CPU, where every core has a rank. | |
+
+Link-time optimisation had one trap. An archive of objects that hold both kinds of code is indexed by the symbols of the
+unoptimised kind, and a plain link then loads members twice: see `cmake/WholeProgram.cmake`.
+
+## The first figures
 
 `bench/two-hosts -n PROFILE -r 5 -c limits sennit sennit:SENNIT_PROVIDERS=direct rivals` at commit a02ecb9, the three
 profiles at once under `nice -n -15`, on a 32-core virtual machine whose load average was 60 to 390. The ranges show it;
