@@ -22,7 +22,7 @@ leaves after one round trip, and crossing greetings open the same session.
 `path_drops_data`: the acknowledgements had grown past 300 bytes with ranges, and were dropped too. They are now capped to
 fit the smallest packet, and shrink further when the sender seems not to hear them.
 
-**Found by the independent check** (`sennit chaos`), twice about when a deadline starts.
+**Found by the independent check** (`sennit chaos`), three times about when a deadline starts.
 
 - A peer that is cut off and then reachable only by small packets has been out of reach since the cut, so its silence counts
   towards the deadline for data. But a restarted peer inherited its old life's silence, and was failed after 2 s. Our first
@@ -30,3 +30,5 @@ fit the smallest packet, and shrink further when the sender seems not to hear th
   A hello now carries its life's age, and a silence counts for at most that long.
 - A send can wait for a receipt that is stuck behind lost data in the *peer's* stream. The peer would fail the session and say
   so, but if it was paused first, the error came after 14.5 s. Missing inbound bytes now have the same deadline.
+- A process that wakes from a pause blames nobody for 1.4 s. One that stalled again and again renewed that grace for ever, and
+  reported a dead peer after 24 s. The grace now ends once the peer has been silent for a deadline of waking time.

@@ -67,7 +67,7 @@ void Warden::mind_path(Link& link, Time now) {
   const Duration out_of_reach = futile && stuck >= kFutileFor ? now - link.silence.backdate(now - stuck) : stuck;
   // The peer would fail the session over its own stuck data and tell us, unless it is paused or killed first.
   const Duration longest = std::max(out_of_reach, link.in.stuck_for(now));
-  if (longest >= commons_.options.settings.peer_timeout && !commons_.liveness.just_woke(now)) {
+  if (commons_.liveness.past_deadline(longest, now)) {
     const bool answers = now - link.out.last_answered() < std::max(stuck, link.in.stuck_for(now)) / 2;
     links_.doom(link.peer, answers ? Errc::path_drops_data : Errc::peer_unreachable);
   } else if (futile && stuck >= kFutileFor && link.packet_bytes > kSmallestPacketBytes) {

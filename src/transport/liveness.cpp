@@ -1,5 +1,7 @@
 #include "transport/liveness.hpp"
 
+#include <algorithm>
+
 namespace sennit {
 namespace {
 
@@ -7,6 +9,7 @@ using std::chrono::milliseconds;
 
 // So that a wall of due checks cannot keep the caller from its packets.
 constexpr int kChecksPerRun = 64;
+constexpr std::size_t kPausesKept = 64;
 
 std::uint32_t ticks(Time time) {
   return static_cast<std::uint32_t>(std::chrono::duration_cast<milliseconds>(time.time_since_epoch()).count()) | 1U;
@@ -36,12 +39,31 @@ void Liveness::run(Time now, Subject& subject) {
   if (now < checks_.next_deadline()) return;
   // A check this late means that we were the one who stopped, and peers have had no chance to answer.
   const bool was_paused = now - checks_.next_deadline() > quiet_period() / 2;
-  if (was_paused) blameless_until_ = now + quiet_period();
+  if (was_paused) note_pause(checks_.next_deadline(), now);
   for (int i = 0; i < kChecksPerRun; ++i) {
     const auto peer = checks_.pop_due(now);
     if (!peer) break;
     check(*peer, now, subject);
   }
+}
+
+void Liveness::note_pause(Time began, Time now) {
+  // The checks that are left over from one pause find it again.
+  if (!pauses_.empty() && began <= pauses_.back().ended) {
+    pauses_.back().ended = now;
+    return;
+  }
+  if (pauses_.size() == kPausesKept) pauses_.erase(pauses_.begin());
+  pauses_.push_back({began, now});
+}
+
+bool Liveness::past_deadline(Duration trouble, Time now) const {
+  if (trouble < deadline_) return false;
+  if (pauses_.empty() || now >= pauses_.back().ended + quiet_period()) return true;
+  Duration awake = trouble;
+  for (const Pause& pause : pauses_)
+    awake -= std::max(pause.ended - std::max(pause.began, now - trouble), Duration::zero());
+  return awake >= deadline_;
 }
 
 void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
@@ -50,7 +72,7 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
     proofs_[peer] = kUnwatched;
   } else if (silence < quiet_period() * 3 / 4) {
     checks_.schedule(now - silence + random_.between(quiet_period() * 3 / 4, quiet_period()) + milliseconds(2), peer);
-  } else if (silence >= deadline_ && !just_woke(now)) {
+  } else if (past_deadline(silence, now)) {
     proofs_[peer] = kUnwatched;
     subject.give_up(peer, now);
   } else {

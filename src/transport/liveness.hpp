@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/random.hpp"
 #include "base/timer_heap.hpp"
@@ -41,12 +42,18 @@ class Liveness {
   /// Probes and gives up as due. Call it after taking in what has arrived.
   void run(Time now, Subject& subject);
   Time next_deadline() const { return checks_.next_deadline(); }
-  /// Whether this process has just woken from a pause of its own, and so should blame nobody yet.
-  bool just_woke(Time now) const { return now < blameless_until_; }
+  /// Whether a trouble that has lasted this long is past the deadline. A process that has just woken from a pause of
+  /// its own blames nobody, unless it has been awake for a whole deadline of that time.
+  bool past_deadline(Duration trouble, Time now) const;
 
  private:
   static constexpr std::uint32_t kUnwatched = 0;
 
+  struct Pause {
+    Time began, ended;
+  };
+
+  void note_pause(Time began, Time now);
   void check(PeerIndex peer, Time now, Subject& subject);
   Duration quiet_period() const { return deadline_ / 6; }
 
@@ -54,7 +61,7 @@ class Liveness {
   Random random_;
   PerPeer<std::uint32_t> proofs_;  ///< The last proof of life in wrapping milliseconds, made odd; or `kUnwatched`.
   TimerHeap<PeerIndex> checks_;    ///< Exactly one entry for each watched peer.
-  Time blameless_until_{};
+  std::vector<Pause> pauses_;      ///< Our own latest, oldest first.
 };
 
 }  // namespace sennit
