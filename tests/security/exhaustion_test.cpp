@@ -49,8 +49,11 @@ class Exhaustion : public testing::TestWithParam<std::tuple<const char*, bool>> 
   /// In a process of its own, after `restrict`.
   bool works_after(const std::function<void()>& restrict) {
     Process child([&](const Channel& test) {
+      rlimit descriptors{};
+      getrlimit(RLIMIT_NOFILE, &descriptors);
       restrict();
       test.put(can_talk(settings, message_, buffer_));
+      setrlimit(RLIMIT_NOFILE, &descriptors);  // The leak checker needs some, at exit.
     });
     const bool works = child.channel().get();
     child.join();
@@ -61,7 +64,9 @@ class Exhaustion : public testing::TestWithParam<std::tuple<const char*, bool>> 
   void raise_limit(int resource, rlim_t step, const std::function<rlim_t()>& floor = [] { return 0; }) {
     rlim_t room = 0;
     const auto restrict = [&] {
-      const rlimit limit{floor() + room, floor() + room};
+      rlimit limit{};
+      getrlimit(resource, &limit);
+      limit.rlim_cur = floor() + room;
       ASSERT_EQ(setrlimit(resource, &limit), 0);
     };
     while (!works_after(restrict) && !HasFailure()) ASSERT_LT(room += step, 4000 * step);
