@@ -1,6 +1,7 @@
 #include "scenarios/night.hpp"
 
 #include <deque>
+#include <optional>
 
 #include "night/busiest_port.hpp"
 #include "night/rank.hpp"
@@ -97,23 +98,27 @@ Duration least_time(const Topology& topology, const night::Options& options, Nod
 
 Figures run_night(const ScenarioOptions& scenario, const night::Options& options, Node ranks) {
   Cluster cluster(scenario, ranks);
-  std::deque<SimulatedRank> job;
-  for (Node rank = 0; rank < ranks; ++rank) {
-    job.emplace_back(cluster[rank], options, night::Place{static_cast<int>(rank), static_cast<int>(ranks)});
-  }
+  std::vector<std::optional<SimulatedRank>> job(ranks);
+  // Each rank touches megabytes of fresh memory.
+  cluster.side_by_side([&](std::uint32_t shard) {
+    for (Node rank = 0; rank < ranks; ++rank) {
+      if (cluster.topology().shard_of(rank) != shard) continue;
+      job[rank].emplace(cluster[rank], options, night::Place{static_cast<int>(rank), static_cast<int>(ranks)});
+    }
+  });
   const bool finished = cluster.finish(kLimit) && cluster.failures() == 0;
   night::Tally tally;
-  for (const SimulatedRank& rank : job) tally += rank.rank().tally();
+  for (const auto& rank : job) tally += rank->rank().tally();
   const Traffic traffic = cluster.take_traffic();
 
   Figures figures;
   figures.add("ranks", ranks);
-  figures.add("steps", job.front().rank().step_times().size());
+  figures.add("steps", job.front()->rank().step_times().size());
   figures.add("finished", finished);
   figures.add("failures", cluster.failures());
   figures.add("wrong", tally.wrong);
   if (!finished) return figures;
-  const night::StepSummary steps(job.front().rank().step_times());
+  const night::StepSummary steps(job.front()->rank().step_times());
   figures.add("bytes", tally.bytes);
   figures.add("time", steps.wall);
   figures.add("busiest_port", least_time(cluster.topology(), options, ranks));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/byte_order.hpp"
+#include "base/prefetch.hpp"
 
 namespace sennit::sim {
 namespace {
@@ -47,7 +48,8 @@ Network::Network(Scheduler& scheduler, Trace& trace, const Topology& topology, s
       ports_(adapters_),
       trunk_{Link(topology.trunk_gbit), Link(topology.trunk_gbit)},
       listeners_(topology.nodes()),
-      exports_(topology.shards) {}
+      exports_(topology.shards),
+      sealed_exports_(exports_) {}
 
 Packet& Network::new_packet(Node from, Node to) {
   Packet& packet = packets_.take();
@@ -68,23 +70,30 @@ void Network::send(Packet& packet) {
   }
   const Time at_switch = adapters_[host].carry(packet.bytes.size(), scheduler_.now()) + topology_.hop();
   if (const std::uint32_t shard = topology_.shard_of(packet.to); shard != topology_.shard_of(packet.from)) {
+    first_export_ = std::min(first_export_, at_switch);
     return exports_[shard].push_back({&packet, at_switch});
   }
   const bool crosses_trunk = behind_trunk(packet.from) != behind_trunk(packet.to);
   forward(packet, crosses_trunk ? Packet::Stop::trunk : Packet::Stop::port, at_switch);
 }
 
+Time Network::seal_exports() {
+  exports_.swap(sealed_exports_);
+  return std::exchange(first_export_, kNever);
+}
+
 void Network::import_from(Network& other, std::uint32_t this_shard) {
-  for (const auto& [packet, at_switch] : other.exports_[this_shard]) {
+  for (const auto& [packet, at_switch] : other.sealed_exports_[this_shard]) prefetch(packet);
+  for (const auto& [packet, at_switch] : other.sealed_exports_[this_shard]) {
     packet->network = this;
     forward(*packet, Packet::Stop::port, at_switch);
   }
-  other.exports_[this_shard].clear();
+  other.sealed_exports_[this_shard].clear();
 }
 
 void Network::forward(Packet& packet, Packet::Stop stop, Time when) {
   packet.next_stop = stop;
-  scheduler_.schedule(packet, when);
+  scheduler_.schedule_for_good(packet, when);
 }
 
 void Network::enter_trunk(Packet& packet) {
@@ -112,6 +121,8 @@ void Network::enter_port(Packet& packet) {
 
 void Network::enter_socket(Packet& packet) {
   packet.arrived = scheduler_.now();
+  // They are about to be read, and were written long ago, mostly by another core.
+  for (std::size_t at = 0; at < packet.bytes.size(); at += 64) prefetch(&packet.bytes[at]);
   if (weather_.is_cut(packet.from, packet.to, packet.bytes.size(), packet.arrived)) {
     return drop(packet, traffic_.lost, "cut");
   }

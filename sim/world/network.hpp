@@ -66,7 +66,10 @@ class Network {
   Packet& new_packet(Node from, Node to);
   void send(Packet& packet);
   void recycle(Packet& packet) { packets_.give_back(packet); }
-  /// Takes over the packets that another shard has sent to this one. Neither may be running.
+  /// Sets aside what was sent to other shards since the last call, and returns when the first of it is due. No shard
+  /// may be running.
+  Time seal_exports();
+  /// Takes over what another shard has set aside for this one. That shard may be running again.
   void import_from(Network& other, std::uint32_t this_shard);
 
  private:
@@ -91,7 +94,9 @@ class Network {
   std::vector<Link> adapters_, ports_;  ///< For each host: towards the switch, and back.
   std::array<Link, 2> trunk_;           ///< One for each direction.
   std::vector<Listener*> listeners_;
-  std::vector<std::vector<std::pair<Packet*, Time>>> exports_;  ///< By shard: packets, and when they reach the switch.
+  /// By shard: packets, and when they reach the switch.
+  std::vector<std::vector<std::pair<Packet*, Time>>> exports_, sealed_exports_;
+  Time first_export_ = kNever;
 };
 
 }  // namespace sennit::sim

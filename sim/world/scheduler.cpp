@@ -6,7 +6,7 @@
 namespace sennit::sim {
 namespace {
 
-// Four children to a node halve the levels, and so the cache misses, of a heap with a million packets in it.
+// Four children to a node halve the levels, and so the cache misses.
 constexpr std::size_t kChildren = 4;
 
 }  // namespace
@@ -20,6 +20,10 @@ void Scheduler::schedule(Event& event, Time when) {
   settle(event.position_, {std::max(when, now_), scheduled_++, &event});
 }
 
+void Scheduler::schedule_for_good(Event& event, Time when) {
+  if (!calendar_.book({when, scheduled_++, &event}, now_)) schedule(event, when);
+}
+
 void Scheduler::cancel(Event& event) {
   if (event.position_ == Event::kUnscheduled) return;
   const std::size_t hole = std::exchange(event.position_, Event::kUnscheduled);
@@ -29,13 +33,16 @@ void Scheduler::cancel(Event& event) {
 }
 
 bool Scheduler::fire_next(Time limit) {
-  if (heap_.empty() || heap_.front().when > limit) {
+  const Entry* booked = calendar_.first_by(heap_.empty() ? limit : std::min(limit, heap_.front().when));
+  const bool from_heap = !heap_.empty() && (booked == nullptr || heap_.front().before(*booked));
+  const Entry* next = from_heap ? &heap_.front() : booked;
+  if (next == nullptr || next->when > limit) {
     now_ = std::max(now_, limit);
     return false;
   }
-  now_ = heap_.front().when;
-  Event& event = *heap_.front().event;
-  cancel(event);
+  now_ = next->when;
+  Event& event = *next->event;
+  from_heap ? cancel(event) : calendar_.pop();
   event.fire();
   return true;
 }

@@ -1,10 +1,11 @@
 // Virtual time. It stands still while an event runs, and then jumps to the next.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
-#include "sennit/time.hpp"
+#include "world/calendar.hpp"
 
 namespace sennit::sim {
 
@@ -30,11 +31,13 @@ class Scheduler {
   /// A time in the past means now, and `kNever` cancels. Events at one time fire in the order scheduled.
   void schedule(Event& event, Time when);
   void cancel(Event& event);
+  /// Cheaper, for an event that is not scheduled, and that nobody will move, cancel or ask the time of.
+  void schedule_for_good(Event& event, Time when);
   Time time_of(const Event& event) const {
     return event.position_ == Event::kUnscheduled ? kNever : heap_[event.position_].when;
   }
 
-  Time next_time() const { return heap_.empty() ? kNever : heap_.front().when; }
+  Time next_time() const { return std::min(heap_.empty() ? kNever : heap_.front().when, calendar_.next_time()); }
 
   /// Fires events until `done()` holds, which it returns, or until `limit`.
   template <class Done>
@@ -50,13 +53,7 @@ class Scheduler {
   void run_for(Duration span) { run_to(now_ + span); }
 
  private:
-  struct Entry {
-    Time when;
-    std::uint64_t order;
-    Event* event;
-
-    bool before(const Entry& other) const { return when != other.when ? when < other.when : order < other.order; }
-  };
+  using Entry = Appointment;
 
   bool fire_next(Time limit);
   /// Puts `entry` in the hole at `position`, or above or below it as the heap's order demands.
@@ -66,6 +63,7 @@ class Scheduler {
   Time now_;
   std::uint64_t scheduled_ = 0;
   std::vector<Entry> heap_;
+  Calendar calendar_;
 };
 
 }  // namespace sennit::sim

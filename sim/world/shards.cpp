@@ -21,9 +21,15 @@ Traffic Shards::take_traffic() {
   return total;
 }
 
-Time Shards::next_event() const {
+void Shards::side_by_side(const std::function<void(std::uint32_t)>& work) {
+  if (worlds_.size() == 1) return work(0);
+  std::vector<std::jthread> threads;
+  for (std::uint32_t shard = 0; shard < worlds_.size(); ++shard) threads.emplace_back(std::cref(work), shard);
+}
+
+Time Shards::seal_exports() {
   Time next = kNever;
-  for (const World& world : worlds_) next = std::min(next, world.scheduler.next_time());
+  for (World& world : worlds_) next = std::min({next, world.scheduler.next_time(), world.network.seal_exports()});
   return next;
 }
 
@@ -35,21 +41,17 @@ bool Shards::run_until(Duration limit, const std::function<bool()>& done) {
   bool over = false;
   const auto plan_window = [&]() noexcept {
     over = now() == end || done();
-    window_end = std::min(next_event(), end - topology().hop()) + topology().hop();
+    window_end = std::min(seal_exports(), end - topology().hop()) + topology().hop();
   };
-  std::barrier all_imported(std::ssize(worlds_), plan_window);
-  std::barrier all_ran(std::ssize(worlds_));
-  const auto run_shard = [&](std::uint32_t shard) {
-    for (;; all_ran.arrive_and_wait()) {
+  std::barrier all_ran(std::ssize(worlds_), plan_window);
+  side_by_side([&](std::uint32_t shard) {
+    while (true) {
+      all_ran.arrive_and_wait();
       for (World& other : worlds_) worlds_[shard].network.import_from(other.network, shard);
-      all_imported.arrive_and_wait();
       if (over) return;
       worlds_[shard].scheduler.run_to(window_end);
     }
-  };
-  std::vector<std::jthread> threads;
-  for (std::uint32_t shard = 0; shard < worlds_.size(); ++shard) threads.emplace_back(run_shard, shard);
-  threads.clear();
+  });
   return done();
 }
 

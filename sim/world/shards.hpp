@@ -21,6 +21,9 @@ class Shards {
   /// Since the last call.
   Traffic take_traffic();
 
+  /// Calls `work(shard)` for every shard, each on a thread of its own.
+  void side_by_side(const std::function<void(std::uint32_t)>& work);
+
   /// Runs until `done()` holds, which it returns, or for at most `limit`. It asks while all worlds stand still.
   bool run_until(Duration limit, const std::function<bool()>& done);
   void run_for(Duration span) {
@@ -28,7 +31,8 @@ class Shards {
   }
 
  private:
-  Time next_event() const;
+  /// Returns the time of the next event anywhere.
+  Time seal_exports();
 
   std::deque<World> worlds_;
 };
