@@ -41,7 +41,7 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       wake_delay_(options.wake_delay),
       core_wait_(options.core_wait),
       clock_(options.socket.clock),
-      messenger_(options.library.settings, statistics_, regions_, *this),
+      messenger_(options.library.settings, statistics_, regions_, *this, options.most_open_links),
       socket_(open_socket(world, node, options)),
       transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
                                           for_new_life(options.library, clock_.read(world.now()), world.random))) {

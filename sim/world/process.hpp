@@ -25,6 +25,7 @@ class Program : public messaging::Sink {
 struct ProcessOptions {
   /// Its secrets are replaced by seeded ones.
   reliable::Options library{.job_key = Secret({}), .life = Secret({})};
+  std::size_t most_open_links = messaging::kMostOpenLinks;
   SocketOptions socket;
   std::optional<DeviceOptions> device;
   Duration wake_delay = std::chrono::microseconds(2);  ///< From a packet's arrival to the turn that takes it.

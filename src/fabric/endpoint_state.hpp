@@ -6,6 +6,7 @@
 #include "fabric/counter_state.hpp"
 #include "fabric/port.hpp"
 #include "fabric/stack.hpp"
+#include "messaging/slab.hpp"
 #include "sennit/counter.hpp"
 
 namespace sennit::fabric {
@@ -27,7 +28,11 @@ class EndpointState : public InDomain {
       return refusal;
     }
     progress().wind_clock();
-    const Status status = call(stack_->messenger());
+    Status status;
+    if (!messaging::try_allocating([&] { status = call(stack_->messenger()); })) [[unlikely]] {
+      stack_->stop(Errc::out_of_resources);  // The call was accepted, so this gives it its completion.
+      return {};
+    }
     if (stack_->messenger().take_transmit_due()) progress().posted(more_follows(options));
     if (status == Errc::try_again) [[unlikely]] {
       progress().poll([] { return false; });  // Or a caller who only injects would wait for the helper.

@@ -31,6 +31,8 @@ class Stack {
 
   /// Ok while the transports run, and afterwards why they do not.
   Errc health() const { return health_; }
+  /// Ends the transports, and with them every pending operation.
+  void stop(Errc cause);
   /// Closes as `Endpoint::close` says, or returns the report of whatever did so before.
   CloseReport close(Duration linger);
 
@@ -40,7 +42,6 @@ class Stack {
   void join(std::optional<Lane>& lane, Transport& transport, Lane::Cost cost);
   std::size_t lingering_peers() const;
   void count_drops();
-  void stop(Errc cause);
 
   Port& port_;
   const std::shared_ptr<AddressVectorState> peers_;

@@ -5,7 +5,7 @@ namespace sennit::messaging {
 void Arbiter::hold(Link& link, std::uint32_t message_id) {
   Holding* holding = slab_.take();
   if (holding == nullptr) return commons_.links.abort(link.peer, Errc::out_of_resources);
-  *holding = {.link = &link, .cleared = receives_.posted().next_order(), .id = holding->id, .lent = true};
+  *holding = {.cleared = receives_.posted().next_order(), .peer = link.peer, .id = holding->id, .lent = true};
   link.holding = holding;
   resting_.push_back(*holding);
   announced(link, false);
@@ -30,7 +30,12 @@ std::uint32_t Arbiter::holders(PeerIndex source) const {
 
 void Arbiter::wake_for(PeerIndex source) {
   if (source == kAnySource) {
-    for (auto woken = std::exchange(resting_, {}); Holding* holding = woken.pop_front();) next_round(*holding);
+    // Those that go back to rest join behind the last.
+    for (const Holding* last = resting_.back(); last != nullptr;) {
+      Holding& holding = *resting_.front();
+      if (&holding == last) last = nullptr;
+      wake(holding);
+    }
   } else if (Holding* holding = commons_.links.find(source)->holding; holding && holding->hook.linked()) {
     wake(*holding);
   }
@@ -96,7 +101,7 @@ void Arbiter::answered(Holding& holding) {
 // The two kinds take turns, so that neither can starve the other.
 void Arbiter::next_round(Holding& holding) {
   if (holding.forgotten == 0) {
-    Link& link = *holding.link;
+    Link& link = link_of(holding);
     commons_.notices.urgent(link, Release{});
     return end(link);
   }
@@ -105,7 +110,7 @@ void Arbiter::next_round(Holding& holding) {
 }
 
 bool Arbiter::ask(Holding& holding) {
-  Link& link = *holding.link;
+  Link& link = link_of(holding);
   std::vector<Holding::Asked>& asked = holding.asked;
   asked.clear();
   const auto add = [&](Receive& receive) {
@@ -134,10 +139,10 @@ bool Arbiter::ask(Holding& holding) {
 bool Arbiter::refill(Holding& holding) {
   const std::uint32_t count = refill_size(holding);
   if (count == 0) return false;
-  early_.reserve_headers(*holding.link, count);
+  early_.reserve_headers(link_of(holding), count);
   holding.answers_due = count;
   holding.refilling = true;
-  commons_.notices.urgent(*holding.link, Refill{static_cast<std::uint16_t>(count)});
+  commons_.notices.urgent(link_of(holding), Refill{static_cast<std::uint16_t>(count)});
   return true;
 }
 
@@ -145,8 +150,8 @@ bool Arbiter::refill(Holding& holding) {
 std::uint32_t Arbiter::refill_size(const Holding& holding) const {
   const std::uint64_t most = std::min<std::uint64_t>(holding.forgotten, kRefillMessages);
   if (commons_.closing) return most;
-  const std::uint64_t room = early_.header_allowance(*holding.link);
-  const std::uint64_t worthwhile = std::min<std::uint64_t>(most, holding.link->early.headers / 4);
+  const std::uint64_t room = early_.header_allowance(link_of(holding));
+  const std::uint64_t worthwhile = std::min<std::uint64_t>(most, link_of(holding).early.headers / 4);
   return room >= worthwhile ? std::min(most, room) : 0;
 }
 

@@ -32,10 +32,10 @@ struct Holding {
   };
 
   ListHook<Holding> hook;  ///< Linked while no round is under way.
-  Link* link = nullptr;
   std::uint64_t cleared = 0;
   std::uint64_t forgotten = 0;
   std::vector<Asked> asked;
+  PeerIndex peer{};
   std::uint32_t answers_due = 0;
   std::uint32_t id = 0;
   bool lent = false;
@@ -83,6 +83,7 @@ class Arbiter {
   }
   static Receive* still_posted(const Holding::Asked& asked);
 
+  Link& link_of(const Holding& holding) const { return *commons_.links.find(holding.peer); }
   void wake_for(PeerIndex source);
   void offer_room(Link& link);
   void wake(Holding& holding);

@@ -23,11 +23,12 @@ struct Commons {
   /// Two million receipts: a peer that lets more pile up is not taking them.
   static constexpr std::size_t kNoticeBlocks = 1 << 17;
 
-  Commons(const Settings& settings, Statistics& statistics, Sink& sink)
+  Commons(const Settings& settings, Statistics& statistics, Sink& sink, std::size_t most_open_links)
       : statistics(statistics),
         sink(sink),
         eager_bytes(std::min(settings.eager_bytes, BufferPool::kLargest)),
         buffers(std::max(settings.early_bytes, settings.early_bytes + kCopyBytes)),
+        links(most_open_links),
         notices(links, std::max(kNoticeBlocks, settings.receive_queue)) {}
 
   /// Hands a completion to the sink, unless nobody would hear of it.

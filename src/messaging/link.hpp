@@ -71,12 +71,12 @@ struct Link {
     PeerEarlyList claimed;
     Early* arriving = nullptr;  ///< Takes the eager bytes that come next.
     std::uint64_t bytes = 0;
-    std::uint32_t headers = 0;  ///< Unclaimed, and set aside for a refill.
+    std::uint64_t headers = 0;  ///< Unclaimed, and set aside for a refill.
   };
 
   /// The record whose payload is coming in.
   struct Arrival {
-    enum class Into : std::uint8_t { eager, delivery, access, reply };
+    enum class Into : std::uint32_t { eager, delivery, access, reply };
 
     std::uint32_t left = 0;
     std::uint32_t id = 0;  ///< Of the delivery, or of the request that is replied to.

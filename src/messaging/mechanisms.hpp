@@ -11,8 +11,9 @@ namespace sennit::messaging {
 
 /// The parts of one messenger. intake.hpp hands them the records that arrive; scheduler.hpp takes the ones they make.
 struct Mechanisms {
-  Mechanisms(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink)
-      : commons(settings, statistics, sink),
+  Mechanisms(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink,
+             std::size_t most_open_links)
+      : commons(settings, statistics, sink, most_open_links),
         requests(commons, settings),
         outbox(commons, requests),
         initiator(commons, requests),

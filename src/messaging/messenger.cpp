@@ -25,8 +25,9 @@ struct Messenger::Parts : Mechanisms {
   }
 };
 
-Messenger::Messenger(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink)
-    : parts_(std::make_unique<Parts>(settings, statistics, regions, sink)) {}
+Messenger::Messenger(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink,
+                     std::size_t most_open_links)
+    : parts_(std::make_unique<Parts>(settings, statistics, regions, sink, most_open_links)) {}
 
 Messenger::~Messenger() = default;
 
@@ -39,6 +40,7 @@ void Messenger::attach(TransportNotes& transport) { parts_->commons.links.attach
 
 [[gnu::flatten]] Status Messenger::receive(PeerIndex from, Tag tag, const Scatter& buffer,
                                            const ReceiveOptions& options) {
+  parts_->commons.links.fold_surplus();
   return parts_->inbox.receive(from, tag, buffer, options);
 }
 
@@ -89,8 +91,9 @@ bool Messenger::settled() const {
 CloseReport Messenger::abandon() {
   Commons& commons = parts_->commons;
   commons.links.detach();
-  begin_close();
+  const bool begun = try_allocating([this] { begin_close(); });
   commons.links.for_each([this](Link& link) { parts_->end_session(link, Errc::canceled); });
+  if (!begun) parts_->inbox.receives().cancel_all();
   parts_->requests.abandon();
   return {.undelivered_injects = parts_->requests.injects().failures(), .canceled = commons.canceled_by_closing};
 }
@@ -110,8 +113,7 @@ void Messenger::measure(Gauges& gauges) const {
 std::vector<Pending> Messenger::pending(std::size_t limit) const { return list_pending(*parts_, limit); }
 
 [[gnu::flatten]] Backlog Messenger::backlog(PeerIndex peer) const {
-  const Link* link = parts_->commons.links.find(peer);
-  return link ? backlog_of(*link) : Backlog{};
+  return parts_->commons.links.inspect(peer, [](const Link& link) { return backlog_of(link); });
 }
 
 [[gnu::flatten]] bool Messenger::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) {
@@ -152,8 +154,8 @@ void Messenger::landed(PeerIndex peer, std::size_t size) {
 }
 
 bool Messenger::waiting_on(PeerIndex peer) const {
-  const Link* link = parts_->commons.links.find(peer);
-  return link && (link->requests.any() || Inbox::waiting_on(*link));
+  return parts_->commons.links.inspect(peer,
+                                       [](const Link& link) { return link.requests.any() || Inbox::waiting_on(link); });
 }
 
 void Messenger::session_opened(PeerIndex peer, bool new_life) {

@@ -24,19 +24,24 @@ enum class Posting : std::uint8_t {
   inject,  ///< Its data is copied, it reports to no queue, and `flush` waits for it. Its counter still counts it.
 };
 
+/// With more busy peers than this, the state of the others is folded (journal/crowds.md).
+inline constexpr std::size_t kMostOpenLinks = 2048;
+
 /// One endpoint's messaging. Not thread-safe. A posting call only leaves notes with the transport: its caller then
 /// runs `Transport::transmit`, if `take_transmit_due` says so. `SendOptions::more` is that caller's business.
 class Messenger final : public TransportClient {
  public:
   /// Copies what it needs of the settings; the others must outlive it.
-  Messenger(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink);
+  Messenger(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink,
+            std::size_t most_open_links = kMostOpenLinks);
   /// Reports nothing. The transport must be gone, or never run again: it may hold payloads that die here.
   ~Messenger() override;
 
   /// Once, before any other call. With several transports, pass one that forwards each note by its peer.
   void attach(TransportNotes& transport);
 
-  // Posting: as in `Endpoint`. These never throw; `out_of_resources` means that memory ran out.
+  // Posting: as in `Endpoint`. `out_of_resources` means that memory ran out. If it does so while a folded link is
+  // needed, a receive, peek, discard or cancel throws `std::bad_alloc`: it was accepted, and `abandon` must follow.
 
   Status send(PeerIndex to, Tag tag, const Gather& data, const SendOptions& options, Posting posting = Posting::normal);
   Status receive(PeerIndex from, Tag tag, const Scatter& buffer, const ReceiveOptions& options);

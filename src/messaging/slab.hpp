@@ -62,6 +62,8 @@ class Slab {
   T* find_in_slot(std::uint32_t slot) const { return slot < fresh_ && in_slot(slot).lent ? &in_slot(slot) : nullptr; }
   T& in_slot(std::uint32_t slot) const { return chunks_[slot / kChunk][slot % kChunk]; }
   std::size_t lent() const { return fresh_ - free_count_; }
+  /// No object from this slot on is lent.
+  std::uint32_t slots_in_use() const { return fresh_; }
 
   /// Whether there are so many that one picked at random is unlikely to be in the cache.
   bool outgrows_cache() const { return fresh_ > kManyObjects; }
