@@ -13,15 +13,17 @@ template <class T>
 class TimerHeap {
  public:
   void schedule(Time when, T what) {
-    entries_.push_back({when, what});
-    std::ranges::push_heap(entries_, std::ranges::greater{}, &Entry::when);
+    // A crowd's heap is megabytes, so it does not double.
+    if (entries_.size() == entries_.capacity()) entries_.reserve(entries_.size() + entries_.size() / 8 + kLeastGrowth);
+    entries_.push_back({when.time_since_epoch().count(), what});
+    std::ranges::push_heap(entries_, kLater);
   }
 
-  Time next_deadline() const { return entries_.empty() ? kNever : entries_.front().when; }
+  Time next_deadline() const { return entries_.empty() ? kNever : entries_.front().when(); }
 
   std::optional<T> pop_due(Time now) {
-    if (entries_.empty() || entries_.front().when > now) return std::nullopt;
-    std::ranges::pop_heap(entries_, std::ranges::greater{}, &Entry::when);
+    if (entries_.empty() || entries_.front().when() > now) return std::nullopt;
+    std::ranges::pop_heap(entries_, kLater);
     const T what = entries_.back().what;
     entries_.pop_back();
     if (entries_.empty() && entries_.capacity() > kKeptCapacity) entries_ = std::vector<Entry>();
@@ -31,11 +33,16 @@ class TimerHeap {
  private:
   // More is given back on draining, or one burst of contacts would cost each of those peers an entry for good.
   static constexpr std::size_t kKeptCapacity = 256;
+  static constexpr std::size_t kLeastGrowth = 16;
 
-  struct Entry {
-    Time when;
+  struct [[gnu::packed, gnu::aligned(4)]] Entry {
+    Duration::rep ticks;
     T what;
+
+    Time when() const { return Time(Duration(+ticks)); }
   };
+  static constexpr auto kLater = [](const Entry& a, const Entry& b) { return a.ticks > b.ticks; };
+
   std::vector<Entry> entries_;
 };
 

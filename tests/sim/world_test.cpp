@@ -112,5 +112,31 @@ TEST(Device, ObjectsToUnregisteredMemoryAndToChangesWhileItHoldsIt) {
   EXPECT_THROW(world.scheduler.run_for(1s), Violation);
 }
 
+TEST(Scheduler, EventsScheduledForGoodKeepTheOrderOfTimeAndThenOfScheduling) {
+  struct Note final : Event {
+    void fire() override { fired->emplace_back(scheduler->now(), number); }
+    Scheduler* scheduler;
+    std::vector<std::pair<Time, int>>* fired;
+    int number;
+  };
+  Scheduler scheduler(Time(1h));
+  Random random(1);
+  std::vector<std::pair<Time, int>> fired, expected;
+  std::vector<Note> notes(50000);
+  for (Note& note : notes) {
+    note.scheduler = &scheduler;
+    note.fired = &fired;
+    note.number = static_cast<int>(expected.size());
+    const Time when = scheduler.now() + 100ns * static_cast<int>(random.below(1 << random.below(17)));
+    random.chance(0.8) ? scheduler.schedule_for_good(note, when) : scheduler.schedule(note, when);
+    expected.emplace_back(when, note.number);
+    ASSERT_LE(scheduler.next_time(), when);
+    if (random.chance(0.2)) scheduler.run_for(100ns * static_cast<int>(random.below(1 << random.below(16))));
+  }
+  scheduler.run_for(1s);
+  std::ranges::sort(expected);
+  EXPECT_EQ(fired, expected);
+}
+
 }  // namespace
 }  // namespace sennit::sim
