@@ -28,7 +28,7 @@ class Links {
   template <class Look, class Result = std::invoke_result_t<Look, const Link&>>
   Result inspect(PeerIndex peer, Look look) const {
     if (const Link* link = find_open(peer)) return look(*link);
-    return is_folded(peer) ? look(copy_of_folded(peer)) : Result{};
+    return folded_count_ == 0 ? Result{} : inspect_folded(peer, look);
   }
   /// Null if memory has run out. Only for outermost calls, as any other link may be folded afterwards.
   Link* get(PeerIndex peer) {
@@ -73,12 +73,16 @@ class Links {
     return link ? *link : nullptr;
   }
   bool is_folded(PeerIndex peer) const { return folded_count_ != 0 && folded_.find(peer) && *folded_.find(peer); }
-  [[gnu::noinline]] Link copy_of_folded(PeerIndex peer) const;
-  [[gnu::noinline]] Link* find_folded(PeerIndex peer);
+  template <class Look, class Result = std::invoke_result_t<Look, const Link&>>
+  [[gnu::noinline, gnu::cold]] Result inspect_folded(PeerIndex peer, Look look) const {
+    return is_folded(peer) ? look(copy_of_folded(peer)) : Result{};
+  }
+  Link copy_of_folded(PeerIndex peer) const;
+  [[gnu::noinline, gnu::cold]] Link* find_folded(PeerIndex peer);
   Link* lend(PeerIndex peer);
   Link* open(PeerIndex peer);
-  [[gnu::noinline]] void unfold_into(Link& link);
-  [[gnu::noinline]] void fold_down();
+  [[gnu::noinline, gnu::cold]] void unfold_into(Link& link);
+  [[gnu::noinline, gnu::cold]] void fold_down();
   void fold(Link& link);
   void take_back(Link& link);
 
