@@ -155,7 +155,8 @@ void Intake::finish() {
 
   link_.in.owe(urgency_, now_);
   link_.in.time_gap(now_);
-  if (!links_.has_room_to_wait() && link_.in.turn_away()) ++commons_.statistics.requests_turned_away;
+  if (commons_.grants.waiting() >= commons_.options.most_waiters && link_.in.turn_away())
+    ++commons_.statistics.requests_turned_away;
   link_.in.settle(new_bytes_ != 0, commons_.grants);
   link_.in.expect(new_bytes_ != 0, link_.out.round_trip().overdue(), now_, commons_.weather);
   commons_.agenda.look_at(link_);

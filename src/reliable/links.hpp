@@ -21,12 +21,8 @@ class Links {
   /// Whether a packet from this peer may be taken in. When far too many links are lent, new ones are lent at a fixed
   /// rate and other packets are dropped: not none, since dead peers may be holding the rest.
   bool admits(PeerIndex peer, Time now) {
-    return !overcrowded() || commons_.sessions[peer].link != nullptr || beyond_limit_.allows(now);
-  }
-  /// Whether one more sender may wait for a grant. When far too many links are lent, waiters give up their share.
-  bool has_room_to_wait() const {
-    const std::size_t most = commons_.options.most_waiters, waiting = commons_.grants.waiting();
-    return waiting <= most / 4 || (waiting < most && !overcrowded());
+    return pool_.lent() <= commons_.options.most_waiters * 9 / 8 || commons_.sessions[peer].link != nullptr ||
+           beyond_limit_.allows(now);
   }
   /// Sets the link's streams to where its session stands.
   void rewind(Link& link, Time now);
@@ -55,7 +51,6 @@ class Links {
   }
 
  private:
-  bool overcrowded() const { return pool_.lent() > commons_.options.most_waiters * 9 / 8; }
   Time reclaim_at(const Link& link) const;
   void give_back(Link& link);
 
