@@ -56,7 +56,9 @@ std::uint64_t Inflow::widen_gap(wire::Offset highest, wire::Offset end) {
 }
 
 bool Inflow::turn_away() {
-  if (credit.active || !credit.wants_more()) return false;
+  // Having sent something unasked makes a sender active, but gives it no claim to a place.
+  const bool being_served = credit.active && (credit.place != 0 || credit.expected() != 0);
+  if (being_served || !credit.wants_more()) return false;
   credit.demand = credit.limit;
   return true;
 }
