@@ -73,3 +73,18 @@ The first remedy did little, against expectation: an overloaded process lends a 
 queue faster than they leave. Under overload something must be dropped. It cannot be everything, or links held by dead
 peers would make the living look dead too. Waiters and senders have separate limits because two crowded processes would
 otherwise each wait for the other.
+
+## The cost of the night
+
+`perf` on `sennit sim night --ranks 1000 --steps 3 --threads 4` put 15% in the scheduler's heap, which wrote its position
+into every packet that it moved: a cache miss at each level. The rest is flat. Copies, checksums and the night's own
+filling and checking take 17%, and the library most of what remains, a few percent to a function, because each of
+thousands of processes is cold when its turn comes.
+
+- Packets go into a `Calendar` of half-microsecond pages; the heap keeps processes and far-off packets. The order is the same.
+- Shards meet at one barrier for each window, not two: exports are double-buffered.
+- Ranks are set up on their shard's thread, and a packet's bytes are prefetched when it reaches the socket.
+- Asking malloc for huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) changed nothing that could be told from noise.
+
+With 1,000 ranks and 6 steps, side by side on a loaded machine, processor time fell from 32.6 to 30.2 s, with the same
+virtual time and packet count. That is only 7%: what shortens the large run is cores. See docs/scale.md.
