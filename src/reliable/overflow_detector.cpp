@@ -10,6 +10,7 @@ namespace {
 constexpr double kMemoryPackets = 1024;
 constexpr double kLossOfOverflow = 0.1;  // On top of the path's own.
 constexpr double kLeastLoss = 0.001;
+constexpr double kNoLoss = 1e-9;  // Else a long calm decays it into denormal numbers, which are slow.
 constexpr double kMostLoss = 0.6;
 constexpr double kEnoughEvidence = 4.5;  // Odds of 90 to 1: just below what one loss gives at `kLeastLoss`.
 constexpr double kCleanLoss = 0.0015;
@@ -25,7 +26,7 @@ bool OverflowDetector::observe(std::size_t arrived, std::size_t missing, std::si
   if (!met_queue) {
     const double counted = too_long ? 1 : bad;
     const double packets = calm_packets_ + good + counted;
-    random_loss_ = std::min(kMostLoss, (random_loss_ * calm_packets_ + counted) / packets);
+    random_loss_ = std::clamp((random_loss_ * calm_packets_ + counted) / packets, kNoLoss, kMostLoss);
     calm_packets_ = std::min(packets, kMemoryPackets);
     return too_long;
   }
