@@ -1,6 +1,5 @@
 #include "faults/campaign.hpp"
 
-#include <fmt/core.h>
 #include <malloc.h>
 #include <sys/time.h>
 #include <sys/wait.h>

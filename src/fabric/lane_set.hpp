@@ -9,7 +9,6 @@
 #include <poll.h>
 
 #include <array>
-#include <chrono>
 #include <functional>
 #include <optional>
 #include <unordered_map>

@@ -11,7 +11,6 @@
 #pragma once
 
 #include <array>
-#include <optional>
 
 #include "fabric/lane_set.hpp"
 #include "providers/shm/shm_transport.hpp"

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <atomic>
-#include <chrono>
 
 #include "base/file_descriptor.hpp"
 #include "sennit/time.hpp"

@@ -31,7 +31,6 @@ class Deliveries {
   void landed(Link& link, Delivery& delivery, std::size_t size);
 
   void fail_all(Link& link, Errc reason);
-  const Slab<Delivery>& all() const { return slab_; }
 
  private:
   void begin_in_steps(Link& link, Receive& receive, const Announcement& message, ConstBytes first);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/naming.hpp"
-#include "observe/fields.hpp"
+#include "sennit/inspection.hpp"
 
 namespace sennit {
 namespace {

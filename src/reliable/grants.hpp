@@ -50,7 +50,6 @@ class Grants {
   /// Whether so many senders wait that this is an incast.
   bool crowded() const { return queue_.size() >= kCrowd; }
   std::size_t waiting() const { return queue_.size(); }
-  std::size_t in_flight() const { return in_flight_; }
 
  private:
   static constexpr std::size_t kCrowd = 32;

@@ -10,7 +10,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "transport/transport.hpp"
+#include "sennit/time.hpp"
 
 namespace sennit::reliable {
 

@@ -10,7 +10,6 @@
 // sender's user, or another user could pass the greetings on and keep the memory.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "providers/shm/layout.hpp"

@@ -3,8 +3,6 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-#include <cstring>
-
 #include "base/byte_order.hpp"
 #include "sennit/address.hpp"
 

@@ -1,6 +1,5 @@
 // `sennit bench atomic`: chains in which each operation needs the result of the one before, and a window of
 // independent fetch-adds. Every fetched value is checked.
-#include <algorithm>
 
 #include "base/byte_order.hpp"
 #include "bench/benchmark.hpp"
