@@ -1,0 +1,53 @@
+# The journal
+
+Why Sennit is as it is. Each page has a problem, the options with their numbers, the choice, and the guesses that were
+wrong. Figures are those of the time; [docs/performance.md](../docs/performance.md) has the present ones.
+
+## The measure
+
+- [night.md](night.md): designing a job that runs alike over three libraries and in the simulator.
+- [baseline.md](baseline.md): where the night stood before any tuning.
+- [rivals.md](rivals.md): making Open MPI, UCX and libfabric as fast as they can be.
+- [one-host.md](one-host.md): the whole path between two processes of one machine, step by step.
+- [two-hosts.md](two-hosts.md): where a small message's time goes between two.
+
+## Messaging and the fabric
+
+- [the-upper-seam.md](the-upper-seam.md): why a transport is a stream of records, and pulls them.
+- [matching.md](matching.md): matching in constant time, and cheaply when it is easy.
+- [push-back.md](push-back.md): stopping senders without stopping the message that is wanted.
+- [routes.md](routes.md): one order of messages for a peer that two transports can reach.
+- [progress.md](progress.md): the lock, the polling and the sleeping.
+- [waiting.md](waiting.md): why a waiter passes its core round before it sleeps.
+- [takeover.md](takeover.md): how the helper thread learns that the application has left.
+
+## Reliability
+
+- [lives.md](lives.md): the handshake, incarnations, and when a deadline starts.
+- [tail-loss.md](tail-loss.md): finding a lost last packet without pestering a busy peer.
+- [congestion.md](congestion.md): one budget at the receiver, cut only by loss that looks like a queue.
+- [incast.md](incast.md): what thousands of simulated senders changed in grants and congestion.
+- [packing.md](packing.md): what may wait to share a packet.
+- [checksum.md](checksum.md): the CRC's real cost, and copying while summing.
+
+## Providers
+
+- [kernel-udp.md](kernel-udp.md): what each way of using a socket costs.
+- [direct-adapter.md](direct-adapter.md): the emulated adapter's descriptors, and when its thread sleeps.
+- [shm-sessions.md](shm-sessions.md): meeting a local peer, and leaving nothing behind.
+- [shm-rings.md](shm-rings.md): the rings, and which of them to poll.
+- [shm-large-payloads.md](shm-large-payloads.md): two copies or cross-memory attach, and why both stay.
+
+## Around the library
+
+- [joining.md](joining.md): how 8,000 ranks learn each other's addresses.
+- [libfabric.md](libfabric.md): a plug-in too thin to break a promise.
+- [python.md](python.md): one queue under many threads and event loops.
+- [observing.md](observing.md): looking into a running process.
+
+## What testing found
+
+- [simulator.md](simulator.md): bugs in the library, and mistakes in the checkers.
+- [chaos.md](chaos.md): the independent check of the promises, between real processes.
+- [scale.md](scale.md): four faults that only real processes showed.
+- [security.md](security.md): a review, attacks and fuzzing.
