@@ -58,6 +58,7 @@ class Libfabric final : public Library {
   }
 
   bool has_multi_receive() const override { return false; }
+  bool has_fences() const override { return false; }
   RegionKey key() const override { return RegionKey(fi_mr_key(region_)); }
 
   Status send(Peer to, Tag tag, Gather data, const SendOptions& options) override {

@@ -26,6 +26,12 @@ class PathChecker {
     messages_blocked_.add(path_.peer_computing);
     either_away_ = path_.away;
     either_away_.add(path_.peer_computing);
+    away_or_fenced_ = path_.away;
+    for (const Traffic& traffic : digest_.traffic) {
+      if (traffic.seat != seat_ || traffic.state != Traffic::State::fenced) continue;
+      for (const auto& [begin, end] : path_.peer_computing) away_or_fenced_.add(traffic.time.within({begin, end}));
+    }
+    accesses_blocked_.add(away_or_fenced_);
   }
 
   void check() {
@@ -76,8 +82,7 @@ class PathChecker {
         measure(wait, during, outage.cause, path_.away);
       } else if (!is_receive(wait.kind)) {
         // The peer still answers, so a wait for it to post a receive is no more bounded than on a good path.
-        const bool needs_program = !is_access(wait.kind) || uses_fences(digest_.life());
-        measure(wait, during, outage.cause, needs_program ? either_away_ : path_.away);
+        measure(wait, during, outage.cause, is_access(wait.kind) ? away_or_fenced_ : either_away_);
       }
     }
     for (const auto& [id, life] : history_.lives_at(seat_)) {
@@ -113,11 +118,12 @@ class PathChecker {
   // Accesses need nothing of the peer's program, so they go on while it computes, once its key is known.
   void check_traffic(bool accesses) {
     Spans accounted = accesses ? accesses_blocked_ : messages_blocked_;
+    const Traffic::State flowing = accesses ? Traffic::State::accesses_flow : Traffic::State::messages_flow;
     for (const Traffic& traffic : digest_.traffic) {
-      if (traffic.seat == seat_ && traffic.accesses == accesses) accounted.add(traffic.time);
+      if (traffic.seat == seat_ && traffic.state == flowing) accounted.add(traffic.time);
     }
     for (const auto& [begin, end] : path_.peer_computing) {
-      if (uses_fences(digest_.life()) || !in_session(begin)) accounted.add({begin, end});
+      if (!in_session(begin)) accounted.add({begin, end});
     }
     const Span lull = accounted.longest_gap({digest_.totals.facts.ready, digest_.totals.facts.last_sign});
     if (digest_.totals.facts.ready == 0) return;
@@ -145,14 +151,14 @@ class PathChecker {
     const auto later = lives.upper_bound(life_id(seat_, posted));
     if (later == lives.begin()) return false;
     const Instant last_well = std::min(posted, std::prev(later)->second.well_until - history_.skew - 1);
-    Span unaware{posted, kEndOfTime};
-    bool had_pending = false;
+    const Instant news_due = path_.away.advance(posted, kNews);
+    bool had_pending = false, had_failed = false;
     for (const Wait& wait : digest_.waits) {
-      if (wait.seat != seat_ || !is_peer_failure(wait.code) || wait.ended.end <= last_well) continue;
-      unaware.end = std::min(unaware.end, wait.ended.begin);
-      had_pending |= wait.posted.begin <= last_well && wait.kind != Kind::receive_any;
+      if (wait.seat != seat_ || wait.ended.end <= last_well) continue;
+      had_failed |= is_peer_failure(wait.code) && wait.ended.begin <= news_due;
+      had_pending |= wait.posted.begin <= last_well && wait.ended.end > news_due && wait.kind != Kind::receive_any;
     }
-    const bool still_open = had_pending && unaware.length() - path_.away.overlap(unaware) > kNews;
+    const bool still_open = had_pending && !had_failed;
     return in_session(last_well) && (last_well == posted || still_open);
   }
 
@@ -176,6 +182,7 @@ class PathChecker {
   Verdict& verdict_;
   Figures& figures_;
   Spans accesses_blocked_, messages_blocked_, either_away_;
+  Spans away_or_fenced_;  ///< A fence waits for sends, so while it holds, the peer's computing holds up accesses too.
 };
 
 }  // namespace

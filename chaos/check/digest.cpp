@@ -59,6 +59,7 @@ Digest Digest::of(const Record& record, std::uint32_t sample) {
   digest_sources(record, digest);
   digest_accesses(record, digest);
   digest_waits(record, digest);
+  digest_fences(record, digest);
   return digest;
 }
 

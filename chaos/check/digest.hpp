@@ -36,7 +36,7 @@ struct MessageTime {
   bool at_receiver = false;
 };
 
-/// Operations of one kind with one seat that ended alike and together, having failed, been slow or never ended.
+/// Operations of one kind with one seat that ended alike and together, and not soon and well.
 struct Wait {
   Span posted, ended;  ///< The first and the last.
   LifeId target = 0;   ///< Of accesses.
@@ -81,11 +81,13 @@ struct Remains {
   std::array<Written, kCells> cells{};
 };
 
-/// A time in which messages, or accesses, to a seat kept succeeding.
+/// A time in which messages, or accesses, to a seat kept succeeding, or in which a fence held them back.
 struct Traffic {
+  enum class State : std::uint8_t { messages_flow, accesses_flow, fenced };
+
   Span time;
   Seat seat = 0;
-  bool accesses = false;
+  State state = State::messages_flow;
 };
 
 struct Digest {
@@ -124,6 +126,7 @@ void digest_messages(const Record& record, std::uint32_t sample, Digest& digest)
 void digest_sources(const Record& record, Digest& digest);
 void digest_accesses(const Record& record, Digest& digest);
 void digest_waits(const Record& record, Digest& digest);
+void digest_fences(const Record& record, Digest& digest);
 
 /// The files with this extension anywhere under the folders, in order.
 std::vector<std::filesystem::path> files_under(std::span<const std::string> folders, std::string_view extension);

@@ -1,4 +1,4 @@
-// The operations that failed, were slow or never ended, and the times when traffic flowed.
+// The operations that failed, were slow, outlasted a restart or never ended, and the times when traffic flowed.
 #include "chaos/check/digest.hpp"
 
 namespace sennit::chaos {
@@ -26,16 +26,19 @@ void widen(Span& span, Instant time) { span = {std::min(span.begin, time), std::
 void digest_waits(const Record& record, Digest& digest) {
   const LifeFacts& facts = digest.totals.facts;
   std::map<std::tuple<Seat, Kind, Errc, LifeId, Instant>, Wait> waits;
-  std::map<std::pair<Seat, bool>, Spans> traffic;
+  std::map<std::pair<Seat, Traffic::State>, Spans> traffic;
   for (const Entry& entry : record.entries()) {
     if (entry.succeeded() && (entry.kind == Kind::send || is_access(entry.kind))) {
-      Spans& flowing = traffic[{entry.seat, is_access(entry.kind)}];
+      const auto state = is_access(entry.kind) ? Traffic::State::accesses_flow : Traffic::State::messages_flow;
+      Spans& flowing = traffic[{entry.seat, state}];
       const Instant tick = entry.ended - entry.ended % kTrafficTick;
       if (flowing.overlap({tick, tick + 1}) == 0) flowing.add({tick, tick + kTrafficTick});
     }
     const Instant ended = entry.ended != 0 ? entry.ended : facts.last_sign;
     const Errc code = entry.ended != 0 ? unexpected_code(entry, facts) : Errc::ok;
-    if (code == Errc::ok && (ended - entry.posted < kSlow || entry.kind == Kind::receive_any)) continue;
+    const bool met_later_life = entry.succeeded() && birth_of(entry.life) > entry.posted;
+    const bool remarkable = ended - entry.posted >= kSlow || met_later_life;
+    if (code == Errc::ok && (!remarkable || entry.kind == Kind::receive_any)) continue;
 
     const LifeId target = is_access(entry.kind) ? entry.life : 0;
     const Wait first{{entry.posted, entry.posted}, {ended, ended}, target, 0, 0, entry.seat, entry.kind, code};

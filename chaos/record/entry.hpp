@@ -88,7 +88,8 @@ struct Entry {
   Seat seat = 0;
   Kind kind = Kind::send;
   std::uint8_t slot = 0;  ///< Which of the worker's buffers for this seat and kind.
-  std::uint8_t lane = 0;
+  std::uint8_t lane : 7 = 0;
+  bool fenced : 1 = false;
   Errc code = Errc::ok;
   Outcome outcome = Outcome::happened;
   Flaw flaw = Flaw::none;

@@ -14,6 +14,7 @@ class Library {
   virtual ~Library() = default;
 
   virtual bool has_multi_receive() const { return true; }
+  virtual bool has_fences() const { return true; }
   virtual RegionKey key() const = 0;
   virtual Status send(Peer to, Tag tag, Gather data, const SendOptions& options) = 0;
   virtual Status inject(Peer to, Tag tag, Gather data) = 0;

@@ -20,7 +20,8 @@ std::uint32_t Workshop::draw_size(std::size_t largest) {
 }
 
 SendOptions Workshop::draw_options(Entry& entry) {
-  return {.context = &entry, .fence = dice.one_in(500) && uses_fences(life()), .more = dice.one_in(2)};
+  entry.fenced = dice.one_in(250) && uses_fences(life()) && entry.kind != Kind::inject && library.has_fences();
+  return {.context = &entry, .fence = entry.fenced, .more = dice.one_in(2)};
 }
 
 }  // namespace sennit::chaos

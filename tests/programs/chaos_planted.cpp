@@ -30,7 +30,7 @@ class Planted final : public Library {
     if (small && strikes("buffers-sends")) return unreported(copy), pretend(to, options, Errc::ok);
     if (small && strikes("sends-twice")) unreported(copy);
     if (small && !held_ && strikes("reorders")) return held_ = copy, Status();
-    if (small && bug_ == "resends-to-new-life") kept_[options.context] = copy;
+    if (small && (bug_ == "resends-to-new-life" || bug_ == "hides-a-restart")) kept_[options.context] = copy;
     const Status status = real_->send(to, tag, data, options);
     if (held_ && held_->to == to && held_->tag == tag) post(*std::exchange(held_, std::nullopt));
     return status;
@@ -42,6 +42,8 @@ class Planted final : public Library {
   }
 
   Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) override {
+    // Not every life asks for fences, so the record is made to say that one was asked for.
+    if (strikes("ignores-fences")) static_cast<Entry*>(options.context)->fenced = true;
     const Kind kind = entry_of(options.context).kind;
     if (kind == Kind::add && strikes("adds-twice")) std::ignore = real_->atomic(to, target, atomic, {});
     if (kind == Kind::shared_add && strikes("loses-an-addition")) return pretend(to, options, Errc::ok);
@@ -109,6 +111,7 @@ class Planted final : public Library {
     if (auto kept = kept_.extract(done.context); kept && is_peer_failure(done.status.code())) {
       return post(kept.mapped()), false;
     }
+    if (bug_ == "hides-a-restart" && is_peer_failure(done.status.code())) return false;
     if (bug_ == "reports-death-late" && done.status == Errc::peer_unreachable) {
       return delayed_.emplace_back(wall_clock() + 5 * kSecond, done), false;
     }
