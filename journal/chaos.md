@@ -80,3 +80,16 @@ Each of these raised a false alarm, and was changed afterwards.
 
 And one was too weak: it looked only for messages posted *before* a death, and a planted bug that resends to the new
 life got past it, because a full window is refilled just *after*.
+
+## A second reading
+
+Two of those changes were then reviewed by someone else who had not seen the library's code. Both old rules were indeed
+wrong: `operation.hpp` lets a fence hold accesses behind a send, and a session with nothing pending ends without a
+failure. But both new rules gave away more than they had to.
+
+- **Fences.** A life that used fences was excused whenever its peer computed, fence or no fence, and the load had half
+  as many fences as before. Now the record marks each fence and only the time for which one held is excused. The lives
+  that use them use twice as many, and their order is checked (the planted `ignores-fences`).
+- **Messages for a dead life.** Taking a *failure* as the proof of an open session lets through a library that reports
+  none. On the same four records of the planted `hides-a-restart`, `P5-fresh` fired four times with the old rule, never
+  with the narrowed one (other checks did), and four times now that anything pending across the death counts.
