@@ -33,9 +33,9 @@ class Workshop {
   /// Records the operation and then calls `call(entry)`; the entry's address is to be the context. Returns null if
   /// the library says to try again. Any other refusal is treated as a completion.
   template <class Call>
-  Entry* post(const Entry& operation, Call call) {
+  Entry* post(Entry operation, Call call) {
+    operation.posted = wall_clock();
     Entry& entry = record.add(operation);
-    entry.posted = wall_clock();
     const Status status = call(entry);
     if (status == Errc::try_again) {
       record.remove_last_entry();
