@@ -93,3 +93,7 @@ failure. But both new rules gave away more than they had to.
 - **Messages for a dead life.** Taking a *failure* as the proof of an open session lets through a library that reports
   none. On the same four records of the planted `hides-a-restart`, `P5-fresh` fired four times with the old rule, never
   with the narrowed one (other checks did), and four times now that anything pending across the death counts.
+
+The first run afterwards (`--seed 11 --hosts 6 --per-host 3 --faults 200`, 307 M operations) raised one alarm, and it was
+the recorder's. An entry was added and *then* given its time; a kill between the two left a peek, never handed to the
+library, that seemed pending since 1970. The time is now written first. No check changed.
