@@ -48,6 +48,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 
 ## What testing found
 
+- [real-machines.md](real-machines.md): ranks that share a core, a second network, and paths that never open.
 - [simulator.md](simulator.md): bugs in the library, and mistakes in the checkers.
 - [chaos.md](chaos.md): the independent check of the promises, between real processes.
 - [scale.md](scale.md): four faults that only real processes showed.

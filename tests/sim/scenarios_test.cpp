@@ -102,9 +102,9 @@ ScenarioOptions crowded_cores() {
 }
 
 TEST(Night, RanksThatWaitForTheirCoreAreSeldomProbed) {
-  const Figures figures = run_night(crowded_cores(), {.steps = 10}, 64);
+  const Figures figures = run_night(crowded_cores(), {.steps = 30}, 64);
   EXPECT_EQ(figures["finished"], 1);
-  EXPECT_LT(figures["probes_percent"], 2);
+  EXPECT_LT(figures["probes_percent"], 0.3);  // 0.67 without `Lag`.
 }
 
 TEST(Night, FirstPacketsThatTakeSecondsFailNothing) {
