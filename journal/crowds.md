@@ -32,7 +32,8 @@ pointer into every hot path. A fifth of the fault runs fold every link that they
 It has a price. Unfolding may need memory where finding a link never did. If there is none, the endpoint stops and its
 operations end with `out_of_resources`, as when the reliability layer runs out; `abandon` needs no memory for this. And
 `micro-messaging` takes up to 4 ns more for a lone message (133 to 137 ns), and 92.4 to 94.1 ns in a window of 64
-(medians of three, alternating, on a loaded machine).
+(medians of three, alternating, on a loaded machine). `sennit bench rate --sizes 8 --spin` cannot tell the two apart: on
+an idle machine, nine runs each gave 5.4 million a second (4.8 to 6.5) before, and 5.9 (5.0 to 9.2) after.
 
 ## The waiters
 

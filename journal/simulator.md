@@ -87,4 +87,6 @@ thousands of processes is cold when its turn comes.
 - Asking malloc for huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) changed nothing that could be told from noise.
 
 With 1,000 ranks and 6 steps, side by side on a loaded machine, processor time fell from 32.6 to 30.2 s, with the same
-virtual time and packet count. That is only 7%: what shortens the large run is cores. See docs/scale.md.
+virtual time and packet count. That is only 7%: what shortens the large run is cores. On 32 idle ones, 8,000
+ranks and 50 steps took 199 s and 56 minutes of processor time, so the threads were busy 53% of the time; the rest is
+presumably spent waiting at the barrier. A run with 8 threads was stopped unfinished after 135 s.
