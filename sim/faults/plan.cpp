@@ -59,10 +59,9 @@ Settings draw_settings(Random& random) {
 ProcessOptions draw_process(Random& random, std::size_t packet_bytes) {
   ProcessOptions options;
   options.library.settings = draw_settings(random);
-  if (random.chance(0.2)) {
-    options.library.most_waiters = 1;
-    options.most_open_links = 0;
-  }
+  const double crowding = random.fraction();  // Each limit alone, and both together.
+  if (crowding < 0.2) options.library.most_waiters = 1;
+  if (crowding >= 0.1 && crowding < 0.3) options.most_open_links = 0;
   options.wake_delay = pick<Duration>(random, {1us, 1us, 20us, 500us});
   options.socket.merges = random.chance(0.5);
   options.socket.stamps = random.chance(0.7);
