@@ -32,3 +32,7 @@ fit the smallest packet, and shrink further when the sender seems not to hear th
   so, but if it was paused first, the error came after 14.5 s. Missing inbound bytes now have the same deadline.
 - A process that wakes from a pause blames nobody for 1.4 s. One that stalled again and again renewed that grace for ever, and
   reported a dead peer after 24 s. The grace now ends once the peer has been silent for a deadline of waking time.
+
+The last 200,000 seeds found the opposite fault (seed 97231): a silence was still held against a session that had since moved
+hundreds of kilobytes, so a 4.8 s pause, some bad luck and a 1.7 s cut added up to a failure. It is now forgotten once 8 KB
+that left after it have arrived.

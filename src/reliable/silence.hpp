@@ -3,25 +3,34 @@
 #include <algorithm>
 
 #include "sennit/time.hpp"
+#include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
 
 /// The peer's last long silence. If data vanishes from then on, the peer has been out of reach since it began.
 class Silence {
  public:
-  void ended(Duration length, Time now) {
+  /// `sent` is where our stream stands.
+  void ended(Duration length, wire::Offset sent, Time now) {
     if (length < kLong) return;
     // A peer that wakes answers our old packets first, which ends one silence several times.
     if (now > ended_ + kLong / 2) began_ = now - length;
     ended_ = now;
+    sent_ = sent;
+  }
+  /// Once a good deal of data that left after the silence has arrived, a later trouble is a new one.
+  void acknowledged(wire::Offset offset) {
+    if (offset > sent_ + kProofBytes) ended_ = {};
   }
   /// When a trouble that shows since `since` really began.
   Time backdate(Time since) const { return since < ended_ + kLong ? std::min(since, began_) : since; }
 
  private:
   static constexpr Duration kLong = std::chrono::seconds(1);
+  static constexpr wire::Offset kProofBytes = 8 << 10;
 
   Time began_{}, ended_{};
+  wire::Offset sent_ = 0;
 };
 
 }  // namespace sennit::reliable
