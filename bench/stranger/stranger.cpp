@@ -46,8 +46,14 @@ void Stranger::send(ConstBytes packet) {
 
 std::vector<std::size_t> Stranger::take_answers() {
   std::vector<std::size_t> sizes;
-  for (ssize_t size; (size = recv(socket_.get(), nullptr, 0, MSG_DONTWAIT | MSG_TRUNC)) >= 0;) sizes.push_back(size);
-  return sizes;
+  for (;;) {
+    udp::SocketAddress from{};
+    socklen_t from_size = sizeof from;
+    const ssize_t size = recvfrom(socket_.get(), nullptr, 0, MSG_DONTWAIT | MSG_TRUNC, &from.generic, &from_size);
+    if (size < 0) return sizes;
+    // Others may still be sending to whoever had this port before us.
+    if (udp::to_address(from.generic) == victim_) sizes.push_back(size);
+  }
 }
 
 }  // namespace sennit::bench

@@ -42,6 +42,7 @@ TEST_P(Outsider, AStrangersFloodDoesNoHarmAndDrawsLittle) {
       }
     }
     EXPECT_LT(answered, stranger.bytes_sent() / 1000);
+    EXPECT_TRUE(answered > 0 || settings.providers == "shm") << "the victim's answers were not recognised";
   }).join();
   const Statistics seen = victim.expect_unharmed();
   if (settings.providers != "shm") {
