@@ -60,7 +60,9 @@ demands, so nothing was changed. With `SENNIT_PEER_TIMEOUT=120s` and eight suspe
 finished 10 steps.
 
 The night reads from random ranks, so it needs every pair. That, and the 10 minutes that it took to add 250 machines,
-is why **1,000 machines were not tried** in the time there was.
+is why **1,000 machines were not tried** in the time there was. The plan was then 8,000 processes on a fresh cluster of
+250, whose tunnels open in advance, but no machines could be had for it. That is the next thing to run: `RANKS=32
+bench/machine`.
 
 ## The rival's memory
 
