@@ -31,6 +31,10 @@ links are kept for eight times as long, so that a standing grant lasts to the ne
 Probes fell to 5,000, grants from 50,000 to 24,000, and the median step from 229-232 ms to 181-189. Later
 acknowledgements were not kept: on top of `Lag` they saved 1.3% of the packets.
 
+On netlab it changes nothing that can be measured. 200 steps on `lossy`, 4x2, 12 interleaved runs on a loaded machine,
+took 0.392 s (0.353-0.479) with it and 0.411 (0.356-0.457) without. An earlier look of 3 runs had it slower there (0.61
+against 0.41), and level on `clean` and `shallow`.
+
 Under 1% loss a late probe costs time too. With one answer in 2, 5 and 17 allowed to be late, steps took 296, 277 and
 341 ms. It is one in 5.
 
@@ -63,6 +67,11 @@ The night reads from random ranks, so it needs every pair. That, and the 10 minu
 is why **1,000 machines were not tried** in the time there was. The plan was then 8,000 processes on a fresh cluster of
 250, whose tunnels open in advance, but no machines could be had for it. That is the next thing to run: `RANKS=32
 bench/machine`.
+
+## Faults
+
+In the first run on 64 machines the destroyed one's replacement came up after the others had closed, with a newer build.
+Its one-second lives were left out of the check, and a second run was made to see a replacement under load.
 
 ## The rival's memory
 
