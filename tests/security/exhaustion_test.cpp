@@ -16,17 +16,37 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Whether two new endpoints can exchange a message. If not, they must say so, and in time.
+/// How an operation ended, if it has.
+using Ending = std::optional<Status>;
+
+Ending refusal(Status posted) { return posted.ok() ? std::nullopt : Ending(posted); }
+
+Ending ending_within(Node& node, Duration timeout) {
+  const std::optional<Completion> completion = node.queue.next(timeout);
+  return completion ? Ending(completion->status) : std::nullopt;
+}
+
+/// Whether two new endpoints can exchange a message at the first try. If not, they must say so, and in time.
 bool can_talk(const Settings& settings, ConstBytes message, Bytes buffer) try {
   Node a(settings), b(settings);
-  const Status posts[] = {b.endpoint.receive(b.peers.insert(a.endpoint.address()), 0, buffer),
-                          a.endpoint.send(a.peers.insert(b.endpoint.address()), 0, message)};
+  const Peer sender = b.peers.insert(a.endpoint.address());
+  Ending received = refusal(b.endpoint.receive(sender, 0, buffer));
+  Ending sent = refusal(a.endpoint.send(a.peers.insert(b.endpoint.address()), 0, message));
   (void)a.queue.descriptor();
-  const bool sent = a.outcome(posts[1]).ok();
-  if (!sent) b.endpoint.cancel(nullptr);
-  const bool received = b.outcome(posts[0]).ok();
-  EXPECT_TRUE(!(sent || received) || std::ranges::equal(message, buffer));
-  return sent && received;
+  bool first_try = true;
+  for (const auto end = std::chrono::steady_clock::now() + kPatience; !sent; sent = ending_within(a, 10ms)) {
+    if (std::chrono::steady_clock::now() > end) throw std::runtime_error("the send never ended");
+    if (!received) received = ending_within(b, 0ms);
+    // The receiver's call may fail while the sender's gets through. The send then rightly waits for another receive.
+    if (received && !received->ok()) {
+      first_try = false;
+      received = refusal(b.endpoint.receive(sender, 0, buffer));
+    }
+  }
+  if (!sent->ok()) b.endpoint.cancel(nullptr);
+  if (!received) received = b.next().status;
+  EXPECT_TRUE(!(sent->ok() || received->ok()) || std::ranges::equal(message, buffer));
+  return first_try && sent->ok() && received->ok();
 } catch (const Error&) {
   return false;
 } catch (const std::bad_alloc&) {  // The test's own copy of the settings, or an error's text.
