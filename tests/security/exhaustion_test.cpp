@@ -38,7 +38,7 @@ bool can_talk(const Settings& settings, ConstBytes message, Bytes buffer) try {
     if (std::chrono::steady_clock::now() > end) throw std::runtime_error("the send never ended");
     if (!received) received = ending_within(b, 0ms);
     // The receiver's call may fail while the sender's gets through. The send then rightly waits for another receive.
-    if (received && !received->ok()) {
+    if (received && received->outcome() == Outcome::did_not_happen) {
       first_try = false;
       received = refusal(b.endpoint.receive(sender, 0, buffer));
     }
