@@ -97,3 +97,14 @@ failure. But both new rules gave away more than they had to.
 The first run afterwards (`--seed 11 --hosts 6 --per-host 3 --faults 200`, 307 M operations) raised one alarm, and it was
 the recorder's. An entry was added and *then* given its time; a kill between the two left a peek, never handed to the
 library, that seemed pending since 1970. The time is now written first. No check changed.
+
+| run | library | operations | longest to an error | verdict |
+|---|---|---|---|---|
+| seed 11 again, with the recorder mended | 6a8bec2 | 404 M | 8.57 s | clean |
+| `--seed 2 --hosts 12 --per-host 3 --faults 1000` | d87dee8 | 670 M | 8.91 s | clean |
+| `SENNIT_ENCRYPT=1`, `--seed 1701 --hosts 6 --per-host 3 --faults 200` | d87dee8 | 97 M | 8.69 s | clean |
+| `--seed 3 --faults 440 --gap 11 --seconds 900 --rate 5000` | d87dee8 | 49 M | 8.72 s | clean |
+
+In that shorter soak the two long lives peaked at 13.7, 13.6 and 15.0 MiB and at 14.6, 14.9 and 15.6 MiB: about where they
+ended in twice the time, which hints at high-water marks and not a leak. Some 8 MiB of each is program code.
+[The runs on the last code](../docs/promises.md#the-last-check) stand with the promises.
