@@ -65,8 +65,15 @@ finished 10 steps.
 
 The night reads from random ranks, so it needs every pair. That, and the 10 minutes that it took to add 250 machines,
 is why **1,000 machines were not tried** in the time there was. The plan was then 8,000 processes on a fresh cluster of
-250, whose tunnels open in advance, but no machines could be had for it. That is the next thing to run: `RANKS=32
-bench/machine`.
+250, whose tunnels open in advance, but no machines could be had for it, then or at a second try ten minutes later
+(`4941d59`). So **there is no figure for 8,000 real processes**. These are the next things to run:
+
+    RANKS=32 bench/machine first-host:7000 250 $I results/night sennit night --fraction 0.01 --json
+    RANKS=32 bench/machine first-host:7001 250 $I results/peers sennit bench peers --hubs 4 --json
+    RANKS=1 bench/machine first-host:7002 250 $I results/incast sennit bench incast --senders 8,249 --sizes 1M --volume 1G --json
+
+They were only rehearsed, at `df65897` on 4 netlab hosts, with 10 steps and with 1 and 3 senders. All had `wrong` 0. The
+night's largest rank peaked at 47 MB, so 32 of them should fit in 4 GB.
 
 ## Faults
 
