@@ -8,7 +8,6 @@
 namespace sennit::reliable {
 namespace {
 
-constexpr std::size_t kMostBurstBytes = 65507;  // One UDP datagram, which is what offload takes.
 constexpr std::size_t kMostWaitingBursts = 64;
 constexpr std::size_t kStagingBytes = 256 << 10;
 constexpr std::size_t kLeastSummedAsCopied = 192;  // Smaller pieces are summed together.

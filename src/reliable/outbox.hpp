@@ -15,6 +15,9 @@
 
 namespace sennit::reliable {
 
+/// One UDP datagram, which is what offload takes. A link's turn is as long.
+inline constexpr std::size_t kMostBurstBytes = 65507;
+
 class Outbox {
  public:
   /// Counts bursts: "all that was built until now".

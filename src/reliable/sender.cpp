@@ -5,7 +5,6 @@
 namespace sennit::reliable {
 namespace {
 
-constexpr std::size_t kTurnBytes = 65507;
 // What is small enough to go ahead of other peers' bulk.
 constexpr std::size_t kQuickPackets = 4;
 constexpr std::size_t kSliceBytes = 16 << 10;
@@ -50,7 +49,7 @@ void Sender::serve_agenda(Time now, Moment moment) {
   for (int i = 0; i < kLinksInSlice && has_room() && (link = agenda.next_quick()); ++i) serve_quick(*link, now, moment);
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
   for (int i = 0; i < kLinksInSlice && (i == 0 ? !blocked() : has_room()) && (link = agenda.next_bulk()); ++i) {
-    give_turn(*link, kTurnBytes / link->packet_bytes, now);
+    give_turn(*link, kMostBurstBytes / link->packet_bytes, now);
     commons_.tempo.saw_bulk(now);
     if (moment == Moment::posting) commons_.tempo.posted_bulk(now);
   }
@@ -78,7 +77,7 @@ void Sender::serve_quick(Link& link, Time now, Moment moment) {
   const bool urgent = link.is_urgent();
   if (!urgent && backlog.bytes == 0 && link.in.urgency() != Urgency::soon) return;
 
-  const std::size_t turn_packets = kTurnBytes / link.packet_bytes;
+  const std::size_t turn_packets = kMostBurstBytes / link.packet_bytes;
   const std::size_t payload = commons_.payload_in(link.packet_bytes);
   // A little short of a whole burst, so that the message that crosses the line still fits in it.
   if (link.packing.holds(backlog, moment, run_of_posts_, turn_packets * payload * 7 / 8, now) && !urgent) {
