@@ -31,6 +31,8 @@ class LossRecovery {
   void repaired(std::size_t bytes, wire::Stamp stamp);
 
   bool empty() const { return flights_.empty(); }
+  /// Whether the oldest bytes in flight had left by then.
+  bool awaited_since(wire::Stamp stamp) const { return !flights_.empty() && flights_.front().stamp <= stamp; }
 
  private:
   enum class Fate : std::uint8_t { flying, suspect, lost };

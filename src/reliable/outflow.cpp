@@ -97,10 +97,12 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
   const bool answers = control.echo && *control.echo > echoed_ && *control.echo <= stamp_;
   if (answers) {
     echoed_ = *control.echo;
-    if (!recovery.empty() || request_stamp_ != 0) {
+    const bool answers_request = request_stamp_ != 0 && echoed_ >= request_stamp_;
+    // When both sides speak after a quiet time, each echoes something old that nobody was waiting on.
+    if (answers_request || recovery.awaited_since(echoed_)) {
       weather.lag.answered_after(arrived - wire::time_of(echoed_), weather.lossy());
     }
-    if (echoed_ >= request_stamp_) request_stamp_ = 0;
+    if (answers_request) request_stamp_ = 0;
     if (control.held) {
       const Duration sample = std::max(arrived - wire::time_of(echoed_) - *control.held, Duration::zero());
       sample_ = sample;
