@@ -19,3 +19,10 @@ function(sennit_test_folder name)
   gtest_discover_tests(${target} TEST_PREFIX ${name}/ DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        NO_PRETTY_VALUES PROPERTIES TIMEOUT 600)
 endfunction()
+
+# A program that tests run, from tests/programs/NAME.cpp. Further arguments are libraries to link.
+function(sennit_test_program name)
+  add_executable(${name} programs/${name}.cpp)
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endfunction()

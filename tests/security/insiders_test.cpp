@@ -1,4 +1,5 @@
-// A peer that holds the job's key and misbehaves. tests/shm_processes has the one that scribbles in shared memory.
+// A peer that holds the job's key and misbehaves. tests/providers/shm_processes has the one that scribbles in shared
+// memory.
 #include <algorithm>
 #include <thread>
 

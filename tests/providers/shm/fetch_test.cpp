@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "providers/shm/fetch_gauge.hpp"
-#include "shm/station.hpp"
+#include "providers/shm/station.hpp"
 
 namespace sennit::shm {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/clock.hpp"
 #include "providers/shm/local_socket.hpp"
 #include "providers/shm/outbox.hpp"
-#include "shm/station.hpp"
+#include "providers/shm/station.hpp"
 #include "support/process.hpp"
 
 namespace sennit::shm {

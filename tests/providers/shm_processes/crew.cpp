@@ -1,4 +1,4 @@
-#include "shm_processes/crew.hpp"
+#include "providers/shm_processes/crew.hpp"
 
 #include <fmt/core.h>
 #include <linux/filter.h>

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <map>
 
-#include "shm_processes/crew.hpp"
+#include "providers/shm_processes/crew.hpp"
 
 namespace sennit::shm {
 namespace {

@@ -6,7 +6,7 @@
 #include "base/clock.hpp"
 #include "base/random.hpp"
 #include "providers/shm/layout.hpp"
-#include "shm/station.hpp"
+#include "providers/shm/station.hpp"
 
 namespace sennit::shm {
 namespace {

@@ -1,4 +1,4 @@
-#include "shm_processes/worker.hpp"
+#include "providers/shm_processes/worker.hpp"
 
 #include <algorithm>
 #include <cstring>

@@ -8,7 +8,7 @@
 namespace sennit {
 namespace {
 
-TEST(Reference, DocsListEverySettingAsTheLibraryDescribesIt) {
+TEST(SettingsPage, ListsEverySettingAsTheLibraryDescribesIt) {
   std::string expected, found;
   for (const Settings::Description& setting : Settings{}.describe()) {
     expected += fmt::format("| `{}` | {} | {} |\n", setting.variable, setting.default_value, setting.help);

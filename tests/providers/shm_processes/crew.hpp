@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/random.hpp"
-#include "shm_processes/worker.hpp"
+#include "providers/shm_processes/worker.hpp"
 
 namespace sennit::shm {
 

@@ -6,7 +6,7 @@
 #include "support/netlab.hpp"
 #include "support/shell.hpp"
 
-namespace sennit::night {
+namespace sennit::test {
 namespace {
 
 using testing::ContainsRegex;
@@ -22,9 +22,9 @@ class Compare : public testing::Test {
   }
 
   static std::string table(const std::string& arguments) {
-    return test::shell(SENNIT_SOURCE_DIR "/bench/compare --build " SENNIT_BUILD_DIR
-                                         " --shapes 2x1 --rounds 1 --warmup 1 --steps 10 " +
-                       arguments)
+    return shell(SENNIT_SOURCE_DIR "/bench/compare --build " SENNIT_BUILD_DIR
+                                   " --shapes 2x1 --rounds 1 --warmup 1 --steps 10 " +
+                 arguments)
         .output;
   }
 };
@@ -48,4 +48,4 @@ TEST_F(Compare, AHangIsAResult) {
 }
 
 }  // namespace
-}  // namespace sennit::night
+}  // namespace sennit::test

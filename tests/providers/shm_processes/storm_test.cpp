@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
-#include "shm_processes/crew.hpp"
+#include "providers/shm_processes/crew.hpp"
 
 namespace sennit::shm {
 namespace {
@@ -97,7 +97,8 @@ void weather(int faults) {
 
 TEST(Storm, AHundredKillsAndPauses) { weather(100); }
 
-// About a minute: build/tests/test_shm_processes --gtest_also_run_disabled_tests --gtest_filter='*Thousand*'
+// About a minute:
+// build/tests/test_providers_shm_processes --gtest_also_run_disabled_tests --gtest_filter='*Thousand*'
 TEST(Storm, DISABLED_AThousandKillsAndPauses) { weather(1000); }
 
 }  // namespace

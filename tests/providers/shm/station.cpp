@@ -1,4 +1,4 @@
-#include "shm/station.hpp"
+#include "providers/shm/station.hpp"
 
 #include <algorithm>
 #include <thread>

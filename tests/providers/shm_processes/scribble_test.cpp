@@ -6,7 +6,7 @@
 
 #include "base/clock.hpp"
 #include "providers/shm/layout.hpp"
-#include "shm_processes/crew.hpp"
+#include "providers/shm_processes/crew.hpp"
 
 namespace sennit::shm {
 namespace {
