@@ -10,6 +10,9 @@ target_compile_definitions(test_support PUBLIC SENNIT_SOURCE_DIR="${PROJECT_SOUR
                            SENNIT_BUILD_DIR="${PROJECT_BINARY_DIR}")
 target_link_libraries(test_support PUBLIC GTest::gtest)
 
+add_library(test_allocator OBJECT allocator/allocator.cpp)
+target_include_directories(test_allocator PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+
 sennit_test_program(job_rank Sennit::sennit fmt::fmt)
 sennit_test_program(chaos_planted sennit_chaos sennit_internal)
 if(TARGET night-mpi)
@@ -21,7 +24,7 @@ endif()
 sennit_test_folder(base)
 sennit_test_folder(bootstrap)
 sennit_test_folder(fabric)
-sennit_test_folder(messaging)
+sennit_test_folder(messaging test_allocator)
 sennit_test_folder(observe nlohmann_json::nlohmann_json)
 sennit_test_folder(providers/datagram example_provider)
 sennit_test_folder(providers/direct)
@@ -30,12 +33,13 @@ sennit_test_folder(providers/shm)
 sennit_test_folder(providers/shm_processes)
 sennit_test_folder(providers/udp)
 sennit_test_folder(reliable)
+sennit_test_folder(transport)
 sennit_test_folder(wire)
 
 # The whole library.
 sennit_test_folder(conformance example_provider sennit)
 sennit_test_folder(faults sennit)
-sennit_test_folder(out_of_memory)
+sennit_test_folder(out_of_memory test_allocator)
 sennit_test_folder(security bench_stranger)
 
 # What lies beside it.

@@ -8,10 +8,7 @@ namespace {
 const std::string kNight = "sennit night --steps 5 --json";
 const std::string kMpirun = "env -u SENNIT_KEY mpirun --allow-run-as-root --oversubscribe --bind-to none ";
 
-/// In the script, `$lab` is the netlab command for this lab.
-ShellResult lab_script(const Netlab& lab, const std::string& script) {
-  return job_script(fmt::format("export NETLAB={}; lab={}/bench/netlab; {}", lab.name(), SENNIT_SOURCE_DIR, script));
-}
+ShellResult lab_script(const Netlab& lab, const std::string& script) { return job_script(lab.preamble() + script); }
 
 void expect_right_nights(const ShellResult& result, int nights) {
   EXPECT_EQ(result.status, 0) << result;

@@ -138,7 +138,7 @@ TEST_P(RankDies, EveryOtherRankNamesIt) {
 TEST_P(RankDies, ItRejoinsAtItsOldAddress) {
   const ShellResult result = shell(launcher() + "--restart 1 -- job_rank restart");
   expect_all_ok(result, 12);
-  EXPECT_EQ(occurrences(result, "new address"), 0);
+  EXPECT_EQ(occurrences(result, "same address"), 11) << result;
 }
 
 // The root of the tree, a rank with children, and a leaf.
@@ -151,7 +151,7 @@ TEST(Run, ARankRejoinsFromAnotherAddress) {
   const ShellResult result = shell(R"(sennit run -n 4 --restart 1 -- \
       sh -c 'SENNIT_INTERFACE=127.0.0.$((1 + SENNIT_JOB_RESTARTS)) exec job_rank restart')");
   expect_all_ok(result, 4);
-  EXPECT_THAT(result.output, HasSubstr("new address"));
+  EXPECT_EQ(occurrences(result, "new address"), 3) << result;
 }
 
 TEST(Run, LosingTheRendezvousCostsNothing) {

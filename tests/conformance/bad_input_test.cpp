@@ -11,8 +11,6 @@
 namespace sennit::test {
 namespace {
 
-using Buffer = std::vector<std::byte>;
-
 void exchange_a_message(Rank& rank) {
   rank.finish(rank.id == 0 ? rank.endpoint.send(rank.other(), 99, {}) : rank.endpoint.receive(rank.other(), 99, {}));
 }

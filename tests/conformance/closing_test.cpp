@@ -4,8 +4,6 @@
 namespace sennit::test {
 namespace {
 
-using Buffer = std::vector<std::byte>;
-
 TEST_P(Conformance, ClosingDeliversWhatIsUnderWay) {
   static constexpr Tag kInjects = 50;
   const Buffer large = pattern(600'000, 1);

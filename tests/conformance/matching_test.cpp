@@ -8,8 +8,6 @@
 namespace sennit::test {
 namespace {
 
-using Buffer = std::vector<std::byte>;
-
 /// A body that sends one message for each tag. Each holds its place in the list.
 auto sends_tags(std::vector<Tag> tags) {
   return [tags = std::move(tags)](Rank& rank) {

@@ -7,8 +7,6 @@
 namespace sennit::test {
 namespace {
 
-using Buffer = std::vector<std::byte>;
-
 void send_every_size(Rank& rank) {
   std::vector<Buffer> messages;
   for (const std::size_t size : awkward_sizes()) {

@@ -7,8 +7,6 @@
 namespace sennit::test {
 namespace {
 
-using Buffer = std::vector<std::byte>;
-
 TEST_P(Conformance, WritesAndReadsOfEverySizeNeedNoHelpFromTheTarget) {
   const Mapping target(4 << 20);  // The initiator looks for itself.
   run(

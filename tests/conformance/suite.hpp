@@ -65,6 +65,4 @@ class Conformance : public testing::TestWithParam<Network> {
 /// Sizes on both sides of every place where a packet, a ring's slot or a protocol is likely to end.
 std::vector<std::size_t> awkward_sizes();
 
-inline constexpr Tag kAnyTag = ~Tag{0};  ///< As `ReceiveOptions::ignore`.
-
 }  // namespace sennit::test

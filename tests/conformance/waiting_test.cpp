@@ -1,21 +1,13 @@
 // The ways to learn of a completion, also from several threads.
-#include <poll.h>
-
 #include <array>
 #include <atomic>
 #include <thread>
 
 #include "conformance/suite.hpp"
+#include "support/descriptors.hpp"
 
 namespace sennit::test {
 namespace {
-
-using Buffer = std::vector<std::byte>;
-
-bool readable(int descriptor, Duration within) {
-  pollfd watched{descriptor, POLLIN, 0};
-  return poll(&watched, 1, static_cast<int>(within / 1ms)) == 1;
-}
 
 /// Sends messages with tags from 0, each after a barrier and a pause in which the receiver can fall asleep.
 auto sends_late(Tag count) {
@@ -57,9 +49,9 @@ TEST_P(Conformance, TheQueuesDescriptorIsReadableExactlyWhileItHoldsSomething) {
     for (const Tag tag : {0, 1}) {
       rank.endpoint.receive(kAnyPeer, tag, {}).check();
       EXPECT_TRUE(tag == 0 || rank.queue.prepare_to_sleep());
-      EXPECT_FALSE(readable(descriptor, 0ms));
+      EXPECT_FALSE(is_readable(descriptor));
       rank.barrier();
-      ASSERT_TRUE(readable(descriptor, kPatience));
+      ASSERT_TRUE(becomes_readable(descriptor, kPatience));
       EXPECT_FALSE(rank.queue.prepare_to_sleep());
       std::array<Completion, 4> done;
       EXPECT_EQ(rank.queue.poll(done), 1U);
@@ -71,11 +63,11 @@ TEST_P(Conformance, ACountersDescriptorIsReadableAfterAChange) {
   run(sends_late(1), [](Rank& rank) {
     Counter received(rank.domain);
     rank.endpoint.receive(kAnyPeer, 0, {}, {.counter = &received, .quiet = true}).check();
-    EXPECT_FALSE(readable(received.descriptor(), 0ms));
+    EXPECT_FALSE(is_readable(received.descriptor()));
     rank.barrier();
-    EXPECT_TRUE(readable(received.descriptor(), kPatience));
+    EXPECT_TRUE(becomes_readable(received.descriptor(), kPatience));
     EXPECT_EQ(received.value(), 1U);
-    EXPECT_FALSE(readable(received.descriptor(), 0ms));
+    EXPECT_FALSE(is_readable(received.descriptor()));
   });
 }
 

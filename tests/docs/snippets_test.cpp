@@ -4,7 +4,6 @@
 //                    a `main` is the body of the tutorial's frame.
 //   sh               Commands. Those that install, build or test the whole tree are not run from within its tests.
 //   output           What the snippet before must print, in any order of lines.
-#include <filesystem>
 #include <fstream>
 #include <regex>
 #include <sstream>
@@ -90,7 +89,6 @@ void run_snippets(const std::string& document) {
 TEST(Snippets, OfTheTutorial) { run_snippets("docs/tutorial.md"); }
 
 TEST(Snippets, OfTheReadme) {
-  if (!std::filesystem::exists(SENNIT_SOURCE_DIR "/README.md")) GTEST_SKIP() << "there is no README.md";
   run_snippets("README.md");
   const std::string hello = shell("cat " SENNIT_SOURCE_DIR "/examples/hello.cpp").output;
   EXPECT_THAT(snippets_of("README.md"), testing::Contains(testing::Field(&Snippet::text, hello)));

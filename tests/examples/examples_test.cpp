@@ -37,7 +37,7 @@ struct Migration {
 TEST(Examples, TheMigrationOnEightRanksUnderLossMatchesOneProcess) {
   const Migration alone("");
   const Migration together("SENNIT_INJECT_LOSS=5 sennit run -n 8 --providers udp --providers direct --");
-  EXPECT_THAT(together.report, testing::Not(testing::HasSubstr("repeated 0 packets")));
+  EXPECT_THAT(together.report, testing::ContainsRegex("repeated [1-9][0-9]* packets"));
 
   double strongest = 0, worst = 0;
   for (std::size_t i = 0; i < alone.image.size(); ++i) {

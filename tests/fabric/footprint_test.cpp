@@ -1,6 +1,5 @@
 // What being idle costs, in memory and in wake-ups.
 #include <gtest/gtest.h>
-#include <malloc.h>
 #include <sys/resource.h>
 
 #include <array>
@@ -8,6 +7,7 @@
 #include <deque>
 #include <thread>
 
+#include "support/memory.hpp"
 #include "support/team.hpp"
 
 namespace sennit::test {
@@ -18,8 +18,7 @@ using namespace std::chrono_literals;
 /// Once the peers have become idle, which takes them a check of their liveness.
 std::size_t heap_bytes_at_rest(Node& node) {
   node.queue.next(2s);
-  const struct mallinfo2 heap = mallinfo2();
-  return heap.uordblks + heap.hblkhd;
+  return heap_bytes();
 }
 
 TEST(Footprint, AContactedIdlePeerTakesAtMost128Bytes) {

@@ -43,7 +43,7 @@ TEST(Routes, APeerThatWasNotYetListeningIsMetInSharedMemoryAndNothingFails) {
     std::this_thread::sleep_for(round * 20us);
     late.send(to_early, 3, {}).check();
     for (const Tag tag : {1, 2})
-      late.receive(kAnyPeer, 0, {}, {.ignore = ~Tag{0}, .label = static_cast<std::uint32_t>(tag)}).check();
+      late.receive(kAnyPeer, 0, {}, {.ignore = kAnyTag, .label = static_cast<std::uint32_t>(tag)}).check();
     for (const Completion& done : host.finish(3))
       EXPECT_EQ(done.tag, done.operation == Operation::send ? 3 : done.label);
     early.finish(3);

@@ -13,8 +13,8 @@ void play_rounds(const Team& team, const Settings& settings) {
   for (int round = 0; round < kRoundsEach; ++round) {
     Node node(settings);
     node.peers.insert(team.all_gather(node.endpoint.address())[1 - team.rank()]);
-    const std::vector<std::byte> message = pattern(round % 5 == 0 ? 20'000 : 100, round);
-    std::vector<std::byte> buffer(message.size());
+    const Buffer message = pattern(round % 5 == 0 ? 20'000 : 100, round);
+    Buffer buffer(message.size());
     node.endpoint.send(kOther, 1, message).check();
     node.endpoint.receive(kOther, 1, buffer).check();
     node.finish(2);

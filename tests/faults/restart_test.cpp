@@ -24,7 +24,7 @@ const Lives kLives[] = {
 };
 INSTANTIATE_TEST_SUITE_P(Over, Restart, testing::ValuesIn(kLives), testing::PrintToStringParamName());
 
-constexpr Tag kOld = 1, kNew = 2, kAnyTag = ~Tag{0};
+constexpr Tag kOld = 1, kNew = 2;
 
 void survive(const Channel& test, const Settings& settings, bool new_life_speaks_first) {
   Node node(settings);

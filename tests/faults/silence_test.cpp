@@ -145,11 +145,11 @@ TEST_P(Gone, EveryKindOfPendingOperationFailsWithinTenSeconds) {
 
 /// Keeps a receive that names the peer pending throughout, and runs every kind of operation until told to stop.
 void work_until_told(const Channel& test, Node& node, const Mapping& stop) {
-  std::vector<std::byte> memory(300'000), buffer(memory.size());
+  Buffer memory(300'000), buffer(memory.size());
   const MemoryRegion region(node.domain, memory);
   const RemoteAddress remote = meet(test, node, region.remote());
   node.endpoint.receive(kOther, 2, {}).check();
-  const std::vector<std::byte> data = pattern(memory.size() - 8, 1);
+  const Buffer data = pattern(memory.size() - 8, 1);
   for (std::uint64_t round = 0, before = 0; std::atomic_ref(stop.bytes()[0]).load() == std::byte{0}; ++round) {
     node.endpoint.write(kOther, remote + 8, data).check();
     node.endpoint.read(kOther, remote, buffer).check();
@@ -199,7 +199,7 @@ INSTANTIATE_TEST_SUITE_P(Over, Computing, testing::Values("udp", "shm"), [](cons
 
 TEST_P(Computing, APeerThatStaysAwayForThirtySecondsIsNotDead) {
   const Settings settings = private_settings(GetParam());
-  const std::vector<std::byte> large = pattern(600'000, 2);
+  const Buffer large = pattern(600'000, 2);
   Process busy([&](const Channel& test) {
     Node node(settings);
     std::uint64_t counter = 0;
@@ -208,8 +208,9 @@ TEST_P(Computing, APeerThatStaysAwayForThirtySecondsIsNotDead) {
     for (const Time end = Clock::now() + 30s; Clock::now() < end;) {
     }
     EXPECT_EQ(std::atomic_ref(counter).load(), 1U);
-    std::vector<std::byte> buffer(large.size());
+    Buffer buffer(large.size());
     node.finish(node.endpoint.receive(kOther, 1, buffer));
+    EXPECT_TRUE(buffer == large);
     node.finish(node.endpoint.send(kOther, 2, {}));
   });
   Process waiting([&](const Channel& test) {

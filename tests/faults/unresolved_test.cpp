@@ -19,7 +19,7 @@ void lead(Node& node) {
     node.endpoint.send(node.peers.insert(Address::ipv4(kFirstAbsentHost + host, 4000)), 1, {}).check();
   }
   for (std::uint32_t failed = 0, round = 0; failed < kAbsentHosts; ++round) {
-    const std::vector<std::byte> message = pattern(300'000, round);
+    const Buffer message = pattern(300'000, round);
     node.endpoint.send(kOther, round, message).check();
     Completion done = node.next();
     for (; done.peer != kOther; done = node.next(), ++failed) EXPECT_EQ(done.status, Errc::peer_unreachable);
@@ -30,8 +30,8 @@ void lead(Node& node) {
 }
 
 void follow(Node& node) {
-  std::vector<std::byte> buffer(300'000);
-  for (Tag round = 0; node.finish(node.endpoint.receive(kOther, 0, buffer, {.ignore = ~Tag{0}})).size > 0; ++round) {
+  Buffer buffer(300'000);
+  for (Tag round = 0; node.finish(node.endpoint.receive(kOther, 0, buffer, {.ignore = kAnyTag})).size > 0; ++round) {
     EXPECT_TRUE(buffer == pattern(buffer.size(), round));
   }
 }

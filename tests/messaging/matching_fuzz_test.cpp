@@ -64,6 +64,7 @@ class Run {
   }
 
   const Statistics& statistics() { return world_[kA].statistics; }
+  std::uint64_t cuts() const { return world_.cuts; }
 
  private:
   template <class T>
@@ -255,7 +256,9 @@ void fuzz(Trouble trouble) {
     Run run(seed, trouble);
     run.play();
     run.statistics().for_each([&](const char* name, const char*, std::uint64_t value) { marks[name] += value; });
+    marks["cuts"] += run.cuts();
   }
+  EXPECT_EQ(marks["cuts"] > 0, trouble != Trouble::none) << "the trouble never came";
   for (const char* name : {"early_with_payload", "early_header_only", "early_held", "early_matched_in_flight",
                            "offers_accepted", "offers_declined", "held_refilled", "held_bypassed", "peeks_deferred"}) {
     EXPECT_GT(marks[name], 0U) << name << " was never reached";

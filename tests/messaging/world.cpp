@@ -10,12 +10,6 @@
 
 namespace sennit::messaging::test {
 
-Data pattern(std::size_t size, std::uint64_t seed) {
-  Data data(size);
-  for (std::size_t at = 0; at < size; ++at) data[at] = static_cast<std::byte>(mix(seed << 32 | at / 8) >> at % 8 * 8);
-  return data;
-}
-
 std::uint64_t fuzz_runs() { return std::getenv("FUZZ_RUNS") ? std::atoll(std::getenv("FUZZ_RUNS")) : 3000; }
 
 Node::Node(const Settings& settings, std::size_t peers)

@@ -10,13 +10,13 @@
 
 #include "base/random.hpp"
 #include "messaging/messenger.hpp"
+#include "support/memory.hpp"
 
 namespace sennit::messaging::test {
 
 using Data = std::vector<std::byte>;
+using sennit::test::pattern;
 
-/// Bytes that differ with the seed and with their place.
-Data pattern(std::size_t size, std::uint64_t seed);
 /// How many seeds each fuzz tries. FUZZ_RUNS=100000 makes a longer campaign of it.
 std::uint64_t fuzz_runs();
 inline void* context(std::uintptr_t number) { return reinterpret_cast<void*>(number); }

@@ -55,18 +55,16 @@ class AcrossHosts : public testing::TestWithParam<const char*> {};
 TEST_P(AcrossHosts, TwoOnDirectAndTwoOnUdp) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   const test::Netlab lab(4, GetParam());
-  const nlohmann::json report = clean_report_of(fmt::format(R"(
-    export NETLAB={} SENNIT_KEY=the-key-of-the-night-test
-    netlab={}/bench/netlab
+  const nlohmann::json report = clean_report_of(lab.preamble() + R"(
+    export SENNIT_KEY=the-key-of-the-night-test
     set -e
     adapters=(direct udp direct udp)
     for host in 0 1 2 3; do
-      $netlab on $host sennit run -n 8 --nodes 4 --node-rank $host --root h0:7000 --providers shm,${{adapters[host]}} \
+      $lab on $host sennit run -n 8 --nodes 4 --node-rank $host --root h0:7000 --providers shm,${adapters[host]} \
         -- sennit night --json --steps 100 &
       launchers+=($!)
     done
-    for launcher in "${{launchers[@]}}"; do wait $launcher; done)",
-                                                            lab.name(), SENNIT_SOURCE_DIR));
+    for launcher in "${launchers[@]}"; do wait $launcher; done)");
   EXPECT_EQ(report["route_shm"], 8);
   EXPECT_EQ(report["route_udp"], 4);
   EXPECT_EQ(report["route_direct"], 4);

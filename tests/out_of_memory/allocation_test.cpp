@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
-#include <cstdlib>
 
+#include "allocator/allocator.hpp"
 #include "support/memory.hpp"
 #include "support/node.hpp"
 
@@ -15,19 +15,11 @@ std::atomic<bool> stays_out = false, ran_out = false;
 
 }  // namespace
 
-[[gnu::noinline]] void* operator new(std::size_t size) {
+bool sennit::test::refuses_allocation(std::size_t /*size*/) {
   const bool last = allocations_left > 0 && --allocations_left == 0;
   if (last) ran_out = true;
-  if (last || (ran_out && stays_out)) throw std::bad_alloc();
-  return std::malloc(size);
+  return last || (ran_out && stays_out);
 }
-void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept try {
-  return operator new(size);
-} catch (const std::bad_alloc&) {
-  return nullptr;
-}
-[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
-[[gnu::noinline]] void operator delete(void* memory, std::size_t /*size*/) noexcept { std::free(memory); }
 
 namespace sennit::test {
 namespace {
@@ -75,8 +67,8 @@ INSTANTIATE_TEST_SUITE_P(Over, OutOfMemory, testing::Combine(testing::Values("sh
 
 TEST_P(OutOfMemory, IsAnErrorAndEveryAcceptedOperationStillEndsOnce) {
   const Settings settings = private_settings(std::get<0>(GetParam()));
-  const std::vector<std::byte> message = pattern(300'000, 1);
-  std::vector<std::byte> buffer(message.size()), memory(message.size());
+  const Buffer message = pattern(300'000, 1);
+  Buffer buffer(message.size()), memory(message.size());
   stays_out = std::get<1>(GetParam());
   for (long allocations = 1;; ++allocations) {
     Tally tally;
@@ -94,6 +86,7 @@ TEST_P(OutOfMemory, IsAnErrorAndEveryAcceptedOperationStillEndsOnce) {
     ASSERT_EQ(tally.ended, tally.accepted) << "at allocation " << allocations;
     if (was_short) continue;
     EXPECT_EQ(tally.failed, 0);
+    EXPECT_GT(allocations, 50) << "the library's allocations are not seen";
     break;
   }
 }

@@ -74,7 +74,7 @@ void restart(Job& job) {
   } catch (const Error&) {
     while (job.refresh().empty()) std::this_thread::sleep_for(50ms);
   }
-  if (job.rank() == 0) fmt::print("{} address\n", job.peers().address_of(victim) == old_address ? "same" : "new");
+  fmt::print("{} address\n", job.peers().address_of(victim) == old_address ? "same" : "new");
   ring(job);
 }
 

@@ -99,12 +99,19 @@ TEST_F(Delivery, FallsSilentWhenIdle) {
   EXPECT_EQ(b.transport->next_deadline(), kNever);
 }
 
+bool shows_payload(const Packet& packet) { return !std::ranges::search(packet, test::stream_bytes(0, 8)).empty(); }
+
+TEST_F(Delivery, WithoutEncryptionThePayloadShows) {
+  bool shown = false;
+  wire.fate = [&](const Side&, Packet& packet) { return shown |= shows_payload(packet), 20us; };
+  exchange(a, b);
+  EXPECT_TRUE(shown);
+}
+
 TEST_F(Delivery, EncryptionHidesThePayloadAndRejectsTampering) {
   Side c{1, "c", "key", true}, d{2, "d", "key", true};
-  std::array<std::byte, 8> plain;
-  for (std::size_t i = 0; i < plain.size(); ++i) plain[i] = std::byte(mix(i));
   wire.fate = [&](const Side&, Packet& packet) {
-    EXPECT_TRUE(std::ranges::search(packet, plain).empty());
+    EXPECT_FALSE(shows_payload(packet));
     if (random.chance(0.05)) packet[random.below(packet.size())] ^= std::byte{1};
     return 20us;
   };

@@ -10,6 +10,7 @@
 
 #include "base/random.hpp"
 #include "reliable/reliable_transport.hpp"
+#include "support/memory.hpp"
 
 namespace sennit::reliable::testing {
 
@@ -59,7 +60,7 @@ class Side final : public DatagramProvider, public TransportClient {
     if (size == 0) return false;
     record.header[0] = std::byte{1};
     record.header_size = 1;
-    record.payload = std::span(pattern()).subspan(sent_ % kPeriod, size);
+    record.payload = test::stream_bytes(sent_, size);
     record.loan = ++loans_out + loans_back;
     sent_ += size;
     unsent -= size;
@@ -91,18 +92,10 @@ class Side final : public DatagramProvider, public TransportClient {
   bool met_new_life = false;
 
  private:
-  static constexpr std::size_t kPeriod = 65521, kLargestRecord = 20000;
+  static constexpr std::size_t kLargestRecord = 20000;
 
-  static const Packet& pattern() {
-    static const Packet bytes = [] {
-      Packet made(kPeriod + kLargestRecord);
-      for (std::size_t i = 0; i < made.size(); ++i) made[i] = std::byte(mix(i % kPeriod));
-      return made;
-    }();
-    return bytes;
-  }
   void check(ConstBytes bytes) {
-    EXPECT_TRUE(std::ranges::equal(bytes, std::span(pattern()).subspan(received % kPeriod, bytes.size())));
+    EXPECT_TRUE(std::ranges::equal(bytes, test::stream_bytes(received, bytes.size())));
     received += bytes.size();
   }
 

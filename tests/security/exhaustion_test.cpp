@@ -96,7 +96,7 @@ class Exhaustion : public testing::TestWithParam<std::tuple<const char*, bool>> 
   Settings settings = private_settings(std::get<0>(GetParam()));
 
  private:
-  std::vector<std::byte> message_ = pattern(1 << 20, 1), buffer_ = pattern(1 << 20, 2);
+  Buffer message_ = pattern(1 << 20, 1), buffer_ = pattern(1 << 20, 2);
 };
 INSTANTIATE_TEST_SUITE_P(Over, Exhaustion,
                          testing::Values(std::tuple("shm", false), std::tuple("shm,udp", false),
@@ -116,9 +116,7 @@ TEST_P(Exhaustion, OfDevShmDoesNotMatter) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   EXPECT_TRUE(works_after([this] {
     settings.peer_timeout = Settings().peer_timeout;
-    ASSERT_EQ(unshare(CLONE_NEWNS), 0);
-    ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
-    ASSERT_EQ(mount("none", "/dev/shm", "tmpfs", MS_RDONLY, "size=4k"), 0);
+    ASSERT_TRUE(use_tiny_dev_shm(MS_RDONLY));
   }));
 }
 

@@ -26,7 +26,7 @@ TEST(Insider, NonsenseWithValidChecksumsReachesOnlyWhatItHasRightsTo) {
       packet[wire::kPrefixBytes + random.below(reach)] ^= std::byte(1 << random.below(8));
       wire::add_checksum(packet);
     };
-    std::vector<std::byte> data = pattern(5000, 2), got(5000);
+    Buffer data = pattern(5000, 2), got(5000);
     std::uint64_t before = 0;
     for (std::uint64_t life = 0; life < 300; ++life) {
       Node node(settings, {}, Tap::with(garble));

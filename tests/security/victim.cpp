@@ -1,8 +1,6 @@
 #include "security/victim.hpp"
 
-#include <malloc.h>
-
-#include <filesystem>
+#include "support/descriptors.hpp"
 
 namespace sennit::test {
 namespace {
@@ -12,27 +10,24 @@ constexpr std::size_t kRegionBytes = 1 << 20;
 constexpr std::ptrdiff_t kHeapSlack = 64 << 10;
 constexpr std::ptrdiff_t kMostStrangersLines = 16;
 
-std::ptrdiff_t heap_bytes() { return static_cast<std::ptrdiff_t>(mallinfo2().uordblks + mallinfo2().hblkhd); }
-std::ptrdiff_t descriptors() { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); }
-
 void be_victim(const Settings& settings, const EndpointOptions& options, const Channel& test) {
-  const std::vector<std::byte> original = pattern(kRegionBytes, 1);
-  std::vector<std::byte> guessable = original, for_peers(kRegionBytes), inbox(100);
+  const Buffer original = pattern(kRegionBytes, 1);
+  Buffer guessable = original, for_peers(kRegionBytes), inbox(100);
   Node node(settings, options);
   // A peer with the job's key may read this, and so must fail to write.
   const MemoryRegion first(node.domain, guessable, {.rights = Rights::read, .key = Victim::kGuessable.key});
   const MemoryRegion second(node.domain, for_peers, {.key = Victim::kForPeers.key});
-  node.endpoint.receive(kAnyPeer, 0, inbox, {.ignore = ~Tag{0}}).check();
+  node.endpoint.receive(kAnyPeer, 0, inbox, {.ignore = kAnyTag}).check();
   test.put(node.endpoint.address());
 
   test.get();
   const Statistics before = node.endpoint.statistics();
-  const std::ptrdiff_t heap_before = heap_bytes(), descriptors_before = descriptors();
+  const std::ptrdiff_t heap_before = heap_bytes(), descriptors_before = open_descriptors();
   test.put();
 
   test.get();
   Victim::Harm harm{.heap_growth = heap_bytes() - heap_before,
-                    .descriptor_growth = descriptors() - descriptors_before,
+                    .descriptor_growth = open_descriptors() - descriptors_before,
                     .statistics = node.endpoint.statistics()};
   harm.memory_touched = guessable != original;
   harm.sessions_opened = harm.statistics.sessions_opened - before.sessions_opened;
@@ -45,7 +40,7 @@ void be_victim(const Settings& settings, const EndpointOptions& options, const C
 void be_honest_peer(const Settings& settings, const Channel& test) {
   Node node(settings);
   const Peer victim = node.peers.insert(test.get<Address>());
-  std::vector<std::byte> got(kRegionBytes);
+  Buffer got(kRegionBytes);
   while (test.get()) {
     node.finish(node.endpoint.read(victim, Victim::kGuessable, got));
     EXPECT_EQ(got, pattern(kRegionBytes, 1));

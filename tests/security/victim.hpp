@@ -10,8 +10,6 @@
 
 namespace sennit::test {
 
-inline constexpr uid_t kNobody = 65534;
-
 class Victim {
  public:
   static constexpr RemoteAddress kGuessable{RegionKey{0}};

@@ -1,5 +1,6 @@
 // Somebody who reads, alters and replays the packets of a job that encrypts.
 #include <algorithm>
+#include <atomic>
 #include <set>
 
 #include "security/tap.hpp"
@@ -68,7 +69,19 @@ std::vector<Packet> record_business(Settings settings, const Address& victim) {
   return recorded;
 }
 
-bool shows_secret(const Packet& packet) { return !std::ranges::search(packet, bytes_of(kSecretWord)).empty(); }
+bool shows_secret(ConstBytes packet) { return !std::ranges::search(packet, bytes_of(kSecretWord)).empty(); }
+
+TEST(Wiretap, ReadsWhatIsNotEncrypted) {
+  Settings settings = private_settings("udp");
+  Victim victim(settings);
+  Process([&](const Channel&) {
+    settings.providers = "tap";
+    std::atomic<bool> shown = false;
+    Node node(settings, {}, Tap::with([&](Bytes packet) { shown = shown || shows_secret(packet); }));
+    do_business(node, node.peers.insert(victim.address()));
+    EXPECT_TRUE(shown);
+  }).join();
+}
 
 TEST(Wiretap, ReadsNothingAndSeesNoNonceTwice) {
   const Settings settings = encrypting();

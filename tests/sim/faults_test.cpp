@@ -5,7 +5,9 @@
 namespace sennit::sim {
 namespace {
 
-void expect_clean(const CampaignResult& result) {
+void expect_clean(const CampaignOptions& campaign) {
+  const CampaignResult result = run_campaign(campaign);
+  EXPECT_EQ(result.runs, campaign.runs);
   for (const Finding& finding : result.findings) {
     ADD_FAILURE() << finding.checker << " " << finding.violation << "\nreplay: sennit sim faults --seed "
                   << finding.seed << " --trace";
@@ -14,14 +16,14 @@ void expect_clean(const CampaignResult& result) {
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
 
-TEST_P(Seeds, BreakNoPromise) { expect_clean(run_campaign({.first_seed = GetParam(), .runs = 1000})); }
+TEST_P(Seeds, BreakNoPromise) { expect_clean({.first_seed = GetParam(), .runs = 1000}); }
 
 INSTANTIATE_TEST_SUITE_P(Faults, Seeds, testing::Values(1, 1001, 2001, 3001));
 
 // Each of these once found a bug: journal/simulator.md.
 TEST(Faults, SeedsThatOnceFailed) {
   for (const std::uint64_t seed : {3574, 3768, 3903, 4049, 13266, 23673, 61179, 62938, 70895, 79056, 97231, 138289}) {
-    expect_clean(run_campaign({.first_seed = seed}));
+    expect_clean({.first_seed = seed});
   }
 }
 

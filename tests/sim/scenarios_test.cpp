@@ -56,8 +56,10 @@ TEST(Flood, IsPushedBackAndThenArrivesInOrder) {
   EXPECT_EQ(figures["told_to_try_again"], 1);
   EXPECT_EQ(figures["arrived_in_order"], 120'000);
   EXPECT_EQ(figures["failures"], 0);
-  EXPECT_LE(figures["receiver_bytes_after"], 32 * kMiB);
-  EXPECT_LE(figures["sender_bytes_after"], 32 * kMiB);
+  for (const char* weight :
+       {"receiver_bytes_while_held", "sender_bytes_while_held", "receiver_bytes_after", "sender_bytes_after"}) {
+    EXPECT_LE(figures[weight], 32 * kMiB) << weight;
+  }
 }
 
 TEST(Flood, FillsMemoryUnderTheNaivePolicy) {

@@ -1,6 +1,9 @@
 #include "support/memory.hpp"
 
+#include <malloc.h>
+#include <sched.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,8 +21,8 @@ std::byte* map(void* place, std::size_t size, int flags, int file) {
 
 }  // namespace
 
-std::vector<std::byte> pattern(std::size_t size, std::uint64_t seed) {
-  std::vector<std::byte> bytes(size);
+Buffer pattern(std::size_t size, std::uint64_t seed) {
+  Buffer bytes(size);
   std::uint64_t state = seed;
   for (std::size_t at = 0; at < size; at += sizeof state) {
     state = state * 6364136223846793005U + 1442695040888963407U;
@@ -27,6 +30,26 @@ std::vector<std::byte> pattern(std::size_t size, std::uint64_t seed) {
     std::memcpy(&bytes[at], &word, std::min(sizeof word, size - at));
   }
   return bytes;
+}
+
+ConstBytes stream_bytes(std::uint64_t position, std::size_t size) {
+  constexpr std::size_t kPeriod = 65521;  // A prime, so that no packet, block or ring is a multiple of it.
+  static const Buffer periodic = [] {
+    Buffer bytes = pattern(kPeriod + kLongestStreamPiece, 1);
+    for (std::size_t at = kPeriod; at < bytes.size(); ++at) bytes[at] = bytes[at - kPeriod];
+    return bytes;
+  }();
+  return ConstBytes(periodic).subspan(position % kPeriod, std::min(size, kLongestStreamPiece));
+}
+
+std::ptrdiff_t heap_bytes() {
+  const struct mallinfo2 heap = mallinfo2();
+  return static_cast<std::ptrdiff_t>(heap.uordblks + heap.hblkhd);
+}
+
+bool use_tiny_dev_shm(unsigned long flags) {
+  return unshare(CLONE_NEWNS) == 0 && mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+         mount("tiny", "/dev/shm", "tmpfs", flags, "size=4k") == 0;
 }
 
 Mapping::Mapping(std::size_t size) : bytes_(map(nullptr, size, MAP_ANONYMOUS, -1), size) {}

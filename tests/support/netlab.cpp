@@ -10,13 +10,6 @@
 #include "support/shell.hpp"
 
 namespace sennit::test {
-namespace {
-
-ShellResult netlab(const std::string& name, const std::string& arguments) {
-  return shell("NETLAB=" + name + " '" SENNIT_SOURCE_DIR "/bench/netlab' " + arguments);
-}
-
-}  // namespace
 
 bool Netlab::possible() { return geteuid() == 0 && shell("unshare --net --mount true").status == 0; }
 
@@ -25,17 +18,21 @@ Netlab::Netlab(int hosts, const std::string& profile)
   try {
     run("up " + std::to_string(hosts) + " " + profile);
   } catch (...) {
-    netlab(name_, "down");
+    shell(preamble() + "\"$lab\" down");
     throw;
   }
 }
 
-Netlab::~Netlab() { netlab(name_, "down"); }
+Netlab::~Netlab() { shell(preamble() + "\"$lab\" down"); }
 
 std::string Netlab::run(const std::string& arguments) const {
-  const ShellResult result = netlab(name_, arguments);
+  const ShellResult result = shell(preamble() + "\"$lab\" " + arguments);
   if (result.status != 0) throw std::runtime_error("netlab " + arguments + " failed: " + result.output);
   return result.output;
+}
+
+std::string Netlab::preamble() const {
+  return "export NETLAB=" + name_ + " lab='" SENNIT_SOURCE_DIR "/bench/netlab'\n";
 }
 
 void Netlab::enter(int host) const {

@@ -21,7 +21,8 @@ class Netlab {
   std::string run(const std::string& arguments) const;
   /// Moves the calling process, which should be a child, into a host's network.
   void enter(int host) const;
-  const std::string& name() const { return name_; }
+  /// The first line of a script in which `$lab` is the netlab command for this lab.
+  std::string preamble() const;
 
  private:
   std::string name_;

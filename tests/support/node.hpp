@@ -21,6 +21,8 @@ namespace sennit::test {
 /// Long enough for a loaded machine, and for a peer to be given up.
 inline constexpr Duration kPatience = std::chrono::seconds(60);
 
+inline constexpr Tag kAnyTag = ~Tag{0};  ///< As `ReceiveOptions::ignore`.
+
 /// Defaults, but with a key and a loopback address that no other test has. Call it before forking.
 Settings private_settings(std::string providers);
 

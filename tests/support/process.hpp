@@ -14,6 +14,9 @@
 
 namespace sennit::test {
 
+/// A user that owns nothing, for a child of root to become.
+inline constexpr uid_t kNobody = 65534;
+
 /// One end of a reliable line between a test and its child. It carries messages of up to 64 KiB.
 class Channel {
  public:

@@ -47,6 +47,7 @@ TEST(SessionPacket, RefusesTruncationAndRangesOutOfOrder) {
   const std::vector<Range> backwards{{50, 60}, {20, 30}};
   EXPECT_FALSE(parse(packet_with({.ranges = backwards, .sent = kNearWrap + 200}), {}, storage, parsed));
   const auto packet = packet_with({.ranges = std::span(backwards).first(1), .sent = kNearWrap + 200});
+  ASSERT_TRUE(parse(packet, {}, storage, parsed));
   for (std::size_t size = 0; size < packet.size() - 3; ++size) {
     EXPECT_FALSE(parse(ConstBytes(packet).first(size), {}, storage, parsed)) << size;
   }

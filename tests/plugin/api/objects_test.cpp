@@ -1,20 +1,20 @@
 #include <arpa/inet.h>
-#include <poll.h>
 
 #include <array>
 #include <thread>
 
 #include "plugin/api/client.hpp"
+#include "support/descriptors.hpp"
 
 namespace sennit::test {
 namespace {
 
 sockaddr_in loopback(std::uint16_t port) { return {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {}}; }
 
-bool becomes_readable(fid* object, int milliseconds) {
-  pollfd wanted{.events = POLLIN};
-  must(fi_control(object, FI_GETWAIT, &wanted.fd));
-  return poll(&wanted, 1, milliseconds) == 1;
+int descriptor_of(fid* object) {
+  int descriptor = -1;
+  must(fi_control(object, FI_GETWAIT, &descriptor));
+  return descriptor;
 }
 
 TEST(Objects, WhatIsInUseCannotBeClosed) {
@@ -96,7 +96,7 @@ TEST(EventQueue, ReportsAnAddressVectorsInsertions) {
   const std::array names{loopback(1), sockaddr_in{}};
   std::array<fi_addr_t, 2> numbers{};
   must(fi_av_insert(peers.get(), names.data(), names.size(), numbers.data(), 0, nullptr));
-  EXPECT_TRUE(becomes_readable(&events->fid, 0));
+  EXPECT_TRUE(is_readable(descriptor_of(&events->fid)));
 
   std::uint32_t kind = 0;
   fi_eq_entry done{};
@@ -107,7 +107,7 @@ TEST(EventQueue, ReportsAnAddressVectorsInsertions) {
   EXPECT_GT(fi_eq_sread(events.get(), &kind, &done, sizeof(done), kPatienceMs, 0), 0);
   EXPECT_EQ(kind, FI_AV_COMPLETE);
   EXPECT_EQ(done.data, 1u);
-  EXPECT_FALSE(becomes_readable(&events->fid, 0));
+  EXPECT_FALSE(is_readable(descriptor_of(&events->fid)));
 }
 
 template <class Entry>
@@ -161,9 +161,9 @@ TEST(CompletionQueue, ItsDescriptorWakesASleeper) {
   must(fi_recv(pair.b.ep(), &got, 1, nullptr, 0, nullptr));
   fid* queue = &pair.b.queue->fid;
   must(fi_trywait(pair.b.fabric.get(), &queue, 1));
-  EXPECT_FALSE(becomes_readable(queue, 0));
+  EXPECT_FALSE(is_readable(descriptor_of(queue)));
   must(fi_inject(pair.a.ep(), "x", 1, 0));
-  EXPECT_TRUE(becomes_readable(queue, kPatienceMs));
+  EXPECT_TRUE(becomes_readable(descriptor_of(queue), std::chrono::milliseconds(kPatienceMs)));
 }
 
 TEST(CompletionQueue, ASignalEndsAnEndlessRead) {

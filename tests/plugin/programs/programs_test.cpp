@@ -29,10 +29,9 @@ constexpr char kOneMachine[] = R"(
   server=127.0.0.1)";
 constexpr char kLossyHosts[] = R"(
   export SLOTS=2
-  netlab=$source/bench/netlab
-  on() { "$netlab" on "$@"; }
-  launch() { "$netlab" mpirun --map-by node "$@"; }
-  server=$("$netlab" addr 0))";
+  on() { "$lab" on "$@"; }
+  launch() { "$lab" mpirun --map-by node "$@"; }
+  server=$("$lab" addr 0))";
 
 /// A counter's value in each endpoint's report that has it.
 std::vector<std::uint64_t> reported(const std::string& output, const std::string& counter) {
@@ -59,13 +58,14 @@ class Programs : public testing::TestWithParam<Where> {
     return shell(fmt::format(R"(set -e
       source='{}' scratch=$(mktemp -d)
       trap 'rm -rf "$scratch"' EXIT
-      export NETLAB={} FI_PROVIDER_PATH='{}/lib' FI_SENNIT_REPORT=1 OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1
+      {}
+      export FI_PROVIDER_PATH='{}/lib' FI_SENNIT_REPORT=1 OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1
       {}
       mpi() {{ launch {} -x FI_SENNIT_REPORT -x OMP_NUM_THREADS -x OPENBLAS_NUM_THREADS \
                  --mca mpi_yield_when_idle 1 -np "$@"; }}
       cd "$scratch"
       {})",
-                             SENNIT_SOURCE_DIR, lab_ ? lab_->name() : "", SENNIT_BUILD_DIR,
+                             SENNIT_SOURCE_DIR, lab_ ? lab_->preamble() : "", SENNIT_BUILD_DIR,
                              across_hosts() ? kLossyHosts : kOneMachine, kMessages, script));
   }
 

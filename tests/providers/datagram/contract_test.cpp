@@ -52,10 +52,10 @@ class Contract : public testing::TestWithParam<Pairing> {
 
 TEST_P(Contract, APacketWakesTheReceiverAndNamesItsSender) {
   ASSERT_TRUE(receiver->prepare_to_sleep());
-  EXPECT_FALSE(becomes_readable(receiver->wait_descriptor(), Duration::zero()));
+  EXPECT_FALSE(is_readable(receiver->wait_descriptor()));
   const Time before = now();
   send_text(*sender, receiver->address(), "hello", limits.packet_bytes);
-  ASSERT_TRUE(becomes_readable(receiver->wait_descriptor()));
+  ASSERT_TRUE(becomes_readable(receiver->wait_descriptor(), kPacketPatience));
 
   Arrival arrival;
   ASSERT_EQ(receiver->receive({&arrival, 1}), 1u);

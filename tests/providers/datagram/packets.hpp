@@ -1,8 +1,6 @@
 // Sending and collecting raw packets, for the tests of datagram providers.
 #pragma once
 
-#include <poll.h>
-
 #include <algorithm>
 #include <array>
 #include <string>
@@ -12,6 +10,7 @@
 #include "base/clock.hpp"
 #include "base/random.hpp"
 #include "sennit/datagram_provider.hpp"
+#include "support/descriptors.hpp"
 
 namespace sennit::test {
 
@@ -41,11 +40,6 @@ inline std::vector<std::string> packets_of(const Arrival& arrival) {
   return cut({reinterpret_cast<const char*>(arrival.bytes.data()), arrival.bytes.size()}, arrival.packet_bytes);
 }
 
-inline bool becomes_readable(int descriptor, Duration timeout = kPacketPatience) {
-  pollfd watched{descriptor, POLLIN, 0};
-  return ::poll(&watched, 1, std::chrono::ceil<std::chrono::milliseconds>(timeout).count()) == 1;
-}
-
 /// Sends the text as one burst, gathered from pieces of `piece_bytes`, and waits until it has finished.
 inline void send_text(DatagramProvider& provider, const Address& to, std::string_view text, std::size_t packet_bytes,
                       std::size_t piece_bytes = 1 << 20) {
@@ -71,7 +65,8 @@ std::vector<std::string> collect_until(DatagramProvider& provider, Enough enough
     for (const Arrival& arrival : std::span(arrivals).first(count)) {
       for (std::string& packet : packets_of(arrival)) packets.push_back(std::move(packet));
     }
-    if (count == 0 && provider.prepare_to_sleep() && !becomes_readable(provider.wait_descriptor())) break;
+    if (count == 0 && provider.prepare_to_sleep() && !becomes_readable(provider.wait_descriptor(), kPacketPatience))
+      break;
   }
   return packets;
 }

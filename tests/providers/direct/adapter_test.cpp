@@ -25,7 +25,7 @@ class RawAdapter : public testing::Test {
   auto await(Poll poll) {
     while (true) {
       if (const auto completion = poll()) return *completion;
-      if (adapter.arm_interrupt() && !test::becomes_readable(adapter.interrupt_descriptor())) {
+      if (adapter.arm_interrupt() && !test::becomes_readable(adapter.interrupt_descriptor(), test::kPacketPatience)) {
         throw std::runtime_error("no completion");
       }
     }

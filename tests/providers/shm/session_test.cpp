@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <poll.h>
 
 #include <list>
 
@@ -7,6 +6,7 @@
 #include "base/random.hpp"
 #include "providers/shm/layout.hpp"
 #include "providers/shm/station.hpp"
+#include "support/descriptors.hpp"
 
 namespace sennit::shm {
 namespace {
@@ -17,10 +17,7 @@ using testing::IsEmpty;
 
 constexpr Duration kShortTimeout = 600ms;
 
-bool rung(Station& station) {
-  pollfd wait{station.transport().wait_descriptor(), POLLIN, 0};
-  return poll(&wait, 1, 0) == 1;
-}
+bool rung(Station& station) { return test::is_readable(station.transport().wait_descriptor()); }
 
 void fall_asleep(Station& station) {
   ASSERT_TRUE(run_until({&station}, [&] { return station.transport().prepare_to_sleep() && !rung(station); }));

@@ -5,25 +5,9 @@
 
 #include "base/byte_order.hpp"
 #include "base/clock.hpp"
-#include "base/random.hpp"
+#include "support/memory.hpp"
 
 namespace sennit::shm {
-namespace {
-
-constexpr std::size_t kPeriod = 65521;
-constexpr std::size_t kLongestRecord = 1 << 20;
-
-// The bytes of every stream, from this position on.
-ConstBytes stream(std::uint64_t position, std::size_t size) {
-  static const std::vector<std::byte> pattern = [] {
-    std::vector<std::byte> bytes(kPeriod + kLongestRecord);
-    for (std::size_t i = 0; i < bytes.size(); ++i) bytes[i] = static_cast<std::byte>(mix(i % kPeriod));
-    return bytes;
-  }();
-  return ConstBytes(pattern).subspan(position % kPeriod, std::min(size, kLongestRecord));
-}
-
-}  // namespace
 
 Address fresh_address() {
   Address address{.port = 1};
@@ -63,7 +47,8 @@ bool Station::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& r
   if (log.to_send.empty() || payload_room == 0) return false;
   store(record.header, log.sent);
   record.header_size = sizeof log.sent;
-  record.payload = stream(log.sent, std::min(log.to_send.front(), std::max(payload_room, record.fetch_room)));
+  record.payload =
+      test::stream_bytes(log.sent, std::min(log.to_send.front(), std::max(payload_room, record.fetch_room)));
   record.loan = 1;
   ++loans_;
   log.sent += record.payload.size();
@@ -83,7 +68,7 @@ Landing Station::landing(PeerIndex) { return {landing_.data(), landing_.size(), 
 void Station::landed(PeerIndex peer, std::size_t size) { check(logs_[peer], ConstBytes(landing_).first(size)); }
 
 void Station::check(Log& log, ConstBytes arrived) {
-  const ConstBytes expected = stream(log.next, arrived.size());
+  const ConstBytes expected = test::stream_bytes(log.next, arrived.size());
   log.wrong += arrived.size() != expected.size() ||
                (!arrived.empty() && std::memcmp(arrived.data(), expected.data(), arrived.size()) != 0);
   log.next += arrived.size();

@@ -3,18 +3,17 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
-#include <filesystem>
-
 #include "base/clock.hpp"
 #include "providers/shm/local_socket.hpp"
 #include "providers/shm/outbox.hpp"
 #include "providers/shm/station.hpp"
+#include "support/descriptors.hpp"
 #include "support/process.hpp"
 
 namespace sennit::shm {
 namespace {
 
-std::ptrdiff_t open_descriptors() { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); }
+using test::open_descriptors;
 
 FileDescriptor connect_to(const Address& address) {
   FileDescriptor socket = open_local_socket(SOCK_SEQPACKET);

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -22,7 +21,7 @@ using namespace std::chrono_literals;
 
 Crew::Crew(Workload workload)
     : workload_(std::move(workload)),
-      ledger_(new(mmap(nullptr, sizeof(Ledger), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0)) Ledger()),
+      ledger_(new(ledger_memory_.bytes().data()) Ledger()),
       processes_(workload_.workers) {
   for (int rank = 0; rank < workload_.workers; ++rank) {
     addresses_.push_back(Address::ipv4(0x7f800000 | getpid(), static_cast<std::uint16_t>(20000 + rank)));
@@ -32,7 +31,6 @@ Crew::Crew(Workload workload)
 
 Crew::~Crew() {
   for (int rank = 0; rank < workload_.workers; ++rank) kill(rank);
-  munmap(ledger_, sizeof(Ledger));
 }
 
 void Crew::start(int rank) {
@@ -87,8 +85,8 @@ std::uint64_t Crew::total(int workers, std::atomic<std::uint64_t> Ledger::Row::*
   return sum;
 }
 
-std::vector<Mapping> shared_mappings(pid_t process) {
-  std::vector<Mapping> mappings;
+std::vector<SharedRange> shared_mappings(pid_t process) {
+  std::vector<SharedRange> mappings;
   std::ifstream maps(fmt::format("/proc/{}/maps", process));
   for (std::string line; std::getline(maps, line);) {
     std::uintptr_t start = 0, end = 0;

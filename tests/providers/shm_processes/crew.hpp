@@ -3,10 +3,9 @@
 
 #include <sys/types.h>
 
-#include <string>
-
 #include "base/random.hpp"
 #include "providers/shm_processes/worker.hpp"
+#include "support/memory.hpp"
 
 namespace sennit::shm {
 
@@ -33,13 +32,14 @@ class Crew {
 
  private:
   Workload workload_;
+  test::Mapping ledger_memory_{sizeof(Ledger)};
   Ledger* ledger_;
   std::vector<Address> addresses_;
   std::vector<pid_t> processes_;
   Random seeds_{1};
 };
 
-struct Mapping {
+struct SharedRange {
   std::byte* start;
   std::size_t size;
   bool writable;
@@ -47,7 +47,7 @@ struct Mapping {
 };
 
 /// The library's shared memory in a process.
-std::vector<Mapping> shared_mappings(pid_t process);
+std::vector<SharedRange> shared_mappings(pid_t process);
 
 /// From now on `process_vm_readv` fails in this process, as under a container's filter.
 void forbid_cross_memory_attach();

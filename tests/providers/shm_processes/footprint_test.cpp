@@ -1,10 +1,10 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include <filesystem>
 #include <map>
 
 #include "providers/shm_processes/crew.hpp"
+#include "support/descriptors.hpp"
 
 namespace sennit::shm {
 namespace {
@@ -16,13 +16,13 @@ TEST(Footprint, SixtyFourProcessesAllToAllStayWithinFourMiBAndAFewDescriptorsEac
   std::map<std::uint64_t, std::size_t> segments;
   std::ptrdiff_t descriptors = 0;
   for (int rank = 0; rank < 64; ++rank) {
-    for (const Mapping& mapping : shared_mappings(crew.process(rank))) segments[mapping.inode] = mapping.size;
-    const std::filesystem::directory_iterator open(fmt::format("/proc/{}/fd", crew.process(rank)));
-    descriptors = std::max(descriptors, std::distance(open, {}));
+    for (const SharedRange& mapping : shared_mappings(crew.process(rank))) segments[mapping.inode] = mapping.size;
+    descriptors = std::max(descriptors, test::open_descriptors(std::to_string(crew.process(rank))));
   }
   double mebibytes = 0;
   for (const auto& [inode, size] : segments) mebibytes += static_cast<double>(size) / (1 << 20) / 64;
   fmt::print("{:.2f} MiB of shared memory for each process, and at most {} descriptors\n", mebibytes, descriptors);
+  EXPECT_GT(mebibytes, 0) << "the library's mappings were not recognised";
   EXPECT_LE(mebibytes, 4);
   EXPECT_LT(descriptors, 32);
   EXPECT_EQ(crew.total(64, &Ledger::Pair::wrong_bytes), 0U);

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr int kHonest = 2;
 
 void scribble(Random& random) {
-  for (const Mapping& mapping : shared_mappings(getpid())) {
+  for (const SharedRange& mapping : shared_mappings(getpid())) {
     if (!mapping.writable || !random.chance(0.3)) continue;
     if (mapping.size < sizeof(SessionMemory)) {
       std::memset(mapping.start, random.chance(0.5) ? 0 : static_cast<int>(random.next()), sizeof(Lobby));

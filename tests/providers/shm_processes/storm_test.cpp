@@ -1,8 +1,6 @@
 // Workers under full load are killed and paused at random, with and without cross-memory attach.
 #include <fmt/core.h>
 #include <gtest/gtest.h>
-#include <sched.h>
-#include <sys/mount.h>
 
 #include <algorithm>
 #include <csignal>
@@ -19,12 +17,6 @@ using namespace std::chrono_literals;
 
 constexpr int kWorkers = 6, kMostPaused = 3;
 constexpr Duration kPeerTimeout = 400ms;
-
-/// Gives this process and its children a /dev/shm of their own, of one page. It takes root.
-bool use_tiny_dev_shm() {
-  return unshare(CLONE_NEWNS) == 0 && mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
-         mount("tiny", "/dev/shm", "tmpfs", 0, "size=4k") == 0;
-}
 
 class Storm {
  public:
@@ -71,7 +63,7 @@ class Storm {
 };
 
 void weather(int faults) {
-  const bool own_dev_shm = use_tiny_dev_shm();
+  const bool own_dev_shm = test::use_tiny_dev_shm();
   {
     Crew crew({.workers = kWorkers, .peer_timeout = kPeerTimeout, .prepare = [](int rank) {
                  if (rank % 2 == 1) forbid_cross_memory_attach();

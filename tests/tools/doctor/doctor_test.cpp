@@ -1,4 +1,5 @@
 // What a new user gets wrong, and what `sennit doctor` then says.
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "support/netlab.hpp"
@@ -36,19 +37,14 @@ class DoctorOnAPath : public testing::Test {
 
   /// What the doctor on host 0 says, with this rule at the switch and these variables on host 1.
   static ShellResult examine(const std::string& rule, const std::string& variables = "", int wait_seconds = 60) {
-    const std::string doctor = " sennit doctor --wait " + std::to_string(wait_seconds);
-    return shell("export NETLAB=doctor$$ SENNIT_KEY=right; lab=" SENNIT_SOURCE_DIR
-                 "/bench/netlab\n"
-                 "trap '$lab down' EXIT; $lab up 2 wire || exit 9\n"
-                 "ip netns exec $NETLAB-switch nft add rule bridge lab cut " +
-                 rule +
-                 " || exit 9\n"
-                 "$lab on 1 env " +
-                 variables +
-                 " sennit doctor --wait 60 h0 >/dev/null 2>&1 &\n"
-                 "until [[ $($lab on 1 ss -Hlun) ]]; do kill -0 $! || exit 9; sleep 0.05; done\n"
-                 "$lab on 0" +
-                 doctor + " h1");
+    const Netlab lab(2, "wire");
+    return shell(lab.preamble() + fmt::format(R"(
+      export SENNIT_KEY=right
+      ip netns exec $NETLAB-switch nft add rule bridge lab cut {} || exit 9
+      $lab on 1 env {} sennit doctor --wait 60 h0 >/dev/null 2>&1 &
+      until [[ $($lab on 1 ss -Hlun) ]]; do kill -0 $! || exit 9; sleep 0.05; done
+      $lab on 0 sennit doctor --wait {} h1)",
+                                              rule, variables, wait_seconds));
   }
 };
 

@@ -1,0 +1,85 @@
+#include "transport/liveness.hpp"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+namespace sennit {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kDeadline = 8500ms;
+constexpr PeerIndex kPeer{0};
+
+/// One watched peer, on virtual time.
+class Watch : public testing::Test, Liveness::Subject {
+ protected:
+  Watch() { liveness.watch(kPeer, now); }
+
+  void run_for(Duration span) {
+    const Time end = now + span;
+    while (liveness.next_deadline() <= end) liveness.run(now = std::max(now, liveness.next_deadline()), *this);
+    now = end;
+  }
+
+  Liveness liveness{kDeadline, 1};
+  const Time start{1h};
+  Time now = start;
+  bool needed = true, answers = false;
+  int probes = 0;
+  std::optional<Time> given_up;
+
+ private:
+  bool needs(PeerIndex) const override { return needed; }
+  void probe(PeerIndex peer, Time when) override {
+    ++probes;
+    if (answers) liveness.alive_at(peer, when);
+  }
+  void give_up(PeerIndex, Time when) override { given_up = when; }
+};
+
+TEST_F(Watch, ASilentPeerIsProbedOftenAndGivenUpAtTheDeadline) {
+  run_for(1min);
+  EXPECT_NEAR((given_up.value() - start) / 1ms, kDeadline / 1ms, 100);
+  EXPECT_GT(probes, 50);
+  EXPECT_FALSE(liveness.watching(kPeer));
+}
+
+TEST_F(Watch, APeerThatAnswersIsSeldomProbedAndNeverGivenUp) {
+  answers = true;
+  run_for(1min);
+  EXPECT_FALSE(given_up);
+  EXPECT_LT(probes, 60);
+}
+
+TEST_F(Watch, AnOldProofTakesNothingFromANewerOne) {
+  liveness.alive_at(kPeer, start + 2s);
+  liveness.alive_at(kPeer, start + 1s);
+  EXPECT_EQ(liveness.silence(kPeer, start + 3s), 1s);
+}
+
+TEST_F(Watch, APeerThatNothingWaitsForCostsNoTime) {
+  needed = false;
+  run_for(kDeadline);
+  EXPECT_EQ(probes, 0);
+  EXPECT_FALSE(given_up);
+  EXPECT_EQ(liveness.next_deadline(), kNever);
+}
+
+TEST_F(Watch, AProcessThatWakesFromItsOwnPauseAsksBeforeItBlames) {
+  now += 1min;
+  run_for(1s);
+  EXPECT_FALSE(given_up);
+  EXPECT_GT(probes, 0);
+  run_for(1s);
+  EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, RepeatedPausesDoNotPutOffTheVerdict) {
+  for (Duration awake{}; awake < 10s; awake += 1s, now += 2s) run_for(1s);
+  EXPECT_TRUE(given_up);
+}
+
+}  // namespace
+}  // namespace sennit
