@@ -59,6 +59,10 @@ class Libfabric final : public Library {
 
   bool has_multi_receive() const override { return false; }
   bool has_fences() const override { return false; }
+  bool has_every_atomic() const override { return false; }
+  bool has_annex() const override { return false; }
+  void open_annex(Bytes, RegionKey) override {}
+  void close_annex() override {}
   RegionKey key() const override { return RegionKey(fi_mr_key(region_)); }
 
   Status send(Peer to, Tag tag, Gather data, const SendOptions& options) override {
@@ -75,8 +79,8 @@ class Libfabric final : public Library {
     return accepted(posted, fi_tsendmsg(endpoint_, &message, kDelivered | (options.data ? FI_REMOTE_CQ_DATA : 0)));
   }
 
-  Status inject(Peer to, Tag tag, Gather data) override {
-    const Status status = send(to, tag, data, {.copy = true});
+  Status inject(Peer to, Tag tag, Gather data, std::optional<std::uint64_t> immediate) override {
+    const Status status = send(to, tag, data, {.data = immediate, .copy = true});
     injecting_ += status.ok();
     return status;
   }
@@ -124,9 +128,10 @@ class Libfabric final : public Library {
   std::size_t wait(std::span<Completion> out, Duration) override {
     std::size_t count = 0;
     for (fi_cq_err_entry entry{}; count < out.size(); entry = {}) {
-      const ssize_t result = fi_cq_read(queue_, &entry, 1);
+      fi_addr_t source = FI_ADDR_NOTAVAIL;
+      const ssize_t result = fi_cq_readfrom(queue_, &entry, 1, &source);
       if (result != 1 && (result != -FI_EAVAIL || fi_cq_readerr(queue_, &entry, 0) != 1)) break;
-      if (const std::optional<Completion> done = translate(entry)) out[count++] = *done;
+      if (const std::optional<Completion> done = translate(entry, source)) out[count++] = *done;
     }
     if (count == 0) std::this_thread::sleep_for(std::chrono::microseconds(100));
     return count;
@@ -149,7 +154,7 @@ class Libfabric final : public Library {
 
   static fi_info* find_provider(const sockaddr_in& own) {
     fi_info *hints = fi_allocinfo(), *info = nullptr;
-    hints->caps = FI_TAGGED | FI_RMA | FI_ATOMIC | FI_DIRECTED_RECV;
+    hints->caps = FI_TAGGED | FI_RMA | FI_ATOMIC | FI_DIRECTED_RECV | FI_SOURCE;
     hints->mode = FI_CONTEXT | FI_CONTEXT2;
     hints->ep_attr->type = FI_EP_RDM;
     hints->tx_attr->msg_order = hints->rx_attr->msg_order = FI_ORDER_SAS;
@@ -199,13 +204,17 @@ class Libfabric final : public Library {
     return accepted(posted, call(endpoint_, &message, kDelivered));
   }
 
-  std::optional<Completion> translate(const fi_cq_err_entry& entry) {
+  std::optional<Completion> translate(const fi_cq_err_entry& entry, fi_addr_t source) {
     const auto found = pending_.find(entry.op_context);
     if (found == pending_.end()) return std::nullopt;
     const Posted& posted = *found->second;
     Completion done{.context = posted.context, .tag = entry.tag, .data = entry.data, .size = entry.len};
     done.claim = Claim(reinterpret_cast<std::uintptr_t>(&posted));
-    done.peer = posted.peer == kAnyPeer ? Peer(seat_of(static_cast<Stamp*>(posted.bytes.iov_base)->life)) : posted.peer;
+    done.has_data = (entry.flags & FI_REMOTE_CQ_DATA) != 0;
+    done.peer = posted.peer == kAnyPeer ? Peer(source) : posted.peer;
+    // An error names no source.
+    if (posted.peer == kAnyPeer && entry.err != 0)
+      done.peer = Peer(seat_of(static_cast<Stamp*>(posted.bytes.iov_base)->life));
     if (entry.err != 0) done.status = status_of(entry.err);
     if (!posted.claims || entry.err != 0) pending_.erase(found);
     if (done.context != nullptr) return done;

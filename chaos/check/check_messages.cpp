@@ -1,5 +1,6 @@
 // P1: what each sender was told, against what was in its receivers' memory.
 #include <algorithm>
+#include <set>
 
 #include "chaos/check/checks.hpp"
 
@@ -15,7 +16,41 @@ struct Stream {
   std::array<Spans, 5> fates;
 };
 
-void check_stream(const History& history, LifeId sender, Seat to, Stream& stream, Verdict& verdict) {
+/// What killed lives left in their pending receives. Each accounts for at most one tiny message.
+class Scraps {
+ public:
+  explicit Scraps(const History& history) {
+    for (const Digest& digest : history.digests) {
+      for (const Scrap& scrap : digest.scraps) left_.emplace(seat_of(digest.life()), scrap.from, scrap.bytes);
+    }
+  }
+
+  /// Marks as taken the messages that succeeded and are found here, and returns how many they were.
+  std::uint64_t account_for(LifeId sender, Seat to, Stream& stream) {
+    std::uint64_t found = 0;
+    for (const auto& [begin, end] : stream[Fate::succeeded]) {
+      for (;; ++found) {
+        const Span missing = stream[Fate::taken].longest_gap({begin, end});
+        if (missing.length() <= 0 || !take(sender, to, missing.begin)) break;
+        stream[Fate::taken].add({missing.begin, missing.begin + 1});
+      }
+    }
+    return found;
+  }
+
+ private:
+  bool take(LifeId sender, Seat to, std::uint32_t sequence) {
+    const std::optional<Stamp> stamp = tiny_stamp(sender, sequence);
+    if (!stamp) return false;
+    const TinyBytes bytes = tiny_bytes(*stamp, to);
+    return left_.extract({to, Peer(seat_of(sender)), bytes}) || left_.extract({to, kAnyPeer, bytes});
+  }
+
+  std::multiset<std::tuple<Seat, Peer, TinyBytes>> left_;
+};
+
+void check_stream(const History& history, LifeId sender, Seat to, Stream& stream, Scraps& scraps, Verdict& verdict,
+                  Figures& figures) {
   const auto report = [&](Check check, Span numbers, std::string_view what) {
     verdict.violation(check, "life {} to seat {}, among messages {} to {}: {}", life_text(sender), to, numbers.begin,
                       numbers.end - 1, what);
@@ -30,6 +65,7 @@ void check_stream(const History& history, LifeId sender, Seat to, Stream& stream
     if (sender_recorded && invented.length() > 0) report(Check::delivered, invented, "received, and never sent");
   }
   stream[Fate::taken].add(stream[Fate::perhaps_discarded]);
+  figures.tiny_after_death += scraps.account_for(sender, to, stream);
   for (const auto& [begin, end] : stream[Fate::succeeded]) {
     const Span missing = stream[Fate::taken].longest_gap({begin, end});
     if (missing.length() > 0 && !history.has_lost_life(to)) {
@@ -68,7 +104,8 @@ void check_messages(const History& history, Verdict& verdict, Figures& figures) 
       numbers.add(run.numbers);
     }
   }
-  for (auto& [ends, stream] : streams) check_stream(history, ends.first, ends.second, stream, verdict);
+  Scraps scraps(history);
+  for (auto& [ends, stream] : streams) check_stream(history, ends.first, ends.second, stream, scraps, verdict, figures);
   check_times(history, verdict, figures);
 }
 

@@ -18,7 +18,7 @@ void report_flaw(const Entry& entry, Digest& digest) {
       {Check::visible, "the memory does not hold the write that completed"},
       {Check::once, "the target's value is not what the atomics before it left"},
       {Check::true_reports, "the target should have refused it"},
-      {Check::buffers_untouched, "its buffer was written while it was not the library's"},
+      {Check::buffers_untouched, "memory was written while it was not the library's"},
       {Check::one_completion, "it completed twice"},
   }};
   const auto& [check, meaning] = kMeanings[static_cast<std::size_t>(entry.flaw)];
@@ -32,6 +32,8 @@ void count(const Entry& entry, Digest& digest) {
   totals.succeeded[kind] += entry.succeeded();
   if (entry.succeeded() && (is_send(entry.kind) || entry.kind == Kind::write || entry.kind == Kind::read)) {
     totals.bytes += entry.size;
+    totals.tiny += entry.size < kSmallestPayload;
+    totals.huge += entry.size > kLargePayload;
   }
   totals.facts.last_sign = std::max({totals.facts.last_sign, entry.posted, entry.ended});
   if (entry.flaw != Flaw::none) report_flaw(entry, digest);
@@ -43,8 +45,8 @@ void count(const Entry& entry, Digest& digest) {
 template <class AnyDigest, class Visit>
 void for_each_table(AnyDigest& digest, Visit visit) {
   std::apply([&](auto&... tables) { (visit(tables), ...); },
-             std::tie(digest.verdict.examples, digest.notes, digest.runs, digest.times, digest.waits, digest.sources,
-                      digest.targets, digest.remains, digest.traffic));
+             std::tie(digest.verdict.examples, digest.notes, digest.runs, digest.scraps, digest.times, digest.waits,
+                      digest.sources, digest.targets, digest.remains, digest.traffic));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "chaos/check/spans.hpp"
 #include "chaos/check/verdict.hpp"
 #include "chaos/record/record.hpp"
+#include "chaos/record/tiny.hpp"
 
 namespace sennit::chaos {
 
@@ -25,6 +26,13 @@ struct MessageRun {
   Span numbers;
   Seat to = 0;
   Fate fate = Fate::posted;
+};
+
+/// How the buffer of a receive began when a kill left it pending. It may hold a tiny message, which need not name
+/// itself.
+struct Scrap {
+  TinyBytes bytes{};
+  Peer from = kAnyPeer;
 };
 
 /// Of a sample of messages: when the send succeeded, or when the receive that took it was posted.
@@ -97,6 +105,7 @@ struct Digest {
     LifeFacts facts;
     std::array<std::uint64_t, kKinds> posted{}, succeeded{};
     std::uint64_t bytes = 0;
+    std::uint64_t tiny = 0, huge = 0;     ///< Among the sends, writes and reads that succeeded.
     std::uint64_t found_after_death = 0;  ///< Whole messages in receives that had not completed.
     Tally shared;                         ///< The lowest and the highest of its shared counters.
   };
@@ -113,6 +122,7 @@ struct Digest {
   Verdict verdict;
   std::vector<Note> notes;
   std::vector<MessageRun> runs;
+  std::vector<Scrap> scraps;
   std::vector<MessageTime> times;
   std::vector<Wait> waits;
   std::vector<Source> sources;

@@ -56,12 +56,19 @@ class MessageDigester {
   // The worker was killed with this receive pending. Its sender may have been told of success all the same.
   void look_in_buffer(Entry entry) {
     const std::optional<Stamp> stamp = whole_payload(buffer_of(entry, kRoles[entry.slot].capacity), own_seat());
-    if (!stamp) return;
+    if (!stamp) return keep_scrap(entry);
     entry.life = stamp->life;
     entry.sequence = stamp->sequence;
     entry.lane = stamp->lane;
     ++digest_.totals.found_after_death;
     taken(entry);
+  }
+
+  void keep_scrap(const Entry& entry) {
+    const Role& role = kRoles[entry.slot];
+    if (!role.takes_tiny()) return;
+    Scrap& scrap = digest_.scraps.emplace_back(Scrap{.from = role.any_source ? kAnyPeer : Peer(entry.seat)});
+    std::ranges::copy(buffer_of(entry, scrap.bytes.size()), scrap.bytes.begin());
   }
 
   // The kill may have come while its messages were being recorded, so one that is known already is no duplicate.

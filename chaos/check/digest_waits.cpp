@@ -15,6 +15,7 @@ Errc unexpected_code(const Entry& entry, const LifeFacts& facts) {
   const bool asked_for = (code == Errc::truncated && entry.lane == kOversized) ||
                          (code == Errc::no_message && entry.kind == Kind::peek) ||
                          (code == Errc::canceled && (closing || is_receive(entry.kind))) ||
+                         (code == Errc::bad_key && is_on_annex(entry.kind)) ||
                          ((code == Errc::bad_key || code == Errc::out_of_bounds) && entry.kind == Kind::trespass);
   return asked_for ? Errc::ok : code;
 }

@@ -29,6 +29,8 @@ void print_operations(const History& history, const Figures& figures, Verdict& v
       sum.posted[kind] += digest.totals.posted[kind];
       sum.succeeded[kind] += digest.totals.succeeded[kind];
     }
+    sum.tiny += digest.totals.tiny;
+    sum.huge += digest.totals.huge;
     sum.bytes += digest.totals.bytes;
     sum.found_after_death += digest.totals.found_after_death;
   }
@@ -41,10 +43,11 @@ void print_operations(const History& history, const Figures& figures, Verdict& v
   const auto landings = sum.posted[static_cast<std::size_t>(Kind::landing)];
   fmt::print("operations: {}, moving {:.2f} GB\n", std::reduce(sum.posted.begin(), sum.posted.end()) - landings,
              static_cast<double>(sum.bytes) / 1e9);
+  fmt::print("payloads: {} under 32 bytes, {} over 512 KiB\n", sum.tiny, sum.huge);
   fmt::print("failed: {} with an absent peer, {} after 5 s of silence; {} receives were half filled\n",
              figures.failed_by_death, figures.failed_by_silence, figures.half_received);
   fmt::print("seen: {} messages only in a killed receiver's memory; {} sends timed against their receives\n",
-             sum.found_after_death, figures.timed_sends);
+             sum.found_after_death + figures.tiny_after_death, figures.timed_sends);
   fmt::print("longest time to an error: {:.3f} s ({:.3f} s where the owner ran throughout, {:.3f} s half received)\n",
              seconds(std::ranges::max(figures.longest_to_error)), seconds(figures.longest_undisturbed),
              seconds(figures.longest_half_received));

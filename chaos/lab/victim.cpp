@@ -55,7 +55,7 @@ std::vector<std::string> Victim::command(bool clock_set_back) {
     words.push_back(options_.worker);
   }
   words.insert(words.end(),
-               {"--roster=roster", fmt::format("--seat={}", seat_), fmt::format("--rate={}", options_.rate),
+               {"--roster=roster", "--huge", fmt::format("--seat={}", seat_), fmt::format("--rate={}", options_.rate),
                 fmt::format("--reach={}", options_.lose_host ? options_.workers() / 2 : 4 * options_.seats_each()),
                 fmt::format("--seed={}", dice_.below(1'000'000'000))});
   if (options_.lose_host) words.emplace_back("--steady");

@@ -46,19 +46,27 @@ enum class Kind : std::uint8_t {
   swap,
   fetch_add,
   add,
-  shared_add,  ///< To a vector of counters that all peers and the owner share.
-  trespass,    ///< An access that the target must refuse.
-  landing,     ///< A peer's write with immediate data.
+  shared_add,   ///< To a vector of counters that all peers and the owner share.
+  slate_write,  ///< These three are of any small size, type and operation.
+  slate_read,
+  slate_atomic,
+  annex_write,  ///< These two are to a region that may close at any moment.
+  annex_read,
+  trespass,  ///< An access that the target must refuse.
+  landing,   ///< A peer's write with immediate data.
 };
-inline constexpr std::array<std::string_view, 17> kKindNames = {
-    "send",          "greeting", "oversized send", "inject",   "named receive", "any-source receive",
-    "multi-receive", "peek",     "discard",        "write",    "read",          "swap",
-    "fetch-add",     "add",      "vector add",     "trespass", "landing"};
+inline constexpr std::array<std::string_view, 22> kKindNames = {
+    "send",          "greeting",   "oversized send", "inject",      "named receive", "any-source receive",
+    "multi-receive", "peek",       "discard",        "write",       "read",          "swap",
+    "fetch-add",     "add",        "vector add",     "slate write", "slate read",    "slate atomic",
+    "annex write",   "annex read", "trespass",       "landing"};
 inline constexpr std::size_t kKinds = kKindNames.size();
 
 inline std::string_view name(Kind kind) { return kKindNames[static_cast<std::size_t>(kind)]; }
 inline bool is_send(Kind kind) { return kind <= Kind::inject; }
 inline bool is_receive(Kind kind) { return kind >= Kind::receive && kind <= Kind::multi_receive; }
+inline bool is_on_slate(Kind kind) { return kind >= Kind::slate_write && kind <= Kind::slate_atomic; }
+inline bool is_on_annex(Kind kind) { return kind == Kind::annex_write || kind == Kind::annex_read; }
 inline bool is_access(Kind kind) { return kind >= Kind::write && kind <= Kind::trespass; }
 
 /// Whether the code blames the peer or the path to it.
@@ -72,8 +80,8 @@ enum class Flaw : std::uint8_t {
   not_truncated,   ///< A message that cannot fit was said to.
   write_unseen,    ///< A completed write is not what a read, or the target itself, finds.
   wrong_fetch,     ///< A swap returned what was not there, or an update of a shared counter was lost.
-  not_refused,     ///< A trespass succeeded.
-  touched_late,    ///< A buffer changed after its completion, or beyond its message.
+  not_refused,     ///< A trespass succeeded, or a read of a closed region.
+  touched_late,    ///< A buffer changed after its completion or beyond its message, or a region once closed.
   completed_again  ///< A second completion came.
 };
 

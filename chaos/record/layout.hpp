@@ -5,12 +5,15 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "sennit/limits.hpp"
 #include "sennit/operation.hpp"
 
 namespace sennit::chaos {
 
+/// More than any of the library's pools and buffers holds by default.
+inline constexpr std::size_t kHugePayload = 8 << 20;
 /// Twice what travels before a match by default, so that both protocols carry parts of one message.
-inline constexpr std::size_t kLargestPayload = 512 << 10;
+inline constexpr std::size_t kLargePayload = 512 << 10;
 inline constexpr std::size_t kMediumPayload = 8 << 10;
 inline constexpr std::size_t kTooSmallReceive = 64;
 
@@ -25,8 +28,9 @@ struct Role {
   Lane lane;
   bool either_side = false;  ///< Ignores the bit that tells `kLeft` from `kRight`.
   bool any_source = false;
-  std::size_t capacity = kLargestPayload;
+  std::size_t capacity = kHugePayload;
 
+  bool takes_tiny() const { return lane == kLeft || lane == kRight || lane == kGreeting; }
   bool takes(std::uint8_t other) const { return other == lane || (either_side && other == kRight); }
 };
 inline constexpr std::array<Role, 11> kRoles = {{{kLeft},
@@ -52,7 +56,11 @@ inline constexpr std::size_t kSharedCounters = 4;
 /// What the owner adds to a shared counter. Peers add 1.
 inline constexpr std::uint64_t kOwnersAddend = std::uint64_t{1} << 36;
 
-struct alignas(64) Buffer : std::array<std::byte, kLargestPayload> {};
+inline constexpr std::size_t kAnnexBytes = 256 << 10;
+
+inline constexpr std::size_t kPage = 4096;
+struct alignas(kPage) Buffer : std::array<std::byte, kHugePayload> {};
+struct alignas(8) Slate : std::array<std::byte, Limits::atomic_bytes> {};
 
 /// The target of one peer's writes. The peer names each write in `guard` before it starts.
 struct Cell {
@@ -63,10 +71,11 @@ struct Cell {
 /// The part of the region that only one peer uses.
 struct Plot {
   std::uint64_t counter;
+  Slate slate;
   std::array<Cell, kCells> cells;
 };
 
-/// Registered memory. A worker's memory starts with this, and goes on with a `Desk` for each neighbour.
+/// The memory that stays registered.
 inline constexpr std::size_t kMostNeighbours = 64;
 struct Region {
   std::array<std::uint64_t, kSharedCounters> shared;
@@ -78,11 +87,14 @@ struct Desk {
   std::array<std::array<Buffer, 2>, kRoles.size()> receives;
   std::array<Buffer, kSendSlots> sends;
   std::array<Buffer, kCells> writes, reads;
+  std::array<std::byte, kAnnexBytes> visit;
+  Slate slate;
 };
 
 /// Sparse: only the pages in use exist.
 struct Memory {
   Region region;
+  std::array<std::byte, kAnnexBytes> annex;
   std::array<Desk, kMostNeighbours> desks;
 };
 

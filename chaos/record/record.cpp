@@ -16,6 +16,8 @@ constexpr std::size_t kMostEntries = std::size_t{1} << 30;
 
 Record::Record(const std::filesystem::path& folder, LifeId life) {
   map(folder / fmt::format("{}-{}{}", seat_of(life), birth_of(life) / kMillisecond, kExtension), true);
+  // On a disk, reading ahead would make pages of the buffers' unused ends.
+  madvise(&memory(), sizeof(Memory), MADV_RANDOM);
   facts().last_sign = birth_of(life);
   facts().life = life;
 }

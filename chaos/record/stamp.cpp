@@ -7,7 +7,9 @@ namespace {
 
 constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
 
-std::uint64_t first_word(const Stamp& stamp, Seat to) {
+}  // namespace
+
+std::uint64_t hash_of(const Stamp& stamp, Seat to) {
   std::uint64_t word = to;
   for (const std::uint64_t part : {stamp.life, std::uint64_t(stamp.posted), std::uint64_t(stamp.sequence),
                                    std::uint64_t(stamp.size), std::uint64_t(stamp.lane)}) {
@@ -17,12 +19,10 @@ std::uint64_t first_word(const Stamp& stamp, Seat to) {
   return word;
 }
 
-}  // namespace
-
 void write_payload(std::byte* buffer, const Stamp& stamp, Seat to) {
   std::memcpy(buffer, &stamp, sizeof stamp);
   const std::size_t size = stamp.size;
-  std::uint64_t word = first_word(stamp, to);
+  std::uint64_t word = hash_of(stamp, to);
   std::size_t at = sizeof stamp;
   for (; at + 8 <= size; at += 8, word += kOdd) std::memcpy(buffer + at, &word, 8);
   std::memcpy(buffer + at, &word, size - at);
@@ -33,7 +33,7 @@ std::optional<Stamp> whole_payload(ConstBytes buffer, Seat to) {
   std::memcpy(static_cast<void*>(&stamp), buffer.data(), sizeof stamp);
   const std::size_t size = stamp.size;
   if (size < kSmallestPayload || size > buffer.size()) return std::nullopt;
-  std::uint64_t word = first_word(stamp, to), difference = 0;
+  std::uint64_t word = hash_of(stamp, to), difference = 0;
   std::size_t at = sizeof stamp;
   for (std::uint64_t found = 0; at + 8 <= size; at += 8, word += kOdd) {
     std::memcpy(&found, &buffer[at], 8);
@@ -41,11 +41,6 @@ std::optional<Stamp> whole_payload(ConstBytes buffer, Seat to) {
   }
   if (difference != 0 || std::memcmp(buffer.data() + at, &word, size - at) != 0) return std::nullopt;
   return stamp;
-}
-
-bool is_blank(ConstBytes buffer) {
-  if (buffer.empty()) return true;
-  return buffer[0] == std::byte{} && std::memcmp(buffer.data(), buffer.data() + 1, buffer.size() - 1) == 0;
 }
 
 }  // namespace sennit::chaos

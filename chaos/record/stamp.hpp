@@ -17,16 +17,16 @@ struct Stamp {
   std::uint32_t lane : 8 = 0;
 
   bool operator==(const Stamp&) const = default;
-  /// Names a write in 64 bits.
+  /// Names a write or a message in 64 bits.
   std::uint64_t short_name() const { return life >> 16 << 32 | sequence; }
 };
 
 inline constexpr std::size_t kSmallestPayload = sizeof(Stamp) + 8;
 
+std::uint64_t hash_of(const Stamp& stamp, Seat to);
 /// Buffers are aligned to 8 bytes.
 void write_payload(std::byte* buffer, const Stamp& stamp, Seat to);
 /// The stamp, if the buffer starts with a payload for this seat of which every byte is right.
 std::optional<Stamp> whole_payload(ConstBytes buffer, Seat to);
-bool is_blank(ConstBytes buffer);
 
 }  // namespace sennit::chaos

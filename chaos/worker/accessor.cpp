@@ -1,11 +1,14 @@
 #include "chaos/worker/accessor.hpp"
 
-#include <cstring>
+#include "chaos/record/sparse.hpp"
 
 namespace sennit::chaos {
 namespace {
 
 constexpr int kMostCounting = 6;
+/// A cell keeps its pages for good, so only the first of every so many plots gets huge writes.
+constexpr std::size_t kPlotsToAHugeCell = 5;
+constexpr std::uint64_t kHugeOneIn = 200;
 constexpr std::array<std::uint64_t, kSharedCounters> kOnes = {1, 1, 1, 1};
 
 }  // namespace
@@ -15,7 +18,7 @@ bool Accessor::count() {
   const std::uint64_t draw = shop_.dice.below(100);
   const Kind kind = draw < 55 ? Kind::fetch_add : draw < 80 ? Kind::add : draw < 99 ? Kind::shared_add : Kind::trespass;
   const Entry* posted = shop_.post({.life = contact_.life, .seat = contact_.seat, .kind = kind}, [&](Entry& entry) {
-    RemoteAddress target{contact_.key, plot_offset() + offsetof(Plot, counter)};
+    RemoteAddress target{contact_.key, contact_.plot_offset() + offsetof(Plot, counter)};
     Atomic atomic{.operand = kOnes.data(), .result = kind == Kind::fetch_add ? &entry.value : nullptr};
     if (kind == Kind::shared_add) target.offset = offsetof(Region, shared), atomic.count = kSharedCounters;
     if (kind == Kind::trespass && shop_.dice.one_in(2)) {
@@ -45,7 +48,9 @@ bool Accessor::advance(std::uint8_t cell) {
     round.target = contact_.life;
     round.key = contact_.key;
     round.read_at_once = shop_.dice.one_in(3);
-    round.stamp = {shop_.life(), 0, ++writes_, shop_.draw_size(kLargestPayload), cell};
+    const bool roomy = cell == 0 && contact_.plot % kPlotsToAHugeCell == 0;
+    const std::uint32_t size = roomy ? shop_.draw_any_size(kHugeOneIn) : shop_.draw_size(kLargePayload);
+    round.stamp = {shop_.life(), 0, ++writes_, size, cell};
   }
   constexpr std::array kKindOfStep = {Kind::swap, Kind::write, Kind::read};
   const Entry operation{.life = round.target,
@@ -61,7 +66,7 @@ bool Accessor::advance(std::uint8_t cell) {
 }
 
 Status Accessor::call(Entry& entry, Round& round) {
-  const RemoteAddress cell{round.key, plot_offset() + offsetof(Plot, cells) + entry.slot * sizeof(Cell)};
+  const RemoteAddress cell{round.key, contact_.plot_offset() + offsetof(Plot, cells) + entry.slot * sizeof(Cell)};
   const std::uint64_t write_name = round.stamp.short_name();
   SendOptions options = shop_.draw_options(entry);
   if (entry.kind == Kind::swap) {
@@ -95,7 +100,7 @@ void Accessor::complete(Entry& entry, const Completion& done) {
   if (entry.kind == Kind::swap && done.status.ok() && entry.value != round.known_guard.value_or(entry.value)) {
     entry.flaw = Flaw::wrong_fetch;
   }
-  if (entry.kind == Kind::write) std::memset(desk_.writes[entry.slot].data(), 0, entry.size);
+  if (entry.kind == Kind::write) clear({desk_.writes[entry.slot].data(), entry.size});
   if (entry.kind == Kind::read) round.read = &entry;
   if (--round.pending == 0 && (round.failed || round.next == Round::Step::done)) finish(entry.slot);
 }
@@ -105,7 +110,7 @@ void Accessor::finish(std::uint8_t cell) {
   if (round.read != nullptr) {
     const Bytes found(desk_.reads[cell].data(), round.stamp.size);
     if (!round.failed && whole_payload(found, contact_.seat) != round.stamp) round.read->flaw = Flaw::write_unseen;
-    std::memset(found.data(), 0, found.size());
+    clear(found);
     round.cleared_bytes = found.size();
   }
   round.known_guard = round.failed ? std::nullopt : std::optional(round.stamp.short_name());

@@ -35,7 +35,6 @@ class Accessor {
   bool advance(std::uint8_t cell);
   Status call(Entry& entry, Round& round);
   void finish(std::uint8_t cell);
-  std::uint64_t plot_offset() const { return offsetof(Region, plots) + contact_.plot * sizeof(Plot); }
 
   Workshop& shop_;
   const Contact& contact_;

@@ -15,9 +15,11 @@ class Library {
 
   virtual bool has_multi_receive() const { return true; }
   virtual bool has_fences() const { return true; }
+  virtual bool has_every_atomic() const { return true; }
+  virtual bool has_annex() const { return true; }
   virtual RegionKey key() const = 0;
   virtual Status send(Peer to, Tag tag, Gather data, const SendOptions& options) = 0;
-  virtual Status inject(Peer to, Tag tag, Gather data) = 0;
+  virtual Status inject(Peer to, Tag tag, Gather data, std::optional<std::uint64_t> immediate) = 0;
   /// Does not wait.
   virtual Status flush() = 0;
   virtual Status receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options) = 0;
@@ -29,6 +31,9 @@ class Library {
   virtual Status read(Peer from, RemoteAddress source, Scatter buffer, const SendOptions& options) = 0;
   virtual Status write(Peer to, RemoteAddress target, Gather data, const SendOptions& options) = 0;
   virtual Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) = 0;
+  /// Registers a second region, until `close_annex`.
+  virtual void open_annex(Bytes memory, RegionKey key) = 0;
+  virtual void close_annex() = 0;
   virtual std::size_t wait(std::span<Completion> out, Duration timeout) = 0;
   virtual void close(Duration linger) = 0;
 };

@@ -26,6 +26,7 @@ void Load::post(Instant now) {
   }
   if (shop_.dice.one_in(200)) any_partner().receiver.cancel_one();
   add_locally();
+  doorkeeper_.turn_if_due(now);
   inject_and_flush();
   const std::size_t first = shop_.dice.below(partners_.size());
   for (std::size_t offset = 0; offset < partners_.size(); ++offset) {
@@ -36,6 +37,8 @@ void Load::post(Instant now) {
 
 bool Load::start_one(Partner& partner) {
   if (!partner.contact.reachable || partner.contact.life == 0) return false;
+  if (shop_.dice.one_in(12) && partner.scribe.step()) return true;
+  if (shop_.dice.one_in(24) && partner.visitor.visit()) return true;
   const std::uint64_t draw = shop_.dice.below(4);
   return (draw == 0 && partner.accessor.count()) || (draw == 1 && partner.accessor.advance_a_cell()) ||
          partner.sender.send() || partner.accessor.advance_a_cell() || partner.accessor.count();
@@ -63,11 +66,7 @@ void Load::inject_and_flush() {
 // If peers' atomics were not the processor's own, one of them would sooner or later undo one of these.
 void Load::add_locally() {
   const std::uint64_t before = std::atomic_ref(shop_.record.memory().region.shared[0]).fetch_add(kOwnersAddend);
-  if (before / kOwnersAddend != added_locally_ / kOwnersAddend) {
-    Entry lost{.posted = wall_clock(), .kind = Kind::landing, .flaw = Flaw::wrong_fetch};
-    shop_.end(lost, Errc::ok);
-    shop_.record.add(lost);
-  }
+  if (before / kOwnersAddend != added_locally_ / kOwnersAddend) shop_.report(Flaw::wrong_fetch);
   added_locally_ = before + kOwnersAddend;
 }
 
@@ -93,12 +92,17 @@ void Load::complete(const Completion& done) {
   const bool blames_sender = entry.kind == Kind::receive_any && is_peer_failure(done.status.code());
   if (is_send(entry.kind)) {
     partner.sender.complete(entry, done);
+  } else if (is_on_slate(entry.kind)) {
+    partner.scribe.complete(entry, done);
+  } else if (is_on_annex(entry.kind)) {
+    partner.visitor.complete(entry, done);
   } else if (is_access(entry.kind)) {
     partner.accessor.complete(entry, done);
   } else {
     if (blames_sender) entry.seat = static_cast<Seat>(done.peer);
     partner.receiver.complete(entry, done);
-    if (entry.lane == kGreeting && entry.life != 0) meet(entry.life, RegionKey(done.data));
+    if (entry.lane == kGreeting && entry.life != 0 && entry.size >= kSmallestPayload)
+      meet(entry.life, RegionKey(done.data));
   }
 }
 

@@ -4,7 +4,9 @@
 #include <map>
 
 #include "chaos/worker/accessor.hpp"
+#include "chaos/worker/annex.hpp"
 #include "chaos/worker/receiver.hpp"
+#include "chaos/worker/scribe.hpp"
 #include "chaos/worker/sender.hpp"
 
 namespace sennit::chaos {
@@ -13,7 +15,7 @@ namespace sennit::chaos {
 class Load {
  public:
   /// `rate` limits the sends and accesses that start in a second; 0 does not.
-  Load(Workshop& shop, double rate) : shop_(shop), rate_(rate) {}
+  Load(Workshop& shop, double rate) : shop_(shop), rate_(rate), doorkeeper_(shop) {}
 
   /// In the order of the record's neighbours. `plot` is our number among its neighbours.
   void add_neighbour(Seat seat, std::size_t plot);
@@ -28,12 +30,16 @@ class Load {
           sender(shop, contact, desk),
           receiver(shop, contact, desk),
           accessor(shop, contact, desk),
+          scribe(shop, contact, desk),
+          visitor(shop, contact, desk),
           plot(its_plot) {}
 
     Contact contact;
     Sender sender;
     Receiver receiver;
     Accessor accessor;
+    Scribe scribe;
+    Visitor visitor;
     const Plot& plot;
   };
 
@@ -46,6 +52,7 @@ class Load {
 
   Workshop& shop_;
   double rate_;
+  Doorkeeper doorkeeper_;
   double allowance_ = 0;
   Instant last_post_ = 0;
   std::deque<Partner> partners_;

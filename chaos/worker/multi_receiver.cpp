@@ -1,7 +1,6 @@
 #include "chaos/worker/multi_receiver.hpp"
 
-#include <cstring>
-
+#include "chaos/record/sparse.hpp"
 #include "chaos/record/stamp.hpp"
 
 namespace sennit::chaos {
@@ -26,7 +25,7 @@ void MultiReceiver::complete(Entry& entry, const Completion& done) {
   for (const auto& [place, message] : messages_) shop_.record.add(message);
   messages_.clear();
   shop_.end(entry, done.status);
-  std::memset(buffer_.data(), 0, buffer_.size());
+  clear(buffer_);
   pending_ = false;
   if (!done.status.ok()) due_ = entry.ended + kRestAfterFailure;
 }

@@ -1,8 +1,7 @@
 #include "chaos/worker/receiver.hpp"
 
-#include <cstring>
-
-#include "chaos/record/stamp.hpp"
+#include "chaos/record/sparse.hpp"
+#include "chaos/record/tiny.hpp"
 
 namespace sennit::chaos {
 namespace {
@@ -81,11 +80,7 @@ void Receiver::complete(Entry& entry, const Completion& done) {
     entry.life = done.data;
     entry.sequence = done.tag & kSequenceBits;
   }
-  Instant message_posted = 0;
-  if (is_receive(entry.kind) && done.status.ok()) {
-    inspect(entry, done);
-    std::memcpy(&message_posted, buffer(entry.slot, slot.turn).data() + offsetof(Stamp, posted), sizeof(Instant));
-  }
+  const Instant message_posted = is_receive(entry.kind) && done.status.ok() ? inspect(entry, done) : 0;
   shop_.end(entry, done.status);
   if (is_receive(entry.kind)) {
     entry.value = message_posted;
@@ -98,14 +93,18 @@ void Receiver::complete(Entry& entry, const Completion& done) {
   }
 }
 
-void Receiver::inspect(Entry& entry, const Completion& done) const {
+Instant Receiver::inspect(Entry& entry, const Completion& done) const {
   const Role& role = kRoles[entry.slot];
-  const std::optional<Stamp> stamp = whole_payload(buffer(entry.slot, slots_[entry.slot].turn), seat_of(shop_.life()));
+  const Bytes bytes = buffer(entry.slot, slots_[entry.slot].turn);
+  const bool tiny = done.size < kSmallestPayload;
+  std::optional<Stamp> stamp =
+      tiny ? whole_tiny_message(bytes, done, shop_.life()) : whole_payload(bytes, seat_of(shop_.life()));
   if (!stamp) {
     entry.flaw = role.lane == kOversized ? Flaw::not_truncated : Flaw::wrong_bytes;
     entry.life = 0;
-    return;
+    return 0;
   }
+  if (tiny && role.lane == kGreeting) stamp->lane = kGreeting;
   const bool as_asked = role.takes(stamp->lane) && (role.any_source || seat_of(stamp->life) == entry.seat) &&
                         (role.lane != kPeeked || (stamp->life == entry.life && stamp->sequence == entry.sequence));
   const bool as_reported = done.size == stamp->size && done.peer == Peer(seat_of(stamp->life)) &&
@@ -115,6 +114,7 @@ void Receiver::inspect(Entry& entry, const Completion& done) const {
   entry.sequence = stamp->sequence;
   entry.size = stamp->size;
   entry.lane = stamp->lane;
+  return stamp->posted;
 }
 
 void Receiver::retire_buffer(Entry& entry) {
@@ -124,15 +124,15 @@ void Receiver::retire_buffer(Entry& entry) {
   if (!entry.succeeded() && is_peer_failure(entry.code)) {
     // A size marks a message that was cut off half way.
     entry.size = is_blank(used) ? 0 : 1;
-    if (entry.size != 0) std::memset(used.data(), 0, dirty);
+    if (entry.size != 0) clear(used);
   } else {
-    std::memset(used.data(), 0, dirty);
+    clear(used.first(dirty));
   }
   slot.turn = !slot.turn;
-  const Bytes next(buffer(entry.slot, slot.turn).data(), std::min(slot.idle_bytes + kMargin, kLargestPayload));
+  const Bytes next(buffer(entry.slot, slot.turn).data(), std::min(slot.idle_bytes + kMargin, kHugePayload));
   if (!is_blank(next)) {
     entry.flaw = Flaw::touched_late;
-    std::memset(next.data(), 0, next.size());
+    clear(next);
   }
   slot.idle_bytes = dirty;
 }

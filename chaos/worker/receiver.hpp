@@ -25,7 +25,8 @@ class Receiver {
   Entry* post(std::uint8_t index);
   Entry* take_claimed(Entry operation, Bytes buffer);
   Bytes buffer(std::uint8_t index, bool turn) const;
-  void inspect(Entry& entry, const Completion& done) const;
+  /// Returns when the message was posted, or 0 if it does not say.
+  Instant inspect(Entry& entry, const Completion& done) const;
   void retire_buffer(Entry& entry);
 
   Workshop& shop_;

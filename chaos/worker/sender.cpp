@@ -2,10 +2,14 @@
 
 #include <cstring>
 
+#include "chaos/record/sparse.hpp"
+#include "chaos/record/tiny.hpp"
+
 namespace sennit::chaos {
 namespace {
 
 constexpr Instant kGreetingInterval = 200 * kMillisecond;
+constexpr std::uint64_t kHugeOneIn = 1500;
 
 }  // namespace
 
@@ -15,7 +19,8 @@ Sender::Sender(Workshop& shop, Contact& contact, Desk& desk) : shop_(shop), cont
 
 void Sender::greet_if_due(Instant now) {
   if (greeting_ || now < next_greeting_) return;
-  next_greeting_ = now + kGreetingInterval;
+  // A tiny one does not bring the key, so another follows it.
+  if (!tiny_stamp(shop_.life(), contact_.next_sequence)) next_greeting_ = now + kGreetingInterval;
   greeting_ = post(Kind::greeting, kGreeting, kGreetingSlot, kSmallestPayload) != nullptr;
 }
 
@@ -25,7 +30,7 @@ bool Sender::send() {
   const std::uint64_t draw = shop_.dice.below(400);
   const Lane lane = draw < 1 ? kPeeked : draw < 5 ? kOversized : draw < 40 ? kUntagged : draw % 2 ? kLeft : kRight;
   const std::uint32_t size =
-      shop_.draw_size(slot >= kFirstLargeSlot && lane != kUntagged ? kLargestPayload : kMediumPayload);
+      slot >= kFirstLargeSlot && lane != kUntagged ? shop_.draw_any_size(kHugeOneIn) : shop_.draw_size(kMediumPayload);
   const Entry* entry = lane == kOversized
                            ? post(Kind::oversized, lane, slot, std::max<std::uint32_t>(size, kTooSmallReceive + 1))
                            : post(Kind::send, lane, slot, size);
@@ -38,33 +43,48 @@ Entry* Sender::inject() {
 }
 
 Entry* Sender::post(Kind kind, Lane lane, std::uint8_t slot, std::uint32_t size) {
-  const Entry operation{.life = contact_.life,
-                        .sequence = contact_.next_sequence,
-                        .size = size,
-                        .seat = contact_.seat,
-                        .kind = kind,
-                        .slot = slot,
-                        .lane = lane};
+  Entry operation{.life = contact_.life,
+                  .sequence = contact_.next_sequence,
+                  .size = size,
+                  .seat = contact_.seat,
+                  .kind = kind,
+                  .slot = slot,
+                  .lane = lane};
+  if (const auto tiny = tiny_stamp(shop_.life(), operation.sequence); tiny && kind != Kind::oversized) {
+    operation.size = tiny->size;
+    if (lane != kGreeting) operation.lane = tiny->lane;
+  }
   Entry* entry = shop_.post(operation, [this](Entry& recorded) { return call(recorded); });
   if (entry != nullptr && kind != Kind::oversized) ++contact_.next_sequence;
   return entry;
 }
 
+std::optional<std::uint64_t> Sender::fill(std::byte* buffer, const Entry& entry) {
+  if (entry.size < kSmallestPayload) {
+    const Stamp stamp = tiny_stamp(shop_.life(), entry.sequence).value();
+    std::memcpy(buffer, tiny_bytes(stamp, entry.seat).data(), entry.size);
+    if (entry.size < kShortNameBytes) return stamp.short_name();
+    return shop_.dice.one_in(2) ? std::optional<std::uint64_t>(entry.posted) : std::nullopt;
+  }
+  write_payload(buffer, {shop_.life(), entry.posted, entry.sequence, entry.size, entry.lane}, entry.seat);
+  if (entry.lane == kPeeked) return shop_.life();
+  if (entry.lane == kGreeting) return static_cast<std::uint64_t>(shop_.library.key());
+  return std::nullopt;
+}
+
 Status Sender::call(Entry& entry) {
   std::byte* buffer = desk_.sends[entry.slot].data();
-  write_payload(buffer, {shop_.life(), entry.posted, entry.sequence, entry.size, entry.lane}, entry.seat);
   const Pieces<const std::byte> pieces(buffer, entry.size, shop_.dice);
   const Tag tag = tag_of(entry.lane) | (entry.lane == kPeeked ? entry.sequence : 0);
 
   SendOptions options = entry.kind == Kind::greeting ? SendOptions{.context = &entry} : shop_.draw_options(entry);
   options.untagged = entry.lane == kUntagged;
   options.copy = entry.kind == Kind::inject || (entry.size <= Limits::inject_bytes && shop_.dice.one_in(16));
-  if (entry.lane == kPeeked) options.data = shop_.life();
-  if (entry.lane == kGreeting) options.data = static_cast<std::uint64_t>(shop_.library.key());
+  options.data = fill(buffer, entry);
 
-  const Status status = entry.kind == Kind::inject ? shop_.library.inject(contact_.peer(), tag, pieces)
+  const Status status = entry.kind == Kind::inject ? shop_.library.inject(contact_.peer(), tag, pieces, options.data)
                                                    : shop_.library.send(contact_.peer(), tag, pieces, options);
-  if (options.copy) std::memset(buffer, 0, entry.size);
+  if (options.copy) clear({buffer, entry.size});
   return status;
 }
 
@@ -73,7 +93,7 @@ void Sender::complete(Entry& entry, const Completion& done) {
   shop_.end(entry, done.status);
   if (entry.kind == Kind::inject) return;
   // If the library reads the buffer after this, somebody receives nonsense.
-  std::memset(desk_.sends[entry.slot].data(), 0, entry.size);
+  clear({desk_.sends[entry.slot].data(), entry.size});
   if (entry.kind != Kind::greeting) return free_slots_.push_back(entry.slot);
   greeting_ = false;
   if (done.status.ok()) contact_.reachable = true;

@@ -25,6 +25,8 @@ class Sender {
   static constexpr std::uint8_t kFirstLargeSlot = kSendSlots - 8;
 
   Entry* post(Kind kind, Lane lane, std::uint8_t slot, std::uint32_t size);
+  /// Returns the immediate data that goes with it.
+  std::optional<std::uint64_t> fill(std::byte* buffer, const Entry& entry);
   Status call(Entry& entry);
 
   Workshop& shop_;

@@ -18,7 +18,9 @@ class SennitLibrary final : public Library {
   Status send(Peer to, Tag tag, Gather data, const SendOptions& options) override {
     return endpoint_.send(to, tag, data, options);
   }
-  Status inject(Peer to, Tag tag, Gather data) override { return endpoint_.inject(to, tag, data); }
+  Status inject(Peer to, Tag tag, Gather data, std::optional<std::uint64_t> immediate) override {
+    return endpoint_.inject(to, tag, data, {.data = immediate});
+  }
   Status flush() override { return endpoint_.flush(Duration::zero()); }
   Status receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options) override {
     return endpoint_.receive(from, tag, buffer, options);
@@ -40,6 +42,8 @@ class SennitLibrary final : public Library {
   Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) override {
     return endpoint_.atomic(to, target, atomic, options);
   }
+  void open_annex(Bytes memory, RegionKey key) override { annex_.emplace(domain_, memory, RegionOptions{.key = key}); }
+  void close_annex() override { annex_.reset(); }
   std::size_t wait(std::span<Completion> out, Duration timeout) override { return queue_.wait(out, timeout); }
 
   void close(Duration linger) override {
@@ -56,6 +60,7 @@ class SennitLibrary final : public Library {
   AddressVector peers_{domain_};
   CompletionQueue queue_{domain_};
   MemoryRegion region_;
+  std::optional<MemoryRegion> annex_;
   Endpoint endpoint_;
 };
 

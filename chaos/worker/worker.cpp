@@ -20,7 +20,7 @@ struct Options {
   std::size_t reach = 4, stride = 1;
   std::uint64_t seed = 1;
   double rate = 0, seconds = 0;
-  bool steady = false;
+  bool steady = false, huge = false;
 };
 
 std::atomic<bool> asked_to_close = false;
@@ -88,7 +88,7 @@ void live(const Options& options, const OpenLibrary& open) {
 
   VitalSigns signs(record);
   const std::unique_ptr<Library> library = open(roster, options.seat, bytes_of(record.memory().region));
-  Workshop shop(record, *library, Dice(options.seed, options.seat));
+  Workshop shop(record, *library, Dice(options.seed, options.seat), options.huge);
   Load load(shop, options.rate);
   for (const Seat seat : neighbours) {
     const std::vector<Seat> theirs = neighbours_of(seat, roster.size(), options);
@@ -123,6 +123,7 @@ void define_worker(CLI::App& command, const OpenLibrary& open) {
   command.add_option("--rate", options->rate, "Sends and accesses a second; 0 is as many as can be");
   command.add_option("--seconds", options->seconds, "Close after so long; 0 waits for SIGTERM");
   command.add_flag("--steady", options->steady, "Never leave the library to compute");
+  command.add_flag("--huge", options->huge, "Now and then send, write and read up to 8 MiB, not just 512 KiB");
   command.callback([options, open] { live(*options, open); });
 }
 

@@ -13,10 +13,20 @@ void Workshop::end(Entry& entry, Status status) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
+void Workshop::report(Flaw flaw) {
+  Entry entry{.posted = wall_clock(), .seat = seat_of(life()), .kind = Kind::landing, .flaw = flaw};
+  end(entry, Errc::ok);
+  record.add(entry);
+}
+
 std::uint32_t Workshop::draw_size(std::size_t largest) {
   const std::uint64_t draw = dice.below(1000);
   const std::size_t limit = draw < 650 ? 64 : draw < 920 ? 1600 : draw < 985 ? 8192 : draw < 996 ? 65536 : largest;
   return dice.between(kSmallestPayload, std::min(limit, largest));
+}
+
+std::uint32_t Workshop::draw_any_size(std::uint64_t odds) {
+  return huge_payloads_ && dice.one_in(odds) ? dice.between(kLargePayload, kHugePayload) : draw_size(kLargePayload);
 }
 
 SendOptions Workshop::draw_options(Entry& entry) {

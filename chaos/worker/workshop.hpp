@@ -20,12 +20,14 @@ struct Contact {
   std::uint32_t next_sequence = 0;
 
   Peer peer() const { return Peer(seat); }
+  std::uint64_t plot_offset() const { return offsetof(Region, plots) + plot * sizeof(Plot); }
 };
 
 /// What all parts of a worker share. Every operation goes through here, so none goes unrecorded.
 class Workshop {
  public:
-  Workshop(Record& own_record, Library& on_trial, Dice seeded) : record(own_record), library(on_trial), dice(seeded) {}
+  Workshop(Record& own_record, Library& on_trial, Dice seeded, bool huge_payloads)
+      : record(own_record), library(on_trial), dice(seeded), huge_payloads_(huge_payloads) {}
 
   LifeId life() const { return record.facts().life; }
   std::uint64_t offset_of(Bytes buffer) const { return buffer.data() - reinterpret_cast<std::byte*>(&record.memory()); }
@@ -48,9 +50,13 @@ class Workshop {
 
   /// Marks the entry as ended. All else in it must be final, and its buffer not yet cleared: a kill can come at once.
   void end(Entry& entry, Status status);
+  /// Records something wrong in our own memory that belongs to no operation of ours.
+  void report(Flaw flaw);
 
   /// Mostly small, so that operations are many; but most bytes are in large ones.
   std::uint32_t draw_size(std::size_t largest);
+  /// As that, up to `kLargePayload`; but huge once in `odds`, if this worker was asked for those.
+  std::uint32_t draw_any_size(std::uint64_t odds);
   SendOptions draw_options(Entry& entry);
 
   Record& record;
@@ -59,6 +65,7 @@ class Workshop {
   std::vector<Completion> refused;
 
  private:
+  bool huge_payloads_;
   Instant last_end_ = 0;
 };
 
@@ -66,9 +73,10 @@ class Workshop {
 template <class Byte>
 class Pieces {
  public:
-  Pieces(Byte* data, std::size_t size, Dice& dice) : count_(dice.one_in(8) ? 3 : 1) {
+  Pieces(Byte* data, std::size_t size, Dice& dice) : count_(size > 0 && dice.one_in(8) ? 3 : 1) {
     const std::size_t first = count_ == 1 ? size : dice.below(std::min<std::size_t>(size, 3000));
-    const std::size_t second = count_ == 1 ? 0 : dice.below(size - first);
+    const std::size_t reach = count_ == 1 || dice.one_in(8) ? size : std::min(size, kLargePayload);
+    const std::size_t second = count_ == 1 ? 0 : dice.below(reach - first);
     pieces_ = {{{data, first}, {data + first, second}, {data + first + second, size - first - second}}};
   }
 

@@ -75,6 +75,7 @@ TEST_P(PlantedBug, IsCaught) {
 }
 
 const std::string kNoFaults = "--faults 0 --seconds 3 --rate 5000";
+const std::string kFullLoad = "--faults 0 --seconds 5";
 const std::string kOneRestart = "--script 0:kill:8:3 --rate 2000";
 
 INSTANTIATE_TEST_SUITE_P(
@@ -93,7 +94,13 @@ INSTANTIATE_TEST_SUITE_P(
         Plant{"fails-everything", "no-needless-failure", "--faults 0 --seconds 10 --rate 2000"},
         Plant{"gives-up-soon", "no-needless-failure", "--script 0:pause:8:3.5 --rate 2000", "SENNIT_PEER_TIMEOUT=2s"},
         Plant{"tries-for-ever", "progress", "--faults 0 --seconds 20 --rate 2000"},
-        Plant{"crashes", "no-crash", kNoFaults}),
+        Plant{"crashes", "no-crash", kNoFaults}, Plant{"corrupts-tiny", "P1-delivered", kNoFaults},
+        Plant{"loses-empty-messages", "P1-delivered", kOneRestart},
+        Plant{"sends-tiny-twice", "P1-not-twice", kNoFaults}, Plant{"reorders-tiny", "P2-ordered", kNoFaults},
+        Plant{"corrupts-huge", "P1-delivered", kFullLoad}, Plant{"overruns-huge", "buffers-untouched", kFullLoad},
+        Plant{"cuts-huge-writes", "P3-visible", kFullLoad}, Plant{"loses-a-tiny-write", "P3-visible", kFullLoad},
+        Plant{"compares-unsigned", "P3-once", kFullLoad},
+        Plant{"leaves-a-region-open", "buffers-untouched +VIOLATED.*true-reports", kNoFaults}),
     [](const testing::TestParamInfo<Plant>& info) {
       std::string name = info.param.bug;
       std::ranges::replace(name, '-', '_');

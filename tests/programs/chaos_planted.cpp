@@ -19,6 +19,7 @@ class Planted final : public Library {
   Status send(Peer to, Tag tag, Gather data, const SendOptions& options) override {
     if (bug_ == "fails-everything") return Status(Errc::peer_unreachable);
     if (bug_ == "tries-for-ever" && entry_of(options.context).kind == Kind::send) return Status(Errc::try_again);
+    if (data.size_bytes() == 0 && bug_ == "loses-empty-messages") return pretend(to, options, Errc::ok);
     if (options.data || entry_of(options.context).kind != Kind::send) return real_->send(to, tag, data, options);
     if (strikes("crashes")) std::abort();
     if (strikes("loses-a-message")) return pretend(to, options, Errc::ok);
@@ -29,6 +30,9 @@ class Planted final : public Library {
     const bool small = copy.bytes.size() <= Limits::inject_bytes;
     if (small && strikes("buffers-sends")) return unreported(copy), pretend(to, options, Errc::ok);
     if (small && strikes("sends-twice")) unreported(copy);
+    const bool tiny = copy.bytes.size() < kSmallestPayload;
+    if (tiny && strikes("sends-tiny-twice")) unreported(copy);
+    if (tiny && !held_ && strikes("reorders-tiny")) return held_ = copy, Status();
     if (small && !held_ && strikes("reorders")) return held_ = copy, Status();
     if (small && (bug_ == "resends-to-new-life" || bug_ == "hides-a-restart")) kept_[options.context] = copy;
     const Status status = real_->send(to, tag, data, options);
@@ -38,6 +42,11 @@ class Planted final : public Library {
 
   Status write(Peer to, RemoteAddress target, Gather data, const SendOptions& options) override {
     if (strikes("loses-a-write")) return pretend(to, options, Errc::ok);
+    if (entry_of(options.context).kind == Kind::slate_write && strikes("loses-a-tiny-write")) {
+      return pretend(to, options, Errc::ok);
+    }
+    if (data.size_bytes() > kLargePayload && bug_ == "cuts-huge-writes")
+      data = data.pieces()[0].first(std::min(data.pieces()[0].size(), kLargePayload));
     return real_->write(to, target, data, options);
   }
 
@@ -47,7 +56,9 @@ class Planted final : public Library {
     const Kind kind = entry_of(options.context).kind;
     if (kind == Kind::add && strikes("adds-twice")) std::ignore = real_->atomic(to, target, atomic, {});
     if (kind == Kind::shared_add && strikes("loses-an-addition")) return pretend(to, options, Errc::ok);
-    return real_->atomic(to, target, atomic, options);
+    Atomic sent = atomic;
+    if (bug_ == "compares-unsigned" && atomic.type == AtomicType::i16) sent.type = AtomicType::u16;
+    return real_->atomic(to, target, sent, options);
   }
 
   std::size_t wait(std::span<Completion> out, Duration timeout) override {
@@ -63,9 +74,19 @@ class Planted final : public Library {
     return count;
   }
 
+  void open_annex(Bytes memory, RegionKey key) override {
+    real_->close_annex();
+    real_->open_annex(memory, key);
+  }
+  void close_annex() override {
+    if (bug_ != "leaves-a-region-open") real_->close_annex();
+  }
+
   bool has_multi_receive() const override { return false; }
   RegionKey key() const override { return real_->key(); }
-  Status inject(Peer to, Tag tag, Gather data) override { return real_->inject(to, tag, data); }
+  Status inject(Peer to, Tag tag, Gather data, std::optional<std::uint64_t> immediate) override {
+    return real_->inject(to, tag, data, immediate);
+  }
   Status flush() override { return real_->flush(); }
   Status receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options) override {
     return real_->receive(from, tag, buffer, options);
@@ -122,10 +143,14 @@ class Planted final : public Library {
   }
 
   bool tamper_with_receive(const Completion& done) {
-    if (strikes("corrupts")) done.buffer[done.size - 1] ^= std::byte{1};
+    const bool tiny = done.size<kSmallestPayload, huge = done.size> kLargePayload;
+    if (done.size > 0 && (strikes(tiny ? "corrupts-tiny" : "corrupts") || (huge && bug_ == "corrupts-huge"))) {
+      done.buffer[done.size - 1] ^= std::byte{1};
+    }
+    if (bug_ == "overruns-huge" && huge && done.size < kHugePayload) done.buffer[done.size] = std::byte{1};
     if (strikes("writes-late") && last_buffer_ != nullptr) *last_buffer_ = std::byte{1};
     last_buffer_ = done.buffer;
-    if (bug_ != "keeps-old-messages") return true;
+    if (bug_ != "keeps-old-messages" || tiny) return true;
     const auto life = [](const Completion& message) { return reinterpret_cast<const Stamp*>(message.buffer)->life; };
     if (entry_of(done.context).slot == kEitherSideSlot && old_.try_emplace(done.peer, done).second) return false;
     if (const auto old = old_.find(done.peer); old != old_.end() && life(old->second) < life(done)) {
