@@ -16,6 +16,7 @@ constexpr std::uint32_t kFlatDescriptors = 16;
 void check_footprint(const Digest& digest, Verdict& verdict) {
   const Instant birth = birth_of(digest.life()), length = digest.totals.facts.last_sign - birth + 1;
   if (length < kLongLife) return;
+  verdict.memory_judged = true;
   std::array<Note, 3> peaks{};
   for (const Note& note : digest.notes) {
     if (note.topic != Note::Topic::footprint) continue;

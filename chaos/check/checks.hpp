@@ -25,6 +25,7 @@ struct CheckOptions {
   std::vector<std::string> folders;
   std::string faults;
   double skew_seconds = 0;
+  bool records_can_be_lost = true;  ///< With their machine. If not, a life that left none is a violation.
 };
 
 /// Makes every check on the digests under the folders, and prints the report. Returns whether all held.

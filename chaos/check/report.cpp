@@ -80,6 +80,9 @@ bool check_and_report(const CheckOptions& options) {
     verdict.violation(Check::no_crash, "the worker at seat {} had ended by itself, or would not close, at {}",
                       fault.seats.begin()->first, time_text(fault.time.begin));
   }
+  if (!options.records_can_be_lost && history.lost_lives() != 0) {
+    verdict.violation(Check::delivered, "{} lives were heard from, and left no record", history.lost_lives());
+  }
   check_messages(history, verdict, figures);
   check_regions(history, verdict);
   check_paths(history, verdict, figures);

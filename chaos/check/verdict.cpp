@@ -28,15 +28,15 @@ void Verdict::add(const Verdict& other) {
 
 void Verdict::print() const {
   for (std::size_t check = 0; check < counts.size(); ++check) {
+    const bool judged = memory_judged || static_cast<Check>(check) != Check::memory_flat;
+    const char* otherwise = judged ? "ok" : "not judged: no life was long enough";
     fmt::print("{:<20} {}\n", kCheckNames[check],
-               counts[check] ? fmt::format("VIOLATED, {} times", counts[check]) : "ok");
+               counts[check] ? fmt::format("VIOLATED, {} times", counts[check]) : otherwise);
     for (const Example& example : examples) {
       if (static_cast<std::size_t>(example.check) == check) fmt::print("    {}\n", example.text.data());
     }
   }
 }
-
-std::string life_text(LifeId life) { return fmt::format("{}-{}", seat_of(life), birth_of(life) / kMillisecond); }
 
 std::string time_text(Instant time) { return fmt::format("{:.3f}", seconds(time)); }
 

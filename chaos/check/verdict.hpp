@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "chaos/record/entry.hpp"
+#include "chaos/record/record.hpp"
 
 namespace sennit::chaos {
 
@@ -54,10 +54,9 @@ struct Verdict {
 
   std::array<std::uint64_t, kCheckNames.size()> counts{};
   std::vector<Example> examples;
+  bool memory_judged = false;  ///< That takes a long life.
 };
 
-/// As in the name of its record.
-std::string life_text(LifeId life);
 /// Seconds since 1970, as in a file of faults.
 std::string time_text(Instant time);
 std::string describe(LifeId owner, const Entry& entry);

@@ -95,7 +95,7 @@ bool run_trial(LabOptions options) {
              seconds(wall_clock() - began));
   if (options.lose_host) print_latency_of_survivors(options, over);
   digest_all({&options.folder, 1}, options.folder, kTimedOneIn);
-  const bool held = check_and_report({{options.folder}, faults});
+  const bool held = check_and_report({.folders = {options.folder}, .faults = faults, .records_can_be_lost = false});
   if (held && !options.keep) {
     std::filesystem::remove_all(options.folder);
   } else {

@@ -67,6 +67,9 @@ void Victim::start(bool clock_set_back) {
 }
 
 Span Victim::end_life(int signal) {
+  siginfo_t ended{};
+  waitid(P_PID, process_, &ended, WEXITED | WNOHANG | WNOWAIT);
+  const bool had_ended = ended.si_pid != 0;
   const Instant before = wall_clock();
   ::kill(process_, signal);
   // No instruction of a process runs once SIGKILL is sent, but its memory takes a while to free.
@@ -79,7 +82,8 @@ Span Victim::end_life(int signal) {
   }
   process_ = 0;
   const Span took{before, signal == SIGKILL ? sent : wall_clock()};
-  if (hung || (status != 0 && !(WIFSIGNALED(status) && WTERMSIG(status) == signal))) write_down("crash", took, took);
+  if (had_ended || hung || (status != 0 && !(WIFSIGNALED(status) && WTERMSIG(status) == signal)))
+    write_down("crash", took, took);
   return took;
 }
 

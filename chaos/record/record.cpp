@@ -8,14 +8,11 @@
 #include <system_error>
 
 namespace sennit::chaos {
-namespace {
 
-constexpr std::size_t kMostEntries = std::size_t{1} << 30;
-
-}  // namespace
+std::string life_text(LifeId life) { return fmt::format("{}-{}", seat_of(life), birth_of(life) / kMillisecond); }
 
 Record::Record(const std::filesystem::path& folder, LifeId life) {
-  map(folder / fmt::format("{}-{}{}", seat_of(life), birth_of(life) / kMillisecond, kExtension), true);
+  map(folder / (life_text(life) + std::string(kExtension)), true);
   // On a disk, reading ahead would make pages of the buffers' unused ends.
   madvise(&memory(), sizeof(Memory), MADV_RANDOM);
   facts().last_sign = birth_of(life);
@@ -24,10 +21,9 @@ Record::Record(const std::filesystem::path& folder, LifeId life) {
 
 Record::Record(const std::filesystem::path& file) { map(file, false); }
 
-Record::~Record() { munmap(front_, sizeof(Front) + kMostEntries * sizeof(Entry)); }
+Record::~Record() { munmap(front_, kBytes); }
 
 void Record::map(const std::filesystem::path& file, bool create) {
-  constexpr std::size_t kBytes = sizeof(Front) + kMostEntries * sizeof(Entry);
   const int descriptor = open(file.c_str(), create ? O_RDWR | O_CREAT | O_EXCL : O_RDWR, 0644);
   // Sized by the reader too, since a worker can be killed between making the file and this.
   const bool sized = descriptor >= 0 && ftruncate(descriptor, kBytes) == 0;

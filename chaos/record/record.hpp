@@ -24,6 +24,9 @@ struct LifeFacts {
   std::uint8_t neighbour_count = 0;
 };
 
+/// As in the name of its record.
+std::string life_text(LifeId life);
+
 /// One life's operations, notes and memory, in one sparse file that is mapped and so outlives SIGKILL.
 class Record {
  public:
@@ -57,6 +60,9 @@ class Record {
     std::array<Note, 1 << 20> notes;
     Memory memory;
   };
+
+  static constexpr std::size_t kMostEntries = std::size_t{1} << 30;
+  static constexpr std::size_t kBytes = sizeof(Front) + kMostEntries * sizeof(Entry);
 
   void map(const std::filesystem::path& file, bool create);
   Entry* first_entry() const { return reinterpret_cast<Entry*>(front_ + 1); }

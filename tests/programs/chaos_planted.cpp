@@ -22,6 +22,8 @@ class Planted final : public Library {
     if (data.size_bytes() == 0 && bug_ == "loses-empty-messages") return pretend(to, options, Errc::ok);
     if (options.data || entry_of(options.context).kind != Kind::send) return real_->send(to, tag, data, options);
     if (strikes("crashes")) std::abort();
+    if (strikes("exits")) std::_Exit(0);
+    if (strikes("loses-its-record")) std::ignore = std::system("rm -f 0-*.record");
     if (strikes("loses-a-message")) return pretend(to, options, Errc::ok);
     if (strikes("forgets-a-send")) return {};
 
