@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "reliable/run_of_posts.hpp"
 #include "transport/transport.hpp"
 
 namespace sennit::reliable {
@@ -14,19 +15,15 @@ class Packing {
  public:
   static constexpr Duration kLongestHold = std::chrono::microseconds(100);
 
-  /// `run` numbers the caller's present run of posts. `burst_bytes` is as much as one system call can take.
-  bool holds(const Backlog& backlog, Moment moment, std::uint32_t run, std::size_t burst_bytes, Time now) {
+  /// `burst_bytes` is as much as one system call can take.
+  bool holds(const Backlog& backlog, Moment moment, const RunOfPosts& run, std::size_t burst_bytes, Time now) {
     const bool held_before = held_since_ != kNever;
     if (!held_before) held_since_ = now;
     learn(backlog, moment, held_before, now);
     if (moment == Moment::waiting || now - held_since_ >= kLongestHold) return false;
     if (backlog.bytes == 0) return true;
     if (backlog.only_receipts && prompt_replies_ >= kRepliesToTrust) return true;
-    if (moment != Moment::posting) return false;
-    const bool follows = run_ == run && now - posted_at_ < kLongestGapInRun;
-    run_ = run;
-    posted_at_ = now;
-    return follows && backlog.bytes < burst_bytes;
+    return moment == Moment::posting && run.extend(latest_post_, now) && backlog.bytes < burst_bytes;
   }
 
   void sent() { held_since_ = kNever; }
@@ -34,7 +31,6 @@ class Packing {
 
  private:
   static constexpr Duration kPromptReply = std::chrono::microseconds(30);
-  static constexpr Duration kLongestGapInRun = std::chrono::microseconds(200);
   static constexpr std::uint8_t kRepliesToTrust = 2;
 
   void learn(const Backlog& backlog, Moment moment, bool held_before, Time now) {
@@ -52,8 +48,7 @@ class Packing {
 
   Time held_since_ = kNever;
   Time receipt_at_ = kNever;  ///< When a receipt was ready that no reply has followed yet.
-  Time posted_at_{};
-  std::uint32_t run_ = 0;
+  RunOfPosts::Latest latest_post_;
   std::uint8_t prompt_replies_ = 0;  ///< In a row.
 };
 

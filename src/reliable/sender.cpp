@@ -18,15 +18,14 @@ bool Sender::run(Time now, Moment moment, bool arrivals_flowing) {
   Tempo& tempo = commons_.tempo;
   tempo.called(now);
   if (moment != Moment::posting) {
-    tempo.end_run();
-  } else if (agenda.has_work() && tempo.defers_post(now)) {
+    run_of_posts_.end();
+  } else if (agenda.has_work() && tempo.defers_post(run_of_posts_, now)) {
     return false;
   }
   const bool occupied = moment != Moment::waiting || arrivals_flowing || agenda.has_bulk();
   behind_ = arrivals_flowing && moment == Moment::waiting;
   // In a storm most packets draw a probe, and the answer is what the sender is waiting for.
   in_flurry_ = occupied && tempo.in_flurry(now) && !commons_.weather.stormy;
-  if (moment != Moment::posting) ++run_of_posts_;
   const Link* held = agenda.first_held();
   if (held && (moment != Moment::posting || now - held->packing.held_since() >= Packing::kLongestHold)) {
     agenda.release_held();

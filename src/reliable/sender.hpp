@@ -27,7 +27,7 @@ class Sender {
 
   Commons& commons_;
   Links& links_;
-  std::uint32_t run_of_posts_ = 1;
+  RunOfPosts run_of_posts_;
   Time retry_at_ = kNever;  ///< Set while the provider has no room, or holds memory that is wanted back.
   bool in_flurry_ = false;  ///< During this `run`.
   bool behind_ = false;     ///< Likewise: more has probably arrived, and the caller will look at once.

@@ -10,7 +10,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "sennit/time.hpp"
+#include "reliable/run_of_posts.hpp"
 
 namespace sennit::reliable {
 
@@ -31,12 +31,11 @@ class Tempo {
     in_bulk_run_ = true;
   }
   /// Whether what was just posted may wait.
-  bool defers_post(Time now) {
-    in_bulk_run_ &= now - std::exchange(posted_at_, now) <= kPromptReturn;
+  bool defers_post(const RunOfPosts& run, Time now) {
+    in_bulk_run_ &= run.extend(latest_post_, now);
     if (!in_bulk_run_ || now < doubt_until_ || now - run_began_ > kLongestDelay) return false;
     return betting_ = true;
   }
-  void end_run() { in_bulk_run_ = false; }
   /// All that was posted has left, so later posts of this run may wait afresh.
   void caught_up(Time now) { run_began_ = now; }
 
@@ -57,7 +56,7 @@ class Tempo {
 
   Duration backlog_age_{};
   Time called_at_{};
-  Time posted_at_{};
+  RunOfPosts::Latest latest_post_;
   Time run_began_{};
   Time flurry_until_{};
   Time doubt_until_{};
