@@ -19,7 +19,12 @@
 namespace sennit {
 
 struct ProviderLimits {
-  std::size_t packet_bytes = 1472;       ///< The largest packet, at least 512.
+  /// Every provider must carry a packet this large.
+  static constexpr std::size_t least_packet_bytes = 512;
+  /// No `Burst` is larger, whatever the limits allow. It is one UDP datagram, which is what offload takes.
+  static constexpr std::size_t most_burst_bytes = 65507;
+
+  std::size_t packet_bytes = 1472;       ///< The largest packet.
   std::size_t burst_packets = 1;         ///< The most packets in one `Burst`.
   std::size_t burst_pieces = 1;          ///< The most pieces in one `Burst`.
   std::size_t send_depth = 64;           ///< The most bursts that may be accepted and not yet finished.

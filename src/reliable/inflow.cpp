@@ -1,5 +1,7 @@
 #include "reliable/inflow.hpp"
 
+#include "sennit/datagram_provider.hpp"
+#include "wire/cipher.hpp"
 #include "wire/cursor.hpp"
 
 namespace sennit::reliable {
@@ -15,6 +17,9 @@ constexpr int kLevelOfStall = 3;
 // seems not to hear it, it gets smaller still.
 constexpr std::size_t kMostRanges = 72;
 constexpr std::size_t kFewRanges = 4;
+static_assert(wire::Header::kBytes + Control::kFixedBytes + kMostRanges * Control::kBytesPerRange +
+                  wire::Cipher::kTrailerBytes <
+              ProviderLimits::least_packet_bytes);
 
 }  // namespace
 

@@ -13,9 +13,8 @@ struct Link {
   PeerIndex peer{};
   std::uint16_t packet_bytes = 0;  ///< The session's, unless large packets have been vanishing.
   std::uint8_t goodbyes_left = 0;
-  bool hurried = false;              ///< We are closing, and have asked for its last acknowledgement.
-  bool control_crowded_out = false;  ///< Its last turn ran out of room before the control block.
-  bool held = false;                 ///< Which list `quick_hook` is in.
+  bool hurried = false;  ///< We are closing, and have asked for its last acknowledgement.
+  bool held = false;     ///< Which list `quick_hook` is in.
   Session* session = nullptr;
   SessionIds ids;  ///< Kept here, because each costs a keyed hash.
 

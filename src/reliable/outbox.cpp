@@ -14,11 +14,12 @@ constexpr std::size_t kLeastSummedAsCopied = 192;  // Smaller pieces are summed 
 constexpr std::size_t kLeastLentBytes = 256;       // Below this a descriptor costs more than a copy.
 
 ProviderLimits checked(ProviderLimits limits) {
-  if (limits.packet_bytes < 512 || limits.burst_packets == 0 || limits.burst_pieces == 0 || limits.send_depth == 0) {
+  if (limits.packet_bytes < ProviderLimits::least_packet_bytes || limits.burst_packets == 0 ||
+      limits.burst_pieces == 0 || limits.send_depth == 0) {
     throw Error(Errc::invalid_argument, "a provider must take packets of 512 bytes, and at least one at a time");
   }
-  limits.packet_bytes = std::min(limits.packet_bytes, kMostBurstBytes);
-  limits.burst_packets = std::min(limits.burst_packets, kMostBurstBytes / limits.packet_bytes);
+  limits.packet_bytes = std::min(limits.packet_bytes, ProviderLimits::most_burst_bytes);
+  limits.burst_packets = std::min(limits.burst_packets, ProviderLimits::most_burst_bytes / limits.packet_bytes);
   return limits;
 }
 
@@ -28,8 +29,8 @@ Outbox::Outbox(DatagramProvider& provider, Statistics& statistics)
     : provider_(provider),
       statistics_(statistics),
       limits_(checked(provider.limits())),
-      burst_bytes_(limits_.packet_bytes * limits_.burst_packets),
-      staging_bytes_(std::min(kStagingBytes, burst_bytes_ * (kMostWaitingBursts + 2))),
+      burst_room_(limits_.packet_bytes * limits_.burst_packets + ProviderLimits::least_packet_bytes),
+      staging_bytes_(std::min(kStagingBytes, burst_room_ * (kMostWaitingBursts + 2))),
       staging_(make_aligned_bytes(staging_bytes_)) {
   if (!limits_.needs_registration) return;
   const auto key = provider_.register_memory({staging_.get(), staging_bytes_});
@@ -42,39 +43,55 @@ Outbox::~Outbox() {
 }
 
 bool Outbox::begin_packet(const Address& to, std::size_t packet_bytes) {
-  const Draft* last = waiting_.empty() ? nullptr : &waiting_.back();
-  const bool joins = last && last->packets < limits_.burst_packets && last->packet_bytes == packet_bytes &&
-                     last->bytes == last->packets * packet_bytes && last->to == to;
-  if (!joins && !begin_burst(to, packet_bytes)) {
-    full_at_ = accepted_ + finished_;
-    return false;
+  if (!joins_last_burst(to, packet_bytes)) {
+    if (!has_room_for_burst()) {
+      flush();
+      if (!has_room_for_burst()) {
+        full_at_ = accepted_ + finished_;
+        return false;
+      }
+    }
+    begin_burst(to, packet_bytes);
   }
+  start_packet();
+  return true;
+}
+
+void Outbox::begin_trailing_packet(const Address& to, std::size_t packet_bytes) {
+  if (!joins_last_burst(to, packet_bytes)) begin_burst(to, packet_bytes);
+  start_packet();
+}
+
+bool Outbox::joins_last_burst(const Address& to, std::size_t packet_bytes) const {
+  if (waiting_.empty()) return false;
+  const Draft& last = waiting_.back();
+  return last.packets < limits_.burst_packets && last.packet_bytes == packet_bytes &&
+         last.bytes == last.packets * packet_bytes && last.to == to;
+}
+
+void Outbox::begin_burst(const Address& to, std::size_t packet_bytes) {
+  waiting_.push_back({.to = to, .first_piece = pieces_.size(), .packet_bytes = packet_bytes, .staging_start = head_});
+  pieces_.push_back({{&staging_[head_], 0}, staging_key_});
+}
+
+void Outbox::start_packet() {
   packet_ = &staging_[head_];
   packet_size_ = 0;
   checksum_ = {};
   unsummed_ = head_ + wire::kChecksumBytes;
-  return true;
 }
 
-bool Outbox::begin_burst(const Address& to, std::size_t packet_bytes) {
-  if (waiting_.size() == kMostWaitingBursts || !has_staging_for_burst()) {
-    flush();
-    if (waiting_.size() == kMostWaitingBursts || !has_staging_for_burst()) return false;
-  }
-  waiting_.push_back({.to = to, .first_piece = pieces_.size(), .packet_bytes = packet_bytes, .staging_start = head_});
-  pieces_.push_back({{&staging_[head_], 0}, staging_key_});
-  return true;
-}
-
-bool Outbox::has_staging_for_burst() {
+// If there is room, it starts at `head_`.
+bool Outbox::has_room_for_burst() {
+  if (waiting_.size() >= kMostWaitingBursts) return false;
   if (unfinished_.empty() && waiting_.empty()) {
     head_ = 0;  // The start of the ring is what the cache holds.
     return true;
   }
   const std::size_t tail = unfinished_.empty() ? waiting_.front().staging_start : unfinished_.front();
-  if (head_ < tail) return head_ + burst_bytes_ < tail;
-  if (head_ + burst_bytes_ < staging_bytes_) return true;
-  if (burst_bytes_ >= tail) return false;
+  if (head_ < tail) return head_ + burst_room_ < tail;
+  if (head_ + burst_room_ < staging_bytes_) return true;
+  if (burst_room_ >= tail) return false;
   head_ = 0;
   return true;
 }

@@ -15,9 +15,6 @@
 
 namespace sennit::reliable {
 
-/// One UDP datagram, which is what offload takes. A link's turn is as long.
-inline constexpr std::size_t kMostBurstBytes = 65507;
-
 class Outbox {
  public:
   /// Counts bursts: "all that was built until now".
@@ -32,6 +29,9 @@ class Outbox {
 
   /// Starts a packet of at most `packet_bytes`. False if there is no room until the provider has taken some.
   bool begin_packet(const Address& to, std::size_t packet_bytes);
+  /// Starts a packet that is smaller than `least_packet_bytes`, straight after one from `begin_packet` or a refusal of
+  /// the next. Room for that is always kept, so that no amount of data can shut out the control block that ends it.
+  void begin_trailing_packet(const Address& to, std::size_t packet_bytes);
   /// The next bytes of the packet, to be filled in.
   std::byte* extend(std::size_t size);
   /// Adds bytes to a packet that will get no checksum.
@@ -67,8 +67,10 @@ class Outbox {
     std::size_t staging_start;
   };
 
-  bool begin_burst(const Address& to, std::size_t packet_bytes);
-  bool has_staging_for_burst();
+  bool joins_last_burst(const Address& to, std::size_t packet_bytes) const;
+  bool has_room_for_burst();
+  void begin_burst(const Address& to, std::size_t packet_bytes);
+  void start_packet();
   void sum_staged();
   void note_finished();
   void retire(std::size_t bursts);
@@ -76,7 +78,7 @@ class Outbox {
   DatagramProvider& provider_;
   Statistics& statistics_;
   ProviderLimits limits_;
-  std::size_t burst_bytes_;
+  std::size_t burst_room_;  ///< The staging that a burst may need, with its trailing packet.
   std::size_t staging_bytes_;
   AlignedBytes staging_;
   MemoryKey staging_key_{};

@@ -137,14 +137,15 @@ void Outflow::doubt_tail(std::size_t packet_payload, Time probe_arrived) {
   recovery.presume_tail_lost(packet_payload, probe_arrived - round_trip_.smoothed());
 }
 
-void Outflow::run_timers(Time now, std::size_t packet_payload, Weather& weather) {
+bool Outflow::run_timers(Time now, std::size_t packet_payload, Weather& weather) {
   if (now >= suspects_due_) judge_suspects(now, weather);
-  if (!probe_.expire(now, Backoff::Pace::gentle)) return;
+  if (!probe_.expire(now, Backoff::Pace::gentle)) return false;
   must_probe_ = true;
   ++weather.statistics.probes;
   if (weather.fixed_policy) recovery.presume_tail_lost(kMaxRecordPayload, now);
   // Where packets are being lost, a small tail is its own probe, which saves a round trip.
   if (weather.lossy()) recovery.presume_tail_lost(packet_payload, now);
+  return true;
 }
 
 }  // namespace sennit::reliable

@@ -49,7 +49,8 @@ class Outflow {
   /// The peer has probed us. If our last small packet has had time to arrive and has not, it goes with the answer.
   void doubt_tail(std::size_t packet_payload, Time probe_arrived);
 
-  void run_timers(Time now, std::size_t packet_payload, Weather& weather);
+  /// Returns whether an answer has become overdue, so that a probe must go.
+  bool run_timers(Time now, std::size_t packet_payload, Weather& weather);
   Time next_deadline() const { return std::min(probe_.deadline(), suspects_due_); }
 
   /// How long the oldest unacknowledged byte has been so.

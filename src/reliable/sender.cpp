@@ -11,6 +11,8 @@ constexpr std::size_t kSliceBytes = 16 << 10;
 constexpr int kLinksInSlice = 48;
 constexpr Duration kDeviceRetry = std::chrono::microseconds(50);
 
+std::size_t packets_in_turn(const Link& link) { return ProviderLimits::most_burst_bytes / link.packet_bytes; }
+
 }  // namespace
 
 bool Sender::run(Time now, Moment moment, bool arrivals_flowing) {
@@ -48,7 +50,7 @@ void Sender::serve_agenda(Time now, Moment moment) {
   for (int i = 0; i < kLinksInSlice && has_room() && (link = agenda.next_quick()); ++i) serve_quick(*link, now, moment);
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
   for (int i = 0; i < kLinksInSlice && (i == 0 ? !blocked() : has_room()) && (link = agenda.next_bulk()); ++i) {
-    give_turn(*link, kMostBurstBytes / link->packet_bytes, now);
+    give_turn(*link, packets_in_turn(*link), now);
     commons_.tempo.saw_bulk(now);
     if (moment == Moment::posting) commons_.tempo.posted_bulk(now);
   }
@@ -76,10 +78,9 @@ void Sender::serve_quick(Link& link, Time now, Moment moment) {
   const bool urgent = link.is_urgent();
   if (!urgent && backlog.bytes == 0 && link.in.urgency() != Urgency::soon) return;
 
-  const std::size_t turn_packets = kMostBurstBytes / link.packet_bytes;
   const std::size_t payload = commons_.payload_in(link.packet_bytes);
   // A little short of a whole burst, so that the message that crosses the line still fits in it.
-  if (link.packing.holds(backlog, moment, run_of_posts_, turn_packets * payload * 7 / 8, now) && !urgent) {
+  if (link.packing.holds(backlog, moment, run_of_posts_, packets_in_turn(link) * payload * 7 / 8, now) && !urgent) {
     commons_.agenda.hold(link);
   } else if (answer_can_wait(link, backlog, now)) {
     commons_.tempo.bet();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "reliable/link.hpp"
+#include "sennit/datagram_provider.hpp"
 #include "wire/cursor.hpp"
 
 namespace sennit::reliable {
@@ -12,7 +13,6 @@ namespace {
 // The low bits of a nonce, and of a session id, are the peer's index under a secret mask: finding the session of a
 // packet takes no hash table.
 constexpr std::uint64_t kIndexBits = PeerTable::kMaxPeers - 1;
-constexpr std::size_t kLeastPacketBytes = 512;
 
 std::uint64_t draw(const Secret& life, std::string_view purpose, std::uint64_t which = 0) {
   return load<std::uint64_t>(life.sign(purpose, {bytes_of(which)}).data());
@@ -77,7 +77,7 @@ Time Sessions::challenged_at(const wire::Hello& hello, Time now) {
 
 Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time now) {
   const Session& session = sessions_[peer];
-  if (hello.nonce == 0 || hello.packet_bytes < kLeastPacketBytes) return Verdict::ignore;
+  if (hello.nonce == 0 || hello.packet_bytes < ProviderLimits::least_packet_bytes) return Verdict::ignore;
 
   const Time challenged = challenged_at(hello, now);
   const bool recent = challenged <= now && now - challenged < options_.settings.peer_timeout;

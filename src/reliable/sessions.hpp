@@ -73,7 +73,6 @@ class Sessions {
 
   /// Whose open session an arriving packet belongs to.
   std::optional<PeerIndex> addressed_by(std::uint64_t session_id) const;
-  /// The id on the packets that we send in a session.
   SessionIds ids_of(const Session& session) const;
   /// Whom we are greeting with this nonce.
   std::optional<PeerIndex> greeted_with(std::uint64_t nonce) const;

@@ -1,7 +1,5 @@
 #include "reliable/transmission.hpp"
 
-#include <utility>
-
 namespace sennit::reliable {
 namespace {
 
@@ -29,9 +27,6 @@ bool Transmission::run(std::size_t most_packets) {
   fill_stream(most_packets == 0 ? 0 : most_packets * payload_ - std::min(control_bytes_, payload_ / 2));
   // Only an acknowledgement frees records.
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.demand_answer();
-  // A device with little room could otherwise be filled with repairs turn after turn, and the peer never hear from us.
-  if (link_.control_crowded_out) send_lone_control();
-  const bool control_went_first = std::exchange(sent_control_, false);
   send_repairs();
   send_new_data();
   const bool requests = backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull();
@@ -39,7 +34,6 @@ bool Transmission::run(std::size_t most_packets) {
     send_lone_control();
   }
 
-  link_.control_crowded_out = jammed_ && !sent_control_ && !control_went_first;
   if (packets_ != 0) link_.active_at = now_;
   if (sent_new_data_ || sent_repair_ || ask_ != wire::Ask::nothing) {
     const std::size_t ahead = commons_.outbox.waiting_bytes() / link_.packet_bytes;
@@ -118,8 +112,12 @@ void Transmission::send_lone_control() {
 
 bool Transmission::send_packet(wire::Range range, Carries carries, bool with_control) {
   Outbox& outbox = commons_.outbox;
-  jammed_ = jammed_ || !outbox.begin_packet(address_, link_.packet_bytes);
-  if (jammed_) return false;
+  if (range.size() == 0 && packets_ != 0) {
+    outbox.begin_trailing_packet(address_, link_.packet_bytes);
+  } else if (jammed_ || !outbox.begin_packet(address_, link_.packet_bytes)) {
+    jammed_ = true;
+    return false;
+  }
   ++packets_;
   // Only now: turns that find no room come faster than the clock ticks, and would carry the stamps into the future.
   if (stamp_ == 0) stamp_ = out_.next_stamp(now_);

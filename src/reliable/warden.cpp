@@ -15,7 +15,7 @@ constexpr int kLinksInSlice = 64;
 constexpr int kFutileRepairs = 8;
 constexpr Duration kFutileFor = milliseconds(300);
 constexpr std::size_t kSafePacketBytes = 1200;
-constexpr std::size_t kSmallestPacketBytes = 512;
+constexpr std::size_t kSmallestPacketBytes = ProviderLimits::least_packet_bytes;
 constexpr Duration kShrunkFor = std::chrono::seconds(30);
 
 // At 30% loss, the peer misses all of them 4 times in a thousand million.
@@ -50,9 +50,7 @@ void Warden::tend(Link& link, Time now) {
   }
   if (link.session->usable()) {
     mind_path(link, now);
-    const std::uint64_t probes = commons_.statistics.probes;
-    link.out.run_timers(now, commons_.lone_payload(link), commons_.weather);
-    if (commons_.statistics.probes != probes) commons_.notice(Incident::probe, link);
+    if (link.out.run_timers(now, commons_.lone_payload(link), commons_.weather)) commons_.notice(Incident::probe, link);
     if (link.in.run_timers(now, commons_.grants, commons_.weather)) link.out.demand_answer();
     if (link.is_urgent()) commons_.agenda.look_at(link);
     if (links_.reclaim(link, now)) return;

@@ -15,10 +15,8 @@
 namespace sennit::udp {
 namespace {
 
-constexpr std::size_t kLargestMtu = 9000;  // Loopback allows more, but then one lost packet is a whole burst.
-constexpr std::size_t kSmallestPacket = 512;
-constexpr std::size_t kLargestBurstBytes = 65507;  // What fits one IPv4 datagram.
-constexpr std::size_t kLargestBurstPackets = 64;   // UDP_MAX_SEGMENTS before Linux 6.9.
+constexpr std::size_t kLargestMtu = 9000;         // Loopback allows more, but then one lost packet is a whole burst.
+constexpr std::size_t kLargestBurstPackets = 64;  // UDP_MAX_SEGMENTS before Linux 6.9.
 constexpr std::size_t kLargestBurstPieces = 256;
 constexpr std::uint16_t kDiscardPort = 9;
 
@@ -26,7 +24,7 @@ int family_of(const Address& address) { return address.is_ipv4() ? AF_INET : AF_
 
 std::size_t choose_packet_bytes(const Interface& interface, std::size_t wanted_mtu) {
   const std::size_t mtu = std::min({interface.mtu, wanted_mtu == 0 ? interface.mtu : wanted_mtu, kLargestMtu});
-  const std::size_t least = kSmallestPacket + header_bytes(interface.address);
+  const std::size_t least = ProviderLimits::least_packet_bytes + header_bytes(interface.address);
   if (mtu < least) {
     throw Error(Errc::bad_setting,
                 fmt::format("an MTU of {} on {} is too small: raise it, or SENNIT_MTU, to {} or more", mtu,
@@ -67,7 +65,7 @@ Socket::Socket(const Settings& settings)
     : interface_(choose_interface(list_interfaces(), settings.interface)),
       descriptor_(own_or_throw(open_socket(interface_.address), "open a UDP socket")) {
   limits_.packet_bytes = choose_packet_bytes(interface_, settings.mtu);
-  limits_.burst_packets = std::min(kLargestBurstBytes / limits_.packet_bytes, kLargestBurstPackets);
+  limits_.burst_packets = std::min(ProviderLimits::most_burst_bytes / limits_.packet_bytes, kLargestBurstPackets);
   limits_.burst_pieces = kLargestBurstPieces;
   limits_.receive_bytes = payload_that_fits(size_buffers(settings.socket_bytes), limits_.packet_bytes);
   segments_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_SEGMENT, 0);
