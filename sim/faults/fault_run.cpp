@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "faults/outstanding.hpp"
+#include "faults/aftermath.hpp"
 #include "faults/workload.hpp"
 
 namespace sennit::sim {
@@ -12,10 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Enough for the largest workload on the slowest link in the worst weather.
-constexpr Duration kPatience = 60s;
 constexpr Duration kLinger = 10s;
-constexpr Tag kGreeting = 1 << 20;
 
 class FaultRun {
  public:
@@ -36,8 +33,7 @@ class FaultRun {
     RunResult result;
     try {
       suffer_faults();
-      drain();
-      greet_everyone();
+      demand_progress(world_, ledger_, actors_, workload_);
       close_everyone();
       for (const auto& checker : checkers_) checker->finished();
     } catch (const Violation& violation) {
@@ -106,106 +102,8 @@ class FaultRun {
   void stop(Node node) {
     if (!actors_[node]) return;
     world_.trace.say("{} is gone", actors_[node]->life().name());
-    const Statistics& statistics = actors_[node]->process().statistics();
-    marks_.add(statistics);
+    marks_.add(actors_[node]->process().statistics());
     actors_[node].reset();
-  }
-
-  /// Runs until `complaint` returns no text.
-  void demand(const std::function<std::string()>& complaint) {
-    const Time limit = world_.now() + kPatience;
-    for (Duration step = 1ms;; step = std::min<Duration>(step * 2, 1s)) {
-      world_.scheduler.run_for(step);
-      const std::string text = complaint();
-      if (text.empty()) return;
-      if (world_.now() > limit) throw Violation(kProgress, "{}", text);
-    }
-  }
-
-  void settle() {
-    demand([this] {
-      const Op* overdue = find_overdue(ledger_);
-      return overdue != nullptr ? overdue->name() + " is stuck" : "";
-    });
-  }
-
-  /// Runs the task in the actor's next turn, and waits for that.
-  void perform(Actor& actor, const std::function<void()>& task) {
-    bool done = false;
-    actor.soon([&] { task(), done = true; });
-    world_.scheduler.run_until(kNever, [&] { return done; });
-  }
-
-  void cancel_receives() {
-    for (std::size_t id = 0; id < ledger_.ops.size(); ++id) {
-      Op& op = ledger_.ops[id];
-      if (op.kind != Operation::receive || op.done() || op.owner->died != kNever) continue;
-      Actor& actor = *actors_[op.owner->node];
-      perform(actor, [&] { actor.cancel(op); });
-      demand([&] { return op.done() ? "" : op.name() + " neither ends nor can be canceled"; });
-    }
-  }
-
-  /// Every message that is left must be within reach: first the latest, which push-back has buried deepest.
-  void drain() {
-    settle();
-    for (int round = 0;; ++round) {
-      cancel_receives();
-      settle();
-      std::vector<const Op*> messages = unmatched_messages(ledger_);
-      if (messages.empty()) break;
-      std::ranges::reverse(messages);
-      if (round < 3) {
-        peek_for(*messages.front());
-        messages.resize(1);
-      }
-      for (const Op* message : messages) {
-        Actor& actor = *actors_[message->peer];
-        perform(actor, [&] { workload_.seek(actor, *message, Operation::receive); });
-      }
-      settle();
-    }
-    for (const auto& actor : actors_) {
-      if (actor)
-        demand([&] { return actor->process().messenger().settled() ? "" : actor->life().name() + " is busy"; });
-    }
-  }
-
-  /// A peek finds nothing while the message is on its way. Once it has had time to arrive, the first must find it.
-  void peek_for(const Op& message) {
-    world_.scheduler.run_for(kPatience);
-    Actor& actor = *actors_[message.peer];
-    Op* peek = nullptr;
-    perform(actor, [&] { peek = workload_.seek(actor, message, Operation::peek); });
-    settle();
-    if (message.done() || (peek != nullptr && peek->succeeded())) return;
-    throw Violation(kProgress, "no peek finds {}", message.name());
-  }
-
-  /// Everyone can reach everyone again. One message may be spent on finding out that an idle session is gone.
-  void greet_everyone() {
-    for (const auto& from : actors_) {
-      for (const auto& to : actors_) {
-        if (!from || !to || from == to || greet(*from, *to) || greet(*from, *to)) continue;
-        throw Violation(kProgress, "{} cannot reach {}", from->life().name(), to->life().name());
-      }
-    }
-  }
-
-  bool greet(Actor& from, Actor& to) {
-    Op* send = nullptr;
-    const auto post = [](Actor& actor, Op& op) {
-      op.tag = kGreeting;
-      op.has_data = true;
-      op.buffer = Buffer(8);
-      if (!actor.post(op)) throw Violation(kProgress, "{} is idle, yet says to try again", actor.life().name());
-      return &op;
-    };
-    perform(to, [&] { post(to, to.draft(Operation::receive, kAnyNode)); });
-    perform(from, [&] { send = post(from, from.draft(Operation::send, to.node())); });
-    demand([&] { return send->done() ? "" : send->name() + " is stuck"; });
-    if (!send->succeeded()) cancel_receives();
-    return send->succeeded();
   }
 
   void close_everyone() {
@@ -229,6 +127,7 @@ class FaultRun {
 
   Marks count_marks() {
     const Traffic traffic = world_.network.take_traffic();
+    marks_.packets_lost = traffic.lost;
     marks_.queue_drops = traffic.queue_drops;
     marks_.socket_drops = traffic.socket_drops;
     marks_.restarts = ledger_.lives.size() - actors_.size();
@@ -254,19 +153,6 @@ class FaultRun {
 };
 
 }  // namespace
-
-void Marks::add(const Statistics& statistics) {
-#define SENNIT_ADD(name, help) library.name += statistics.name;
-  SENNIT_STATISTICS(SENNIT_ADD)
-#undef SENNIT_ADD
-}
-
-void Marks::add(const Marks& marks) {
-#define SENNIT_ADD(name) name += marks.name;
-  SENNIT_SIM_MARKS(SENNIT_ADD)
-#undef SENNIT_ADD
-  add(marks.library);
-}
 
 RunResult run_faults(std::uint64_t seed, std::FILE* trace) { return FaultRun(seed, trace).run(); }
 

@@ -14,6 +14,8 @@
 namespace sennit::sim {
 
 inline constexpr Node kAnyNode = ~0U;
+/// What an atomic of an `Access` works on.
+inline constexpr std::size_t kCellBytes = sizeof(std::uint64_t);
 
 struct Op;
 
@@ -60,7 +62,7 @@ struct Op {
   bool is_message() const { return kind == Operation::send; }
   /// A receive or peek that takes part in matching.
   bool seeks() const { return (kind == Operation::receive || kind == Operation::peek) && claim == nullptr; }
-  /// Whether this receive or peek, at `node`, could match the message.
+  /// Whether this receive or peek could match the message.
   bool matches(const Op& message) const;
   std::string name() const;
 

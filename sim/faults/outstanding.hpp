@@ -1,4 +1,4 @@
-// The judge of progress: once the network has healed, what must still move, whatever the programs do next.
+// Once the network has healed, what must still move, whatever the programs do next.
 #pragma once
 
 #include <vector>

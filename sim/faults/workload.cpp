@@ -6,7 +6,6 @@ namespace sennit::sim {
 namespace {
 
 constexpr Tag kIdBits = ~Tag{0} << 32;
-constexpr std::size_t kCellBytes = sizeof(std::uint64_t);
 
 }  // namespace
 
@@ -97,12 +96,13 @@ RemoteAddress Workload::open_region(Access& access, Actor* target) {
   access.refused = target == nullptr || random_.chance(mix_.refused);
   if (target == nullptr) return region;
   RegionOptions options{.base = region.offset};
-  const int flaw = access.refused ? pick(random_, {1, 2, 3}) : 0;
-  if (flaw == 1) options.rights = Rights::none;
+  enum class Flaw { none, rights, key, bounds };
+  const Flaw flaw = access.refused ? pick(random_, {Flaw::rights, Flaw::key, Flaw::bounds}) : Flaw::none;
+  if (flaw == Flaw::rights) options.rights = Rights::none;
   target->process().open_region(region.key, access.memory.bytes(), options);
   disturb_region(access, *target, region.key);
-  if (flaw == 2) region.key = RegionKey{random_.next()};
-  if (flaw == 3) region.offset += access.memory.size();
+  if (flaw == Flaw::key) region.key = RegionKey{random_.next()};
+  if (flaw == Flaw::bounds) region.offset += access.memory.size();
   return region;
 }
 

@@ -4,6 +4,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <stdexcept>
+
 #include "world/shared_with_children.hpp"
 
 namespace sennit::sim {
@@ -103,7 +105,9 @@ std::size_t Cluster::weigh(Node node) {
     *weight = before - std::min(before, heap_in_use());
     _exit(0);
   }
-  waitpid(child, nullptr, 0);
+  int status = 0;
+  waitpid(child, &status, 0);
+  if (status != 0) throw std::runtime_error("a process crashed while it was being weighed");
   return *weight;
 }
 

@@ -52,8 +52,8 @@ Figures run_flood(const ScenarioOptions& scenario, const FloodOptions& options) 
 
   std::uint64_t in_order = 0;
   for (std::uint64_t i = 0; i < all; ++i) in_order += receive_of[i] > (i % each == 0 ? 0 : receive_of[i - 1]);
-  figures.add("arrived_in_order", in_order);
-  figures.add("failures", cluster.failures());
+  figures.expect("arrived_in_order", in_order, all);
+  figures.expect("failures", cluster.failures(), 0);
   figures.add("drain", cluster.now() - released);
   figures.add("drain_gbit", 8.0 * all * options.message_bytes / (cluster.now() - released).count());
   figures.add("receiver_bytes_after", cluster.weigh(kReceiver));

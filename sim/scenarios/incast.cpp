@@ -84,8 +84,8 @@ class Incast {
     const Duration ideal = transfer_time(options_.senders) + cluster_.topology().round_trip;
     Figures figures;
     figures.add("senders", options_.senders);
-    figures.add("delivered", times_.size());
-    figures.add("failures", cluster_.failures());
+    figures.expect("delivered", times_.size(), options_.senders);
+    figures.expect("failures", cluster_.failures(), 0);
     figures.add("last", last);
     figures.add("median", times_.empty() ? kLimit : times_[times_.size() / 2]);
     figures.add("ideal", ideal);

@@ -114,9 +114,9 @@ Figures run_night(const ScenarioOptions& scenario, const night::Options& options
   Figures figures;
   figures.add("ranks", ranks);
   figures.add("steps", job.front()->rank().step_times().size());
-  figures.add("finished", finished);
-  figures.add("failures", cluster.failures());
-  figures.add("wrong", tally.wrong);
+  figures.expect("finished", finished, true);
+  figures.expect("failures", cluster.failures(), 0);
+  figures.expect("wrong", tally.wrong, 0);
   if (!finished) return figures;
   const night::StepSummary steps(job.front()->rank().step_times());
   figures.add("bytes", tally.bytes);

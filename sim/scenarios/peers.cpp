@@ -25,7 +25,7 @@ class Hub {
     measure_idle();
     measure_watching();
     measure_active();
-    figures_.add("failures", cluster_.failures());
+    figures_.expect("failures", cluster_.failures(), 0);
     return figures_;
   }
 
@@ -99,7 +99,7 @@ class Hub {
       finished = cluster_.finish(step);
       most = std::max(most, cluster_.weigh(kHub));
     }
-    figures_.add("finished", finished);
+    figures_.expect("finished", finished, true);
     figures_.add("all_active", cluster_.now() - start);
     figures_.add("most_bytes_when_all_active", most);
   }
@@ -115,42 +115,5 @@ class Hub {
 }  // namespace
 
 Figures run_peers(const ScenarioOptions& scenario, const PeersOptions& options) { return Hub(scenario, options).run(); }
-
-Figures run_all_to_all(const ScenarioOptions& scenario, const PeersOptions& options) {
-  // As MPI libraries do it: to the next rank and the one after, with a bounded number of sends outstanding.
-  constexpr Node kAtOnce = 32;
-  struct Progress {
-    Node sends = 0, receives = 0, sent = 0, received = 0;
-    std::vector<std::byte> sink;
-  };
-  Cluster cluster(scenario, options.peers);
-  const Node others = options.peers - 1;
-  const std::vector<std::byte> source(options.message_bytes);
-  std::vector<Progress> progress(options.peers, {.sink = source});
-  const Time start = cluster.now();
-  for (Node node = 0; node < options.peers; ++node) {
-    Member& member = cluster[node];
-    Progress& own = progress[node];
-    member.on_completion = [&own](const Completion& completion, Node) {
-      ++(completion.operation == Operation::send ? own.sent : own.received);
-    };
-    member.start(start, [&, node] {
-      while (own.receives < std::min(others, own.received + 2 * kAtOnce) && member.receive_any(own.sink))
-        ++own.receives;
-      while (own.sends < std::min(others, own.sent + kAtOnce))
-        member.send((node + ++own.sends) % options.peers, 0, source);
-      return own.sent == others && own.received == others;
-    });
-  }
-  Figures figures;
-  figures.add("processes", options.peers);
-  figures.add("finished", cluster.finish(kLimit));
-  figures.add("messages", cluster.total(&Statistics::messages_received));
-  figures.add("failures", cluster.failures());
-  figures.add("time", cluster.now() - start);
-  figures.add("packets", cluster.total(&Statistics::packets_sent));
-  figures.add("bytes_of_one_process", cluster.weigh(0));
-  return figures;
-}
 
 }  // namespace sennit::sim

@@ -12,7 +12,5 @@ struct PeersOptions {
 
 /// One process and its many peers: what they cost it when idle, when receives name them, and when all are active.
 Figures run_peers(const ScenarioOptions& scenario, const PeersOptions& options);
-/// Each of `peers` processes sends one message to every other.
-Figures run_all_to_all(const ScenarioOptions& scenario, const PeersOptions& options);
 
 }  // namespace sennit::sim

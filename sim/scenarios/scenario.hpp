@@ -27,12 +27,19 @@ class Figures {
  public:
   void add(std::string name, double value) { list_.emplace_back(std::move(name), value); }
   void add(std::string name, Duration time) { add(std::move(name) + "_ms", static_cast<double>(time.count()) / 1e6); }
+  /// Adds a figure that has only one right value.
+  void expect(std::string name, double value, double right) {
+    all_right_ = all_right_ && value == right;
+    add(std::move(name), value);
+  }
+  bool all_right() const { return all_right_; }
   /// Throws `std::out_of_range` if there is none.
   double operator[](std::string_view name) const;
   const std::vector<std::pair<std::string, double>>& list() const { return list_; }
 
  private:
   std::vector<std::pair<std::string, double>> list_;
+  bool all_right_ = true;
 };
 
 }  // namespace sennit::sim

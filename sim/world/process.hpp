@@ -37,7 +37,6 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   Process(World& world, Node node, const ProcessOptions& options, Program& program);
   ~Process() override;
 
-  Node node() const { return node_; }
   PeerIndex peer(Node node) { return peers_.intern(world_.topology().address_of(node)); }
   Node node_of(PeerIndex peer) const { return world_.topology().node_at(peers_.address_of(peer)); }
   const Statistics& statistics() const { return statistics_; }

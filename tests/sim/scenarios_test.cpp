@@ -1,6 +1,7 @@
 // Small versions of the scenarios of scale. Their times are virtual, so a loaded machine does not change them.
 #include <gtest/gtest.h>
 
+#include "scenarios/all_to_all.hpp"
 #include "scenarios/flood.hpp"
 #include "scenarios/incast.hpp"
 #include "scenarios/night.hpp"
@@ -83,11 +84,15 @@ TEST(Peers, CostLittleWhenIdleAndStayBoundedWhenActive) {
 
 TEST(AllToAll, GivesTheSameRunEveryTimeOnSeveralThreads) {
   const ScenarioOptions scenario{.topology = {.nodes_per_host = 8, .shards = 3}, .loss = 0.01};
-  const Figures first = run_all_to_all(scenario, {.peers = 96, .message_bytes = 64});
-  const Figures second = run_all_to_all(scenario, {.peers = 96, .message_bytes = 64});
+  const Figures first = run_all_to_all(scenario, {.ranks = 96});
+  const Figures second = run_all_to_all(scenario, {.ranks = 96});
   EXPECT_EQ(first["messages"], 96 * 95);
   EXPECT_EQ(first["time_ms"], second["time_ms"]);
   EXPECT_EQ(first["packets"], second["packets"]);
+}
+
+TEST(AllToAll, RepeatsASendThatFindsTheQueueFull) {
+  EXPECT_TRUE(run_all_to_all({.settings = {.send_queue = 2}}, {.ranks = 24}).all_right());
 }
 
 TEST(Night, EveryByteIsRightUnderLoss) {
@@ -96,6 +101,11 @@ TEST(Night, EveryByteIsRightUnderLoss) {
   const Figures figures = run_night(scenario, {.steps = 10, .step_bytes = 200'000}, 64);
   EXPECT_EQ(figures["finished"], 1);
   EXPECT_EQ(figures["wrong"], 0);
+}
+
+TEST(Night, OneFlippedBitFailsTheRun) {
+  EXPECT_TRUE(run_night({}, {.steps = 10}, 4).all_right());
+  EXPECT_FALSE(run_night({}, {.steps = 10, .flip_bit = true}, 4).all_right());
 }
 
 ScenarioOptions crowded_cores() {

@@ -7,8 +7,6 @@
 namespace sennit::sim {
 namespace {
 
-constexpr std::size_t kCellBytes = sizeof(std::uint64_t);
-
 /// What the region holds when everything before `op` has happened.
 std::vector<std::byte> contents_before(const Op& op) {
   const Access& access = *op.access;

@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "command.hpp"
 #include "night/process/arguments.hpp"
+#include "scenarios/all_to_all.hpp"
 #include "scenarios/flood.hpp"
 #include "scenarios/incast.hpp"
 #include "scenarios/night.hpp"
@@ -53,7 +54,7 @@ void run_and_print(const Scenario& scenario, const sim::ScenarioOptions& options
   figures.add("simulator_seconds", std::chrono::duration<double>(now() - start).count());
   figures.add("simulator_mib", static_cast<double>(usage.ru_maxrss >> 10));
   print(figures, as_json);
-  if (figures["failures"] > 0) throw CLI::RuntimeError(1);
+  if (!figures.all_right()) throw CLI::RuntimeError(1);
 }
 
 /// Adds the flags that all scenarios have, and runs this one with them.
@@ -100,8 +101,8 @@ void define_peers(CLI::App& command) {
 }
 
 void define_all_to_all(CLI::App& command) {
-  const auto options = std::make_shared<sim::PeersOptions>(sim::PeersOptions{.message_bytes = 64});
-  add_count(command, "--ranks", options->peers, "How many processes", 2);
+  const auto options = std::make_shared<sim::AllToAllOptions>();
+  add_count(command, "--ranks", options->ranks, "How many processes", 2);
   add_size(command, "--size", options->message_bytes, "Of each message");
   const Scenario run = [options](const auto& scenario) { return sim::run_all_to_all(scenario, *options); };
   add_threads(command, define_scenario(command, 8, run));

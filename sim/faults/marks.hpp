@@ -1,0 +1,35 @@
+// Marks prove that a campaign reached a rare branch.
+#pragma once
+
+#include <cstdint>
+
+#include "sennit/statistics.hpp"
+
+namespace sennit::sim {
+
+/// What only the simulator can see that a run reached. The library's own counters are the other marks.
+// clang-format off
+#define SENNIT_SIM_MARKS(X) \
+  X(operations) X(operations_failed) X(restarts) X(orderly_closes) X(clock_wraps) \
+  X(packets_lost) X(queue_drops) X(socket_drops)
+// clang-format on
+
+struct Marks {
+#define SENNIT_FIELD(name) std::uint64_t name = 0;
+  SENNIT_SIM_MARKS(SENNIT_FIELD)
+#undef SENNIT_FIELD
+  Statistics library;
+
+  void add(const Statistics& statistics);
+  void add(const Marks& marks);
+  /// Calls `visit(name, count)` for each.
+  template <class Visit>
+  void for_each(Visit visit) const {
+#define SENNIT_VISIT(name) visit(#name, name);
+    SENNIT_SIM_MARKS(SENNIT_VISIT)
+#undef SENNIT_VISIT
+    library.for_each([&](const char* name, const char*, std::uint64_t count) { visit(name, count); });
+  }
+};
+
+}  // namespace sennit::sim
