@@ -10,6 +10,8 @@ using std::chrono::milliseconds;
 // So that a wall of due checks cannot keep the caller from its packets.
 constexpr int kChecksPerRun = 64;
 constexpr std::size_t kPausesKept = 64;
+// Ticks wrap, so a proof from 25 days ago would pass for one from the future. This is well beyond any deadline.
+constexpr Duration kOldestProof = std::chrono::days(7);
 
 std::uint32_t ticks(Time time) {
   return static_cast<std::uint32_t>(std::chrono::duration_cast<milliseconds>(time.time_since_epoch()).count()) | 1U;
@@ -23,12 +25,14 @@ Duration between(std::uint32_t earlier, std::uint32_t later) {
 
 void Liveness::watch(PeerIndex peer, Time now) {
   if (watching(peer)) return;
+  now_ = now;
   proofs_[peer] = ticks(now);
   checks_.schedule(now + random_.between(quiet_period() * 3 / 4, quiet_period()), peer);
 }
 
 void Liveness::alive_at(PeerIndex peer, Time then) {
-  if (watching(peer) && between(proofs_[peer], ticks(then)) > Duration::zero()) proofs_[peer] = ticks(then);
+  if (!watching(peer) || then < now_ - kOldestProof) return;
+  if (between(proofs_[peer], ticks(then)) > Duration::zero()) proofs_[peer] = ticks(then);
 }
 
 Duration Liveness::silence(PeerIndex peer, Time now) const {
@@ -37,6 +41,7 @@ Duration Liveness::silence(PeerIndex peer, Time now) const {
 
 void Liveness::run(Time now, Subject& subject) {
   if (now < checks_.next_deadline()) return;
+  now_ = now;
   // A check this late means that we were the one who stopped, and peers have had no chance to answer.
   const bool was_paused = now - checks_.next_deadline() > quiet_period() / 2;
   if (was_paused) note_pause(checks_.next_deadline(), now);

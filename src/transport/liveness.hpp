@@ -35,7 +35,7 @@ class Liveness {
   }
   /// Starts the peer's clock, unless it is running.
   void watch(PeerIndex peer, Time now);
-  /// The peer was alive at `then`: it has answered something that we sent at that time.
+  /// The peer was alive at `then`: it has answered something that we sent at that time, however long ago.
   void alive_at(PeerIndex peer, Time then);
   /// How long ago a watched peer last proved its life.
   Duration silence(PeerIndex peer, Time now) const;
@@ -59,6 +59,7 @@ class Liveness {
 
   Duration deadline_;
   Random random_;
+  Time now_{};                     ///< When a watch last began or was checked.
   PerPeer<std::uint32_t> proofs_;  ///< The last proof of life in wrapping milliseconds, made odd; or `kUnwatched`.
   TimerHeap<PeerIndex> checks_;    ///< Exactly one entry for each watched peer.
   std::vector<Pause> pauses_;      ///< Our own latest, oldest first.

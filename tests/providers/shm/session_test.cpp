@@ -105,6 +105,16 @@ TEST(Session, AnIdlePeerThatAnswersIsNotDead) {
   EXPECT_THAT(a.log(b.address()).endings, IsEmpty());
 }
 
+// Liveness counts in milliseconds that wrap after 49.7 days.
+TEST(Session, APausedPeerIsGivenUpHoweverLongTheMachineHasRun) {
+  for (const int days : {10, 30, 45, 80}) {
+    Station a({.peer_timeout = kShortTimeout, .clock_ahead = days * 24h - now().time_since_epoch()}), b;
+    ASSERT_TRUE(delivers(a, b, 1));
+    a.await(b.address());
+    ASSERT_TRUE(ends(a, b.address())) << "after " << days << " days";
+  }
+}
+
 TEST(Session, AfterALongPauseNothingOldArrivesAndANewSessionOpens) {
   Station a({.peer_timeout = kShortTimeout}), b;
   ASSERT_TRUE(delivers(a, b, 1));

@@ -19,6 +19,7 @@ Station::Station() : Station(Options{}) {}
 
 Station::Station(const Options& options)
     : address_(options.address),
+      clock_ahead_(options.clock_ahead),
       transport_(make_transport(address_, *this, peers_, statistics_,
                                 Settings{.peer_timeout = options.peer_timeout, .attach = options.attach},
                                 Secret::from_text(options.key))) {
@@ -36,8 +37,8 @@ void Station::await(const Address& peer) {
 }
 
 void Station::step() {
-  transport_->receive(now());
-  transport_->transmit(now(), Moment::waiting);
+  transport_->receive(now() + clock_ahead_);
+  transport_->transmit(now() + clock_ahead_, Moment::waiting);
 }
 
 Backlog Station::backlog(PeerIndex peer) const { return {logs_.contains(peer) ? logs_.at(peer).to_send.size() : 0}; }

@@ -20,6 +20,7 @@ class Station : TransportClient {
     std::string key = "the job's key";
     Duration peer_timeout = Settings().peer_timeout;
     bool attach = false;
+    Duration clock_ahead{};  ///< Of the machine's.
   };
 
   /// What has happened with one peer.
@@ -67,6 +68,7 @@ class Station : TransportClient {
   std::vector<std::byte> landing_ = std::vector<std::byte>(100000);
   int loans_ = 0;
   Address address_;
+  Duration clock_ahead_;
   PeerTable peers_;
   Statistics statistics_;
   std::map<PeerIndex, Log> logs_;
