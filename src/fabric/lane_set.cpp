@@ -80,7 +80,8 @@ bool LaneSet::receive(Time now) {
   if (full_pass) {
     next_full_pass_ = now + kFullPassInterval;
     if (awake_.size() > kMostLanesAlwaysAwake) let_doze(now, kCheapQuietAfter);
-    if (awake_.size() < by_descriptor_.size()) wake_the_called(now);
+    // An alarm outlives the doze for which it was set, and nobody can sleep while one is due.
+    if (awake_.size() < by_descriptor_.size() || alarms_.next_deadline() <= now) wake_the_called(now);
   }
   bool traffic = false;
   for_each_awake([&](Lane& lane) {

@@ -76,5 +76,22 @@ TEST(Footprint, AnIdleDomainNeverWakes) {
   });
 }
 
+TEST(Footprint, ADomainFallsIdleAfterItsDozingEndpointsHaveClosed) {
+  Node node(private_settings("udp"));
+  std::deque<Endpoint> many;
+  while (many.size() < 20) {
+    const Peer peer = node.peers.insert(many.emplace_back(node.domain, node.peers, node.queue).address());
+    many.back().receive(kAnyPeer, 1, {}).check();
+    node.endpoint.send(peer, 1, {}).check();
+    node.finish(2);
+  }
+  node.queue.next(100ms);  // They doze, each with an alarm for its peer's next check.
+  many.clear();
+  node.queue.next(2s);
+  const std::clock_t start = std::clock();
+  std::this_thread::sleep_for(1s);
+  EXPECT_LT(std::clock() - start, CLOCKS_PER_SEC / 50);
+}
+
 }  // namespace
 }  // namespace sennit::test
