@@ -64,7 +64,8 @@ class SENNIT_API Endpoint {
   /// Copies the data and reports no completion, so it claims nothing. Every failure shows in `flush`. One that
   /// comes of the peer's failing or closing is also counted in that event; `truncated` is not, and raises none.
   Status inject(Peer to, Tag tag, const Gather& data, const SendOptions& options = {});
-  /// Waits until everything injected so far is delivered. Returns the first failure since the last flush, if any.
+  /// Waits until everything injected so far is delivered. Returns the first failure since the last flush, if any;
+  /// threads that flush at the same time each get it.
   Status flush(Duration timeout = kForever);
 
   Status receive(Peer from, Tag tag, const Scatter& buffer, const ReceiveOptions& options = {});

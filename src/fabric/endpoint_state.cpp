@@ -21,10 +21,10 @@ Status EndpointState::flush(Duration timeout) {
   const auto locked = lock();
   if (health() != Errc::ok) return health();
   messaging::Messenger& messenger = stack_->messenger();
-  const std::uint64_t mark = messenger.flush_mark();
+  const messaging::FlushMark mark = messenger.flush_mark();
   const auto flushed = [&] { return messenger.flushed(mark); };
   if (messenger.take_transmit_due()) progress().posted();
-  return flushed() || progress().wait(flushed, timeout) ? messenger.take_inject_failure() : Errc::timed_out;
+  return flushed() || progress().wait(flushed, timeout) ? messenger.flush_result(mark) : Errc::timed_out;
 }
 
 std::optional<PeerEvent> EndpointState::next_event(Duration timeout) {

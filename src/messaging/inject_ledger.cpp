@@ -5,7 +5,7 @@
 namespace sennit::messaging {
 
 void InjectLedger::ended(std::uint32_t epoch, Status status) {
-  if (!status.ok() && failures_++ == 0) first_failure_ = status;
+  if (!status.ok() && failures_++ == reported_) first_failure_ = status;
   const auto is_it = [epoch](const Epoch& other) { return static_cast<std::uint32_t>(other.number) == epoch; };
   if (is_it(current_)) {
     --current_.pending;
@@ -14,12 +14,12 @@ void InjectLedger::ended(std::uint32_t epoch, Status status) {
   }
 }
 
-std::uint64_t InjectLedger::mark() {
+FlushMark InjectLedger::mark() {
   if (current_.pending != 0) {
     earlier_.push_back(current_);
     current_ = {current_.number + 1, 0};
   }
-  return current_.number;
+  return {current_.number, reported_};
 }
 
 }  // namespace sennit::messaging

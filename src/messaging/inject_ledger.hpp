@@ -8,6 +8,12 @@
 
 namespace sennit::messaging {
 
+/// How things stood when a flush began.
+struct FlushMark {
+  std::uint64_t epoch = 0;
+  std::uint64_t reported = 0;  ///< Failures.
+};
+
 /// Counts injected operations for `flush`. Each mark ends an epoch, so that a flush does not wait for what another
 /// thread injects after it.
 class InjectLedger {
@@ -19,15 +25,16 @@ class InjectLedger {
   }
   void ended(std::uint32_t epoch, Status status);
 
-  std::uint64_t mark();
-  bool flushed(std::uint64_t mark) const { return (earlier_.empty() ? current_ : earlier_.front()).number >= mark; }
-
-  /// Since the last `take_failure`.
-  std::uint64_t failures() const { return failures_; }
-  Status take_failure() {
-    failures_ = 0;
-    return std::exchange(first_failure_, {});
+  FlushMark mark();
+  bool flushed(const FlushMark& mark) const {
+    return (earlier_.empty() ? current_ : earlier_.front()).number >= mark.epoch;
   }
+  /// A failure that no flush had reported when the mark was taken, or ok.
+  Status report(const FlushMark& mark) {
+    reported_ = failures_;
+    return failures_ != mark.reported ? first_failure_ : Status();
+  }
+  std::uint64_t unreported() const { return failures_ - reported_; }
 
  private:
   struct Epoch {
@@ -37,8 +44,9 @@ class InjectLedger {
 
   Epoch current_;
   std::vector<Epoch> earlier_;  ///< Those with something pending, oldest first.
-  Status first_failure_;
+  Status first_failure_;        ///< Of those that are unreported, or that were reported last.
   std::uint64_t failures_ = 0;
+  std::uint64_t reported_ = 0;
 };
 
 }  // namespace sennit::messaging

@@ -74,11 +74,11 @@ Status Messenger::write(PeerIndex to, RemoteAddress target, const Gather& data, 
 
 bool Messenger::take_transmit_due() { return parts_->commons.links.take_transmit_due(); }
 
-std::uint64_t Messenger::flush_mark() { return parts_->requests.injects().mark(); }
+FlushMark Messenger::flush_mark() { return parts_->requests.injects().mark(); }
 
-bool Messenger::flushed(std::uint64_t mark) const { return parts_->requests.injects().flushed(mark); }
+bool Messenger::flushed(const FlushMark& mark) const { return parts_->requests.injects().flushed(mark); }
 
-Status Messenger::take_inject_failure() { return parts_->requests.injects().take_failure(); }
+Status Messenger::flush_result(const FlushMark& mark) { return parts_->requests.injects().report(mark); }
 
 void Messenger::begin_close() {
   if (!std::exchange(parts_->commons.closing, true)) parts_->inbox.begin_close();
@@ -95,7 +95,7 @@ CloseReport Messenger::abandon() {
   commons.links.for_each([this](Link& link) { parts_->end_session(link, Errc::canceled); });
   if (!begun) parts_->inbox.receives().cancel_all();
   parts_->requests.abandon();
-  return {.undelivered_injects = parts_->requests.injects().failures(), .canceled = commons.canceled_by_closing};
+  return {.undelivered_injects = parts_->requests.injects().unreported(), .canceled = commons.canceled_by_closing};
 }
 
 void Messenger::observe(const Time& clock, OperationObserver* observer) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "messaging/inject_ledger.hpp"
 #include "messaging/pending.hpp"
 #include "messaging/region_table.hpp"
 #include "messaging/sink.hpp"
@@ -59,13 +60,14 @@ class Messenger final : public TransportClient {
   /// Whether the transport was left a note since the last call of this. Posting a receive mostly leaves none.
   bool take_transmit_due();
 
-  // Flushing: take a mark, make progress until `flushed(mark)`, then return `take_inject_failure()`.
+  // Flushing: take a mark, make progress until `flushed(mark)`, then return `flush_result(mark)`.
 
-  std::uint64_t flush_mark();
+  FlushMark flush_mark();
   /// Whether everything that was injected before the mark has ended, one way or the other.
-  bool flushed(std::uint64_t mark) const;
-  /// The first failure of an injected operation since the last call, or ok.
-  Status take_inject_failure();
+  bool flushed(const FlushMark& mark) const;
+  /// The failure of an injected operation, unless it had been reported when the mark was taken. So all flushes that
+  /// wait together learn of it, and no later one.
+  Status flush_result(const FlushMark& mark);
 
   // Closing: `begin_close`; progress until `settled`; `Transport::begin_close`; progress until no peer lingers; destroy
   // the transport; `abandon`. Either wait may be cut short.

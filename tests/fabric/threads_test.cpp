@@ -36,5 +36,22 @@ TEST(Threads, OneThatWaitsLongIsLeftAsleepByABusyOneAndStillGetsItsEvent) {
   peer.endpoint.close();
 }
 
+TEST(Threads, EveryFlushThatWaitsForALostInjectFails) {
+  Settings settings = private_settings("udp");
+  settings.peer_timeout = 2s;
+  Node node(settings);
+  const Endpoint deaf(node.domain);
+  std::latch ready(3), injected(1);
+  const auto flush = [&] {
+    ready.count_down();
+    injected.wait();
+    EXPECT_EQ(node.endpoint.flush(), Errc::peer_unreachable);
+  };
+  const std::jthread one(flush), other(flush);
+  ready.arrive_and_wait();
+  EXPECT_EQ(node.endpoint.inject(node.peers.insert(deaf.address()), 1, {}), Errc::ok);
+  injected.count_down();
+}
+
 }  // namespace
 }  // namespace sennit::test

@@ -51,22 +51,22 @@ TEST_F(Lives, AFlushWaitsOnlyForEarlierInjects) {
   Data changing = payload;
   ASSERT_OK(a()->send(kB, 1, changing, {}, Posting::inject));
   changing.assign(changing.size(), {});
-  const std::uint64_t first = a()->flush_mark();
+  const FlushMark first = a()->flush_mark();
   ASSERT_OK(a()->send(kB, 2, payload, {}, Posting::inject));
-  const std::uint64_t second = a()->flush_mark();
+  const FlushMark second = a()->flush_mark();
   world().settle();
   EXPECT_FALSE(a()->flushed(first));
   ASSERT_OK(b()->receive(kA, 1, got, {}));
   world().settle();
   EXPECT_TRUE(a()->flushed(first) && !a()->flushed(second));
   EXPECT_EQ(got, payload);
-  ASSERT_OK(a()->take_inject_failure());
+  ASSERT_OK(a()->flush_result(first));
 
   world().cut(kA, kB);
   EXPECT_TRUE(a()->flushed(second) && a().reports.empty());
   EXPECT_EQ(a().events.at(0).lost_injects, 1U);
-  EXPECT_EQ(a()->take_inject_failure(), Errc::peer_unreachable);
-  ASSERT_OK(a()->take_inject_failure());
+  EXPECT_EQ(a()->flush_result(second), Errc::peer_unreachable);
+  ASSERT_OK(a()->flush_result(a()->flush_mark()));
 }
 
 TEST_F(Lives, ClosingRefusesUnmatchedMessagesEvenHeldOnes) {
@@ -78,7 +78,7 @@ TEST_F(Lives, ClosingRefusesUnmatchedMessagesEvenHeldOnes) {
   EXPECT_EQ(b()->send(kA, 1, payload, {}), Errc::closed);
   EXPECT_STATUS(outcome(b(), 1).status, canceled, did_not_happen);
   EXPECT_TRUE(a()->settled() && b()->settled());
-  EXPECT_STATUS(a()->take_inject_failure(), peer_closed, did_not_happen);
+  EXPECT_STATUS(a()->flush_result(a()->flush_mark()), peer_closed, did_not_happen);
   world().cut(kA, kB, Errc::peer_closed);
   EXPECT_EQ(std::pair(a().events.at(0).kind, a().events.at(0).lost_injects), std::pair(PeerEvent::Kind::closed, 3UL));
 }
