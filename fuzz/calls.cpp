@@ -1,17 +1,16 @@
 // Any series of calls to the public interface, sensible or not, on two endpoints of one domain.
 #include <sys/eventfd.h>
-#include <unistd.h>
 
+#include "base/file_descriptor.hpp"
 #include "harness/mailslot.hpp"
 #include "harness/operations.hpp"
+#include "harness/target.hpp"
 #include "sennit/sennit.hpp"
 
 namespace sennit::fuzz {
 namespace {
 
 constexpr Duration kNoWait = Duration::zero();
-
-Address address_of(unsigned side) { return Address::ipv4(0x7f000001, 1 + side); }
 
 /// Its providers hand packets straight to each other. The domain's lock guards them, as it does all providers.
 class Neighbourhood {
@@ -24,19 +23,17 @@ class Neighbourhood {
  private:
   class Slot final : public Mailslot {
    public:
-    Slot(Slot*& entry, const Address& address, Carrier carrier) : Mailslot(address, std::move(carrier)), entry_(entry) {
-      static const int never_ready = eventfd(0, 0);
-      descriptor = dup(never_ready);
-    }
-    ~Slot() override {
-      entry_ = nullptr;
-      close(descriptor);
-    }
+    Slot(Slot*& entry, const Address& address, Carrier carrier)
+        : Mailslot(address, std::move(carrier)), entry_(entry) {}
+    ~Slot() override { entry_ = nullptr; }
+
+    int wait_descriptor() const override { return never_ready_.get(); }
     // Only now, for opening happens outside the lock.
     std::size_t receive(std::span<Arrival> arrivals) override { return (entry_ = this)->Mailslot::receive(arrivals); }
 
    private:
     Slot*& entry_;
+    FileDescriptor never_ready_{eventfd(0, 0)};
   };
 
   static Settings named(Settings settings) {
@@ -148,6 +145,8 @@ class Program {
   std::array<std::optional<Endpoint>, 2> endpoints_;
 };
 
+}  // namespace
+
 void attack(Input input) {
   // Each has a thread, so they are kept, and only a few kinds are made.
   static std::map<std::uint8_t, Neighbourhood> neighbourhoods;
@@ -156,10 +155,4 @@ void attack(Input input) {
   while (!input.empty()) program.act(input);
 }
 
-}  // namespace
 }  // namespace sennit::fuzz
-
-extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  sennit::fuzz::attack({data, size});
-  return 0;
-}

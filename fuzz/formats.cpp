@@ -1,6 +1,6 @@
 // Any bytes at all, straight into each decoder. What one accepts must be written and read back unchanged.
 #include "bootstrap/messages.hpp"
-#include "harness/input.hpp"
+#include "harness/target.hpp"
 #include "wire/session_packet.hpp"
 
 namespace sennit::fuzz {
@@ -35,6 +35,8 @@ void read_as_address(ConstBytes bytes) {
   require(!address || Address::parse(address->to_string()) == address, "an address reads as it was written");
 }
 
+}  // namespace
+
 void attack(Input input) {
   // clang-format off
   switch (input.below(4)) {
@@ -46,10 +48,4 @@ void attack(Input input) {
   // clang-format on
 }
 
-}  // namespace
 }  // namespace sennit::fuzz
-
-extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  sennit::fuzz::attack({data, size});
-  return 0;
-}

@@ -1,5 +1,6 @@
 // A peer that holds the key: it forges records, packets and hellos, and gives each a valid checksum or signature.
 #include "harness/conversation.hpp"
+#include "harness/target.hpp"
 #include "wire/cursor.hpp"
 #include "wire/hello.hpp"
 #include "wire/session_packet.hpp"
@@ -84,6 +85,8 @@ void interrupt(Conversation& talk, unsigned side, Input& input) {
   }
 }
 
+}  // namespace
+
 void attack(Input input) {
   Conversation talk(input, false, false);
   while (!input.empty()) {
@@ -101,10 +104,4 @@ void attack(Input input) {
   talk.run(3);
 }
 
-}  // namespace
 }  // namespace sennit::fuzz
-
-extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  sennit::fuzz::attack({data, size});
-  return 0;
-}

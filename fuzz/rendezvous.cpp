@@ -1,7 +1,7 @@
 // Any bytes as a request to the rendezvous or as its answer, and any series of well-formed requests.
 #include "bootstrap/rank_tree.hpp"
 #include "bootstrap/registry.hpp"
-#include "harness/input.hpp"
+#include "harness/target.hpp"
 
 namespace sennit::fuzz {
 namespace {
@@ -23,6 +23,8 @@ Request forge_request(Input& input, std::uint32_t job_size) {
   return {Request::Kind(choice & 3), choice >> 4 & 7, {member}};
 }
 
+}  // namespace
+
 void attack(Input input) {
   const unsigned choice = input.get();
   if (choice % 2 == 0) return read_as_answer(input.bytes(Request::kMaxBytes));
@@ -39,10 +41,4 @@ void attack(Input input) {
   }
 }
 
-}  // namespace
 }  // namespace sennit::fuzz
-
-extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  sennit::fuzz::attack({data, size});
-  return 0;
-}

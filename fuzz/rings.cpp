@@ -3,6 +3,7 @@
 
 #include "base/byte_order.hpp"
 #include "harness/application.hpp"
+#include "harness/target.hpp"
 #include "providers/shm/record_reader.hpp"
 #include "providers/shm/record_writer.hpp"
 
@@ -86,6 +87,8 @@ class Party final : TransportNotes {
   bool ended_ = false;
 };
 
+}  // namespace
+
 void attack(Input input) {
   static SharedMemory memory;
   std::memset(memory.views[0].session.as<std::byte>(), 0, sizeof(SessionMemory));
@@ -107,10 +110,4 @@ void attack(Input input) {
   for (std::size_t turn = 0; turn < 4; ++turn) parties[turn % 2].step();
 }
 
-}  // namespace
 }  // namespace sennit::fuzz
-
-extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  sennit::fuzz::attack({data, size});
-  return 0;
-}

@@ -1,6 +1,7 @@
 // Somebody on the path of an encrypted session, without the key: it records, alters, replays, reflects and rebuffs.
 // Whatever it does, what is received is what was sent, and the session stands.
 #include "harness/conversation.hpp"
+#include "harness/target.hpp"
 #include "wire/packet.hpp"
 
 namespace sennit::fuzz {
@@ -20,6 +21,8 @@ Data forge_from(Data packet, Input& input) {
   if (input.flag()) wire::add_checksum(packet);
   return packet;
 }
+
+}  // namespace
 
 void attack(Input input) {
   Conversation talk(input, true, true);
@@ -45,7 +48,7 @@ void attack(Input input) {
       talk.run(2);
     } else {
       const Data& packet = recorded[input.get() % recorded.size()];
-      talk[side].slot.deliver(Conversation::address_of(1 - side), forge_from(packet, input));
+      talk[side].slot.deliver(address_of(1 - side), forge_from(packet, input));
     }
   }
   talk.run(3);
@@ -55,10 +58,4 @@ void attack(Input input) {
   }
 }
 
-}  // namespace
 }  // namespace sennit::fuzz
-
-extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  sennit::fuzz::attack({data, size});
-  return 0;
-}

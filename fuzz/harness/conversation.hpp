@@ -23,7 +23,6 @@ class Conversation {
   Conversation(Input& input, bool encrypted, bool trusting);
 
   static const Secret& key();
-  static Address address_of(unsigned side) { return Address::ipv4(0x7f000001, 1 + side); }
   Party& operator[](unsigned side) { return *parties_[side]; }
   Time now() const { return now_; }
 

@@ -7,6 +7,8 @@
 
 namespace sennit::fuzz {
 
+inline Address address_of(unsigned side) { return Address::ipv4(0x7f000001, 1 + side); }
+
 /// A provider whose packets are carried by the fuzz target. They are as small as allowed, so that messages need many.
 class Mailslot : public DatagramProvider {
  public:
@@ -19,7 +21,7 @@ class Mailslot : public DatagramProvider {
 
   Address address() const override { return address_; }
   ProviderLimits limits() const override { return {.packet_bytes = kPacketBytes, .receive_bytes = 16 << 10}; }
-  int wait_descriptor() const override { return descriptor; }
+  int wait_descriptor() const override { return -1; }
   std::size_t send(std::span<const Burst> bursts) override {
     for (const Burst& burst : bursts) carrier_(burst.to, {burst.pieces[0].bytes.begin(), burst.pieces[0].bytes.end()});
     return bursts.size();
@@ -31,8 +33,6 @@ class Mailslot : public DatagramProvider {
     for (std::size_t i = 0; i < lent_.size(); ++i) arrivals[i] = {lent_[i].first, lent_[i].second};
     return lent_.size();
   }
-
-  int descriptor = -1;
 
  private:
   Address address_;
