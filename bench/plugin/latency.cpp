@@ -3,7 +3,6 @@
 //
 //   FI_PROVIDER_PATH=build/lib build/bin/plugin-latency [CORE CORE]
 #include <fmt/format.h>
-#include <rdma/fi_cm.h>
 #include <rdma/fi_tagged.h>
 #include <sched.h>
 #include <sys/socket.h>
@@ -14,21 +13,22 @@
 #include <array>
 #include <vector>
 
+#include "base/file_descriptor.hpp"
+#include "fabric_endpoint.hpp"
 #include "sennit/endpoint.hpp"
 
 namespace {
 
+using namespace sennit::bench;
+
 constexpr int kRounds = 101;
 constexpr int kTrips = 10'000;
 
-void must(bool worked, const char* what) {
-  if (!worked) throw std::runtime_error(fmt::format("cannot {}", what));
-}
-
 template <class Name>
 Name exchange(int socket, Name name) {
-  must(write(socket, &name, sizeof(name)) == sizeof(name) && read(socket, &name, sizeof(name)) == sizeof(name),
-       "exchange addresses");
+  if (write(socket, &name, sizeof(name)) != sizeof(name) || read(socket, &name, sizeof(name)) != sizeof(name)) {
+    throw std::runtime_error("the other process has gone");
+  }
   return name;
 }
 
@@ -55,48 +55,20 @@ class Native {
 
 class ThroughPlugin {
  public:
-  explicit ThroughPlugin(int socket) {
-    fi_info* const hints = fi_allocinfo();
-    hints->caps = FI_TAGGED | FI_DIRECTED_RECV;
-    hints->fabric_attr->prov_name = strdup("sennit");
-    const int found = fi_getinfo(FI_VERSION(1, 17), nullptr, nullptr, 0, hints, &info_);
-    fi_freeinfo(hints);
-    must(found == 0, "find the provider: set FI_PROVIDER_PATH");
-    fi_av_attr peers_attributes{};
-    fi_cq_attr queue_attributes{.format = FI_CQ_FORMAT_TAGGED};
-    std::array<char, FI_NAME_MAX> name{};
-    std::size_t size = name.size();
-    must(!fi_fabric(info_->fabric_attr, &fabric_, nullptr) && !fi_domain(fabric_, info_, &domain_, nullptr) &&
-             !fi_av_open(domain_, &peers_attributes, &peers_, nullptr) &&
-             !fi_cq_open(domain_, &queue_attributes, &queue_, nullptr) &&
-             !fi_endpoint(domain_, info_, &endpoint_, nullptr) && !fi_ep_bind(endpoint_, &peers_->fid, 0) &&
-             !fi_ep_bind(endpoint_, &queue_->fid, FI_TRANSMIT | FI_RECV) && !fi_enable(endpoint_) &&
-             !fi_getname(&endpoint_->fid, name.data(), &size) &&
-             fi_av_insert(peers_, exchange(socket, name).data(), 1, &peer_, 0, nullptr) == 1,
-         "open an endpoint");
-  }
-  ~ThroughPlugin() {
-    for (fid* object : {&endpoint_->fid, &queue_->fid, &peers_->fid, &domain_->fid, &fabric_->fid}) fi_close(object);
-    fi_freeinfo(info_);
-  }
+  explicit ThroughPlugin(int socket) { endpoint_.insert(exchange(socket, endpoint_.name()).data()); }
 
-  void receive() { must(!fi_trecv(endpoint_, &in_, sizeof(in_), nullptr, peer_, 0, 0, nullptr), "receive"); }
-  void send() { must(!fi_tsend(endpoint_, &out_, sizeof(out_), nullptr, peer_, 0, nullptr), "send"); }
-  void inject() { must(!fi_tinject(endpoint_, &out_, sizeof(out_), peer_, 0), "inject"); }
+  void receive() { must(fi_trecv(endpoint_.get(), &in_, sizeof(in_), nullptr, kPeer, 0, 0, nullptr), "fi_trecv"); }
+  void send() { must(fi_tsend(endpoint_.get(), &out_, sizeof(out_), nullptr, kPeer, 0, nullptr), "fi_tsend"); }
+  void inject() { must(fi_tinject(endpoint_.get(), &out_, sizeof(out_), kPeer, 0), "fi_tinject"); }
   std::size_t poll() {
-    const ssize_t count = fi_cq_read(queue_, entries_.data(), entries_.size());
-    must(count > 0 || count == -FI_EAGAIN, "complete");
-    return std::max<ssize_t>(count, 0);
+    const ssize_t count = fi_cq_read(endpoint_.queue(), entries_.data(), entries_.size());
+    return count == -FI_EAGAIN ? 0 : must(count, "fi_cq_read");
   }
 
  private:
-  fi_info* info_ = nullptr;
-  fid_fabric* fabric_ = nullptr;
-  fid_domain* domain_ = nullptr;
-  fid_av* peers_ = nullptr;
-  fid_cq* queue_ = nullptr;
-  fid_ep* endpoint_ = nullptr;
-  fi_addr_t peer_ = 0;
+  static constexpr fi_addr_t kPeer = 0;
+
+  FabricEndpoint endpoint_{*hints_for(FI_TAGGED | FI_DIRECTED_RECV, "sennit"), {.format = FI_CQ_FORMAT_TAGGED}, 1};
   std::array<fi_cq_tagged_entry, 8> entries_;
   std::uint64_t in_ = 0;
   const std::uint64_t out_ = 0;
@@ -149,14 +121,14 @@ void compare(int socket, bool serves, bool injects) {
 void pin_to(int core) {
   cpu_set_t cores{};
   CPU_SET(core, &cores);
-  must(sched_setaffinity(0, sizeof(cores), &cores) == 0, "run on that core");
+  if (sched_setaffinity(0, sizeof(cores), &cores) != 0) sennit::throw_system_error("run on that core");
 }
 
 }  // namespace
 
 int main(int argc, char** argv) try {
   int sockets[2];
-  must(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) == 0, "make a socket pair");
+  if (socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) != 0) sennit::throw_system_error("make a socket pair");
   const bool serves = fork() != 0;
   close(sockets[!serves]);
   if (argc == 3) pin_to(std::stoi(argv[serves ? 1 : 2]));

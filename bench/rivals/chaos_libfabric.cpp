@@ -3,10 +3,10 @@
 #include <netinet/in.h>
 #include <rdma/fabric.h>
 #include <rdma/fi_atomic.h>
-#include <rdma/fi_cm.h>
 #include <rdma/fi_rma.h>
 #include <rdma/fi_tagged.h>
 
+#include <cstdlib>
 #include <cstring>
 #include <random>
 #include <thread>
@@ -14,13 +14,10 @@
 
 #include "chaos/record/stamp.hpp"
 #include "chaos/worker/worker.hpp"
+#include "fabric_endpoint.hpp"
 
 namespace sennit::chaos {
 namespace {
-
-void must(long result, const char* what) {
-  if (result < 0) throw std::runtime_error(std::string(what) + ": " + fi_strerror(static_cast<int>(-result)));
-}
 
 sockaddr_in socket_address(const Address& address) {
   sockaddr_in result{.sin_family = AF_INET, .sin_port = htons(address.port)};
@@ -36,24 +33,13 @@ Status status_of(int error) {
 
 class Libfabric final : public Library {
  public:
-  Libfabric(std::span<const Address> roster, std::size_t self, Bytes region) : region_bytes_(region.size()) {
-    fi_info* info = find_provider(socket_address(roster[self]));
-    fi_av_attr table{.type = FI_AV_TABLE, .count = roster.size()};
-    fi_cq_attr queue{.size = 16384, .format = FI_CQ_FORMAT_TAGGED};
-    must(fi_fabric(info->fabric_attr, &fabric_, nullptr), "fi_fabric");
-    must(fi_domain(fabric_, info, &domain_, nullptr), "fi_domain");
-    must(fi_av_open(domain_, &table, &peers_, nullptr), "fi_av_open");
-    must(fi_cq_open(domain_, &queue, &queue_, nullptr), "fi_cq_open");
-    must(fi_endpoint(domain_, info, &endpoint_, nullptr), "fi_endpoint");
-    must(fi_ep_bind(endpoint_, &peers_->fid, 0), "fi_ep_bind");
-    must(fi_ep_bind(endpoint_, &queue_->fid, FI_TRANSMIT | FI_RECV), "fi_ep_bind");
-    must(fi_enable(endpoint_), "fi_enable");
-    must(fi_mr_reg(domain_, region.data(), region.size(), FI_REMOTE_READ | FI_REMOTE_WRITE, 0, std::random_device()(),
-                   0, &region_, nullptr),
-         "fi_mr_reg");
+  Libfabric(std::span<const Address> roster, std::size_t self, Bytes region)
+      : region_bytes_(region.size()),
+        endpoint_(*hints(socket_address(roster[self])), {.size = 16384, .format = FI_CQ_FORMAT_TAGGED}, roster.size()),
+        key_(RegionKey(endpoint_.expose(region, std::random_device()()))) {
     for (const Address& address : roster) {
       const sockaddr_in name = socket_address(address);
-      must(fi_av_insert(peers_, &name, 1, nullptr, 0, nullptr), "fi_av_insert");
+      endpoint_.insert(&name);
     }
   }
 
@@ -63,7 +49,7 @@ class Libfabric final : public Library {
   bool has_annex() const override { return false; }
   void open_annex(Bytes, RegionKey) override {}
   void close_annex() override {}
-  RegionKey key() const override { return RegionKey(fi_mr_key(region_)); }
+  RegionKey key() const override { return key_; }
 
   Status send(Peer to, Tag tag, Gather data, const SendOptions& options) override {
     // libfabric does not tell a sender of truncation, and never said that it would.
@@ -76,7 +62,8 @@ class Libfabric final : public Library {
       posted.bytes.iov_base = posted.copy.data();
     }
     const fi_msg_tagged message{&posted.bytes, nullptr, 1, fi_addr_t(to), tag, 0, &posted, options.data.value_or(0)};
-    return accepted(posted, fi_tsendmsg(endpoint_, &message, kDelivered | (options.data ? FI_REMOTE_CQ_DATA : 0)));
+    return accepted(posted,
+                    fi_tsendmsg(endpoint_.get(), &message, kDelivered | (options.data ? FI_REMOTE_CQ_DATA : 0)));
   }
 
   Status inject(Peer to, Tag tag, Gather data, std::optional<std::uint64_t> immediate) override {
@@ -121,16 +108,16 @@ class Libfabric final : public Library {
     const fi_msg_atomic message{&operands, nullptr, 1, fi_addr_t(to), &remote, 1, FI_UINT64, op, &posted, 0};
     fi_ioc result{atomic.result, atomic.count};
     return accepted(posted, atomic.result != nullptr
-                                ? fi_fetch_atomicmsg(endpoint_, &message, &result, nullptr, 1, kDelivered)
-                                : fi_atomicmsg(endpoint_, &message, kDelivered));
+                                ? fi_fetch_atomicmsg(endpoint_.get(), &message, &result, nullptr, 1, kDelivered)
+                                : fi_atomicmsg(endpoint_.get(), &message, kDelivered));
   }
 
   std::size_t wait(std::span<Completion> out, Duration) override {
     std::size_t count = 0;
     for (fi_cq_err_entry entry{}; count < out.size(); entry = {}) {
       fi_addr_t source = FI_ADDR_NOTAVAIL;
-      const ssize_t result = fi_cq_readfrom(queue_, &entry, 1, &source);
-      if (result != 1 && (result != -FI_EAVAIL || fi_cq_readerr(queue_, &entry, 0) != 1)) break;
+      const ssize_t result = fi_cq_readfrom(endpoint_.queue(), &entry, 1, &source);
+      if (result != 1 && (result != -FI_EAVAIL || fi_cq_readerr(endpoint_.queue(), &entry, 0) != 1)) break;
       if (const std::optional<Completion> done = translate(entry, source)) out[count++] = *done;
     }
     if (count == 0) std::this_thread::sleep_for(std::chrono::microseconds(100));
@@ -152,19 +139,16 @@ class Libfabric final : public Library {
     bool claims;
   };
 
-  static fi_info* find_provider(const sockaddr_in& own) {
-    fi_info *hints = fi_allocinfo(), *info = nullptr;
-    hints->caps = FI_TAGGED | FI_RMA | FI_ATOMIC | FI_DIRECTED_RECV | FI_SOURCE;
+  static bench::Owned<fi_info> hints(const sockaddr_in& own) {
+    auto hints = bench::hints_for(FI_TAGGED | FI_RMA | FI_ATOMIC | FI_DIRECTED_RECV | FI_SOURCE);
     hints->mode = FI_CONTEXT | FI_CONTEXT2;
-    hints->ep_attr->type = FI_EP_RDM;
     hints->tx_attr->msg_order = hints->rx_attr->msg_order = FI_ORDER_SAS;
     hints->tx_attr->op_flags = FI_DELIVERY_COMPLETE;
     hints->domain_attr->data_progress = FI_PROGRESS_AUTO;
     hints->addr_format = FI_SOCKADDR_IN;
-    hints->src_addr = const_cast<sockaddr_in*>(&own);
+    hints->src_addr = std::memcpy(std::malloc(sizeof own), &own, sizeof own);  // freed with the hints
     hints->src_addrlen = sizeof own;
-    must(fi_getinfo(FI_VERSION(1, 17), nullptr, nullptr, 0, hints, &info), "fi_getinfo");
-    return info;
+    return hints;
   }
 
   /// The worker's pieces lie end to end, so they are passed as one.
@@ -186,7 +170,7 @@ class Libfabric final : public Library {
   Status match(Posted& posted, Tag tag, Tag ignore, std::uint64_t flags) {
     const fi_addr_t from = posted.peer == kAnyPeer ? FI_ADDR_UNSPEC : fi_addr_t(posted.peer);
     const fi_msg_tagged message{&posted.bytes, nullptr, 1, from, tag, ignore, &posted, 0};
-    return accepted(posted, fi_trecvmsg(endpoint_, &message, flags | FI_COMPLETION));
+    return accepted(posted, fi_trecvmsg(endpoint_.get(), &message, flags | FI_COMPLETION));
   }
 
   Status take(Claim claim, Scatter buffer, const ReceiveOptions& options, std::uint64_t flags) {
@@ -201,7 +185,7 @@ class Libfabric final : public Library {
   Status transfer(Posted& posted, RemoteAddress place, Call call) {
     const fi_rma_iov remote{place.offset, posted.bytes.iov_len, std::uint64_t(place.key)};
     const fi_msg_rma message{&posted.bytes, nullptr, 1, fi_addr_t(posted.peer), &remote, 1, &posted, 0};
-    return accepted(posted, call(endpoint_, &message, kDelivered));
+    return accepted(posted, call(endpoint_.get(), &message, kDelivered));
   }
 
   std::optional<Completion> translate(const fi_cq_err_entry& entry, fi_addr_t source) {
@@ -224,12 +208,8 @@ class Libfabric final : public Library {
   }
 
   std::size_t region_bytes_;
-  fid_fabric* fabric_ = nullptr;
-  fid_domain* domain_ = nullptr;
-  fid_av* peers_ = nullptr;
-  fid_cq* queue_ = nullptr;
-  fid_ep* endpoint_ = nullptr;
-  fid_mr* region_ = nullptr;
+  bench::FabricEndpoint endpoint_;
+  RegionKey key_;
   std::unordered_map<void*, std::unique_ptr<Posted>> pending_;
   int injecting_ = 0;
   Status inject_failure_;

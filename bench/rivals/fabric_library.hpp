@@ -1,13 +1,10 @@
 #pragma once
 
-#include <rdma/fi_domain.h>
-#include <rdma/fi_endpoint.h>
-
 #include <deque>
-#include <memory>
 #include <string>
 #include <vector>
 
+#include "fabric_endpoint.hpp"
 #include "night/process/library.hpp"
 #include "sennit/job.hpp"
 
@@ -27,13 +24,6 @@ class FabricLibrary : public Library {
   void linger();
 
  private:
-  struct Closer {
-    void operator()(fi_info* info) const { fi_freeinfo(info); }
-    void operator()(auto* object) const { fi_close(&object->fid); }
-  };
-  template <class Object>
-  using Owned = std::unique_ptr<Object, Closer>;
-
   struct Context {
     fi_context2 for_the_provider;
     Token token;
@@ -42,7 +32,6 @@ class FabricLibrary : public Library {
     std::uint64_t base, key;
   };
 
-  void open(const std::string& provider);
   bool try_post(const Request& request);
   ssize_t start(const Request& request, Context* context);
   void poll();
@@ -50,13 +39,7 @@ class FabricLibrary : public Library {
   Job job_ = Job::join();
   std::deque<Context> contexts_;
   std::vector<Context*> free_contexts_;
-  Owned<fi_info> info_;
-  Owned<fid_fabric> fabric_;
-  Owned<fid_domain> domain_;
-  Owned<fid_cq> queue_;
-  Owned<fid_av> peers_;
-  Owned<fid_mr> region_;
-  Owned<fid_ep> endpoint_;
+  bench::FabricEndpoint endpoint_;
   Window window_{};
   std::vector<Window> windows_;
   std::vector<Request> refused_;  ///< To try again, as while a connection is being made. The night needs no order.

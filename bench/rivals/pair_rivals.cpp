@@ -4,19 +4,19 @@
 //
 // It prints one number: microseconds for half a round trip, or messages a second. MPI also starts the libfabric run.
 #include <mpi.h>
-#include <rdma/fi_cm.h>
-#include <rdma/fi_domain.h>
-#include <rdma/fi_endpoint.h>
 #include <rdma/fi_tagged.h>
 
 #include <array>
 #include <cstdio>
 #include <cstdlib>
-#include <cstring>
 #include <string>
 #include <vector>
 
+#include "fabric_endpoint.hpp"
+
 namespace {
+
+using namespace sennit::bench;
 
 constexpr int kWindow = 64;
 constexpr double kSeconds = 0.5;
@@ -43,71 +43,50 @@ class Mpi {
 
 class Libfabric {
  public:
-  explicit Libfabric(int other) {
-    fi_info* hints = fi_allocinfo();
-    hints->caps = FI_TAGGED;
-    hints->ep_attr->type = FI_EP_RDM;
-    hints->domain_attr->threading = FI_THREAD_DOMAIN;
-    hints->domain_attr->mr_mode = FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY;
-    hints->fabric_attr->prov_name = strdup("shm");
-    must(fi_getinfo(FI_VERSION(1, 17), nullptr, nullptr, 0, hints, &info_));
-    fid_fabric* fabric = nullptr;
-    fid_domain* domain = nullptr;
-    fid_av* peers = nullptr;
-    fi_cq_attr queue_attributes{.format = FI_CQ_FORMAT_CONTEXT};
-    fi_av_attr peer_attributes{.type = FI_AV_TABLE};
-    must(fi_fabric(info_->fabric_attr, &fabric, nullptr));
-    must(fi_domain(fabric, info_, &domain, nullptr));
-    must(fi_cq_open(domain, &queue_attributes, &queue_, nullptr));
-    must(fi_av_open(domain, &peer_attributes, &peers, nullptr));
-    must(fi_endpoint(domain, info_, &endpoint_, nullptr));
-    must(fi_ep_bind(endpoint_, &queue_->fid, FI_TRANSMIT | FI_RECV));
-    must(fi_ep_bind(endpoint_, &peers->fid, 0));
-    must(fi_enable(endpoint_));
-    std::array<char, 256> name{};
-    std::size_t name_bytes = name.size();
-    must(fi_getname(&endpoint_->fid, name.data(), &name_bytes));
+  explicit Libfabric(int other) : endpoint_(*hints(), {.format = FI_CQ_FORMAT_CONTEXT}, 1) {
+    FabricEndpoint::Name name = endpoint_.name();
     MPI_Sendrecv_replace(name.data(), name.size(), MPI_BYTE, other, 0, other, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-    must(fi_av_insert(peers, name.data(), 1, &other_, 0, nullptr));
+    endpoint_.insert(name.data());
   }
-  ~Libfabric() { fi_close(&endpoint_->fid); }
 
   void send(char* data, std::size_t size) {
-    if (size <= info_->tx_attr->inject_size) return post([&] { return fi_tinject(endpoint_, data, size, other_, 0); });
+    if (size <= endpoint_.info().tx_attr->inject_size) {
+      return post([&] { return fi_tinject(endpoint_.get(), data, size, kOther, 0); });
+    }
     ++pending_;
-    post([&] { return fi_tsend(endpoint_, data, size, nullptr, other_, 0, nullptr); });
+    post([&] { return fi_tsend(endpoint_.get(), data, size, nullptr, kOther, 0, nullptr); });
   }
   void send_now(char* data, std::size_t size) { send(data, size); }
   void receive(char* data, std::size_t size) {
     ++pending_;
-    post([&] { return fi_trecv(endpoint_, data, size, nullptr, FI_ADDR_UNSPEC, 0, 0, nullptr); });
+    post([&] { return fi_trecv(endpoint_.get(), data, size, nullptr, FI_ADDR_UNSPEC, 0, 0, nullptr); });
   }
   void finish(long left) {
     while (pending_ > left) poll();
   }
 
  private:
-  static long must(long result) {
-    if (result >= 0) return result;
-    std::fprintf(stderr, "libfabric: %s\n", fi_strerror(static_cast<int>(-result)));
-    std::exit(1);
+  static constexpr fi_addr_t kOther = 0;
+
+  static Owned<fi_info> hints() {
+    Owned<fi_info> hints = hints_for(FI_TAGGED, "shm");
+    hints->domain_attr->threading = FI_THREAD_DOMAIN;
+    hints->domain_attr->mr_mode = FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY;
+    return hints;
   }
   void post(auto call) {
     long result = 0;
     while ((result = call()) == -FI_EAGAIN) poll();
-    must(result);
+    must(result, "posting");
   }
   void poll() {
     std::array<fi_cq_entry, kWindow> entries;
-    if (const long count = fi_cq_read(queue_, entries.data(), entries.size()); count != -FI_EAGAIN) {
-      pending_ -= must(count);
+    if (const long count = fi_cq_read(endpoint_.queue(), entries.data(), entries.size()); count != -FI_EAGAIN) {
+      pending_ -= must(count, "fi_cq_read");
     }
   }
 
-  fi_info* info_ = nullptr;
-  fid_cq* queue_ = nullptr;
-  fid_ep* endpoint_ = nullptr;
-  fi_addr_t other_ = 0;
+  FabricEndpoint endpoint_;
   long pending_ = 0;
 };
 
