@@ -1,7 +1,6 @@
 """A netlab of our own, and one run of the night in it."""
 
 import itertools
-import json
 import os
 import secrets
 import signal
@@ -10,6 +9,8 @@ import tempfile
 import time
 from pathlib import Path
 from typing import NamedTuple
+
+from .script import reports_in
 
 NETLAB = str(Path(__file__).resolve().parent.parent / "netlab")
 
@@ -54,7 +55,7 @@ class Lab:
         result = {name: count - before[name] for name, count in self._counts_after_launch.items()}
 
         # A run that has reported has its time, even if it then trips over its own shutdown.
-        reports = [json.loads(line) for line in lines if line.startswith('{"library"')]
+        reports = reports_in(lines, "library")
         if reports:
             return {"outcome": "wrong" if reports[0]["wrong"] else "ok", "ending": ending, **reports[0], **result}
         return {"outcome": "timeout" if ending == "timeout" else "crash", "timeout_s": timeout, "log": lines[:8], **result}

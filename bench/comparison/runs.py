@@ -4,6 +4,11 @@ from collections import Counter
 from statistics import median
 
 
+def spread(values):
+    """The median, least and greatest, or None."""
+    return (median(values), min(values), max(values)) if values else None
+
+
 class Runs:
     """One contender's runs of one case."""
 
@@ -14,9 +19,7 @@ class Runs:
         self.good = [result for result in results if result["outcome"] == "ok"]
 
     def spread(self, field):
-        """The median, least and greatest over the good runs, or None."""
-        values = [result[field] for result in self.good if field in result]
-        return (median(values), min(values), max(values)) if values else None
+        return spread([result[field] for result in self.good if field in result])
 
     def percent(self, part, whole):
         total = sum(result.get(whole, 0) for result in self.good)
