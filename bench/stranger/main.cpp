@@ -23,8 +23,10 @@ std::vector<Stranger> strangers_for(std::span<char*> victims, bool forged) {
   for (const char* text : victims) {
     const Address victim = Address::parse(text).value();
     if (!forged) strangers.emplace_back(victim);
-    for (Address source{victim.ip}; forged && source.ip.back() < victim.ip.back() + 200; ++source.ip.back()) {
-      if (source.ip.back() >= victim.ip.back() + 100) strangers.emplace_back(victim, source);
+    for (int offset = 100; forged && offset < 200; ++offset) {
+      Address source{victim.ip};
+      source.ip.back() += offset;
+      strangers.emplace_back(victim, source);
     }
   }
   return strangers;
