@@ -1,6 +1,7 @@
 // sennit._core: what must be C++. The package's Python files make it pleasant.
 #include <pybind11/stl.h>
 
+#include "process_bound.hpp"
 #include "requests.hpp"
 #include "sennit/sennit.hpp"
 
@@ -14,15 +15,15 @@ RemoteAddress from_python(Remote remote) { return {RegionKey{remote.first}, remo
 
 struct Member {
   Requests requests;  ///< First, so that the buffers outlive the endpoint.
-  Job job;
+  ProcessBound<Job> job;
 
   explicit Member(Job joined) : job(std::move(joined)) {}
-  Endpoint& endpoint() { return job.endpoint(); }
+  Endpoint& endpoint() { return job->endpoint(); }
 };
 
 struct Region {
   std::optional<Buffer> buffer;
-  std::optional<MemoryRegion> region;
+  std::optional<ProcessBound<MemoryRegion>> region;
 };
 
 std::unique_ptr<Member> join(const std::map<std::string, std::string>& settings, double timeout) {
@@ -33,7 +34,7 @@ std::unique_ptr<Member> join(const std::map<std::string, std::string>& settings,
 
 py::bytes all_gather(Member& self, py::handle mine) {
   const Buffer buffer(mine, Buffer::read);
-  const auto all = (py::gil_scoped_release(), self.job.all_gather_bytes(buffer.bytes()));
+  const auto all = (py::gil_scoped_release(), self.job->all_gather_bytes(buffer.bytes()));
   return {reinterpret_cast<const char*>(all.data()), all.size()};
 }
 
@@ -87,7 +88,7 @@ std::unique_ptr<Region> expose(Member& self, py::handle memory, bool readable, b
   auto exposed = std::make_unique<Region>();
   const Bytes bytes = exposed->buffer.emplace(memory, writable ? Buffer::write : Buffer::read).bytes();
   const auto rights = static_cast<Rights>((readable ? int(Rights::read) : 0) | (writable ? int(Rights::write) : 0));
-  exposed->region.emplace(self.job.domain(), bytes, RegionOptions{.rights = rights});
+  exposed->region.emplace(MemoryRegion(self.job->domain(), bytes, {.rights = rights}));
   return exposed;
 }
 
@@ -98,18 +99,19 @@ std::map<std::string, std::uint64_t> statistics(Member& self) {
 }
 
 void close(Member& self) {
+  if (self.job.inherited()) return;
   (py::gil_scoped_release(), self.endpoint().close());
-  self.requests.drain(self.job.queue());
+  self.requests.drain(self.job->queue());
 }
 
 void define_job(py::module_& module) {
   py::class_<Member>(module, "Job")
       .def(py::init(&join))
-      .def_property_readonly("rank", [](const Member& self) { return self.job.rank(); })
-      .def_property_readonly("size", [](const Member& self) { return self.job.size(); })
+      .def_property_readonly("rank", [](const Member& self) { return self.job->rank(); })
+      .def_property_readonly("size", [](const Member& self) { return self.job->size(); })
       .def("all_gather", &all_gather)
       .def(
-          "refresh", [](Member& self) { return self.job.refresh(); }, WithoutGil())
+          "refresh", [](Member& self) { return self.job->refresh(); }, WithoutGil())
       .def("send", &send)
       .def("inject", &inject)
       .def(
@@ -124,10 +126,10 @@ void define_job(py::module_& module) {
       .def("register", &expose)
       .def("wait",
            [](Member& self, const Request& request, double timeout) {
-             return self.requests.wait(self.job.queue(), request, timeout_from_seconds(timeout));
+             return self.requests.wait(self.job->queue(), request, timeout_from_seconds(timeout));
            })
-      .def("drain", [](Member& self) { self.requests.drain(self.job.queue()); })
-      .def("descriptor", [](Member& self) { return self.job.queue().descriptor(); })
+      .def("drain", [](Member& self) { self.requests.drain(self.job->queue()); })
+      .def("descriptor", [](Member& self) { return self.job->queue().descriptor(); })
       .def("statistics", &statistics)
       .def("close", &close);
 }
@@ -148,7 +150,7 @@ void define_results(py::module_& module) {
   py::class_<Region>(module, "Region")
       .def("remote",
            [](const Region& self) {
-             const RemoteAddress remote = self.region.value().remote();
+             const RemoteAddress remote = self.region.value()->remote();
              return Remote(static_cast<std::uint64_t>(remote.key), remote.offset);
            })
       .def("close", [](Region& self) {

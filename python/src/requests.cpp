@@ -55,9 +55,10 @@ void Requests::finish(std::span<const Completion> completions) {
     Request& request = *entry.mapped();
     request.completion = completion;
     request.buffer.reset();
-    for (const py::handle callback : request.callbacks) {
-      if (!py::reinterpret_steal<py::object>(PyObject_CallNoArgs(callback.ptr())))
-        PyErr_WriteUnraisable(callback.ptr());
+    // A copy: a callback may release the GIL, and the task that it wakes then takes it off the list.
+    for (const py::handle callback : py::tuple(request.callbacks)) {
+      const auto result = py::reinterpret_steal<py::object>(PyObject_CallNoArgs(callback.ptr()));
+      if (!result) PyErr_WriteUnraisable(callback.ptr());
     }
   }
   const std::lock_guard lock(turn_mutex_);

@@ -26,9 +26,12 @@ class Requests {
     auto request = std::make_shared<Request>();
     const Bytes bytes = request->buffer.emplace(memory, access).bytes();
     pending_.emplace(request.get(), request);
-    const Status status = (py::gil_scoped_release(), post(request.get(), bytes));
-    if (!status.ok()) pending_.erase(request.get());
-    status.check();
+    try {
+      (py::gil_scoped_release(), post(request.get(), bytes)).check();
+    } catch (const Error&) {
+      pending_.erase(request.get());
+      throw;
+    }
     return request;
   }
 

@@ -27,6 +27,13 @@ TEST(Python, TwoRanksOverSharedMemory) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+TEST(Python, AForkedChildLeavesItsParentsJobAlone) {
+  for (const std::string providers : {"shm", "udp"}) {
+    const ShellResult result = python("-n 2 --providers " + providers, "tests/python/forking.py");
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
 TEST(Python, TwoRanksOverUdp) {
   const ShellResult result = python("-n 2 --providers udp", "tests/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;
