@@ -56,6 +56,11 @@ TEST_P(BenchCrowd, AnIncastArrivesThroughAStockSocketBuffer) {
   }
 }
 
+TEST_P(BenchCrowd, MoreMessagesThanReceivesCanBePosted) {
+  last_row(4, "incast --volume 2M --sizes 4K --rounds 1", "SENNIT_RECEIVE_QUEUE=100 timeout 60");
+  last_row(4, "flood --messages 3000 --pause 0", "SENNIT_RECEIVE_QUEUE=100 timeout 60");
+}
+
 TEST_P(BenchCrowd, AFloodIsPushedBackAndThenArrivesInOrder) {
   EXPECT_GT(last_row(4, "flood --messages 120000 --pause 1").at("try_again"), 0);
   last_row(4, "flood --messages 30 --size 8M --pause 0.2");

@@ -21,13 +21,18 @@ struct FloodOptions {
   bool json = false;
 };
 
+std::size_t receives_at_once(std::size_t size) {
+  const std::size_t most = std::min(kMostReceives, Settings::from_environment().receive_queue);
+  return std::clamp<std::size_t>(kReceiveSpace / size, 1, most);
+}
+
 class Flood {
  public:
   explicit Flood(const FloodOptions& options)
       : options_(options),
         senders_(crowd_.size() - 1),
         each_((options.messages + senders_ - 1) / senders_),
-        slots_(crowd_.leads() ? std::clamp<std::size_t>(kReceiveSpace / options.size, 1, kMostReceives) : 0),
+        slots_(crowd_.leads() ? receives_at_once(options.size) : 0),
         space_(slots_.size() * options.size) {}
 
   void run() {

@@ -19,16 +19,12 @@ class SennitCarrier final : public Carrier {
       earlier_.merge(station_->take_tally());
       station_.emplace(payloads_, host_);
     }
-    for (std::size_t partner = 0; part.receives && partner < part.partners.size(); ++partner) {
-      const int sender = part.partners[partner];
-      const Peer from = first_contact_ ? kAnyPeer : station_->insert(addresses_[sender]);
-      for (std::size_t number = 0; number < part.messages; ++number) {
-        station_->receive(from, part.tag(sender, number), part.buffer(partner, number));
-      }
-    }
+    receives_posted_ = 0;
+    post_receives(part, station_->most_receives());
   }
 
   void move(const Part& part) override {
+    post_receives(part, SIZE_MAX);
     if (!part.receives && !part.partners.empty()) {
       const Peer to = station_->insert(addresses_[part.partners[0]]);
       for (std::size_t number = 0; number < part.messages; ++number) {
@@ -44,12 +40,24 @@ class SennitCarrier final : public Carrier {
   }
 
  private:
+  /// Goes on where the last call stopped.
+  void post_receives(const Part& part, std::size_t most) {
+    const std::size_t all = part.receives ? part.partners.size() * part.messages : 0;
+    for (; receives_posted_ < std::min(all, most); ++receives_posted_) {
+      const std::size_t partner = receives_posted_ / part.messages, number = receives_posted_ % part.messages;
+      const int sender = part.partners[partner];
+      const Peer from = first_contact_ ? kAnyPeer : station_->insert(addresses_[sender]);
+      station_->receive(from, part.tag(sender, number), part.buffer(partner, number));
+    }
+  }
+
   int rank_;
   const Payloads& payloads_;
   bool first_contact_;
   Address host_;
   std::optional<Station> station_;
   std::vector<Address> addresses_;
+  std::size_t receives_posted_ = 0;
   Tally earlier_;  ///< Of stations that have been replaced.
 };
 

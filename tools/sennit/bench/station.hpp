@@ -21,6 +21,8 @@ class Station {
   Peer insert(const Address& address) { return peers_.insert(address); }
   Address address_of(Peer peer) const { return peers_.address_of(peer).value(); }
 
+  /// How many receives can be posted without a wait.
+  std::size_t most_receives() const { return fabric_.settings().receive_queue; }
   /// These two wait for completions for as long as they are told to try again.
   void send(Peer to, Tag tag, std::size_t size, std::size_t endpoint = 0);
   void receive(Peer from, Tag tag, Bytes buffer, const ReceiveOptions& options = {}, std::size_t endpoint = 0);
