@@ -67,3 +67,8 @@ I had assumed that a thread asleep on an idle endpoint was free. It is not, in a
 - A rank that reported and then died kept the roster from its subtree for the whole 2 minutes. Now its parent serves
   its children (c3cde26). Over UDP the job still takes two deadlines, 17 s, to name it: one there, one in the first collective.
 - Closing PMIx after joining saved a thread, and made a later `MPI_Init` fail. The connection now lasts until exit.
+- Only a named rendezvous chose the interface. Under PMIx rank 0 picks the address, so it took its default route, and
+  under Slurm Debian's 127.0.1.1 had the same effect. The first and last of the launcher's host names now serve as
+  landmarks: one of them is another machine, and two look-ups cannot flood a name server as 1,000 for each rank would.
+- The rendezvous's thread and PMIx's took signals. A program that blocked one after joining, to wait for it, was killed
+  by it. Under `sennit run` no rank has either thread.

@@ -13,11 +13,15 @@ struct JoinOptions {
   Duration timeout = std::chrono::minutes(2);  ///< Then the ranks that never arrived are named in an `Error`.
 };
 
+/// For a program that trades addresses by its own means, and so joins no `Job`. Where `settings` leave them open, fills
+/// in the launcher's key and the interface that faces the job's other machines, as far as its variables tell them.
+SENNIT_API Settings settings_under_launcher(const Settings& settings = Settings::from_environment());
+
 /// This process's place in a parallel job, under `sennit run`, mpirun, Slurm or torchrun-style variables.
 /// Without a launcher it is a job of one.
 class SENNIT_API Job {
  public:
-  /// Returns once every rank's address is known. `Peer(r)` is rank r.
+  /// Returns once every rank's address is known. `Peer(r)` is rank r. A second call for one rank is a restart.
   static Job join(const JoinOptions& options = {});
   Job(Job&&) noexcept;
   Job& operator=(Job&&) noexcept;

@@ -22,19 +22,16 @@ bool is_loopback(const Address& address) {
   return address.is_ipv4() ? address.ip[12] == 127 : address.ip == Address::parse("[::1]:0")->ip;
 }
 
+/// An address of the same IP version as `own`.
 std::optional<Address> look_up(const std::string& host, const Address& own) {
   const addrinfo hints{.ai_family = own.is_ipv4() ? AF_INET : AF_INET6, .ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
   if (getaddrinfo(host.c_str(), nullptr, &hints, &found) != 0) return std::nullopt;
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, freeaddrinfo);
-  const Address address = udp::to_address(*found->ai_addr);
-  // Debian lists a machine's own name as 127.0.1.1, where no other machine could reach it.
-  return is_loopback(address) ? own : address;
+  return udp::to_address(*found->ai_addr);
 }
 
-}  // namespace
-
-Address resolve_root(const std::string& host_and_port, const Address& own, Time deadline) {
+Address await_address(const std::string& host_and_port, const Address& own, Time deadline) {
   if (const auto literal = Address::parse(host_and_port)) return *literal;
   const std::size_t colon = host_and_port.rfind(':');
   const auto port = colon == std::string::npos ? std::nullopt : Address::parse("0.0.0.0" + host_and_port.substr(colon));
@@ -43,24 +40,41 @@ Address resolve_root(const std::string& host_and_port, const Address& own, Time 
   const std::string host = host_and_port.substr(0, colon);
   while (true) {
     if (const auto address = look_up(host, own)) return {address->ip, port->port};
-    if (now() >= deadline) {
+    if (now() >= deadline)
       throw Error(Errc::timed_out, fmt::format("cannot find the rendezvous: no host is called '{}'", host));
-    }
     std::this_thread::sleep_for(kLookupPause);
   }
 }
 
-std::string interface_towards(const std::string& host_and_port, Time deadline) {
-  const Address usual = udp::choose_interface(udp::list_interfaces(), "").address;
-  const Address root = resolve_root(host_and_port, usual, deadline);
-  const FileDescriptor probe(::socket(root.is_ipv4() ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  // Connecting sends nothing, and makes the kernel choose the source address.
-  udp::SocketAddress end = udp::SocketAddress::from(root);
+/// The address from which the kernel would send there. Empty if there is no route, or it is loopback.
+std::string source_towards(const Address& other) {
+  const FileDescriptor probe(::socket(other.is_ipv4() ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  udp::SocketAddress end = udp::SocketAddress::from(other);
   socklen_t size = end.size();
-  if (::connect(probe.get(), &end.generic, size) != 0 || ::getsockname(probe.get(), &end.generic, &size) != 0)
+  // Connecting sends nothing.
+  if (::connect(probe.get(), &end.generic, size) != 0 || ::getsockname(probe.get(), &end.generic, &size) != 0) {
     return {};
+  }
   const Address source = udp::to_address(end.generic);
   return is_loopback(source) ? std::string() : udp::host_text(source);
+}
+
+}  // namespace
+
+Address resolve_root(const std::string& host_and_port, const Address& own, Time deadline) {
+  const Address root = await_address(host_and_port, own, deadline);
+  // Debian lists a machine's own name as 127.0.1.1, where no other machine could reach it.
+  return is_loopback(root) && !Address::parse(host_and_port) ? Address{own.ip, root.port} : root;
+}
+
+std::string interface_towards(const std::string& host_and_port, std::span<const std::string> hosts, Time deadline) {
+  if (host_and_port.empty() && hosts.empty()) return {};
+  const Address usual = udp::choose_interface(udp::list_interfaces(), "").address;
+  std::string source = host_and_port.empty() ? "" : source_towards(await_address(host_and_port, usual, deadline));
+  for (auto host = hosts.begin(); source.empty() && host != hosts.end(); ++host) {
+    if (const auto address = look_up(*host, usual)) source = source_towards(*address);
+  }
+  return source;
 }
 
 bool is_this_machine(const Address& address) {

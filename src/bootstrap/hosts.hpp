@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "sennit/address.hpp"
@@ -11,9 +12,10 @@ namespace sennit::bootstrap {
 /// Kubernetes pod's name appears only some time after the pod. Throws `Error`.
 Address resolve_root(const std::string& host_and_port, const Address& own, Time deadline);
 
-/// The value for `Settings::interface` that faces the rendezvous, which need not be the way of the default route.
-/// Empty if any will do. It waits for the name as `resolve_root` does.
-std::string interface_towards(const std::string& host_and_port, Time deadline);
+/// The value for `Settings::interface` that faces other machines, which need not be the way of the default route: the
+/// one at `host_and_port`, unless that is empty or loopback, or else the first such of `hosts`. Empty if they give no
+/// clue. It waits for the first name as `resolve_root` does.
+std::string interface_towards(const std::string& host_and_port, std::span<const std::string> hosts, Time deadline);
 
 /// Whether the IP address is one of this machine's.
 bool is_this_machine(const Address& address);

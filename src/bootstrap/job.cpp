@@ -14,6 +14,37 @@ namespace sennit {
 
 using namespace bootstrap;
 
+namespace {
+
+/// Replaces what the variables said by what PMIx says. Null if there is no libpmix, and the variables will do.
+Pmix* ask_pmix(Launch& launch) {
+  Pmix* const pmix = Pmix::connect();
+  if (pmix != nullptr) {
+    launch = {.rank = pmix->rank(),
+              .size = pmix->size(),
+              .root = process_environment(kRootVariable),
+              .hosts_root = pmix->rank() == 0,
+              .hosts = outer_hosts(pmix->host_list())};
+  } else if (launch.root.empty()) {
+    throw Error(Errc::unsupported, "the launcher speaks PMIx, but libpmix.so.2 is not here: install libpmix2");
+  }
+  return pmix;
+}
+
+Settings completed(Settings settings, const Launch& launch, Time deadline) {
+  if (settings.key.empty()) settings.key = launch.key;
+  if (settings.interface.empty()) settings.interface = interface_towards(launch.root, launch.hosts, deadline);
+  return settings;
+}
+
+}  // namespace
+
+Settings settings_under_launcher(const Settings& settings) try {
+  return completed(settings, read_launch(process_environment), now());
+} catch (const Error&) {
+  return settings;  // Variables such as RANK may mean something else to a program that joins no job.
+}
+
 struct Job::State {
   State(Settings settings, const Launch& launch)
       : rank(launch.rank), size(launch.size), fabric(std::move(settings)), domain(fabric) {}
@@ -80,20 +111,8 @@ void Job::State::take_back(const Address& old_address) {
 Job Job::join(const JoinOptions& options) {
   const Time deadline = deadline_after(now(), options.timeout);
   Launch launch = read_launch(process_environment);
-  Pmix* const pmix = launch.pmix ? Pmix::connect() : nullptr;
-  if (pmix != nullptr) {
-    launch = {.rank = pmix->rank(),
-              .size = pmix->size(),
-              .root = process_environment(kRootVariable),
-              .hosts_root = pmix->rank() == 0};
-  } else if (launch.pmix && launch.root.empty()) {
-    throw Error(Errc::unsupported, "the launcher speaks PMIx, but libpmix.so.2 is not here: install libpmix2");
-  }
-
-  Settings settings = options.settings;
-  if (settings.key.empty()) settings.key = launch.key;
-  if (settings.interface.empty() && !launch.root.empty()) settings.interface = interface_towards(launch.root, deadline);
-  auto state = std::make_unique<State>(std::move(settings), launch);
+  Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
+  auto state = std::make_unique<State>(completed(options.settings, launch, deadline), launch);
   if (launch.size > 1) {
     state->find_root(launch, pmix, deadline);
     state->enrol(deadline);

@@ -49,8 +49,8 @@ Launch from_slurm(const Environment& environment) {
   Launch launch = place_from(environment, "SLURM_PROCID", "SLURM_STEP_NUM_TASKS");
   const std::uint64_t step = std::uint64_t{number_in(environment, "SLURM_JOB_ID")} * kSlurmStepsPerJob +
                              number_in(environment, "SLURM_STEP_ID");
-  launch.root =
-      fmt::format("{}:{}", first_host(environment("SLURM_STEP_NODELIST")), kFirstSlurmPort + step % kSlurmPorts);
+  const std::vector<std::string> hosts = outer_hosts(environment("SLURM_STEP_NODELIST"));
+  if (!hosts.empty()) launch.root = fmt::format("{}:{}", hosts[0], kFirstSlurmPort + step % kSlurmPorts);
   launch.hosts_root = number_in(environment, "SLURM_NODEID") == 0 && number_in(environment, "SLURM_LOCALID") == 0;
   return launch;
 }
@@ -70,6 +70,8 @@ Launch read_launch(const Environment& environment) {
     // mpirun starts its daemons with srun, whose variables then describe those and not us.
     if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) launch = from_slurm(environment);
     launch.pmix = has("PMIX_NAMESPACE");
+    launch.hosts = outer_hosts(environment("SLURM_JOB_NODELIST"));
+    if (has("PMIX_HOSTNAME")) launch.hosts.push_back(environment("PMIX_HOSTNAME"));
   }
   if (has(kRootVariable)) launch.root = environment(kRootVariable);
   if (launch.size > 1 && launch.root.empty()) {
@@ -85,17 +87,25 @@ std::string process_environment(const char* name) {
   return value != nullptr ? value : "";
 }
 
-std::string first_host(std::string_view list) {
-  std::string host;
-  for (std::size_t at = 0; at < list.size() && list[at] != ','; ++at) {
-    if (list[at] != '[') {
-      host += list[at];
+std::vector<std::string> outer_hosts(std::string_view list) {
+  if (list.empty()) return {};
+  std::string first, last;
+  bool in_first = true;
+  while (!list.empty()) {
+    // One letter, or a set of numbers in brackets.
+    const bool is_set = list[0] == '[';
+    const std::size_t end = is_set ? std::min(list.find(']'), list.size()) : 1;
+    const std::string_view piece = list.substr(is_set, end - is_set);
+    list.remove_prefix(std::min(end + is_set, list.size()));
+    if (!is_set && piece == ",") {
+      in_first = false;
+      last.clear();
       continue;
     }
-    host += list.substr(at + 1, list.find_first_of(",-]", at) - at - 1);
-    at = std::min(list.find(']', at), list.size());
+    if (in_first) first += is_set ? piece.substr(0, piece.find_first_of(",-")) : piece;
+    last += is_set ? piece.substr(piece.find_last_of(",-") + 1) : piece;
   }
-  return host;
+  return {first, last};
 }
 
 }  // namespace sennit::bootstrap

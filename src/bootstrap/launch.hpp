@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "bootstrap/messages.hpp"
 
@@ -21,6 +22,8 @@ struct Launch {
   bool hosts_root = false;  ///< This process runs the rendezvous.
   bool pmix = false;        ///< Ask PMIx, if its library is here. The fields above are then the fall-back.
   std::string key;          ///< From `sennit run`, if it has one.
+  /// The names of a few of the job's machines, if the launcher tells any. The network of those joins them.
+  std::vector<std::string> hosts;
 };
 
 /// A variable's value; empty if it is not set.
@@ -30,7 +33,7 @@ using Environment = std::function<std::string(const char* name)>;
 Launch read_launch(const Environment& environment);
 std::string process_environment(const char* name);
 
-/// The first name of a Slurm host list: "n08" of "n[08-11,14],gpu3".
-std::string first_host(std::string_view list);
+/// The first and the last name of a host list in Slurm's notation: "n08" and "gpu5" of "n[08-11,14],gpu[3-5]".
+std::vector<std::string> outer_hosts(std::string_view list);
 
 }  // namespace sennit::bootstrap

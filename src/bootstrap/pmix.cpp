@@ -7,12 +7,14 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/library_thread.hpp"
 
 namespace sennit::bootstrap {
 namespace {
 
 constexpr pmix_key_t kRootKey = "sennit.root";
 constexpr pmix_key_t kSizeKey = PMIX_JOB_SIZE;
+constexpr pmix_key_t kHostsKey = PMIX_NODE_LIST;
 constexpr int kGetTimeoutSeconds = 2;
 constexpr Duration kRetryPause = std::chrono::milliseconds(50);
 
@@ -70,6 +72,7 @@ Pmix* Pmix::connect() {
 }
 
 Pmix::Pmix(std::unique_ptr<Client> client) : client_(std::move(client)) {
+  const SignalsBlocked blocked;  // It starts a thread.
   client_->check(client_->Init(&client_->self, nullptr, 0), "reach the launcher");
 }
 
@@ -81,6 +84,11 @@ std::uint32_t Pmix::size() const {
   const auto value = client_->get(PMIX_RANK_WILDCARD, kSizeKey, PMIX_UINT32);
   if (!value) throw Error(Errc::system, "the launcher's PMIx server does not know the job's size");
   return value->data.uint32;
+}
+
+std::string Pmix::host_list() const {
+  const auto value = client_->get(PMIX_RANK_WILDCARD, kHostsKey, PMIX_STRING);
+  return value && value->data.string != nullptr ? value->data.string : "";
 }
 
 void Pmix::publish_root(const Address& root) {

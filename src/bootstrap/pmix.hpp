@@ -18,6 +18,8 @@ class Pmix {
 
   Rank rank() const;
   std::uint32_t size() const;
+  /// The names of the job's machines, between commas. Empty if the server does not say.
+  std::string host_list() const;
   /// By rank 0.
   void publish_root(const Address& root);
   /// By the others.

@@ -1,5 +1,7 @@
 #include "bootstrap/rendezvous.hpp"
 
+#include "base/library_thread.hpp"
+
 namespace sennit::bootstrap {
 namespace {
 
@@ -12,12 +14,16 @@ Rendezvous::Rendezvous(Fabric& fabric, const Address& address, std::uint32_t job
     : domain_(fabric),
       mailbox_(domain_, address),
       registry_(job_size),
-      thread_([this](const std::stop_token& stop) { serve(stop); }) {}
+      thread_(start_library_thread("sennit-root", [this] { serve(); })) {}
 
-void Rendezvous::serve(const std::stop_token& stop) {
-  const std::stop_callback wake(stop, [this] { mailbox_.interrupt(); });
+Rendezvous::~Rendezvous() {
+  stopping_ = true;
+  mailbox_.interrupt();
+}
+
+void Rendezvous::serve() {
   for (int i = 0; i < kPostedReceives; ++i) mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
-  while (!stop.stop_requested()) {
+  while (!stopping_) {
     const auto letter = mailbox_.next(Channel::rendezvous, kNever);
     if (!letter || !letter->received(kRequestTag)) continue;
     mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);

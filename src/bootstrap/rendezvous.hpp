@@ -2,6 +2,7 @@
 // ordinary Sennit endpoint, it admits only holders of the key, repairs losses, and needs no descriptor for a peer.
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "bootstrap/mailbox.hpp"
@@ -13,16 +14,18 @@ namespace sennit::bootstrap {
 class Rendezvous {
  public:
   Rendezvous(Fabric& fabric, const Address& address, std::uint32_t job_size);
+  ~Rendezvous();
 
   Address address() const { return mailbox_.address(); }
 
  private:
-  void serve(const std::stop_token& stop);
+  void serve();
   void send(const std::vector<Registry::Reply>& replies);
 
   Domain domain_;  ///< Its own: in the application's, our sleeping thread would slow every message down.
   Mailbox mailbox_;
   Registry registry_;
+  std::atomic<bool> stopping_ = false;
   std::jthread thread_;
 };
 

@@ -45,11 +45,14 @@ TEST(Launch, NonsenseIsAnError) {
   EXPECT_THROW(read({{"MASTER_ADDR", ""}}, kTorch), Error);
 }
 
-TEST(Launch, FindsTheFirstHostOfAList) {
-  EXPECT_EQ(first_host("alpha"), "alpha");
-  EXPECT_EQ(first_host("a-1,b[2-3]"), "a-1");
-  EXPECT_EQ(first_host("r[2,4]-n[007-010].ib,x"), "r2-n007.ib");
-  EXPECT_EQ(first_host("n[1"), "n1");
+TEST(Launch, FindsTheFirstAndTheLastHostOfAList) {
+  using Names = std::vector<std::string>;
+  EXPECT_EQ(outer_hosts(""), Names());
+  EXPECT_EQ(outer_hosts("alpha"), Names({"alpha", "alpha"}));
+  EXPECT_EQ(outer_hosts("a-1,b[2-3]"), Names({"a-1", "b3"}));
+  EXPECT_EQ(outer_hosts("r[2,4]-n[007-010].ib,x"), Names({"r2-n007.ib", "x"}));
+  EXPECT_EQ(outer_hosts("r[2,4]-n[007-010].ib"), Names({"r2-n007.ib", "r4-n010.ib"}));
+  EXPECT_EQ(outer_hosts("n[1"), Names({"n1", "n1"}));
 }
 
 }  // namespace

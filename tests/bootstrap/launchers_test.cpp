@@ -83,6 +83,28 @@ TEST(Launchers, MachinesUseTheNetworkThatLeadsToTheRootAndNotTheirDefaultRoute) 
                 4);
 }
 
+TEST(Launchers, MpirunUsesTheNetworkThatJoinsItsHosts) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  expect_all_ok(lab_script(Netlab(2), "JOIN_SECONDS=30 SLOTS=2 $lab mpirun -n 4 -x PATH -x JOIN_SECONDS " +
+                                          kTwoNetworks + "--debian job_rank ring"),
+                4);
+}
+
+TEST(Launchers, SlurmUsesTheNetworkThatJoinsItsHosts) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  const ShellResult result = job_script(fmt::format(R"(JOIN_SECONDS=30 {}/tests/bootstrap/slurm-cluster '
+      for mpi in none pmix; do srun --mpi=$mpi -N 2 -n 4 {} --debian job_rank ring || true; done')",
+                                                    SENNIT_SOURCE_DIR, kTwoNetworks));
+  EXPECT_EQ(occurrences(result, "ok 3 of 4"), 2) << result;
+}
+
+TEST(Launchers, NoThreadOfJoiningTakesTheApplicationsSignals) {
+  expect_all_ok(job_script(R"(
+    for rank in 0 1; do RANK=$rank WORLD_SIZE=2 MASTER_ADDR=$host job_rank signal & started; done; wait_all)"),
+                2);
+  expect_all_ok(shell(kMpirun + "-n 2 job_rank signal"), 2);
+}
+
 TEST(Launchers, EveryRankBehindARelayLearnsOfAWrongKey) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   const ShellResult result = lab_script(Netlab(2), R"(

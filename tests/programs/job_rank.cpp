@@ -86,12 +86,23 @@ void pause_for_file(Job& job) {
   ring(job);
 }
 
+/// The signal ends the process if any other thread takes it.
+void await_signal(Job& job) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  kill(getpid(), SIGUSR1);
+  job.barrier();
+  require(sigwaitinfo(&signals, nullptr) == SIGUSR1, "the signal");
+}
+
 }  // namespace
 
 int main(int, char** argv) try {
   const std::map<std::string, void (*)(Job&)> scenarios{
-      {"ring", ring}, {"hasty", send_at_once}, {"gather", gather},       {"uneven", gather_unevenly},
-      {"die", die},   {"restart", restart},    {"pause", pause_for_file}};
+      {"ring", ring}, {"hasty", send_at_once}, {"gather", gather},        {"uneven", gather_unevenly},
+      {"die", die},   {"restart", restart},    {"pause", pause_for_file}, {"signal", await_signal}};
   Job job = Job::join({.timeout = std::chrono::seconds(number_in("JOIN_SECONDS", 120))});
   scenarios.at(argv[1])(job);
   fmt::print("ok {} of {}\n", job.rank(), job.size());

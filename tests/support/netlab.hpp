@@ -6,6 +6,9 @@
 
 namespace sennit::test {
 
+/// Runs the command that follows on a lab's host whose default route leads to no other.
+inline const std::string kTwoNetworks = SENNIT_SOURCE_DIR "/tests/support/two-networks ";
+
 /// A lab of bench/netlab under a name of its own, for as long as this object lives.
 class Netlab {
  public:

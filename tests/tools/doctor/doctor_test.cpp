@@ -55,6 +55,11 @@ TEST_F(DoctorOnAPath, ThatIsSoundFindsNoProblem) {
   EXPECT_THAT(result.output, ContainsRegex("ok +path MTU +packets of 1500 bytes pass"));
 }
 
+TEST_F(DoctorOnAPath, TakesTheNetworkThatAJobWould) {
+  const ShellResult result = examine("counter", kTwoNetworks);
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST_F(DoctorOnAPath, ExplainsAWrongKey) {
   const ShellResult result = examine("counter", "SENNIT_KEY=wrong");
   EXPECT_EQ(result.status, 1) << result;

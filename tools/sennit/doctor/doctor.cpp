@@ -33,8 +33,10 @@ std::string with_port(const std::string& host, std::uint16_t port) {
 
 Findings examine_path_to_host(const Options& options, Settings settings) try {
   settings.port = options.port;
+  const std::string host = with_port(options.host, options.port);
+  if (settings.interface.empty()) settings.interface = bootstrap::interface_towards(host, {}, now());
   const Address here = udp::choose_interface(udp::list_interfaces(), settings.interface).address;
-  const Address other = bootstrap::resolve_root(with_port(options.host, options.port), here, now());
+  const Address other = bootstrap::resolve_root(host, here, now());
   if (other == Address{here.ip, options.port}) throw Error(Errc::invalid_argument, options.host + " is this machine");
   if (!options.json) fmt::print(stderr, "waiting for the doctor at {} ...\n", other.to_string());
   return examine_path(settings, other, std::chrono::seconds(options.wait_seconds));
