@@ -29,15 +29,20 @@ feed a dead peer for ever. So `fi_inject` is `send` with `copy` and `quiet`, who
 That entry has no context, as libfabric specifies, and Open MPI 4.1 dereferences it. We cut a host off under a running
 job: the first failure came 9 s later, and the user saw only a segmentation fault in `ompi_mtl_ofi_progress`. Hiding the
 entry would break P4 for every other client, so it stays, and the first one's description also goes to standard error.
+Later, Open MPI alone was given the code as the result of `fi_cq_readerr`, on which it says so and exits with status 1:
+8,000 core dumps help nobody. It is recognised by its loaded component, since `srun` sets none of `mpirun`'s variables.
 Two causes are not passed on at all, a receive that was too small and a receiver that closed first: both are legal or
 harmless on every other provider, and would crash a sender whose program is right.
 
-## Keys: a wrong guess
+## Keys: there and back
 
 We meant to use Sennit's unguessable keys whenever a client's hints allow `FI_MR_PROV_KEY`. fabtests' `fi_multi_mr`
-allows it, and then uses its own keys and offsets regardless; real clients may too. The mode bits are what a provider
-*requires*, so we require none, and honour them when a client sets them on purpose. The price: by default the keys of a
-libfabric client are only as good as the client makes them, behind the job's key.
+allows it, and then uses its own keys and offsets regardless. Fearing that real clients do too, we at first required no
+mode bit. The price was that every client, Open MPI included, ran on keys that can be guessed and that outlive a restart.
+
+The fear was misplaced. fabtests' own lists exclude that test for verbs, efa, rxm, rxd, tcp and shm, and a client that
+breaks the rule fails at its first access, with `FI_EKEYREJECTED`. So the bit is now required of those who allow it, and
+`FI_SENNIT_CLIENT_KEYS=1` is the way back. It costs that one test by default: 44 pass, where 45 did.
 
 ## Exit without close
 

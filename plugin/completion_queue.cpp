@@ -4,6 +4,7 @@
 
 #include "plugin/address_vector.hpp"
 #include "plugin/entry.hpp"
+#include "plugin/open_mpi.hpp"
 #include "plugin/provider.hpp"
 #include "plugin/waiting.hpp"
 
@@ -111,10 +112,10 @@ ssize_t CompletionQueue::read(void* entries, std::size_t count) {
 template <class Entry>
 ssize_t CompletionQueue::read_from(void* entries, std::size_t count, fi_addr_t* sources) {
   if (count == 0 && !has_entries()) return -FI_EAGAIN;  // Clients drive progress this way.
-  if (holding_.load(std::memory_order_relaxed))
-    return deliver_held<Entry>({static_cast<Entry*>(entries), count}, sources);
+  auto* const out = static_cast<Entry*>(entries);
+  if (holding_.load(std::memory_order_relaxed)) return deliver_held<Entry>({out, count}, sources);
   Batch batch;
-  return deliver(batch.first(native_.poll(batch.room(count))), static_cast<Entry*>(entries), sources);
+  return deliver(batch.first(native_.poll(batch.room(count))), out, sources);
 }
 
 template <class Entry>
@@ -147,8 +148,9 @@ ssize_t CompletionQueue::wait_and_read_from(void* entries, std::size_t count, fi
 template <class Entry>
 ssize_t CompletionQueue::deliver(std::span<const Completion> polled, Entry* entries, fi_addr_t* sources) {
   std::size_t count = 0;
-  for (; count < polled.size() && polled[count].status.ok(); ++count)
+  for (; count < polled.size() && polled[count].status.ok(); ++count) {
     deliver_one(polled[count], entries, sources, count);
+  }
   if (count < polled.size()) [[unlikely]] {
     hold(polled.subspan(count));
     if (count == 0) return deliver_held<Entry>({entries, polled.size()}, sources);
@@ -195,15 +197,17 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flag
   if (!holding_) hold_a_batch();  // A client that learns of failures from a counter comes here first.
   const std::lock_guard lock(mutex_);
   if (held_.empty() || held_.front().status.ok()) return -FI_EAGAIN;
-  const Completion& failure = held_.front();
-  // Open MPI crashes on an entry without a context, before it says anything.
-  if ((failure.label & label::kInjected) != 0) show_once(failure.describe());
+  const Completion failure = held_.front();
+  drop_oldest_held();
+  if ((failure.label & label::kInjected) != 0) {
+    show_once(failure.describe());  // Few clients expect this entry, and so explain it.
+    if (open_mpi_is_client()) return -to_fi_errno(failure.status.code());  // It ends the job in good order for this.
+  }
   fill(*entry, failure);
   entry->olen = failure.status == Errc::truncated ? std::max(failure.message_size, failure.size) - failure.size : 0;
   entry->err = to_fi_errno(failure.status.code());
   entry->prov_errno = static_cast<int>(failure.status.code());
   attach_description(*entry, failure);
-  drop_oldest_held();
   return 1;
 }
 

@@ -104,7 +104,7 @@ void Endpoint::finish(Duration linger) {
   if (finished_.test_and_set()) return;
   const Address address = native_.address();
   native_.close(linger);
-  if (report_wanted()) print_report(address, native_.statistics());
+  if (is_on(kReport)) print_report(address, native_.statistics());
 }
 
 int Endpoint::bind(::fid* other, std::uint64_t flags) {

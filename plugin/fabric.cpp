@@ -6,6 +6,7 @@
 #include "plugin/completion_queue.hpp"
 #include "plugin/domain.hpp"
 #include "plugin/event_queue.hpp"
+#include "sennit/job.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -42,6 +43,6 @@ fi_ops_fabric table = {
 
 }  // namespace
 
-Fabric::Fabric(void* context) : Object(context) { ops = &table; }
+Fabric::Fabric(void* context) : Object(context), native_(settings_under_launcher()) { ops = &table; }
 
 }  // namespace sennit::plugin

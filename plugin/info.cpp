@@ -5,7 +5,7 @@
 #include "plugin/errors.hpp"
 #include "plugin/offer.hpp"
 #include "plugin/socket_address.hpp"
-#include "sennit/fabric.hpp"
+#include "sennit/job.hpp"
 
 namespace sennit::plugin {
 namespace {
@@ -52,7 +52,7 @@ std::uint32_t choose_format(const Ends& ends, std::uint32_t wanted) {
 fi_info* make_info(std::uint32_t api_version, const char* node, const char* service, std::uint64_t flags,
                    const fi_info* given_hints) {
   const fi_info hints = given_hints != nullptr ? *given_hints : fi_info{};
-  const sennit::Fabric fabric;
+  const sennit::Fabric fabric(settings_under_launcher());
   Offer offer(api_version, fabric.settings());
   offer.narrow_to(hints);
 

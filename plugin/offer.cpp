@@ -114,8 +114,12 @@ void narrow(fi_domain_attr& offered, const fi_domain_attr& wanted) {
   adopt_if_set(offered.control_progress, wanted.control_progress);
   adopt_if_set(offered.data_progress, wanted.data_progress);
   adopt_if_set(offered.av_type, wanted.av_type);
-  // The other mode bits say what the client could put up with, and Sennit demands none: see journal/libfabric.md.
-  if (wanted.mr_mode == FI_MR_BASIC || wanted.mr_mode == FI_MR_SCALABLE) offered.mr_mode = wanted.mr_mode;
+  if (wanted.mr_mode == FI_MR_BASIC || wanted.mr_mode == FI_MR_SCALABLE) {
+    offered.mr_mode = wanted.mr_mode;
+  } else if ((wanted.mr_mode & FI_MR_PROV_KEY) != 0 && !is_on(kClientKeys)) {
+    // The bits say what the client could put up with. This one makes keys unguessable: see journal/libfabric.md.
+    offered.mr_mode = FI_MR_PROV_KEY;
+  }
 }
 
 }  // namespace

@@ -49,18 +49,18 @@ void show_once(std::string_view text) {
   if (!shown.test_and_set()) std::fprintf(stderr, "%s: %.*s\n", kName, static_cast<int>(text.size()), text.data());
 }
 
-bool report_wanted() {
-  int wanted = 0;
-  fi_param_get(&provider, "report", &wanted);
-  return wanted != 0;
+bool is_on(const Switch& which) {
+  int on = 0;
+  fi_param_get(&provider, which.name, &on);
+  return on != 0;
 }
 
 }  // namespace sennit::plugin
 
 extern "C" SENNIT_API fi_provider* fi_prov_ini() {
-  using sennit::plugin::provider;
+  using namespace sennit::plugin;
   provider.fi_version = fi_version();  // Clients that ask for a newer API than a provider declares do not see it.
-  fi_param_define(&provider, "report", FI_PARAM_BOOL,
-                  "Print each endpoint's statistics to standard error when it closes (default: no)");
+  for (const Switch& each : {kReport, kClientKeys})
+    fi_param_define(&provider, each.name, FI_PARAM_BOOL, "%s", each.help);
   return &provider;
 }

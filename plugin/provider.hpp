@@ -1,4 +1,4 @@
-// What libfabric knows us by: the provider's name, its log and its one variable.
+// What libfabric knows us by: the provider's name, its log and its variables.
 #pragma once
 
 #include <rdma/providers/fi_log.h>
@@ -16,7 +16,17 @@ void log(fi_log_level level, std::string_view text);
 /// For what would otherwise end a program without a word: the first such text of a process goes to standard error.
 void show_once(std::string_view text);
 
-/// Whether `FI_SENNIT_REPORT` asks for each endpoint's statistics when it closes.
-bool report_wanted();
+/// One of the `FI_SENNIT_*` variables, which `fi_info -e` lists.
+struct Switch {
+  const char* name;
+  const char* help;
+};
+
+inline constexpr Switch kReport{"report",
+                                "Print each endpoint's statistics to standard error when it closes (default: no)"};
+inline constexpr Switch kClientKeys{"client_keys",
+                                    "Never demand FI_MR_PROV_KEY, even of a client that allows it (default: no)"};
+
+bool is_on(const Switch& which);
 
 }  // namespace sennit::plugin

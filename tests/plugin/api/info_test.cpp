@@ -33,6 +33,21 @@ TEST(Info, GivesOnlyThePrimaryCapabilitiesAskedFor) {
   EXPECT_GE(client.info->tx_attr->inject_size, 8192u);
 }
 
+int mr_mode_for(int allowed) {
+  const Owned<fi_info> hints = sennit_hints();
+  hints->domain_attr->mr_mode = allowed;
+  return opened<fi_info>([&](auto out) { return fi_getinfo(FI_VERSION(1, 17), nullptr, nullptr, 0, hints.get(), out); })
+      ->domain_attr->mr_mode;
+}
+
+TEST(Info, DrawsTheKeysOfEveryClientThatAllowsIt) {
+  EXPECT_EQ(mr_mode_for(FI_MR_LOCAL | FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY), FI_MR_PROV_KEY);
+  EXPECT_EQ(mr_mode_for(FI_MR_LOCAL | FI_MR_VIRT_ADDR), 0);
+  setenv("FI_SENNIT_CLIENT_KEYS", "1", 1);
+  EXPECT_EQ(mr_mode_for(FI_MR_PROV_KEY), 0);
+  unsetenv("FI_SENNIT_CLIENT_KEYS");
+}
+
 TEST(Info, NamesTheSourceInEitherIpVersion) {
   for (const auto& [node, format] : {std::pair{"127.0.0.1", FI_SOCKADDR_IN}, {"::1", FI_SOCKADDR_IN6}}) {
     const Owned<fi_info> hints = sennit_hints();

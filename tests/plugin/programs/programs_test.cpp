@@ -112,6 +112,16 @@ TEST_P(Programs, RanksThatShareNoHomeShareTheJobsKey) {
                  1 << 20);
 }
 
+TEST_P(Programs, UnderSennitRunTheLaunchersKeyIsUsed) {
+  const ShellResult result = run(R"(
+    port=$(python3 -c 'import socket; s = socket.socket(); s.bind(("", 0)); print(s.getsockname()[1])')
+    on 0 env -u SENNIT_KEY port=$port sennit run -n 2 -- sh -c 'export HOME=$(mktemp -dp .)
+      [ $SENNIT_JOB_RANK = 0 ] && exec fi_pingpong -p sennit -e rdm -S 8 -B $port
+      until ss -Hltn "sport = $port" | grep -q .; do sleep 0.05; done
+      exec fi_pingpong -p sennit -e rdm -S 8 -P $port 127.0.0.1')");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST_P(Programs, HpccReportsSuccess) {
   const ShellResult result = run(R"(
     sed 's/^1000 /200 /; s/^80 /20 /' /usr/share/doc/hpcc/examples/_hpccinf.txt >hpccinf.txt
@@ -146,6 +156,12 @@ while True:
 ')");
   EXPECT_NE(result.status, 0);
   EXPECT_THAT(result.output, testing::ContainsRegex("sennit: send to peer .* peer_unreachable"));
+  EXPECT_THAT(result.output, Not(HasSubstr("Segmentation fault")));
+}
+
+TEST_P(Programs, HostsUseTheNetworkOfTheirNamesAndNotTheirDefaultRoute) {
+  const std::string setting = across_hosts() ? kTwoNetworks : "";
+  expect_carried(run("mpi 2 " + setting + "NPopenmpi -i -n 4 -p 0 -l 500000 -u 600000"), 2, 1 << 20);
 }
 
 // Only the one-sided operations move as many bytes as are looked for here.
