@@ -8,6 +8,7 @@
 #include <openssl/sha.h>
 #include <sys/random.h>
 
+#include "base/byte_order.hpp"
 #include "base/file_descriptor.hpp"
 
 namespace sennit {
@@ -56,6 +57,12 @@ Digest Secret::sign(std::string_view purpose, std::initializer_list<ConstBytes> 
   for (const ConstBytes part : parts) inner.add(part);
   return keyed(bytes_, std::byte{0x5c}).add(inner.finish()).finish();
 }
+
+std::uint64_t Secret::derive(std::string_view purpose, std::initializer_list<ConstBytes> parts) const {
+  return load<std::uint64_t>(sign(purpose, parts).data());
+}
+
+std::uint64_t unguessable_number() { return load<std::uint64_t>(Secret::generate().bytes().data()); }
 
 bool same_signature(ConstBytes a, ConstBytes b) {
   return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdint>
 #include <initializer_list>
 #include <string_view>
 
@@ -21,11 +22,16 @@ class Secret {
 
   /// HMAC-SHA-256 of the parts, joined. `purpose` keeps a signature for one use from serving another.
   Digest sign(std::string_view purpose, std::initializer_list<ConstBytes> parts) const;
+  /// 64 bits of that signature: a number that only holders of the secret can work out.
+  std::uint64_t derive(std::string_view purpose, std::initializer_list<ConstBytes> parts = {}) const;
   const Digest& bytes() const { return bytes_; }
 
  private:
   Digest bytes_;
 };
+
+/// From the operating system's generator, as `Secret::generate`.
+std::uint64_t unguessable_number();
 
 /// Compares in time that does not depend on the contents.
 bool same_signature(ConstBytes a, ConstBytes b);

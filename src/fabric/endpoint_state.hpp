@@ -2,11 +2,11 @@
 
 #include <optional>
 
+#include "base/try_allocating.hpp"
 #include "fabric/access.hpp"
 #include "fabric/counter_state.hpp"
 #include "fabric/port.hpp"
 #include "fabric/stack.hpp"
-#include "messaging/slab.hpp"
 #include "sennit/counter.hpp"
 
 namespace sennit::fabric {
@@ -29,7 +29,7 @@ class EndpointState : public InDomain {
     }
     progress().wind_clock();
     Status status;
-    if (!messaging::try_allocating([&] { status = call(stack_->messenger()); })) [[unlikely]] {
+    if (!try_allocating([&] { status = call(stack_->messenger()); })) [[unlikely]] {
       stack_->stop(Errc::out_of_resources);  // The call was accepted, so this gives it its completion.
       return {};
     }

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/byte_order.hpp"
 #include "fabric/access.hpp"
 #include "fabric/domain_state.hpp"
 
@@ -11,8 +10,7 @@ namespace sennit::fabric {
 class RegionState : public InDomain {
  public:
   RegionState(std::shared_ptr<DomainState> owner, Scatter memory, const RegionOptions& options)
-      : InDomain(std::move(owner)),
-        start_{options.key ? *options.key : load<RegionKey>(Secret::generate().bytes().data()), options.base} {
+      : InDomain(std::move(owner)), start_{options.key ? *options.key : RegionKey{unguessable_number()}, options.base} {
     for (const Bytes piece : memory.pieces()) {
       if (piece.empty()) continue;
       if (piece.data() == nullptr) throw Error(Errc::invalid_argument, "cannot register memory at a null pointer");

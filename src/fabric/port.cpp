@@ -1,6 +1,5 @@
 #include "fabric/port.hpp"
 
-#include "base/byte_order.hpp"
 #include "providers/loss/injected_loss.hpp"
 
 namespace sennit::fabric {
@@ -15,8 +14,7 @@ Port::Port(const FabricState& fabric, const EndpointOptions& options)
     address_ = placeholder_.emplace(settings_).address();
     return;
   }
-  const auto seed = load<std::uint64_t>(Secret::generate().bytes().data());
-  provider_ = with_injected_loss(selection_.datagrams->open(settings_), settings_.inject_loss, seed);
+  provider_ = with_injected_loss(selection_.datagrams->open(settings_), settings_.inject_loss, unguessable_number());
   address_ = provider_->address();
 }
 

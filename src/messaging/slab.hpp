@@ -2,24 +2,13 @@
 
 #include <bit>
 #include <cstdint>
-#include <new>
 #include <vector>
 
 #include "base/huge_page_allocator.hpp"
 #include "base/prefetch.hpp"
+#include "base/try_allocating.hpp"
 
 namespace sennit::messaging {
-
-/// Runs `work`, and returns false if it ran out of memory.
-template <class Work>
-bool try_allocating(Work work) {
-  try {
-    work();
-    return true;
-  } catch (const std::bad_alloc&) {
-    return false;
-  }
-}
 
 /// An id is a slot in its low bits, and in the rest a generation that changes whenever the slot is given back.
 inline constexpr std::uint32_t kSlots = 1 << 24;
@@ -70,7 +59,7 @@ class Slab {
   void fetch_ahead(std::uint32_t id) const {
     if (slot_of(id) >= fresh_) return;
     const auto* first = reinterpret_cast<const char*>(&in_slot(slot_of(id)));
-    for (std::size_t at = 0; at < sizeof(T); at += 64) prefetch(first + at);
+    for (std::size_t at = 0; at < sizeof(T); at += kCacheLine) prefetch(first + at);
     prefetch(first + sizeof(T) - 1);
   }
 

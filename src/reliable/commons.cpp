@@ -3,10 +3,6 @@
 namespace sennit::reliable {
 namespace {
 
-std::uint64_t jitter_seed(const Options& options) {
-  return load<std::uint64_t>(options.life.sign("jitter", {}).data());
-}
-
 // Standing shares and acknowledgements arrive on top of what is granted, so the provider's queue needs slack.
 std::size_t most_in_flight(const ProviderLimits& limits) {
   return std::min<std::size_t>(limits.receive_bytes * 3 / 4, kMaxWindow);
@@ -22,7 +18,7 @@ Commons::Commons(DatagramProvider& provider, TransportClient& client, PeerTable&
       statistics(statistics),
       options(given),
       cipher(options.settings.encrypt ? std::make_optional<wire::Cipher>(options.job_key) : std::nullopt),
-      weather(statistics, jitter_seed(options)),
+      weather(statistics, options.life.derive("jitter")),
       outbox(provider, statistics),
       loans(provider, outbox, client),
       sessions(options, provider.address(), outbox.limits().packet_bytes, peers),

@@ -15,7 +15,7 @@ namespace {
 constexpr std::uint64_t kIndexBits = PeerTable::kMaxPeers - 1;
 
 std::uint64_t draw(const Secret& life, std::string_view purpose, std::uint64_t which = 0) {
-  return load<std::uint64_t>(life.sign(purpose, {bytes_of(which)}).data());
+  return life.derive(purpose, {bytes_of(which)});
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <vector>
 
+#include "base/cache_line.hpp"
+
 namespace sennit::direct {
 
 /// A queue of fixed depth between two threads, one at each end. Entries are written and read in place.
@@ -38,8 +40,8 @@ class Ring {
   std::vector<Entry> entries_;
   /// Sequentially consistent, so that "publish, then look for a sleeper" and "announce sleep, then peek" cannot both
   /// miss.
-  alignas(64) std::atomic<std::size_t> produced_ = 0;
-  alignas(64) std::atomic<std::size_t> consumed_ = 0;
+  alignas(kCacheLine) std::atomic<std::size_t> produced_ = 0;
+  alignas(kCacheLine) std::atomic<std::size_t> consumed_ = 0;
 };
 
 }  // namespace sennit::direct

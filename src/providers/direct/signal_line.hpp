@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "base/cache_line.hpp"
 #include "base/file_descriptor.hpp"
 
 namespace sennit::direct {
@@ -31,7 +32,7 @@ class SignalLine {
 
  private:
   FileDescriptor event_ = own_or_throw(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create an event descriptor");
-  alignas(64) std::atomic<bool> armed_ = false;
+  alignas(kCacheLine) std::atomic<bool> armed_ = false;
   std::atomic<eventfd_t> unread_ = 0;
 };
 

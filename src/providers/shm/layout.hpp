@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/cache_line.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::shm {
@@ -13,7 +14,6 @@ namespace sennit::shm {
 /// Raised with every change to this file, to the frames of ring.hpp and record.hpp, or to the handshake.
 inline constexpr std::uint16_t kLayoutVersion = 3;
 
-inline constexpr std::size_t kCacheLine = 64;
 /// Processors fetch lines in pairs, so words with different writers are kept this far apart.
 inline constexpr std::size_t kApart = 2 * kCacheLine;
 

@@ -30,8 +30,7 @@ SocketName::SocketName(std::string_view text)
 SocketName SocketName::listener(const Address& address) { return SocketName("sennit/at/" + address.to_string()); }
 
 SocketName SocketName::marker(const Address& address, const Secret& key) {
-  const Digest digest = key.sign("shm marker", {bytes_of(address)});
-  return SocketName(fmt::format("sennit/job/{:016x}", load<std::uint64_t>(digest.data())));
+  return SocketName(fmt::format("sennit/job/{:016x}", key.derive("shm marker", {bytes_of(address)})));
 }
 
 SocketName SocketName::doorbell(Life life) {

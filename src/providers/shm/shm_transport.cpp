@@ -4,7 +4,6 @@
 #include <cerrno>
 #include <vector>
 
-#include "base/byte_order.hpp"
 #include "providers/shm/attention.hpp"
 #include "providers/shm/switchboard.hpp"
 #include "transport/liveness.hpp"
@@ -23,7 +22,7 @@ constexpr std::size_t kCrowd = 32;  // Sessions. See journal/scale.md.
 constexpr std::size_t kLoneReceiptBytes = 8;
 constexpr std::uint32_t kHoldsSkippedAfterLoss = 256;
 
-Life draw_life() { return Life{load<std::uint64_t>(Secret::generate().bytes().data()) | 1}; }
+Life draw_life() { return Life{unguessable_number() | 1}; }
 
 class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard::Owner {
  public:

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/clock.hpp"
+
 namespace sennit::udp {
 
 ArrivalReader::ArrivalReader(const Socket& socket) : descriptor_(socket.descriptor()) {
@@ -47,8 +49,7 @@ Arrival ArrivalReader::describe(std::size_t index) {
     if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO) {
       arrival.packet_bytes = std::max(load<int>(CMSG_DATA(note)), 1);
     } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
-      const auto stamp = load<timespec>(CMSG_DATA(note));
-      arrival.at = clock_.convert(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec));
+      arrival.at = clock_.convert(to_duration(load<timespec>(CMSG_DATA(note))));
     }
   }
   return arrival;

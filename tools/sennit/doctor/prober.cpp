@@ -24,7 +24,7 @@ Prober::Prober(const Settings& settings, const Address& other)
     : provider_(udp::make_provider(settings)),
       other_(other),
       key_(job_key(settings)),
-      nonce_(load<std::uint64_t>(Secret::generate().bytes().data())),
+      nonce_(unguessable_number()),
       proof_(sign(nonce_)) {}
 
 bool Prober::make_contact(Duration timeout) {
