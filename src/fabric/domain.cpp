@@ -10,7 +10,7 @@ Domain::~Domain() = default;
 
 void Domain::progress() {
   const std::scoped_lock locked(state_->progress);
-  state_->progress.poll([] { return false; });
+  state_->progress.poll();
 }
 
 }  // namespace sennit

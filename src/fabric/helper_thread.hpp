@@ -5,7 +5,7 @@
 
 namespace sennit::fabric {
 
-/// A thread of the library's own: named, and deaf to the application's signals. The destructor joins it.
+/// A domain's helper, which the lock must be able to tell from the application's threads. The destructor joins it.
 class HelperThread {
  public:
   /// Throws `Error` if no thread can be made.

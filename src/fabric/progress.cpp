@@ -52,6 +52,8 @@ void Progress::poll(Goal goal) {
   }
 }
 
+void Progress::poll() { poll(kNoGoal); }
+
 bool Progress::wait(Goal goal, Duration timeout) {
   Time now = lanes_.read_clock();
   const Time deadline = deadline_after(now, timeout);

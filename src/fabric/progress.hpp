@@ -66,6 +66,8 @@ class Progress {
   void posted(bool more = false);
   /// A bounded slice of work. Once the goal is met, what a reply could carry is held back for one.
   void poll(Goal goal);
+  /// The same for a caller that wants nothing in particular.
+  void poll();
   /// Makes progress until the goal is met, and returns whether it was in time.
   bool wait(Goal goal, Duration timeout);
   /// The caller is about to sleep elsewhere.
