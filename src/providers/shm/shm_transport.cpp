@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "providers/shm/attention.hpp"
+#include "providers/shm/receipt_hold.hpp"
 #include "providers/shm/switchboard.hpp"
 #include "transport/liveness.hpp"
 
@@ -19,8 +20,6 @@ constexpr Duration kListenGap = 250us;
 constexpr Duration kProofGap = 50ms;
 constexpr Duration kRetiredCheckGap = 500ms;
 constexpr std::size_t kCrowd = 32;  // Sessions. See journal/scale.md.
-constexpr std::size_t kLoneReceiptBytes = 8;
-constexpr std::uint32_t kHoldsSkippedAfterLoss = 256;
 
 Life draw_life() { return Life{unguessable_number() | 1}; }
 
@@ -83,7 +82,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     if (now >= next_chores_) [[unlikely]] {
       do_chores(now);
     }
-    if (!noted_.empty() && moment == Moment::returning && hold_lone_receipt()) return false;
+    if (moment == Moment::returning && noted_.size() == 1 && hold_.begin(client_, noted_.front())) return false;
     if (!noted_.empty()) serve_noted(now, moment);
     if (moment == Moment::waiting) attention_.confirm_announcements();
     return !noted_.empty();
@@ -123,17 +122,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     if (!std::exchange(records_[peer].noted, true)) noted_.push_back(peer);
   }
 
-  // A receipt and a prompt reply cost one cache line between them if they go together. Holding back is a bet on that
-  // reply, which only a busy endpoint makes, and not for a while after losing it.
-  bool hold_lone_receipt() {
-    if (holding_ || noted_.size() != 1) return false;
-    if (holds_to_skip_ != 0) return --holds_to_skip_, false;
-    const Backlog backlog = client_.backlog(noted_.front());
-    return holding_ = backlog.only_receipts && backlog.bytes <= kLoneReceiptBytes;
-  }
-
   void serve_noted(Time now, Moment moment) {
-    if (std::exchange(holding_, false) && moment != Moment::posting) holds_to_skip_ = kHoldsSkippedAfterLoss;
+    hold_.end(moment);
     const std::size_t count = noted_.size();
     for (std::size_t i = 0; i < count; ++i) serve(noted_[i], now);
     noted_.erase(noted_.begin(), noted_.begin() + static_cast<std::ptrdiff_t>(count));
@@ -320,8 +310,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   std::size_t links_ = 0;
   Time next_listen_{};
   Time next_chores_ = kNever;
-  std::uint32_t holds_to_skip_ = kHoldsSkippedAfterLoss;
-  bool holding_ = false;
+  ReceiptHold hold_;
   bool closing_ = false;
 };
 
