@@ -17,7 +17,11 @@ class Deliveries {
     if (receive.role != Role::receive || first.size() != message.size || message.size > receive.buffer.size) {
       return begin_in_steps(link, receive, message, first);
     }
-    receive.buffer.write(0, first);
+    deliver_whole(link, receive, message, first);
+  }
+  /// The commonest case: all of the message is here, and a plain receive has room for it.
+  void deliver_whole(Link& link, Receive& receive, const Announcement& message, ConstBytes bytes) {
+    receive.buffer.write(0, bytes);
     ++commons_.statistics.messages_received;
     commons_.notices.receipt(link, message.id);
     receives_.succeed(link, receive, message);

@@ -32,10 +32,7 @@ class Inbox {
         receive->buffer.pieces != 0 || receive->buffer.size < message.size) {
       return false;
     }
-    copy_bytes(receive->buffer.data, {payload, message.size});
-    ++commons_.statistics.messages_received;
-    commons_.notices.receipt(link, message.id);
-    receives_.conclude_plain(link, *receive, message);
+    deliveries_.deliver_whole(link, *receive, message, {payload, message.size});
     return true;
   }
   bool no_offer_arrived(Link& link);

@@ -32,23 +32,6 @@ class Receives {
   void conclude(Receive& receive, const Announcement& message, Share placed, Status status, Claim claim = {});
   /// Both at once, for the commonest case: a plain receive has all of a message from this link's peer.
   void succeed(Link& link, Receive& receive, const Announcement& message);
-  /// `assign` and `conclude` in one, for a posted receive of one piece that all of the message is in.
-  void conclude_plain(Link& link, Receive& receive, const Announcement& message) {
-    posted_.remove(receive.pattern.source == kAnySource ? nullptr : &link, receive);
-    receive.accepting = false;
-    Completion completion{.context = receive.context,
-                          .tag = message.envelope.tag,
-                          .data = message.data,
-                          .size = message.size,
-                          .message_size = message.size,
-                          .buffer = receive.buffer.data,
-                          .label = receive.label,
-                          .operation = Operation::receive,
-                          .has_data = message.has_data};
-    commons_.note_end({true, slot_of(receive.id)}, completion, link.peer);
-    commons_.report(completion, link.peer, receive.counter, receive.quiet);
-    slab_.give_back(receive);
-  }
   /// Ends a receive that is still accepting.
   void fail(Receive& receive, Errc reason);
 
