@@ -1,4 +1,5 @@
 #include <cstdio>
+#include <thread>
 
 #include "chaos/worker/library.hpp"
 #include "sennit/memory_region.hpp"
@@ -6,12 +7,20 @@
 namespace sennit::chaos {
 namespace {
 
+/// One seat in so many has a second thread that waits in the library, and so takes its turns at the work.
+constexpr std::size_t kSeatsToAWatcher = 5;
+constexpr auto kWatch = std::chrono::milliseconds(20);
+
 class SennitLibrary final : public Library {
  public:
   SennitLibrary(std::span<const Address> roster, std::size_t self, Bytes region)
       : region_(domain_, region), endpoint_(domain_, {.address = roster[self]}) {
     for (const Address& address : roster) peers_.insert(address);
     endpoint_.enable(peers_, {.send_queue = &queue_, .receive_queue = &queue_});
+    if (self % kSeatsToAWatcher != kSeatsToAWatcher - 1) return;
+    watcher_ = std::jthread([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) endpoint_.next_event(kWatch);
+    });
   }
 
   RegionKey key() const override { return region_.key(); }
@@ -48,6 +57,7 @@ class SennitLibrary final : public Library {
 
   void close(Duration linger) override {
     endpoint_.close(linger);
+    watcher_ = {};
     endpoint_.statistics().for_each([](const char* counter, const char*, std::uint64_t value) {
       if (value != 0) std::printf("%s=%lu ", counter, value);
     });
@@ -62,6 +72,7 @@ class SennitLibrary final : public Library {
   MemoryRegion region_;
   std::optional<MemoryRegion> annex_;
   Endpoint endpoint_;
+  std::jthread watcher_;
 };
 
 }  // namespace

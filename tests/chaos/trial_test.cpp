@@ -29,6 +29,15 @@ TEST_F(Trial, EveryPromiseHoldsWithEncryption) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+#ifdef SENNIT_WITH_PLUGIN
+TEST_F(Trial, EveryPromiseHoldsThroughThePlugIn) {
+  const ShellResult result =
+      trial("FI_PROVIDER=sennit FI_PROVIDER_PATH=" SENNIT_BUILD_DIR "/lib",
+            "--worker $(which chaos-libfabric) --seed 3 --hosts 2 --faults 8 --gap 3 --rate 2000");
+  EXPECT_EQ(result.status, 0) << result;
+}
+#endif
+
 // Found by `--seed 1 --hosts 12 --per-host 3 --faults 250`: the new life's session inherited the old one's deadline.
 TEST_F(Trial, ANewLifeOutlastsAShortLossOfLargePackets) {
   const ShellResult result =
