@@ -28,7 +28,9 @@ void digest_waits(const Record& record, Digest& digest) {
   const LifeFacts& facts = digest.totals.facts;
   std::map<std::tuple<Seat, Kind, Errc, LifeId, Instant>, Wait> waits;
   std::map<std::pair<Seat, Traffic::State>, Spans> traffic;
+  std::map<Seat, Instant> multi_receive_posted;
   for (const Entry& entry : record.entries()) {
+    if (entry.kind == Kind::multi_receive) multi_receive_posted[entry.seat] = entry.posted;
     if (entry.succeeded() && (entry.kind == Kind::send || is_access(entry.kind))) {
       const auto state = is_access(entry.kind) ? Traffic::State::accesses_flow : Traffic::State::messages_flow;
       Spans& flowing = traffic[{entry.seat, state}];
@@ -38,7 +40,10 @@ void digest_waits(const Record& record, Digest& digest) {
     const Instant ended = entry.ended != 0 ? entry.ended : facts.last_sign;
     const Errc code = entry.ended != 0 ? unexpected_code(entry, facts) : Errc::ok;
     const bool met_later_life = entry.succeeded() && birth_of(entry.life) > entry.posted;
-    const bool remarkable = ended - entry.posted >= kSlow || met_later_life;
+    // The buffer's own wait spans those of its messages, which at a low rate would be most of the digest.
+    const bool in_multi_receive =
+        entry.kind == Kind::receive && entry.slot == kUntaggedSlot && entry.posted == multi_receive_posted[entry.seat];
+    const bool remarkable = (ended - entry.posted >= kSlow && !in_multi_receive) || met_later_life;
     if (code == Errc::ok && (!remarkable || entry.kind == Kind::receive_any)) continue;
 
     const LifeId target = is_access(entry.kind) ? entry.life : 0;
