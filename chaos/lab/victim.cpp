@@ -16,6 +16,15 @@ constexpr Instant kLongestClose = 15 * kSecond;
 
 void rest(Instant time) { std::this_thread::sleep_for(std::chrono::nanoseconds(time)); }
 
+/// Of a machine that has long been up: for any time, or until just before a power of two of nano-, micro- or
+/// milliseconds, so that whatever counts those in too few bits wraps during the life.
+std::int64_t draw_uptime_seconds(Dice& dice) {
+  constexpr Instant kDay = 86400 * kSecond;
+  if (dice.one_in(2)) return dice.between(kDay, 400 * kDay) / kSecond;
+  constexpr std::array<Instant, 3> kAboutAnHour = {Instant{1} << 42, Instant{1000} << 32, kMillisecond << 22};
+  return (kAboutAnHour[dice.below(kAboutAnHour.size())] << dice.below(14)) / kSecond - dice.between(2, 20);
+}
+
 template <class Act>
 Span timed(Act act) {
   const Instant before = wall_clock();
@@ -30,7 +39,8 @@ Victim::Victim(const LabOptions& options, const Lab& lab, const Filters& filters
       lab_(lab),
       filters_(filters),
       seat_(worker * options.seats_each()),
-      dice_(options.seed + 1, worker) {
+      dice_(options.seed + 1, worker),
+      clock_dice_(options.seed + 2, worker) {
   start(false);
 }
 
@@ -48,7 +58,8 @@ std::vector<std::string> Victim::command(bool clock_set_back) {
   if (dice_.one_in(4)) words.emplace_back("SENNIT_ATTACH=0");
   const auto uptime = std::chrono::steady_clock::now().time_since_epoch() / std::chrono::seconds(1);
   const auto back = dice_.one_in(2) ? uptime : std::min(uptime, dice_.between(1, 60));
-  if (clock_set_back) words.insert(words.end(), {"unshare", "--time", fmt::format("--monotonic=-{}", back)});
+  const auto shift = clock_set_back ? -back : clock_dice_.one_in(2) ? draw_uptime_seconds(clock_dice_) - uptime : 0;
+  if (shift != 0) words.insert(words.end(), {"unshare", "--time", fmt::format("--monotonic={}", shift)});
   if (options_.worker.empty()) {
     words.insert(words.end(), {std::filesystem::read_symlink("/proc/self/exe"), "chaos", "worker"});
   } else {

@@ -34,7 +34,7 @@ class Victim {
   const Filters& filters_;
   Seat seat_;
   pid_t process_ = 0;
-  Dice dice_;
+  Dice dice_, clock_dice_;
   std::vector<std::future<int>> shrinking_;
 };
 
