@@ -8,8 +8,8 @@ The first version of the grants already won *one* (97% goodput, 0.3% drops). It 
 
 ## 21% drops on a machine: the gauge was blind
 
-*Machine* with 256 KB messages filled the link, but dropped 21% of all packets. The obvious guess was the trap in the
-design notes: eight processes grant eight budgets. That was wrong. The budgets were never cut, because a loss counts
+*Machine* with 256 KB messages filled the link, but dropped 21% of all packets. The obvious guess was a trap that we had
+foreseen: eight processes grant eight budgets. That was wrong. The budgets were never cut, because a loss counts
 only if the packets around it met a queue, and none seemed to. The gauge compared each packet's one-way transit with
 that peer's shortest, and let the shortest rise by 122 ppm to allow for clock drift. After 10 s of quiet that is 1.2 ms,
 ten times the whole queue. So each sender's first packet, which had stood in the full queue, became its baseline.
@@ -74,7 +74,7 @@ halved on loss, below one packet by pacing. It had one attempt and no tuning, so
 | the same at 1% loss | 195 | 3,972 | 2,023 | **187** |
 
 A window must find the crowd's size by losing packets, and a short message is over before it has. In the night it reads
-the sender's own adapter queue as congestion. Grants stay. The window does win where the design notes said it would:
+the sender's own adapter queue as congestion. Grants stay. The window does win where we had expected it to:
 with many receivers behind one trunk, whose smallest budgets (6 packets each) add up to more than the queue. Grants keep
 that link full but drop a third of all packets, which is hard on whoever shares it. A smallest budget of 2 packets
 halved that with 64 receivers and moved goodput by -2 to +7 points, but the real night was too noisy to show it harmless; the real cure is a budget below one packet, and is not built.

@@ -100,6 +100,16 @@ BBR. LAMMPS printed the same 15 digits in all 20 runs.
 | hpcc's random ring latency, lossy, µs | 15.5, 15.1, 15.2, 20.0, 20.2 | 6.3, 11.2, 9.4, 10.2, 6.2 |
 | the same, clean | 12.8, 13.2 | 9.2, 10.0 |
 
+That rival was short of the tuning that it has for the night: CUBIC where there is no loss, and a 1 MiB eager limit. With
+both, at `e1a4cc1` and a load of 45, the margin under loss stands, but the tie without loss does not:
+
+| | Sennit | TCP |
+|---|---|---|
+| LAMMPS, lossy, s | 0.79, 0.88, 0.83, 0.84, 0.90 | 2.78, 5.97, 3.48, 2.46, 3.26 |
+| LAMMPS, clean, s | 0.84, 0.65, 0.73, 0.97, 0.75 | 0.73, 0.94, 0.61, 0.77, 0.79 |
+| hpcc, lossy, s | 4.1, 4.4, 5.3, 4.0, 3.6 | 9.0, 10.2, 11.3, 10.4, 11.4 |
+| hpcc, clean, s | 2.3, 2.4, 2.6, 2.4, 3.3 | 1.9, 2.2, 1.7, 2.2, 1.9 |
+
 We lose the ring's latency. The likely cause is P1: each hop's send waits for word of its match, where TCP's ends in the
 socket buffer. We have not proved that.
 

@@ -32,7 +32,7 @@ claiming ring lines 0.649. Between near cores, holding the receipt gains nothing
 
 ## What did not pay
 
-None of these was committed.
+None of these was committed then. Link-time optimisation was later, [for two hosts](two-hosts.md).
 
 | | result |
 |---|---|

@@ -15,7 +15,7 @@ must give cheaply, and it is the hardest thing to change later.
    The price is that bytes ahead of a loss wait in a buffer and are copied twice, and that a small record can wait one
    round trip behind another record's loss.
 
-We chose 2 against the first guess of the design. The buffer is bounded by what the receiver has granted, not by the number
+We chose 2 against our first guess. The buffer is bounded by what the receiver has granted, not by the number
 of peers. The second copy is about 0.1 µs a packet, at a receiver, where the sender's kernel spends 1.3 µs or more on the
 same packet. Option 1 was not built; the figures that would have called for it, bandwidth on `lossy` against `wire`, are in
 [docs/performance.md](../docs/performance.md).
