@@ -66,6 +66,9 @@ class Job:
         return Request(self._core, core, fetched)
 
     def fetch_add(self, to, remote: RemoteAddress, addend, dtype=np.int64) -> Request:
+        """`dtype` is the target's."""
+        if np.asarray(addend).dtype.kind == "f" and np.dtype(dtype).kind != "f":
+            raise error_for("invalid_argument", f"{addend} is no {np.dtype(dtype)}: give the target's dtype")
         return self.atomic(to, remote, _core.Op.sum, np.asarray(addend, dtype))
 
     def barrier(self):

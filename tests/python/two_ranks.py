@@ -137,6 +137,7 @@ class RemoteMemory(InStep):
             job.read(other, theirs, copy).wait()
             self.assertRaises(sennit.RemoteAccessError, job.read(other, theirs + 4, copy.copy()).wait)
             self.assertRaises(sennit.InvalidArgument, job.atomic, other, theirs, sennit.Op.sum, 1j)
+            self.assertRaises(sennit.InvalidArgument, job.fetch_add, other, theirs, np.float32(1.5))
             job.barrier()
         self.assertEqual([list(copy), list(array)], [[5, 12, 8, 4]] * 2)
         job.barrier()
