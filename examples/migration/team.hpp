@@ -63,13 +63,21 @@ class Team {
   }
 
   void posted(sennit::Status status) {
+    if (!status.ok()) give_up();
     status.check();
     ++pending_;
   }
 
   void finish() {
-    for (; pending_ > 0; --pending_) job_.queue().next()->check();
+    for (; pending_ > 0; --pending_) {
+      const sennit::Completion done = *job_.queue().next();
+      if (!done.status.ok()) give_up();
+      done.check();
+    }
   }
+
+  /// Before throwing: the other operations must end before the exception frees their buffers.
+  void give_up() { job_.endpoint().close(sennit::Duration::zero()); }
 
   sennit::Job& job_;
   int leader_, members_, place_;
