@@ -1,5 +1,3 @@
-find_package(CLI11 REQUIRED)
-
 # It sees the public headers alone: it judges the library by what its documents say, not by how it is made.
 sennit_sources(sources .)
 add_library(sennit_chaos STATIC ${sources})

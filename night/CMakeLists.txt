@@ -1,6 +1,3 @@
-find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-
 # It takes a few headers from the library and none of its code, so the rivals' programs can link it too.
 sennit_sources(sources .)
 add_library(sennit_night STATIC ${sources})

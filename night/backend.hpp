@@ -38,8 +38,8 @@ class Backend {
   virtual ~Backend() = default;
 
   /// A rank's constructor calls each of these once. The memory is zeroed, aligned to 8 bytes or more, and outlives
-  /// the rank. The window, of the same size on every rank, is what peers read, write and add to; the buffers of all
-  /// requests lie in the other.
+  /// the rank. The window, of the same size on every rank, is what peers read, write and add to; the buffers of the
+  /// rank's requests lie in the other.
   virtual Bytes allocate_window(std::size_t size_bytes) = 0;
   virtual Bytes allocate_buffers(std::size_t size_bytes) = 0;
 

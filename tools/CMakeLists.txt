@@ -1,9 +1,7 @@
-find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-
 sennit_sources(sources sennit)
 add_executable(sennit_tool ${sources})
 set_target_properties(sennit_tool PROPERTIES OUTPUT_NAME sennit SENNIT_WHOLE_PROGRAM ON)
 target_include_directories(sennit_tool PRIVATE sennit)
 target_compile_definitions(sennit_tool PRIVATE SENNIT_VERSION="${PROJECT_VERSION}")
-target_link_libraries(sennit_tool PRIVATE sennit_internal sennit_sim sennit_night sennit_chaos CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(sennit_tool PRIVATE sennit_internal sennit_sim sennit_night sennit_chaos
+                                          CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -69,7 +69,7 @@ class Pair {
       const Time start = now();
       run(count);
       agree(0);
-      return std::chrono::duration<double>(now() - start).count();
+      return to_seconds(now() - start);
     };
     seconds_for(4);  // Connections are made on first use.
     for (std::size_t count = 16;; count *= 4) {

@@ -44,7 +44,7 @@ int main(int count, char** arguments) {
   const double rate = std::stod(arguments[2]);
   std::vector<Stranger> strangers = strangers_for({arguments + 3, arguments + count}, name == "forged");
   std::signal(SIGTERM, [](int) { stopped = 1; });
-  const auto seconds = [start = now()] { return std::chrono::duration<double>(now() - start).count(); };
+  const auto seconds = [start = now()] { return to_seconds(now() - start); };
   std::size_t sent = 0;
   while (stopped == 0) {
     for (const auto due = static_cast<std::size_t>(seconds() * rate); sent < due && stopped == 0; ++sent) {

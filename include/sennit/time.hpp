@@ -13,6 +13,8 @@ inline constexpr Duration kForever = Duration::max();
 /// As a deadline: there is none.
 inline constexpr Time kNever = Time::max();
 
+constexpr double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
 /// For interfaces that count in seconds. A negative number, or one too large for a `Duration`, is `kForever`.
 constexpr Duration timeout_from_seconds(double seconds) {
   const std::chrono::duration<double> timeout(seconds);

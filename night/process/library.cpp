@@ -2,26 +2,11 @@
 
 #include <sys/mman.h>
 
-#include <ctime>
 #include <new>
 
-#include "base/clock.hpp"
-#include "night/process/usage.hpp"
+#include "night/process/burn.hpp"
 
 namespace sennit::night {
-namespace {
-
-/// A fixed amount of work, not of time: it takes longer on a core that is shared.
-void burn(Duration work) {
-  const Duration end = cpu_time(CLOCK_THREAD_CPUTIME_ID) + work;
-  for (Duration left = work; left > Duration::zero(); left = end - cpu_time(CLOCK_THREAD_CPUTIME_ID)) {
-    const Time until = now() + left;
-    while (now() < until) {
-    }
-  }
-}
-
-}  // namespace
 
 Library::~Library() {
   for (const Bytes mapping : mappings_) munmap(mapping.data(), mapping.size());

@@ -13,8 +13,7 @@ constexpr double kMebibyte = 1 << 20;
 /// What 1 Gbit/s carries in full UDP packets at an MTU of 1,500 bytes, with no header of the library's own.
 constexpr double kGigabitPayloadBytesPerSecond = 1e9 / 8 * 1472 / 1514;
 
-double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-double milliseconds(Duration duration) { return 1e3 * seconds(duration); }
+double milliseconds(Duration duration) { return 1e3 * to_seconds(duration); }
 double gigabytes(const Totals& totals) { return static_cast<double>(totals.tally.bytes) / 1e9; }
 
 std::uint64_t count(const Library::Counters& counters, std::string_view name) {
@@ -44,7 +43,7 @@ std::string Report::json() const {
       {"step_bytes", options.step_bytes},
       {"seed", options.seed},
       {"wrong", totals.tally.wrong},
-      {"wall_s", seconds(steps.wall)},
+      {"wall_s", to_seconds(steps.wall)},
       {"p50_step_ms", milliseconds(steps.p50)},
       {"p99_step_ms", milliseconds(steps.p99)},
       {"slowest_step_ms", milliseconds(steps.slowest)},
@@ -54,10 +53,10 @@ std::string Report::json() const {
       {"reads", totals.tally.reads},
       {"writes", totals.tally.writes},
       {"atomics", totals.tally.atomics},
-      {"cpu_s", seconds(totals.cpu)},
-      {"computing_s", seconds(totals.tally.computing)},
-      {"cpu_s_per_gb", seconds(totals.cpu) / gigabytes(totals)},
-      {"join_s", seconds(totals.longest_join)},
+      {"cpu_s", to_seconds(totals.cpu)},
+      {"computing_s", to_seconds(totals.tally.computing)},
+      {"cpu_s_per_gb", to_seconds(totals.cpu) / gigabytes(totals)},
+      {"join_s", to_seconds(totals.longest_join)},
       {"peak_memory_bytes", totals.peak_bytes},
       {"library_peak_bytes", totals.library_peak_bytes},
       {"library_mean_bytes", totals.library_bytes / place.ranks},
@@ -74,14 +73,14 @@ std::string Report::text() const {
   const Tally& tally = totals.tally;
   std::string text = fmt::format("{} on {}: {} ranks, {} steps, seed {}\n", pattern_name(options.pattern), library,
                                  place.ranks, options.steps, options.seed);
-  text +=
-      fmt::format("  wall     {:.3f} s, after {:.2f} s to join\n", seconds(steps.wall), seconds(totals.longest_join));
+  text += fmt::format("  wall     {:.3f} s, after {:.2f} s to join\n", to_seconds(steps.wall),
+                      to_seconds(totals.longest_join));
   text +=
       fmt::format("  step     median {:.2f} ms, 99th percentile {:.2f} ms, slowest {:.2f} ms (step {})\n",
                   milliseconds(steps.p50), milliseconds(steps.p99), milliseconds(steps.slowest), steps.slowest_step);
   text += fmt::format("  moved    {:.2f} GB in {} messages, {} reads, {} writes and {} atomics\n", gigabytes(totals),
                       tally.messages, tally.reads, tally.writes, tally.atomics);
-  text += fmt::format("  CPU      {:.2f} s for each GB\n", seconds(totals.cpu) / gigabytes(totals));
+  text += fmt::format("  CPU      {:.2f} s for each GB\n", to_seconds(totals.cpu) / gigabytes(totals));
   text += fmt::format("  memory   at most {:.1f} MiB a process, and {:.1f} MiB for the library\n",
                       totals.peak_bytes / kMebibyte, totals.library_peak_bytes / kMebibyte);
   if (!counters.empty()) {

@@ -29,8 +29,8 @@ void ImageGather::exchange() {
 }
 
 void ImageGather::complete(std::size_t index, std::size_t size_bytes) {
-  if (rank() == kRoot)
-    desk_.check(desk_.buffer(shares_, index), size_bytes, desk_.dice(Draw::share, desk_.step(), index));
+  if (rank() != kRoot) return;
+  desk_.check(desk_.buffer(shares_, index), size_bytes, desk_.dice(Draw::share, desk_.step(), index));
 }
 
 void ImageGather::for_each_arrival(int rank, std::uint32_t step, const Arrival& visit) const {

@@ -179,12 +179,11 @@ Plan Plan::draw(std::uint64_t seed) {
 
 std::string Plan::describe() const {
   constexpr std::array kFaultNames = {"pause", "crash", "close", "cut", "one-way cut", "black hole"};
-  const auto seconds = [](Duration span) { return std::chrono::duration<double>(span).count(); };
   std::string text = fmt::format(
       "{} hosts of {}, {} Gbit/s{}, round trip {} s, queues of {} B\n"
       "loss {}, bad link {}, bursts {:.3f}, copies {:.2f}, corruption {:.3f}, reordering {:.2f}, replay {:.2f}\n",
       topology.hosts, topology.nodes_per_host, topology.link_gbit, topology.hosts_behind_trunk ? " and a trunk" : "",
-      seconds(topology.round_trip), topology.queue_bytes, climate.loss, climate.bad_link_loss, climate.burst,
+      to_seconds(topology.round_trip), topology.queue_bytes, climate.loss, climate.bad_link_loss, climate.burst,
       climate.duplication, climate.corruption, climate.reordering, climate.replay);
   for (Node node = 0; node < processes.size(); ++node) {
     const ProviderLimits& limits = processes[node].socket.limits;
@@ -199,8 +198,8 @@ std::string Plan::describe() const {
   }
   for (const Fault& fault : faults) {
     text += fmt::format("{} of n{}{} from {:.6f} {}\n", kFaultNames[static_cast<int>(fault.kind)], fault.node,
-                        fault.is_on_path() ? fmt::format(" > n{}", fault.other) : "", seconds(fault.begin - start),
-                        fault.end == kNever ? "for good" : fmt::format("to {:.6f}", seconds(fault.end - start)));
+                        fault.is_on_path() ? fmt::format(" > n{}", fault.other) : "", to_seconds(fault.begin - start),
+                        fault.end == kNever ? "for good" : fmt::format("to {:.6f}", to_seconds(fault.end - start)));
   }
   return text;
 }

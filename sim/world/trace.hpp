@@ -32,7 +32,7 @@ class Trace {
                fmt::format(format, std::forward<Arguments>(arguments)...));
   }
   /// Since the start of the run.
-  double seconds(Time time) const { return std::chrono::duration<double>(time - start_).count(); }
+  double seconds(Time time) const { return to_seconds(time - start_); }
 
  private:
   const Scheduler& scheduler_;

@@ -85,6 +85,8 @@ std::optional<Request> decode_request(ConstBytes bytes);
 std::optional<Answer> decode_answer(ConstBytes bytes);
 
 /// Room for any answer in a job of this size.
-constexpr std::size_t max_answer_bytes(std::size_t job_size) { return 2 * Refusal::kMaxText + 28 * job_size; }
+constexpr std::size_t max_answer_bytes(std::size_t job_size) {
+  return 2 * Refusal::kMaxText + sizeof(Member) * job_size;
+}
 
 }  // namespace sennit::bootstrap

@@ -42,7 +42,7 @@ std::string trouble_of(const Standing& standing) {
   const auto add = [&](const std::string& more) { text += (text.empty() ? "" : "; ") + more; };
   if (path.greeting) add("it has not answered our greeting: check that it runs and that UDP passes both ways");
   if (path.stuck_for >= kStalled) {
-    add(fmt::format("it has acknowledged no data for {:.1f} s", std::chrono::duration<double>(path.stuck_for).count()));
+    add(fmt::format("it has acknowledged no data for {:.1f} s", to_seconds(path.stuck_for)));
   }
   if (path.shrunk_to != 0) {
     add(fmt::format(

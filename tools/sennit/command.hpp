@@ -1,17 +1,38 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <map>
+#include <string>
 
 namespace sennit::tool {
 
-/// A subcommand of `sennit`. Each has one static instance in its own file, so adding one touches nothing else.
-/// A callback that must end with another exit status than 0 throws `CLI::RuntimeError(status)`.
-class Command {
+/// An entry of the list that `Parent` names. Each has one static instance in its own file, so adding one touches
+/// nothing else. A callback that must end with another exit status than 0 throws `CLI::RuntimeError(status)`.
+template <class Parent>
+class Subcommand {
  public:
   using Define = void (*)(CLI::App& subcommand);
 
-  Command(const char* name, const char* summary, Define define);
-  static void add_all(CLI::App& app);
+  Subcommand(const char* name, const char* summary, Define define) { by_name()[name] = {summary, define}; }
+
+  static void add_all(CLI::App& parent) {
+    parent.require_subcommand(1);
+    for (const auto& [name, entry] : by_name()) entry.define(*parent.add_subcommand(name, entry.summary));
+  }
+
+ private:
+  struct Entry {
+    const char* summary;
+    Define define;
+  };
+
+  static std::map<std::string, Entry>& by_name() {
+    static std::map<std::string, Entry> entries;
+    return entries;
+  }
 };
+
+/// A subcommand of `sennit`.
+using Command = Subcommand<struct Sennit>;
 
 }  // namespace sennit::tool

@@ -58,7 +58,7 @@ void print_text(const Json& report) {
   for (const auto& [name, help] : report["counters"].items()) fmt::print("  {:32} {}\n", name, help.get<std::string>());
 }
 
-const Command info("info", "Show the providers, limits, settings and counters", [](CLI::App& command) {
+void define(CLI::App& command) {
   const CLI::Option* as_json = command.add_flag("--json")->description("Print JSON");
   command.callback([as_json] {
     const Fabric fabric;
@@ -66,7 +66,9 @@ const Command info("info", "Show the providers, limits, settings and counters", 
     if (*as_json) return fmt::print("{}\n", report.dump(2));
     print_text(report);
   });
-});
+}
+
+const Command kInfo("info", "Show the providers, limits, settings and counters", define);
 
 }  // namespace
 }  // namespace sennit::tool

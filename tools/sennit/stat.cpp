@@ -40,22 +40,23 @@ std::string heading_of(pid_t process) {
   return fmt::format("process {} ({}), {} kB resident\n", process, name, kilobytes);
 }
 
-const Command stat("stat", "Look into a running process: traffic, losses, and what it waits for",
-                   [](CLI::App& command) {
-                     const CLI::Option* pid = command.add_option("pid")->description("A process of yours")->required();
-                     CLI::Option* as_json = command.add_flag("--json")->description("Print JSON");
-                     const CLI::Option* as_metrics =
-                         command.add_flag("--prometheus")->description("Print Prometheus text")->excludes(as_json);
-                     command.callback([=] {
-                       std::vector<Inspection> endpoints;
-                       for (const std::string& report : observe::visit_hatches(pid->as<pid_t>(), kPatience)) {
-                         read(json::parse(report), endpoints);
-                       }
-                       if (*as_json) return fmt::print("{}", to_json(endpoints));
-                       if (*as_metrics) return fmt::print("{}", to_prometheus(endpoints));
-                       fmt::print("{}{}", heading_of(pid->as<pid_t>()), to_text(endpoints));
-                     });
-                   });
+void define(CLI::App& command) {
+  const CLI::Option* pid = command.add_option("pid")->description("A process of yours")->required();
+  CLI::Option* as_json = command.add_flag("--json")->description("Print JSON");
+  const CLI::Option* as_metrics =
+      command.add_flag("--prometheus")->description("Print Prometheus text")->excludes(as_json);
+  command.callback([=] {
+    std::vector<Inspection> endpoints;
+    for (const std::string& report : observe::visit_hatches(pid->as<pid_t>(), kPatience)) {
+      read(json::parse(report), endpoints);
+    }
+    if (*as_json) return fmt::print("{}", to_json(endpoints));
+    if (*as_metrics) return fmt::print("{}", to_prometheus(endpoints));
+    fmt::print("{}{}", heading_of(pid->as<pid_t>()), to_text(endpoints));
+  });
+}
+
+const Command kStat("stat", "Look into a running process: traffic, losses, and what it waits for", define);
 
 }  // namespace
 }  // namespace sennit::tool

@@ -101,8 +101,7 @@ class Bounded final : public Checker {
       }
     }
     if (end - begin <= kBound) return;
-    throw Violation(kBounded, "{} stayed pending for {:.3f} s without its peer", op.name(),
-                    std::chrono::duration<double>(end - begin).count());
+    throw Violation(kBounded, "{} stayed pending for {:.3f} s without its peer", op.name(), to_seconds(end - begin));
   }
 };
 

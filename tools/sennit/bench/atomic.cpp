@@ -66,21 +66,22 @@ class Atomics {
   Word counter_ = 0, link_ = 0;
 };
 
-const Benchmark kAtomic("atomic", "Chains of dependent atomics and reads, and a window of fetch-adds",
-                        [](CLI::App& app) {
-                          const auto options = std::make_shared<PairOptions>();
-                          options->define_window(app);
-                          options->define(app);
-                          app.callback([options] {
-                            Pair::run("atomic", *options, link_offset(kLinks + options->window), [&](Pair& pair) {
-                              Atomics atomics(pair);
-                              atomics.measure("fetch_add", &Atomics::fetch_add);
-                              atomics.measure("compare_swap", &Atomics::compare_swap);
-                              atomics.measure("read_chain", &Atomics::follow_link);
-                              atomics.measure("fetch_add", &Atomics::fetch_add_window, options->window);
-                            });
-                          });
-                        });
+void define(CLI::App& app) {
+  const auto options = std::make_shared<PairOptions>();
+  options->define_window(app);
+  options->define(app);
+  app.callback([options] {
+    Pair::run("atomic", *options, link_offset(kLinks + options->window), [&](Pair& pair) {
+      Atomics atomics(pair);
+      atomics.measure("fetch_add", &Atomics::fetch_add);
+      atomics.measure("compare_swap", &Atomics::compare_swap);
+      atomics.measure("read_chain", &Atomics::follow_link);
+      atomics.measure("fetch_add", &Atomics::fetch_add_window, options->window);
+    });
+  });
+}
+
+const Benchmark kAtomic("atomic", "Chains of dependent atomics and reads, and a window of fetch-adds", define);
 
 }  // namespace
 }  // namespace sennit::tool::bench

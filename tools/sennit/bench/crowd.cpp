@@ -4,9 +4,9 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <map>
 
 #include "base/clock.hpp"
+#include "machines.hpp"
 #include "night/process/usage.hpp"
 
 namespace sennit::tool::bench {
@@ -29,12 +29,9 @@ Crowd::Crowd(const char* name) : bytes_before_joining_(night::peak_resident_byte
     throw Error(Errc::invalid_argument, fmt::format("this needs more ranks: sennit run -n 8 -- sennit bench {}", name));
   }
   allow_most_descriptors();
-  std::map<decltype(Address::ip), std::size_t> numbers;
-  for (int rank = 0; rank < size(); ++rank) {
-    const auto [entry, is_new] = numbers.try_emplace(job_.peers().address_of(Peer(rank))->ip, machines_.size());
-    if (is_new) machines_.emplace_back();
-    machines_[entry->second].push_back(rank);
-  }
+  const std::vector<int> machine_of = machine_of_each_rank(job_);
+  machines_.resize(std::ranges::max(machine_of) + 1);
+  for (int rank = 0; rank < size(); ++rank) machines_[machine_of[rank]].push_back(rank);
 }
 
 std::vector<int> Crowd::ranks_across_machines(std::size_t first_machine) const {

@@ -95,8 +95,8 @@ class Flood {
                 options_.json);
     Row row{{"bytes", options_.size},
             {"messages", each_ * senders_},
-            {"drain_s", seconds(tally.elapsed)},
-            {"GB_per_s", each_ * senders_ * options_.size / seconds(tally.elapsed) / 1e9},
+            {"drain_s", to_seconds(tally.elapsed)},
+            {"GB_per_s", each_ * senders_ * options_.size / to_seconds(tally.elapsed) / 1e9},
             {"try_again", tally.pushed_back}};
     tally.add_to(row, "receiver", "sender");
     table.add(row);

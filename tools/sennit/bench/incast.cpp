@@ -121,7 +121,7 @@ class Incast {
     std::vector<double> times;
     while (times.size() < options_.rounds) {
       const Tally tally = run_round(part);
-      times.push_back(seconds(tally.elapsed));
+      times.push_back(to_seconds(tally.elapsed));
       all.merge(tally);
     }
     std::ranges::sort(times);

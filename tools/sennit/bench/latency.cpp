@@ -73,17 +73,18 @@ void measure(Pair& pair, std::size_t size) {
   pair.report(row);
 }
 
-const Benchmark kLatency(
-    "latency", "Half a round trip for messages; the whole time for a read or write", [](CLI::App& app) {
-      const auto options = std::make_shared<PairOptions>();
-      options->define_transfers(app, {0, 8, 64, 512, 1 << 10, 4 << 10, 16 << 10, 64 << 10, 256 << 10, 1 << 20});
-      options->define(app);
-      app.callback([options] {
-        Pair::run("latency", *options, kBuffers * std::ranges::max(options->sizes), [&](Pair& pair) {
-          for (const std::size_t size : options->sizes) measure(pair, size);
-        });
-      });
+void define(CLI::App& app) {
+  const auto options = std::make_shared<PairOptions>();
+  options->define_transfers(app, {0, 8, 64, 512, 1 << 10, 4 << 10, 16 << 10, 64 << 10, 256 << 10, 1 << 20});
+  options->define(app);
+  app.callback([options] {
+    Pair::run("latency", *options, kBuffers * std::ranges::max(options->sizes), [&](Pair& pair) {
+      for (const std::size_t size : options->sizes) measure(pair, size);
     });
+  });
+}
+
+const Benchmark kLatency("latency", "Half a round trip for messages; the whole time for a read or write", define);
 
 }  // namespace
 }  // namespace sennit::tool::bench

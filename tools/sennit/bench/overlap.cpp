@@ -5,16 +5,10 @@
 
 #include "bench/benchmark.hpp"
 #include "bench/pair.hpp"
-#include "night/process/usage.hpp"
+#include "night/process/burn.hpp"
 
 namespace sennit::tool::bench {
 namespace {
-
-/// By this thread's own CPU time, so that a core shared with the library's thread shows as a loss.
-void compute(Duration duration) {
-  const Duration end = night::cpu_time(CLOCK_THREAD_CPUTIME_ID) + duration;
-  while (night::cpu_time(CLOCK_THREAD_CPUTIME_ID) < end) continue;
-}
 
 /// The leader's median, on both ranks.
 Duration time_transfer(Pair& pair, std::size_t size, Duration computing) {
@@ -26,7 +20,7 @@ Duration time_transfer(Pair& pair, std::size_t size, Duration computing) {
       pair.exchange();
       const Time start = now();
       if (pair.takes_part()) pair.post_transfer(0, size);
-      compute(computing);
+      night::burn(computing);  // So a core that is shared with the library's thread shows as a loss.
       if (pair.takes_part()) pair.complete(1);
       times.push_back(now() - start);
     }
@@ -40,10 +34,10 @@ Duration time_transfer(Pair& pair, std::size_t size, Duration computing) {
 void measure(Pair& pair, std::size_t size) {
   const Duration alone = time_transfer(pair, size, Duration::zero());
   const Duration together = time_transfer(pair, size, alone);
-  const double hidden = 1 - seconds(together - alone) / seconds(alone);
+  const double hidden = 1 - to_seconds(together - alone) / to_seconds(alone);
   pair.report({{"bytes", size},
-               {"alone_ms", seconds(alone) * 1e3},
-               {"with_computing_ms", seconds(together) * 1e3},
+               {"alone_ms", to_seconds(alone) * 1e3},
+               {"with_computing_ms", to_seconds(together) * 1e3},
                {"overlap_percent", 100 * std::clamp(hidden, 0.0, 1.0)}});
 }
 

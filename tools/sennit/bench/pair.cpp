@@ -141,7 +141,7 @@ std::size_t Pair::repeat_until_timed(std::size_t least, const std::function<void
     const Time start = now();
     run(count);
     if (plan % 2 == 1) return exchange(), count;
-    const double share = seconds(now() - start) / options_.seconds;
+    const double share = to_seconds(now() - start) / options_.seconds;
     plan = share < 0.1 ? 2 * 4 * count : 2 * std::max(least, static_cast<std::size_t>(count / share)) + 1;
   }
 }

@@ -28,7 +28,7 @@ struct PeersOptions {
 
 double median_us(std::vector<Duration>& times) {
   std::ranges::sort(times);
-  return seconds(times[times.size() / 2]) * 1e6;
+  return to_seconds(times[times.size() / 2]) * 1e6;
 }
 
 class Peers {
@@ -99,7 +99,7 @@ class Peers {
     station_.rest(rest);  // A wait spins at first, unless the last ones came to nothing.
     const Duration before = night::cpu_time();
     station_.rest(rest);
-    heading["idle_cpu_percent"] = 100 * seconds(night::cpu_time() - before) / options_.rest;
+    heading["idle_cpu_percent"] = 100 * to_seconds(night::cpu_time() - before) / options_.rest;
   }
 
   void await_contact() {
@@ -153,7 +153,7 @@ class Peers {
     if (is_hub()) tally.elapsed = elapsed / options_.rounds;
     crowd_.note_memory(tally, is_hub(), payloads_.size_bytes() + space_.size());
     tally = crowd_.total(tally);
-    Row row{{"bytes", size}, {"round_s", seconds(tally.elapsed)}};
+    Row row{{"bytes", size}, {"round_s", to_seconds(tally.elapsed)}};
     tally.add_to(row, "hub", "spoke");
     return row;
   }

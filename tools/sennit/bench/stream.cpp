@@ -40,7 +40,7 @@ class Stream {
       longest = std::max(longest, count);
     });
     for (std::size_t slot = 0; slot < std::min(slots_, longest); ++slot) pair_.check_transferred(slot * stride_, size_);
-    const double per_second = count / seconds(elapsed);
+    const double per_second = count / to_seconds(elapsed);
     return {{"bytes", size_},
             {"window", options_.window},
             {"count", count},

@@ -46,7 +46,7 @@ void Table::finish() const {
 
 void add_percentiles(Row& row, std::vector<Duration> times, double scale) {
   std::ranges::sort(times);
-  const auto microseconds = [&](Duration time) { return seconds(time) * 1e6 * scale; };
+  const auto microseconds = [&](Duration time) { return to_seconds(time) * 1e6 * scale; };
   const auto per_mille = [&](std::size_t rank) { return microseconds(times[(times.size() * rank - 1) / 1000]); };
   row["p50_us"] = per_mille(500);
   row["p99_us"] = per_mille(990);

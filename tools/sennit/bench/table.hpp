@@ -28,6 +28,4 @@ class Table {
 /// Adds the median, the tail and the mean of at least one time, in microseconds, each multiplied by `scale`.
 void add_percentiles(Row& row, std::vector<Duration> times, double scale = 1);
 
-inline double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 }  // namespace sennit::tool::bench

@@ -83,8 +83,8 @@ void Supervisor::suspend() {
 void Supervisor::stop(int signal) {
   group_.signal(stopping_ ? SIGKILL : signal);
   // One that has left the group is still ours to end.
-  for (const auto& [pid, running] : running_) {
-    if (stopping_) kill(pid, SIGKILL);
+  if (stopping_) {
+    for (const auto& [pid, running] : running_) kill(pid, SIGKILL);
   }
   stopping_ = true;
   deadline_ = now() + kTimeToObeySignal;
@@ -92,9 +92,8 @@ void Supervisor::stop(int signal) {
 
 std::optional<int> Supervisor::next_signal() const {
   while (now() < deadline_) {
-    const Duration left = std::clamp<Duration>(deadline_ - now(), Duration::zero(), std::chrono::hours(1));
-    const auto seconds = std::chrono::floor<std::chrono::seconds>(left);
-    const timespec timeout{seconds.count(), (left - seconds).count()};
+    const timespec timeout =
+        to_timespec(std::clamp<Duration>(deadline_ - now(), Duration::zero(), std::chrono::hours(1)));
     if (const int signal = sigtimedwait(&signals_, nullptr, &timeout); signal > 0) return signal;
   }
   return std::nullopt;

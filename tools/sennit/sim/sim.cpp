@@ -51,7 +51,7 @@ void run_and_print(const Scenario& scenario, const sim::ScenarioOptions& options
   sim::Figures figures = scenario(options);
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  figures.add("simulator_seconds", std::chrono::duration<double>(now() - start).count());
+  figures.add("simulator_seconds", to_seconds(now() - start));
   figures.add("simulator_mib", static_cast<double>(usage.ru_maxrss >> 10));
   print(figures, as_json);
   if (!figures.all_right()) throw CLI::RuntimeError(1);
