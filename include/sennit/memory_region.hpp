@@ -36,6 +36,7 @@ class SENNIT_API MemoryRegion {
   RegionKey key() const;
   /// The region's first byte, as peers name it.
   RemoteAddress remote() const;
+  /// As `RegionOptions::write_counter`. Throws `Error` if the counter is of another domain.
   void set_write_counter(Counter* counter);
 
  private:

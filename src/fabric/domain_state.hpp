@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "fabric/access.hpp"
 #include "fabric/fabric_state.hpp"
 #include "fabric/inspector.hpp"
 #include "fabric/progress.hpp"
@@ -26,6 +27,11 @@ class InDomain {
   explicit InDomain(std::shared_ptr<DomainState> domain) : domain_(std::move(domain)) {}
 
   DomainState& domain() const { return *domain_; }
+  /// Whether a handle, if there is one, belongs to this domain too. Only then does our lock cover it.
+  template <class Handle>
+  bool shares_domain_with(const Handle* handle) const {
+    return handle == nullptr || &Access::state(*handle)->domain() == domain_.get();
+  }
   Progress& progress() const { return domain_->progress; }
   std::scoped_lock<Progress> lock() const { return std::scoped_lock(progress()); }
 

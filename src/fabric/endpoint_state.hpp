@@ -67,7 +67,7 @@ class EndpointState : public InDomain {
     return closed_unused_ ? Errc::closed : Errc::invalid_argument;
   }
   Errc refusal_of(const Counter* counter) const {
-    return counter != nullptr && &Access::state(*counter)->domain() != &domain() ? Errc::invalid_argument : health();
+    return shares_domain_with(counter) ? health() : Errc::invalid_argument;
   }
 
   Port port_;

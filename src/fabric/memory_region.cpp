@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include "fabric/access.hpp"
+#include "fabric/counter_state.hpp"
 #include "fabric/domain_state.hpp"
+#include "sennit/counter.hpp"
 
 namespace sennit::fabric {
 
@@ -11,6 +13,7 @@ class RegionState : public InDomain {
  public:
   RegionState(std::shared_ptr<DomainState> owner, Scatter memory, const RegionOptions& options)
       : InDomain(std::move(owner)), start_{options.key ? *options.key : RegionKey{unguessable_number()}, options.base} {
+    require_own(options.write_counter);
     for (const Bytes piece : memory.pieces()) {
       if (piece.empty()) continue;
       if (piece.data() == nullptr) throw Error(Errc::invalid_argument, "cannot register memory at a null pointer");
@@ -33,7 +36,18 @@ class RegionState : public InDomain {
 
   RemoteAddress start() const { return start_; }
 
+  void set_write_counter(Counter* counter) {
+    require_own(counter);
+    const auto locked = lock();
+    domain().regions.set_write_counter(start_.key, counter);
+  }
+
  private:
+  void require_own(const Counter* counter) const {
+    if (!shares_domain_with(counter))
+      throw Error(Errc::invalid_argument, "a region's counter must belong to its own domain");
+  }
+
   void tell_transports(void (Transport::*tell)(ConstBytes)) {
     bool broken = false;
     progress().lanes().for_each([&](Lane& lane) {
@@ -65,9 +79,6 @@ RegionKey MemoryRegion::key() const { return state_->start().key; }
 
 RemoteAddress MemoryRegion::remote() const { return state_->start(); }
 
-void MemoryRegion::set_write_counter(Counter* counter) {
-  const auto locked = state_->lock();
-  state_->domain().regions.set_write_counter(key(), counter);
-}
+void MemoryRegion::set_write_counter(Counter* counter) { state_->set_write_counter(counter); }
 
 }  // namespace sennit

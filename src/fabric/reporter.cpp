@@ -10,9 +10,9 @@ namespace {
 constexpr std::size_t kMostEvents = 1 << 17;
 
 template <class Handle>
-auto bound(const Handle* handle, const DomainState& domain) -> std::remove_cvref_t<decltype(Access::state(*handle))> {
+auto bound(const Handle* handle, const InDomain& owner) -> std::remove_cvref_t<decltype(Access::state(*handle))> {
   if (handle == nullptr) return nullptr;
-  if (&Access::state(*handle)->domain() != &domain) {
+  if (!owner.shares_domain_with(handle)) {
     throw Error(Errc::invalid_argument, "an endpoint's queues and counters must belong to its own domain");
   }
   return Access::state(*handle);
@@ -27,10 +27,10 @@ bool is_outgoing(Operation operation) {
 
 Reporter::Reporter(AddressVectorState& peers, const Bindings& bindings)
     : peers_(peers),
-      send_queue_(bound(bindings.send_queue, peers.domain())),
-      receive_queue_(bound(bindings.receive_queue, peers.domain())),
-      remote_reads_(bound(bindings.remote_reads, peers.domain())),
-      remote_writes_(bound(bindings.remote_writes, peers.domain())) {}
+      send_queue_(bound(bindings.send_queue, peers)),
+      receive_queue_(bound(bindings.receive_queue, peers)),
+      remote_reads_(bound(bindings.remote_reads, peers)),
+      remote_writes_(bound(bindings.remote_writes, peers)) {}
 
 void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
   if (completion.status == Errc::canceled) completion.status = {cancel_cause_, completion.status.outcome()};

@@ -97,6 +97,14 @@ TEST(Endpoint, RefusesObjectsOfAnotherDomain) {
   EXPECT_EQ(node.endpoint.receive(kAnyPeer, 1, {}, {.counter = &counter}), Errc::invalid_argument);
 }
 
+TEST(MemoryRegion, RefusesACounterOfAnotherDomain) {
+  Node node(private_settings("udp")), other(private_settings("udp"));
+  Counter counter(other.domain);
+  std::uint64_t cell = 0;
+  EXPECT_THROW(MemoryRegion(node.domain, bytes_of(cell), {.write_counter = &counter}), Error);
+  EXPECT_THROW(MemoryRegion(node.domain, bytes_of(cell)).set_write_counter(&counter), Error);
+}
+
 TEST(MemoryRegion, AKeyIsTakenUntilItsRegionCloses) {
   Node node(private_settings("udp"));
   int memory = 0;
