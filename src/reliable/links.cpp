@@ -66,8 +66,9 @@ void Links::give_back(Link& link) {
 
 void Links::arm(Link& link, Time now) {
   const Time reclaim = reclaim_at(link);
+  // Never further than `kLinger` ahead, since an entry that an earlier one overtakes stays in the heap until its time.
   const Time due = std::min({link.out.next_deadline(), link.in.next_deadline(), link.courtesy.deadline(),
-                             reclaim > now ? reclaim : now + kLinger});
+                             reclaim > now ? reclaim : kNever, now + kLinger});
   if (due >= link.timer_at) return;
   timers_.schedule(due, link.peer);
   link.timer_at = due;

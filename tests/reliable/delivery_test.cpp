@@ -1,4 +1,5 @@
 #include "reliable/pair.hpp"
+#include "support/memory.hpp"
 #include "wire/session_packet.hpp"
 
 namespace sennit::reliable::testing {
@@ -74,6 +75,17 @@ TEST_F(Delivery, ShrinksItsPacketsWhenLargeOnesVanish) {
   wire.fate = [](const Side&, Packet& packet) { return packet.size() > 1000 ? std::nullopt : std::optional(20us); };
   exchange(a, b);
   EXPECT_EQ(a.statistics.packets_shrunk, 2U);
+}
+
+TEST_F(Delivery, ALinkThatIsKeptForItsShrunkPacketsPilesUpNoTimers) {
+  wire.fate = [](const Side&, Packet& packet) { return packet.size() > 1000 ? std::nullopt : std::optional(20us); };
+  exchange(a, b);
+  const std::ptrdiff_t before = test::heap_bytes();
+  for (int i = 0; i < 10'000; ++i) {
+    a.send_to(b, 8);
+    wire.run(a, b, 2ms);
+  }
+  EXPECT_LT(test::heap_bytes() - before, 8 << 10);
 }
 
 TEST_F(Delivery, FailsWhenNoDataGetsThroughThoughProbesDo) {
