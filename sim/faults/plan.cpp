@@ -80,6 +80,11 @@ ProcessOptions draw_process(Random& random, std::size_t packet_bytes) {
   return options;
 }
 
+std::uint32_t draw_most_at_once(Random& random) {
+  const std::uint32_t usual = pick<std::uint32_t>(random, {2, 8, 8, 24});
+  return random.chance(0.005) ? 16 * usual : usual;
+}
+
 Mix draw_mix(Random& random) {
   return {.remote_access = pick(random, {0.0, 0.3, 0.3, 0.8}),
           .receive_soon = pick(random, {0.1, 0.6, 1.0}),
@@ -93,7 +98,7 @@ Mix draw_mix(Random& random) {
           .refused = sometimes(random, 0.3),
           .largest_bytes = pick<std::size_t>(random, {300, 8 << 10, 8 << 10, 64 << 10, 64 << 10, 600 << 10}),
           .tags = pick<std::uint32_t>(random, {1, 3, 16}),
-          .most_at_once = pick<std::uint32_t>(random, {2, 8, 8, 24}) * (random.chance(0.005) ? 16 : 1)};
+          .most_at_once = draw_most_at_once(random)};
 }
 
 Duration draw_length(Random& random, bool gentle) {
@@ -114,7 +119,8 @@ std::vector<Fault> draw_faults(Random& random, Time start, Node nodes) {
                         : pick(random, {pause, pause, crash, crash, crash, close, cut, one_way_cut, black_hole});
     fault.node = static_cast<Node>(random.below(nodes));
     fault.other = static_cast<Node>((fault.node + 1 + random.below(nodes - 1)) % nodes);
-    fault.begin = at + any_magnitude(random, 50ms) + random.between({}, pick<Duration>(random, {1ms, 20ms, 3s}));
+    fault.begin = at + random.between({}, pick<Duration>(random, {1ms, 20ms, 3s}));
+    fault.begin += any_magnitude(random, 50ms);
     fault.end = fault.begin + draw_length(random, gentle);
     if (fault.ends_life() && fault.begin <= reborn[fault.node]) fault.kind = cut;
     at = gentle ? fault.end + 2s : pick(random, {fault.begin, fault.end});
@@ -127,17 +133,20 @@ std::vector<Fault> draw_faults(Random& random, Time start, Node nodes) {
 /// Most operations are posted just before something changes, so that it catches them half-way.
 std::vector<Flurry> draw_flurries(Random& random, const Plan& plan) {
   std::vector<Flurry> flurries;
-  const auto any_node = [&] { return static_cast<Node>(random.below(plan.topology.nodes())); };
   const auto add = [&](Node node, Time at) { flurries.push_back({node, std::max(at, plan.start)}); };
-  const auto near = [&] { return random.between({}, plan.topology.round_trip * 8) + any_magnitude(random, 10ms); };
-  for (int i = 0; i < 3; ++i) add(any_node(), plan.start + near());
+  const auto add_anywhere = [&](Time at) { add(static_cast<Node>(random.below(plan.topology.nodes())), at); };
+  const auto near = [&] {
+    const Duration extra = any_magnitude(random, 10ms);
+    return random.between({}, plan.topology.round_trip * 8) + extra;
+  };
+  for (int i = 0; i < 3; ++i) add_anywhere(plan.start + near());
   for (const Fault& fault : plan.faults) {
     add(fault.node, fault.begin - near());
     add(fault.other, fault.begin - near());
     if (fault.end == kNever) continue;
-    add(any_node(),
-        random.chance(0.5) ? fault.begin + random.between({}, fault.end - fault.begin) : fault.end - near());
-    add(pick(random, {fault.node, fault.other}), fault.end + near());
+    add_anywhere(random.chance(0.5) ? fault.begin + random.between({}, fault.end - fault.begin) : fault.end - near());
+    const Time after = fault.end + near();
+    add(pick(random, {fault.node, fault.other}), after);
   }
   return flurries;
 }
@@ -151,7 +160,8 @@ std::uint64_t any_magnitude(Random& random, std::uint64_t most) {
 Plan Plan::draw(std::uint64_t seed) {
   Random random(seed);
   Plan plan;
-  plan.start = Time(Duration(kWrap * (1 + random.below(100))) - any_magnitude(random, 40s));
+  const Duration until_wrap = any_magnitude(random, 40s);
+  plan.start = Time(Duration(kWrap * (1 + random.below(100))) - until_wrap);
   plan.topology = draw_topology(random);
   plan.climate = draw_climate(random, plan.topology);
   plan.climate_lasts = random.chance(0.5);

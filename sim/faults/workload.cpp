@@ -48,8 +48,8 @@ Op* Workload::seek(Actor& actor, const Op& message, Operation kind) {
 }
 
 void Workload::fish(Actor& actor) {
-  Op& op = actor.draft(random_.chance(mix_.peek) ? Operation::peek : Operation::receive,
-                       random_.chance(mix_.wildcard) ? kAnyNode : draw_peer(actor));
+  const Node from = random_.chance(mix_.wildcard) ? kAnyNode : draw_peer(actor);
+  Op& op = actor.draft(random_.chance(mix_.peek) ? Operation::peek : Operation::receive, from);
   op.untagged = random_.chance(mix_.untagged);
   op.tag = random_.below(mix_.tags);
   op.ignore = pick<Tag>(random_, {0, kIdBits, kIdBits | 1, ~Tag{0}});
@@ -75,7 +75,8 @@ void Workload::access(Actor& actor, Node to) {
 
   Access& access = ledger_.accesses.emplace_back(Access{.id = ledger_.accesses.size()});
   access.data_bytes = writes || reads ? (draw_size() / kCellBytes + 1) * kCellBytes : 0;
-  access.cells = 1 + any_magnitude(random_, Limits::atomic_bytes / kCellBytes - 1) / pick(random_, {1, 64});
+  const std::uint64_t more_cells = any_magnitude(random_, Limits::atomic_bytes / kCellBytes - 1);
+  access.cells = 1 + more_cells / pick(random_, {1, 64});
   access.changing = !writes && atomics == 0 && random_.chance(0.3);
   access.memory = Buffer(access.data_bytes + access.cells * kCellBytes);
   std::ranges::fill(access.memory.bytes(), std::byte{0});

@@ -55,7 +55,10 @@ class Weather {
  private:
   bool happens(double chance) { return chance > 0 && random_.chance(chance); }
   /// As likely to be under a thousandth of `most` as over a half.
-  Duration up_to(Duration most) { return random_.between({}, most) / (1 << random_.below(12)); }
+  Duration up_to(Duration most) {
+    const int divisor = 1 << random_.below(12);
+    return random_.between({}, most) / divisor;
+  }
 
   Random random_;
   Climate climate_;
