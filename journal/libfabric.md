@@ -82,7 +82,19 @@ time to native time, with its quartiles.
 
 This compares two clients as well as two paths: the libfabric night polls without sleeping and injects up to 16 KiB,
 while the native one sleeps in `wait` and never injects. That is probably why the plug-in won on an overloaded machine.
-The noise is larger than the 5% that we wanted to rule out; a quiet machine should settle it.
+The noise is larger than the 5% that we wanted to rule out.
+
+Five rounds on a quiet machine then had the plug-in 10% slower on `lossy`, and 20% with 6 MB steps, though its best runs
+equalled the native ones. Before hunting for a cause we repeated that with 25 rounds and a control, the native night
+entered twice, at a load of 45 to 60: `bench/compare -c sennit sennit:SENNIT_PORT=0 sennit-plugin -n lossy -r 25`.
+
+| | native | native again | plug-in | control's ratio | plug-in's ratio |
+|---|---|---|---|---|---|
+| 500 steps of 1 MB | 1.15 s | 1.14 s | 1.15 s | 1.00 (0.92-1.04) | 1.01 (0.95-1.09) |
+| 100 steps of 6 MB | 1.42 s | 1.42 s | 1.36 s | 1.02 (0.98-1.06) | 0.97 (0.92-1.01) |
+
+Seven rounds of each at a load of 25 gave 0.98 and 1.01. There was no gap to close, so nothing was changed. Whether an
+idle machine shows one is still open: medians of five rounds moved the control by up to 7%, which is less than 10 or 20.
 
 ## Applications
 
