@@ -65,6 +65,10 @@ class Cluster : public Shards {
   bool finish(Duration limit) {
     return run_until(limit, [this] { return working_ == 0; });
   }
+  /// The same for work that cannot end once anything has failed.
+  bool finish_without_failure(Duration limit) {
+    return run_until(limit, [this] { return working_ == 0 || failures_ != 0; }) && failures_ == 0;
+  }
   /// Operations that failed, and sessions that did.
   std::uint64_t failures() const { return failures_; }
   /// The sum of one of the library's counters over the members from `first` on.

@@ -106,7 +106,7 @@ Figures run_night(const ScenarioOptions& scenario, const night::Options& options
       job[rank].emplace(cluster[rank], options, night::Place{static_cast<int>(rank), static_cast<int>(ranks)});
     }
   });
-  const bool finished = cluster.finish(kLimit) && cluster.failures() == 0;
+  const bool finished = cluster.finish_without_failure(kLimit);
   night::Tally tally;
   for (const auto& rank : job) tally += rank->rank().tally();
   const Traffic traffic = cluster.take_traffic();

@@ -47,6 +47,7 @@ Network::Network(Scheduler& scheduler, Trace& trace, const Topology& topology, s
       adapters_(topology.hosts, Link(topology.link_gbit)),
       ports_(adapters_),
       trunk_{Link(topology.trunk_gbit), Link(topology.trunk_gbit)},
+      tunnels_(topology.tunnel_time == Duration::zero() ? 0 : topology.hosts, Tunnel(topology.tunnel_time)),
       listeners_(topology.nodes()),
       exports_(topology.shards),
       sealed_exports_(exports_) {}
@@ -68,7 +69,9 @@ void Network::send(Packet& packet) {
   if (host == topology_.host_of(packet.to)) {
     return forward(packet, Packet::Stop::socket, scheduler_.now() + kSameHostDelay);
   }
-  const Time at_switch = adapters_[host].carry(packet.bytes.size(), scheduler_.now()) + topology_.hop();
+  const Time now = scheduler_.now();
+  const Time sent = tunnels_.empty() ? adapters_[host].carry(packet.bytes.size(), now) : tunnels_[host].carry_out(now);
+  const Time at_switch = sent + topology_.hop();
   if (const std::uint32_t shard = topology_.shard_of(packet.to); shard != topology_.shard_of(packet.from)) {
     first_export_ = std::min(first_export_, at_switch);
     return exports_[shard].push_back({&packet, at_switch});
@@ -98,17 +101,20 @@ void Network::forward(Packet& packet, Packet::Stop stop, Time when) {
 
 void Network::enter_trunk(Packet& packet) {
   Link& trunk = trunk_[behind_trunk(packet.from)];
-  if (!fits(packet, trunk)) return drop(packet, traffic_.queue_drops, "the trunk's queue is full");
+  if (!fits(packet, trunk.queued_bytes(scheduler_.now())))
+    return drop(packet, traffic_.queue_drops, "the trunk's queue is full");
   forward(packet, Packet::Stop::port, trunk.carry(packet.bytes.size(), scheduler_.now()));
 }
 
 void Network::enter_port(Packet& packet) {
   const Time now = scheduler_.now();
-  Link& port = ports_[topology_.host_of(packet.to)];
-  if (!fits(packet, port)) return drop(packet, traffic_.queue_drops, "the port's queue is full");
+  const std::uint32_t host = topology_.host_of(packet.to);
+  const std::size_t queued = tunnels_.empty() ? ports_[host].queued_bytes(now) : tunnels_[host].queued_bytes(now);
+  if (!fits(packet, queued)) return drop(packet, traffic_.queue_drops, "the port's queue is full");
+  const Time through = tunnels_.empty() ? ports_[host].carry(packet.bytes.size(), now) : tunnels_[host].carry(now);
   // The weather strikes behind the queue, so that a lost packet has used up its share of the link.
-  const Time due = std::max(port.carry(packet.bytes.size(), now), path_opens(packet)) + topology_.hop();
-  const Weather::Fate fate = weather_.draw_fate(topology_.host_of(packet.from), topology_.host_of(packet.to), now);
+  const Time due = std::max(through, path_opens(packet)) + topology_.hop();
+  const Weather::Fate fate = weather_.draw_fate(topology_.host_of(packet.from), host, now);
   if (fate.copy_delay != kForever) {
     Packet& copy = new_packet(packet.from, packet.to);
     copy.bytes = packet.bytes;
@@ -137,8 +143,8 @@ Time Network::path_opens(const Packet& packet) {
   return paths_.try_emplace(hosts, scheduler_.now() + topology_.path_setup).first->second;
 }
 
-bool Network::fits(const Packet& packet, const Link& link) const {
-  return link.queued_bytes(scheduler_.now()) + packet.bytes.size() <= topology_.queue_bytes;
+bool Network::fits(const Packet& packet, std::size_t queued_bytes) const {
+  return queued_bytes + packet.bytes.size() <= topology_.queue_bytes;
 }
 
 void Network::drop(Packet& packet, std::uint64_t& count, const char* why) {

@@ -13,6 +13,7 @@
 #include "world/scheduler.hpp"
 #include "world/topology.hpp"
 #include "world/trace.hpp"
+#include "world/tunnel.hpp"
 #include "world/weather.hpp"
 
 namespace sennit::sim {
@@ -60,7 +61,9 @@ class Network {
   /// Null: nobody is there.
   void listen(Node node, Listener* listener) { listeners_[node] = listener; }
   std::size_t adapter_backlog_bytes(Node node) const {
-    return adapters_[topology_.host_of(node)].queued_bytes(scheduler_.now());
+    const std::uint32_t host = topology_.host_of(node);
+    const Time now = scheduler_.now();
+    return tunnels_.empty() ? adapters_[host].queued_bytes(now) : tunnels_[host].outgoing_bytes(now);
   }
   /// An empty packet, to fill and `send`.
   Packet& new_packet(Node from, Node to);
@@ -81,7 +84,7 @@ class Network {
   void enter_port(Packet& packet);
   void enter_socket(Packet& packet);
   Time path_opens(const Packet& packet);
-  bool fits(const Packet& packet, const Link& link) const;
+  bool fits(const Packet& packet, std::size_t queued_bytes) const;
   void drop(Packet& packet, std::uint64_t& count, const char* why);
 
   Scheduler& scheduler_;
@@ -93,6 +96,7 @@ class Network {
   Pool<Packet> packets_;
   std::vector<Link> adapters_, ports_;  ///< For each host: towards the switch, and back.
   std::array<Link, 2> trunk_;           ///< One for each direction.
+  std::vector<Tunnel> tunnels_;         ///< If hosts have them, in place of adapters and ports.
   std::vector<Listener*> listeners_;
   /// By shard: packets, and when they reach the switch.
   std::vector<std::vector<std::pair<Packet*, Time>>> exports_, sealed_exports_;

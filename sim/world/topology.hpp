@@ -24,6 +24,8 @@ struct Topology {
   std::size_t queue_bytes = 128 << 10;                  ///< In front of each switch port, and of the trunk.
   /// Packets from one host to another are held until so long after the first, as when a tunnel is set up on demand.
   Duration path_setup{};
+  /// If not 0, each host has a `Tunnel` that takes so long for a packet, in place of its link.
+  Duration tunnel_time{};
   /// If not 0, the first so many hosts reach the others through a trunk of `trunk_gbit` each way.
   std::uint32_t hosts_behind_trunk = 0;
   double trunk_gbit = 10;

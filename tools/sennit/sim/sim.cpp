@@ -27,9 +27,11 @@ void add_count(CLI::App& command, const char* name, std::uint32_t& count, const 
   command.add_option(name, count, help)->check(CLI::Range(least, 1 << 22));
 }
 
-void add_milliseconds(CLI::App& command, const char* name, Duration& time, const char* help) {
-  command.add_option_function<unsigned>(
-             name, [&time](unsigned ms) { time = std::chrono::milliseconds(ms); }, help)
+template <class Unit>
+void add_duration(CLI::App& command, const char* name, Duration& time, const char* help) {
+  command
+      .add_option_function<unsigned>(
+          name, [&time](unsigned count) { time = std::chrono::duration<std::int64_t, Unit>(count); }, help)
       ->check(CLI::PositiveNumber);
 }
 
@@ -74,9 +76,13 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
   add_size(command, "--socket", options.socket_bytes, "Each receive buffer");
   command.add_option("--loss", arguments->loss_percent, "Percent of packets lost")->check(CLI::Range(0.0, 99.0));
   command.add_flag("--naive", options.naive, "Fixed windows, lock-step timers and unbounded buffering");
-  add_milliseconds(command, "--naive-timeout-ms", options.naive_timeout, "Its one timer; 200 by default");
-  add_milliseconds(command, "--core-wait-ms", options.core_wait, "The longest that a woken process waits for its core");
-  add_milliseconds(command, "--path-setup-ms", options.topology.path_setup, "Delay of first packets between two hosts");
+  add_duration<std::milli>(command, "--naive-timeout-ms", options.naive_timeout, "Its one timer; 200 by default");
+  add_duration<std::milli>(command, "--core-wait-ms", options.core_wait,
+                           "The longest that a woken process waits for its core");
+  add_duration<std::milli>(command, "--path-setup-ms", options.topology.path_setup,
+                           "Delay of first packets between two hosts");
+  add_duration<std::micro>(command, "--tunnel-us", options.topology.tunnel_time,
+                           "A host's time for any packet, in or out");
   command.add_option("--network-seed", options.seed, "Decides losses and jitter");
   command.add_flag("--json", arguments->json, "Print JSON");
   command.callback([arguments, scenario] {

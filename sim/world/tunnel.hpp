@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <deque>
+
+#include "sennit/time.hpp"
+
+namespace sennit::sim {
+
+/// A process on a host's only core that carries all of its packets, in and out, in turn. Each takes the same time
+/// whatever its size, and counts in the queue as a full one.
+class Tunnel {
+ public:
+  explicit Tunnel(Duration packet_time) : packet_time_(packet_time) {}
+
+  std::size_t queued_bytes(Time now) const { return std::max(idle_at_ - now, Duration{}) / packet_time_ * kFullBytes; }
+  /// The part of that which the host itself has sent.
+  std::size_t outgoing_bytes(Time now) const {
+    return (departures_.end() - std::ranges::upper_bound(departures_, now)) * kFullBytes;
+  }
+
+  /// These queue a packet, and return when it is through.
+  Time carry(Time now) { return idle_at_ = std::max(idle_at_, now) + packet_time_; }
+  Time carry_out(Time now) {
+    departures_.erase(departures_.begin(), std::ranges::upper_bound(departures_, now));
+    return departures_.emplace_back(carry(now));
+  }
+
+ private:
+  static constexpr std::size_t kFullBytes = 1500;
+
+  Duration packet_time_;
+  Time idle_at_{};
+  std::deque<Time> departures_;
+};
+
+}  // namespace sennit::sim
