@@ -11,7 +11,9 @@ namespace sennit::reliable {
 /// the same instant from trying again in the same instant.
 class Backoff {
  public:
-  static constexpr Duration kLongest = std::chrono::milliseconds(200);
+  /// Thousands of senders at this pace must leave a slow receiver time to answer them (journal/gathers.md). A peer that
+  /// stays silent for longer is `Liveness`'s to probe.
+  static constexpr Duration kLongest = std::chrono::seconds(1);
 
   /// At 30% loss half of all tries fail, so doubling would make the mean wait grow without bound. It is for
   /// silence that may be a crowd's doing.

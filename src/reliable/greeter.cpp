@@ -10,13 +10,11 @@ constexpr Duration kAnswerTime = std::chrono::microseconds(500);
 
 }  // namespace
 
-void Greeter::greet(PeerIndex peer, Time now) {
-  Link& link = links_.of(peer, now);
+void Greeter::begin_attempt(PeerIndex peer, Time now) {
   commons_.sessions.start_greeting(peer);
   // The attempt gets a whole deadline, whatever is left of the last session's.
   commons_.liveness.watch(peer, now);
   commons_.liveness.alive_at(peer, now);
-  repeat(link, now);
 }
 
 void Greeter::repeat(Link& link, Time now) {
@@ -116,6 +114,7 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   if (hello.holds_open()) {
     confirmed(link, now);
   } else {
+    link.out.greeted_in(now - Sessions::challenged_at(hello, now));
     repeat(link, now);
   }
   commons_.agenda.look_at(link);

@@ -10,8 +10,8 @@ class Greeter {
  public:
   Greeter(Commons& commons, Links& links) : commons_(commons), links_(links) {}
 
-  /// Starts an attempt at a session.
-  [[gnu::noinline]] void greet(PeerIndex peer, Time now);
+  /// Starts the deadline of an attempt at a session. Its first greeting is for `repeat`, at the latest as a probe.
+  [[gnu::noinline]] void begin_attempt(PeerIndex peer, Time now);
   /// Sends the link's greeting or confirmation, and sets the timer that repeats it.
   [[gnu::noinline]] void repeat(Link& link, Time now);
   [[gnu::noinline]] void take(const Address& from, ConstBytes packet, Time now);

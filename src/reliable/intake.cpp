@@ -141,8 +141,10 @@ void Intake::finish() {
   const auto round_trip = link_.out.take_sample();
   if (round_trip && commons_.grants.crowded()) gauge.presume_least(commons_.weather.least_round_trip);
   const Duration delay = gauge.measure(last_stamp_, arrived_, round_trip);
-  const bool met_queue = Congestion::met_queue(delay, packets_);
-  if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, met_queue, commons_.grants.crowded());
+  const bool crowded = commons_.grants.crowded();
+  // A crowd of slow senders holds most of the budget in grants that they have yet to read, and not in any queue.
+  const bool met_queue = Congestion::met_queue(crowded ? delay - commons_.weather.lag.slight_delay() : delay, packets_);
+  if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, met_queue, crowded);
   if (repaired_ && std::exchange(link_.in.suspects_overflow, false) && commons_.congestion.overflowed()) {
     ++commons_.statistics.budget_cuts;
     commons_.notice(Incident::budget_cut, link_);

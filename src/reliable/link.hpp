@@ -35,6 +35,8 @@ struct Link {
   ListHook<Link> quick_hook;
   ListHook<Link> bulk_hook;
 
+  /// Whether our greeting or confirmation is unanswered, so that the peer may not hold the session.
+  bool shaking_hands() const { return courtesy.running() && goodbyes_left == 0; }
   /// Whether it has something to send that somebody is blocked on.
   bool is_urgent() const { return in.urgency() == Urgency::now || out.must_probe() || out.must_repair(); }
 };

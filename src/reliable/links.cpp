@@ -9,7 +9,6 @@ using std::chrono::milliseconds;
 constexpr Duration kLinger = milliseconds(50);
 constexpr int kLagsInStep = 8;  // Where answers lag, so do steps.
 constexpr Duration kLingerInCrowd = milliseconds(2);
-constexpr std::size_t kCrowd = 256;
 
 }  // namespace
 
@@ -43,7 +42,7 @@ bool Links::idle(const Link& link) {
 
 Time Links::reclaim_at(const Link& link) const {
   const Duration linger = kLinger + kLagsInStep * commons_.weather.lag.allowance();
-  return std::max(link.keep_until, link.active_at + (pool_.lent() > kCrowd ? kLingerInCrowd : linger));
+  return std::max(link.keep_until, link.active_at + (many() ? kLingerInCrowd : linger));
 }
 
 bool Links::reclaim(Link& link, Time now) {
@@ -67,6 +66,7 @@ void Links::give_back(Link& link) {
 void Links::arm(Link& link, Time now) {
   const Time reclaim = reclaim_at(link);
   // Never further than `kLinger` ahead, since an entry that an earlier one overtakes stays in the heap until its time.
+  // The deadline for stuck data has no timer of its own, and relies on that too.
   const Time due = std::min({link.out.next_deadline(), link.in.next_deadline(), link.courtesy.deadline(),
                              reclaim > now ? reclaim : kNever, now + kLinger});
   if (due >= link.timer_at) return;

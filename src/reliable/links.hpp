@@ -15,6 +15,8 @@ class Links {
 
   /// The peer's link, lent now if it had none.
   Link& of(PeerIndex peer, Time now);
+  /// Whether so many are lent that their peers are a crowd.
+  bool many() const { return pool_.lent() > commons_.options.most_waiters / 32; }
   /// Whether sending to one more peer should wait. Links that wait for our grants do not count: two crowded
   /// endpoints would otherwise wait for each other.
   bool scarce() const { return pool_.lent() > commons_.grants.waiting() + commons_.options.most_waiters / 4; }

@@ -3,6 +3,11 @@
 #include "reliable/grants.hpp"
 
 namespace sennit::reliable {
+namespace {
+
+constexpr Duration kMostWeariness = std::chrono::milliseconds(200);
+
+}  // namespace
 
 Outflow::Outflow(wire::Offset start, const Weather& weather, Time now)
     : stream(start),
@@ -72,7 +77,7 @@ void Outflow::restart_timer(Time now, Weather& weather) {
     probe_.start_exactly(now + weather.fixed_policy->timeout);
   } else if (!recovery.empty() || request_stamp_ != 0) {
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
-    const Duration weariness = futile_repairs_ > 2 ? stuck_for(now) / 8 : Duration::zero();
+    const Duration weariness = futile_repairs_ > 2 ? std::min(stuck_for(now) / 8, kMostWeariness) : Duration::zero();
     // A first packet that goes unanswered on a calm network is likelier one of a crowd than lost by chance.
     const bool wary = prompt_stamp_ != 0 && (weather.lossy() || (echoed_ == 0 && probe_.level() > 0));
     probe_.start(
@@ -97,6 +102,7 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
   const bool answers = control.echo && *control.echo > echoed_ && *control.echo <= stamp_;
   if (answers) {
     echoed_ = *control.echo;
+    must_probe_ = false;
     const bool answers_request = request_stamp_ != 0 && echoed_ >= request_stamp_;
     // When both sides speak after a quiet time, each echoes something old that nobody was waiting on.
     if (answers_request || recovery.awaited_since(echoed_)) {

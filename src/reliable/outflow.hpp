@@ -64,6 +64,7 @@ class Outflow {
 
   bool idle() const { return stream.acknowledged() == stream.end(); }
   const RoundTrip& round_trip() const { return round_trip_; }
+  void greeted_in(Duration wait) { round_trip_.greeted_in(wait); }
 
  private:
   void judge_suspects(Time now, Weather& weather);

@@ -155,27 +155,28 @@ class ReliableTransport final : public Transport {
   /// Notes from the client carry no time, so what they start is started here.
   [[gnu::noinline]] void take_up_wanted(Time now) {
     std::size_t taken = 0;
-    for (; taken < wanted_.size() && taken < kArrivalsInSlice; ++taken) {
-      const PeerIndex peer = wanted_[taken];
-      const Session& session = commons_.sessions[peer];
-      const bool has_backlog = commons_.client.backlog(peer).bytes != 0;
-      if (session.state != Session::State::closed) {
-        commons_.liveness.watch(peer, now);
-        if (has_backlog && session.link == nullptr && links_.scarce()) {
-          ++commons_.statistics.sends_deferred;
-          deferred_.push_back(peer);
-        } else if (has_backlog) {
-          commons_.agenda.look_at(links_.of(peer, now));
-        }
-      } else if (has_backlog || commons_.client.waiting_on(peer)) {
-        if (warden_.closing()) {
-          links_.doom(peer, Errc::closed);
-        } else {
-          greeter_.greet(peer, now);
-        }
-      }
-    }
+    for (; taken < wanted_.size() && taken < kArrivalsInSlice; ++taken) take_up(wanted_[taken], now);
     wanted_.erase(wanted_.begin(), wanted_.begin() + static_cast<std::ptrdiff_t>(taken));
+  }
+
+  void take_up(PeerIndex peer, Time now) {
+    const Session& session = commons_.sessions[peer];
+    const bool has_backlog = commons_.client.backlog(peer).bytes != 0;
+    if (session.state == Session::State::closed) {
+      if (!has_backlog && !commons_.client.waiting_on(peer)) return;
+      if (warden_.closing()) return links_.doom(peer, Errc::closed);
+      greeter_.begin_attempt(peer, now);
+    }
+    commons_.liveness.watch(peer, now);
+    if (session.state == Session::State::greeting) {
+      // The root of a gather only listens. Its thousands of greetings would cross its senders', and crowd out answers.
+      if (session.link == nullptr && (has_backlog || !links_.many())) greeter_.repeat(links_.of(peer, now), now);
+    } else if (has_backlog && session.link == nullptr && links_.scarce()) {
+      ++commons_.statistics.sends_deferred;
+      deferred_.push_back(peer);
+    } else if (has_backlog) {
+      commons_.agenda.look_at(links_.of(peer, now));
+    }
   }
 
   Commons commons_;

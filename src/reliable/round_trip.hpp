@@ -29,6 +29,9 @@ class RoundTrip {
     return guess;
   }
 
+  /// The peer took this long to answer a greeting. Until the first sample, no answer is expected sooner.
+  void greeted_in(Duration wait) { smoothed_ = std::max(smoothed_, std::min(wait, kMostForGreeting)); }
+
   Duration smoothed() const { return smoothed_; }
   Duration if_measured() const { return measured_ ? smoothed_ : Duration::zero(); }
   /// An answer that takes longer than this is probably not coming.
@@ -36,6 +39,7 @@ class RoundTrip {
 
  private:
   static constexpr Duration kMostAtFirst = std::chrono::milliseconds(16);
+  static constexpr Duration kMostForGreeting = std::chrono::milliseconds(200);
   static constexpr Duration kTurnaround = std::chrono::microseconds(30);
 
   Duration smoothed_ = std::chrono::microseconds(500);

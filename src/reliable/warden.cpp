@@ -10,6 +10,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr int kLinksInSlice = 64;
+constexpr int kLagsBetweenProbes = 16;  // journal/gathers.md
 
 // When small packets get through and the same data is lost this often, for this long, the path's MTU is the suspect.
 constexpr int kFutileRepairs = 8;
@@ -52,7 +53,8 @@ void Warden::tend(Link& link, Time now) {
     mind_path(link, now);
     if (link.out.run_timers(now, commons_.lone_payload(link), commons_.weather)) commons_.notice(Incident::probe, link);
     if (link.in.run_timers(now, commons_.grants, commons_.weather)) link.out.demand_answer();
-    if (link.is_urgent()) commons_.agenda.look_at(link);
+    // Meanwhile the repeated confirmation is the probe.
+    if (link.is_urgent() && !link.shaking_hands()) commons_.agenda.look_at(link);
     if (links_.reclaim(link, now)) return;
     if (!Links::idle(link)) commons_.liveness.watch(link.peer, now);
   }
@@ -89,12 +91,18 @@ bool Warden::needs(PeerIndex peer) const {
 
 void Warden::probe(PeerIndex peer, Time now) {
   const Session& session = commons_.sessions[peer];
-  if (!session.usable()) return;
+  if (session.doom != Errc::ok) return;
   Link& link = links_.of(peer, now);
-  link.out.demand_answer();
-  commons_.agenda.look_at(link);
+  if (session.usable()) link.out.demand_answer();
+  if (!session.usable() || link.shaking_hands()) {
+    greeter_.repeat(link, now);
+  } else {
+    commons_.agenda.look_at(link);
+  }
   ++commons_.statistics.liveness_probes;
 }
+
+Duration Warden::gap_between_probes() const { return kLagsBetweenProbes * commons_.weather.lag.allowance(); }
 
 void Warden::give_up(PeerIndex peer, Time /*now*/) { links_.doom(peer, Errc::peer_unreachable); }
 

@@ -82,7 +82,9 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
     subject.give_up(peer, now);
   } else {
     // At 30% loss half of all probes go unanswered. The last third of the deadline alone holds about 50.
-    const Duration gap = silence < deadline_ * 2 / 3 ? deadline_ / 32 : deadline_ / 128;
+    const Duration until_last_third = deadline_ * 2 / 3 - silence;
+    const Duration early_gap = std::min({subject.gap_between_probes(), quiet_period(), until_last_third});
+    const Duration gap = until_last_third > Duration::zero() ? std::max(early_gap, deadline_ / 32) : deadline_ / 128;
     checks_.schedule(now + random_.between(gap / 2, gap), peer);
     subject.probe(peer, now);
   }

@@ -23,6 +23,8 @@ class Liveness {
     virtual bool needs(PeerIndex peer) const = 0;
     /// Ask the peer for a sign of life.
     virtual void probe(PeerIndex peer, Time now) = 0;
+    /// Where answers are slow, early probes should be about so far apart. Those near the deadline never wait for it.
+    virtual Duration gap_between_probes() const { return {}; }
     /// The deadline has passed. The peer is no longer watched.
     virtual void give_up(PeerIndex peer, Time now) = 0;
   };

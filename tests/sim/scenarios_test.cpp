@@ -46,6 +46,16 @@ TEST(Incast, FillsABottleneckInMidNetwork) {
   EXPECT_GE(run_incast({}, options)["goodput_percent"], 85);
 }
 
+// Once the senders' probes and repeated hellos took all of the receiver's time, and it was given up for dead.
+TEST(Incast, ASlowReceiverIsNotDrownedInRepeats) {
+  ScenarioOptions scenario = kEightToAHost;
+  scenario.topology.queue_bytes = 4 << 20;
+  scenario.topology.tunnel_time = std::chrono::microseconds(60);
+  const Figures figures = run_incast(scenario, {.senders = 3000, .message_bytes = 4096, .first_contact = true});
+  EXPECT_EQ(figures["failures"], 0);
+  EXPECT_LT(figures["last_ms"], 8000);
+}
+
 TEST(Incast, CollapsesUnderTheNaivePolicy) {
   const Figures figures = run_incast({.naive = true}, {.senders = 200});
   EXPECT_LT(figures["goodput_percent"], 10);
