@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "base/random.hpp"
+#include "reliable/weather.hpp"
 
 namespace sennit::reliable {
 
@@ -14,14 +14,17 @@ class Backoff {
   /// Thousands of senders at this pace must leave a slow receiver time to answer them (journal/gathers.md). A peer that
   /// stays silent for longer is `Liveness`'s to probe.
   static constexpr Duration kLongest = std::chrono::seconds(1);
+  /// Where half of all tries may fail, a short lull between two outages must hold enough of them.
+  static constexpr Duration kLongestAmidLoss = std::chrono::milliseconds(200);
 
   /// At 30% loss half of all tries fail, so doubling would make the mean wait grow without bound. It is for
   /// silence that may be a crowd's doing.
   enum class Pace : std::uint8_t { steady = 0, gentle = 1, doubling = 2 };
 
-  void start(Time now, Duration first_wait, Random& random) {
-    const Duration wait = std::min(first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2, kLongest);
-    deadline_ = now + random.between(wait, wait + wait / 2);
+  void start(Time now, Duration first_wait, Weather& weather) {
+    const Duration longest = weather.amid_loss() ? kLongestAmidLoss : kLongest;
+    const Duration wait = std::min(first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2, longest);
+    deadline_ = now + weather.random.between(wait, wait + wait / 2);
   }
   void start_exactly(Time deadline) { deadline_ = deadline; }
   void stop() { deadline_ = kNever; }

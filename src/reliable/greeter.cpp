@@ -20,7 +20,7 @@ void Greeter::begin_attempt(PeerIndex peer, Time now) {
 void Greeter::repeat(Link& link, Time now) {
   send(commons_.sessions.hello_to(link.peer, link.hello_stamp, now));
   link.courtesy.start(now, link.out.round_trip().overdue() + commons_.weather.lag.allowance() + kAnswerTime,
-                      commons_.weather.random);
+                      commons_.weather);
   links_.arm(link, now);
 }
 

@@ -120,7 +120,7 @@ void Inflow::expect(bool afresh, Duration overdue, Time now, Weather& weather) {
     // The sender's own probe is the quicker remedy for all but a lost grant, so this waits for two.
     nudge_.start(now,
                  2 * (overdue + weather.lag.allowance()) + (weather.lossy() ? Duration::zero() : Weather::kLazyWait),
-                 weather.random);
+                 weather);
   }
 }
 

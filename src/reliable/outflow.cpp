@@ -3,11 +3,6 @@
 #include "reliable/grants.hpp"
 
 namespace sennit::reliable {
-namespace {
-
-constexpr Duration kMostWeariness = std::chrono::milliseconds(200);
-
-}  // namespace
 
 Outflow::Outflow(wire::Offset start, const Weather& weather, Time now)
     : stream(start),
@@ -77,16 +72,16 @@ void Outflow::restart_timer(Time now, Weather& weather) {
     probe_.start_exactly(now + weather.fixed_policy->timeout);
   } else if (!recovery.empty() || request_stamp_ != 0) {
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
-    const Duration weariness = futile_repairs_ > 2 ? std::min(stuck_for(now) / 8, kMostWeariness) : Duration::zero();
+    const Duration weariness = futile_repairs_ > 2 ? stuck_for(now) / 8 : Duration::zero();
     // A first packet that goes unanswered on a calm network is likelier one of a crowd than lost by chance.
     const bool wary = prompt_stamp_ != 0 && (weather.lossy() || (echoed_ == 0 && probe_.level() > 0));
     probe_.start(
         now,
         round_trip_.overdue() + weather.time_to_answer() + weariness + (wary ? Duration::zero() : Weather::kLazyWait),
-        weather.random);
+        weather);
   } else if (!must_request()) {
     // The peer knows what we want, and repeats a grant that is lost. This is only in case it has forgotten.
-    probe_.start(now, Backoff::kLongest, weather.random);
+    probe_.start_exactly(now + weather.random.between(Backoff::kLongest, Backoff::kLongest * 3 / 2));
   } else {
     probe_.stop();
   }

@@ -102,7 +102,9 @@ void Warden::probe(PeerIndex peer, Time now) {
   ++commons_.statistics.liveness_probes;
 }
 
-Duration Warden::gap_between_probes() const { return kLagsBetweenProbes * commons_.weather.lag.allowance(); }
+Duration Warden::gap_between_probes() const {
+  return commons_.weather.amid_loss() ? Duration::zero() : kLagsBetweenProbes * commons_.weather.lag.allowance();
+}
 
 void Warden::give_up(PeerIndex peer, Time /*now*/) { links_.doom(peer, Errc::peer_unreachable); }
 
@@ -163,7 +165,7 @@ void Warden::say_goodbye(Link& link, Time now) {
     return;
   }
   link.courtesy.answered();
-  link.courtesy.start(now, link.out.round_trip().overdue() + kGoodbyeGap, commons_.weather.random);
+  link.courtesy.start(now, link.out.round_trip().overdue() + kGoodbyeGap, commons_.weather);
   links_.arm(link, now);
 }
 

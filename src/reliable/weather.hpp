@@ -25,6 +25,8 @@ class Weather {
 
   void saw_loss() { calm_after_packets_ = packets() + kPacketsUntilCalm; }
   bool lossy() const { return packets() < calm_after_packets_; }
+  /// Whether the last loss is so recent that loss is a likelier cause of silence than a busy peer.
+  bool amid_loss() const { return packets() + kPacketsUntilCalm < calm_after_packets_ + kPacketsAmidLoss; }
 
   /// A peer that was asked for a prompt answer took this long to get round to it.
   void saw_answer_held(Duration held) {
@@ -43,6 +45,7 @@ class Weather {
 
  private:
   static constexpr std::uint64_t kPacketsUntilCalm = 32768;  // journal/tail-loss.md
+  static constexpr std::uint64_t kPacketsAmidLoss = 1024;    // journal/gathers.md
 
   static constexpr Duration kHoldStep = std::chrono::microseconds(100);  // One long pause says little.
 
