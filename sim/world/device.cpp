@@ -9,6 +9,8 @@ namespace {
 
 // A real device runs beside a caller that spins on it. Here time stands still, so spinning must finish a burst.
 constexpr int kPollsThatMeanSpinning = 1000;
+// A burst may be on the wire, and even acknowledged, before the device says that it has finished with it.
+constexpr double kChanceOfLateReport = 0.25;
 
 std::vector<std::byte> joined(std::span<const BurstPiece> pieces) {
   std::vector<std::byte> bytes;
@@ -41,12 +43,14 @@ void Device::fire() {
     throw Violation("device-memory", "bytes changed while the device of {} held them", address().to_string());
   }
   for (const BurstPiece& piece : oldest.pieces) check_registered(piece);
-  emit({oldest.to, oldest.pieces, oldest.packet_bytes});
+  if (!sent_early_) emit({oldest.to, oldest.pieces, oldest.packet_bytes});
   ring_.pop_front();
   schedule_next();
 }
 
 void Device::schedule_next() {
+  sent_early_ = !ring_.empty() && world_.random.chance(kChanceOfLateReport);
+  if (sent_early_) emit({ring_.front().to, ring_.front().pieces, ring_.front().packet_bytes});
   world_.scheduler.schedule(*this, ring_.empty() ? kNever : world_.now() + world_.random.between({}, options_.latency));
 }
 

@@ -41,6 +41,7 @@ class Device final : public Socket, private Event {
 
   DeviceOptions options_;
   std::deque<Descriptor> ring_;
+  bool sent_early_ = false;  ///< The oldest in the ring is on the wire already.
   std::map<MemoryKey, ConstBytes> registered_;
   std::uint32_t keys_issued_ = 0;
   Time polled_at_;
