@@ -36,3 +36,10 @@ fit the smallest packet, and shrink further when the sender seems not to hear th
 The last 200,000 seeds found the opposite fault (seed 97231): a silence was still held against a session that had since moved
 hundreds of kilobytes, so a 4.8 s pause, some bad luck and a 1.7 s cut added up to a failure. It is now forgotten once 8 KB
 that left after it have arrived.
+
+**A straggler passed for progress** (`sennit chaos`, seed 4111). On a path that had begun to drop all large packets, one from
+before the trouble arrived 8 s late. It moved the acknowledgement, so the deadline for stuck data began again: no error after
+13.2 s. The sender cannot tell which copy was acknowledged. We considered counting a stuck spell as a silence, or timing each
+byte from its first sending; the first misses spells of under a second, and the second fails a session that is slowly repairing
+a large window. But the receiver can tell, by the stamp. It now drops data that comes more than a sixteenth of the deadline
+(0.53 s) behind a later packet, which the sender has long since repeated. `tests/reliable/late_packet_test.cpp` has the cases.

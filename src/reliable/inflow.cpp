@@ -38,8 +38,7 @@ wire::Stamp Inflow::saw_stamp(wire::Stamp short_stamp, Time arrived) {
 }
 
 void Inflow::saw_overtaken(wire::Stamp stamp, Time arrived) {
-  const Duration head_start = static_cast<std::int64_t>(*stamp_ - stamp) * wire::kTick;
-  const Duration lateness = arrived - stamp_arrived_ + head_start;
+  const Duration lateness = arrived - stamp_arrived_ + head_start(stamp);
   reordering_ = std::clamp(std::max(reordering_ - reordering_ / 32, lateness), wire::kTick, kMostReordering);
 }
 

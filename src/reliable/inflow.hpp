@@ -30,6 +30,8 @@ class Inflow {
 
   /// Notes a packet's stamp, and returns it widened.
   wire::Stamp saw_stamp(wire::Stamp short_stamp, Time arrived);
+  /// How long before the latest that we have seen a packet with this stamp left.
+  Duration head_start(wire::Stamp stamp) const { return static_cast<std::int64_t>(*stamp_ - stamp) * wire::kTick; }
   /// A first copy has filled a gap: it was overtaken and not lost.
   void saw_overtaken(wire::Stamp stamp, Time arrived);
   /// Whether no control block with a later stamp has come.

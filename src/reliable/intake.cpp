@@ -7,6 +7,9 @@ namespace {
 
 // Each transmission takes a new stamp, so in a rush they run a little ahead of the clock.
 constexpr Duration kStampLead = std::chrono::milliseconds(100);
+// Data that was overtaken by more than this part of the deadline has been sent again since. Taking it would pass for
+// progress on a path that has stopped carrying data, and so put off the verdict (journal/lives.md).
+constexpr int kLatenessesInDeadline = 16;
 
 }  // namespace
 
@@ -46,6 +49,10 @@ void Intake::take(Bytes packet) {
 }
 
 void Intake::take_data(const wire::SessionPacket& packet, wire::Stamp stamp) {
+  if (link_.in.head_start(stamp) * kLatenessesInDeadline > commons_.options.settings.peer_timeout) [[unlikely]] {
+    ++commons_.statistics.dropped_too_late;
+    return;
+  }
   Reassembly& reassembly = link_.in.reassembly;
   const wire::Offset offset = packet.header.offset;
   const wire::Offset highest = reassembly.highest();
