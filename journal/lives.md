@@ -43,3 +43,8 @@ before the trouble arrived 8 s late. It moved the acknowledgement, so the deadli
 byte from its first sending; the first misses spells of under a second, and the second fails a session that is slowly repairing
 a large window. But the receiver can tell, by the stamp. It now drops data that comes more than a sixteenth of the deadline
 (0.53 s) behind a later packet, which the sender has long since repeated. `tests/reliable/late_packet_test.cpp` has the cases.
+
+**A second silence hid the first** (seed 4114). Large packets began to vanish while the peer was paused. It woke and acknowledged
+what lay in its socket, so the stuck data counted from the pause, as it should; but a later short cut replaced that silence, and
+the error came after 10.5 s. Two silences are now one if our data was stuck from the first through the second. Joining all that
+follow closely would be wrong: a watched idle peer is "silent" for over a second between any two probes.

@@ -91,6 +91,7 @@ void Intake::note_gap(std::uint64_t bytes) {
 void Intake::take_control(const wire::Control& control, wire::Stamp stamp) {
   reader_.finish();
   const bool newest = link_.in.is_newest_control(stamp);
+  const Duration stuck = link_.out.stuck_for(now_);
   if (!link_.out.take(control, newest, arrived_, now_, commons_.weather)) {
     ++commons_.statistics.dropped_malformed;
     return;
@@ -99,7 +100,7 @@ void Intake::take_control(const wire::Control& control, wire::Stamp stamp) {
                                [&](const SentRecord& record) { commons_.loans.retire(record); });
   // Stamps are short, so the echo in a recording that is days old can seem to be from the future.
   if (control.echo && wire::time_of(*control.echo) <= now_ + kStampLead) {
-    link_.silence.ended(commons_.liveness.silence(link_.peer, now_), link_.out.sent(), now_);
+    link_.silence.ended(commons_.liveness.silence(link_.peer, now_), stuck, link_.out.sent(), now_);
     link_.silence.acknowledged(link_.out.stream.acknowledged());
     commons_.liveness.alive_at(link_.peer, std::min(wire::time_of(*control.echo), now_));
   }

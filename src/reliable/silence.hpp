@@ -10,11 +10,16 @@ namespace sennit::reliable {
 /// The peer's last long silence. If data vanishes from then on, the peer has been out of reach since it began.
 class Silence {
  public:
-  /// `sent` is where our stream stands.
-  void ended(Duration length, wire::Offset sent, Time now) {
+  /// `stuck` is how long our data had gone unacknowledged by then, and `sent` is where our stream stands.
+  void ended(Duration length, Duration stuck, wire::Offset sent, Time now) {
     if (length < kLong) return;
-    // A peer that wakes answers our old packets first, which ends one silence several times.
-    if (now > ended_ + kLong / 2) began_ = now - length;
+    if (stuck > kLong / 2) {
+      // Data that has been stuck since the silence before makes one trouble of the two.
+      began_ = std::min(now - length, backdate(now - stuck));
+    } else if (now > ended_ + kLong / 2) {
+      // A peer that wakes answers our old packets first, which ends one silence several times.
+      began_ = now - length;
+    }
     ended_ = now;
     sent_ = sent;
   }
