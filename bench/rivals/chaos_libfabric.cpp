@@ -28,6 +28,7 @@ sockaddr_in socket_address(const Address& address) {
 Status status_of(int error) {
   if (error == FI_ETRUNC) return Errc::truncated;
   if (error == FI_ENOMSG) return Errc::no_message;
+  if (error == FI_EKEYREJECTED) return Errc::bad_key;
   return {error == FI_ECANCELED ? Errc::canceled : Errc::peer_unreachable, Outcome::may_have_happened};
 }
 
