@@ -102,6 +102,9 @@ TEST(Launchers, NoThreadOfJoiningTakesTheApplicationsSignals) {
   expect_all_ok(job_script(R"(
     for rank in 0 1; do RANK=$rank WORLD_SIZE=2 MASTER_ADDR=$host job_rank signal & started; done; wait_all)"),
                 2);
+}
+
+TEST(Launchers, MpirunsThreadsDoNotTakeTheApplicationsSignals) {
   expect_all_ok(shell(kMpirun + "-n 2 job_rank signal"), 2);
 }
 
