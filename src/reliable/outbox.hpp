@@ -15,6 +15,9 @@
 
 namespace sennit::reliable {
 
+/// About what it takes to send a packet of a burst, without offload.
+inline constexpr Duration kTimePerPacket = std::chrono::microseconds(3);
+
 class Outbox {
  public:
   /// Counts bursts: "all that was built until now".

@@ -43,7 +43,7 @@ class ReliableTransport final : public Transport {
   void abort(PeerIndex peer, Errc reason) override { links_.doom(peer, reason); }
 
   [[gnu::flatten]] bool receive(Time now) override {
-    commons_.tempo.called(now);
+    commons_.tempo.called(now, false);
     const std::uint64_t enough = commons_.statistics.packets_received + kPacketsWhenFarBehind;
     std::size_t count = read_some(now);
     more_may_have_arrived_ = count != 0;

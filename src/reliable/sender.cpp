@@ -18,7 +18,7 @@ std::size_t packets_in_turn(const Link& link) { return ProviderLimits::most_burs
 bool Sender::run(Time now, Moment moment, bool arrivals_flowing) {
   Agenda& agenda = commons_.agenda;
   Tempo& tempo = commons_.tempo;
-  tempo.called(now);
+  tempo.called(now, moment == Moment::posting);
   if (moment != Moment::posting) {
     run_of_posts_.end();
   } else if (agenda.has_work() && tempo.defers_post(run_of_posts_, now)) {
@@ -35,9 +35,11 @@ bool Sender::run(Time now, Moment moment, bool arrivals_flowing) {
   issue_grants(now);
 
   // Nothing new is built while the provider refuses the old: it would be stale by the time it left.
+  const std::uint64_t sent_before = commons_.statistics.packets_sent;
   jammed_ = jammed_ && !commons_.outbox.flush();
   serve_agenda(now, moment);
   jammed_ = !commons_.outbox.flush();
+  tempo.worked_for(static_cast<int>(commons_.statistics.packets_sent - sent_before) * kTimePerPacket);
   commons_.loans.settle();
   retry_at_ = jammed_ || commons_.loans.waiting() ? now + kDeviceRetry : kNever;
   if (!agenda.has_work()) tempo.caught_up(now);
@@ -51,8 +53,7 @@ void Sender::serve_agenda(Time now, Moment moment) {
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
   for (int i = 0; i < kLinksInSlice && (i == 0 ? !blocked() : has_room()) && (link = agenda.next_bulk()); ++i) {
     give_turn(*link, packets_in_turn(*link), now);
-    commons_.tempo.saw_bulk(now);
-    if (moment == Moment::posting) commons_.tempo.posted_bulk(now);
+    commons_.tempo.sent_bulk(now, moment == Moment::posting);
   }
 }
 

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "reliable/exchange_habit.hpp"
 #include "reliable/run_of_posts.hpp"
 
 namespace sennit::reliable {
@@ -19,25 +20,34 @@ class Tempo {
   static constexpr Duration kLongestDelay = std::chrono::microseconds(400);
 
   /// The transport is running. Settles the last bet.
-  void called(Time now) {
-    const Duration away = now - std::exchange(called_at_, now);
+  void called(Time now, bool by_post) {
+    const Duration away = now - std::exchange(done_at_, now);
+    by_post ? habit_.posted(away) : habit_.looked(away);
     if (!std::exchange(betting_, false) || away <= kPromptReturn) return;
     doubt_until_ = now + kDoubtFactor * std::min(away, kLongestAbsence);
   }
 
-  /// Bulk was posted. Small things in a run, such as the fan-out of a broadcast, never wait for each other's sake.
-  void posted_bulk(Time now) {
-    if (!in_bulk_run_) run_began_ = now;
-    in_bulk_run_ = true;
+  /// This call spends about so long on sending, which is no absence of the caller's.
+  void worked_for(Duration time) { done_at_ += time; }
+
+  /// Small things in a run, such as the fan-out of a broadcast, never wait for each other's sake: only for bulk's.
+  void sent_bulk(Time now, bool by_post) {
+    saw_bulk(now);
+    habit_.sent_bulk();
+    if (by_post) begin_bulk_run(now);
   }
   /// Whether what was just posted may wait.
   bool defers_post(const RunOfPosts& run, Time now) {
     in_bulk_run_ &= run.extend(latest_post_, now);
+    if (habit_.opens_exchange()) begin_bulk_run(now);
     if (!in_bulk_run_ || now < doubt_until_ || now - run_began_ > kLongestDelay) return false;
     return betting_ = true;
   }
   /// All that was posted has left, so later posts of this run may wait afresh.
-  void caught_up(Time now) { run_began_ = now; }
+  void caught_up(Time now) {
+    run_began_ = now;
+    habit_.caught_up();
+  }
 
   void saw_bulk(Time now) { flurry_until_ = now + kFlurry; }
   /// Whether receipts and acknowledgements may wait, given that the caller is not idle.
@@ -54,8 +64,13 @@ class Tempo {
   static constexpr Duration kMostBacklog = std::chrono::milliseconds(1);
   static constexpr Duration kFlurry = std::chrono::microseconds(100);
 
+  void begin_bulk_run(Time now) {
+    if (!std::exchange(in_bulk_run_, true)) run_began_ = now;
+  }
+
+  ExchangeHabit habit_;
   Duration backlog_age_{};
-  Time called_at_{};
+  Time done_at_{};  ///< When the last call returned, at a guess.
   RunOfPosts::Latest latest_post_;
   Time run_began_{};
   Time flurry_until_{};

@@ -9,8 +9,6 @@ constexpr std::size_t kMostRecords = 8192;
 constexpr std::size_t kFewRecords = 4;
 
 constexpr std::size_t kMostRepairsInTurn = 64;
-// A turn's packets leave one after another, and the answer's clock starts with the last.
-constexpr Duration kTimePerPacket = std::chrono::microseconds(3);
 
 }  // namespace
 
@@ -36,6 +34,7 @@ bool Transmission::run(std::size_t most_packets) {
 
   if (packets_ != 0) link_.active_at = now_;
   if (sent_new_data_ || sent_repair_ || ask_ != wire::Ask::nothing) {
+    // A turn's packets leave one after another, and the answer's clock starts with the last.
     const std::size_t ahead = commons_.outbox.waiting_bytes() / link_.packet_bytes;
     out_.await_answer(sent_repair_ || ask_ != wire::Ask::nothing, now_ + static_cast<int>(ahead) * kTimePerPacket,
                       commons_.weather);
