@@ -66,6 +66,12 @@ Request* Initiator::sendable(const Link& link) {
   return request && (request->handed || link.window_used + cost_of(*request) <= kAccessWindow) ? request : nullptr;
 }
 
+std::uint32_t Initiator::next_read_bytes(const Link& link) {
+  const Request* request = sendable(link);
+  if (request == nullptr || request->operation != Operation::read) return 0;
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(request->buffer.size, UINT32_MAX));
+}
+
 bool Initiator::next_record(Link& link, std::size_t room, OutRecord& record) {
   Request* request = sendable(link);
   if (request == nullptr || (room == 0 && request->until - request->moved > kInlineBytes)) return false;

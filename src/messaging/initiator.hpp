@@ -19,6 +19,8 @@ class Initiator {
   Status write(PeerIndex to, RemoteAddress target, const Gather& data, const SendOptions& options, bool injected);
   Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options, bool injected);
 
+  /// The size of the next access to be sent, if that is a read.
+  static std::uint32_t next_read_bytes(const Link& link);
   static std::uint64_t backlog(const Link& link) { return sendable(link) ? link.requests.access_bytes : 0; }
   /// With no room, gives only a record that needs none.
   static bool next_record(Link& link, std::size_t room, OutRecord& record);

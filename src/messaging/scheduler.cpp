@@ -45,7 +45,7 @@ Backlog backlog_of(const Link& link) {
   if (link.aborted) return {};
   const std::uint64_t notices = Notices::backlog(link);
   const std::uint64_t rest = link.owed_bytes + Outbox::backlog(link) + Initiator::backlog(link);
-  return {notices + rest, notices != 0 && rest == 0 && !link.notices.urgent};
+  return {notices + rest, notices != 0 && rest == 0 && !link.notices.urgent, Initiator::next_read_bytes(link)};
 }
 
 bool schedule_record(Mechanisms& mechanisms, Link& link, std::size_t room, OutRecord& record) {

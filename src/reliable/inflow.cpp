@@ -59,6 +59,13 @@ std::uint64_t Inflow::widen_gap(wire::Offset highest, wire::Offset end) {
   return gaps_end_ - known;
 }
 
+void Inflow::invite(std::uint64_t bytes, Grants& grants) {
+  const wire::Offset end = reassembly.highest() + bytes + kCrumbBytes;
+  if (end <= std::max(credit.limit, credit.demand)) return;
+  credit.demand = end;
+  settle(false, grants);
+}
+
 bool Inflow::turn_away() {
   // Having sent something unasked makes a sender active, but gives it no claim to a place.
   const bool being_served = credit.active && (credit.place != 0 || credit.expected() != 0);

@@ -40,6 +40,8 @@ class Inflow {
   void take(const wire::Control& control);
   /// The stream is missing bytes from `highest` up to here. Returns how many of them were not known to be missing.
   std::uint64_t widen_gap(wire::Offset highest, wire::Offset end);
+  /// We are asking the peer for this much, so it need not ask us in turn.
+  void invite(std::uint64_t bytes, Grants& grants);
   /// Forgets a newcomer's request for a grant, and returns whether there was one. The sender will ask again.
   bool turn_away();
   /// After a run of packets: brings the credit up to date.

@@ -87,6 +87,10 @@ void Sender::serve_quick(Link& link, Time now, Moment moment) {
     commons_.tempo.bet();
     commons_.agenda.hold(link);
   } else if (backlog.bytes <= kQuickPackets * payload) {
+    if (backlog.reply_bytes >= payload && !commons_.grants.crowded()) {
+      link.in.invite(backlog.reply_bytes, commons_.grants);
+      issue_grants(now);
+    }
     give_turn(link, kQuickPackets + 1, now);
   } else if (commons_.agenda.is_next(link) || !urgent) {
     commons_.agenda.add_bulk(link);

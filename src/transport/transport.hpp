@@ -42,6 +42,7 @@ struct OutRecord {
 struct Backlog {
   std::uint64_t bytes = 0;     ///< Headers and payloads, roughly; 0 exactly when there is nothing.
   bool only_receipts = false;  ///< Nothing but word that messages were placed, which may ride on a prompt reply.
+  std::uint32_t reply_bytes = 0;  ///< What the peer will send back as soon as it has this, if known: a read's size.
 };
 
 /// Where the next bytes of a payload go. Good until control returns to the client.
