@@ -41,7 +41,7 @@ Time Warden::next_deadline() const {
 
 void Warden::tend(Link& link, Time now) {
   if (link.session->doom != Errc::ok) return;
-  if (link.courtesy.expire(now, Backoff::Pace::doubling)) {
+  if (link.courtesy.expire(now, commons_.weather.amid_loss() ? Backoff::Pace::gentle : Backoff::Pace::doubling)) {
     if (link.goodbyes_left != 0) {
       say_goodbye(link, now);
     } else {

@@ -40,8 +40,8 @@ struct OutRecord {
 
 /// What the client could send to one peer now, given room.
 struct Backlog {
-  std::uint64_t bytes = 0;     ///< Headers and payloads, roughly; 0 exactly when there is nothing.
-  bool only_receipts = false;  ///< Nothing but word that messages were placed, which may ride on a prompt reply.
+  std::uint64_t bytes = 0;        ///< Headers and payloads, roughly; 0 exactly when there is nothing.
+  bool only_receipts = false;     ///< Nothing but word that messages were placed, which may ride on a prompt reply.
   std::uint32_t reply_bytes = 0;  ///< What the peer will send back as soon as it has this, if known: a read's size.
 };
 
