@@ -3,6 +3,12 @@
 #include "reliable/grants.hpp"
 
 namespace sennit::reliable {
+namespace {
+
+// At 30% loss, a lull of two seconds between outages must still hold so many repairs that one gets through.
+constexpr Duration kMostWeariness = std::chrono::milliseconds(40);
+
+}  // namespace
 
 Outflow::Outflow(wire::Offset start, const Weather& weather, Time now)
     : stream(start),
@@ -72,7 +78,7 @@ void Outflow::restart_timer(Time now, Weather& weather) {
     probe_.start_exactly(now + weather.fixed_policy->timeout);
   } else if (!recovery.empty() || request_stamp_ != 0) {
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
-    const Duration weariness = futile_repairs_ > 2 ? stuck_for(now) / 8 : Duration::zero();
+    const Duration weariness = futile_repairs_ > 2 ? std::min(stuck_for(now) / 8, kMostWeariness) : Duration::zero();
     // A first packet that goes unanswered on a calm network is likelier one of a crowd than lost by chance.
     const bool wary = prompt_stamp_ != 0 && (weather.lossy() || (echoed_ == 0 && probe_.level() > 0));
     probe_.start(

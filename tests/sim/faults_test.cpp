@@ -22,7 +22,8 @@ INSTANTIATE_TEST_SUITE_P(Faults, Seeds, testing::Values(1, 1001, 2001, 3001));
 
 // Each of these once found a bug: journal/simulator.md.
 TEST(Faults, SeedsThatOnceFailed) {
-  for (const std::uint64_t seed : {3574, 3768, 3903, 4049, 13266, 23673, 61179, 62938, 70895, 79056, 97231, 138289}) {
+  for (const std::uint64_t seed :
+       {3574, 3768, 3903, 4049, 13266, 23673, 61179, 62938, 70895, 79056, 97231, 138289, 351447, 611116}) {
     expect_clean({.first_seed = seed});
   }
 }
