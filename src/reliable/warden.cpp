@@ -18,6 +18,8 @@ constexpr Duration kFutileFor = milliseconds(300);
 constexpr std::size_t kSafePacketBytes = 1200;
 constexpr std::size_t kSmallestPacketBytes = ProviderLimits::least_packet_bytes;
 constexpr Duration kShrunkFor = std::chrono::seconds(30);
+// Both ends time the same stuck data. The sender should give up first, as a reset would not tell it the reason.
+constexpr Duration kSendersHeadStart = milliseconds(100);
 
 // At 30% loss, the peer misses all of them 4 times in a thousand million.
 constexpr std::uint8_t kGoodbyes = 16;
@@ -66,7 +68,7 @@ void Warden::mind_path(Link& link, Time now) {
   const bool futile = link.out.futile_repairs() >= kFutileRepairs;
   const Duration out_of_reach = futile && stuck >= kFutileFor ? now - link.silence.backdate(now - stuck) : stuck;
   // The peer would fail the session over its own stuck data and tell us, unless it is paused or killed first.
-  const Duration longest = std::max(out_of_reach, link.in.stuck_for(now));
+  const Duration longest = std::max(out_of_reach, link.in.stuck_for(now) - kSendersHeadStart);
   if (commons_.liveness.past_deadline(longest, now)) {
     const bool answers = now - link.out.last_answered() < std::max(stuck, link.in.stuck_for(now)) / 2;
     links_.doom(link.peer, answers ? Errc::path_drops_data : Errc::peer_unreachable);
