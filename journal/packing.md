@@ -30,3 +30,8 @@ was back within 200 µs, yet it cost on the critical path. Now only bulk starts 
 
 **4** came from the gather at 8 x 3 on `wire`, where rank 0 spent a third of its time acknowledging each arrival behind a
 gap. The 99th-percentile step fell from 17.0 ms to 12.3, and the wall from 0.97 s to 0.84 (3 runs each).
+
+**Room for the control block.** A device with little room could be filled with repairs turn after turn, so that the peer never heard
+from us. At first a link remembered that and sent its control block first in the next turn (c5caf24). Now the outbox keeps 512 bytes
+behind each burst, so a turn that sent anything can always end with one. The simulated night and incast did not change. 40,000 seeds
+pass without either mend, so only `tests/reliable/outbox_test.cpp` holds the room.

@@ -34,3 +34,12 @@ same job (`sennit run -n 1000 -- sennit night --steps 3`, on 12 cores) then open
 remote writes until then. That would put 4 KB messages on the slow, piecewise path, and cost writes a third copy. Instead
 the sender never reuses a block that a living reader has not passed, even after the session has ended. The check remains
 only for cross-memory attach, where the buffer is the application's.
+
+## A bug that needed 25 days of uptime
+
+Found by reading. `Liveness` keeps each peer's last proof of life in 32 bits of milliseconds. Before its first probe, a session
+reported a proof from time 0. On a machine that had been up for 25 to 50 days (or 75 to 99, and so on) that lay in the future, the
+next check was put off for weeks, and a local peer that then stopped was never given up. No test machine had been up for a day, the
+simulator has no shared memory, and `sennit chaos` only ever set clocks back. Under `unshare --time --monotonic=2592000`,
+`sennit chaos --hosts 2 --per-host 2 --rate 3000 --script 0:pause:4:13 3:cut:22:4` showed 48 violations of P4. `Liveness` now
+ignores a proof that is over a week old, and the same run is clean, as are runs across 2^31 ms, 2^32 ms and the wrap of the stamps.

@@ -46,7 +46,7 @@ struct CloseReport {
 /// before they post a receive wait for ever. `inject` is the buffered send.
 ///
 /// Reads, writes and atomics to one peer take effect in the order posted, except that a read may also see later
-/// writes. They are not ordered against messages; wait for the completion, or set `fence`.
+/// writes and atomics. They are not ordered against messages; wait for the completion, or set `fence`.
 class SENNIT_API Endpoint {
  public:
   Endpoint(Domain& domain, AddressVector& peers, CompletionQueue& queue, const EndpointOptions& options = {});
@@ -86,7 +86,8 @@ class SENNIT_API Endpoint {
     return atomic(to, target, {.type = atomic_type_of<T>(), .operand = &addend, .result = &before}, options);
   }
 
-  /// The oldest unread change in a peer's life. Makes progress, and waits for one up to `timeout`.
+  /// The oldest unread change in a peer's life. Makes progress, and waits for one up to `timeout`. The latest 131,072
+  /// are kept.
   std::optional<PeerEvent> next_event(Duration timeout = Duration::zero());
   /// The name of the provider that reaches the peer, or nothing if no allowed one does.
   std::optional<std::string> route(Peer peer);

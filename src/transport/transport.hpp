@@ -1,6 +1,6 @@
 // The upper seam. A transport gives each peer a session, and in it an ordered stream of records in each direction:
 // every record arrives intact, once and in order, or else the session ends. A record is a short header, which only
-// the client understands, and a payload of any length.
+// the client understands, and a payload of up to 16 MiB.
 //
 // The transport pulls. It has no send queue: it asks its client for the next record when it can send one at once,
 // and says how much payload fits. So priorities, packing and push-back are decided once, above every transport, at

@@ -17,7 +17,7 @@ constexpr std::size_t kFullFrame = 448;
 constexpr std::size_t kMaxRingPayload = kMaxFrameBody - kFullFrame - sizeof(RecordWord) - kMaxRecordHeader;
 // Then other sessions get their turn.
 constexpr std::size_t kFramesAtOnce = 32;
-// One fetch keeps the reader from its other peers for about 0.1 ms.
+// A fetch of this much would keep the reader from its other peers for about 0.1 ms.
 constexpr std::size_t kMaxFetch = 1 << 20;
 static_assert(kMaxFetch <= RecordWord::kMaxPayload);
 
