@@ -51,5 +51,6 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [real-machines.md](real-machines.md): ranks that share a core, a second network, and paths that never open.
 - [simulator.md](simulator.md): bugs in the library, and mistakes in the checkers.
 - [chaos.md](chaos.md): the independent check of the promises, between real processes.
+- [memory-creep.md](memory-creep.md): what grows in a long soak, site by site.
 - [scale.md](scale.md): four faults that only real processes showed.
 - [security.md](security.md): a review, attacks and fuzzing.
