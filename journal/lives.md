@@ -48,3 +48,9 @@ a large window. But the receiver can tell, by the stamp. It now drops data that 
 what lay in its socket, so the stuck data counted from the pause, as it should; but a later short cut replaced that silence, and
 the error came after 10.5 s. Two silences are now one if our data was stuck from the first through the second. Joining all that
 follow closely would be wrong: a watched idle peer is "silent" for over a second between any two probes.
+
+**A peer that woke for 40 ms, and an answer that was stuck** (seed 4117). A silence counted towards stuck data only after eight
+futile repairs, which a short waking does not hold, and never towards the peer's own stream, behind which a receipt may wait. Both
+gave errors after 11 to 12 s. Counting it always was too much: two pauses of 4.9 s with 40 ms between them then failed a good path.
+Now each stream remembers the silence, and it counts once the peer has answered something that left after the stream got stuck.
+A peer that wakes too briefly for even that round trip still gets a new deadline. `tests/reliable/waking_test.cpp` has the cases.

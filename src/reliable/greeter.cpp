@@ -107,8 +107,7 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   link.hello_stamp = hello.stamp;
   link.courtesy.answered();
   // The silence of an earlier life or session is not this one's to answer for.
-  if (greeted)
-    link.silence.ended(std::min<Duration>(commons_.liveness.silence(peer, now), hello.age), {}, link.out.sent(), now);
+  if (greeted) link.end_silence(std::min<Duration>(commons_.liveness.silence(peer, now), hello.age), {}, now);
   // The answer may have been on its way for seconds, and its sender dead for as long.
   commons_.liveness.alive_at(peer, Sessions::challenged_at(hello, now));
   if (hello.holds_open()) {

@@ -100,8 +100,7 @@ void Intake::take_control(const wire::Control& control, wire::Stamp stamp) {
                                [&](const SentRecord& record) { commons_.loans.retire(record); });
   // Stamps are short, so the echo in a recording that is days old can seem to be from the future.
   if (control.echo && wire::time_of(*control.echo) <= now_ + kStampLead) {
-    link_.silence.ended(commons_.liveness.silence(link_.peer, now_), stuck, link_.out.sent(), now_);
-    link_.silence.acknowledged(link_.out.stream.acknowledged());
+    link_.end_silence(commons_.liveness.silence(link_.peer, now_), stuck, now_);
     commons_.liveness.alive_at(link_.peer, std::min(wire::time_of(*control.echo), now_));
   }
   if (newest) {

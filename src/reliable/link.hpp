@@ -21,7 +21,7 @@ struct Link {
   Outflow out;
   Inflow in;
   Packing packing;
-  Silence silence;
+  Silence out_silence, in_silence;
 
   /// Repeats the greeting, the confirmation or the goodbye. It runs for as long as one is unanswered.
   Backoff courtesy;
@@ -37,6 +37,13 @@ struct Link {
 
   /// Whether our greeting or confirmation is unanswered, so that the peer may not hold the session.
   bool shaking_hands() const { return courtesy.running() && goodbyes_left == 0; }
+  /// The peer has answered. `out_stuck` is how long our data had been stuck before that answer.
+  void end_silence(Duration length, Duration out_stuck, Time now) {
+    out_silence.ended(length, out_stuck, out.sent(), now);
+    in_silence.ended(length, in.stuck_for(now), in.reassembly.highest(), now);
+    out_silence.arrived(out.stream.acknowledged());
+    in_silence.arrived(in.reassembly.in_order());
+  }
   /// Whether it has something to send that somebody is blocked on.
   bool is_urgent() const { return in.urgency() == Urgency::now || out.must_probe() || out.must_repair(); }
 };

@@ -7,10 +7,11 @@
 
 namespace sennit::reliable {
 
-/// The peer's last long silence. If data vanishes from then on, the peer has been out of reach since it began.
+/// The peer's last long silence, as it bears on one of the two streams. If that stream's data vanishes from then on,
+/// the peer has been out of reach since the silence began.
 class Silence {
  public:
-  /// `stuck` is how long our data had gone unacknowledged by then, and `sent` is where our stream stands.
+  /// `stuck` is how long the stream had been stuck by then, and `sent` is how much of it is known to have left.
   void ended(Duration length, Duration stuck, wire::Offset sent, Time now) {
     if (length < kLong) return;
     if (stuck > kLong / 2) {
@@ -24,7 +25,7 @@ class Silence {
     sent_ = sent;
   }
   /// Once a good deal of data that left after the silence has arrived, a later trouble is a new one.
-  void acknowledged(wire::Offset offset) {
+  void arrived(wire::Offset offset) {
     if (offset > sent_ + kProofBytes) ended_ = {};
   }
   /// When a trouble that shows since `since` really began.

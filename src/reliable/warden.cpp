@@ -27,6 +27,13 @@ constexpr Duration kGoodbyeGap = milliseconds(1);
 constexpr Duration kFirstLeaveGap = std::chrono::microseconds(100);
 constexpr Duration kLongestLeaveGap = milliseconds(2);
 
+// A stream that stays stuck although the peer has answered since is losing its data, and may have been all through the
+// silence before. One that got stuck only because the peer fell silent again starts afresh.
+Duration out_of_reach(const Link& link, const Silence& silence, Duration stuck, Time now) {
+  const bool vanishes = stuck >= kFutileFor && link.out.last_answered() > now - stuck;
+  return vanishes ? now - silence.backdate(now - stuck) : stuck;
+}
+
 }  // namespace
 
 void Warden::run_timers(Time now) {
@@ -66,9 +73,10 @@ void Warden::tend(Link& link, Time now) {
 void Warden::mind_path(Link& link, Time now) {
   const Duration stuck = link.out.stuck_for(now);
   const bool futile = link.out.futile_repairs() >= kFutileRepairs;
-  const Duration out_of_reach = futile && stuck >= kFutileFor ? now - link.silence.backdate(now - stuck) : stuck;
   // The peer would fail the session over its own stuck data and tell us, unless it is paused or killed first.
-  const Duration longest = std::max(out_of_reach, link.in.stuck_for(now) - kSendersHeadStart);
+  const Duration longest =
+      std::max(out_of_reach(link, link.out_silence, stuck, now),
+               out_of_reach(link, link.in_silence, link.in.stuck_for(now), now) - kSendersHeadStart);
   if (commons_.liveness.past_deadline(longest, now)) {
     const bool answers = now - link.out.last_answered() < std::max(stuck, link.in.stuck_for(now)) / 2;
     links_.doom(link.peer, answers ? Errc::path_drops_data : Errc::peer_unreachable);
