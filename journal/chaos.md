@@ -108,3 +108,42 @@ library, that seemed pending since 1970. The time is now written first. No check
 In that shorter soak the two long lives peaked at 13.7, 13.6 and 15.0 MiB and at 14.6, 14.9 and 15.6 MiB: about where they
 ended in twice the time, which hints at high-water marks and not a leak. Some 8 MiB of each is program code.
 [The runs on the last code](../docs/promises.md#the-last-check) stand with the promises.
+
+## A third reading
+
+Someone new listed the promises again, and closed what the list admitted to leave out.
+
+**Tiny messages** cannot hold a stamp, and P1 needs them found in a killed receiver's memory.
+
+- *A lane of their own, named by the tag,* would not have checked their order against large ones.
+- *The sender's latest tiny successes in its digest* would add kilobytes that do not compress.
+- *Chosen:* whether a message is tiny, and all its bytes, follow from its sender and number. A killed life's digest has the
+  first 32 bytes of each pending receive, and the check works out what a missing message must have looked like.
+
+**Huge payloads** in every buffer would have taken 400 MB for each neighbour. So pages beyond 512 KiB are given back when a
+buffer is cleared, and only those that exist are looked at. That is a system call to a file system, so on a cluster it is
+left to `--huge`. The slate, the annex and the second thread came with them. None of these found anything.
+
+**Clocks had only been set back.** A reading of the code found that shared memory never gave a peer up on a machine that had
+run for 25 to 50 days, and this check could not have seen it. With long uptimes it does: `--seed 4108 --hosts 4 --per-host 3
+--faults 60 --gap 4 --rate 3000` breaks P4 with the workers of 89fb9cc.
+
+**The checker had been lenient** in three ways: a worker that ended by itself with status 0 counted as killed; a life with no
+record switched checks off, even in the lab; and memory was "ok" when no life had been long enough to judge. And at 500
+operations a second, each message of a slow multi-receive took a row of the digest: 25 KB for 100 s, now 6 KB.
+
+### What it found
+
+All are late errors on a path that drops every packet over 300 bytes, together with a second fault. Campaigns of every kind
+of fault met such a pair about once in a thousand faults; `--kinds narrower pause ...` with a short `--gap` meets them in
+a few minutes, and should have been run from the start. Each has a test on virtual time, written before its fix.
+
+4. **One late packet began the deadline again.** It had left before the trouble, and was replayed 8 s into it: 13.2 s.
+   (Seed 4111; `tests/reliable/late_packet_test.cpp`)
+5. **A second silence hid the first,** so the deadline counted from the peer's waking: 10.5 s. (Seed 4114; `silence_test.cpp`)
+6. **A peer that woke for 40 ms between two pauses** left too few futile repairs to show that data vanished: 12.2 s, and 12.7 s
+   in the soak. (Seeds 4117 and 4101; `waking_test.cpp`)
+7. **An answer stuck behind the peer's own large packets** was timed from the peer's waking: 11.2 s. (Seed 4117; the same file)
+
+One alarm was the worker's. Through libfabric it reported a rejected key as an unreachable peer, so accesses with a dead
+life's key seemed needless failures (seed 4115). It now says `bad_key`, and is judged as the native worker is.
