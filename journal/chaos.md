@@ -107,7 +107,14 @@ library, that seemed pending since 1970. The time is now written first. No check
 
 In that shorter soak the two long lives peaked at 13.7, 13.6 and 15.0 MiB and at 14.6, 14.9 and 15.6 MiB: about where they
 ended in twice the time, which hints at high-water marks and not a leak. Some 8 MiB of each is program code.
-[The runs on the last code](../docs/promises.md#the-last-check) stand with the promises.
+
+| run | library | operations | longest to an error | verdict |
+|---|---|---|---|---|
+| `--seed 2 --hosts 12 --per-host 3 --faults 1000` | d886341 | 884 M | 8.70 s | clean |
+| `SENNIT_ENCRYPT=1`, `--seed 1710 --hosts 6 --per-host 3 --faults 200` | d886341 | 160 M | 8.65 s | clean |
+| `--seed 3 --faults 880 --gap 11 --seconds 1800 --rate 5000` | eb82f52 | 97 M | 8.69 s | clean |
+
+`sennit sim faults --runs 200000` gave one needless failure at d87dee8, seed 97231. After d886341 the same seeds gave none.
 
 ## A third reading
 
@@ -147,3 +154,32 @@ a few minutes, and should have been run from the start. Each has a test on virtu
 
 One alarm was the worker's. Through libfabric it reported a rejected key as an unreachable peer, so accesses with a dead
 life's key seemed needless failures (seed 4115). It now says `bad_key`, and is judged as the native worker is.
+
+### Runs
+
+With 4 hosts of 2 unless it says otherwise. The soak had the old workers. "Longest" is to an error; in seeds 4101 and 4111 the
+late operations succeeded when the path healed.
+
+| seed | options | library | faults | operations | longest | verdict |
+|---|---|---|---|---|---|---|
+| 4101 | `--gap 11 --seconds 2700 --rate 3000` | e705e03 | 1,300 | 90 M | 8.68 s | finding 6 |
+| 4102 | `--hosts 6 --per-host 3` | e705e03 | 150 | 62 M | 8.70 s | clean |
+| 4103 | the plug-in, `--gap 4 --rate 10000` | 89fb9cc | 24 | 5 M | 8.69 s | clean |
+| 4104 | `--gap 5`; `SENNIT_` `EAGER_BYTES=0`, `REORDER_BYTES=64K`, `SOCKET_BYTES=208K` | 89fb9cc | 80 | 58 M | 8.67 s | clean |
+| 4105 | `--gap 5`; `SEND_QUEUE=64`, `OFFLOAD=0`, `MTU=576`, `DIRECT_RING=8`, `EAGER_BYTES=8M` | 89fb9cc | 80 | 13 M | 8.67 s | clean |
+| 4106 | `--gap 5` | 89fb9cc | 80 | 45 M | 8.65 s | clean |
+| 4107 | `--hosts 8 --per-host 3 --rate 12000` | 5797157 | 300 | 83 M | 9.78 s (8.63 s if never stalled) | clean |
+| 4109 | `--per-host 3 --gap 4 --rate 3000` | b31b504 | 60 | 4 M | 8.58 s | clean |
+| 4110 | `--gap 5`, under the address and undefined-behaviour sanitizers | b31b504 | 120 | 39 M | 8.65 s | clean |
+| 4111 | `--hosts 6 --per-host 3 --rate 15000`; `ENCRYPT=1` | b31b504 | 250 | 70 M | 8.63 s | finding 4 |
+| | the same | fd8a3b2 | 250 | 70 M | 8.64 s | clean |
+| 4112 | `--hosts 2 --per-host 5 --gap 1 --rate 8000 --kinds kill close pause` | b31b504 | 200 | 8 M | 8.56 s | clean |
+| 4113 | `--gap 4 --loss 10 --rate 10000` | b31b504 | 100 | 13 M | 8.59 s | clean |
+| 4114 | `--hosts 12 --per-host 1 --gap 3 --rate 10000 --kinds narrow narrower storm cut-in cut-out pause` | d99895c | 240 | 24 M | 10.51 s | finding 5 |
+| | the same | 6935b71 | 240 | 24 M | 8.59 s | clean |
+| 4115 | the plug-in, `--gap 4 --rate 8000` | d99895c | 140 | 17 M | 8.60 s | the worker's false alarm |
+| | the same, with the worker mended | f752866 | 140 | 17 M | 8.70 s | clean |
+| 4116 | `--hosts 16 --per-host 1 --gap 2 --rate 4000 --kinds narrower cut pause kill storm` | 6935b71 | 400 | 15 M | 8.58 s | clean |
+| 4117 | `--hosts 16 --per-host 1 --gap 2 --rate 8000 --kinds narrower cut-in cut-out pause loss` | 6935b71 | 440 | 26 M | 12.21 s | findings 6 and 7 |
+
+[The latest runs](../docs/promises.md#the-last-check) stand with the promises.
