@@ -49,6 +49,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 ## What testing found
 
 - [real-machines.md](real-machines.md): ranks that share a core, a second network, and paths that never open.
+- [gathers.md](gathers.md): why the night of 8,000 had slowed, and a root that drowns in probes.
 - [simulator.md](simulator.md): bugs in the library, and mistakes in the checkers.
 - [chaos.md](chaos.md): the independent check of the promises, between real processes.
 - [memory-creep.md](memory-creep.md): what grows in a long soak, site by site.

@@ -1,0 +1,62 @@
+# The gather of 8,000
+
+Every figure here is simulated, from one run unless it says otherwise. Some came from temporary instruments that were
+not kept: a census of packets by kind, and a night cut down to its gather.
+
+## 717 ms had become 1,063
+
+The guess on record was first contact. Printing every step of `sennit sim night --ranks 512 --steps 21` showed otherwise:
+the three steps after the first gather took 32, 37 and 25 ms, and not 8. My next guess, that the gather had left rank 0's
+budget too small, was wrong too. The network stood idle for 20 ms at a time, waiting for a probe.
+
+It was `Lag`. In a lock-step job both ends of a link speak at once, so each echoes a stamp of the step before, and that
+counted as an answer that had taken a whole step. One long step raised every timer, and a lost tail then made the next
+step as long. Now only the echo of something that was still awaited counts (489622d): 304 ms became 234. With all that
+follows, `sennit sim night --ranks 8000 --steps 50` takes 644 ms.
+
+## A root that drowns
+
+On a host whose one core carries every packet, a probe costs what a full packet does. `--tunnel-us` models that, and the
+first run of 8,000 with it ended in `peer_unreachable`. Each of 8,000 senders repeated its confirmation and its request
+every 250 ms, and probed for life beside that: 64,000 packets a second, all that the host could carry at 16 µs each.
+My first model let arrivals shut out the host's own sends altogether. That was unfair, and the `Tunnel` shares its time.
+
+The gather alone: 8,000 ranks, 4 KB each, `--core-wait-ms 20 --round-trip-us 1000 --queue 4M`, `Lag` starting at 80 ms.
+Its 8 packets for each sender need 1.0 s at 16 µs.
+
+| seconds for the first gather, and for the second | 16 µs a packet | 32 µs |
+|---|---|---|
+| before | 9.4, 5.2 | fails |
+| repeats back off to 1 s and not 200 ms; a confirmation stands in for probes | 5.8, 4.4 | 22.1, 4.8 |
+| and the three below | 2.6, 2.1 | 8.9, 5.1 |
+
+- The root, which only listens, no longer greets all 8,000 while they greet it.
+- Early probes for life are 16 lags apart. The last third of the deadline keeps its 50.
+- A crowd's budget grows quickly while the queue is under an eighth of the lag. It had stayed so small that the host idled.
+
+A link's first timers also allow for the time that its handshake took. `sennit sim incast --senders 7992 --per-host 8
+--size 4k --round-trip-us 1000 --queue 4M --tunnel-us 16 --first-contact` went from 5.0 s to 2.1. At 32 µs it failed, and
+now takes 20 s: **this moved the cliff and did not remove it.** Both sides of a waiting pair still probe each other for
+life, four packets in 1.2 s, which for 8,000 is 26,000 a second.
+
+**What the longer waits broke.** The deadline for stuck data has no timer of its own, so it came late on a link that was
+kept for its shrunk packets; a test caught that. And at 30% loss a lull of 2 s between two outages no longer held enough
+repairs (seed 507192, with a device that stalled). So within 1,024 packets of a loss the old pace holds. Seed 351447 then
+showed that even the old pace, five repairs in such a lull, can all be lost. There are now about twenty.
+
+**A planted bug had been found by luck.** `planted/early_release` failed after these changes. Its bug showed in 3 to 5 runs
+of 8,000, and the test has 4,000. Stalling the simulated device, or slowing it, gave 5 to 7. Letting it report a burst as
+finished only after the acknowledgement gave 22.
+
+## A read carries its grant
+
+A read from a random rank found a cold link, so the reply had to ask for a grant. The reader knows the size, and now grants
+with the request. Nine steps of 512 ranks took 80.5 ms against 82.9; with `--core-wait-ms 40 --round-trip-us 1000 --queue 4M
+--tunnel-us 8`, 4.44 s against 4.67, and 6 packets fewer for each rank and step; with `--loss 1`, 97 ms against 94, where single steps vary by a
+third. A first write still waits for its grant. Putting one in the answering hello would hand it to every sender of an incast.
+
+## What sets the step now
+
+At 8,000 ranks a plain step takes 9.6 ms and a gather 41; the busiest ports need 405 of the 644 ms. At 512 ranks the ports are 85 to 90%
+busy for 6.5 ms, a twentieth of that with repairs and control packets. The rest is the wait for the last chain of ticket,
+tile and image, and the all-reduce. Neither the shared counter nor the handshakes (27 of 1,000 packets) stood out.
