@@ -62,7 +62,7 @@ class Tempo {
   static constexpr Duration kLongestAbsence = std::chrono::milliseconds(2);  // By then the helper has come.
   static constexpr int kDoubtFactor = 20;
   static constexpr Duration kMostBacklog = std::chrono::milliseconds(1);
-  static constexpr Duration kFlurry = std::chrono::microseconds(100);
+  static constexpr Duration kFlurry = std::chrono::microseconds(400);
 
   void begin_bulk_run(Time now) {
     if (!std::exchange(in_bulk_run_, true)) run_began_ = now;
