@@ -19,6 +19,9 @@ constexpr Duration kTimerCourtesy = std::chrono::milliseconds(1);
 // answers that lie unread take all the time that there is. See journal/scale.md.
 constexpr Duration kFarBehind = std::chrono::milliseconds(2);
 constexpr std::uint64_t kPacketsWhenFarBehind = 512;
+// Small arrivals are cheap to read and dear to answer one by one, so reading goes on until so much has come.
+// See journal/packing.md.
+constexpr std::uint64_t kBytesWorthAnswering = 128 << 10;
 
 class ReliableTransport final : public Transport {
  public:
@@ -44,11 +47,15 @@ class ReliableTransport final : public Transport {
 
   [[gnu::flatten]] bool receive(Time now) override {
     commons_.tempo.called(now, false);
-    const std::uint64_t enough = commons_.statistics.packets_received + kPacketsWhenFarBehind;
+    const Statistics& totals = commons_.statistics;
+    const std::uint64_t most_packets = totals.packets_received + kPacketsWhenFarBehind;
+    const std::uint64_t enough_bytes = totals.bytes_received + kBytesWorthAnswering;
     std::size_t count = read_some(now);
     more_may_have_arrived_ = count != 0;
-    while (count != 0 && now - arrivals_[count - 1].at.value_or(now) > kFarBehind &&
-           commons_.statistics.packets_received < enough) {
+    while (count != 0 && totals.packets_received < most_packets) {
+      const bool far_behind = now - arrivals_[count - 1].at.value_or(now) > kFarBehind;
+      // A lone arrival is likely to be all, and to be waited for.
+      if (!far_behind && (count == 1 || totals.bytes_received >= enough_bytes)) break;
       count = read_some(now);
     }
     return more_may_have_arrived_;
