@@ -14,7 +14,7 @@ constexpr double kNoLoss = 1e-9;  // Else a long calm decays it into denormal nu
 constexpr double kMostLoss = 0.6;
 constexpr double kEnoughEvidence = 4.5;  // Odds of 90 to 1: just below what one loss gives at `kLeastLoss`.
 constexpr double kCleanLoss = 0.0015;
-constexpr double kEnoughInLightLoss = 9;  // There, two losses close together would do, and chance gives many.
+constexpr double kEnoughInLightLoss = 14;  // There, chance often puts four losses close together.
 constexpr double kLeastLossForGaps = 0.02;
 constexpr double kChanceOfGap = 1e-4;
 

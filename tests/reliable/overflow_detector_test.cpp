@@ -30,6 +30,15 @@ TEST(OverflowDetector, OnACleanPathOneLossInAQueueIsEnough) {
   EXPECT_TRUE(detector.observe(1, 10, 10, false));
 }
 
+TEST(OverflowDetector, InLightLossFourCloseLossesAreChanceAndSevenAreNot) {
+  OverflowDetector detector;
+  for (int i = 0; i < 100; ++i) detector.observe(149, 1, 1, false);
+  for (int i = 0; i < 4; ++i) EXPECT_FALSE(detector.observe(4, 1, 1, true));
+  bool fired = false;
+  for (int i = 0; i < 3; ++i) fired |= detector.observe(4, 1, 1, true);
+  EXPECT_TRUE(fired);
+}
+
 TEST(OverflowDetector, OnALossyPathOnlyMoreLossIs) {
   OverflowDetector detector;
   alarms(detector, 0.3, false);
