@@ -9,7 +9,7 @@ namespace sennit::reliable {
 namespace {
 
 constexpr std::size_t kMostWaitingBursts = 64;
-constexpr std::size_t kStagingBytes = 512 << 10;
+constexpr std::size_t kStagingBytes = 256 << 10;
 constexpr std::size_t kLeastSummedAsCopied = 192;  // Smaller pieces are summed together.
 constexpr std::size_t kLeastLentBytes = 256;       // Below this a descriptor costs more than a copy.
 

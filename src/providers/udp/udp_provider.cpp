@@ -2,7 +2,7 @@
 
 #include "base/aligned_bytes.hpp"
 #include "providers/udp/arrival_reader.hpp"
-#include "providers/udp/sending_thread.hpp"
+#include "providers/udp/burst_sender.hpp"
 #include "providers/udp/socket.hpp"
 
 namespace sennit::udp {
@@ -23,7 +23,6 @@ class UdpProvider final : public DatagramProvider {
   ProviderDrops drops() const override { return {.by_kernel = socket_.drops()}; }
 
   [[gnu::flatten]] std::size_t send(std::span<const Burst> bursts) override { return sender_.send(bursts); }
-  std::size_t unfinished_sends() override { return sender_.unfinished(); }
   [[gnu::flatten]] std::size_t receive(std::span<Arrival> arrivals) override {
     // A caller that spins will meet the next packet alone, and asking for a second would only delay it.
     const bool spinning = empty_reads_ >= kEmptyReadsOfASpin;
@@ -39,7 +38,7 @@ class UdpProvider final : public DatagramProvider {
 
  private:
   Socket socket_;
-  SendingThread sender_{socket_};
+  BurstSender sender_{socket_};
   ArrivalReader reader_{socket_};
   std::size_t empty_reads_ = 0;
   AlignedBytes space_ = make_aligned_bytes(kReceiveSpace);
