@@ -181,5 +181,8 @@ late operations succeeded when the path healed.
 | | the same, with the worker mended | f752866 | 140 | 17 M | 8.70 s | clean |
 | 4116 | `--hosts 16 --per-host 1 --gap 2 --rate 4000 --kinds narrower cut pause kill storm` | 6935b71 | 400 | 15 M | 8.58 s | clean |
 | 4117 | `--hosts 16 --per-host 1 --gap 2 --rate 8000 --kinds narrower cut-in cut-out pause loss` | 6935b71 | 440 | 26 M | 12.21 s | findings 6 and 7 |
+| 4118 | `--hosts 6 --per-host 3 --gap 10 --rate 8000` | 6935b71 | 200 | 37 M | 8.73 s | clean |
+| 4119 | `--hosts 8 --gap 2 --rate 8000 --kinds cut cut-in cut-out pause loss storm narrow close` | bcff748 | 360 | 28 M | 8.57 s | clean |
 
-[The latest runs](../docs/promises.md#the-last-check) stand with the promises.
+[The latest runs](../docs/promises.md#the-last-check) stand with the promises. The soak was not repeated after the fixes; its
+finding is told from the schedule of faults, which is that of finding 6.
