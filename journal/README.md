@@ -29,6 +29,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [congestion.md](congestion.md): one budget at the receiver, cut only by loss that looks like a queue.
 - [incast.md](incast.md): what thousands of simulated senders changed in grants and congestion.
 - [packing.md](packing.md): what may wait to share a packet.
+- [fewer-sends.md](fewer-sends.md): where a step's time goes, a way to measure 1%, and some thirty ideas of which four paid.
 - [checksum.md](checksum.md): the CRC's real cost, and copying while summing.
 
 ## Providers

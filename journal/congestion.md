@@ -29,6 +29,7 @@ budget of 4 MB took too many cuts of 0.7 to come down. Halving a large one, with
 **False cuts.** On `lossy`, a burst's own passage through the kernel often looks like a queue, and two chance losses close
 together then cut the budget: 2 cuts a step among 8 ranks. Asking for four losses where loss is light, and judging a gap by
 its own length and not by all gaps of an arrival, brought that to 0.7. Their cost is now a few grants a step.
+[Later](fewer-sends.md#kept) that was found to be 4% of the night, and the bar was raised again.
 
 **The price.** The simulated incast of 1 MiB at 30% loss fell from 88% goodput to 81% over this group of changes. We did
 not find which one did it.

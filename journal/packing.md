@@ -27,6 +27,7 @@ With 3, sends fell from 47 to 21 a step. On a quiet machine, `bench/compare -s 4
 `clean` at 8 x 3. The timeline showed ranks starting each step 300 µs apart: the all-reduce's broadcast sends to several
 children and then computes, and each level of the tree waited out that computing. The bet was never lost, because the caller
 was back within 200 µs, yet it cost on the critical path. Now only bulk starts a wait. The table is from before that mend.
+Since then a caller's habit may start one too: see [fewer-sends.md](fewer-sends.md).
 
 **4** came from the gather at 8 x 3 on `wire`, where rank 0 spent a third of its time acknowledging each arrival behind a
 gap. The 99th-percentile step fell from 17.0 ms to 12.3, and the wall from 0.97 s to 0.84 (3 runs each).

@@ -42,7 +42,7 @@ class ExchangeHabit {
  private:
   enum class Phase : std::uint8_t { none, computed, posting, sending };
 
-  // journal/packing.md
+  // journal/fewer-sends.md
   static constexpr Duration kLeastComputing = std::chrono::microseconds(50);
   static constexpr Duration kLongestGap = std::chrono::microseconds(150);
   static constexpr int kTrusted = 2, kMostScore = 6;

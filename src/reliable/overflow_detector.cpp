@@ -6,7 +6,7 @@
 namespace sennit::reliable {
 namespace {
 
-// All from journal/incast.md.
+// From journal/incast.md and journal/fewer-sends.md.
 constexpr double kMemoryPackets = 1024;
 constexpr double kLossOfOverflow = 0.1;  // On top of the path's own.
 constexpr double kLeastLoss = 0.001;

@@ -20,7 +20,7 @@ constexpr Duration kTimerCourtesy = std::chrono::milliseconds(1);
 constexpr Duration kFarBehind = std::chrono::milliseconds(2);
 constexpr std::uint64_t kPacketsWhenFarBehind = 512;
 // Small arrivals are cheap to read and dear to answer one by one, so reading goes on until so much has come.
-// See journal/packing.md.
+// See journal/fewer-sends.md.
 constexpr std::uint64_t kBytesWorthAnswering = 128 << 10;
 
 class ReliableTransport final : public Transport {

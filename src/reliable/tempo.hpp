@@ -4,7 +4,7 @@
 // bursts. One that is taking in a flurry of bulk loses nothing if its receipts wait for the end of it. But a caller
 // that goes off to compute leaves them to the helper thread. So we bet that it comes back, and when it does not, we
 // stop betting for twenty times as long as it stayed away: lost bets cost at most a twentieth of the time.
-// journal/packing.md has the measurements.
+// journal/packing.md and journal/fewer-sends.md have the measurements.
 #pragma once
 
 #include <algorithm>

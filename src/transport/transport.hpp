@@ -83,7 +83,7 @@ class TransportClient {
 
 /// What the caller of `transmit` will do next, which decides what is worth holding back to share a packet.
 enum class Moment : std::uint8_t {
-  posting,    ///< It has posted an operation and may post more. A lone one goes at once.
+  posting,    ///< It has posted an operation and may post more. One that is likely to be alone goes at once.
   returning,  ///< It is about to hand completions to the application, which may reply.
   waiting,    ///< It has nothing better to do: hold nothing back.
 };
