@@ -110,10 +110,13 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   if (greeted) link.end_silence(std::min<Duration>(commons_.liveness.silence(peer, now), hello.age), {}, now);
   // The answer may have been on its way for seconds, and its sender dead for as long.
   commons_.liveness.alive_at(peer, Sessions::challenged_at(hello, now));
+  const Duration round_trip = now - Sessions::challenged_at(hello, now);
+  // In a crowd's first contact, only hellos may ever meet an empty queue.
+  commons_.weather.least_round_trip = std::min(commons_.weather.least_round_trip, round_trip);
   if (hello.holds_open()) {
     confirmed(link, now);
   } else {
-    link.out.greeted_in(now - Sessions::challenged_at(hello, now));
+    link.out.greeted_in(round_trip);
     repeat(link, now);
   }
   commons_.agenda.look_at(link);
