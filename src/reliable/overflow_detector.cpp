@@ -7,13 +7,14 @@ namespace sennit::reliable {
 namespace {
 
 // From journal/incast.md and journal/fewer-sends.md.
-constexpr double kMemoryPackets = 1024;
+constexpr double kMemoryLosses = 8;  // The estimate covers so many, within these bounds in packets.
+constexpr double kLeastMemory = 1024, kMostMemory = 32768;
 constexpr double kLossOfOverflow = 0.1;  // On top of the path's own.
 constexpr double kLeastLoss = 0.001;
 constexpr double kNoLoss = 1e-9;  // Else a long calm decays it into denormal numbers, which are slow.
 constexpr double kMostLoss = 0.6;
 constexpr double kEnoughEvidence = 4.5;  // Odds of 90 to 1: just below what one loss gives at `kLeastLoss`.
-constexpr double kCleanLoss = 0.0015;
+constexpr double kCleanLoss = 0.0003;
 constexpr double kEnoughInLightLoss = 14;  // There, chance often puts four losses close together.
 constexpr double kLeastLossForGaps = 0.02;
 constexpr double kChanceOfGap = 1e-4;
@@ -27,7 +28,7 @@ bool OverflowDetector::observe(std::size_t arrived, std::size_t missing, std::si
     const double counted = too_long ? 1 : bad;
     const double packets = calm_packets_ + good + counted;
     random_loss_ = std::clamp((random_loss_ * calm_packets_ + counted) / packets, kNoLoss, kMostLoss);
-    calm_packets_ = std::min(packets, kMemoryPackets);
+    calm_packets_ = std::min(packets, std::clamp(kMemoryLosses / random_loss_, kLeastMemory, kMostMemory));
     return too_long;
   }
   if (missing == 0 && evidence_ == 0) return false;
@@ -35,7 +36,7 @@ bool OverflowDetector::observe(std::size_t arrived, std::size_t missing, std::si
   const double for_loss = std::log(overflowing / own), for_arrival = std::log((1 - overflowing) / (1 - own));
   // An overflow may have begun at the longest gap, whatever came before it.
   evidence_ = std::max(evidence_ + good * for_arrival + bad * for_loss, static_cast<double>(longest_gap) * for_loss);
-  const bool light_loss = own > kCleanLoss && own < kLossOfOverflow;
+  const bool light_loss = random_loss_ > kCleanLoss && own < kLossOfOverflow;
   if (!too_long && evidence_ < (light_loss ? kEnoughInLightLoss : kEnoughEvidence)) return false;
   evidence_ = 0;
   return true;

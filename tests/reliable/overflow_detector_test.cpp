@@ -39,6 +39,16 @@ TEST(OverflowDetector, InLightLossFourCloseLossesAreChanceAndSevenAreNot) {
   EXPECT_TRUE(fired);
 }
 
+TEST(OverflowDetector, OneLossInAThousandIsKnownForChance) {
+  OverflowDetector detector;
+  for (int i = 0; i < 10; ++i) {
+    detector.observe(1, 1, 1, false);
+    for (int run = 0; run < 100; ++run) detector.observe(10, 0, 0, false);
+  }
+  EXPECT_FALSE(detector.observe(1, 1, 1, true));
+  EXPECT_GE(alarms(detector, 0.1, true), 100);
+}
+
 TEST(OverflowDetector, OnALossyPathOnlyMoreLossIs) {
   OverflowDetector detector;
   alarms(detector, 0.3, false);
