@@ -7,6 +7,8 @@ namespace {
 
 // Each transmission takes a new stamp, so in a rush they run a little ahead of the clock.
 constexpr Duration kStampLead = std::chrono::milliseconds(100);
+// Until its first round trip a gauge shows no queue. In a crowd that would pass overflow off as random loss.
+constexpr Duration kDelayInCrowd = std::chrono::milliseconds(1);
 // Data that was overtaken by more than this part of the deadline has been sent again since. Taking it would pass for
 // progress on a path that has stopped carrying data, and so put off the verdict (journal/lives.md).
 constexpr int kLatenessesInDeadline = 16;
@@ -66,6 +68,7 @@ void Intake::take_data(const wire::SessionPacket& packet, wire::Stamp stamp) {
 
   if (kept == Reassembly::Kept::duplicate) {
     ++commons_.statistics.dropped_duplicate;
+    if (!packet.header.repair) link_.in.saw_overtaken(stamp, arrived_);  // By its own repair.
   } else if (kept == Reassembly::Kept::no_room) {
     ++commons_.statistics.dropped_no_room;
   } else if (offset > highest) {
@@ -77,6 +80,8 @@ void Intake::take_data(const wire::SessionPacket& packet, wire::Stamp stamp) {
   } else if (offset < highest) {
     ++commons_.statistics.packets_overtaken;
     link_.in.saw_overtaken(stamp, arrived_);
+    if (reassembly.ranges().empty()) link_.in.suspects_overflow = false;
+    owe(Urgency::soon);  // The sender may have heard of the gap, and is about to repair it.
   }
   if (wire::wraps({offset, offset + packet.data.size()})) ++commons_.statistics.offset_wraps;
 }
@@ -138,30 +143,35 @@ void Intake::obey(wire::Ask ask) {
   }
 }
 
+void Intake::judge_congestion() {
+  const Lag& lag = commons_.weather.lag;
+  const bool crowded = commons_.grants.crowded();
+  QueueGauge& gauge = link_.session->gauge;
+  const auto round_trip = link_.out.take_sample();
+  if (round_trip && crowded) gauge.presume_least(commons_.weather.least_round_trip);
+  const Duration measured = gauge.measure(last_stamp_, arrived_, round_trip);
+  const Duration delay = crowded && !gauge.has_round_trip() ? kDelayInCrowd : measured;
+  // A crowd of slow senders holds most of the budget in grants that they have yet to read, and not in any queue.
+  const bool met_queue = Congestion::met_queue(crowded ? delay - lag.slight_delay() : delay, packets_);
+  if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, met_queue, crowded);
+  if (repaired_ && std::exchange(link_.in.suspects_overflow, false) && commons_.congestion.overflowed()) {
+    ++commons_.statistics.budget_cuts;
+    commons_.notice(Incident::budget_cut, link_);
+  }
+  const bool met_long_queue = Congestion::met_queue(delay - lag.delay_noise(), packets_);
+  if (commons_.overflows.observe(leading_, missing_, longest_gap_, met_long_queue)) link_.in.suspects_overflow = true;
+  commons_.weather.stormy = commons_.overflows.random_loss() > Weather::kStormLoss;
+}
+
 void Intake::finish() {
   reader_.finish();
   if (packets_ == 0 || !link_.session->usable()) return;
   link_.active_at = now_;
   if (link_.goodbyes_left == 0) link_.courtesy = {};
 
-  QueueGauge& gauge = link_.session->gauge;
-  const auto round_trip = link_.out.take_sample();
-  if (round_trip && commons_.grants.crowded()) gauge.presume_least(commons_.weather.least_round_trip);
-  const Duration delay = gauge.measure(last_stamp_, arrived_, round_trip);
-  const bool crowded = commons_.grants.crowded();
-  // A crowd of slow senders holds most of the budget in grants that they have yet to read, and not in any queue.
-  const bool met_queue = Congestion::met_queue(crowded ? delay - commons_.weather.lag.slight_delay() : delay, packets_);
-  if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, met_queue, crowded);
-  if (repaired_ && std::exchange(link_.in.suspects_overflow, false) && commons_.congestion.overflowed()) {
-    ++commons_.statistics.budget_cuts;
-    commons_.notice(Incident::budget_cut, link_);
-  }
-  const bool has_gaps = !link_.in.reassembly.ranges().empty();
-  const bool met_long_queue = Congestion::met_queue(delay - commons_.weather.lag.delay_noise(), packets_);
-  if (commons_.overflows.observe(leading_, missing_, longest_gap_, met_long_queue)) link_.in.suspects_overflow = true;
-  commons_.weather.stormy = commons_.overflows.random_loss() > Weather::kStormLoss;
+  judge_congestion();
   // While there is a gap, every arrival is evidence that the sender needs: its repair may be lost too.
-  if (has_gaps && urgency_ != Urgency::none) owe(Urgency::now);
+  if (!link_.in.reassembly.ranges().empty() && urgency_ != Urgency::none) owe(Urgency::now);
 
   link_.in.owe(urgency_, now_);
   link_.in.time_gap(now_);

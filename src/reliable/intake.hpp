@@ -21,6 +21,8 @@ class Intake {
   void take_data(const wire::SessionPacket& packet, wire::Stamp stamp);
   void take_control(const wire::Control& control, wire::Stamp stamp);
   void obey(wire::Ask ask);
+  /// Tells the budget what the run's delay and gaps say about queues.
+  void judge_congestion();
   void note_gap(std::uint64_t bytes);
   void owe(Urgency urgency) { urgency_ = std::max(urgency_, urgency); }
 

@@ -133,8 +133,9 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
 }
 
 void Outflow::judge_suspects(Time now, Weather& weather) {
-  const Duration patience =
-      reordering_ == Duration::zero() ? reordering_ : round_trip_.smoothed() + reordering_ * 5 / 4;
+  const Duration patience = reordering_ == Duration::zero()
+                                ? reordering_
+                                : round_trip_.smoothed() + reordering_ * 5 / 4 + weather.time_to_answer();
   const bool had_losses = recovery.has_losses();
   suspects_due_ = recovery.judge_suspects(now, patience);
   if (recovery.has_losses() && !had_losses) weather.saw_loss();

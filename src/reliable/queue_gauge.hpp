@@ -32,11 +32,12 @@ class QueueGauge {
 
   /// If no round trip has been measured yet, takes this as the least. In a crowd the first has met the queue already.
   void presume_least(Duration round_trip) {
-    if (least_round_trip_ != kUnknown) return;
+    if (has_round_trip()) return;
     excess_of(round_trip, false);
     shortest_ -= kUnknown * kTicksInStep;  // So had the first transit.
   }
 
+  bool has_round_trip() const { return least_round_trip_ != kUnknown; }
   /// 0 before the first.
   Duration least_round_trip() const {
     return least_round_trip_ == kUnknown ? Duration::zero() : least_round_trip_ * kTicksInStep * wire::kTick;

@@ -71,6 +71,25 @@ TEST_F(Delivery, SurvivesReorderingCorruptionAndLossTogether) {
   EXPECT_GT(a.statistics.packets_overtaken, 0U);
 }
 
+TEST_F(Delivery, AReplyThatWasAskedForNeedsNoRoundTripForItsGrant) {
+  a.reply_bytes = 20'000;
+  a.send_to(b, 8);
+  ASSERT_TRUE(wire.run(a, b, 1s, [&] { return b.received == 8; }));
+  b.send_to(a, a.reply_bytes);
+  EXPECT_TRUE(wire.run(a, b, 30us, [&] { return a.received == a.reply_bytes; }));
+}
+
+TEST_F(Delivery, PacketsThatAreMerelyLateAreSeldomRepeated) {
+  wire.fate = [&](const Side&, Packet&) { return random.chance(0.05) ? 220us : 20us; };
+  // In steps, as one burst would be over before anyone knew of the reordering.
+  for (int step = 0; step < 100; ++step) {
+    a.send_to(b, 50'000);
+    wire.run(a, b, 1ms);
+  }
+  EXPECT_EQ(b.received, 5'000'000U);
+  EXPECT_LT(a.statistics.retransmissions * 10, b.statistics.packets_overtaken);
+}
+
 TEST_F(Delivery, ShrinksItsPacketsWhenLargeOnesVanish) {
   wire.fate = [](const Side&, Packet& packet) { return packet.size() > 1000 ? std::nullopt : std::optional(20us); };
   exchange(a, b);

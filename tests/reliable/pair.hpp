@@ -54,7 +54,7 @@ class Side final : public DatagramProvider, public TransportClient {
     return 1;
   }
 
-  Backlog backlog(PeerIndex /*peer*/) const override { return {unsent}; }
+  Backlog backlog(PeerIndex /*peer*/) const override { return {unsent, false, reply_bytes}; }
   bool next_record(PeerIndex /*peer*/, std::size_t room, OutRecord& record) override {
     const std::size_t size = std::min<std::uint64_t>({room, unsent, kLargestRecord});
     if (size == 0) return false;
@@ -87,6 +87,7 @@ class Side final : public DatagramProvider, public TransportClient {
   std::deque<Packet> incoming, outgoing;
   std::uint64_t unsent = 0, received = 0, loans_out = 0, loans_back = 0;
   std::vector<Errc> endings;
+  std::uint32_t reply_bytes = 0;  ///< What it says that its bytes will draw.
   bool waiting = false;
   bool device_stalled = false;
   bool met_new_life = false;

@@ -25,6 +25,8 @@ TEST(Incast, FillsTheLinkAndDropsLittle) {
   EXPECT_LT(figures["dropped_percent"], 3);
 }
 
+TEST(Incast, DropsLittleAtFirstContactToo) { EXPECT_LT(run_incast({}, {.first_contact = true})["dropped_percent"], 3); }
+
 TEST(Incast, SmallMessagesFinishWithinTwiceTheIdealTime) {
   EXPECT_LE(run_incast({}, {.message_bytes = 4096})["times_ideal"], 2);
 }
