@@ -154,8 +154,7 @@ void Intake::judge_congestion() {
   QueueGauge& gauge = link_.session->gauge;
   const auto round_trip = link_.out.take_sample();
   if (round_trip && crowded) gauge.presume_least(commons_.weather.least_round_trip);
-  const Duration measured = gauge.measure(last_stamp_, arrived_, round_trip);
-  const Duration delay = crowded && !gauge.has_round_trip() ? kDelayInCrowd : measured;
+  const Duration delay = gauge.measure(last_stamp_, arrived_, round_trip);
   // A crowd of slow senders holds most of the budget in grants that they have yet to read, and not in any queue.
   const bool met_queue = Congestion::met_queue(crowded ? delay - lag.slight_delay() : delay, packets_);
   if (new_bytes_ != 0) commons_.congestion.arrived(new_bytes_, met_queue, crowded);
@@ -163,7 +162,8 @@ void Intake::judge_congestion() {
     ++commons_.statistics.budget_cuts;
     commons_.notice(Incident::budget_cut, link_);
   }
-  const bool met_long_queue = Congestion::met_queue(delay - lag.delay_noise(), packets_);
+  const Duration likely_delay = crowded && !gauge.has_round_trip() ? kDelayInCrowd : delay;
+  const bool met_long_queue = Congestion::met_queue(likely_delay - lag.delay_noise(), packets_);
   if (commons_.overflows.observe(leading_, missing_, longest_gap_, met_long_queue)) link_.in.suspects_overflow = true;
   commons_.weather.stormy = commons_.overflows.random_loss() > Weather::kStormLoss;
 }
