@@ -43,3 +43,25 @@ gone: 1.63 s against 1.64, and 3.31 against 3.29 at 8 x 3, for nearly twice the 
 **Replies to reads first,** in the sender's turns and in the receiver's grants, was meant to start the night's chain of ticket,
 tile and image sooner. On a quiet machine it changed nothing (`shallow`: 1.77 s against 1.76, and 3.65 against 3.64), and nor
 did reading fewer packets at a time or sending several bursts between reads. None was kept.
+
+## Rare loss, and late packets
+
+The estimate of random loss covered 1,024 packets, too few to tell one loss in a thousand from none, so at that rate every
+loss in a queue cut the budget. It now covers about eight losses, and at most 32,768 packets.
+
+Under reordering a sender waited for a late packet, but the receiver reported its coming lazily, up to 2 ms later. It now
+does so promptly, and the wait allows for a busy peer. A first copy that came after its own repair counted as a mere
+duplicate, so the worst lateness was never learned. And a suspicion of overflow outlived the gap that a late packet filled.
+
+`bench/compare -r 5 --steps 200`, 4 x 2, on a loaded machine: 1abfe0c, and then with these changes.
+
+| | seconds | p99 step, ms | budget cuts | packets resent |
+|---|---|---|---|---|
+| `loss-0.1` | 0.479, 0.465 | 4.66, 3.98 | 124, **7** | 0.20%, 0.22% |
+| `reorder` | 0.646, 0.638 | 5.67, 5.32 | 58, **6** | 1.18%, **0.64%** |
+| `clean` | 0.195, 0.191 | 2.17, 2.05 | 0, 0 | 0, 0 |
+| `lossy` | 0.506, 0.494 | 4.60, 4.50 | 62, 66 | 1.10%, 1.11% |
+| `shallow` | 3.28, 3.29 | 39.3, 39.2 | 397, 389 | 0.58%, 0.63% |
+
+The counts improved, but all ranges of time overlap. The price is that one overflow that is taken for chance is remembered for
+longer: the simulated incast drops 0.2% and not 0.02%, and the simulated night of 8,000 1.4% and not 1.2%, in the same time.

@@ -60,3 +60,9 @@ third. A first write still waits for its grant. Putting one in the answering hel
 At 8,000 ranks a plain step takes 9.6 ms and a gather 41; the busiest ports need 405 of the 644 ms. At 512 ranks the ports are 85 to 90%
 busy for 6.5 ms, a twentieth of that with repairs and control packets. The rest is the wait for the last chain of ticket,
 tile and image, and the all-reduce. Neither the shared counter nor the handshakes (27 of 1,000 packets) stood out.
+
+## A probe that rides
+
+Seed 572 gave a peer up 4.6 s into a cut, because at 30% loss nearly four seconds of probes before it had all failed, while the
+peer's own probes were getting through. A probe that is due now rides on the answer to the peer's (589c78f). That adds tries, and no
+packet of ours. It makes such a run of bad luck rarer, not impossible.

@@ -88,3 +88,21 @@ The best that a shared budget could do was imitated by capping each of the eight
 (*machine*, 64 KB, `--socket 24k`): 94.9% goodput and 1.5% drops, against 95.9% and 1.8% for eight budgets that know
 nothing of each other. Most of what is left is the first wave of requests, which no budget controls. That does not pay
 for state shared between processes that may die or pause while they hold part of it. Each process keeps its own.
+
+## First contact again: a queue that was never seen empty
+
+*Machine* with 1 MiB and `--first-contact` drops 59%. A trace of the receivers showed why: some measure their least round trip as
+105 to 145 µs, where the path's is 50, because the queue is full from their first packet on. They then see no queue, learn the
+overflow as a random loss of 60%, and keep it full. **That is not mended.** These were tried:
+
+| | result | |
+|---|---|---|
+| Hellos count towards the least round trip | *machine*, 256 KB: 45% drops became 14%, but by the luck of one early hello; 1 MiB is unchanged | kept |
+| In a crowd, a sender without a round trip is presumed to have met the queue, for the overflow detector | *one*, 64 KB: 6.3% became 1.9% | kept |
+| and for the budget's growth too | 0.4%, but a slow receiver's gather took about 15% longer | removed in 4f3d9b1 |
+| Every session in a crowd takes the endpoint's least round trip | 60% became 56% (2,000 senders) | no |
+| When over 40% seems lost at random, grant next to nothing for 512 packets | 55% became 6 to 9% (2,000 senders, 400 KB), but true loss of 30% sets it off too: goodput 78% became 59% | no |
+| The same from 50%, with the estimate's memory full | 18 to 36% | no |
+| The same from 40%, only if no round trip was ever measured outside a crowd | 47 to 51%: it seldom applied | no |
+
+A budget below one packet, for many receivers behind one trunk, is still not built.
