@@ -4,6 +4,9 @@ namespace sennit::reliable {
 namespace {
 
 using wire::Kind;
+using enum HelloQueue::Precedence;
+
+constexpr int kHellosInSlice = 48;
 
 // A hello is answered by the peer's thread and not by its network, and that may be asleep.
 constexpr Duration kAnswerTime = std::chrono::microseconds(500);
@@ -18,7 +21,11 @@ void Greeter::begin_attempt(PeerIndex peer, Time now) {
 }
 
 void Greeter::repeat(Link& link, Time now) {
-  send(commons_.sessions.hello_to(link.peer, link.hello_stamp, now));
+  send_in_turn(link.peer, commons_.sessions.hello_to(link.peer, link.hello_stamp, now), yields);
+  time_repeat(link, now);
+}
+
+void Greeter::time_repeat(Link& link, Time now) {
   link.courtesy.start(now, link.out.round_trip().overdue() + commons_.weather.lag.allowance() + kAnswerTime,
                       commons_.weather);
   links_.arm(link, now);
@@ -72,7 +79,7 @@ void Greeter::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       ++commons_.statistics.dropped_stale_hello;
       break;
     case Sessions::Verdict::answer:
-      send(commons_.sessions.answer_to(peer, hello, now));
+      send_in_turn(peer, commons_.sessions.answer_to(peer, hello, now), replaces);
       break;
     case Sessions::Verdict::open:
       open(peer, hello, now);
@@ -81,7 +88,7 @@ void Greeter::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       confirmed(links_.of(peer, now), now);
       break;
     case Sessions::Verdict::reconfirm:
-      send(commons_.sessions.hello_to(peer, hello.stamp, now));
+      send_in_turn(peer, commons_.sessions.hello_to(peer, hello.stamp, now), replaces);
       break;
   }
 }
@@ -101,6 +108,7 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
     if (closing_) return;
   }
   commons_.sessions.open(peer, hello);
+  waiting_.withdraw(peer);
   Link& link = links_.of(peer, now);
   if (!carries_on) links_.rewind(link, now);
   link.first_meeting = first_meeting;
@@ -117,7 +125,8 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
     confirmed(link, now);
   } else {
     link.out.greeted_in(round_trip);
-    repeat(link, now);
+    send(commons_.sessions.hello_to(peer, hello.stamp, now));  // Out of turn, since data follows it.
+    time_repeat(link, now);
   }
   commons_.agenda.look_at(link);
   ++(carries_on ? commons_.statistics.sessions_carried_on : commons_.statistics.sessions_opened);
@@ -140,6 +149,21 @@ void Greeter::take_no_session(const Address& from, std::uint64_t session_id, Tim
   } else if (!link.courtesy.running()) {
     ++commons_.statistics.sessions_doubted;
     repeat(link, now);
+  }
+}
+
+void Greeter::send_in_turn(PeerIndex peer, const wire::Hello& hello, HelloQueue::Precedence precedence) {
+  if (has_waiting() || sent_in_slice_ == kHellosInSlice) return waiting_.add(peer, hello, precedence);
+  ++sent_in_slice_;
+  send(hello);
+}
+
+void Greeter::send_waiting(Time now) {
+  for (int i = 0; i < kHellosInSlice && !commons_.outbox.full(); ++i) {
+    std::optional<wire::Hello> hello = waiting_.next();
+    if (!hello) return;
+    hello->stamp = wire::stamp_of(now);  // Its echo will prove the peer alive as of now.
+    send(*hello);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "reliable/hello_queue.hpp"
 #include "reliable/links.hpp"
 
 namespace sennit::reliable {
@@ -15,6 +16,13 @@ class Greeter {
   /// Sends the link's greeting or confirmation, and sets the timer that repeats it.
   [[gnu::noinline]] void repeat(Link& link, Time now);
   [[gnu::noinline]] void take(const Address& from, ConstBytes packet, Time now);
+  /// Sends some of the hellos that wait, and begins a new slice of those that need not.
+  void run(Time now) {
+    sent_in_slice_ = 0;
+    if (has_waiting()) [[unlikely]]
+      send_waiting(now);
+  }
+  bool has_waiting() const { return !waiting_.empty(); }
   /// From now on, opens only the sessions that we are asking for.
   void turn_away_newcomers() { closing_ = true; }
 
@@ -24,11 +32,16 @@ class Greeter {
   void take_no_session(const Address& from, std::uint64_t session_id, Time now);
   void open(PeerIndex peer, const wire::Hello& hello, Time now);
   void confirmed(Link& link, Time now);
+  void time_repeat(Link& link, Time now);
+  void send_in_turn(PeerIndex peer, const wire::Hello& hello, HelloQueue::Precedence precedence);
+  [[gnu::noinline]] void send_waiting(Time now);
   void send(const wire::Hello& hello);
   void rebuff(const Address& to, wire::Kind kind, std::uint64_t id, Time now);
 
   Commons& commons_;
   Links& links_;
+  HelloQueue waiting_;
+  int sent_in_slice_ = 0;
   RateLimit rebuffs_to_peers_{std::chrono::microseconds(500), 64};
   /// One to a forged address on our own subnet holds room in the socket until ARP gives up (journal/security.md).
   RateLimit rebuffs_to_strangers_{std::chrono::milliseconds(50), 64};

@@ -69,11 +69,12 @@ class ReliableTransport final : public Transport {
     warden_.end_doomed(now);
     take_up_deferred(now);
     if (!wanted_.empty()) take_up_wanted(now);
-    return sender_.run(now, moment, arrivals_flowing) || !wanted_.empty();
+    greeter_.run(now);
+    return sender_.run(now, moment, arrivals_flowing) || !wanted_.empty() || can_greet();
   }
 
   Time next_deadline() const override {
-    if (!wanted_.empty()) return Time{};
+    if (!wanted_.empty() || can_greet()) return Time{};
     return std::min(warden_.next_deadline(), sender_.next_deadline());
   }
 
@@ -112,6 +113,8 @@ class ReliableTransport final : public Transport {
   }
 
  private:
+  bool can_greet() const { return greeter_.has_waiting() && !sender_.jammed(); }
+
   std::size_t read_some(Time now) {
     const std::size_t count = commons_.provider.receive(arrivals_);
     for (const Arrival& arrival : std::span(arrivals_).first(count)) take(arrival, now);

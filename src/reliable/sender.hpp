@@ -14,6 +14,8 @@ class Sender {
   bool run(Time now, Moment moment, bool arrivals_flowing);
   /// When `run` is next needed.
   Time next_deadline() const;
+  /// The provider refuses packets for now.
+  bool jammed() const { return jammed_; }
 
  private:
   void issue_grants(Time now);

@@ -9,6 +9,7 @@ using std::chrono::milliseconds;
 
 // So that a wall of due checks cannot keep the caller from its packets.
 constexpr int kChecksPerRun = 64;
+constexpr int kProbesInLastStretch = 43;  // And a third more, by the jitter.
 constexpr std::size_t kPausesKept = 64;
 // Ticks wrap, so a proof from 25 days ago would pass for one from the future. This is well beyond any deadline.
 constexpr Duration kOldestProof = std::chrono::days(7);
@@ -81,13 +82,20 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
     proofs_[peer] = kUnwatched;
     subject.give_up(peer, now);
   } else {
-    // At 30% loss half of all probes go unanswered. The last third of the deadline alone holds about 50.
-    const Duration until_last_third = deadline_ * 2 / 3 - silence;
-    const Duration early_gap = std::min({subject.gap_between_probes(), quiet_period(), until_last_third});
-    const Duration gap = until_last_third > Duration::zero() ? std::max(early_gap, deadline_ / 32) : deadline_ / 128;
+    const Duration gap = gap_after(silence, subject.gap_between_probes());
     checks_.schedule(now + random_.between(gap / 2, gap), peer);
     subject.probe(peer, now);
   }
+}
+
+// At 30% loss half of all probes go unanswered, so a last stretch before the deadline holds about 50. From thousands of
+// endpoints at once, those would bury a peer that is only slow. So where answers are slow, the stretch begins later.
+Duration Liveness::gap_after(Duration silence, Duration asked_for) const {
+  const Duration usual = deadline_ / 32;
+  const Duration last_stretch = deadline_ / (asked_for > usual ? 6 : 3);
+  const Duration until_then = deadline_ - last_stretch - silence;
+  if (until_then <= Duration::zero()) return last_stretch / kProbesInLastStretch;
+  return std::max(std::min({asked_for, quiet_period(), until_then}), usual);
 }
 
 }  // namespace sennit
