@@ -23,7 +23,9 @@ class Backoff {
 
   void start(Time now, Duration first_wait, Weather& weather) {
     const Duration longest = weather.amid_loss() ? kLongestAmidLoss : kLongest;
-    const Duration wait = std::min(first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2, longest);
+    const Duration least =
+        level_ >= (weather.lossy() ? kLevelBeyondChance : 1) ? weather.crowd_gap() : Duration::zero();
+    const Duration wait = std::max(std::min(first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2, longest), least);
     deadline_ = now + weather.random.between(wait, wait + wait / 2);
   }
   void start_exactly(Time deadline) { deadline_ = deadline; }
@@ -45,6 +47,7 @@ class Backoff {
 
  private:
   static constexpr int kHighestLevel = 28;
+  static constexpr int kLevelBeyondChance = 3;  // Short of a storm, so many tries are seldom all lost.
 
   Time deadline_ = kNever;
   int level_ = 0;

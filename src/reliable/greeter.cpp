@@ -26,8 +26,10 @@ void Greeter::repeat(Link& link, Time now) {
 }
 
 void Greeter::time_repeat(Link& link, Time now) {
-  link.courtesy.start(now, link.out.round_trip().overdue() + commons_.weather.lag.allowance() + kAnswerTime,
-                      commons_.weather);
+  Weather& weather = commons_.weather;
+  const Duration crowd = weather.lossy() ? Duration::zero() : weather.crowd_gap();
+  link.courtesy.start(now, link.out.round_trip().overdue() + std::max(weather.lag.allowance(), crowd) + kAnswerTime,
+                      weather);
   links_.arm(link, now);
 }
 

@@ -113,7 +113,9 @@ void Warden::probe(PeerIndex peer, Time now) {
 }
 
 Duration Warden::gap_between_probes() const {
-  return commons_.weather.amid_loss() ? Duration::zero() : kLagsBetweenProbes * commons_.weather.lag.allowance();
+  const Weather& weather = commons_.weather;
+  const Duration lags = weather.amid_loss() ? Duration::zero() : kLagsBetweenProbes * weather.lag.allowance();
+  return std::max(lags, weather.crowd_gap());
 }
 
 void Warden::give_up(PeerIndex peer, Time /*now*/) { links_.doom(peer, Errc::peer_unreachable); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/random.hpp"
@@ -7,6 +8,7 @@
 #include "reliable/options.hpp"
 #include "reliable/round_trip.hpp"
 #include "sennit/statistics.hpp"
+#include "transport/peer_table.hpp"
 #include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
@@ -21,7 +23,8 @@ class Weather {
   static constexpr Duration kLazyWait = wire::kLazyAckDelay * 5 / 2;
   static constexpr double kStormLoss = 0.1;
 
-  Weather(Statistics& statistics, std::uint64_t seed) : statistics(statistics), random(seed) {}
+  Weather(Statistics& statistics, std::uint64_t seed, const PeerTable* peers = nullptr)
+      : statistics(statistics), random(seed), peers_(peers) {}
 
   void saw_loss() { calm_after_packets_ = packets() + kPacketsUntilCalm; }
   bool lossy() const { return packets() < calm_after_packets_; }
@@ -34,6 +37,12 @@ class Weather {
   }
   /// Probing a peer that is merely busy makes it busier, so timers allow this much beyond the round trip.
   Duration time_to_answer() const { return std::max(typical_hold_ * 3 / 2, lag.allowance()); }
+  /// Every peer that we know of may be waiting for the same one as we are. If they all ask again no sooner than this,
+  /// a machine as slow as ours has time left to answer them. Zero in small jobs, and on machines that keep up.
+  Duration crowd_gap() const {
+    if (peers_ == nullptr || peers_->size() <= kCrowd || stormy) return Duration::zero();
+    return std::min(lag.allowance() * (peers_->size() - kCrowd) / kAskersInALag, kLongestCrowdGap);
+  }
 
   Statistics& statistics;
   Random random;
@@ -49,8 +58,14 @@ class Weather {
 
   static constexpr Duration kHoldStep = std::chrono::microseconds(100);  // One long pause says little.
 
+  // journal/gathers.md
+  static constexpr std::uint32_t kCrowd = 1024;
+  static constexpr int kAskersInALag = 64;
+  static constexpr Duration kLongestCrowdGap = std::chrono::seconds(3);
+
   std::uint64_t packets() const { return statistics.packets_sent + statistics.packets_received; }
 
+  const PeerTable* peers_;
   std::uint64_t calm_after_packets_ = 0;
   Duration typical_hold_{};
 };

@@ -82,20 +82,20 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
     proofs_[peer] = kUnwatched;
     subject.give_up(peer, now);
   } else {
-    const Duration gap = gap_after(silence, subject.gap_between_probes());
-    checks_.schedule(now + random_.between(gap / 2, gap), peer);
+    checks_.schedule(now + gap_after(silence, subject.gap_between_probes()), peer);
     subject.probe(peer, now);
   }
 }
 
 // At 30% loss half of all probes go unanswered, so a last stretch before the deadline holds about 50. From thousands of
 // endpoints at once, those would bury a peer that is only slow. So where answers are slow, the stretch begins later.
-Duration Liveness::gap_after(Duration silence, Duration asked_for) const {
+Duration Liveness::gap_after(Duration silence, Duration asked_for) {
+  const auto up_to = [&](Duration gap) { return random_.between(gap / 2, gap); };
   const Duration usual = deadline_ / 32;
   const Duration last_stretch = deadline_ / (asked_for > usual ? 6 : 3);
   const Duration until_then = deadline_ - last_stretch - silence;
-  if (until_then <= Duration::zero()) return last_stretch / kProbesInLastStretch;
-  return std::max(std::min({asked_for, quiet_period(), until_then}), usual);
+  if (until_then <= Duration::zero()) return up_to(last_stretch / kProbesInLastStretch);
+  return std::min(up_to(std::clamp(asked_for, usual, deadline_ / 3)), std::max(until_then, usual));
 }
 
 }  // namespace sennit

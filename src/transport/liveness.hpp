@@ -57,7 +57,7 @@ class Liveness {
 
   void note_pause(Time began, Time now);
   void check(PeerIndex peer, Time now, Subject& subject);
-  Duration gap_after(Duration silence, Duration asked_for) const;
+  Duration gap_after(Duration silence, Duration asked_for);
   Duration quiet_period() const { return deadline_ / 6; }
 
   Duration deadline_;
