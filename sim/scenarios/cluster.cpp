@@ -81,6 +81,8 @@ Cluster::Cluster(const ScenarioOptions& options, Node nodes)
     : Shards(with_room_for(options.topology, nodes), options.seed) {
   set_climate({.loss = options.loss});
   ProcessOptions process = process_options(options);
+  // The ranks of a real job hold everybody's address. Here they learn one when they need it, to save memory.
+  if (nodes > process.library.crowd_peers) process.library.crowd_peers = 0;
   for (Node node = 0; node < nodes; ++node) {
     Random host(options.seed + topology().host_of(node));
     process.socket.clock = {now(), host.between({}, std::chrono::hours(1000)),

@@ -16,17 +16,19 @@ class Backoff {
   static constexpr Duration kLongest = std::chrono::seconds(1);
   /// Where half of all tries may fail, a short lull between two outages must hold enough of them.
   static constexpr Duration kLongestAmidLoss = std::chrono::milliseconds(200);
+  /// At this pace, 8,000 senders take a sixth of a machine that spends 60 µs on a packet.
+  static constexpr Duration kLongestInCrowd = std::chrono::milliseconds(2500);
 
   /// At 30% loss half of all tries fail, so doubling would make the mean wait grow without bound. It is for
   /// silence that may be a crowd's doing.
-  enum class Pace : std::uint8_t { steady = 0, gentle = 1, doubling = 2 };
+  enum class Pace : std::uint8_t { steady = 0, gentle = 1, doubling = 2, steep = 6 };
 
   void start(Time now, Duration first_wait, Weather& weather) {
-    const Duration longest = weather.amid_loss() ? kLongestAmidLoss : kLongest;
-    const Duration least =
-        level_ >= (weather.lossy() ? kLevelBeyondChance : 1) ? weather.crowd_gap() : Duration::zero();
-    const Duration wait = std::max(std::min(first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2, longest), least);
-    deadline_ = now + weather.random.between(wait, wait + wait / 2);
+    const Duration wait = first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2;
+    behind_crowd_ = weather.crowd_explains(level_ + 1, wait);
+    const Duration longest = behind_crowd_ ? kLongestInCrowd : weather.amid_loss() ? kLongestAmidLoss : kLongest;
+    const Duration capped = std::min(wait, longest);
+    deadline_ = now + weather.random.between(capped, capped + capped / 2);
   }
   void start_exactly(Time deadline) { deadline_ = deadline; }
   void stop() { deadline_ = kNever; }
@@ -40,6 +42,9 @@ class Backoff {
     return true;
   }
 
+  /// The pace for a timer whose packets may be joining those of a crowd.
+  Pace or_steep(Pace usual) const { return behind_crowd_ ? Pace::steep : usual; }
+
   bool running() const { return deadline_ != kNever; }
   Time deadline() const { return deadline_; }
   /// Two levels double the wait.
@@ -47,10 +52,10 @@ class Backoff {
 
  private:
   static constexpr int kHighestLevel = 28;
-  static constexpr int kLevelBeyondChance = 3;  // Short of a storm, so many tries are seldom all lost.
 
   Time deadline_ = kNever;
   int level_ = 0;
+  bool behind_crowd_ = false;
 };
 
 }  // namespace sennit::reliable

@@ -18,7 +18,7 @@ Commons::Commons(DatagramProvider& provider, TransportClient& client, PeerTable&
       statistics(statistics),
       options(given),
       cipher(options.settings.encrypt ? std::make_optional<wire::Cipher>(options.job_key) : std::nullopt),
-      weather(statistics, options.life.derive("jitter"), &peers),
+      weather(statistics, options.life.derive("jitter")),
       outbox(provider, statistics),
       loans(provider, outbox, client),
       sessions(options, provider.address(), outbox.limits().packet_bytes, peers),

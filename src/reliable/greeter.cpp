@@ -26,10 +26,8 @@ void Greeter::repeat(Link& link, Time now) {
 }
 
 void Greeter::time_repeat(Link& link, Time now) {
-  Weather& weather = commons_.weather;
-  const Duration crowd = weather.lossy() ? Duration::zero() : weather.crowd_gap();
-  link.courtesy.start(now, link.out.round_trip().overdue() + std::max(weather.lag.allowance(), crowd) + kAnswerTime,
-                      weather);
+  link.courtesy.start(now, link.out.round_trip().overdue() + commons_.weather.lag.allowance() + kAnswerTime,
+                      commons_.weather);
   links_.arm(link, now);
 }
 
@@ -76,6 +74,7 @@ void Greeter::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
   if (session.doom != Errc::ok) links_.end_session(peer, session.doom);
   if (closing_ && session.state == Session::State::closed) return;
 
+  commons_.weather.in_crowd |= hello.crowd;
   switch (commons_.sessions.judge(peer, hello, now)) {
     case Sessions::Verdict::ignore:
       ++commons_.statistics.dropped_stale_hello;
@@ -170,6 +169,7 @@ void Greeter::send_waiting(Time now) {
 }
 
 void Greeter::send(const wire::Hello& hello) {
+  commons_.weather.in_crowd |= hello.crowd;
   commons_.outbox.send_or_drop(hello.to, wire::sign(hello, commons_.options.job_key));
 }
 

@@ -14,6 +14,8 @@ namespace sennit::reliable {
 
 class Lag {
  public:
+  static constexpr Duration kLongest = std::chrono::milliseconds(200);
+
   void answered_after(Duration wait, bool lossy) {
     const int prompt_per_late = lossy ? kPromptPerLateWhenLossy : kPromptPerLate;
     if (wait > percentile_) {
@@ -32,7 +34,6 @@ class Lag {
 
  private:
   static constexpr Duration kUsual = std::chrono::milliseconds(5);  // Timers allow for this much anyway.
-  static constexpr Duration kLongest = std::chrono::milliseconds(200);
   static constexpr int kStep = 4;
   static constexpr int kPromptPerLate = 64;
   static constexpr int kPromptPerLateWhenLossy = 4;

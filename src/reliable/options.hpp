@@ -27,6 +27,8 @@ struct Options {
   /// Bounds the working state, whatever the number of peers: so many senders may wait here for a grant, and a quarter
   /// as many links are lent to start sending. The others wait their turn without one.
   std::size_t most_waiters = 8192;
+  /// With more peers than this, an endpoint is in a crowd, and tells them so: see `Weather::crowd_explains`.
+  std::uint32_t crowd_peers = 1024;
   std::optional<FixedPolicy> fixed_policy{};
   IncidentObserver* observer = nullptr;
 };

@@ -76,18 +76,20 @@ void Outflow::await_answer(bool prompt, Time gone, Weather& weather) {
 void Outflow::restart_timer(Time now, Weather& weather) {
   if (weather.fixed_policy && !recovery.empty()) {
     probe_.start_exactly(now + weather.fixed_policy->timeout);
-  } else if (!recovery.empty() || request_stamp_ != 0) {
+  } else if (awaits_answer()) {
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
     const Duration weariness = futile_repairs_ > 2 ? std::min(stuck_for(now) / 8, kMostWeariness) : Duration::zero();
     // A first packet that goes unanswered on a calm network is likelier one of a crowd than lost by chance.
     const bool wary = prompt_stamp_ != 0 && (weather.lossy() || (echoed_ == 0 && probe_.level() > 0));
-    probe_.start(
-        now,
-        round_trip_.overdue() + weather.time_to_answer() + weariness + (wary ? Duration::zero() : Weather::kLazyWait),
-        weather);
+    // A peer that a crowd has made slower than any `Lag` will be as slow next time.
+    const Duration to_answer =
+        weather.in_crowd && last_wait_ > Lag::kLongest ? 2 * last_wait_ : weather.time_to_answer();
+    probe_.start(now, round_trip_.overdue() + to_answer + weariness + (wary ? Duration::zero() : Weather::kLazyWait),
+                 weather);
   } else if (!must_request()) {
     // The peer knows what we want, and repeats a grant that is lost. This is only in case it has forgotten.
-    probe_.start_exactly(now + weather.random.between(Backoff::kLongest, Backoff::kLongest * 3 / 2));
+    const Duration wait = weather.in_crowd ? Backoff::kLongestInCrowd : Backoff::kLongest;
+    probe_.start_exactly(now + weather.random.between(wait, wait * 3 / 2));
   } else {
     probe_.stop();
   }
@@ -107,7 +109,8 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
     const bool answers_request = request_stamp_ != 0 && echoed_ >= request_stamp_;
     // When both sides speak after a quiet time, each echoes something old that nobody was waiting on.
     if (answers_request || recovery.awaited_since(echoed_)) {
-      weather.lag.answered_after(arrived - wire::time_of(echoed_), weather.lossy());
+      last_wait_ = arrived - wire::time_of(echoed_);
+      weather.lag.answered_after(last_wait_, weather.lossy());
     }
     if (answers_request) request_stamp_ = 0;
     if (control.held) {
@@ -147,7 +150,7 @@ void Outflow::doubt_tail(std::size_t packet_payload, Time probe_arrived) {
 
 bool Outflow::run_timers(Time now, std::size_t packet_payload, Weather& weather) {
   if (now >= suspects_due_) judge_suspects(now, weather);
-  if (!probe_.expire(now, Backoff::Pace::gentle)) return false;
+  if (!probe_.expire(now, probe_.or_steep(Backoff::Pace::gentle))) return false;
   must_probe_ = true;
   ++weather.statistics.probes;
   if (weather.fixed_policy) recovery.presume_tail_lost(kMaxRecordPayload, now);

@@ -51,6 +51,7 @@ class Outflow {
 
   /// Returns whether an answer has become overdue, so that a probe must go.
   bool run_timers(Time now, std::size_t packet_payload, Weather& weather);
+  bool awaits_answer() const { return !recovery.empty() || request_stamp_ != 0; }
   Time next_deadline() const { return std::min(probe_.deadline(), suspects_due_); }
 
   /// How long the oldest unacknowledged byte has been so.
@@ -64,7 +65,10 @@ class Outflow {
 
   bool idle() const { return stream.acknowledged() == stream.end(); }
   const RoundTrip& round_trip() const { return round_trip_; }
-  void greeted_in(Duration wait) { round_trip_.greeted_in(wait); }
+  void greeted_in(Duration wait) {
+    round_trip_.greeted_in(wait);
+    last_wait_ = wait;
+  }
 
  private:
   void judge_suspects(Time now, Weather& weather);
@@ -80,6 +84,7 @@ class Outflow {
   Time progressed_at_{};
   Time suspects_due_ = kNever;
   Duration reordering_{};
+  Duration last_wait_{};  ///< For the peer's last answer.
   RoundTrip round_trip_;
   std::optional<Duration> sample_;
   Backoff probe_;

@@ -134,7 +134,8 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Stamp peer_stamp, Time now)
           .packet_bytes = static_cast<std::uint16_t>(packet_bytes_),
           .age = std::chrono::floor<std::chrono::milliseconds>(now - options_.born),
           .encrypted = options_.settings.encrypt,
-          .first_meeting = open && session.link != nullptr && session.link->first_meeting};
+          .first_meeting = open && session.link != nullptr && session.link->first_meeting,
+          .crowd = peers_.size() > options_.crowd_peers};
 }
 
 wire::Hello Sessions::answer_to(PeerIndex peer, const wire::Hello& hello, Time now) {

@@ -37,6 +37,7 @@ Duration out_of_reach(const Link& link, const Silence& silence, Duration stuck, 
 }  // namespace
 
 void Warden::run_timers(Time now) {
+  commons_.liveness.spare_peers(commons_.weather.in_crowd && !commons_.weather.stormy);
   commons_.liveness.run(now, *this);
   Link* link = nullptr;
   for (int i = 0; i < kLinksInSlice && (link = links_.next_due(now)); ++i) tend(*link, now);
@@ -50,7 +51,8 @@ Time Warden::next_deadline() const {
 
 void Warden::tend(Link& link, Time now) {
   if (link.session->doom != Errc::ok) return;
-  if (link.courtesy.expire(now, commons_.weather.amid_loss() ? Backoff::Pace::gentle : Backoff::Pace::doubling)) {
+  const Backoff::Pace pace = commons_.weather.amid_loss() ? Backoff::Pace::gentle : Backoff::Pace::doubling;
+  if (link.courtesy.expire(now, link.courtesy.or_steep(pace))) {
     if (link.goodbyes_left != 0) {
       say_goodbye(link, now);
     } else {
@@ -113,9 +115,7 @@ void Warden::probe(PeerIndex peer, Time now) {
 }
 
 Duration Warden::gap_between_probes() const {
-  const Weather& weather = commons_.weather;
-  const Duration lags = weather.amid_loss() ? Duration::zero() : kLagsBetweenProbes * weather.lag.allowance();
-  return std::max(lags, weather.crowd_gap());
+  return commons_.weather.amid_loss() ? Duration::zero() : kLagsBetweenProbes * commons_.weather.lag.allowance();
 }
 
 void Warden::give_up(PeerIndex peer, Time /*now*/) { links_.doom(peer, Errc::peer_unreachable); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 
 #include "base/random.hpp"
@@ -8,7 +9,6 @@
 #include "reliable/options.hpp"
 #include "reliable/round_trip.hpp"
 #include "sennit/statistics.hpp"
-#include "transport/peer_table.hpp"
 #include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
@@ -23,8 +23,7 @@ class Weather {
   static constexpr Duration kLazyWait = wire::kLazyAckDelay * 5 / 2;
   static constexpr double kStormLoss = 0.1;
 
-  Weather(Statistics& statistics, std::uint64_t seed, const PeerTable* peers = nullptr)
-      : statistics(statistics), random(seed), peers_(peers) {}
+  Weather(Statistics& statistics, std::uint64_t seed) : statistics(statistics), random(seed) {}
 
   void saw_loss() { calm_after_packets_ = packets() + kPacketsUntilCalm; }
   bool lossy() const { return packets() < calm_after_packets_; }
@@ -37,11 +36,13 @@ class Weather {
   }
   /// Probing a peer that is merely busy makes it busier, so timers allow this much beyond the round trip.
   Duration time_to_answer() const { return std::max(typical_hold_ * 3 / 2, lag.allowance()); }
-  /// Every peer that we know of may be waiting for the same one as we are. If they all ask again no sooner than this,
-  /// a machine as slow as ours has time left to answer them. Zero in small jobs, and on machines that keep up.
-  Duration crowd_gap() const {
-    if (peers_ == nullptr || peers_->size() <= kCrowd || stormy) return Duration::zero();
-    return std::min(lag.allowance() * (peers_->size() - kCrowd) / kAskersInALag, kLongestCrowdGap);
+  /// Whether so many tries in a row going unanswered, the last for `wait`, are the sign of a peer that thousands wait
+  /// for, so that every further try only adds to what it has to read. A fast peer gets through thousands in a few
+  /// milliseconds, and until then it is likelier that a switch has dropped ours.
+  bool crowd_explains(int tries, Duration wait) const {
+    if (!in_crowd || stormy) return false;
+    const bool slow = wait >= kLongWait || (least_round_trip != kForever && least_round_trip >= kSlowRoundTrip);
+    return slow && (!lossy() || std::pow(2 * std::max(random_loss, kLeastLoss), tries) < kBeyondChance);
   }
 
   Statistics& statistics;
@@ -49,7 +50,9 @@ class Weather {
   RoundTrip typical_round_trip;
   Duration least_round_trip = kForever;
   Lag lag;
-  bool stormy = false;  ///< So much is lost at random that a dozen losses in a row are to be expected.
+  double random_loss = 0;
+  bool in_crowd = false;  ///< We, or a peer that has greeted us, know of very many peers.
+  bool stormy = false;    ///< So much is lost at random that a dozen losses in a row are to be expected.
   std::optional<FixedPolicy> fixed_policy;
 
  private:
@@ -59,13 +62,13 @@ class Weather {
   static constexpr Duration kHoldStep = std::chrono::microseconds(100);  // One long pause says little.
 
   // journal/gathers.md
-  static constexpr std::uint32_t kCrowd = 1024;
-  static constexpr int kAskersInALag = 64;
-  static constexpr Duration kLongestCrowdGap = std::chrono::seconds(3);
+  static constexpr Duration kLongWait = std::chrono::milliseconds(20);
+  static constexpr Duration kSlowRoundTrip = std::chrono::microseconds(400);
+  static constexpr double kLeastLoss = 0.005;
+  static constexpr double kBeyondChance = 2e-8;  // A step of 8,000 ranks has half a million exchanges.
 
   std::uint64_t packets() const { return statistics.packets_sent + statistics.packets_received; }
 
-  const PeerTable* peers_;
   std::uint64_t calm_after_packets_ = 0;
   Duration typical_hold_{};
 };

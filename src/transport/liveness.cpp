@@ -28,7 +28,7 @@ void Liveness::watch(PeerIndex peer, Time now) {
   if (watching(peer)) return;
   now_ = now;
   proofs_[peer] = ticks(now);
-  checks_.schedule(now + random_.between(quiet_period() * 3 / 4, quiet_period()), peer);
+  checks_.schedule(now + random_.between(between_proofs() * 3 / 4, between_proofs()), peer);
 }
 
 void Liveness::alive_at(PeerIndex peer, Time then) {
@@ -76,13 +76,14 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   const Duration silence = between(proofs_[peer], ticks(now));
   if (!subject.needs(peer)) {
     proofs_[peer] = kUnwatched;
-  } else if (silence < quiet_period() * 3 / 4) {
-    checks_.schedule(now - silence + random_.between(quiet_period() * 3 / 4, quiet_period()) + milliseconds(2), peer);
+  } else if (silence < between_proofs() * 3 / 4) {
+    checks_.schedule(now - silence + random_.between(between_proofs() * 3 / 4, between_proofs()) + milliseconds(2),
+                     peer);
   } else if (past_deadline(silence, now)) {
     proofs_[peer] = kUnwatched;
     subject.give_up(peer, now);
   } else {
-    checks_.schedule(now + gap_after(silence, subject.gap_between_probes()), peer);
+    checks_.schedule(now + gap_after(silence, sparing_ ? kForever : subject.gap_between_probes()), peer);
     subject.probe(peer, now);
   }
 }

@@ -43,6 +43,8 @@ class Liveness {
   Duration silence(PeerIndex peer, Time now) const;
   /// Probes and gives up as due. Call it after taking in what has arrived.
   void run(Time now, Subject& subject);
+  /// For when the peers may each have thousands of askers: asks as seldom as the promise about short cuts allows.
+  void spare_peers(bool sparing) { sparing_ = sparing; }
   Time next_deadline() const { return checks_.next_deadline(); }
   /// Whether a trouble that has lasted this long is past the deadline. A process that has just woken from a pause of
   /// its own blames nobody, unless it has been awake for a whole deadline of that time.
@@ -59,8 +61,10 @@ class Liveness {
   void check(PeerIndex peer, Time now, Subject& subject);
   Duration gap_after(Duration silence, Duration asked_for);
   Duration quiet_period() const { return deadline_ / 6; }
+  Duration between_proofs() const { return deadline_ / (sparing_ ? 4 : 6); }
 
   Duration deadline_;
+  bool sparing_ = false;
   Random random_;
   Time now_{};                     ///< When a watch last began or was checked.
   PerPeer<std::uint32_t> proofs_;  ///< The last proof of life in wrapping milliseconds, made odd; or `kUnwatched`.

@@ -11,6 +11,7 @@ constexpr std::size_t kSignatureBytes = 16;
 constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kFirstMeeting = 0x20;
+constexpr unsigned kCrowd = 0x40;
 
 // The version is part of what is signed, so two versions refuse each other as two keys do.
 Digest signature_of(ConstBytes packet, const Secret& job_key) {
@@ -23,7 +24,8 @@ std::array<std::byte, Hello::kBytes> sign(const Hello& hello, const Secret& job_
   std::array<std::byte, Hello::kBytes> packet{};
   Writer(&packet[kChecksumBytes])
       .put<8>(hello.nonce)
-      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.first_meeting ? kFirstMeeting : 0))
+      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.first_meeting ? kFirstMeeting : 0) |
+              (hello.crowd ? kCrowd : 0))
       .put<8>(hello.echo)
       .put<8>(hello.next_nonce)
       .put<8>(hello.incarnation)
@@ -49,6 +51,7 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   const auto flags = reader.get<1>();
   hello.encrypted = (flags & kEncrypted) != 0;
   hello.first_meeting = (flags & kFirstMeeting) != 0;
+  hello.crowd = (flags & kCrowd) != 0;
   hello.echo = reader.get<8>();
   hello.next_nonce = reader.get<8>();
   hello.incarnation = reader.get<8>();

@@ -26,6 +26,7 @@ struct Hello {
   std::chrono::milliseconds age{};  ///< Of the sender's life, up to about a minute.
   bool encrypted = false;
   bool first_meeting = false;  ///< The sender has held no other session with the life that it is answering.
+  bool crowd = false;          ///< The sender knows so many peers that thousands may be waiting for it at once.
 
   bool holds_open() const { return next_nonce != 0; }
 };

@@ -58,6 +58,18 @@ TEST(Incast, ASlowReceiverIsNotDrownedInRepeats) {
   EXPECT_LT(figures["last_ms"], 8000);
 }
 
+// As on real machines, where the root of the first gather of 8,000 was given up (journal/real-machines.md).
+TEST(Incast, TheRootOfEightThousandOnOneSlowCoreStaysAlive) {
+  ScenarioOptions scenario{.socket_bytes = 8 << 20, .core_wait = std::chrono::milliseconds(20)};
+  scenario.topology.nodes_per_host = 32;
+  scenario.topology.round_trip = std::chrono::milliseconds(1);
+  scenario.topology.queue_bytes = 64 << 20;
+  scenario.topology.tunnel_time = std::chrono::microseconds(50);
+  const Figures figures = run_incast(scenario, {.senders = 7999, .message_bytes = 4096, .first_contact = true});
+  EXPECT_EQ(figures["failures"], 0);
+  EXPECT_EQ(figures["delivered"], 7999);
+}
+
 TEST(Incast, CollapsesUnderTheNaivePolicy) {
   const Figures figures = run_incast({.naive = true}, {.senders = 200});
   EXPECT_LT(figures["goodput_percent"], 10);

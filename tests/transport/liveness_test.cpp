@@ -46,6 +46,26 @@ TEST_F(Watch, ASilentPeerIsProbedOftenAndGivenUpAtTheDeadline) {
   EXPECT_FALSE(liveness.watching(kPeer));
 }
 
+TEST_F(Watch, ASparedPeerIsHardlyProbedUntilTheLastStretchWhichStillOutlastsHeavyLoss) {
+  liveness.spare_peers(true);
+  run_for(7s);
+  EXPECT_LE(probes, 5);
+  run_for(1min);
+  EXPECT_GT(probes, 50);
+  EXPECT_NEAR((given_up.value() - start) / 1ms, kDeadline / 1ms, 100);
+}
+
+TEST_F(Watch, ASparedPeerSurvivesACutOfFiveSecondsAtAnyMoment) {
+  liveness.spare_peers(true);
+  for (int i = 0; i < 200; ++i) {
+    answers = true;
+    run_for(4s + i * 13ms);
+    answers = false;
+    run_for(5s);
+  }
+  EXPECT_FALSE(given_up);
+}
+
 TEST_F(Watch, APeerThatAnswersIsSeldomProbedAndNeverGivenUp) {
   answers = true;
   run_for(1min);
