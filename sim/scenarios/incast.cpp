@@ -30,6 +30,7 @@ class Incast {
       exchange(0, kBetweenIntroductions);
       cluster_.run_for(kRest);
     }
+    for (std::uint32_t i = 0; i < options_.warm_up; ++i) pass_round_ring();
     cluster_.take_traffic();
     const std::uint64_t packets_before = cluster_.total(&Statistics::packets_sent, first_sender_);
     exchange(options_.message_bytes, {});
@@ -42,6 +43,19 @@ class Incast {
     scenario.topology.hosts_behind_trunk = receiver_hosts_;
     scenario.topology.trunk_gbit = options_.trunk_gbit;
     return scenario;
+  }
+
+  void pass_round_ring() {
+    for (Node sender = 0; sender < options_.senders; ++sender) {
+      Member& member = cluster_[first_sender_ + sender];
+      const Node next = first_sender_ + (sender + cluster_.topology().nodes_per_host) % options_.senders;
+      member.on_completion = nullptr;
+      member.start(cluster_.now(), [&member, next, posted = false]() mutable {
+        posted = posted || (member.receive_any({}) && member.send(next, 0, {}));
+        return member.pending() == 0;
+      });
+    }
+    cluster_.finish(kLimit);
   }
 
   void exchange(std::size_t size, Duration stagger) {

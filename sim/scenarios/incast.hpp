@@ -10,6 +10,8 @@ struct IncastOptions {
   std::size_t message_bytes = 64 << 10;
   bool first_contact = false;  ///< Otherwise the sessions are open.
   double trunk_gbit = 0;       ///< If not 0, all receivers lie behind one link of this rate in mid-network.
+  /// The senders first pass so many messages round a ring, and so learn how promptly answers come.
+  std::uint32_t warm_up = 0;
 };
 
 /// Every sender sends one message, all in the same instant, to a receive that is posted already.

@@ -45,6 +45,8 @@ class Backoff {
   /// The pace for a timer whose packets may be joining those of a crowd.
   Pace or_steep(Pace usual) const { return behind_crowd_ ? Pace::steep : usual; }
 
+  /// Whether it has gone unanswered in a way that a crowd explains.
+  bool behind_crowd() const { return behind_crowd_ && level_ != 0 && running(); }
   bool running() const { return deadline_ != kNever; }
   Time deadline() const { return deadline_; }
   /// Two levels double the wait.

@@ -76,19 +76,17 @@ void Outflow::await_answer(bool prompt, Time gone, Weather& weather) {
 void Outflow::restart_timer(Time now, Weather& weather) {
   if (weather.fixed_policy && !recovery.empty()) {
     probe_.start_exactly(now + weather.fixed_policy->timeout);
-  } else if (awaits_answer()) {
+  } else if (!recovery.empty() || request_stamp_ != 0) {
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
     const Duration weariness = futile_repairs_ > 2 ? std::min(stuck_for(now) / 8, kMostWeariness) : Duration::zero();
     // A first packet that goes unanswered on a calm network is likelier one of a crowd than lost by chance.
     const bool wary = prompt_stamp_ != 0 && (weather.lossy() || (echoed_ == 0 && probe_.level() > 0));
-    // A peer that a crowd has made slower than any `Lag` will be as slow next time.
-    const Duration to_answer =
-        weather.in_crowd && last_wait_ > Lag::kLongest ? 2 * last_wait_ : weather.time_to_answer();
+    const Duration to_answer = answered_late(weather) ? 2 * last_wait_ : weather.time_to_answer();
     probe_.start(now, round_trip_.overdue() + to_answer + weariness + (wary ? Duration::zero() : Weather::kLazyWait),
                  weather);
   } else if (!must_request()) {
     // The peer knows what we want, and repeats a grant that is lost. This is only in case it has forgotten.
-    const Duration wait = weather.in_crowd ? Backoff::kLongestInCrowd : Backoff::kLongest;
+    const Duration wait = answered_late(weather) ? Backoff::kLongestInCrowd : Backoff::kLongest;
     probe_.start_exactly(now + weather.random.between(wait, wait * 3 / 2));
   } else {
     probe_.stop();
@@ -111,6 +109,7 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
     if (answers_request || recovery.awaited_since(echoed_)) {
       last_wait_ = arrived - wire::time_of(echoed_);
       weather.lag.answered_after(last_wait_, weather.lossy());
+      if (answered_late(weather)) weather.saw_late_answer(now);
     }
     if (answers_request) request_stamp_ = 0;
     if (control.held) {

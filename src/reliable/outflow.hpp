@@ -51,7 +51,10 @@ class Outflow {
 
   /// Returns whether an answer has become overdue, so that a probe must go.
   bool run_timers(Time now, std::size_t packet_payload, Weather& weather);
-  bool awaits_answer() const { return !recovery.empty() || request_stamp_ != 0; }
+  /// Whether the peer's answer is missing in a way that a crowd explains.
+  bool behind_crowd() const { return probe_.behind_crowd(); }
+  /// Whether a crowd may have made its last answer later than any `Lag`. The next will be as late.
+  bool answered_late(const Weather& weather) const { return weather.in_crowd && last_wait_ > Lag::kLongest; }
   Time next_deadline() const { return std::min(probe_.deadline(), suspects_due_); }
 
   /// How long the oldest unacknowledged byte has been so.

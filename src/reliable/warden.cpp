@@ -10,7 +10,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr int kLinksInSlice = 64;
-constexpr int kLagsBetweenProbes = 16;  // journal/gathers.md
 
 // When small packets get through and the same data is lost this often, for this long, the path's MTU is the suspect.
 constexpr int kFutileRepairs = 8;
@@ -37,7 +36,6 @@ Duration out_of_reach(const Link& link, const Silence& silence, Duration stuck, 
 }  // namespace
 
 void Warden::run_timers(Time now) {
-  commons_.liveness.spare_peers(commons_.weather.in_crowd && !commons_.weather.stormy);
   commons_.liveness.run(now, *this);
   Link* link = nullptr;
   for (int i = 0; i < kLinksInSlice && (link = links_.next_due(now)); ++i) tend(*link, now);
@@ -114,8 +112,14 @@ void Warden::probe(PeerIndex peer, Time now) {
   ++commons_.statistics.liveness_probes;
 }
 
-Duration Warden::gap_between_probes() const {
-  return commons_.weather.amid_loss() ? Duration::zero() : kLagsBetweenProbes * commons_.weather.lag.allowance();
+Liveness::Swamped Warden::swamped(PeerIndex peer, Time now) const {
+  using enum Liveness::Swamped;
+  const Weather& weather = commons_.weather;
+  const Link* link = weather.in_crowd ? commons_.sessions.all().find(peer)->link : nullptr;
+  if (link == nullptr) return no;
+  if (link->out.answered_late(weather)) return yes;
+  if (!link->courtesy.behind_crowd() && !link->out.behind_crowd()) return no;
+  return weather.machines_slow(now) ? yes : perhaps;
 }
 
 void Warden::give_up(PeerIndex peer, Time /*now*/) { links_.doom(peer, Errc::peer_unreachable); }

@@ -29,7 +29,7 @@ class Warden final : Liveness::Subject {
  private:
   bool needs(PeerIndex peer) const override;
   void probe(PeerIndex peer, Time now) override;
-  Duration gap_between_probes() const override;
+  Liveness::Swamped swamped(PeerIndex peer, Time now) const override;
   void give_up(PeerIndex peer, Time now) override;
 
   [[gnu::noinline]] void end(PeerIndex peer, Time now);

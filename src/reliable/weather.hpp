@@ -44,6 +44,9 @@ class Weather {
     const bool slow = wait >= kLongWait || (least_round_trip != kForever && least_round_trip >= kSlowRoundTrip);
     return slow && (!lossy() || std::pow(2 * std::max(random_loss, kLeastLoss), tries) < kBeyondChance);
   }
+  void saw_late_answer(Time now) { slow_until_ = now + kSlowFor; }
+  /// Whether answers have shown that machines here are slow enough for a crowd to swamp one.
+  bool machines_slow(Time now) const { return now < slow_until_ || lag.allowance() >= kLagOfSlowMachines; }
 
   Statistics& statistics;
   Random random;
@@ -64,6 +67,8 @@ class Weather {
   // journal/gathers.md
   static constexpr Duration kLongWait = std::chrono::milliseconds(20);
   static constexpr Duration kSlowRoundTrip = std::chrono::microseconds(400);
+  static constexpr Duration kLagOfSlowMachines = std::chrono::milliseconds(10);
+  static constexpr Duration kSlowFor = std::chrono::seconds(30);
   static constexpr double kLeastLoss = 0.005;
   static constexpr double kBeyondChance = 2e-8;  // A step of 8,000 ranks has half a million exchanges.
 
@@ -71,6 +76,7 @@ class Weather {
 
   std::uint64_t calm_after_packets_ = 0;
   Duration typical_hold_{};
+  Time slow_until_{};
 };
 
 }  // namespace sennit::reliable

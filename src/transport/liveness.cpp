@@ -28,7 +28,7 @@ void Liveness::watch(PeerIndex peer, Time now) {
   if (watching(peer)) return;
   now_ = now;
   proofs_[peer] = ticks(now);
-  checks_.schedule(now + random_.between(between_proofs() * 3 / 4, between_proofs()), peer);
+  checks_.schedule(now + random_.between(quiet_period() * 3 / 4, quiet_period()), peer);
 }
 
 void Liveness::alive_at(PeerIndex peer, Time then) {
@@ -74,29 +74,30 @@ bool Liveness::past_deadline(Duration trouble, Time now) const {
 
 void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   const Duration silence = between(proofs_[peer], ticks(now));
+  const Swamped swamped = subject.swamped(peer, now);
+  const Duration quiet = swamped == Swamped::yes ? deadline_ / 4 : quiet_period();
   if (!subject.needs(peer)) {
     proofs_[peer] = kUnwatched;
-  } else if (silence < between_proofs() * 3 / 4) {
-    checks_.schedule(now - silence + random_.between(between_proofs() * 3 / 4, between_proofs()) + milliseconds(2),
-                     peer);
+  } else if (silence < quiet * 3 / 4) {
+    checks_.schedule(now - silence + random_.between(quiet * 3 / 4, quiet) + milliseconds(2), peer);
   } else if (past_deadline(silence, now)) {
     proofs_[peer] = kUnwatched;
     subject.give_up(peer, now);
   } else {
-    checks_.schedule(now + gap_after(silence, sparing_ ? kForever : subject.gap_between_probes()), peer);
+    checks_.schedule(now + gap_after(silence, swamped), peer);
     subject.probe(peer, now);
   }
 }
 
-// At 30% loss half of all probes go unanswered, so a last stretch before the deadline holds about 50. From thousands of
-// endpoints at once, those would bury a peer that is only slow. So where answers are slow, the stretch begins later.
-Duration Liveness::gap_after(Duration silence, Duration asked_for) {
+// At 30% loss half of all probes go unanswered, so a last stretch before the deadline holds about 50.
+Duration Liveness::gap_after(Duration silence, Swamped swamped) {
   const auto up_to = [&](Duration gap) { return random_.between(gap / 2, gap); };
-  const Duration usual = deadline_ / 32;
-  const Duration last_stretch = deadline_ / (asked_for > usual ? 6 : 3);
-  const Duration until_then = deadline_ - last_stretch - silence;
-  if (until_then <= Duration::zero()) return up_to(last_stretch / kProbesInLastStretch);
-  return std::min(up_to(std::clamp(asked_for, usual, deadline_ / 3)), std::max(until_then, usual));
+  const Duration last_stretch = deadline_ / (swamped == Swamped::yes ? 6 : 3);
+  if (silence >= deadline_ - last_stretch) return up_to(last_stretch / kProbesInLastStretch);
+  const Duration spared_until = swamped == Swamped::yes       ? deadline_ - last_stretch
+                                : swamped == Swamped::perhaps ? deadline_ * 3 / 10
+                                                              : Duration::zero();
+  return std::min(up_to(deadline_ / 3), std::max(spared_until - silence, up_to(deadline_ / 32)));
 }
 
 }  // namespace sennit

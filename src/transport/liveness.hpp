@@ -16,6 +16,13 @@ namespace sennit {
 
 class Liveness {
  public:
+  /// Whether a peer has thousands to answer, whose probes together would bury it (journal/gathers.md).
+  enum class Swamped {
+    no,
+    perhaps,  ///< Only its silence says so, which a cut would too. It is spared while no lull could matter yet.
+    yes,      ///< It is spared until the last stretch before the deadline.
+  };
+
   class Subject {
    public:
     virtual ~Subject() = default;
@@ -23,8 +30,7 @@ class Liveness {
     virtual bool needs(PeerIndex peer) const = 0;
     /// Ask the peer for a sign of life.
     virtual void probe(PeerIndex peer, Time now) = 0;
-    /// Where answers are slow, early probes should be about so far apart. Those near the deadline never wait for it.
-    virtual Duration gap_between_probes() const { return {}; }
+    virtual Swamped swamped(PeerIndex, Time) const { return Swamped::no; }
     /// The deadline has passed. The peer is no longer watched.
     virtual void give_up(PeerIndex peer, Time now) = 0;
   };
@@ -43,8 +49,6 @@ class Liveness {
   Duration silence(PeerIndex peer, Time now) const;
   /// Probes and gives up as due. Call it after taking in what has arrived.
   void run(Time now, Subject& subject);
-  /// For when the peers may each have thousands of askers: asks as seldom as the promise about short cuts allows.
-  void spare_peers(bool sparing) { sparing_ = sparing; }
   Time next_deadline() const { return checks_.next_deadline(); }
   /// Whether a trouble that has lasted this long is past the deadline. A process that has just woken from a pause of
   /// its own blames nobody, unless it has been awake for a whole deadline of that time.
@@ -59,12 +63,10 @@ class Liveness {
 
   void note_pause(Time began, Time now);
   void check(PeerIndex peer, Time now, Subject& subject);
-  Duration gap_after(Duration silence, Duration asked_for);
+  Duration gap_after(Duration silence, Swamped swamped);
   Duration quiet_period() const { return deadline_ / 6; }
-  Duration between_proofs() const { return deadline_ / (sparing_ ? 4 : 6); }
 
   Duration deadline_;
-  bool sparing_ = false;
   Random random_;
   Time now_{};                     ///< When a watch last began or was checked.
   PerPeer<std::uint32_t> proofs_;  ///< The last proof of life in wrapping milliseconds, made odd; or `kUnwatched`.

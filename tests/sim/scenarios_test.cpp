@@ -58,16 +58,23 @@ TEST(Incast, ASlowReceiverIsNotDrownedInRepeats) {
   EXPECT_LT(figures["last_ms"], 8000);
 }
 
-// As on real machines, where the root of the first gather of 8,000 was given up (journal/real-machines.md).
-TEST(Incast, TheRootOfEightThousandOnOneSlowCoreStaysAlive) {
+Figures gather_at_slow_root(std::chrono::microseconds packet_time, std::uint32_t warm_up) {
   ScenarioOptions scenario{.socket_bytes = 8 << 20, .core_wait = std::chrono::milliseconds(20)};
   scenario.topology.nodes_per_host = 32;
   scenario.topology.round_trip = std::chrono::milliseconds(1);
   scenario.topology.queue_bytes = 64 << 20;
-  scenario.topology.tunnel_time = std::chrono::microseconds(50);
-  const Figures figures = run_incast(scenario, {.senders = 7999, .message_bytes = 4096, .first_contact = true});
-  EXPECT_EQ(figures["failures"], 0);
-  EXPECT_EQ(figures["delivered"], 7999);
+  scenario.topology.tunnel_time = packet_time;
+  return run_incast(scenario, {.senders = 7999, .message_bytes = 4096, .first_contact = true, .warm_up = warm_up});
+}
+
+// As on real machines, where the root of the first gather of 8,000 was given up (journal/gathers.md).
+TEST(Incast, TheRootOfEightThousandOnOneSlowCoreStaysAlive) {
+  EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(50), 20).all_right());
+}
+
+// Senders that have had no sign of slow machines must probe as for a cut, so the root has to be faster.
+TEST(Incast, TheRootOfEightThousandThatHaveJustStartedStaysAlive) {
+  EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(30), 0).all_right());
 }
 
 TEST(Incast, CollapsesUnderTheNaivePolicy) {
