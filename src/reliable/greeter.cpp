@@ -154,7 +154,7 @@ void Greeter::take_no_session(const Address& from, std::uint64_t session_id, Tim
 }
 
 void Greeter::send_in_turn(PeerIndex peer, const wire::Hello& hello, HelloQueue::Precedence precedence) {
-  if (has_waiting() || sent_in_slice_ == kHellosInSlice) return waiting_.add(peer, hello, precedence);
+  if (has_waiting() || (hello.crowd && sent_in_slice_ >= kHellosInSlice)) return waiting_.add(peer, hello, precedence);
   ++sent_in_slice_;
   send(hello);
 }
