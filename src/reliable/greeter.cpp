@@ -125,7 +125,7 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   if (hello.holds_open()) {
     confirmed(link, now);
   } else {
-    link.out.greeted_in(round_trip);
+    link.out.greeted_in(round_trip, commons_.weather, now);
     send(commons_.sessions.hello_to(peer, hello.stamp, now));  // Out of turn, since data follows it.
     time_repeat(link, now);
   }

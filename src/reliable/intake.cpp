@@ -165,8 +165,7 @@ void Intake::judge_congestion() {
   const Duration likely_delay = crowded && !gauge.has_round_trip() ? kDelayInCrowd : delay;
   const bool met_long_queue = Congestion::met_queue(likely_delay - lag.delay_noise(), packets_);
   if (commons_.overflows.observe(leading_, missing_, longest_gap_, met_long_queue)) link_.in.suspects_overflow = true;
-  commons_.weather.random_loss = commons_.overflows.random_loss();
-  commons_.weather.stormy = commons_.weather.random_loss > Weather::kStormLoss;
+  commons_.weather.stormy = commons_.overflows.random_loss() > Weather::kStormLoss;
 }
 
 void Intake::finish() {

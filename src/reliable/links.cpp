@@ -9,6 +9,7 @@ using std::chrono::milliseconds;
 constexpr Duration kLinger = milliseconds(50);
 constexpr int kLagsInStep = 8;  // Where answers lag, so do steps.
 constexpr Duration kLingerInCrowd = milliseconds(2);
+constexpr std::size_t kLinksWhenBusy = 256;
 
 }  // namespace
 
@@ -24,6 +25,7 @@ Link& Links::of(PeerIndex peer, Time now) {
   link.ids = commons_.sessions.ids_of(session);
   link.active_at = now;
   session.link = &link;
+  commons_.weather.busy = pool_.lent() > kLinksWhenBusy;
   rewind(link, now);
   arm(link, now);
   return link;
@@ -61,6 +63,7 @@ void Links::give_back(Link& link) {
   link.session->link = nullptr;
   link = {};
   pool_.give_back(link);
+  commons_.weather.busy = pool_.lent() > kLinksWhenBusy;
 }
 
 void Links::arm(Link& link, Time now) {

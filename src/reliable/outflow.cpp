@@ -50,6 +50,7 @@ void Outflow::sent_repair(std::size_t bytes, wire::Stamp stamp) {
 }
 
 void Outflow::describe(wire::Control& control, std::uint64_t backlog, bool stopping, const Weather& weather) {
+  control.busy = weather.busy;
   control.sent = sent_;
   control.backlog = stream.end() - sent_ + backlog;
   const wire::Offset demand = control.sent + control.backlog;
@@ -68,6 +69,11 @@ void Outflow::describe(wire::Control& control, std::uint64_t backlog, bool stopp
   must_probe_ = false;
 }
 
+void Outflow::greeted_in(Duration wait, const Weather& weather, Time now) {
+  round_trip_.greeted_in(wait);
+  if (wait > Lag::kLongest && weather.crowd_explains(1, wait) && weather.machines_slow(now)) swamped_wait_ = wait;
+}
+
 void Outflow::await_answer(bool prompt, Time gone, Weather& weather) {
   prompt_stamp_ = prompt ? stamp_ : 0;
   restart_timer(gone, weather);
@@ -81,12 +87,12 @@ void Outflow::restart_timer(Time now, Weather& weather) {
     const Duration weariness = futile_repairs_ > 2 ? std::min(stuck_for(now) / 8, kMostWeariness) : Duration::zero();
     // A first packet that goes unanswered on a calm network is likelier one of a crowd than lost by chance.
     const bool wary = prompt_stamp_ != 0 && (weather.lossy() || (echoed_ == 0 && probe_.level() > 0));
-    const Duration to_answer = answered_late(weather) ? 2 * last_wait_ : weather.time_to_answer();
+    const Duration to_answer = swamped() ? 2 * swamped_wait_ : weather.time_to_answer();
     probe_.start(now, round_trip_.overdue() + to_answer + weariness + (wary ? Duration::zero() : Weather::kLazyWait),
                  weather);
   } else if (!must_request()) {
     // The peer knows what we want, and repeats a grant that is lost. This is only in case it has forgotten.
-    const Duration wait = answered_late(weather) ? Backoff::kLongestInCrowd : Backoff::kLongest;
+    const Duration wait = swamped() ? Backoff::kLongestInCrowd : Backoff::kLongest;
     probe_.start_exactly(now + weather.random.between(wait, wait * 3 / 2));
   } else {
     probe_.stop();
@@ -107,9 +113,10 @@ bool Outflow::take(const wire::Control& control, bool newest, Time arrived, Time
     const bool answers_request = request_stamp_ != 0 && echoed_ >= request_stamp_;
     // When both sides speak after a quiet time, each echoes something old that nobody was waiting on.
     if (answers_request || recovery.awaited_since(echoed_)) {
-      last_wait_ = arrived - wire::time_of(echoed_);
-      weather.lag.answered_after(last_wait_, weather.lossy());
-      if (answered_late(weather)) weather.saw_late_answer(now);
+      const Duration wait = arrived - wire::time_of(echoed_);
+      weather.lag.answered_after(wait, weather.lossy());
+      swamped_wait_ = control.busy && weather.in_crowd && !weather.stormy && wait > Lag::kLongest ? wait : Duration{};
+      if (swamped()) weather.saw_swamped_peer(now);
     }
     if (answers_request) request_stamp_ = 0;
     if (control.held) {

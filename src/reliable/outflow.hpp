@@ -53,8 +53,8 @@ class Outflow {
   bool run_timers(Time now, std::size_t packet_payload, Weather& weather);
   /// Whether the peer's answer is missing in a way that a crowd explains.
   bool behind_crowd() const { return probe_.behind_crowd(); }
-  /// Whether a crowd may have made its last answer later than any `Lag`. The next will be as late.
-  bool answered_late(const Weather& weather) const { return weather.in_crowd && last_wait_ > Lag::kLongest; }
+  /// Whether a crowd has made its last answer later than any `Lag`. The next will be as late.
+  bool swamped() const { return swamped_wait_ != Duration::zero(); }
   Time next_deadline() const { return std::min(probe_.deadline(), suspects_due_); }
 
   /// How long the oldest unacknowledged byte has been so.
@@ -68,10 +68,7 @@ class Outflow {
 
   bool idle() const { return stream.acknowledged() == stream.end(); }
   const RoundTrip& round_trip() const { return round_trip_; }
-  void greeted_in(Duration wait) {
-    round_trip_.greeted_in(wait);
-    last_wait_ = wait;
-  }
+  void greeted_in(Duration wait, const Weather& weather, Time now);
 
  private:
   void judge_suspects(Time now, Weather& weather);
@@ -87,7 +84,7 @@ class Outflow {
   Time progressed_at_{};
   Time suspects_due_ = kNever;
   Duration reordering_{};
-  Duration last_wait_{};  ///< For the peer's last answer.
+  Duration swamped_wait_{};  ///< For the peer's last answer, if it was swamped; else 0.
   RoundTrip round_trip_;
   std::optional<Duration> sample_;
   Backoff probe_;

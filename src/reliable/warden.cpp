@@ -117,7 +117,7 @@ Liveness::Swamped Warden::swamped(PeerIndex peer, Time now) const {
   const Weather& weather = commons_.weather;
   const Link* link = weather.in_crowd ? commons_.sessions.all().find(peer)->link : nullptr;
   if (link == nullptr) return no;
-  if (link->out.answered_late(weather)) return yes;
+  if (link->out.swamped()) return yes;
   if (!link->courtesy.behind_crowd() && !link->out.behind_crowd()) return no;
   return weather.machines_slow(now) ? yes : perhaps;
 }

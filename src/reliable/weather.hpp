@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 #include <cstdint>
 
 #include "base/random.hpp"
@@ -40,11 +39,11 @@ class Weather {
   /// for, so that every further try only adds to what it has to read. A fast peer gets through thousands in a few
   /// milliseconds, and until then it is likelier that a switch has dropped ours.
   bool crowd_explains(int tries, Duration wait) const {
-    if (!in_crowd || stormy) return false;
+    if (!in_crowd || amid_loss()) return false;
     const bool slow = wait >= kLongWait || (least_round_trip != kForever && least_round_trip >= kSlowRoundTrip);
-    return slow && (!lossy() || std::pow(2 * std::max(random_loss, kLeastLoss), tries) < kBeyondChance);
+    return slow && (!lossy() || tries >= kTriesBeyondChance);
   }
-  void saw_late_answer(Time now) { slow_until_ = now + kSlowFor; }
+  void saw_swamped_peer(Time now) { slow_until_ = now + kSlowFor; }
   /// Whether answers have shown that machines here are slow enough for a crowd to swamp one.
   bool machines_slow(Time now) const { return now < slow_until_ || lag.allowance() >= kLagOfSlowMachines; }
 
@@ -53,7 +52,7 @@ class Weather {
   RoundTrip typical_round_trip;
   Duration least_round_trip = kForever;
   Lag lag;
-  double random_loss = 0;
+  bool busy = false;      ///< We have hundreds of links lent.
   bool in_crowd = false;  ///< We, or a peer that has greeted us, know of very many peers.
   bool stormy = false;    ///< So much is lost at random that a dozen losses in a row are to be expected.
   std::optional<FixedPolicy> fixed_policy;
@@ -69,8 +68,7 @@ class Weather {
   static constexpr Duration kSlowRoundTrip = std::chrono::microseconds(400);
   static constexpr Duration kLagOfSlowMachines = std::chrono::milliseconds(10);
   static constexpr Duration kSlowFor = std::chrono::seconds(30);
-  static constexpr double kLeastLoss = 0.005;
-  static constexpr double kBeyondChance = 2e-8;  // A step of 8,000 ranks has half a million exchanges.
+  static constexpr int kTriesBeyondChance = 4;
 
   std::uint64_t packets() const { return statistics.packets_sent + statistics.packets_received; }
 

@@ -13,6 +13,7 @@ constexpr unsigned kRepair = 0x20;
 constexpr unsigned kAskMask = 0x07;
 constexpr unsigned kHasEcho = 0x08;
 constexpr unsigned kMoreRanges = 0x10;
+constexpr unsigned kBusy = 0x20;
 
 constexpr std::uint64_t kHeldTooLong = kMostIn<3>;
 
@@ -37,6 +38,7 @@ bool parse_control(const Bearings& bearings, std::vector<Range>& storage, Sessio
 
   Control& control = out.control;
   control.ask = Ask(flags & kAskMask);
+  control.busy = (flags & kBusy) != 0;
   control.more_ranges = (flags & kMoreRanges) != 0;
   control.received = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), bearings.outgoing);
   control.limit = control.received + reader.get<3>();
@@ -65,7 +67,9 @@ void write_header(std::byte* to, const Header& header) {
 
 void write_control(std::byte* to, const Control& control, Offset offset) {
   Writer writer(to);
-  writer.put<1>(unsigned(control.ask) | (control.echo ? kHasEcho : 0) | (control.more_ranges ? kMoreRanges : 0))
+  writer
+      .put<1>(unsigned(control.ask) | (control.echo ? kHasEcho : 0) | (control.more_ranges ? kMoreRanges : 0) |
+              (control.busy ? kBusy : 0))
       .put<1>(control.ranges.size())
       .put<kOffsetBytes>(control.received)
       .put_clamped<3>(control.limit > control.received ? control.limit - control.received : 0)

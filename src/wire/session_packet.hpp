@@ -51,6 +51,7 @@ struct Control {
   static constexpr std::size_t kBytesPerRange = 6;
 
   Ask ask = Ask::nothing;
+  bool busy = false;  ///< The writer is dealing with hundreds of peers at this moment.
 
   // About the reader's stream.
   Offset received = 0;            ///< All before this has arrived.

@@ -94,7 +94,7 @@ local hello_steps, header_steps = compile("hello.", HELLO_LAYOUT), compile("", H
 local control_steps, range_steps = compile("control.", CONTROL_LAYOUT), compile("range.", "distance:3 size:3")
 local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "first_meeting", "crowd" })
 local session_flags = compile_flags("", { first = 0x10, "has_control", "repair" })
-local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges" })
+local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "busy" })
 local record_flags = compile_flags("record.", { first = 0x10, "has_data", "untagged", "offer", "lean" })
 sennit.fields = fields
 
