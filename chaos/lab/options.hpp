@@ -11,6 +11,7 @@ struct LabOptions {
   int hosts = 4;
   int per_host = 2;
   int faults = 16;
+  int bystanders = 0;               ///< Further addresses that each worker inserts, and never contacts.
   std::vector<std::string> kinds;   ///< Empty: all.
   std::vector<std::string> script;  ///< Faults as WORKER:KIND:CALM:LENGTH, in place of those that the seed draws.
   double gap_seconds = 8;           ///< The mean time for which a worker is left alone between faults.

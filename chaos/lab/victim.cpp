@@ -69,6 +69,7 @@ std::vector<std::string> Victim::command(bool clock_set_back) {
                {"--roster=roster", "--huge", fmt::format("--seat={}", seat_), fmt::format("--rate={}", options_.rate),
                 fmt::format("--reach={}", options_.lose_host ? options_.workers() / 2 : 4 * options_.seats_each()),
                 fmt::format("--seed={}", dice_.below(1'000'000'000))});
+  if (options_.bystanders != 0) words.push_back(fmt::format("--bystanders={}", options_.bystanders));
   if (options_.lose_host) words.emplace_back("--steady");
   return words;
 }

@@ -17,7 +17,7 @@ constexpr auto kLinger = std::chrono::seconds(1);
 struct Options {
   std::string roster, folder = ".";
   Seat seat = 0;
-  std::size_t reach = 4, stride = 1;
+  std::size_t reach = 4, stride = 1, bystanders = 0;
   std::uint64_t seed = 1;
   double rate = 0, seconds = 0;
   bool steady = false, huge = false;
@@ -33,6 +33,14 @@ std::vector<Address> read_roster(const std::string& path) {
     if (!address) throw std::invalid_argument("the roster has '" + word + "' where IP:PORT should be");
     roster.push_back(*address);
   }
+  return roster;
+}
+
+/// Bystanders are addresses that the library is told of and never needs, as are most ranks of a large job.
+std::vector<Address> with_bystanders(std::vector<Address> roster, std::size_t count) {
+  constexpr std::uint32_t kFirstIp = 0x7f400000;  // 127.64.0.0
+  constexpr std::uint16_t kDiscardPort = 9;
+  for (std::uint32_t i = 0; i < count; ++i) roster.push_back(Address::ipv4(kFirstIp + i, kDiscardPort));
   return roster;
 }
 
@@ -87,7 +95,8 @@ void live(const Options& options, const OpenLibrary& open) {
   for (const Seat seat : neighbours) record.add(Neighbour{seat, roster[seat].ip == roster[options.seat].ip});
 
   VitalSigns signs(record);
-  const std::unique_ptr<Library> library = open(roster, options.seat, bytes_of(record.memory().region));
+  const std::unique_ptr<Library> library =
+      open(with_bystanders(roster, options.bystanders), options.seat, bytes_of(record.memory().region));
   Workshop shop(record, *library, Dice(options.seed, options.seat), options.huge);
   Load load(shop, options.rate);
   for (const Seat seat : neighbours) {
@@ -119,6 +128,9 @@ void define_worker(CLI::App& command, const OpenLibrary& open) {
   command.add_option("--folder", options->folder, "Where the record goes");
   command.add_option("--reach", options->reach, "Neighbours on each side")->check(CLI::Range(1UL, kMostNeighbours / 2));
   command.add_option("--stride", options->stride, "Seats from one neighbour to the next");
+  command
+      .add_option("--bystanders", options->bystanders, "Insert so many further addresses, which are never contacted")
+      ->check(CLI::Range(0, 1'000'000));
   command.add_option("--seed", options->seed, "Decides the operations");
   command.add_option("--rate", options->rate, "Sends and accesses a second; 0 is as many as can be");
   command.add_option("--seconds", options->seconds, "Close after so long; 0 waits for SIGTERM");

@@ -29,6 +29,13 @@ TEST_F(Trial, EveryPromiseHoldsWithEncryption) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+// Amid loss a crowd behaves as a small job does, so the network is clean.
+TEST_F(Trial, EveryPromiseHoldsInACrowd) {
+  const ShellResult result =
+      trial("", "--seed 4 --hosts 2 --faults 8 --gap 3 --rate 2000 --bystanders 1100 --loss 0 --calm");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 #ifdef SENNIT_WITH_PLUGIN
 TEST_F(Trial, EveryPromiseHoldsThroughThePlugIn) {
   const ShellResult result =
