@@ -184,5 +184,46 @@ late operations succeeded when the path healed.
 | 4118 | `--hosts 6 --per-host 3 --gap 10 --rate 8000` | 6935b71 | 200 | 37 M | 8.73 s | clean |
 | 4119 | `--hosts 8 --gap 2 --rate 8000 --kinds cut cut-in cut-out pause loss storm narrow close` | bcff748 | 360 | 28 M | 8.57 s | clean |
 
-[The latest runs](../docs/promises.md#the-last-check) stand with the promises. The soak was not repeated after the fixes; its
+The last three, at 859cbc2, were clean, as was seed 4117 again: 4120 (400 faults), 4121 (280) and 4122 (300). So were 40,000 runs of the simulator
+at bcff748. The soak was not repeated after the fixes; its
 finding is told from the schedule of faults, which is that of finding 6.
+
+## A fourth reading
+
+Someone new checked 88afee6, after the changes for [crowds](../docs/protocol.md#crowds). [The runs](../docs/promises.md#the-last-check)
+stand with the promises. No real process had been in a crowd under faults, so `--bystanders` now fills the address vector; a hello
+caught on loopback has the flag 0x40 with it, and not without. A loss within 1,024 packets switches most of the crowd's rules off, and
+the lab loses 0.3% at all times, so two of the three campaigns had a clean network. The simulator puts 3% of its processes in a crowd. With
+all of them there (`crowding >= 0.97` made `true` in `sim/faults/plan.cpp`), `--seed 9600001 --runs 100000` was clean.
+
+### What it found
+
+8. **A greeting counts only from the start of the life that answers it.** That was the mend for finding 1. If large packets vanish, a write
+   posted while the peer was absent stays pending beyond 10 s: for 13.2 s in seed 9376719 and 11.0 s in 9388382, until the path healed. It
+   happens at fc46077 too. The two wishes conflict: the new life's session must outlast a short loss of large packets, and the old posts
+   are in its stream. `--script 0:kill:3:15 1:narrower:11:15` does not show it, since a worker posts only small greetings to an absent peer.
+9. **A lull between two cuts can hold no probe.** This came from reading the table of crowds, and no campaign met it. Where answers lag, probes
+   for life are up to 2.8 s apart and repairs 2.5 s or more. Two transports on virtual time, with a round trip of 20 ms and 1,100 addresses,
+   were cut twice for 4.9 s. Of 100 sessions, 40 to 49 failed with a lull of 1.1 s, 1 to 5 with 2 s, and none with 3 s. None failed with one
+   cut, with a round trip of 10 ms, or in a small job.
+
+### Changed tests, reviewed
+
+| change | verdict |
+|---|---|
+| 9469dba, a rejected key through libfabric | As strict: `bad_key` is excused only for a dead life's key, and claims that nothing happened. |
+| 554e5d2, a multi-receive's messages leave the digest | As strict: the buffer's own wait spans theirs and is judged alike, and a message from a later life is still listed. |
+| 7095684 | It only adds tests. But `Incast.DropsLittleAtFirstContactToo` is a fact about its seed: `--network-seed` 3, 8 and 14, of 2 to 17, drop 3.0 to 3.8% against its 3%. |
+| 1a3ec45, signals under mpirun | The assertions are the same. The mpirun half is no longer checked for leaks, like the other tests that start it. |
+| a25c342, `lives_test.cpp` | As strict: each assertion has its counterpart, and a failure is still reported once. |
+| 7b278a1, the root of 8,000 | **Not as strict.** See below. |
+
+At 2e2da29 that test had 7,999 senders that had sent nothing before, and 50 µs a packet. When it failed, 7b278a1 made two of it: 50 µs after a
+warm-up, and 30 µs without. Both fail with the library of fc46077, and both hold for the three or four other network seeds tried, so they guard a
+real gain. But the first test was not wrong, since a job may begin with a gather, and its case is still broken:
+
+```
+sennit sim incast --senders 7999 --size 4K --first-contact --per-host 32 --tunnel-us 50 --core-wait-ms 20 --round-trip-us 1000 --queue 64M --socket 8M
+```
+
+delivers none of 7,999. Nor do 45 and 40 µs, and 35 µs delivers 14.
