@@ -1,6 +1,6 @@
 # The gather of 8,000
 
-Every figure here is simulated, from one run unless it says otherwise. Some came from temporary instruments that were
+Until the last section, every figure is simulated, from one run unless it says otherwise. Some came from temporary instruments that were
 not kept: a census of packets by kind, and a night cut down to its gather.
 
 ## 717 ms had become 1,063
@@ -66,3 +66,45 @@ tile and image, and the all-reduce. Neither the shared counter nor the handshake
 Seed 572 gave a peer up 4.6 s into a cut, because at 30% loss nearly four seconds of probes before it had all failed, while the
 peer's own probes were getting through. A probe that is due now rides on the answer to the peer's (589c78f). That adds tries, and no
 packet of ours. It makes such a run of bad luck rarer, not impossible.
+
+## On real machines the root drowned all the same
+
+The figures of this section are real unless they say otherwise: 8,000 ranks on 247 machines of one core, one run each.
+The first gather killed every job with default settings. Rank 0 was alive and was given up, mostly in the handshake.
+
+`perf` and the kernel's counters on its machine showed why. A small packet that arrives alone costs the machine about
+50 µs, in a tunnel that has priority over the ranks, and one that is sent costs up to 200. The senders offered 15,000 a
+second. That left rank 0 a seventh of the core, and it sent under 1,000 answers a second. From 5.7 s on, each sender
+that was still waiting probed 20 times a second, and nothing else got through.
+
+| tried | real | simulated |
+|---|---|---|
+| One waiting answer for each peer (`HelloQueue`), and reading 2,048 packets before answering, not 512 | failed | |
+| Repeats no sooner than the lag times the job's size allows (`08d1b1c`) | failed; with a deadline of 30 s it finished, and a gather took 8.8 s | |
+| In any job of over 1,024, every wait is 8 or 16 times the last | | survives 50 and 65 µs a packet, but the same gather on a fast network takes 154 or 552 ms, not 35 |
+| The same, only after 20 ms or on a slow path; probes for life 2 s apart for everybody (`2e2da29`) | | survives 50 µs, 35 ms again; **breaks P4** (seed 5213) |
+| Probes spared only for a peer that is late or silent (`7b278a1`) | | **breaks P4** in 2 seeds of 100,000 |
+| Only if it says that it is busy, or machines are known to be slow; never amid loss (`88afee6`) | see [real-machines.md](real-machines.md) | 300,000 seeds clean |
+
+My first guess, from a profile of the whole run, was that answering duplicates was the trouble. It was the arrivals.
+Reading more before answering made it worse, and was taken out. The queue stayed: its gain was never measured alone.
+I also thought of counting `held` towards the proof of life, which would halve what a root must send. But a path that is
+cut one way while the answer is held would then be found up to 4 s too late.
+
+**Silence cannot tell a swamped peer from a cut.** To outlast a cut of 5 s at 30% loss, a sender must ask several times a
+second before and after it. 8,000 that do so ask more than such a machine can read. The simulator's fault runs now
+put one process in 30 in a crowd, and they refuted each rule that went by silence alone. What is left goes by evidence
+([protocol.md](../docs/protocol.md#crowds)). The price, simulated with `sennit sim incast --senders 7999 --size 4K
+--first-contact --per-host 32 --core-wait-ms 20 --round-trip-us 1000 --queue 64M --socket 8M --tunnel-us T`:
+
+| the root survives up to | µs a packet |
+|---|---|
+| before | under 30 |
+| senders that have seen slow answers (`--warm-up 20`), as in a running job | 50, in 9.8 s |
+| senders that have just started | 30, and not 40 |
+| at 1% loss | not 30 |
+| `sim peers --any-source`, where the hub sends too | 30, and not 40 |
+
+On a fast network the gather takes 35 ms as before, but a first contact at 5% loss took 279 ms against 105 (at `7b278a1`).
+While a peer does count as swamped, a lost probe followed by a cut of nearly 5 s can fail its session. For such
+machines a longer `SENNIT_PEER_TIMEOUT` is the remedy.
