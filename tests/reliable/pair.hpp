@@ -20,12 +20,13 @@ using Packet = std::vector<std::byte>;
 /// One end: the provider below a transport, and a client above it that sends numbered bytes and checks what comes.
 class Side final : public DatagramProvider, public TransportClient {
  public:
-  Side(std::uint16_t port, std::string_view life, std::string_view key = "key", bool encrypt = false)
+  Side(std::uint16_t port, std::string_view life, std::string_view key = "key", bool encrypt = false, Time born = {})
       : address_(Address::ipv4(0x7f000001, port)) {
     transport = make_transport(*this, *this, peers, statistics,
                                {.settings = {.encrypt = encrypt},
                                 .job_key = Secret::from_text(key),
                                 .life = Secret::from_text(life),
+                                .born = born,
                                 .first_offset = (std::uint64_t{1} << 48) - 5000});
   }
 
