@@ -90,14 +90,19 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
 }
 
 // At 30% loss half of all probes go unanswered, so a last stretch before the deadline holds about 50.
+//
+// Two cuts of under 5 s can use up the deadline only if the lull between them ends after 3.5 s of silence. So even a
+// swamped peer is probed just before then, and from then on so often that no lull of a second is missed.
 Duration Liveness::gap_after(Duration silence, Swamped swamped) {
   const auto up_to = [&](Duration gap) { return random_.between(gap / 2, gap); };
   const Duration last_stretch = deadline_ / (swamped == Swamped::yes ? 6 : 3);
-  if (silence >= deadline_ - last_stretch) return up_to(last_stretch / kProbesInLastStretch);
-  const Duration spared_until = swamped == Swamped::yes       ? deadline_ - last_stretch
-                                : swamped == Swamped::perhaps ? deadline_ * 3 / 10
-                                                              : Duration::zero();
-  return std::min(up_to(deadline_ / 3), std::max(spared_until - silence, up_to(deadline_ / 32)));
+  const Duration until_last_stretch = deadline_ - last_stretch - silence;
+  if (until_last_stretch <= Duration::zero()) return up_to(last_stretch / kProbesInLastStretch);
+  const Duration usual = up_to(deadline_ / 32);
+  if (swamped == Swamped::no) return usual;
+  if (swamped == Swamped::perhaps) return std::max(deadline_ * 3 / 10 - silence, usual);
+  const Duration sparing = std::max(deadline_ * 2 / 5 - silence - usual / 2, deadline_ / 9);
+  return std::max(std::min(sparing, until_last_stretch), usual);
 }
 
 }  // namespace sennit
