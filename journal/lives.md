@@ -54,3 +54,15 @@ futile repairs, which a short waking does not hold, and never towards the peer's
 gave errors after 11 to 12 s. Counting it always was too much: two pauses of 4.9 s with 40 ms between them then failed a good path.
 Now each stream remembers the silence, and it counts once the peer has answered something that left after the stream got stuck.
 A peer that wakes too briefly for even that round trip still gets a new deadline. `tests/reliable/waking_test.cpp` has the cases.
+
+## A life that starts late: left unmended
+
+We greet an absent peer, a life that started 7 s later answers, and the path drops all large packets. What was posted first then
+waits for up to 17 s (`Waking.DISABLED_NorDoesALifeThatStartsLate`). None of these was built:
+
+- Counting the whole greeting towards the deadline would fail the new life's session in a hole of under 5 s, which
+  `Trial.ANewLifeDoesNotInheritAHandshakesDeadline` forbids.
+- Failing what is pending whenever the life that answers started over 3.5 s into the attempt would keep both rules. But every
+  send to a peer that starts 4 to 8 s late would then fail, on a sound network, to hurry an error on a very rare one.
+- The right mend is to hold the old posts out of the stream until a full packet has been echoed, and to fail only them. Messaging
+  would have to fail some of a peer's operations and not others, which it cannot yet.

@@ -63,17 +63,32 @@ demands, so nothing was changed. With `SENNIT_PEER_TIMEOUT=120s` and eight suspe
 `wrong` 0: the median step was 457 ms, and the slowest 27 s. Another such run was stopped after 110 s without having
 finished 10 steps.
 
-The night reads from random ranks, so it needs every pair. That, and the 10 minutes that it took to add 250 machines,
-is why **1,000 machines were not tried** in the time there was. The plan was then 8,000 processes on a fresh cluster of
-250, whose tunnels open in advance, but no machines could be had for it, then or at a second try ten minutes later
-(`4941d59`). So **there is no figure for 8,000 real processes**. These are the next things to run:
+I blamed the tunnels that open on demand, and that was wrong. In a later cluster of 64, whose tunnels open in advance, two
+machines were out of reach of most others for over five minutes. At 256, a plain UDP ping between all pairs found 165
+broken, and leaving out 9 machines removed them all. The other 247 then ran the night with default settings. Twenty
+minutes after the last machines were added, every path worked. **Survey the paths before blaming the library**, and before paying
+for a large run.
 
-    RANKS=32 bench/machine first-host:7000 250 $I results/night sennit night --fraction 0.01 --json
-    RANKS=32 bench/machine first-host:7001 250 $I results/peers sennit bench peers --hubs 4 --json
-    RANKS=1 bench/machine first-host:7002 250 $I results/incast sennit bench incast --senders 8,249 --sizes 1M --volume 1G --json
+## The climb to 1,000
 
-They were only rehearsed, at `df65897` on 4 netlab hosts, with 10 steps and with 1 and 3 senders. All had `wrong` 0. The
-night's largest rank peaked at 47 MB, so 32 of them should fit in 4 GB.
+Three requests for 250 machines at once found none. Adding them to a running cluster worked, at about 20 a minute, so the
+last 744 took 40 minutes and cost 560 core-hours before anything ran. That left 11 minutes of the 1,200 core-hours that
+there were; 1,184 were spent in all. I started that growth while the night of 8,000 was still failing on 247
+([gathers.md](gathers.md#on-real-machines-the-root-drowned-all-the-same)), to mend it in the simulator meanwhile. **That was
+the wrong order.** The same money would have bought two hours on 256 machines, where the mend could have been tried.
+
+On the 1,000, joining took a second. Then every machine pinged every other within 20 s, to find the broken paths and to
+keep the rest open. After more than a minute, 142,226 of the 499,500 pairs had been silent for over 7 s, some machines from
+nearly all others. The night opens paths faster than that, so it was not started. When the pings stopped, paths worked
+again, and what needs few of them ran: the incast, the hubs and the faults. To save time the first two shared the machines,
+which may be what cost the incast its 80%; 999 tunnels into one core may be too, since the cost of a packet there grows with their number.
+
+The hubs were given up, as the simulator had said that they would be (`sim peers`, from 40 µs a packet). Their spokes are
+idle and have seen no slow answer, so they probe as for a cut.
+
+Three mistakes of mine lost data. Machine 0's files outgrew what could be collected, and with them went the reports of a night
+on 250 and one on 64, both of which every other machine finished. The workers were told twice to end, which killed the
+making of digests on 26 machines. And I did not measure the clocks, on which the check of the faults depends.
 
 ## Faults
 
