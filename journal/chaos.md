@@ -190,8 +190,9 @@ finding is told from the schedule of faults, which is that of finding 6.
 
 ## A fourth reading
 
-Someone new checked 88afee6, after the changes for [crowds](../docs/protocol.md#crowds). [The runs](../docs/promises.md#the-last-check)
-stand with the promises. No real process had been in a crowd under faults, so `--bystanders` now fills the address vector; a hello
+Someone new checked 88afee6, after the changes for [crowds](../docs/protocol.md#crowds). Six campaigns (seeds 9301 to 9306, 2,800
+faults; the commands are in `docs/promises.md` at f35330e) were clean, and 200,000 simulated runs from seed 9300001 gave finding 8 twice.
+No real process had been in a crowd under faults, so `--bystanders` now fills the address vector; a hello
 caught on loopback has the flag 0x40 with it, and not without. A loss within 1,024 packets switches most of the crowd's rules off, and
 the lab loses 0.3% at all times, so two of the three campaigns had a clean network. The simulator puts 3% of its processes in a crowd. With
 all of them there (`crowding >= 0.97` made `true` in `sim/faults/plan.cpp`), `--seed 9600001 --runs 100000` was clean.
@@ -227,3 +228,51 @@ sennit sim incast --senders 7999 --size 4K --first-contact --per-host 32 --tunne
 ```
 
 delivers none of 7,999. Nor do 45 and 40 µs, and 35 µs delivers 14.
+
+## A fifth reading
+
+Someone new again checked f35330e, whose only change to the library is the mend for finding 9. [The runs](../docs/promises.md#the-last-check)
+stand with the promises: 1,760 faults and 200,000 simulated runs, without a violation. The list lacked four promises, which were added: lingering at
+a close, incast, TCP's share, and no fragments.
+
+### What is left of finding 9
+
+`Crowd.NorWhereAnswersLag` landed unchanged and passes. It has one round trip and two cuts of one length, so its set-up was varied: the first cut
+began at a random phase and lasted from 1 to 4.95 s, the second lasted 4.95 s, and 100 bytes were posted as the first began. These are the
+sessions that failed, of 1,000, on virtual time. In brackets is the same with `liveness.cpp` of 88afee6.
+
+| round trip | lull 1 s | 1.1 s | 1.3 s | 1.5 s | 2 s | 3 s |
+|---|---|---|---|---|---|---|
+| 1 ms | 0 (0) | 0 (1) | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| 10 ms | 0 (2) | 1 (1) | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| 20 ms | 15 (417) | 11 (395) | 2 (350) | 1 (296) | 0 (127) | 0 (0) |
+| 50 ms | 57 (485) | 35 (439) | 16 (373) | 4 (291) | 0 (116) | 0 (0) |
+| 100 ms | 134 (455) | 61 (427) | 25 (348) | 9 (277) | 0 (96) | 0 (7) |
+| 300 ms | 141 (211) | 126 (199) | 75 (180) | 42 (165) | 2 (87) | 0 (15) |
+
+With only a receive pending, none of 36,000 failed (38 before), so the probes for life now do their part. Nor did any of 27,000 in a small job.
+What still runs out is the deadline for unacknowledged data, mostly as `path_drops_data`. The likely cause, which was not traced: repairs are
+still seconds apart, so the probe, its answer, the repair and its acknowledgement must all fit into what is left of the lull.
+`Crowd.DISABLED_NorWhereTheyLagMore` keeps a case: 13 of 100 fail at 100 ms with a lull of 1 s.
+
+### The record of 1,000 machines
+
+[That run](../docs/performance.md#real-machines) was at 88afee6, and nobody measured its clocks. The check gives the same reports when repeated.
+
+**The reports of P1, P5 and `peer_closed` at `--skew 0.1` are explained by the clocks.** That a send succeeded before its receiver started does not
+show it, since a false success would look the same. These do:
+
+- In 35 cases something arrived over 0.1 s before its *sender* had started, by up to 0.17 s. No bug can do that.
+- None of 30,811 such comparisons for P1, P5 and `peer_closed` within one machine is out of order. They go through shared memory, though.
+- One constant offset for each machine, all within 0.25 s, puts every one of 217,000 pairs of cause and effect in order, to within 2 ms.
+
+Two reports of `peer_closed` remain at 0.25 and go at 0.3. Their peer's record is lost, so they cannot be examined.
+
+**The failures between seats 1647 and 1648 are unexplained.** They did not meet for 17.5 s, and each gave the other up twice, while both reached their
+other neighbours within 0.3 s. A path that held packets back fits. No other seats joined those two machines. The one process on each that failed two
+sessions dropped 49 and 29 stale hellos, as it would when a queue is let go. And five minutes earlier 28% of the cluster's pairs had not answered plain
+UDP, and others only after up to 37 s. But these two had answered each other then. Stale hellos would also fit a stuck handshake, and the session
+opened within half a second of the second giving-up. So the record cannot clear the library.
+
+**Of the 192 lost lives only 8 were lost to a fault.** The digests of 27 machines were cut off before they had finished, which cost 176, nine of them
+empty files that were set aside, and the first machine's were not collected. Nothing that those lives saw was checked, nor that sends to them arrived.
