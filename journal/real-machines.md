@@ -88,7 +88,7 @@ idle and have seen no slow answer, so they probe as for a cut.
 
 Three mistakes of mine lost data. Machine 0's files outgrew what could be collected, and with them went the reports of a night
 on 250 and one on 64, both of which every other machine finished. The workers were told twice to end, which killed the
-making of digests on 26 machines. And I did not measure the clocks, on which the check of the faults depends.
+making of digests on 27 machines. And I did not measure the clocks, on which the check of the faults depends.
 
 ## Faults
 
