@@ -7,6 +7,10 @@ namespace {
 
 // At 30% loss, a lull of two seconds between outages must still hold so many repairs that one gets through.
 constexpr Duration kMostWeariness = std::chrono::milliseconds(40);
+// A repair takes two round trips, and both must fit in a lull between two cuts. So even in a crowd, data that has long
+// been stuck is probed for more often than life is (journal/gathers.md).
+constexpr Duration kStuckBeforeLullsMatter = std::chrono::milliseconds(2600);
+constexpr Duration kGapForRepairInLull = std::chrono::milliseconds(600);
 
 }  // namespace
 
@@ -90,6 +94,10 @@ void Outflow::restart_timer(Time now, Weather& weather) {
     const Duration to_answer = swamped() ? 2 * swamped_wait_ : weather.time_to_answer();
     probe_.start(now, round_trip_.overdue() + to_answer + weariness + (wary ? Duration::zero() : Weather::kLazyWait),
                  weather);
+    if (weather.in_crowd && !recovery.empty()) {
+      const Time latest = std::max(progressed_at_ + kStuckBeforeLullsMatter, now) + kGapForRepairInLull;
+      probe_.start_exactly(std::min(probe_.deadline(), latest));
+    }
   } else if (!must_request()) {
     // The peer knows what we want, and repeats a grant that is lost. This is only in case it has forgotten.
     const Duration wait = swamped() ? Backoff::kLongestInCrowd : Backoff::kLongest;

@@ -48,9 +48,8 @@ TEST(Crowd, NorWhereAnswersLag) {
   for (const Duration lull : {1100ms, 2000ms, 3000ms}) EXPECT_EQ(failures(kLagging, {lull, 10s}), 0) << lull / 1ms;
 }
 
-// A probe falls in the lull, and yet the data stays unacknowledged until the deadline.
-// It still fails: docs/promises.md, "Where P4 is known to fail".
-TEST(Crowd, DISABLED_NorWhereTheyLagMore) {
+// Once a probe fell in the lull, and yet the data stayed unacknowledged until the deadline.
+TEST(Crowd, NorWhereTheyLagMore) {
   for (const Duration lull : {1000ms, 1100ms, 1500ms}) EXPECT_EQ(failures(100ms, {lull, 10s}), 0) << lull / 1ms;
 }
 
