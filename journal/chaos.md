@@ -231,8 +231,8 @@ delivers none of 7,999. Nor do 45 and 40 µs, and 35 µs delivers 14.
 
 ## A fifth reading
 
-Someone new again checked f35330e, whose only change to the library is the mend for finding 9. [The runs](../docs/promises.md#the-last-check)
-stand with the promises: 1,760 faults and 200,000 simulated runs, without a violation. The list lacked four promises, which were added: lingering at
+Someone new again checked f35330e, whose only change to the library is the mend for finding 9. The runs (seeds 52711 to 52713; the
+commands are in `docs/promises.md` at a47653c) had 1,760 faults and 200,000 simulated runs, without a violation. The list lacked four promises, which were added: lingering at
 a close, incast, TCP's share, and no fragments.
 
 ### What is left of finding 9
@@ -253,7 +253,7 @@ sessions that failed, of 1,000, on virtual time. In brackets is the same with `l
 With only a receive pending, none of 36,000 failed (38 before), so the probes for life now do their part. Nor did any of 27,000 in a small job.
 What still runs out is the deadline for unacknowledged data, mostly as `path_drops_data`. The likely cause, which was not traced: repairs are
 still seconds apart, so the probe, its answer, the repair and its acknowledgement must all fit into what is left of the lull.
-`Crowd.DISABLED_NorWhereTheyLagMore` keeps a case: 13 of 100 fail at 100 ms with a lull of 1 s.
+`Crowd.NorWhereTheyLagMore`, then disabled, kept a case: 13 of 100 failed at 100 ms with a lull of 1 s.
 
 ### The record of 1,000 machines
 
@@ -276,3 +276,39 @@ opened within half a second of the second giving-up. So the record cannot clear 
 
 **Of the 192 lost lives only 8 were lost to a fault.** The digests of 27 machines were cut off before they had finished, which cost 176, nine of them
 empty files that were set aside, and the first machine's were not collected. Nothing that those lives saw was checked, nor that sends to them arrived.
+
+## A sixth reading
+
+Someone new again checked e6f3d95, whose only change to the library makes a crowd probe every 0.6 s for data that has been stuck for 3.2 s.
+Each of these was run once, and none showed a violation:
+
+```sh
+sennit chaos --seed 68431 --hosts 12 --per-host 3 --faults 1000
+sennit chaos --seed 68432 --hosts 16 --per-host 1 --faults 400 --gap 4 --rate 4000 --bystanders 1100 --loss 0 --calm
+sennit sim faults --seed 46300001 --runs 200000 --violations 50
+```
+
+The first made 2,442 M operations, four times as many as before, and its records took 146 GB, more than the machine's memory. While it ran,
+the records of 115 ended lives were moved to disk and linked back. All 316 were read. No life was long enough for `memory-flat` to be judged.
+The two tests of a slow root among 8,000 still pass. The list lacked five promises of the brief and the design, which were added: state at scale,
+mixed providers, the providers' limits, matching in constant time, and more processes than cores.
+
+### Finding 9 is halved, not mended
+
+`Crowd.NorWhereTheyLagMore` was enabled with its body and its helper unchanged, and passes. But its first cut always lasts 4.9 s. So the set-up was
+varied as in the fifth reading, with new draws: a random phase, a first cut of 1 to 4.95 s, a second of 4.95 s, and data posted as the first began.
+These are the sessions that failed, of 1,000, on virtual time. In brackets are the same draws with `outflow.cpp` of f35330e.
+
+| round trip | data | crowd, lull 1 s | 2 s | 3 s | small job, each lull |
+|---|---|---|---|---|---|
+| 20 ms | 100 B | 6 (7) | 0 (0) | 0 (0) | 0 |
+| 100 ms | 100 B | 60 (113) | 0 (0) | 0 (0) | 0 |
+| 300 ms | 100 B | 83 (184) | 2 (4) | 0 (0) | 0 |
+| 20 ms | 100 KB | 0 (0) | 0 (0) | 0 (0) | 0 |
+| 100 ms | 100 KB | 29 (49) | 0 (0) | 0 (0) | 0 |
+| 300 ms | 100 KB | 109 (143) | 2 (4) | 0 (0) | 0 |
+
+With 100 bytes and a lull of 1.5 s, 0, 8 and 31 failed. With only a receive pending and a lull of 1 s, none did. Every session that survived delivered all its bytes.
+
+In 144 of the 149 failures with 100 bytes and a lull of 1 s, the first cut was *short*, under 2.7 s. The likely cause, which was not traced: that lull is
+over, or nearly, when the new probes begin. `Crowd.DISABLED_NorWhereTheyLagMost` keeps one of the rarer cases after a long cut: 1 of 100 fails at 300 ms.

@@ -87,7 +87,7 @@ that was still waiting probed 20 times a second, and nothing else got through.
 | Only if it says that it is busy, or machines are known to be slow; never amid loss (`88afee6`) | hubs of 8,000 failed; the night could not be run ([real-machines.md](real-machines.md)) | 300,000 seeds clean, but **breaks P4** for two cuts with a lull of under 3 s |
 | The same, with a probe a second from 3.4 s on (`f35330e`) | not run | the root still bears 60 µs. Mended for lulls of 2 s; with data under way, one of 1 s still fails 1.5% to 14% of sessions |
 | Never sparing a peer past 2.6 s while data is unacknowledged | not run | mends that, but a gather of 8 bytes from each collapses at 50 µs |
-| Instead, such data is probed for every 0.6 s from 3.2 s on (**kept**) | not run | mends it at a round trip of 100 ms; gathers of 8 B and 4 KB take the same time, up to 60 µs |
+| Instead, such data is probed for every 0.6 s from 3.2 s on (**kept**) | not run | mends it at a round trip of 100 ms if the first cut is long, and [about halves it](chaos.md#finding-9-is-halved-not-mended) overall; gathers of 8 B and 4 KB take the same time, up to 60 µs |
 
 My first guess, from a profile of the whole run, was that answering duplicates was the trouble. It was the arrivals.
 Reading more before answering made it worse, and was taken out. The queue stayed: its gain was never measured alone.
