@@ -27,9 +27,10 @@ class Backoff {
     const Duration wait = first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2;
     behind_crowd_ = weather.crowd_explains(level_ + 1, wait);
     const Duration longest = behind_crowd_ ? kLongestInCrowd : weather.amid_loss() ? kLongestAmidLoss : kLongest;
-    const Duration capped = std::min(wait, longest);
-    deadline_ = now + weather.random.between(capped, capped + capped / 2);
+    start_about(now, std::min(wait, longest), weather.random);
   }
+  /// Waits so long, and up to half as long again, however often it has expired.
+  void start_about(Time now, Duration wait, Random& random) { deadline_ = now + random.between(wait, wait + wait / 2); }
   void start_exactly(Time deadline) { deadline_ = deadline; }
   void stop() { deadline_ = kNever; }
   void answered() { level_ = 0; }

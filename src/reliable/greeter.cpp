@@ -118,8 +118,9 @@ void Greeter::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   // The silence of an earlier life or session is not this one's to answer for.
   if (greeted) link.end_silence(std::min<Duration>(commons_.liveness.silence(peer, now), hello.age), {}, now);
   // The answer may have been on its way for seconds, and its sender dead for as long.
-  commons_.liveness.alive_at(peer, Sessions::challenged_at(hello, now));
-  const Duration round_trip = now - Sessions::challenged_at(hello, now);
+  const Time challenged = Sessions::challenged_at(hello, now);
+  commons_.liveness.alive_at(peer, challenged);
+  const Duration round_trip = now - challenged;
   // In a crowd's first contact, only hellos may ever meet an empty queue.
   commons_.weather.least_round_trip = std::min(commons_.weather.least_round_trip, round_trip);
   if (hello.holds_open()) {

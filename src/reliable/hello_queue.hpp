@@ -2,7 +2,7 @@
 //
 // Sending a packet can cost many times what reading one does. An endpoint that thousands greet at once, and that
 // answered every greeting, would spend its time on the repeats of the first few while the others gave it up. Here a
-// repeat only freshens the answer that is waiting. journal/real-machines.md has the run that showed it.
+// repeat only freshens the answer that is waiting. See journal/gathers.md.
 #pragma once
 
 #include <deque>

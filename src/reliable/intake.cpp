@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kStampLead = std::chrono::milliseconds(100);
 // Until its first round trip a gauge shows no queue. In a crowd that would pass overflow off as random loss.
 constexpr Duration kDelayInCrowd = std::chrono::milliseconds(1);
-constexpr int kDueProbesInDeadline = 8;  // As soon as `Liveness` may send the first.
 // Data that was overtaken by more than this part of the deadline has been sent again since. Taking it would pass for
 // progress on a path that has stopped carrying data, and so put off the verdict (journal/lives.md).
 constexpr int kLatenessesInDeadline = 16;
@@ -131,9 +130,7 @@ void Intake::obey(wire::Ask ask) {
     case wire::Ask::ack_now:
       owe(Urgency::soon);  // A gap that the probe shows makes it urgent.
       // If our own probe is due, it rides on the answer: a packet less, and one more try under heavy loss.
-      if (commons_.liveness.silence(link_.peer, now_) > commons_.options.settings.peer_timeout / kDueProbesInDeadline) {
-        link_.out.demand_answer();
-      }
+      if (commons_.liveness.probe_due(link_.peer, now_)) link_.out.demand_answer();
       if (commons_.weather.lossy()) link_.out.doubt_tail(commons_.lone_payload(link_), arrived_);
       break;
     case wire::Ask::goodbye:

@@ -100,8 +100,7 @@ void Outflow::restart_timer(Time now, Weather& weather) {
     }
   } else if (!must_request()) {
     // The peer knows what we want, and repeats a grant that is lost. This is only in case it has forgotten.
-    const Duration wait = swamped() ? Backoff::kLongestInCrowd : Backoff::kLongest;
-    probe_.start_exactly(now + weather.random.between(wait, wait * 3 / 2));
+    probe_.start_about(now, swamped() ? Backoff::kLongestInCrowd : Backoff::kLongest, weather.random);
   } else {
     probe_.stop();
   }

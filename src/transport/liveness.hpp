@@ -20,7 +20,7 @@ class Liveness {
   enum class Swamped {
     no,
     perhaps,  ///< Only its silence says so, which a cut would too. It is spared while no lull could matter yet.
-    yes,      ///< It is spared until the last stretch before the deadline.
+    yes,      ///< It is probed at most once a second until the last stretch before the deadline.
   };
 
   class Subject {
@@ -47,6 +47,8 @@ class Liveness {
   void alive_at(PeerIndex peer, Time then);
   /// How long ago a watched peer last proved its life.
   Duration silence(PeerIndex peer, Time now) const;
+  /// Whether the peer has been silent for three quarters of a quiet period, when its first probe may go.
+  bool probe_due(PeerIndex peer, Time now) const { return silence(peer, now) > deadline_ / 8; }
   /// Probes and gives up as due. Call it after taking in what has arrived.
   void run(Time now, Subject& subject);
   Time next_deadline() const { return checks_.next_deadline(); }
