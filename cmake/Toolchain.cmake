@@ -21,6 +21,7 @@ if(SENNIT_SANITIZE)
   add_compile_options(-fsanitize=${SENNIT_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -UNDEBUG -O1)
   # This check opens a pipe, and so cries wolf in the tests that use up all descriptors.
   add_compile_options(-fno-sanitize=vptr)
+  add_compile_definitions(SENNIT_ASSERTIONS)
   add_link_options(-fsanitize=${SENNIT_SANITIZE})
 endif()
 
