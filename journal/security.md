@@ -59,6 +59,21 @@ Smaller ones: stamps are 40 bits, so a packet replayed after 39 hours seemed to 
 peer alive for ever; the key's folder in `/tmp` could be another user's; and `ulimit -f` killed the process with SIGXFSZ
 when it sized its shared memory.
 
+## Found later, from the outside
+
+**A live port could be stolen.** To open a second socket on its port, an endpoint set `SO_REUSEADDR` on both for a few
+microseconds. Any user who called `bind` in a loop got in, and the newest socket receives everything. `SO_REUSEPORT` shares a
+port only within one user, so there is no window at all.
+
+**A replay 40 hours later ended an encrypted session.** We had argued that a replay is harmless, because stream offsets
+discard duplicates. But its timestamp was still read, seemed to be 38 hours ahead, and made every honest packet look too
+late. There are two fixes, since there were two faults.
+
+| | |
+|---|---|
+| A replay window (RFC 6479) | It needs consecutive numbers for each session, and a counter for each peer would cost 8 bytes for good. So a session that wakes starts at the highest number that any session has used. The receiver keeps 8 bytes for an idle peer, and only when it encrypts. |
+| Widening timestamps forwards | The same fault needed no attacker: a job that was suspended for 40 hours with data in flight saw its peers' clocks step back. A peer's timestamp is now taken as earlier only if it is within two minutes. |
+
 ## Encryption's cost
 
 `build/bin/micro-cipher`, one packet encrypted and then decrypted:

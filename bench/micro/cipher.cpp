@@ -14,7 +14,7 @@ void encrypt_and_decrypt(benchmark::State& state) {
   std::uint64_t turn = 0;
   for (auto _ : state) {
     const KeyName name{1 + turn++ % state.range(1), 2, 3, 4};
-    cipher.encrypt(name, packet);
+    cipher.encrypt(name, cipher.first_unused_number(), packet);
     if (!cipher.decrypt(name, packet)) state.SkipWithError("not authentic");
   }
   state.SetBytesProcessed(state.iterations() * state.range(0));

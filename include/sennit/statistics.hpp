@@ -50,6 +50,7 @@ namespace sennit {
   X(sessions_carried_on, "sessions that the peer never held, renamed without a failure")            \
   X(sessions_replaced, "open sessions replaced by a newer one")                                    \
   X(dropped_corrupt, "packets with a bad checksum or tag")                                         \
+  X(dropped_replayed, "encrypted packets that had arrived before, or were behind the window")      \
   X(dropped_malformed, "packets that made no sense")                                               \
   X(dropped_foreign, "hellos without the job's key, or at odds about encryption")                  \
   X(dropped_stale_hello, "hellos that answered no current challenge")                              \

@@ -47,9 +47,10 @@ void require_own_folder(const std::filesystem::path& folder) {
   if (lstat(folder.c_str(), &entry) != 0 || stat(folder.c_str(), &facts) != 0) {
     throw_system_error("examine the key's folder " + folder.string());
   }
-  if (entry.st_uid != geteuid() || (facts.st_mode & S_IWOTH) != 0) {
-    throw Error(Errc::bad_setting,
-                fmt::format("others can change the key's folder {}; remove it, or set SENNIT_KEY", folder.string()));
+  if (entry.st_uid != geteuid() || facts.st_uid != geteuid() || (facts.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
+    throw Error(
+        Errc::bad_setting,
+        fmt::format("others can change the key's folder {}; make it yours alone, or set SENNIT_KEY", folder.string()));
   }
 }
 

@@ -19,8 +19,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::string_view kPrefix = "SENNIT_";
-// Variables that share the prefix and are not settings: the launcher's, and the tests'.
-constexpr std::string_view kForeignPrefixes[] = {"SENNIT_JOB_", "SENNIT_TEST_"};
 
 // The kinds of value. Each reads one from text, shows one, and says what it expects.
 
@@ -120,17 +118,36 @@ std::string variable_of(std::string_view name) {
   return upper.starts_with(kPrefix) ? upper : std::string(kPrefix) + upper;
 }
 
+/// How many letters must be added, dropped, changed or swapped with a neighbour to turn one text into the other.
 std::size_t edit_distance(std::string_view a, std::string_view b) {
-  std::vector<std::size_t> costs(b.size() + 1);
+  std::vector<std::size_t> two_back(b.size() + 1), one_back(b.size() + 1), costs(b.size() + 1);
   std::iota(costs.begin(), costs.end(), 0);
-  for (const char letter : a) {
-    std::size_t diagonal = costs[0]++;
+  for (std::size_t i = 1; i <= a.size(); ++i) {
+    two_back = std::exchange(one_back, costs);
+    costs[0] = i;
     for (std::size_t j = 1; j <= b.size(); ++j) {
-      const std::size_t best = std::min({costs[j] + 1, costs[j - 1] + 1, diagonal + (letter == b[j - 1] ? 0 : 1)});
-      diagonal = std::exchange(costs[j], best);
+      costs[j] = std::min({one_back[j] + 1, costs[j - 1] + 1, one_back[j - 1] + (a[i - 1] == b[j - 1] ? 0 : 1)});
+      const bool swapped = i > 1 && j > 1 && a[i - 1] == b[j - 2] && a[i - 2] == b[j - 1];
+      if (swapped) costs[j] = std::min(costs[j], two_back[j - 2] + 1);
     }
   }
   return costs.back();
+}
+
+/// Whether a variable is a setting or a near miss of one: a slip in about one letter of four, or another ending to a
+/// long name, as in SENNIT_ENCRYPTION. Launchers, module systems and Kubernetes set other names with our prefix.
+bool is_meant_as_setting(std::string_view name, std::string_view value) {
+  // For a service named "sennit", Kubernetes sets SENNIT_PORT=tcp://10.0.0.1:80.
+  if (name == "SENNIT_PORT" && value.find("://") != std::string_view::npos) return false;
+  const std::string typed = variable_of(name).substr(kPrefix.size());
+  bool meant = false;
+  for_each_setting([&](std::string_view setting, auto...) {
+    const std::string known = variable_of(setting).substr(kPrefix.size());
+    const bool other_ending =
+        known.size() > 5 && typed.starts_with(known) && typed.find('_', known.size()) == std::string::npos;
+    meant = meant || other_ending || edit_distance(typed, known) <= std::clamp<std::size_t>(known.size() / 4, 1, 3);
+  });
+  return meant;
 }
 
 [[noreturn]] void throw_unknown(const std::string& variable) {
@@ -155,10 +172,10 @@ Settings Settings::from_environment() {
   Settings settings;
   for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
     const std::string_view text = *entry;
-    const auto begins = [&](std::string_view prefix) { return text.starts_with(prefix); };
     const std::size_t equals = text.find('=');
-    if (!begins(kPrefix) || std::ranges::any_of(kForeignPrefixes, begins) || equals == std::string_view::npos) continue;
-    settings.set(text.substr(0, equals), text.substr(equals + 1));
+    if (!text.starts_with(kPrefix) || equals == std::string_view::npos) continue;
+    const std::string_view name = text.substr(0, equals), value = text.substr(equals + 1);
+    if (is_meant_as_setting(name, value)) settings.set(name, value);
   }
   return settings;
 }

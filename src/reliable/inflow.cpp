@@ -2,7 +2,6 @@
 
 #include "sennit/datagram_provider.hpp"
 #include "wire/cipher.hpp"
-#include "wire/cursor.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -29,7 +28,7 @@ Inflow::Inflow(PeerIndex peer, wire::Offset start)
 wire::Stamp Inflow::saw_stamp(wire::Stamp short_stamp, Time arrived) {
   // The first is put far from 0, so that an older one can be widened too.
   constexpr wire::Stamp kOrigin = wire::Stamp{1} << 62;
-  const wire::Stamp stamp = wire::widen<wire::kStampBytes>(short_stamp, stamp_.value_or(kOrigin));
+  const wire::Stamp stamp = wire::widen_peer_stamp(short_stamp, stamp_.value_or(kOrigin));
   if (!stamp_ || stamp > *stamp_) {
     stamp_ = stamp;
     stamp_arrived_ = arrived;

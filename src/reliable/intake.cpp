@@ -26,18 +26,20 @@ Intake::Intake(Commons& commons, Links& links, PeerIndex peer, std::vector<wire:
       now_(now) {}
 
 bool Intake::unseal(Bytes& packet) {
-  if (!commons_.cipher) return wire::checksum_holds(packet);
-  if (!commons_.cipher->decrypt(commons_.sessions.incoming_key(*link_.session), packet)) return false;
-  packet = packet.first(packet.size() - wire::Cipher::kTrailerBytes);
-  return true;
+  if (!commons_.cipher) {
+    if (wire::checksum_holds(packet)) return true;
+  } else if (const auto number = commons_.cipher->decrypt(commons_.sessions.incoming_key(*link_.session), packet)) {
+    packet = packet.first(packet.size() - wire::Cipher::kTrailerBytes);
+    if (link_.replay_window.accept(*number)) return true;
+    ++commons_.statistics.dropped_replayed;
+    return false;
+  }
+  ++commons_.statistics.dropped_corrupt;
+  return false;
 }
 
 void Intake::take(Bytes packet) {
-  if (!link_.session->usable()) return;
-  if (!unseal(packet)) {
-    ++commons_.statistics.dropped_corrupt;
-    return;
-  }
+  if (!link_.session->usable() || !unseal(packet)) return;
   wire::SessionPacket parsed;
   const wire::Bearings bearings{link_.in.reassembly.in_order(), link_.out.sent(), wire::stamp_of(now_)};
   if (!wire::parse(packet, bearings, range_storage_, parsed)) {
@@ -103,7 +105,7 @@ void Intake::take_control(const wire::Control& control, wire::Stamp stamp) {
   }
   link_.out.stream.acknowledge(control.received, commons_.records,
                                [&](const SentRecord& record) { commons_.loans.retire(record); });
-  // Stamps are short, so the echo in a recording that is days old can seem to be from the future.
+  // An echo from the future proves nothing.
   if (control.echo && wire::time_of(*control.echo) <= now_ + kStampLead) {
     link_.end_silence(commons_.liveness.silence(link_.peer, now_), stuck, now_);
     commons_.liveness.alive_at(link_.peer, std::min(wire::time_of(*control.echo), now_));

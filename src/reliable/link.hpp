@@ -5,6 +5,7 @@
 #include "reliable/packing.hpp"
 #include "reliable/sessions.hpp"
 #include "reliable/silence.hpp"
+#include "wire/replay_window.hpp"
 
 namespace sennit::reliable {
 
@@ -17,6 +18,10 @@ struct Link {
   bool held = false;     ///< Which list `quick_hook` is in.
   Session* session = nullptr;
   SessionIds ids;  ///< Kept here, because each costs a keyed hash.
+
+  // Only with encryption.
+  std::uint64_t next_packet_number = 0;
+  wire::ReplayWindow replay_window;
 
   Outflow out;
   Inflow in;

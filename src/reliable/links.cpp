@@ -24,6 +24,10 @@ Link& Links::of(PeerIndex peer, Time now) {
   link.session = &session;
   link.ids = commons_.sessions.ids_of(session);
   link.active_at = now;
+  if (commons_.cipher) {
+    link.next_packet_number = commons_.cipher->first_unused_number();
+    link.replay_window = wire::ReplayWindow(commons_.sessions.replay_floor(peer));
+  }
   session.link = &link;
   commons_.weather.busy = pool_.lent() > kLinksWhenBusy;
   rewind(link, now);
@@ -51,6 +55,7 @@ bool Links::reclaim(Link& link, Time now) {
   if (now < reclaim_at(link) || !idle(link)) return false;
   link.session->sent = link.out.sent();
   link.session->received = link.in.reassembly.in_order();
+  if (commons_.cipher) commons_.sessions.replay_floor(link.peer) = link.replay_window.next();
   give_back(link);
   pool_.trim();
   return true;

@@ -5,7 +5,6 @@
 
 #include "reliable/link.hpp"
 #include "sennit/datagram_provider.hpp"
-#include "wire/cursor.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -72,7 +71,7 @@ wire::KeyName Sessions::incoming_key(const Session& session) const {
 }
 
 Time Sessions::challenged_at(const wire::Hello& hello, Time now) {
-  return wire::time_of(wire::widen<wire::kStampBytes>(hello.echo_stamp, wire::stamp_of(now)));
+  return wire::time_of(wire::widen_own_stamp(hello.echo_stamp, wire::stamp_of(now)));
 }
 
 Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time now) {
@@ -111,7 +110,10 @@ void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
              .epoch = session.epoch + 1,
              .packet_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(packet_bytes_, hello.packet_bytes)),
              .state = Session::State::open};
-  if (session.link != nullptr) session.link->ids = ids_of(session);
+  if (options_.settings.encrypt) replay_floor(peer) = 0;
+  if (session.link == nullptr) return;
+  session.link->ids = ids_of(session);
+  session.link->replay_window = {};
 }
 
 void Sessions::close(PeerIndex peer) {

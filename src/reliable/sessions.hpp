@@ -78,6 +78,8 @@ class Sessions {
   std::optional<PeerIndex> greeted_with(std::uint64_t nonce) const;
   wire::KeyName outgoing_key(const Session& session) const;
   wire::KeyName incoming_key(const Session& session) const;
+  /// What an encrypted session keeps of its replay window while it is idle: the lowest packet number that is still new.
+  std::uint64_t& replay_floor(PeerIndex peer) { return replay_floors_[peer]; }
 
   /// When we sent what the hello says that it answers.
   static Time challenged_at(const wire::Hello& hello, Time now);
@@ -107,6 +109,7 @@ class Sessions {
   std::uint32_t index_mask_;
   SipHash id_hash_;
   PerPeer<Session> sessions_;
+  PerPeer<std::uint64_t> replay_floors_;  ///< Takes no memory without encryption.
   std::size_t live_ = 0;
 };
 

@@ -139,7 +139,8 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_con
   }
   if (commons_.cipher) {
     outbox.extend(wire::Cipher::kTrailerBytes);
-    commons_.cipher->encrypt(commons_.sessions.outgoing_key(*link_.session), outbox.end_plain_packet());
+    commons_.cipher->encrypt(commons_.sessions.outgoing_key(*link_.session), link_.next_packet_number++,
+                             outbox.end_plain_packet());
   } else {
     outbox.end_packet();
   }

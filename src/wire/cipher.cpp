@@ -3,6 +3,8 @@
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
+#include <algorithm>
+
 #include "sennit/status.hpp"
 #include "wire/session_packet.hpp"
 
@@ -48,9 +50,10 @@ void Cipher::transform(Engine& engine, const KeyName& name, Bytes packet) {
           EVP_CipherUpdate(context, raw(body), &written, raw(body), static_cast<int>(body.size())) == 1);
 }
 
-void Cipher::encrypt(const KeyName& name, Bytes packet) {
+void Cipher::encrypt(const KeyName& name, std::uint64_t number, Bytes packet) {
+  first_unused_number_ = std::max(first_unused_number_, number + 1);
   store(packet.data(), std::uint32_t{0});  // The tag does the checksum's work.
-  store(packet.last(kTrailerBytes).data(), packets_encrypted_++);
+  store(packet.last(kTrailerBytes).data(), number);
   transform(encryptor_, name, packet);
   int written = 0;
   require(EVP_CipherFinal_ex(encryptor_.context.get(), nullptr, &written) == 1 &&
@@ -58,13 +61,15 @@ void Cipher::encrypt(const KeyName& name, Bytes packet) {
               1);
 }
 
-bool Cipher::decrypt(const KeyName& name, Bytes packet) {
-  if (packet.size() < Header::kBytes + kTrailerBytes) return false;
+std::optional<std::uint64_t> Cipher::decrypt(const KeyName& name, Bytes packet) {
+  if (packet.size() < Header::kBytes + kTrailerBytes) return std::nullopt;
   transform(decryptor_, name, packet);
+  EVP_CIPHER_CTX* context = decryptor_.context.get();
   int written = 0;
-  return EVP_CIPHER_CTX_ctrl(decryptor_.context.get(), EVP_CTRL_GCM_SET_TAG, kTagBytes, raw(packet.last(kTagBytes))) ==
-             1 &&
-         EVP_CipherFinal_ex(decryptor_.context.get(), nullptr, &written) == 1;
+  const bool authentic =
+      EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_SET_TAG, kTagBytes, raw(packet.last(kTagBytes))) == 1 &&
+      EVP_CipherFinal_ex(context, nullptr, &written) == 1;
+  return authentic ? std::optional(load<std::uint64_t>(packet.last(kTrailerBytes).data())) : std::nullopt;
 }
 
 }  // namespace sennit::wire

@@ -1,10 +1,14 @@
 // AES-256-GCM for session packets. The header stays readable and is authenticated; the rest is encrypted in place,
-// and a trailer carries the nonce and the tag. Each direction of each session has a key of its own, and the nonce
-// counts all packets of this life, so no pair of them is ever used twice.
+// and a trailer carries the packet number, which is the nonce, and the tag. Each direction of each session has a key
+// of its own.
+//
+// Invariant: no nonce is used twice under one key. A session's packets are numbered consecutively, as its replay window
+// needs, yet an idle session keeps no counter: it resumes at `first_unused_number()`, which no session has reached.
 #pragma once
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "base/secret.hpp"
 
@@ -28,10 +32,11 @@ class Cipher {
 
   explicit Cipher(const Secret& job_key);
 
+  std::uint64_t first_unused_number() const { return first_unused_number_; }
   /// The packet ends with room for the trailer.
-  void encrypt(const KeyName& name, Bytes packet);
-  /// Returns false, leaving garbage, unless the packet is authentic.
-  bool decrypt(const KeyName& name, Bytes packet);
+  void encrypt(const KeyName& name, std::uint64_t number, Bytes packet);
+  /// Returns the packet's number if it is authentic, and otherwise leaves garbage.
+  std::optional<std::uint64_t> decrypt(const KeyName& name, Bytes packet);
 
  private:
   /// Keys are derived when the peer changes, not kept: a schedule for each of 8,000 peers would be megabytes.
@@ -46,7 +51,7 @@ class Cipher {
   Secret job_key_;
   Engine encryptor_;
   Engine decryptor_;
-  std::uint64_t packets_encrypted_ = 0;
+  std::uint64_t first_unused_number_ = 0;
 };
 
 }  // namespace sennit::wire

@@ -48,4 +48,22 @@ inline constexpr Duration kTick{256};
 constexpr Stamp stamp_of(Time time) { return static_cast<Stamp>(time.time_since_epoch() / kTick); }
 constexpr Time time_of(Stamp stamp) { return Time(static_cast<std::int64_t>(stamp) * kTick); }
 
+// The 40 bits of a timestamp that travel wrap every 78 hours. Either side may be suspended for any length of time, but
+// no packet is overtaken by minutes. So a short timestamp is not widened to the nearest value, which would take a
+// pause of 40 hours for a step back.
+inline constexpr Stamp kStampPeriod = Stamp{1} << (8 * kStampBytes);
+inline constexpr Stamp kMostStampSkew = std::chrono::minutes(2) / kTick;
+
+/// Widens a peer's timestamp, which is slightly before the highest one seen or else after it.
+constexpr Stamp widen_peer_stamp(Stamp low, Stamp highest) {
+  const Stamp earliest = highest - kMostStampSkew;
+  return earliest + (low - earliest) % kStampPeriod;
+}
+/// Widens the echo of one of our timestamps, which is slightly after the clock or else before it, and never before the
+/// clock's origin.
+constexpr Stamp widen_own_stamp(Stamp low, Stamp now) {
+  const Stamp latest = now + kMostStampSkew, age = (latest - low) % kStampPeriod;
+  return age <= latest ? latest - age : low % kStampPeriod;
+}
+
 }  // namespace sennit::wire

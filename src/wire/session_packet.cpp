@@ -42,7 +42,7 @@ bool parse_control(const Bearings& bearings, std::vector<Range>& storage, Sessio
   control.more_ranges = (flags & kMoreRanges) != 0;
   control.received = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), bearings.outgoing);
   control.limit = control.received + reader.get<3>();
-  const Stamp echo = widen<kStampBytes>(reader.get<kStampBytes>(), bearings.now);
+  const Stamp echo = widen_own_stamp(reader.get<kStampBytes>(), bearings.now);
   control.echo = (flags & kHasEcho) != 0 ? std::optional(echo) : std::nullopt;
   const std::uint64_t held = reader.get<3>();
   control.held = held != kHeldTooLong ? std::optional(static_cast<std::int64_t>(held) * kTick) : std::nullopt;

@@ -42,6 +42,12 @@ TEST_F(KeyFile, IsRefusedIfOthersCouldHavePutItThere) {
   EXPECT_THAT([&] { read_or_make_key_file(path); }, testing::ThrowsMessage<Error>(testing::HasSubstr("folder")));
 }
 
+TEST_F(KeyFile, IsRefusedIfTheGroupCanWriteToItsFolder) {
+  read_or_make_key_file(path);
+  fs::permissions(path.parent_path(), fs::perms::group_write, fs::perm_options::add);
+  EXPECT_THAT([&] { read_or_make_key_file(path); }, testing::ThrowsMessage<Error>(testing::HasSubstr("folder")));
+}
+
 TEST(JobKey, TheSettingComesFirst) { EXPECT_EQ(job_key({.key = "abc"}).bytes(), Secret::from_text("abc").bytes()); }
 
 }  // namespace

@@ -67,6 +67,23 @@ TEST(Settings, TheEnvironmentIsReadExceptForTheLaunchersAndTheTests) {
   }).join();
 }
 
+TEST(Settings, OnlyANearMissInTheEnvironmentStopsAProgram) {
+  test::Process([](const test::Channel&) {
+    clearenv();
+    for (const char* foreign : {"SENNIT_ROOT", "SENNIT_HOME", "SENNIT_HOST", "SENNIT_VERSION", "SENNIT_SERVICE_PORT",
+                                "SENNIT_PORT_80_TCP", "SENNIT_DIR", "SENNIT_PATH", "SENNIT_INCLUDE"}) {
+      setenv(foreign, "x", 1);
+    }
+    setenv("SENNIT_PORT", "tcp://10.0.0.1:80", 1);
+    EXPECT_EQ(Settings::from_environment().port, 0);
+    for (const char* slip : {"SENNIT_PROT", "SENNIT_PROVIDER", "SENNIT_ENCRYPTION", "SENNIT_PEERTIMOUT"}) {
+      setenv(slip, "1", 1);
+      EXPECT_THAT(Settings::from_environment, ThrowsMessage<Error>(HasSubstr("did you mean"))) << slip;
+      unsetenv(slip);
+    }
+  }).join();
+}
+
 TEST(Settings, WhatIsShownCanBeReadBackAndHidesTheKey) {
   for (const Settings::Description& row : Settings{.key = "hush"}.describe()) {
     EXPECT_NO_THROW(Settings().set(row.variable, row.default_value)) << row.variable;

@@ -106,9 +106,11 @@ FileDescriptor Socket::open_twin() const {
   FileDescriptor twin(open_socket(address_));
   const SocketAddress local = SocketAddress::from(address_);
   const SocketAddress nobody = SocketAddress::from({address_.ip, kDiscardPort});
+  // SO_REUSEPORT shares a port only among the sockets of one user. With SO_REUSEADDR anybody could bind it meanwhile,
+  // and would then be given our packets.
   const auto share_port = [&](bool share) {
-    return set_option(descriptor(), SOL_SOCKET, SO_REUSEADDR, share) &&
-           set_option(twin.get(), SOL_SOCKET, SO_REUSEADDR, share);
+    return set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, share) &&
+           set_option(twin.get(), SOL_SOCKET, SO_REUSEPORT, share);
   };
   // A connected socket still sends wherever it is told to, but gets no packet from anywhere else.
   const bool opened = share_port(true) && ::bind(twin.get(), &local.generic, local.size()) == 0 &&

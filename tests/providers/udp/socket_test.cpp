@@ -3,10 +3,13 @@
 #include <gmock/gmock.h>
 #include <sched.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
+#include <atomic>
 #include <cstdlib>
 
 #include "providers/datagram/packets.hpp"
+#include "providers/udp/socket_address.hpp"
 #include "providers/udp/udp_provider.hpp"
 #include "sennit/status.hpp"
 
@@ -32,6 +35,22 @@ TEST(UdpSocket, CutsBurstsItselfWhenTheKernelStopsDoingSo) {
     send_text(*sender, receiver->address(), text, 1000, 777);
     EXPECT_EQ(collect(*receiver, 21), cut(text, 1000));
   }
+}
+
+TEST(UdpSocket, AnotherUserCannotBindThePortWhileASecondSocketIsOpened) {
+  if (::geteuid() != 0) GTEST_SKIP() << "needs root, to become another user";
+  const udp::Socket socket(on_loopback());
+  std::atomic<bool> done = false;
+  std::jthread thief([&] {
+    ::syscall(SYS_setresuid, 65534, 65534, 65534);  // The system call changes only this thread.
+    const FileDescriptor own(::socket(AF_INET, SOCK_DGRAM, 0));
+    const auto wanted = udp::SocketAddress::from(socket.address());
+    const int on = 1;
+    for (const int option : {SO_REUSEADDR, SO_REUSEPORT}) ::setsockopt(own.get(), SOL_SOCKET, option, &on, sizeof on);
+    while (!done) ASSERT_NE(::bind(own.get(), &wanted.generic, wanted.size()), 0);
+  });
+  for (int round = 0; round < 20'000 && !HasFailure(); ++round) EXPECT_TRUE(socket.open_twin());
+  done = true;
 }
 
 TEST(UdpSocket, NeverFragmentsAndReportsANarrowPath) {
