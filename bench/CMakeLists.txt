@@ -14,6 +14,13 @@ if(openmpi_FOUND)
   add_executable(night-mpi rivals/night_mpi.cpp rivals/pair_figures.cpp)
   target_compile_definitions(night-mpi PRIVATE OMPI_SKIP_MPICXX)
   target_link_libraries(night-mpi PRIVATE sennit_night PkgConfig::openmpi)
+
+  # For bench/mpi.
+  foreach(program solver collectives)
+    add_executable(mpi-${program} mpi_programs/${program}.cpp)
+    target_compile_definitions(mpi-${program} PRIVATE OMPI_SKIP_MPICXX)
+    target_link_libraries(mpi-${program} PRIVATE fmt::fmt CLI11::CLI11 PkgConfig::openmpi)
+  endforeach()
 endif()
 
 if(libfabric_FOUND)

@@ -14,6 +14,7 @@ enum class PatternKind : std::uint8_t {
   night,       ///< The imaging night: docs/night.md.
   all_to_all,  ///< Everyone to everyone, with skewed sizes.
   chain,       ///< Atomics and reads, each depending on the one before.
+  phases,      ///< Computing between phases, dependent chains, and receives posted late.
 };
 
 /// The same on every rank.

@@ -39,7 +39,7 @@ class Rank::Steps {
     sum_.prepare();
     for (const auto& activity : activities_) activity->prepare();
     for (const auto& activity : activities_) activity->publish(desk_.step() + 1);
-    desk_.compute(computing_time(desk_.options, desk_.place.rank, desk_.step()));
+    desk_.compute(computing_time(desk_.options, desk_.place.rank, desk_.step()), Desk::token(Channel::computing, 0));
   }
 
   void dispatch(Channel channel, std::size_t index, std::size_t size_bytes) {

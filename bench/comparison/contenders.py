@@ -1,7 +1,7 @@
 """Who runs the night, and how each is configured. journal/rivals.md has the measurements behind the settings."""
 
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 MPI_TCP = {
@@ -24,6 +24,8 @@ MPI_UCX = {
     "UCX_TCP_RX_SEG_SIZE": "256K",
     "UCX_RNDV_THRESH": "inf",
 }
+MPI_OFI = {"OMPI_MCA_pml": "cm", "OMPI_MCA_mtl": "ofi", "OMPI_MCA_btl": "self,ofi", "OMPI_MCA_osc": "rdma"}
+PLUGIN = {"FI_PROVIDER_PATH": "{build}/lib"}
 RXM = {"FI_TCP_IFACE": "eth0", "FI_OFI_RXM_BUFFER_SIZE": "131072"}
 NET = {"FI_NET_IFACE": "eth0"}
 RXD = {"FI_UDP_IFACE": "eth0"}
@@ -31,17 +33,24 @@ RXD = {"FI_UDP_IFACE": "eth0"}
 # The program under BUILD/bin with its arguments, and its environment.
 RECIPES = {
     "sennit": (["sennit", "night"], {}),
-    "sennit-plugin": (["night-libfabric", "--provider=sennit"], {"FI_PROVIDER_PATH": "{build}/lib"}),
+    "sennit-plugin": (["night-libfabric", "--provider=sennit"], PLUGIN),
+    "sennit-mpi": (["night-mpi"], {**MPI_OFI, **PLUGIN, "OMPI_MCA_opal_common_ofi_provider_include": "sennit"}),
     "mpi-tcp": (["night-mpi"], MPI_TCP),
     "mpi-ucx": (["night-mpi", "--flush-fetches"], MPI_UCX),
+    "mpi-net": (["night-mpi"], {**MPI_OFI, **NET, "OMPI_MCA_opal_common_ofi_provider_include": "net"}),
     "ofi-rxm": (["night-libfabric", "--provider=tcp;ofi_rxm"], RXM),
-    "ofi-net": (["night-libfabric", "--provider=net;ofi_rxm"], NET),
+    "ofi-net": (["night-libfabric", "--provider=net"], NET),
+    "ofi-net-rxm": (["night-libfabric", "--provider=net;ofi_rxm"], NET),
     "ofi-rxd": (["night-libfabric", "--provider=udp;ofi_rxd"], RXD),
 }
-OVER_TCP = ["mpi-tcp", "mpi-ucx", "ofi-rxm"]
+OVER_TCP = ["mpi-tcp", "mpi-ucx", "ofi-rxm", "ofi-net", "ofi-net-rxm"]
 GROUPS = {"rivals": OVER_TCP, "stock": [name + ":tcp=stock" for name in OVER_TCP]}
 GROUPS["all"] = ["sennit", "sennit-plugin", *OVER_TCP, "ofi-rxd", *GROUPS["stock"]]
 NAMES = [*RECIPES, *GROUPS]
+
+# libfabric 1.17's `net` offers atomics, but implements them only under `ofi_rxm`.
+WITHOUT_ATOMICS = ["ofi-net", "mpi-net"]
+PATTERNS_WITH_ATOMICS = ["night", "chain"]
 
 TCP_CHOICES = ["stock", "tuned", "cubic", "bbr"]
 
@@ -53,6 +62,7 @@ class Contender:
     arguments: list
     variables: dict
     tcp: str = "tuned"
+    flags: list = field(default_factory=list)  # those of the arguments that were given in the label
 
     @property
     def uses_mpirun(self):
@@ -62,6 +72,9 @@ class Contender:
     def is_fair_rival(self):
         """Stock TCP under loss mostly measures a 200 ms timer, so it never counts as the best rival."""
         return not self.label.startswith("sennit") and self.tcp != "stock"
+
+    def can_run(self, pattern):
+        return pattern not in PATTERNS_WITH_ATOMICS or self.label.split(":")[0] not in WITHOUT_ATOMICS
 
     def program(self, name):
         return str(self.build.resolve() / "bin" / name)
@@ -81,6 +94,7 @@ class Contender:
         name, _, value = text.partition("=")
         if text.startswith("--"):
             self.arguments.append(text)
+            self.flags.append(text)
         elif name == "build":
             self.build = Path(value)
         elif name == "tcp" and value in TCP_CHOICES:

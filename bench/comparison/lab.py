@@ -50,15 +50,19 @@ class Lab:
 
     def run(self, contender, night_arguments, timeout):
         """Returns the night's report, the switch's counts, and an `outcome`: ok, wrong, timeout or crash."""
-        before = self._switch_counts()
-        ending, lines = self.launch_ranks(contender, contender.command() + night_arguments, timeout)
-        result = {name: count - before[name] for name, count in self._counts_after_launch.items()}
+        ending, lines, result = self.launch_and_count(contender, contender.command() + night_arguments, timeout)
 
         # A run that has reported has its time, even if it then trips over its own shutdown.
         reports = reports_in(lines, "library")
         if reports:
             return {"outcome": "wrong" if reports[0]["wrong"] else "ok", "ending": ending, **reports[0], **result}
         return {"outcome": "timeout" if ending == "timeout" else "crash", "timeout_s": timeout, "log": lines[:8], **result}
+
+    def launch_and_count(self, contender, command, timeout):
+        """As `launch_ranks`, and also returns what the switch counted meanwhile."""
+        before = self._switch_counts()
+        ending, lines = self.launch_ranks(contender, command, timeout)
+        return ending, lines, {name: count - before[name] for name, count in self._counts_after_launch.items()}
 
     def launch_ranks(self, contender, command, timeout):
         """Runs a command as every rank, with the contender's launcher, variables and TCP. Returns as `launch`."""

@@ -22,12 +22,19 @@ def progress_line(result):
     return "\n    ".join([case + result["outcome"], *result.get("log", [])])
 
 
+def packets_per_operation(runs):
+    """At the switch, where an offloaded burst counts once on `clean`. Operations within a host count too."""
+    operations = sum(result[kind] for result in runs.good for kind in ("messages", "reads", "writes", "atomics"))
+    return number(sum(result["offered_packets"] for result in runs.good) / operations) if operations else ""
+
+
 def row(runs, best_rival_s, more_fields):
     wall = runs.spread("wall_s")
     return [runs.label, spread_text(wall), f"{best_rival_s / wall[0]:.2f}x" if wall and best_rival_s else "",
             spread_text(runs.spread("p99_step_ms")), spread_text(runs.spread("cpu_s_per_gb")),
             percent_text(runs.percent("queue_drops", "offered_packets")),
             percent_text(runs.percent("retransmissions", "packets_sent")),
+            packets_per_operation(runs),
             *(spread_text(runs.spread(field)) for field in more_fields),
             "; ".join(filter(None, [f"{len(runs.good)} of {len(runs.results)}", runs.failures()]))]
 
@@ -42,7 +49,7 @@ def case_text(results, more_fields):
     everyone = by_contender(results)
     best_rival_s = min((runs.spread("wall_s")[0] for runs in everyone if runs.is_fair_rival and runs.good), default=0)
     header = ["contender", "wall, s", "speed against best rival", "p99 step, ms", "CPU s/GB", "queue drops", "resent",
-              *more_fields, "good runs"]
+              "packets an operation", *more_fields, "good runs"]
     title = "**{network}**, {shape}, {pattern}".format(**results[0])
     bounds = [runs.spread("line_rate_s") for runs in everyone if runs.spread("line_rate_s")]
     if bounds and results[0]["network"] == "shallow":

@@ -23,6 +23,10 @@ enum class Draw : std::uint8_t {
   block,
   link_owners,
   record,
+  phase_order,
+  phase_peers,
+  phase_message,
+  phase_computing,
 };
 
 /// Random numbers by name rather than in sequence, so that any rank can work out any other's without asking.

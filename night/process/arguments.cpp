@@ -7,7 +7,7 @@
 namespace sennit::night {
 namespace {
 
-const std::vector<std::string> kPatternNames = {"night", "all-to-all", "chain"};
+const std::vector<std::string> kPatternNames = {"night", "all-to-all", "chain", "phases"};
 
 }  // namespace
 

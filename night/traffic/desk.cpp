@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kCacheLineBytes = 64;
 constexpr std::uint32_t kDetails = 32;
 constexpr std::uint32_t kStepsTold = 64;  // Ranks are never more than a step apart.
-static_assert((static_cast<std::uint32_t>(Channel::chain) + 1) * kStepsTold * kDetails < kTagLimit);
+static_assert((static_cast<std::uint32_t>(Channel::phases) + 1) * kStepsTold * kDetails < kTagLimit);
 
 }  // namespace
 
@@ -53,10 +53,10 @@ void Desk::post(const Request& request) {
   backend_->post(request);
 }
 
-void Desk::compute(Duration duration) {
+void Desk::compute(Duration duration, Token token) {
   tally_.computing += duration;
   ++pending;
-  backend_->compute(duration, token(Channel::computing, 0));
+  backend_->compute(duration, token);
 }
 
 void Desk::check(Bytes received, std::size_t expected_bytes, std::uint64_t key) {

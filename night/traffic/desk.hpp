@@ -11,7 +11,7 @@
 namespace sennit::night {
 
 /// Keeps the tags and tokens of the parts of a rank apart.
-enum class Channel : std::uint8_t { computing = 1, sum, halos, notes, tasks, gather, blocks, chain };
+enum class Channel : std::uint8_t { computing = 1, sum, halos, notes, tasks, gather, blocks, chain, phases };
 
 /// Equal pieces of the window or of the buffers.
 struct Slots {
@@ -48,7 +48,7 @@ class Desk {
   static std::size_t index_of(Token token) { return token & ((1 << kIndexBits) - 1); }
 
   void post(const Request& request);
-  void compute(Duration duration);
+  void compute(Duration duration, Token token);
 
   /// Counts the bytes as wrong unless they are the contents of this key, and of this size.
   void check(Bytes received, std::size_t expected_bytes, std::uint64_t key);

@@ -5,6 +5,7 @@
 #include "night/traffic/halos.hpp"
 #include "night/traffic/image_gather.hpp"
 #include "night/traffic/notes.hpp"
+#include "night/traffic/phases.hpp"
 #include "night/traffic/tasks.hpp"
 
 namespace sennit::night {
@@ -32,6 +33,9 @@ Activities make_activities(Desk& desk) {
       break;
     case PatternKind::chain:
       add<Chain>(activities, desk);
+      break;
+    case PatternKind::phases:
+      add<Phases>(activities, desk);
       break;
   }
   return activities;

@@ -32,7 +32,7 @@ nlohmann::json clean_report_of(const std::string& script) {
 TEST(Program, RunsAlone) { EXPECT_EQ(clean_report_of("sennit night --json --fraction 0.004")["steps"], 20); }
 
 TEST(Program, EveryPatternRunsOverAllThreeProvidersUnderLoss) {
-  for (const char* pattern : {"night", "all-to-all", "chain"}) {
+  for (const char* pattern : {"night", "all-to-all", "chain", "phases"}) {
     const nlohmann::json report = clean_report_of(
         fmt::format("SENNIT_MTU=1500 SENNIT_INJECT_LOSS=2 sennit run -n 8 --providers shm,udp --providers direct -- "
                     "sennit night --json --steps 30 --pattern {}",

@@ -13,7 +13,8 @@ namespace {
 using enum Request::Kind;
 
 TEST(Rank, EveryPatternFinishesAtAnySizeUnderSynchronousSends) {
-  for (const PatternKind pattern : {PatternKind::night, PatternKind::all_to_all, PatternKind::chain}) {
+  for (const PatternKind pattern :
+       {PatternKind::night, PatternKind::all_to_all, PatternKind::chain, PatternKind::phases}) {
     for (const int ranks : {1, 2, 3, 7, 8, 24, 65, 130}) {
       ModelJob job({.pattern = pattern, .steps = 21, .seed = 7u + ranks, .step_bytes = 250'000}, ranks);
       EXPECT_TRUE(job.run()) << ranks;
@@ -59,7 +60,8 @@ TEST(Rank, WarmUpStepsAreNotCounted) {
 }
 
 TEST(Rank, OneFlippedBitInAnyTransferIsNoticed) {
-  for (const PatternKind pattern : {PatternKind::night, PatternKind::all_to_all, PatternKind::chain}) {
+  for (const PatternKind pattern :
+       {PatternKind::night, PatternKind::all_to_all, PatternKind::chain, PatternKind::phases}) {
     const Options options{.pattern = pattern, .steps = 10, .step_bytes = 40'000};
     Random random(1);
     for (std::size_t victim = 0, transfers = 1; victim < transfers; ++victim) {
