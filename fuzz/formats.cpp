@@ -7,20 +7,20 @@ namespace sennit::fuzz {
 namespace {
 
 void read_as_packet(Input& input) {
-  const wire::Bearings bearings{input.number(), input.number(), input.number()};
+  const wire::ExpectedNumbers expected{input.number(), input.number(), input.number()};
   const ConstBytes packet = input.bytes(SIZE_MAX);
   std::vector<wire::Range> ranges, ranges_again;
   wire::SessionPacket parsed, again;
-  if (!wire::parse(packet, bearings, ranges, parsed) || !parsed.header.has_control) return;
+  if (!wire::parse(packet, expected, ranges, parsed) || !parsed.header.has_ack) return;
   Data written(packet.size());
   wire::write_header(written.data(), parsed.header);
-  wire::write_control(&written[wire::Header::kBytes], parsed.control, parsed.header.offset);
-  require(wire::parse(written, bearings, ranges_again, again) && ranges_again == ranges &&
-              again.header.offset == parsed.header.offset && again.control.received == parsed.control.received &&
+  wire::write_ack(&written[wire::Header::kBytes], parsed.ack, parsed.header.offset);
+  require(wire::parse(written, expected, ranges_again, again) && ranges_again == ranges &&
+              again.header.offset == parsed.header.offset && again.ack.cumulative_ack == parsed.ack.cumulative_ack &&
               again.data.size() == parsed.data.size(),
           "a packet reads as it was written");
   for (const wire::Range& range : ranges) {
-    require(parsed.control.received < range.begin && range.begin < range.end, "ranges lie beyond what was received");
+    require(parsed.ack.cumulative_ack < range.begin && range.begin < range.end, "ranges lie beyond what was received");
   }
 }
 

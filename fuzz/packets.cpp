@@ -25,36 +25,36 @@ void forge_control(Data& packet, Input& input) {
   wire::SessionPacket parsed;
   if (!wire::parse(packet, {}, ranges, parsed)) return;
   wire::Header& header = parsed.header;
-  wire::Control& control = parsed.control;
-  header.has_control = true;
+  wire::AckFrame& ack = parsed.ack;
+  header.has_ack = true;
   header.offset += input.number();
-  header.stamp += input.number();
-  control.ask = wire::Ask(input.below(5));
-  control.received += input.number();
-  control.limit = control.received + input.number();
-  control.echo = control.echo.value_or(0) + input.number();
-  control.sent = header.offset + input.number();
-  control.backlog = input.number();
+  header.timestamp += input.number();
+  ack.ack_request = wire::AckRequest(input.below(5));
+  ack.cumulative_ack += input.number();
+  ack.limit = ack.cumulative_ack + input.number();
+  ack.echo = ack.echo.value_or(0) + input.number();
+  ack.sent = header.offset + input.number();
+  ack.backlog = input.number();
   ranges.resize(input.below(4));
-  for (wire::Offset end = control.received; wire::Range & range : ranges) {
+  for (wire::Offset end = ack.cumulative_ack; wire::Range & range : ranges) {
     range.begin = end + input.number();
     end = range.end = range.begin + input.number();
   }
-  control.ranges = ranges;
-  packet.resize(wire::Header::kBytes + control.size_bytes() + input.get());
+  ack.sack_blocks = ranges;
+  packet.resize(wire::Header::kBytes + ack.size_bytes() + input.get());
   wire::write_header(packet.data(), header);
-  wire::write_control(&packet[wire::Header::kBytes], control, header.offset);
+  wire::write_ack(&packet[wire::Header::kBytes], ack, header.offset);
 }
 
 void forge_hello(Data& packet, Input& input) {
   auto hello = wire::verify(packet, Conversation::key());
   if (!hello) return;
-  for (std::uint64_t* field : {&hello->nonce, &hello->next_nonce, &hello->incarnation, &hello->echo_stamp}) {
+  for (std::uint64_t* field : {&hello->nonce, &hello->next_nonce, &hello->incarnation, &hello->echo_timestamp}) {
     *field += input.number();
   }
   hello->from.port += input.below(2);
   hello->packet_bytes += input.number();
-  hello->first_meeting = input.flag();
+  hello->first_session = input.flag();
   std::ranges::copy(wire::sign(*hello, Conversation::key()), packet.begin());
 }
 

@@ -25,12 +25,12 @@ struct SharedMemory {
       view.theirs = 1 - side;
       view.session = Segment::map(file, sizeof(SessionMemory), Access::read_write);
       view.outbox = Segment::map(outboxes[1 - side].file(), kOutboxBytes, Access::read_only);
-      view.peer_memory =
-          PeerMemory::attach(FileDescriptor(sockets[side]), life, reinterpret_cast<std::uintptr_t>(&life));
+      view.peer_memory = PeerMemory::attach(FileDescriptor(sockets[side]), incarnation,
+                                            reinterpret_cast<std::uintptr_t>(&incarnation));
     }
   }
 
-  Life life{1};
+  Incarnation incarnation{1};
   std::array<Outbox, 2> outboxes;
   std::array<Introduction, 2> views;
   FrameDraft draft;

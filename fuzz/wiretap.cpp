@@ -15,8 +15,8 @@ Data forge_from(Data packet, Input& input) {
   } else if (deed == 2) {
     packet.resize(wire::kPrefixBytes + input.get());
   } else {
-    const auto rebuff = wire::make_rebuff(wire::Kind(input.below(4)), wire::id_of(packet));
-    packet.assign(rebuff.begin(), rebuff.end());
+    const auto reject = wire::make_rejection(wire::Kind(input.below(4)), wire::id_of(packet));
+    packet.assign(reject.begin(), reject.end());
   }
   if (input.flag()) wire::add_checksum(packet);
   return packet;

@@ -11,7 +11,7 @@
 
 namespace sennit::plugin {
 
-/// An array of `iovec`s as a scatter-gather list. `list()` is good for as long as this object lives.
+/// An array of `iovec`s as a scatter-gather list. `list()` is good for as long as this object exists.
 template <class Byte>
 class IoVector {
  public:

@@ -16,12 +16,11 @@ constexpr Tag tag_among(Tag tag, Tag /*ignore*/ = 0) { return tag; }
 constexpr Tag ignore_among() { return 0; }
 constexpr Tag ignore_among(Tag /*tag*/, Tag ignore) { return ignore; }
 
-ssize_t post_send(Endpoint& endpoint, fi_addr_t to, Tag tag, const Gather& data, const SendOptions& options) {
+ssize_t post_send(Endpoint& endpoint, fi_addr_t to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
   return posted(endpoint.native().send(to_peer(to), tag, data, options));
 }
 
-ssize_t post_receive(Endpoint& endpoint, fi_addr_t from, Tag tag, const Scatter& buffer,
-                     const ReceiveOptions& options) {
+ssize_t post_receive(Endpoint& endpoint, fi_addr_t from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
   return posted(endpoint.native().receive(endpoint.source(from), tag, buffer, options));
 }
 

@@ -25,12 +25,12 @@ Place place_of(const fi_msg_rma& message, std::size_t size) {
   return {message.addr, message.rma_iov->addr, message.rma_iov->key};
 }
 
-ssize_t post_read(Endpoint& endpoint, const Place& from, const Scatter& buffer, void* context, std::uint64_t flags) {
+ssize_t post_read(Endpoint& endpoint, const Place& from, const IoVec& buffer, void* context, std::uint64_t flags) {
   const SendOptions options = endpoint.send_options(kRead, context, flags & ~(FI_INJECT | FI_REMOTE_CQ_DATA));
   return posted(endpoint.native().read(to_peer(from.peer), from.remote(), buffer, options));
 }
 
-ssize_t post_write(Endpoint& endpoint, const Place& to, const Gather& data, const SendOptions& options) {
+ssize_t post_write(Endpoint& endpoint, const Place& to, const ConstIoVec& data, const SendOptions& options) {
   return posted(endpoint.native().write(to_peer(to.peer), to.remote(), data, options));
 }
 

@@ -46,8 +46,8 @@ struct Side final : Sink, TransportNotes {
 struct Messengers {
   explicit Messengers(const Settings& settings = {}) : sender(settings), receiver(settings) {}
 
-  Status send(Tag tag, const Gather& data) { return sender.messenger.send(kOther, tag, data, {}); }
-  Status receive(Tag tag, const Scatter& buffer, const ReceiveOptions& options) {
+  Status send(Tag tag, const ConstIoVec& data) { return sender.messenger.send(kOther, tag, data, {}); }
+  Status receive(Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
     return receiver.messenger.receive(kOther, tag, buffer, options);
   }
   void settle() {
@@ -65,8 +65,8 @@ class Endpoints {
  public:
   explicit Endpoints(const Settings& settings) : fabric_(settings) {}
 
-  Status send(Tag tag, const Gather& data) { return sender_.send(to_, tag, data, {.more = true}); }
-  Status receive(Tag tag, const Scatter& buffer, const ReceiveOptions& options) {
+  Status send(Tag tag, const ConstIoVec& data) { return sender_.send(to_, tag, data, {.more = true}); }
+  Status receive(Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
     return receiver_.receive(from_, tag, buffer, options);
   }
   void settle() {
@@ -123,12 +123,12 @@ void fetch_add(benchmark::State& state) {
 }
 BENCHMARK(fetch_add);
 
-/// One side queues `depth` entries, early messages or posted receives, and the other then comes for them in reverse or
-/// random order. Receives ignore a bit, as all of Open MPI's do.
+/// One side queues `depth` entries, unexpected messages or posted receives, and the other then comes for them in
+/// reverse or random order. Receives ignore a bit, as all of Open MPI's do.
 template <class Pair>
 void matching(benchmark::State& state) {
   const std::int64_t depth = state.range(0);
-  const bool early = state.range(1) != 0;
+  const bool unexpected = state.range(1) != 0;
   std::vector<Tag> rising(depth);
   std::iota(rising.begin(), rising.end(), 0);
   std::vector<Tag> mixed(rising.rbegin(), rising.rend());
@@ -136,7 +136,7 @@ void matching(benchmark::State& state) {
 
   Settings settings = Settings::from_environment();
   settings.send_queue = settings.receive_queue = depth;
-  settings.early_messages = 2 * depth;
+  settings.unexpected_messages = 2 * depth;
   Pair pair(settings);
   std::uint64_t out = 0, in = 0;
   const auto post_all = [&](const std::vector<Tag>& tags, bool sends) {
@@ -149,8 +149,8 @@ void matching(benchmark::State& state) {
   };
   const auto once = [&] {
     const std::int64_t goal = pair.sends_done() + depth;
-    post_all(rising, early);
-    post_all(mixed, !early);
+    post_all(rising, unexpected);
+    post_all(mixed, !unexpected);
     while (pair.sends_done() < goal) pair.settle();
   };
   once();  // Opens the session, and grows the pools.

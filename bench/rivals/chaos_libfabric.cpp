@@ -52,7 +52,7 @@ class Libfabric final : public Library {
   void close_annex() override {}
   RegionKey key() const override { return key_; }
 
-  Status send(Peer to, Tag tag, Gather data, const SendOptions& options) override {
+  Status send(Peer to, Tag tag, ConstIoVec data, const SendOptions& options) override {
     // libfabric does not tell a sender of truncation, and never said that it would.
     if (options.context != nullptr && static_cast<Entry*>(options.context)->kind == Kind::oversized) {
       return Errc::truncated;
@@ -67,22 +67,22 @@ class Libfabric final : public Library {
                     fi_tsendmsg(endpoint_.get(), &message, kDelivered | (options.data ? FI_REMOTE_CQ_DATA : 0)));
   }
 
-  Status inject(Peer to, Tag tag, Gather data, std::optional<std::uint64_t> immediate) override {
+  Status inject(Peer to, Tag tag, ConstIoVec data, std::optional<std::uint64_t> immediate) override {
     const Status status = send(to, tag, data, {.data = immediate, .copy = true});
     injecting_ += status.ok();
     return status;
   }
   Status flush() override { return injecting_ > 0 ? Status(Errc::timed_out) : std::exchange(inject_failure_, {}); }
 
-  Status receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options) override {
+  Status receive(Peer from, Tag tag, IoVec buffer, const ReceiveOptions& options) override {
     return match(prepare(options.context, from, buffer), tag, options.ignore, 0);
   }
   Status peek(Peer from, Tag tag, const ReceiveOptions& options) override {
-    Posted& posted = prepare(options.context, from, Scatter());
+    Posted& posted = prepare(options.context, from, IoVec());
     posted.claims = true;
     return match(posted, tag, options.ignore, FI_PEEK | FI_CLAIM);
   }
-  Status receive_claimed(Claim claim, Scatter buffer, const ReceiveOptions& options) override {
+  Status receive_claimed(Claim claim, IoVec buffer, const ReceiveOptions& options) override {
     return take(claim, buffer, options, FI_CLAIM);
   }
   Status discard(Claim claim, const ReceiveOptions& options) override {
@@ -90,17 +90,17 @@ class Libfabric final : public Library {
   }
   void cancel(void*) override {}
 
-  Status read(Peer from, RemoteAddress source, Scatter buffer, const SendOptions& options) override {
+  Status read(Peer from, RemoteAddress source, IoVec buffer, const SendOptions& options) override {
     return transfer(prepare(options.context, from, buffer), source, fi_readmsg);
   }
-  Status write(Peer to, RemoteAddress target, Gather data, const SendOptions& options) override {
+  Status write(Peer to, RemoteAddress target, ConstIoVec data, const SendOptions& options) override {
     return transfer(prepare(options.context, to, data), target, fi_writemsg);
   }
 
   Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) override {
     // A provider may drop the connection at a trespass, which is within its rights. So none is let through.
     if (target.offset >= region_bytes_ || std::uint64_t(target.key) >> 32 != 0) return Errc::bad_key;
-    Posted& posted = prepare(options.context, to, Gather());
+    Posted& posted = prepare(options.context, to, ConstIoVec());
     const auto* operand = static_cast<const std::byte*>(atomic.operand);
     posted.copy.assign(operand, operand + atomic.count * sizeof(std::uint64_t));
     const fi_ioc operands{posted.copy.data(), atomic.count};
@@ -125,7 +125,8 @@ class Libfabric final : public Library {
     return count;
   }
 
-  // libfabric drops what is pending when an endpoint closes, as its manual says. So a life here ends as if killed.
+  // libfabric drops what is pending when an endpoint closes, as its manual says. So an incarnation here ends as if
+  // killed.
   void close(Duration) override { std::_Exit(0); }
 
  private:
@@ -174,7 +175,7 @@ class Libfabric final : public Library {
     return accepted(posted, fi_trecvmsg(endpoint_.get(), &message, flags | FI_COMPLETION));
   }
 
-  Status take(Claim claim, Scatter buffer, const ReceiveOptions& options, std::uint64_t flags) {
+  Status take(Claim claim, IoVec buffer, const ReceiveOptions& options, std::uint64_t flags) {
     Posted& posted = *pending_.at(reinterpret_cast<void*>(claim));
     posted.context = options.context;
     posted.bytes = {buffer.pieces()[0].data(), buffer.size_bytes()};
@@ -199,7 +200,7 @@ class Libfabric final : public Library {
     done.peer = posted.peer == kAnyPeer ? Peer(source) : posted.peer;
     // An error names no source.
     if (posted.peer == kAnyPeer && entry.err != 0)
-      done.peer = Peer(seat_of(static_cast<Stamp*>(posted.bytes.iov_base)->life));
+      done.peer = Peer(rank_of(static_cast<Stamp*>(posted.bytes.iov_base)->incarnation));
     if (entry.err != 0) done.status = status_of(entry.err);
     if (!posted.claims || entry.err != 0) pending_.erase(found);
     if (done.context != nullptr) return done;

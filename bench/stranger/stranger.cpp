@@ -28,7 +28,8 @@ void Stranger::send(Trick trick) {
     return send(wire::sign({.nonce = random_.next(), .from = from, .to = victim_, .packet_bytes = kPacketBytes}, key));
   }
   if (trick == Trick::rebuffs) {
-    return send(wire::make_rebuff(random_.chance(0.5) ? wire::Kind::no_session : wire::Kind::refusal, random_.next()));
+    return send(wire::make_rejection(random_.chance(0.5) ? wire::Kind::stateless_reset : wire::Kind::auth_reject,
+                                     random_.next()));
   }
   std::array<std::uint64_t, kPacketBytes / 8> words;
   for (std::uint64_t& word : words) word = random_.next();

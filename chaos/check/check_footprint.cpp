@@ -5,8 +5,8 @@
 namespace sennit::chaos {
 namespace {
 
-/// Pools fill for a while, so only a long life shows a leak: its last third is held against its middle third.
-constexpr Instant kLongLife = 600 * kSecond;
+/// Pools fill for a while, so only a long incarnation shows a leak: its last third is held against its middle third.
+constexpr Instant kLongIncarnation = 600 * kSecond;
 constexpr double kFlatGrowth = 1.1;
 constexpr std::uint64_t kFlatBytes = 1 << 20;
 constexpr std::uint32_t kFlatDescriptors = 16;
@@ -14,8 +14,8 @@ constexpr std::uint32_t kFlatDescriptors = 16;
 }  // namespace
 
 void check_footprint(const Digest& digest, Verdict& verdict) {
-  const Instant birth = birth_of(digest.life()), length = digest.totals.facts.last_sign - birth + 1;
-  if (length < kLongLife) return;
+  const Instant birth = birth_of(digest.incarnation()), length = digest.totals.facts.last_sign - birth + 1;
+  if (length < kLongIncarnation) return;
   verdict.memory_judged = true;
   std::array<Note, 3> peaks{};
   for (const Note& note : digest.notes) {
@@ -24,10 +24,11 @@ void check_footprint(const Digest& digest, Verdict& verdict) {
     peak.resident_bytes = std::max(peak.resident_bytes, note.resident_bytes);
     peak.descriptors = std::max(peak.descriptors, note.descriptors);
   }
-  const std::string text = fmt::format(
-      "life {}, peaks in the thirds of {:.0f} s: {}, {}, {} KiB; {}, {}, {} descriptors", life_text(digest.life()),
-      seconds(length), peaks[0].resident_bytes >> 10, peaks[1].resident_bytes >> 10, peaks[2].resident_bytes >> 10,
-      peaks[0].descriptors, peaks[1].descriptors, peaks[2].descriptors);
+  const std::string text =
+      fmt::format("incarnation {}, peaks in the thirds of {:.0f} s: {}, {}, {} KiB; {}, {}, {} descriptors",
+                  incarnation_text(digest.incarnation()), seconds(length), peaks[0].resident_bytes >> 10,
+                  peaks[1].resident_bytes >> 10, peaks[2].resident_bytes >> 10, peaks[0].descriptors,
+                  peaks[1].descriptors, peaks[2].descriptors);
   fmt::print("memory: {}\n", text);
   if (peaks[2].resident_bytes > peaks[1].resident_bytes * kFlatGrowth + kFlatBytes ||
       peaks[2].descriptors > peaks[1].descriptors + kFlatDescriptors) {

@@ -1,4 +1,4 @@
-// P4, P5 and progress: what happened between one life and one seat, against what stood between them.
+// P4, P5 and progress: what happened between one incarnation and one rank, against what stood between them.
 #include "chaos/check/checks.hpp"
 #include "chaos/check/path.hpp"
 
@@ -16,7 +16,7 @@ class PathChecker {
   PathChecker(const History& history, const Digest& digest, const Neighbour& to, Verdict& verdict, Figures& figures)
       : history_(history),
         digest_(digest),
-        seat_(to.seat),
+        rank_(to.rank),
         path_(history, digest, to),
         verdict_(verdict),
         figures_(figures) {
@@ -28,7 +28,7 @@ class PathChecker {
     either_away_.add(path_.peer_computing);
     away_or_fenced_ = path_.away;
     for (const Traffic& traffic : digest_.traffic) {
-      if (traffic.seat != seat_ || traffic.state != Traffic::State::fenced) continue;
+      if (traffic.rank != rank_ || traffic.state != Traffic::State::fenced) continue;
       for (const auto& [begin, end] : path_.peer_computing) away_or_fenced_.add(traffic.time.within({begin, end}));
     }
     accesses_blocked_.add(away_or_fenced_);
@@ -36,7 +36,7 @@ class PathChecker {
 
   void check() {
     for (const Wait& wait : digest_.waits) {
-      if (wait.seat != seat_) continue;
+      if (wait.rank != rank_) continue;
       if (wait.code != Errc::ok) check_cause(wait);
       check_deadline(wait);
       check_hang(wait);
@@ -49,20 +49,21 @@ class PathChecker {
 
  private:
   std::string describe(const Wait& wait) const {
-    return fmt::format("life {}: {} x {} with seat {}, posted {} to {}, {} at {}", life_text(digest_.life()),
-                       wait.count, name(wait.kind), seat_, time_text(wait.posted.begin), time_text(wait.posted.end),
+    return fmt::format("incarnation {}: {} x {} with rank {}, posted {} to {}, {} at {}",
+                       incarnation_text(digest_.incarnation()), wait.count, name(wait.kind), rank_,
+                       time_text(wait.posted.begin), time_text(wait.posted.end),
                        wait.code == Errc::ok ? "no error" : name(wait.code), time_text(wait.ended.end));
   }
 
-  /// Whether a session with the seat must have been open at that time.
+  /// Whether a session with the rank must have been open at that time.
   bool in_session(Instant time) const {
     return time > path_.troubled.advance(digest_.totals.facts.ready, 3 * kSecond) && !path_.excuses({time, time});
   }
 
   void check_cause(const Wait& wait) {
     const Span pending{wait.posted.end, std::max(wait.posted.end, wait.ended.begin)};
-    const bool old_key =
-        wait.code == Errc::bad_key && wait.target != 0 && history_.life(wait.target).well_until <= wait.ended.begin;
+    const bool old_key = wait.code == Errc::bad_key && wait.target != 0 &&
+                         history_.incarnation(wait.target).well_until <= wait.ended.begin;
     figures_.half_received += wait.half_received;
     if (old_key || (is_peer_failure(wait.code) && path_.excused_by_death(pending))) {
       figures_.failed_by_death += wait.count;
@@ -85,10 +86,10 @@ class PathChecker {
         measure(wait, during, outage.cause, is_access(wait.kind) ? away_or_fenced_ : either_away_);
       }
     }
-    for (const auto& [id, life] : history_.lives_at(seat_)) {
-      const bool was_with_it = life.ready < pending.begin && pending.begin < life.well_until;
+    for (const auto& [id, incarnation] : history_.lives_at(rank_)) {
+      const bool was_with_it = incarnation.ready < pending.begin && pending.begin < incarnation.well_until;
       if (was_with_it && wait.kind != Kind::receive_any && in_session(pending.begin)) {
-        measure(wait, {life.gone_by, pending.end}, "dead, whoever came after", path_.away);
+        measure(wait, {incarnation.gone_by, pending.end}, "dead, whoever came after", path_.away);
       }
     }
   }
@@ -120,7 +121,7 @@ class PathChecker {
     Spans accounted = accesses ? accesses_blocked_ : messages_blocked_;
     const Traffic::State flowing = accesses ? Traffic::State::accesses_flow : Traffic::State::messages_flow;
     for (const Traffic& traffic : digest_.traffic) {
-      if (traffic.seat == seat_ && traffic.state == flowing) accounted.add(traffic.time);
+      if (traffic.rank == rank_ && traffic.state == flowing) accounted.add(traffic.time);
     }
     for (const auto& [begin, end] : path_.peer_computing) {
       if (!in_session(begin)) accounted.add({begin, end});
@@ -129,32 +130,32 @@ class PathChecker {
     if (digest_.totals.facts.ready == 0) return;
     figures_.longest_lull = std::max(figures_.longest_lull, lull.length());
     if (lull.length() <= kDeadline) return;
-    verdict_.violation(Check::progress, "life {}: no {} to seat {} succeeded for {:.3f} untroubled s from {}",
-                       life_text(digest_.life()), accesses ? "access" : "send", seat_, seconds(lull.length()),
-                       time_text(lull.begin));
+    verdict_.violation(Check::progress, "incarnation {}: no {} to rank {} succeeded for {:.3f} untroubled s from {}",
+                       incarnation_text(digest_.incarnation()), accesses ? "access" : "send", rank_,
+                       seconds(lull.length()), time_text(lull.begin));
   }
 
-  // A dead life opens no new session, so what comes from it after its seat was given up is of the old one.
+  // A dead incarnation opens no new session, so what comes from it after its rank was given up is of the old one.
   void check_old_senders() {
     for (const Source& source : digest_.sources) {
-      const Instant gone_by = history_.life(source.life).gone_by;
-      if (seat_of(source.life) != seat_ || source.given_up <= gone_by + kSecond + history_.skew) continue;
-      verdict_.violation(Check::fresh, "life {} gave up {} (dead since {}) at {}, and heard from it at {}",
-                         life_text(digest_.life()), life_text(source.life), time_text(gone_by),
-                         time_text(source.given_up), time_text(source.delivered.end));
+      const Instant gone_by = history_.incarnation(source.incarnation).gone_by;
+      if (rank_of(source.incarnation) != rank_ || source.given_up <= gone_by + kSecond + history_.skew) continue;
+      verdict_.violation(Check::fresh, "incarnation {} gave up {} (dead since {}) at {}, and heard from it at {}",
+                         incarnation_text(digest_.incarnation()), incarnation_text(source.incarnation),
+                         time_text(gone_by), time_text(source.given_up), time_text(source.delivered.end));
     }
   }
 
   // A session lasts until what is pending in it fails. One with nothing pending may end unseen, and so proves nothing.
-  bool meant_for_earlier_life(Instant posted) const {
-    const auto& lives = history_.lives_at(seat_);
-    const auto later = lives.upper_bound(life_id(seat_, posted));
-    if (later == lives.begin()) return false;
+  bool meant_for_earlier_incarnation(Instant posted) const {
+    const auto& incarnations = history_.lives_at(rank_);
+    const auto later = incarnations.upper_bound(incarnation_id(rank_, posted));
+    if (later == incarnations.begin()) return false;
     const Instant last_well = std::min(posted, std::prev(later)->second.well_until - history_.skew - 1);
     const Instant news_due = path_.away.advance(posted, kNews);
     bool had_pending = false, had_failed = false;
     for (const Wait& wait : digest_.waits) {
-      if (wait.seat != seat_ || wait.ended.end <= last_well) continue;
+      if (wait.rank != rank_ || wait.ended.end <= last_well) continue;
       had_failed |= is_peer_failure(wait.code) && wait.ended.begin <= news_due;
       had_pending |= wait.posted.begin <= last_well && wait.ended.end > news_due && wait.kind != Kind::receive_any;
     }
@@ -163,21 +164,22 @@ class PathChecker {
   }
 
   void check_old_receivers() {
-    for (const auto& [id, life] : history_.lives_at(seat_)) {
-      if (life.digest == nullptr) continue;
-      for (const Source& source : life.digest->sources) {
-        if (source.life != digest_.life() || source.earliest_posted + history_.skew >= birth_of(id)) continue;
-        if (!meant_for_earlier_life(source.earliest_posted)) continue;
-        verdict_.violation(Check::fresh,
-                           "life {} got a message that {} posted at {}, in a session with an earlier life",
-                           life_text(id), life_text(source.life), time_text(source.earliest_posted));
+    for (const auto& [id, incarnation] : history_.lives_at(rank_)) {
+      if (incarnation.digest == nullptr) continue;
+      for (const Source& source : incarnation.digest->sources) {
+        if (source.incarnation != digest_.incarnation() || source.earliest_posted + history_.skew >= birth_of(id))
+          continue;
+        if (!meant_for_earlier_incarnation(source.earliest_posted)) continue;
+        verdict_.violation(
+            Check::fresh, "incarnation {} got a message that {} posted at {}, in a session with an earlier incarnation",
+            incarnation_text(id), incarnation_text(source.incarnation), time_text(source.earliest_posted));
       }
     }
   }
 
   const History& history_;
   const Digest& digest_;
-  Seat seat_;
+  Rank rank_;
   Path path_;
   Verdict& verdict_;
   Figures& figures_;

@@ -7,42 +7,43 @@ namespace {
 
 void add(Tally& sum, const Tally& part) { sum = {sum.least + part.least, sum.most + part.most}; }
 
-void check_writes(LifeId writer, const Target& target, const Remains& remains, Verdict& verdict) {
+void check_writes(IncarnationId writer, const Target& target, const Remains& remains, Verdict& verdict) {
   for (std::size_t cell = 0; cell < kCells; ++cell) {
-    const Stamp last{.life = writer, .sequence = target.last_write[cell]};
+    const Stamp last{.incarnation = writer, .sequence = target.last_write[cell]};
     const Remains::Written& found = remains.cells[cell];
-    // Lives and writes both count upwards, the names' upper halves modulo 49 days.
+    // Incarnations and writes both count upwards, the names' upper halves modulo 49 days.
     const bool overwritten = static_cast<std::int64_t>(found.guard - last.short_name()) > 0;
-    if (last.sequence == 0 || overwritten || (found.life == writer && found.sequence == last.sequence)) continue;
-    verdict.violation(Check::visible, "write {} of life {} succeeded, and the memory of {} ended with {} of {}",
-                      last.sequence, life_text(writer), life_text(target.life), found.sequence, life_text(found.life));
+    if (last.sequence == 0 || overwritten || (found.incarnation == writer && found.sequence == last.sequence)) continue;
+    verdict.violation(Check::visible, "write {} of incarnation {} succeeded, and the memory of {} ended with {} of {}",
+                      last.sequence, incarnation_text(writer), incarnation_text(target.incarnation), found.sequence,
+                      incarnation_text(found.incarnation));
   }
 }
 
 void check_sum(const Digest& owner, std::string_view whose, Tally found, Tally told, bool complete, Verdict& verdict) {
   if (found.least >= told.least && (!complete || found.most <= told.most)) return;
-  verdict.violation(Check::once, "life {}: {} counter ended at {}; {} additions succeeded, and {} more may have",
-                    life_text(owner.life()), whose, found.least < told.least ? found.least : found.most, told.least,
-                    told.most - told.least);
+  verdict.violation(Check::once, "incarnation {}: {} counter ended at {}; {} additions succeeded, and {} more may have",
+                    incarnation_text(owner.incarnation()), whose, found.least < told.least ? found.least : found.most,
+                    told.least, told.most - told.least);
 }
 
 void check_region(const History& history, const Digest& owner, Verdict& verdict) {
   Tally shared;
   bool all_recorded = true;
   for (const Remains& remains : owner.remains) {
-    const Seat seat = remains.neighbour.seat;
+    const Rank rank = remains.neighbour.rank;
     Tally own;
-    for (const auto& [id, life] : history.lives_at(seat)) {
-      if (life.digest == nullptr) continue;
-      for (const Target& target : life.digest->targets) {
-        if (target.life != owner.life()) continue;
+    for (const auto& [id, incarnation] : history.lives_at(rank)) {
+      if (incarnation.digest == nullptr) continue;
+      for (const Target& target : incarnation.digest->targets) {
+        if (target.incarnation != owner.incarnation()) continue;
         add(own, target.own);
         add(shared, target.shared);
         check_writes(id, target, remains, verdict);
       }
     }
-    const bool recorded = !history.has_lost_life(seat);
-    check_sum(owner, fmt::format("seat {}'s", seat), {remains.counter, remains.counter}, own, recorded, verdict);
+    const bool recorded = !history.has_lost_incarnation(rank);
+    check_sum(owner, fmt::format("seat {}'s", rank), {remains.counter, remains.counter}, own, recorded, verdict);
     all_recorded &= recorded;
   }
   check_sum(owner, "a shared", owner.totals.shared, shared, all_recorded, verdict);
@@ -54,11 +55,12 @@ void check_regions(const History& history, Verdict& verdict) {
   for (const Digest& digest : history.digests) {
     check_region(history, digest, verdict);
     for (const Target& target : digest.targets) {
-      const Instant gone_by = history.life(target.life).gone_by;
+      const Instant gone_by = history.incarnation(target.incarnation).gone_by;
       if (target.last_success_posted <= gone_by + history.skew) continue;
-      verdict.violation(Check::fresh, "life {}: an access posted at {} succeeded with the key of {}, dead since {}",
-                        life_text(digest.life()), time_text(target.last_success_posted), life_text(target.life),
-                        time_text(gone_by));
+      verdict.violation(Check::fresh,
+                        "incarnation {}: an access posted at {} succeeded with the key of {}, dead since {}",
+                        incarnation_text(digest.incarnation()), time_text(target.last_success_posted),
+                        incarnation_text(target.incarnation), time_text(gone_by));
     }
   }
 }

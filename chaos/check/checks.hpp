@@ -1,4 +1,4 @@
-// The checks that hold one life's digest against others', and against the faults.
+// The checks that hold one incarnation's digest against others', and against the faults.
 #pragma once
 
 #include "chaos/check/history.hpp"
@@ -18,14 +18,14 @@ struct Figures {
 void check_messages(const History& history, Verdict& verdict, Figures& figures);
 void check_regions(const History& history, Verdict& verdict);
 void check_paths(const History& history, Verdict& verdict, Figures& figures);
-/// Prints the figures of a life that is long enough to judge.
+/// Prints the figures of an incarnation that is long enough to judge.
 void check_footprint(const Digest& digest, Verdict& verdict);
 
 struct CheckOptions {
   std::vector<std::string> folders;
   std::string faults;
   double skew_seconds = 0;
-  bool records_can_be_lost = true;  ///< With their machine. If not, a life that left none is a violation.
+  bool records_can_be_lost = true;  ///< With their machine. If not, an incarnation that left none is a violation.
 };
 
 /// Makes every check on the digests under the folders, and prints the report. Returns whether all held.

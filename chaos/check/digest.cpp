@@ -22,7 +22,7 @@ void report_flaw(const Entry& entry, Digest& digest) {
       {Check::one_completion, "it completed twice"},
   }};
   const auto& [check, meaning] = kMeanings[static_cast<std::size_t>(entry.flaw)];
-  digest.verdict.violation(check, "{}: {}", describe(digest.life(), entry), meaning);
+  digest.verdict.violation(check, "{}: {}", describe(digest.incarnation(), entry), meaning);
 }
 
 void count(const Entry& entry, Digest& digest) {
@@ -38,7 +38,8 @@ void count(const Entry& entry, Digest& digest) {
   totals.facts.last_sign = std::max({totals.facts.last_sign, entry.posted, entry.ended});
   if (entry.flaw != Flaw::none) report_flaw(entry, digest);
   if (totals.facts.closed && entry.ended == 0 && entry.kind != Kind::inject) {
-    digest.verdict.violation(Check::one_completion, "{} after the endpoint closed", describe(digest.life(), entry));
+    digest.verdict.violation(Check::one_completion, "{} after the endpoint closed",
+                             describe(digest.incarnation(), entry));
   }
 }
 
@@ -55,7 +56,8 @@ Digest Digest::of(const Record& record, std::uint32_t sample) {
   Digest digest{.totals = {.facts = record.facts()}, .notes = {record.notes().begin(), record.notes().end()}};
   for (const Entry& entry : record.entries()) count(entry, digest);
   if (const int signal = record.facts().crash_signal) {
-    digest.verdict.violation(Check::no_crash, "life {} died of signal {}", life_text(digest.life()), signal);
+    digest.verdict.violation(Check::no_crash, "incarnation {} died of signal {}",
+                             incarnation_text(digest.incarnation()), signal);
   }
   digest_messages(record, sample, digest);
   digest_sources(record, digest);
@@ -66,7 +68,7 @@ Digest Digest::of(const Record& record, std::uint32_t sample) {
 }
 
 void Digest::save(const std::filesystem::path& folder) const {
-  std::ofstream file(folder / (life_text(life()) + std::string(kExtension)), std::ios::binary);
+  std::ofstream file(folder / (incarnation_text(incarnation()) + std::string(kExtension)), std::ios::binary);
   file.exceptions(std::ios::failbit | std::ios::badbit);
   const auto put = [&](const auto* data, std::size_t count) {
     file.write(reinterpret_cast<const char*>(data), count * sizeof *data);
@@ -127,7 +129,7 @@ void digest_all(std::span<const std::string> folders, const std::filesystem::pat
     thread = std::async(std::launch::async, [&] {
       for (std::size_t index = next++; index < files.size(); index = next++) {
         const Record record(files[index]);
-        if (record.facts().life != 0) Digest::of(record, sample).save(destination);
+        if (record.facts().incarnation != 0) Digest::of(record, sample).save(destination);
       }
     });
   }

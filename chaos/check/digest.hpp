@@ -1,5 +1,5 @@
-// A digest is what the checks across lives need of one life's record: a few kilobytes, however many operations it has.
-// The checks that need no other life are made on the way, on every operation.
+// A digest is what the checks across incarnations need of one incarnation's record: a few kilobytes, however many
+// operations it has. The checks that need no other incarnation are made on the way, on every operation.
 #pragma once
 
 #include <filesystem>
@@ -12,7 +12,7 @@
 
 namespace sennit::chaos {
 
-/// A run of messages from one life to one seat that fared alike.
+/// A run of messages from one incarnation to one rank that fared alike.
 struct MessageRun {
   enum class Fate : std::uint8_t {
     posted,
@@ -22,9 +22,9 @@ struct MessageRun {
     perhaps_discarded,  ///< The discard was posted, and did not succeed.
   };
 
-  LifeId sender = 0;
+  IncarnationId sender = 0;
   Span numbers;
-  Seat to = 0;
+  Rank to = 0;
   Fate fate = Fate::posted;
 };
 
@@ -37,30 +37,30 @@ struct Scrap {
 
 /// Of a sample of messages: when the send succeeded, or when the receive that took it was posted.
 struct MessageTime {
-  LifeId sender = 0;
+  IncarnationId sender = 0;
   Instant time = 0;
   std::uint32_t sequence = 0;
-  Seat to = 0;
+  Rank to = 0;
   bool at_receiver = false;
 };
 
-/// Operations of one kind with one seat that ended alike and together, and not soon and well.
+/// Operations of one kind with one rank that ended alike and together, and not soon and well.
 struct Wait {
-  Span posted, ended;  ///< The first and the last.
-  LifeId target = 0;   ///< Of accesses.
+  Span posted, ended;        ///< The first and the last.
+  IncarnationId target = 0;  ///< Of accesses.
   std::uint32_t count = 0;
   std::uint32_t half_received = 0;
-  Seat seat = 0;
+  Rank rank = 0;
   Kind kind = Kind::send;
   Errc code = Errc::ok;
 };
 
-/// What was delivered from one life.
+/// What was delivered from one incarnation.
 struct Source {
-  LifeId life = 0;
+  IncarnationId incarnation = 0;
   Instant earliest_posted = 0;  ///< By the sender's clock.
   Span delivered;
-  Instant given_up = 0;  ///< The last time, before the last delivery, that its seat was reported unreachable.
+  Instant given_up = 0;  ///< The last time, before the last delivery, that its rank was reported unreachable.
 };
 
 /// Bounds on how many additions were applied.
@@ -68,9 +68,9 @@ struct Tally {
   std::uint64_t least = 0, most = 0;
 };
 
-/// What was done to one life's region.
+/// What was done to one incarnation's region.
 struct Target {
-  LifeId life = 0;
+  IncarnationId incarnation = 0;
   Instant last_success_posted = 0;
   Tally own, shared;
   std::array<std::uint32_t, kCells> last_write{};  ///< That succeeded.
@@ -79,7 +79,7 @@ struct Target {
 /// A neighbour, and what our memory held of its doing in the end.
 struct Remains {
   struct Written {
-    LifeId life = 0;
+    IncarnationId incarnation = 0;
     std::uint64_t guard = 0;
     std::uint32_t sequence = 0;  ///< 0 unless the cell holds a whole write.
   };
@@ -89,12 +89,12 @@ struct Remains {
   std::array<Written, kCells> cells{};
 };
 
-/// A time in which messages, or accesses, to a seat kept succeeding, or in which a fence held them back.
+/// A time in which messages, or accesses, to a rank kept succeeding, or in which a fence held them back.
 struct Traffic {
   enum class State : std::uint8_t { messages_flow, accesses_flow, fenced };
 
   Span time;
-  Seat seat = 0;
+  Rank rank = 0;
   State state = State::messages_flow;
 };
 
@@ -102,7 +102,7 @@ struct Digest {
   static constexpr std::string_view kExtension = ".digest";
 
   struct Totals {
-    LifeFacts facts;
+    IncarnationFacts facts;
     std::array<std::uint64_t, kKinds> posted{}, succeeded{};
     std::uint64_t bytes = 0;
     std::uint64_t tiny = 0, huge = 0;     ///< Among the sends, writes and reads that succeeded.
@@ -115,7 +115,7 @@ struct Digest {
   static Digest load(const std::filesystem::path& file);
   void save(const std::filesystem::path& folder) const;
 
-  LifeId life() const { return totals.facts.life; }
+  IncarnationId incarnation() const { return totals.facts.incarnation; }
   Spans noted(std::initializer_list<Note::Topic> topics) const;
 
   Totals totals;

@@ -1,4 +1,5 @@
-// What this life did to others' regions, and what others left in its own. Each fetched value is checked here (P3).
+// What this incarnation did to others' regions, and what others left in its own. Each fetched value is checked here
+// (P3).
 #include <algorithm>
 #include <utility>
 
@@ -8,7 +9,7 @@
 namespace sennit::chaos {
 namespace {
 
-/// Our counter in a region may hold what earlier lives of our seat added.
+/// Our counter in a region may hold what earlier incarnations of our rank added.
 constexpr Tally kUnknown{0, std::uint64_t{1} << 62};
 
 void add_to(Tally& tally, const Entry& entry) {
@@ -16,12 +17,12 @@ void add_to(Tally& tally, const Entry& entry) {
   tally.most += !entry.did_not_happen();
 }
 
-// Only this seat adds to the counter, and its additions take effect in order. So a fetch has one right answer, but
+// Only this rank adds to the counter, and its additions take effect in order. So a fetch has one right answer, but
 // for the additions that failed and may have happened.
 void follow_counter(const Entry& entry, Tally& counter, Digest& digest) {
   if (entry.kind == Kind::fetch_add && entry.succeeded()) {
     if (entry.value < counter.least || entry.value > counter.most) {
-      digest.verdict.violation(Check::once, "{}: it fetched {}, not {} to {}", describe(digest.life(), entry),
+      digest.verdict.violation(Check::once, "{}: it fetched {}, not {} to {}", describe(digest.incarnation(), entry),
                                entry.value, counter.least, counter.most);
     }
     counter = {entry.value, entry.value};
@@ -35,8 +36,8 @@ void read_remains(const Record& record, Digest& digest) {
     const Plot& plot = region.plots[digest.remains.size()];
     Remains& remains = digest.remains.emplace_back(Remains{neighbour, plot.counter});
     for (std::size_t cell = 0; cell < kCells; ++cell) {
-      const Stamp stamp = whole_payload(plot.cells[cell].bytes, seat_of(digest.life())).value_or(Stamp{});
-      remains.cells[cell] = {stamp.life, plot.cells[cell].guard, stamp.sequence};
+      const Stamp stamp = whole_payload(plot.cells[cell].bytes, rank_of(digest.incarnation())).value_or(Stamp{});
+      remains.cells[cell] = {stamp.incarnation, plot.cells[cell].guard, stamp.sequence};
     }
   }
   const auto [least, most] = std::ranges::minmax(region.shared, {}, [](auto sum) { return sum % kOwnersAddend; });
@@ -46,26 +47,26 @@ void read_remains(const Record& record, Digest& digest) {
 }  // namespace
 
 void digest_accesses(const Record& record, Digest& digest) {
-  std::map<LifeId, Target> targets;
-  std::map<LifeId, Tally> counters;
-  std::map<std::pair<LifeId, std::uint8_t>, std::uint32_t> landed;
+  std::map<IncarnationId, Target> targets;
+  std::map<IncarnationId, Tally> counters;
+  std::map<std::pair<IncarnationId, std::uint8_t>, std::uint32_t> landed;
   for (const Entry& entry : record.entries()) {
-    if (entry.kind == Kind::landing && entry.life != 0 &&
-        std::exchange(landed[{entry.life, entry.slot}], entry.sequence) >= entry.sequence) {
-      digest.verdict.violation(Check::visible, "{}: it had landed before", describe(digest.life(), entry));
+    if (entry.kind == Kind::landing && entry.incarnation != 0 &&
+        std::exchange(landed[{entry.incarnation, entry.slot}], entry.sequence) >= entry.sequence) {
+      digest.verdict.violation(Check::visible, "{}: it had landed before", describe(digest.incarnation(), entry));
     }
     if (!is_access(entry.kind)) continue;
-    Target& target = targets[entry.life];
-    target.life = entry.life;
+    Target& target = targets[entry.incarnation];
+    target.incarnation = entry.incarnation;
     if (entry.succeeded()) target.last_success_posted = entry.posted;
     if (entry.kind == Kind::write && entry.succeeded()) target.last_write[entry.slot] = entry.sequence;
     if (entry.kind == Kind::shared_add) add_to(target.shared, entry);
     if (entry.kind == Kind::fetch_add || entry.kind == Kind::add) {
       add_to(target.own, entry);
-      follow_counter(entry, counters.try_emplace(entry.life, kUnknown).first->second, digest);
+      follow_counter(entry, counters.try_emplace(entry.incarnation, kUnknown).first->second, digest);
     }
   }
-  for (const auto& [life, target] : targets) digest.targets.push_back(target);
+  for (const auto& [incarnation, target] : targets) digest.targets.push_back(target);
   read_remains(record, digest);
 }
 

@@ -17,8 +17,10 @@ class MessageDigester {
   /// In the order of posting.
   void add(const Entry& entry) {
     if (is_send(entry.kind) && entry.kind != Kind::oversized) sent(entry);
-    if (entry.kind == Kind::discard && !entry.succeeded()) mark(entry.life, own_seat(), Fate::perhaps_discarded, entry);
-    if ((is_receive(entry.kind) || entry.kind == Kind::discard) && entry.succeeded() && entry.life != 0) taken(entry);
+    if (entry.kind == Kind::discard && !entry.succeeded())
+      mark(entry.incarnation, own_rank(), Fate::perhaps_discarded, entry);
+    if ((is_receive(entry.kind) || entry.kind == Kind::discard) && entry.succeeded() && entry.incarnation != 0)
+      taken(entry);
     if (is_receive(entry.kind) && entry.ended == 0) {
       entry.kind == Kind::multi_receive ? unreleased_.push_back(entry) : look_in_buffer(entry);
     }
@@ -33,10 +35,10 @@ class MessageDigester {
   }
 
  private:
-  Seat own_seat() const { return seat_of(digest_.life()); }
+  Rank own_rank() const { return rank_of(digest_.incarnation()); }
 
   /// Returns false if it was marked so before.
-  bool mark(LifeId sender, Seat to, Fate fate, const Entry& entry) {
+  bool mark(IncarnationId sender, Rank to, Fate fate, const Entry& entry) {
     Spans& numbers = runs_[{sender, to, fate}];
     const Span number{entry.sequence, std::int64_t{entry.sequence} + 1};
     const bool fresh = numbers.overlap(number) == 0;
@@ -45,19 +47,19 @@ class MessageDigester {
   }
 
   void sent(const Entry& entry) {
-    mark(digest_.life(), entry.seat, Fate::posted, entry);
-    if (entry.did_not_happen()) mark(digest_.life(), entry.seat, Fate::did_not_happen, entry);
+    mark(digest_.incarnation(), entry.rank, Fate::posted, entry);
+    if (entry.did_not_happen()) mark(digest_.incarnation(), entry.rank, Fate::did_not_happen, entry);
     if (!entry.succeeded()) return;
-    mark(digest_.life(), entry.seat, Fate::succeeded, entry);
+    mark(digest_.incarnation(), entry.rank, Fate::succeeded, entry);
     if (entry.sequence % sample_ == 0)
-      digest_.times.push_back({digest_.life(), entry.ended, entry.sequence, entry.seat});
+      digest_.times.push_back({digest_.incarnation(), entry.ended, entry.sequence, entry.rank});
   }
 
   // The worker was killed with this receive pending. Its sender may have been told of success all the same.
   void look_in_buffer(Entry entry) {
-    const std::optional<Stamp> stamp = whole_payload(buffer_of(entry, kRoles[entry.slot].capacity), own_seat());
+    const std::optional<Stamp> stamp = whole_payload(buffer_of(entry, kRoles[entry.slot].capacity), own_rank());
     if (!stamp) return keep_scrap(entry);
-    entry.life = stamp->life;
+    entry.incarnation = stamp->incarnation;
     entry.sequence = stamp->sequence;
     entry.lane = stamp->lane;
     ++digest_.totals.found_after_death;
@@ -67,18 +69,18 @@ class MessageDigester {
   void keep_scrap(const Entry& entry) {
     const Role& role = kRoles[entry.slot];
     if (!role.takes_tiny()) return;
-    Scrap& scrap = digest_.scraps.emplace_back(Scrap{.from = role.any_source ? kAnyPeer : Peer(entry.seat)});
+    Scrap& scrap = digest_.scraps.emplace_back(Scrap{.from = role.any_source ? kAnyPeer : Peer(entry.rank)});
     std::ranges::copy(buffer_of(entry, scrap.bytes.size()), scrap.bytes.begin());
   }
 
   // The kill may have come while its messages were being recorded, so one that is known already is no duplicate.
   void search_buffer(Entry entry) {
     for (ConstBytes rest = buffer_of(entry, kMultiReceiveBytes); rest.size() >= kSmallestPayload;) {
-      const std::optional<Stamp> stamp = whole_payload(rest, own_seat());
+      const std::optional<Stamp> stamp = whole_payload(rest, own_rank());
       rest = rest.subspan(stamp ? stamp->size : 1);
       if (!stamp) continue;
       entry.sequence = stamp->sequence;
-      mark(stamp->life, own_seat(), Fate::taken, entry);
+      mark(stamp->incarnation, own_rank(), Fate::taken, entry);
     }
   }
 
@@ -87,16 +89,17 @@ class MessageDigester {
   }
 
   void taken(const Entry& entry) {
-    if (!mark(entry.life, own_seat(), Fate::taken, entry)) {
-      return digest_.verdict.violation(Check::not_twice, "{}: it had been received", describe(digest_.life(), entry));
+    if (!mark(entry.incarnation, own_rank(), Fate::taken, entry)) {
+      return digest_.verdict.violation(Check::not_twice, "{}: it had been received",
+                                       describe(digest_.incarnation(), entry));
     }
     if (entry.sequence % sample_ == 0) {
-      digest_.times.push_back({entry.life, entry.posted, entry.sequence, own_seat(), true});
+      digest_.times.push_back({entry.incarnation, entry.posted, entry.sequence, own_rank(), true});
     }
-    std::array<std::uint32_t, kLanes>& floors = floors_[entry.life];
+    std::array<std::uint32_t, kLanes>& floors = floors_[entry.incarnation];
     if (entry.lane < kLanes && entry.sequence < floors[entry.lane]) {
       digest_.verdict.violation(Check::ordered, "{}: an earlier receive that could have had it got number {}",
-                                describe(digest_.life(), entry), floors[entry.lane]);
+                                describe(digest_.incarnation(), entry), floors[entry.lane]);
     }
     for (std::uint8_t lane = 0; lane < kLanes; ++lane) {
       if (kRoles[entry.slot].takes(lane)) floors[lane] = std::max(floors[lane], entry.sequence);
@@ -107,9 +110,9 @@ class MessageDigester {
   std::uint32_t sample_;
   Digest& digest_;
   std::vector<Entry> unreleased_;
-  std::map<std::tuple<LifeId, Seat, Fate>, Spans> runs_;
+  std::map<std::tuple<IncarnationId, Rank, Fate>, Spans> runs_;
   /// For each sender and lane, the latest message that went to a receive which could also match that lane.
-  std::map<LifeId, std::array<std::uint32_t, kLanes>> floors_;
+  std::map<IncarnationId, std::array<std::uint32_t, kLanes>> floors_;
 };
 
 }  // namespace

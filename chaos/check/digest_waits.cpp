@@ -9,7 +9,7 @@ constexpr Instant kTogether = 50 * kMillisecond;
 constexpr Instant kTrafficTick = 500 * kMillisecond;
 
 /// The code, or ok if it is the one that the workload asked for.
-Errc unexpected_code(const Entry& entry, const LifeFacts& facts) {
+Errc unexpected_code(const Entry& entry, const IncarnationFacts& facts) {
   const Errc code = entry.code;
   const bool closing = facts.closing != 0 && entry.ended >= facts.closing;
   const bool asked_for = (code == Errc::truncated && entry.lane == kOversized) ||
@@ -25,30 +25,30 @@ void widen(Span& span, Instant time) { span = {std::min(span.begin, time), std::
 }  // namespace
 
 void digest_waits(const Record& record, Digest& digest) {
-  const LifeFacts& facts = digest.totals.facts;
-  std::map<std::tuple<Seat, Kind, Errc, LifeId, Instant>, Wait> waits;
-  std::map<std::pair<Seat, Traffic::State>, Spans> traffic;
-  std::map<Seat, Instant> multi_receive_posted;
+  const IncarnationFacts& facts = digest.totals.facts;
+  std::map<std::tuple<Rank, Kind, Errc, IncarnationId, Instant>, Wait> waits;
+  std::map<std::pair<Rank, Traffic::State>, Spans> traffic;
+  std::map<Rank, Instant> multi_receive_posted;
   for (const Entry& entry : record.entries()) {
-    if (entry.kind == Kind::multi_receive) multi_receive_posted[entry.seat] = entry.posted;
+    if (entry.kind == Kind::multi_receive) multi_receive_posted[entry.rank] = entry.posted;
     if (entry.succeeded() && (entry.kind == Kind::send || is_access(entry.kind))) {
       const auto state = is_access(entry.kind) ? Traffic::State::accesses_flow : Traffic::State::messages_flow;
-      Spans& flowing = traffic[{entry.seat, state}];
+      Spans& flowing = traffic[{entry.rank, state}];
       const Instant tick = entry.ended - entry.ended % kTrafficTick;
       if (flowing.overlap({tick, tick + 1}) == 0) flowing.add({tick, tick + kTrafficTick});
     }
     const Instant ended = entry.ended != 0 ? entry.ended : facts.last_sign;
     const Errc code = entry.ended != 0 ? unexpected_code(entry, facts) : Errc::ok;
-    const bool met_later_life = entry.succeeded() && birth_of(entry.life) > entry.posted;
+    const bool met_later_incarnation = entry.succeeded() && birth_of(entry.incarnation) > entry.posted;
     // The buffer's own wait spans those of its messages, which at a low rate would be most of the digest.
     const bool in_multi_receive =
-        entry.kind == Kind::receive && entry.slot == kUntaggedSlot && entry.posted == multi_receive_posted[entry.seat];
-    const bool remarkable = (ended - entry.posted >= kSlow && !in_multi_receive) || met_later_life;
+        entry.kind == Kind::receive && entry.slot == kUntaggedSlot && entry.posted == multi_receive_posted[entry.rank];
+    const bool remarkable = (ended - entry.posted >= kSlow && !in_multi_receive) || met_later_incarnation;
     if (code == Errc::ok && (!remarkable || entry.kind == Kind::receive_any)) continue;
 
-    const LifeId target = is_access(entry.kind) ? entry.life : 0;
-    const Wait first{{entry.posted, entry.posted}, {ended, ended}, target, 0, 0, entry.seat, entry.kind, code};
-    Wait& wait = waits.try_emplace({entry.seat, entry.kind, code, target, ended / kTogether}, first).first->second;
+    const IncarnationId target = is_access(entry.kind) ? entry.incarnation : 0;
+    const Wait first{{entry.posted, entry.posted}, {ended, ended}, target, 0, 0, entry.rank, entry.kind, code};
+    Wait& wait = waits.try_emplace({entry.rank, entry.kind, code, target, ended / kTogether}, first).first->second;
     widen(wait.posted, entry.posted);
     widen(wait.ended, ended);
     ++wait.count;

@@ -6,13 +6,13 @@
 namespace sennit::chaos {
 namespace {
 
-Spans parse_seats(const std::string& text) {
-  Spans seats;
+Spans parse_ranks(const std::string& text) {
+  Spans ranks;
   std::istringstream list(text);
   for (std::string item; std::getline(list, item, ',');) {
-    seats.add({std::stol(item), std::stol(item.substr(item.find('-') + 1)) + 1});
+    ranks.add({std::stol(item), std::stol(item.substr(item.find('-') + 1)) + 1});
   }
-  return seats;
+  return ranks;
 }
 
 }  // namespace
@@ -24,12 +24,12 @@ std::vector<Fault> read_faults(const std::string& path) {
   for (std::string line; std::getline(file, line);) {
     if (line.empty() || line[0] == '#') continue;
     std::istringstream words(line);
-    std::string kind, seats;
+    std::string kind, ranks;
     double begin = 0, end = 0, slack = 0;
-    if (!(words >> kind >> seats >> begin >> end)) throw std::invalid_argument("not KIND SEATS BEGIN END: " + line);
+    if (!(words >> kind >> ranks >> begin >> end)) throw std::invalid_argument("not KIND Ranks BEGIN END: " + line);
     words >> slack;
     faults.push_back(
-        {kind, parse_seats(seats), {Instant(begin * kSecond), Instant(end * kSecond)}, Instant(slack * kSecond)});
+        {kind, parse_ranks(ranks), {Instant(begin * kSecond), Instant(end * kSecond)}, Instant(slack * kSecond)});
   }
   return faults;
 }

@@ -13,11 +13,11 @@ struct Fault {
   /// The checker acts on kill, pause, cut, cut-in, cut-out, narrow and narrower. Others are counted, and excuse
   /// nothing.
   std::string kind;
-  Spans seats;
+  Spans ranks;
   Span time;
   Instant slack = 0;  ///< How far off each end of `time` may be.
 
-  bool hits(Seat seat) const { return seats.overlap({seat, seat + 1}) != 0; }
+  bool hits(Rank rank) const { return ranks.overlap({rank, rank + 1}) != 0; }
   Span surely() const { return {time.begin + slack, time.end - slack}; }
   Span possibly() const { return {time.begin - slack, time.end + slack}; }
 };

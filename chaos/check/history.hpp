@@ -10,8 +10,8 @@ namespace sennit::chaos {
 
 inline constexpr Instant kEndOfTime = Instant{1} << 62;
 
-struct Life {
-  LifeId id = 0;
+struct Incarnation {
+  IncarnationId id = 0;
   const Digest* digest = nullptr;  ///< Null if its record was lost with its machine, and only others tell of it.
   Instant ready = 0;
   Instant well_until = 0;  ///< Until then it was alive and not closing.
@@ -27,21 +27,21 @@ class History {
   History& operator=(const History&) = delete;
 
   /// In order of birth.
-  const std::map<LifeId, Life>& lives_at(Seat seat) const;
-  const Life& life(LifeId id) const { return lives_at(seat_of(id)).at(id); }
-  /// Whether some life of the seat left no record.
-  bool has_lost_life(Seat seat) const;
-  std::size_t lost_lives() const;
+  const std::map<IncarnationId, Incarnation>& lives_at(Rank rank) const;
+  const Incarnation& incarnation(IncarnationId id) const { return lives_at(rank_of(id)).at(id); }
+  /// Whether some incarnation of the rank left no record.
+  bool has_lost_incarnation(Rank rank) const;
+  std::size_t lost_incarnations() const;
 
   const std::vector<Digest> digests;
   const std::vector<Fault> faults;
   const Instant skew;
 
  private:
-  void hear_of(LifeId id, Instant alive_at);
-  void date_death(Life& life, Instant next_birth) const;
+  void hear_of(IncarnationId id, Instant alive_at);
+  void date_death(Incarnation& incarnation, Instant next_birth) const;
 
-  std::map<Seat, std::map<LifeId, Life>> seats_;
+  std::map<Rank, std::map<IncarnationId, Incarnation>> ranks_;
 };
 
 }  // namespace sennit::chaos

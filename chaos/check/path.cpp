@@ -15,27 +15,27 @@ constexpr Instant kSettling = 3 * kSecond;
 Path::Path(const History& history, const Digest& from, const Neighbour& to)
     : troubled(from.noted({Note::Topic::frozen, Note::Topic::starved})),
       away(from.noted({Note::Topic::frozen, Note::Topic::starved, Note::Topic::computing})) {
-  add_lives(history, to.seat);
-  add_faults(history, seat_of(from.life()), to);
+  add_incarnations(history, to.rank);
+  add_faults(history, rank_of(from.incarnation()), to);
   // What a closing endpoint leaves unfinished may fail for any reason.
   if (from.totals.facts.closing != 0) vacant_.add({from.totals.facts.closing, kEndOfTime});
   troubled.add(vacant_);
   find_excuses();
 }
 
-void Path::add_lives(const History& history, Seat seat) {
-  Life before;
-  for (const auto& [id, life] : history.lives_at(seat)) {
-    vacant_.add({before.well_until - history.skew, life.ready + history.skew});
+void Path::add_incarnations(const History& history, Rank rank) {
+  Incarnation before;
+  for (const auto& [id, incarnation] : history.lives_at(rank)) {
+    vacant_.add({before.well_until - history.skew, incarnation.ready + history.skew});
     outages.push_back({{before.gone_by, birth_of(id) - history.skew}, "dead"});
-    before = life;
-    if (life.digest == nullptr) {
-      peer_computing.add({birth_of(id), life.gone_by});
+    before = incarnation;
+    if (incarnation.digest == nullptr) {
+      peer_computing.add({birth_of(id), incarnation.gone_by});
       continue;
     }
-    troubled.add(life.digest->noted({Note::Topic::frozen, Note::Topic::starved}));
-    peer_computing.add(life.digest->noted({Note::Topic::computing}));
-    for (const auto& [begin, end] : life.digest->noted({Note::Topic::frozen})) {
+    troubled.add(incarnation.digest->noted({Note::Topic::frozen, Note::Topic::starved}));
+    peer_computing.add(incarnation.digest->noted({Note::Topic::computing}));
+    for (const auto& [begin, end] : incarnation.digest->noted({Note::Topic::frozen})) {
       outages.push_back({{begin, end - history.skew}, "paused"});
     }
   }
@@ -43,9 +43,9 @@ void Path::add_lives(const History& history, Seat seat) {
   outages.push_back({{before.gone_by, kEndOfTime}, "dead"});
 }
 
-void Path::add_faults(const History& history, Seat own, const Neighbour& to) {
+void Path::add_faults(const History& history, Rank own, const Neighbour& to) {
   for (const Fault& fault : history.faults) {
-    const bool ours = fault.hits(own), theirs = fault.hits(to.seat), narrow = fault.kind.starts_with("narrow");
+    const bool ours = fault.hits(own), theirs = fault.hits(to.rank), narrow = fault.kind.starts_with("narrow");
     if (fault.kind == "pause" && (ours || theirs)) {
       troubled.add(fault.possibly());
       if (theirs) outages.push_back({fault.surely(), "paused"});

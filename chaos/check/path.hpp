@@ -4,10 +4,11 @@
 
 namespace sennit::chaos {
 
-/// What stood between one life and one of its neighbours' seats, and when. It knows nothing of what the library said.
+/// What stood between one incarnation and one of its neighbours' ranks, and when. It knows nothing of what the library
+/// said.
 class Path {
  public:
-  /// A time during which the seat surely could not answer.
+  /// A time during which the rank surely could not answer.
   struct Outage {
     Span time;
     std::string_view cause;
@@ -22,12 +23,12 @@ class Path {
 
   std::vector<Outage> outages;
   Spans troubled;        ///< When anything, however brief, may have been in the way.
-  Spans away;            ///< When this life could not take completions.
+  Spans away;            ///< When this incarnation could not take completions.
   Spans peer_computing;  ///< When the peer posted no receives.
 
  private:
-  void add_lives(const History& history, Seat seat);
-  void add_faults(const History& history, Seat own, const Neighbour& to);
+  void add_incarnations(const History& history, Rank rank);
+  void add_faults(const History& history, Rank own, const Neighbour& to);
   void find_excuses();
 
   Spans vacant_, after_deaths_, after_silences_;

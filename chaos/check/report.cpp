@@ -19,7 +19,7 @@ void print_faults(const History& history) {
       ++stalls, longest = std::max(longest, end - begin);
   }
   fmt::print("\nlives: {} recorded, {} lost; {} waits for a processor of 0.1 s or more, the longest {:.3f} s\n",
-             history.digests.size(), history.lost_lives(), stalls, seconds(longest));
+             history.digests.size(), history.lost_incarnations(), stalls, seconds(longest));
 }
 
 void print_operations(const History& history, const Figures& figures, Verdict& verdict) {
@@ -62,9 +62,9 @@ void print_operations(const History& history, const Figures& figures, Verdict& v
 
 bool check_and_report(const CheckOptions& options) {
   std::vector<Digest> digests;
-  std::set<std::filesystem::path> lives;
+  std::set<std::filesystem::path> incarnations;
   for (const auto& file : files_under(options.folders, Digest::kExtension)) {
-    if (lives.insert(file.filename()).second) digests.push_back(Digest::load(file));
+    if (incarnations.insert(file.filename()).second) digests.push_back(Digest::load(file));
   }
   const History history(std::move(digests), options.faults.empty() ? std::vector<Fault>() : read_faults(options.faults),
                         static_cast<Instant>(options.skew_seconds * kSecond));
@@ -77,11 +77,12 @@ bool check_and_report(const CheckOptions& options) {
   }
   for (const Fault& fault : history.faults) {
     if (fault.kind != "crash") continue;
-    verdict.violation(Check::no_crash, "the worker at seat {} had ended by itself, or would not close, at {}",
-                      fault.seats.begin()->first, time_text(fault.time.begin));
+    verdict.violation(Check::no_crash, "the worker at rank {} had ended by itself, or would not close, at {}",
+                      fault.ranks.begin()->first, time_text(fault.time.begin));
   }
-  if (!options.records_can_be_lost && history.lost_lives() != 0) {
-    verdict.violation(Check::delivered, "{} lives were heard from, and left no record", history.lost_lives());
+  if (!options.records_can_be_lost && history.lost_incarnations() != 0) {
+    verdict.violation(Check::delivered, "{} incarnations were heard from, and left no record",
+                      history.lost_incarnations());
   }
   check_messages(history, verdict, figures);
   check_regions(history, verdict);

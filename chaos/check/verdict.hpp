@@ -54,11 +54,11 @@ struct Verdict {
 
   std::array<std::uint64_t, kCheckNames.size()> counts{};
   std::vector<Example> examples;
-  bool memory_judged = false;  ///< That takes a long life.
+  bool memory_judged = false;  ///< That takes a long incarnation.
 };
 
 /// Seconds since 1970, as in a file of faults.
 std::string time_text(Instant time);
-std::string describe(LifeId owner, const Entry& entry);
+std::string describe(IncarnationId owner, const Entry& entry);
 
 }  // namespace sennit::chaos

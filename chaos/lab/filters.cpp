@@ -50,16 +50,16 @@ table netdev weather{0} {{
 Filters::Filters(const Lab& lab, double loss_percent, bool calm, std::uint64_t seed) : lab_(lab) {
   lab.on_switch(fmt::format(kDrops, static_cast<int>(loss_percent * 10'000)));
   if (calm) return;
-  weather_.emplace(lab, seed);
+  network_faults_.emplace(lab, seed);
   std::string detours;
   for (int host = 0; host < lab.hosts(); ++host) detours += fmt::format(kDetour, host);
   lab.on_switch(fmt::format("nft -f - <<'RULES'{}\nRULES", detours));
 }
 
-void Filters::put(Seat seat, const std::vector<std::string_view>& sets, bool in) const {
+void Filters::put(Rank rank, const std::vector<std::string_view>& sets, bool in) const {
   std::string changes;
   for (const std::string_view set : sets) {
-    changes += fmt::format("{} element bridge chaos {} {{ {} }};", in ? "add" : "delete", set, kFirstPort + seat);
+    changes += fmt::format("{} element bridge chaos {} {{ {} }};", in ? "add" : "delete", set, kFirstPort + rank);
   }
   lab_.on_switch(fmt::format("nft '{}'", changes));
 }

@@ -2,11 +2,11 @@
 
 #include <optional>
 
-#include "chaos/lab/weather.hpp"
+#include "chaos/lab/network_faults.hpp"
 
 namespace sennit::chaos {
 
-/// The switch's rules. Each seat has a port number of its own, and a fault is that number's place in a set.
+/// The switch's rules. Each rank has a port number of its own, and a fault is that number's place in a set.
 class Filters {
  public:
   static constexpr int kFirstPort = 7000;
@@ -16,12 +16,12 @@ class Filters {
 
   /// The sets are mute (what it sends is dropped), deaf (what it is sent), narrow and narrower (large packets either
   /// way), lossy (30% either way) and stormy (half its packets go through the weather).
-  void put(Seat seat, const std::vector<std::string_view>& sets, bool in) const;
-  std::string summary() const { return weather_ ? weather_->summary() : "calm"; }
+  void put(Rank rank, const std::vector<std::string_view>& sets, bool in) const;
+  std::string summary() const { return network_faults_ ? network_faults_->summary() : "calm"; }
 
  private:
   const Lab& lab_;
-  std::optional<Weather> weather_;
+  std::optional<NetworkFaults> network_faults_;
 };
 
 }  // namespace sennit::chaos

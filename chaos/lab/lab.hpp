@@ -8,7 +8,7 @@
 
 namespace sennit::chaos {
 
-/// A lab of bench/netlab, for as long as this object lives.
+/// A lab of bench/netlab, for as long as this object exists.
 class Lab {
  public:
   Lab(std::string netlab, int hosts);

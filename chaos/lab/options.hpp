@@ -24,9 +24,9 @@ struct LabOptions {
   std::string folder, netlab, worker;
 
   int workers() const { return hosts * per_host; }
-  /// With faults each worker has a second seat, on the next host, to restart at a new address.
-  int seats_each() const { return faults > 0 ? 2 : 1; }
-  int host_of(int seat) const { return (seat / seats_each() / per_host + seat % seats_each()) % hosts; }
+  /// With faults each worker has a second rank, on the next host, to restart at a new address.
+  int ranks_each() const { return faults > 0 ? 2 : 1; }
+  int host_of(int rank) const { return (rank / ranks_each() / per_host + rank % ranks_each()) % hosts; }
 };
 
 }  // namespace sennit::chaos

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <sstream>
 
-#include "chaos/dice.hpp"
+#include "chaos/prng.hpp"
 
 namespace sennit::chaos {
 namespace {
 
-/// Every fourth worker is never ended, so that some lives see hundreds of others come and go.
+/// Every fourth worker is never ended, so that some incarnations see hundreds of others come and go.
 constexpr int kSurvivorEvery = 4;
 
 const std::vector<std::pair<Blow, int>> kWeighted = {
@@ -27,7 +27,8 @@ const std::vector<std::pair<Blow, int>> kWeighted = {
 std::vector<Blow> menu(const std::vector<std::string>& kinds, bool survivor) {
   std::vector<Blow> blows;
   for (const auto& [blow, weight] : kWeighted) {
-    const bool wanted = kinds.empty() ? !(survivor && blow.ends_life()) : std::ranges::count(kinds, blow.kind) != 0;
+    const bool wanted =
+        kinds.empty() ? !(survivor && blow.ends_incarnation()) : std::ranges::count(kinds, blow.kind) != 0;
     if (wanted) blows.insert(blows.end(), weight, blow);
   }
   if (blows.empty()) throw std::invalid_argument("there is no such kind of fault");
@@ -53,31 +54,31 @@ std::vector<Blow> scripted(const std::vector<std::string>& script, int worker) {
 }
 
 // Just short of what must fail nothing, about the deadline, and well beyond it.
-Instant draw_length(Dice& dice, bool ends_life) {
-  const std::uint64_t draw = dice.below(100);
-  if (ends_life && draw < 25) return 0;
-  if (draw < 45) return dice.between(10 * kMillisecond, 3 * kSecond);
-  if (draw < 65) return dice.between(4 * kSecond, 4900 * kMillisecond);
-  if (draw < 78) return dice.between(5 * kSecond, 10 * kSecond);
-  return dice.between(11 * kSecond, 14 * kSecond);
+Instant draw_length(Prng& prng, bool ends_incarnation) {
+  const std::uint64_t draw = prng.below(100);
+  if (ends_incarnation && draw < 25) return 0;
+  if (draw < 45) return prng.between(10 * kMillisecond, 3 * kSecond);
+  if (draw < 65) return prng.between(4 * kSecond, 4900 * kMillisecond);
+  if (draw < 78) return prng.between(5 * kSecond, 10 * kSecond);
+  return prng.between(11 * kSecond, 14 * kSecond);
 }
 
 }  // namespace
 
 std::vector<Blow> schedule_for(const LabOptions& options, int worker) {
   if (!options.script.empty()) return scripted(options.script, worker);
-  Dice dice(options.seed, 1 + worker);
+  Prng prng(options.seed, 1 + worker);
   const std::vector<Blow> choices = menu(options.kinds, worker % kSurvivorEvery == kSurvivorEvery - 1);
   std::vector<Blow> blows;
   for (int fault = worker; fault < options.faults; fault += options.workers()) {
-    Blow& blow = blows.emplace_back(choices[dice.below(choices.size())]);
+    Blow& blow = blows.emplace_back(choices[prng.below(choices.size())]);
     const auto gap = static_cast<Instant>(options.gap_seconds * kSecond);
-    // Some blows fall on a life that is still opening its sessions, or on a path that is still healing.
-    const bool at_once = blows.size() > 1 && dice.one_in(8);
-    blow.calm = at_once ? dice.between(0, 200 * kMillisecond) : dice.between(gap / 2, 3 * gap / 2);
-    blow.length = draw_length(dice, blow.ends_life());
-    blow.new_address = dice.one_in(4);
-    blow.clock_set_back = dice.one_in(2);
+    // Some blows fall on an incarnation that is still opening its sessions, or on a path that is still healing.
+    const bool at_once = blows.size() > 1 && prng.one_in(8);
+    blow.calm = at_once ? prng.between(0, 200 * kMillisecond) : prng.between(gap / 2, 3 * gap / 2);
+    blow.length = draw_length(prng, blow.ends_incarnation());
+    blow.new_address = prng.one_in(4);
+    blow.clock_set_back = prng.one_in(2);
   }
   return blows;
 }

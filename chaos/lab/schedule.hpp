@@ -14,7 +14,7 @@ struct Blow {
   bool new_address = false;
   bool clock_set_back = false;
 
-  bool ends_life() const { return kind == "kill" || kind == "close"; }
+  bool ends_incarnation() const { return kind == "kill" || kind == "close"; }
 };
 
 /// What befalls one worker, in order. It depends on the options alone.

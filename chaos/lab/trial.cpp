@@ -22,8 +22,8 @@ constexpr std::uint32_t kTimedOneIn = 16;
 
 void write_roster(const LabOptions& options) {
   std::ofstream roster(options.folder + "/roster");
-  for (int seat = 0; seat < options.workers() * options.seats_each(); ++seat) {
-    roster << Lab::ip_of(options.host_of(seat)) << ':' << Filters::kFirstPort + seat << '\n';
+  for (int rank = 0; rank < options.workers() * options.ranks_each(); ++rank) {
+    roster << Lab::ip_of(options.host_of(rank)) << ':' << Filters::kFirstPort + rank << '\n';
   }
 }
 
@@ -64,10 +64,10 @@ void print_latency_of_survivors(const LabOptions& options, Instant death) {
   std::array<std::vector<Instant>, 2> latencies;
   for (const auto& file : files_under({&options.folder, 1}, Record::kExtension)) {
     const Record record(file);
-    if (options.host_of(seat_of(record.facts().life)) == 0) continue;
+    if (options.host_of(rank_of(record.facts().incarnation)) == 0) continue;
     for (const Entry& entry : record.entries()) {
       const bool initiated = entry.kind == Kind::send || is_access(entry.kind);
-      if (!initiated || options.host_of(entry.seat) == 0 || std::abs(entry.posted - death) > kLatencyWindow) continue;
+      if (!initiated || options.host_of(entry.rank) == 0 || std::abs(entry.posted - death) > kLatencyWindow) continue;
       latencies[entry.posted > death].push_back((entry.ended != 0 ? entry.ended : kEndOfTime) - entry.posted);
     }
   }
@@ -87,7 +87,7 @@ bool run_trial(LabOptions options) {
   if (!options.worker.empty()) options.worker = std::filesystem::absolute(options.worker);
   if (!std::filesystem::create_directories(options.folder)) throw std::invalid_argument(options.folder + " exists");
   const std::string faults = options.folder + "/faults";
-  std::ofstream(faults) << "# KIND SEATS BEGIN END SLACK\n";
+  std::ofstream(faults) << "# KIND Ranks BEGIN END SLACK\n";
   write_roster(options);
 
   const Instant began = wall_clock(), over = run_workers(options);

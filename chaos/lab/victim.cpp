@@ -17,12 +17,12 @@ constexpr Instant kLongestClose = 15 * kSecond;
 void rest(Instant time) { std::this_thread::sleep_for(std::chrono::nanoseconds(time)); }
 
 /// Of a machine that has long been up: for any time, or until just before a power of two of nano-, micro- or
-/// milliseconds, so that whatever counts those in too few bits wraps during the life.
-std::int64_t draw_uptime_seconds(Dice& dice) {
+/// milliseconds, so that whatever counts those in too few bits wraps during the incarnation.
+std::int64_t draw_uptime_seconds(Prng& prng) {
   constexpr Instant kDay = 86400 * kSecond;
-  if (dice.one_in(2)) return dice.between(kDay, 400 * kDay) / kSecond;
+  if (prng.one_in(2)) return prng.between(kDay, 400 * kDay) / kSecond;
   constexpr std::array<Instant, 3> kAboutAnHour = {Instant{1} << 42, Instant{1000} << 32, kMillisecond << 22};
-  return (kAboutAnHour[dice.below(kAboutAnHour.size())] << dice.below(14)) / kSecond - dice.between(2, 20);
+  return (kAboutAnHour[prng.below(kAboutAnHour.size())] << prng.below(14)) / kSecond - prng.between(2, 20);
 }
 
 template <class Act>
@@ -38,26 +38,27 @@ Victim::Victim(const LabOptions& options, const Lab& lab, const Filters& filters
     : options_(options),
       lab_(lab),
       filters_(filters),
-      seat_(worker * options.seats_each()),
-      dice_(options.seed + 1, worker),
+      rank_(worker * options.ranks_each()),
+      prng_(options.seed + 1, worker),
       clock_dice_(options.seed + 2, worker) {
   start(false);
 }
 
 Victim::~Victim() {
-  if (process_ != 0) end_life(SIGKILL);
+  if (process_ != 0) end_incarnation(SIGKILL);
 }
 
 std::vector<std::string> Victim::command(bool clock_set_back) {
-  // No life has a home, so none can find what the one before it left on a disk.
+  // No incarnation has a home, so none can find what the one before it left on a disk.
   std::vector<std::string> words = {
       "env", "HOME=/nonexistent", fmt::format("SENNIT_KEY=chaos-trial-key-{:016}", options_.seed),
-      options_.host_of(seat_) % 4 == 1 ? "SENNIT_PROVIDERS=shm,direct" : "SENNIT_PROVIDERS=shm,udp"};
-  // Some lives have so little room for early messages that they must push back, and some may not attach memory.
-  if (dice_.one_in(4)) words.insert(words.end(), {"SENNIT_EARLY_BYTES=65536", "SENNIT_EARLY_MESSAGES=16"});
-  if (dice_.one_in(4)) words.emplace_back("SENNIT_ATTACH=0");
+      options_.host_of(rank_) % 4 == 1 ? "SENNIT_PROVIDERS=shm,direct" : "SENNIT_PROVIDERS=shm,udp"};
+  // Some incarnations have so little room for unexpected messages that they must push back, and some may not attach
+  // memory.
+  if (prng_.one_in(4)) words.insert(words.end(), {"SENNIT_UNEXPECTED_BYTES=65536", "SENNIT_UNEXPECTED_MESSAGES=16"});
+  if (prng_.one_in(4)) words.emplace_back("SENNIT_ATTACH=0");
   const auto uptime = std::chrono::steady_clock::now().time_since_epoch() / std::chrono::seconds(1);
-  const auto back = dice_.one_in(2) ? uptime : std::min(uptime, dice_.between(1, 60));
+  const auto back = prng_.one_in(2) ? uptime : std::min(uptime, prng_.between(1, 60));
   const auto shift = clock_set_back ? -back : clock_dice_.one_in(2) ? draw_uptime_seconds(clock_dice_) - uptime : 0;
   if (shift != 0) words.insert(words.end(), {"unshare", "--time", fmt::format("--monotonic={}", shift)});
   if (options_.worker.empty()) {
@@ -66,19 +67,19 @@ std::vector<std::string> Victim::command(bool clock_set_back) {
     words.push_back(options_.worker);
   }
   words.insert(words.end(),
-               {"--roster=roster", "--huge", fmt::format("--seat={}", seat_), fmt::format("--rate={}", options_.rate),
-                fmt::format("--reach={}", options_.lose_host ? options_.workers() / 2 : 4 * options_.seats_each()),
-                fmt::format("--seed={}", dice_.below(1'000'000'000))});
+               {"--roster=roster", "--huge", fmt::format("--seat={}", rank_), fmt::format("--rate={}", options_.rate),
+                fmt::format("--reach={}", options_.lose_host ? options_.workers() / 2 : 4 * options_.ranks_each()),
+                fmt::format("--seed={}", prng_.below(1'000'000'000))});
   if (options_.bystanders != 0) words.push_back(fmt::format("--bystanders={}", options_.bystanders));
   if (options_.lose_host) words.emplace_back("--steady");
   return words;
 }
 
 void Victim::start(bool clock_set_back) {
-  process_ = lab_.start(options_.host_of(seat_), options_.folder, command(clock_set_back));
+  process_ = lab_.start(options_.host_of(rank_), options_.folder, command(clock_set_back));
 }
 
-Span Victim::end_life(int signal) {
+Span Victim::end_incarnation(int signal) {
   siginfo_t ended{};
   waitid(P_PID, process_, &ended, WEXITED | WNOHANG | WNOWAIT);
   const bool had_ended = ended.si_pid != 0;
@@ -99,11 +100,11 @@ Span Victim::end_life(int signal) {
   return took;
 }
 
-// A life's buffers take some 200 MB, nearly all of it blank, and a run has hundreds of lives.
+// An incarnation's buffers take some 200 MB, nearly all of it blank, and a run has hundreds of incarnations.
 void Victim::shrink_record() {
   std::filesystem::path latest;
   for (const auto& file : files_under({&options_.folder, 1}, Record::kExtension)) {
-    if (file.filename().string().starts_with(fmt::format("{}-", seat_))) latest = file;
+    if (file.filename().string().starts_with(fmt::format("{}-", rank_))) latest = file;
   }
   if (latest.empty()) return;
   const std::string command = fmt::format("fallocate --dig-holes '{}'", latest.string());
@@ -112,13 +113,13 @@ void Victim::shrink_record() {
 
 void Victim::suffer(const Blow& blow) {
   rest(blow.calm);
-  if (blow.ends_life()) {
-    const Span ended = end_life(blow.kind == "kill" ? SIGKILL : SIGTERM);
+  if (blow.ends_incarnation()) {
+    const Span ended = end_incarnation(blow.kind == "kill" ? SIGKILL : SIGTERM);
     shrink_record();
     rest(blow.length);
     const Instant now = wall_clock();
     write_down(blow.kind, ended, {now, now});
-    if (blow.new_address) seat_ ^= 1;
+    if (blow.new_address) rank_ ^= 1;
     return start(blow.clock_set_back);
   }
   const auto apply = [&](bool on) {
@@ -126,7 +127,7 @@ void Victim::suffer(const Blow& blow) {
       if (blow.sets.empty()) {
         ::kill(process_, on ? SIGSTOP : SIGCONT);
       } else {
-        filters_.put(seat_, blow.sets, on);
+        filters_.put(rank_, blow.sets, on);
       }
     });
   };
@@ -136,18 +137,18 @@ void Victim::suffer(const Blow& blow) {
 }
 
 void Victim::kill() {
-  const Span ended = end_life(SIGKILL);
+  const Span ended = end_incarnation(SIGKILL);
   write_down("kill", ended, ended);
 }
 
 void Victim::close() {
-  if (process_ != 0) end_life(SIGTERM);
+  if (process_ != 0) end_incarnation(SIGTERM);
 }
 
 void Victim::write_down(std::string_view kind, Span begin, Span end) const {
   const auto middle = [](Span span) { return seconds(span.begin + span.length() / 2); };
   std::ofstream(options_.folder + "/faults", std::ios::app)
-      << fmt::format("{} {} {:.6f} {:.6f} {:.6f}\n", kind, seat_, middle(begin), middle(end),
+      << fmt::format("{} {} {:.6f} {:.6f} {:.6f}\n", kind, rank_, middle(begin), middle(end),
                      seconds(std::max(begin.length(), end.length()) / 2));
 }
 

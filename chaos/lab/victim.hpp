@@ -8,7 +8,7 @@
 
 namespace sennit::chaos {
 
-/// One worker through all its lives. It writes down each fault as it really happened, in `faults` in the folder.
+/// One worker through all its incarnations. It writes down each fault as it really happened, in `faults` in the folder.
 class Victim {
  public:
   Victim(const LabOptions& options, const Lab& lab, const Filters& filters, int worker);
@@ -25,16 +25,16 @@ class Victim {
   void start(bool clock_set_back);
   std::vector<std::string> command(bool clock_set_back);
   /// Returns from when to when it took.
-  Span end_life(int signal);
+  Span end_incarnation(int signal);
   void shrink_record();
   void write_down(std::string_view kind, Span begin, Span end) const;
 
   const LabOptions& options_;
   const Lab& lab_;
   const Filters& filters_;
-  Seat seat_;
+  Rank rank_;
   pid_t process_ = 0;
-  Dice dice_, clock_dice_;
+  Prng prng_, clock_dice_;
   std::vector<std::future<int>> shrinking_;
 };
 

@@ -20,16 +20,19 @@ inline Instant wall_clock() {
 }
 inline double seconds(Instant span) { return static_cast<double>(span) / kSecond; }
 
-/// An address of the roster, by number. Lives take a seat one after another.
-using Seat = std::uint16_t;
+/// An address of the roster, by number. Incarnations take a rank one after another.
+using Rank = std::uint16_t;
 
-/// Names one run of one worker. Later lives of a seat have larger ids.
-using LifeId = std::uint64_t;
-inline LifeId life_id(Seat seat, Instant birth) { return static_cast<LifeId>(birth / kMillisecond) << 16 | seat; }
-inline Seat seat_of(LifeId life) { return static_cast<Seat>(life); }
-inline Instant birth_of(LifeId life) { return static_cast<Instant>(life >> 16) * kMillisecond; }
-/// Behind a fence, accesses wait for sends, and so for the peer's program. Half of the lives show that they need not.
-inline bool uses_fences(LifeId life) { return (life >> 16) % 2 != 0; }
+/// Names one run of one worker. Later incarnations of a rank have larger ids.
+using IncarnationId = std::uint64_t;
+inline IncarnationId incarnation_id(Rank rank, Instant birth) {
+  return static_cast<IncarnationId>(birth / kMillisecond) << 16 | rank;
+}
+inline Rank rank_of(IncarnationId incarnation) { return static_cast<Rank>(incarnation); }
+inline Instant birth_of(IncarnationId incarnation) { return static_cast<Instant>(incarnation >> 16) * kMillisecond; }
+/// Behind a fence, accesses wait for sends, and so for the peer's program. Half of the incarnations show that they need
+/// not.
+inline bool uses_fences(IncarnationId incarnation) { return (incarnation >> 16) % 2 != 0; }
 
 enum class Kind : std::uint8_t {
   send,
@@ -88,14 +91,15 @@ enum class Flaw : std::uint8_t {
 struct Entry {
   Instant posted = 0;
   Instant ended = 0;  ///< 0 while pending. It rises with each completion, so it also gives their order.
-  LifeId life = 0;    ///< The sender of what was received; else the life that we believed to be at `seat`.
+  IncarnationId incarnation =
+      0;  ///< The sender of what was received; else the incarnation that we believed to be at `seat`.
   /// Atomics: what was fetched. Receives: the buffer's offset while pending, and then when the message was posted.
   std::uint64_t value = 0;
   std::uint32_t sequence = 0;  ///< Of the message or write.
   std::uint32_t size = 0;
-  Seat seat = 0;
+  Rank rank = 0;
   Kind kind = Kind::send;
-  std::uint8_t slot = 0;  ///< Which of the worker's buffers for this seat and kind.
+  std::uint8_t slot = 0;  ///< Which of the worker's buffers for this rank and kind.
   std::uint8_t lane : 7 = 0;
   bool fenced : 1 = false;
   Errc code = Errc::ok;

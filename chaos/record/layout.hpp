@@ -17,10 +17,10 @@ inline constexpr std::size_t kLargePayload = 512 << 10;
 inline constexpr std::size_t kMediumPayload = 8 << 10;
 inline constexpr std::size_t kTooSmallReceive = 64;
 
-/// A lane is a tag. One sequence numbers the messages to a seat in all lanes but `kOversized`.
+/// A lane is a tag. One sequence numbers the messages to a rank in all lanes but `kOversized`.
 enum Lane : std::uint8_t { kLeft, kRight, kUntagged, kPeeked, kOversized, kGreeting, kLanes };
 inline Tag tag_of(std::uint8_t lane) { return Tag{lane} << 56; }
-/// Peeked messages carry their sequence number here, and their sender's life as immediate data.
+/// Peeked messages carry their sequence number here, and their sender's incarnation as immediate data.
 inline constexpr Tag kSequenceBits = 0xffffffff;
 
 /// What a receive slot asks for, again and again.

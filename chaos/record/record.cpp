@@ -9,14 +9,16 @@
 
 namespace sennit::chaos {
 
-std::string life_text(LifeId life) { return fmt::format("{}-{}", seat_of(life), birth_of(life) / kMillisecond); }
+std::string incarnation_text(IncarnationId incarnation) {
+  return fmt::format("{}-{}", rank_of(incarnation), birth_of(incarnation) / kMillisecond);
+}
 
-Record::Record(const std::filesystem::path& folder, LifeId life) {
-  map(folder / (life_text(life) + std::string(kExtension)), true);
+Record::Record(const std::filesystem::path& folder, IncarnationId incarnation) {
+  map(folder / (incarnation_text(incarnation) + std::string(kExtension)), true);
   // On a disk, reading ahead would make pages of the buffers' unused ends.
   madvise(&memory(), sizeof(Memory), MADV_RANDOM);
-  facts().last_sign = birth_of(life);
-  facts().life = life;
+  facts().last_sign = birth_of(incarnation);
+  facts().incarnation = incarnation;
 }
 
 Record::Record(const std::filesystem::path& file) { map(file, false); }

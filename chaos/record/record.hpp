@@ -10,12 +10,12 @@
 namespace sennit::chaos {
 
 struct Neighbour {
-  Seat seat = 0;
+  Rank rank = 0;
   bool same_host = false;
 };
 
-struct LifeFacts {
-  LifeId life = 0;
+struct IncarnationFacts {
+  IncarnationId incarnation = 0;
   Instant ready = 0;      ///< When its endpoint was open.
   Instant last_sign = 0;  ///< When it last ran.
   Instant closing = 0;    ///< When it began to close in good order, if it did.
@@ -25,21 +25,21 @@ struct LifeFacts {
 };
 
 /// As in the name of its record.
-std::string life_text(LifeId life);
+std::string incarnation_text(IncarnationId incarnation);
 
-/// One life's operations, notes and memory, in one sparse file that is mapped and so outlives SIGKILL.
+/// One incarnation's operations, notes and memory, in one sparse file that is mapped and so outlives SIGKILL.
 class Record {
  public:
   static constexpr std::string_view kExtension = ".record";
 
   /// Makes a new record in the folder.
-  Record(const std::filesystem::path& folder, LifeId life);
+  Record(const std::filesystem::path& folder, IncarnationId incarnation);
   explicit Record(const std::filesystem::path& file);
   Record(const Record&) = delete;
   Record& operator=(const Record&) = delete;
   ~Record();
 
-  LifeFacts& facts() const { return front_->facts; }
+  IncarnationFacts& facts() const { return front_->facts; }
   Memory& memory() const { return front_->memory; }
   std::span<const Neighbour> neighbours() const { return {front_->neighbours.data(), facts().neighbour_count}; }
   std::span<const Note> notes() const;
@@ -53,7 +53,7 @@ class Record {
 
  private:
   struct Front {
-    LifeFacts facts;
+    IncarnationFacts facts;
     std::array<Neighbour, kMostNeighbours> neighbours;
     std::atomic<std::size_t> note_count;
     std::size_t entry_count;

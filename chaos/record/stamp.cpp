@@ -9,9 +9,9 @@ constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
 
 }  // namespace
 
-std::uint64_t hash_of(const Stamp& stamp, Seat to) {
+std::uint64_t hash_of(const Stamp& stamp, Rank to) {
   std::uint64_t word = to;
-  for (const std::uint64_t part : {stamp.life, std::uint64_t(stamp.posted), std::uint64_t(stamp.sequence),
+  for (const std::uint64_t part : {stamp.incarnation, std::uint64_t(stamp.posted), std::uint64_t(stamp.sequence),
                                    std::uint64_t(stamp.size), std::uint64_t(stamp.lane)}) {
     word = (word ^ part) * kOdd;
     word ^= word >> 29;
@@ -19,7 +19,7 @@ std::uint64_t hash_of(const Stamp& stamp, Seat to) {
   return word;
 }
 
-void write_payload(std::byte* buffer, const Stamp& stamp, Seat to) {
+void write_payload(std::byte* buffer, const Stamp& stamp, Rank to) {
   std::memcpy(buffer, &stamp, sizeof stamp);
   const std::size_t size = stamp.size;
   std::uint64_t word = hash_of(stamp, to);
@@ -28,7 +28,7 @@ void write_payload(std::byte* buffer, const Stamp& stamp, Seat to) {
   std::memcpy(buffer + at, &word, size - at);
 }
 
-std::optional<Stamp> whole_payload(ConstBytes buffer, Seat to) {
+std::optional<Stamp> whole_payload(ConstBytes buffer, Rank to) {
   Stamp stamp;
   std::memcpy(static_cast<void*>(&stamp), buffer.data(), sizeof stamp);
   const std::size_t size = stamp.size;

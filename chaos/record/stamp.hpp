@@ -8,9 +8,9 @@
 
 namespace sennit::chaos {
 
-/// The first bytes of a payload. All the others are a function of these and of the seat that it is sent to.
+/// The first bytes of a payload. All the others are a function of these and of the rank that it is sent to.
 struct Stamp {
-  LifeId life = 0;
+  IncarnationId incarnation = 0;
   Instant posted = 0;
   std::uint32_t sequence = 0;
   std::uint32_t size : 24 = 0;
@@ -18,15 +18,15 @@ struct Stamp {
 
   bool operator==(const Stamp&) const = default;
   /// Names a write or a message in 64 bits.
-  std::uint64_t short_name() const { return life >> 16 << 32 | sequence; }
+  std::uint64_t short_name() const { return incarnation >> 16 << 32 | sequence; }
 };
 
 inline constexpr std::size_t kSmallestPayload = sizeof(Stamp) + 8;
 
-std::uint64_t hash_of(const Stamp& stamp, Seat to);
+std::uint64_t hash_of(const Stamp& stamp, Rank to);
 /// Buffers are aligned to 8 bytes.
-void write_payload(std::byte* buffer, const Stamp& stamp, Seat to);
-/// The stamp, if the buffer starts with a payload for this seat of which every byte is right.
-std::optional<Stamp> whole_payload(ConstBytes buffer, Seat to);
+void write_payload(std::byte* buffer, const Stamp& stamp, Rank to);
+/// The stamp, if the buffer starts with a payload for this rank of which every byte is right.
+std::optional<Stamp> whole_payload(ConstBytes buffer, Rank to);
 
 }  // namespace sennit::chaos

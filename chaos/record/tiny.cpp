@@ -9,16 +9,17 @@ namespace {
 
 constexpr std::uint64_t kTinyOneIn = 8;
 
-/// A short name has the low half of its life's birth in milliseconds. The rest is that of any life of the same weeks.
-LifeId life_named(std::uint64_t name, Seat seat, LifeId contemporary) {
+/// A short name has the low half of its incarnation's birth in milliseconds. The rest is that of any incarnation of the
+/// same weeks.
+IncarnationId incarnation_named(std::uint64_t name, Rank rank, IncarnationId contemporary) {
   const auto later_by = static_cast<std::int32_t>((name >> 32) - (contemporary >> 16));
-  return life_id(seat, birth_of(contemporary) + later_by * kMillisecond);
+  return incarnation_id(rank, birth_of(contemporary) + later_by * kMillisecond);
 }
 
 }  // namespace
 
-std::optional<Stamp> tiny_stamp(LifeId life, std::uint32_t sequence) {
-  Stamp stamp{.life = life, .sequence = sequence};
+std::optional<Stamp> tiny_stamp(IncarnationId incarnation, std::uint32_t sequence) {
+  Stamp stamp{.incarnation = incarnation, .sequence = sequence};
   const std::uint64_t draw = hash_of(stamp, 0) >> 32;
   if (draw % kTinyOneIn != 0) return std::nullopt;
   stamp.size = draw / kTinyOneIn % kSmallestPayload;
@@ -26,7 +27,7 @@ std::optional<Stamp> tiny_stamp(LifeId life, std::uint32_t sequence) {
   return stamp;
 }
 
-TinyBytes tiny_bytes(const Stamp& stamp, Seat to) {
+TinyBytes tiny_bytes(const Stamp& stamp, Rank to) {
   const std::uint64_t word = hash_of(stamp, to), name = stamp.short_name();
   TinyBytes bytes{};
   // None is 0, so that a byte that never came shows.
@@ -35,13 +36,13 @@ TinyBytes tiny_bytes(const Stamp& stamp, Seat to) {
   return bytes;
 }
 
-std::optional<Stamp> whole_tiny_message(ConstBytes buffer, const Completion& done, LifeId receiver) {
+std::optional<Stamp> whole_tiny_message(ConstBytes buffer, const Completion& done, IncarnationId receiver) {
   std::uint64_t name = done.data;
   if (done.size >= kShortNameBytes) std::memcpy(&name, buffer.data(), kShortNameBytes);
   std::optional<Stamp> stamp =
-      tiny_stamp(life_named(name, static_cast<Seat>(done.peer), receiver), static_cast<std::uint32_t>(name));
+      tiny_stamp(incarnation_named(name, static_cast<Rank>(done.peer), receiver), static_cast<std::uint32_t>(name));
   if (!stamp || stamp->size != done.size) return std::nullopt;
-  if (std::memcmp(buffer.data(), tiny_bytes(*stamp, seat_of(receiver)).data(), kSmallestPayload) != 0) {
+  if (std::memcmp(buffer.data(), tiny_bytes(*stamp, rank_of(receiver)).data(), kSmallestPayload) != 0) {
     return std::nullopt;
   }
   if (done.size >= kShortNameBytes && done.has_data) stamp->posted = static_cast<Instant>(done.data);

@@ -15,19 +15,20 @@ constexpr std::array<std::uint64_t, kSharedCounters> kOnes = {1, 1, 1, 1};
 
 bool Accessor::count() {
   if (counting_ == kMostCounting) return false;
-  const std::uint64_t draw = shop_.dice.below(100);
+  const std::uint64_t draw = shop_.prng.below(100);
   const Kind kind = draw < 55 ? Kind::fetch_add : draw < 80 ? Kind::add : draw < 99 ? Kind::shared_add : Kind::trespass;
-  const Entry* posted = shop_.post({.life = contact_.life, .seat = contact_.seat, .kind = kind}, [&](Entry& entry) {
-    RemoteAddress target{contact_.key, contact_.plot_offset() + offsetof(Plot, counter)};
-    Atomic atomic{.operand = kOnes.data(), .result = kind == Kind::fetch_add ? &entry.value : nullptr};
-    if (kind == Kind::shared_add) target.offset = offsetof(Region, shared), atomic.count = kSharedCounters;
-    if (kind == Kind::trespass && shop_.dice.one_in(2)) {
-      target.offset = sizeof(Region);
-    } else if (kind == Kind::trespass) {
-      target.key = RegionKey(~static_cast<std::uint64_t>(target.key));
-    }
-    return shop_.library.atomic(contact_.peer(), target, atomic, shop_.draw_options(entry));
-  });
+  const Entry* posted =
+      shop_.post({.incarnation = contact_.incarnation, .rank = contact_.rank, .kind = kind}, [&](Entry& entry) {
+        RemoteAddress target{contact_.key, contact_.plot_offset() + offsetof(Plot, counter)};
+        Atomic atomic{.operand = kOnes.data(), .result = kind == Kind::fetch_add ? &entry.value : nullptr};
+        if (kind == Kind::shared_add) target.offset = offsetof(Region, shared), atomic.count = kSharedCounters;
+        if (kind == Kind::trespass && shop_.prng.one_in(2)) {
+          target.offset = sizeof(Region);
+        } else if (kind == Kind::trespass) {
+          target.key = RegionKey(~static_cast<std::uint64_t>(target.key));
+        }
+        return shop_.library.atomic(contact_.peer(), target, atomic, shop_.draw_options(entry));
+      });
   counting_ += posted != nullptr;
   return posted != nullptr;
 }
@@ -44,19 +45,19 @@ bool Accessor::advance(std::uint8_t cell) {
   if (round.next == Round::Step::done) return false;
   if (round.next == Round::Step::read && round.pending > 0 && !round.read_at_once) return false;
   if (round.next == Round::Step::guard) {
-    if (round.target != contact_.life) round.known_guard.reset();
-    round.target = contact_.life;
+    if (round.target != contact_.incarnation) round.known_guard.reset();
+    round.target = contact_.incarnation;
     round.key = contact_.key;
-    round.read_at_once = shop_.dice.one_in(3);
+    round.read_at_once = shop_.prng.one_in(3);
     const bool roomy = cell == 0 && contact_.plot % kPlotsToAHugeCell == 0;
     const std::uint32_t size = roomy ? shop_.draw_any_size(kHugeOneIn) : shop_.draw_size(kLargePayload);
-    round.stamp = {shop_.life(), 0, ++writes_, size, cell};
+    round.stamp = {shop_.incarnation(), 0, ++writes_, size, cell};
   }
   constexpr std::array kKindOfStep = {Kind::swap, Kind::write, Kind::read};
-  const Entry operation{.life = round.target,
+  const Entry operation{.incarnation = round.target,
                         .sequence = round.stamp.sequence,
                         .size = round.stamp.size,
-                        .seat = contact_.seat,
+                        .rank = contact_.rank,
                         .kind = kKindOfStep[static_cast<std::size_t>(round.next)],
                         .slot = cell};
   if (shop_.post(operation, [&](Entry& entry) { return call(entry, round); }) == nullptr) return false;
@@ -70,7 +71,7 @@ Status Accessor::call(Entry& entry, Round& round) {
   const std::uint64_t write_name = round.stamp.short_name();
   SendOptions options = shop_.draw_options(entry);
   if (entry.kind == Kind::swap) {
-    const bool compare = shop_.dice.one_in(2);
+    const bool compare = shop_.prng.one_in(2);
     const Atomic swap{.op = compare ? AtomicOp::compare_swap_ne : AtomicOp::swap,
                       .operand = &write_name,
                       .compare = compare ? &write_name : nullptr,
@@ -79,14 +80,14 @@ Status Accessor::call(Entry& entry, Round& round) {
   }
   if (entry.kind == Kind::write) {
     std::byte* buffer = desk_.writes[entry.slot].data();
-    write_payload(buffer, round.stamp, entry.seat);
-    if (shop_.dice.one_in(2)) options.data = write_name;
+    write_payload(buffer, round.stamp, entry.rank);
+    if (shop_.prng.one_in(2)) options.data = write_name;
     return shop_.library.write(contact_.peer(), cell + offsetof(Cell, bytes),
-                               Pieces<const std::byte>(buffer, entry.size, shop_.dice), options);
+                               Pieces<const std::byte>(buffer, entry.size, shop_.prng), options);
   }
   std::byte* buffer = desk_.reads[entry.slot].data();
   if (!is_blank({buffer, round.cleared_bytes})) entry.flaw = Flaw::touched_late;
-  return shop_.library.read(contact_.peer(), cell + offsetof(Cell, bytes), Pieces(buffer, entry.size, shop_.dice),
+  return shop_.library.read(contact_.peer(), cell + offsetof(Cell, bytes), Pieces(buffer, entry.size, shop_.prng),
                             options);
 }
 
@@ -109,7 +110,7 @@ void Accessor::finish(std::uint8_t cell) {
   Round& round = rounds_[cell];
   if (round.read != nullptr) {
     const Bytes found(desk_.reads[cell].data(), round.stamp.size);
-    if (!round.failed && whole_payload(found, contact_.seat) != round.stamp) round.read->flaw = Flaw::write_unseen;
+    if (!round.failed && whole_payload(found, contact_.rank) != round.stamp) round.read->flaw = Flaw::write_unseen;
     clear(found);
     round.cleared_bytes = found.size();
   }
@@ -120,17 +121,17 @@ void Accessor::finish(std::uint8_t cell) {
 }
 
 void inspect_landing(Workshop& shop, const Completion& done, const Plot& plot) {
-  Entry landing{.posted = wall_clock(), .seat = static_cast<Seat>(done.peer), .kind = Kind::landing};
+  Entry landing{.posted = wall_clock(), .rank = static_cast<Rank>(done.peer), .kind = Kind::landing};
   const auto is_announced = [&](const Cell& cell) {
     return __atomic_load_n(&cell.guard, __ATOMIC_SEQ_CST) == done.data;
   };
   for (const Cell& cell : plot.cells) {
     if (!is_announced(cell)) continue;
-    const std::optional<Stamp> stamp = whole_payload(cell.bytes, seat_of(shop.life()));
+    const std::optional<Stamp> stamp = whole_payload(cell.bytes, rank_of(shop.incarnation()));
     // The writer does not wait for us. If its next write has begun meanwhile, what we saw says nothing.
     if (!is_announced(cell)) break;
     if (stamp && stamp->short_name() == done.data) {
-      landing.life = stamp->life;
+      landing.incarnation = stamp->incarnation;
       landing.sequence = stamp->sequence;
       landing.slot = stamp->lane;
     } else {

@@ -24,7 +24,7 @@ class Accessor {
     int pending = 0;
     bool failed = false;
     bool read_at_once = false;
-    LifeId target = 0;
+    IncarnationId target = 0;
     RegionKey key{};
     Stamp stamp;
     std::optional<std::uint64_t> known_guard;

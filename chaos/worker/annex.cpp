@@ -29,19 +29,19 @@ void Doorkeeper::turn_if_due(Instant now) {
     shop_.library.open_annex(annex_, annex_key(shop_.library.key()));
   }
   open_ = !open_;
-  due_ = now + shop_.dice.between(0, open_ ? kLongestOpen : kLongestClosed);
+  due_ = now + shop_.prng.between(0, open_ ? kLongestOpen : kLongestClosed);
 }
 
 bool Visitor::visit() {
   if (pending_ || !shop_.library.has_annex()) return false;
   // Only one that takes many packets can be caught half way.
   const auto size =
-      static_cast<std::uint32_t>(shop_.dice.one_in(16) ? shop_.dice.below(kAnnexBytes) : shop_.draw_size(kAnnexBytes));
-  const Kind kind = shop_.dice.one_in(2) ? Kind::annex_write : Kind::annex_read;
-  const RemoteAddress place{annex_key(contact_.key), shop_.dice.below(kAnnexBytes - size + 1)};
+      static_cast<std::uint32_t>(shop_.prng.one_in(16) ? shop_.prng.below(kAnnexBytes) : shop_.draw_size(kAnnexBytes));
+  const Kind kind = shop_.prng.one_in(2) ? Kind::annex_write : Kind::annex_read;
+  const RemoteAddress place{annex_key(contact_.key), shop_.prng.below(kAnnexBytes - size + 1)};
   const Bytes bytes = buffer_.first(size);
   std::ranges::fill(bytes, kind == Kind::annex_write ? kWritten : kClosed);
-  const Entry operation{.life = contact_.life, .size = size, .seat = contact_.seat, .kind = kind};
+  const Entry operation{.incarnation = contact_.incarnation, .size = size, .rank = contact_.rank, .kind = kind};
   pending_ = nullptr != shop_.post(operation, [&](Entry& entry) {
     const SendOptions options = shop_.draw_options(entry);
     return kind == Kind::annex_write ? shop_.library.write(contact_.peer(), place, bytes, options)

@@ -18,18 +18,18 @@ class Library {
   virtual bool has_every_atomic() const { return true; }
   virtual bool has_annex() const { return true; }
   virtual RegionKey key() const = 0;
-  virtual Status send(Peer to, Tag tag, Gather data, const SendOptions& options) = 0;
-  virtual Status inject(Peer to, Tag tag, Gather data, std::optional<std::uint64_t> immediate) = 0;
+  virtual Status send(Peer to, Tag tag, ConstIoVec data, const SendOptions& options) = 0;
+  virtual Status inject(Peer to, Tag tag, ConstIoVec data, std::optional<std::uint64_t> immediate) = 0;
   /// Does not wait.
   virtual Status flush() = 0;
-  virtual Status receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options) = 0;
+  virtual Status receive(Peer from, Tag tag, IoVec buffer, const ReceiveOptions& options) = 0;
   /// A peek that claims.
   virtual Status peek(Peer from, Tag tag, const ReceiveOptions& options) = 0;
-  virtual Status receive_claimed(Claim claim, Scatter buffer, const ReceiveOptions& options) = 0;
+  virtual Status receive_claimed(Claim claim, IoVec buffer, const ReceiveOptions& options) = 0;
   virtual Status discard(Claim claim, const ReceiveOptions& options) = 0;
   virtual void cancel(void* context) = 0;
-  virtual Status read(Peer from, RemoteAddress source, Scatter buffer, const SendOptions& options) = 0;
-  virtual Status write(Peer to, RemoteAddress target, Gather data, const SendOptions& options) = 0;
+  virtual Status read(Peer from, RemoteAddress source, IoVec buffer, const SendOptions& options) = 0;
+  virtual Status write(Peer to, RemoteAddress target, ConstIoVec data, const SendOptions& options) = 0;
   virtual Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) = 0;
   /// Registers a second region, until `close_annex`.
   virtual void open_annex(Bytes memory, RegionKey key) = 0;

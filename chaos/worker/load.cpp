@@ -10,10 +10,10 @@ constexpr std::uint64_t kLongestInjectBatch = 24;
 
 }  // namespace
 
-void Load::add_neighbour(Seat seat, std::size_t plot) {
+void Load::add_neighbour(Rank rank, std::size_t plot) {
   Memory& memory = shop_.record.memory();
   const std::size_t index = partners_.size();
-  by_seat_[seat] = &partners_.emplace_back(shop_, Contact{seat, plot}, memory.desks[index], memory.region.plots[index]);
+  by_rank_[rank] = &partners_.emplace_back(shop_, Contact{rank, plot}, memory.desks[index], memory.region.plots[index]);
 }
 
 void Load::post(Instant now) {
@@ -24,11 +24,11 @@ void Load::post(Instant now) {
     partner.receiver.post_what_is_due(now);
     partner.sender.greet_if_due(now);
   }
-  if (shop_.dice.one_in(200)) any_partner().receiver.cancel_one();
+  if (shop_.prng.one_in(200)) any_partner().receiver.cancel_one();
   add_locally();
   doorkeeper_.turn_if_due(now);
   inject_and_flush();
-  const std::size_t first = shop_.dice.below(partners_.size());
+  const std::size_t first = shop_.prng.below(partners_.size());
   for (std::size_t offset = 0; offset < partners_.size(); ++offset) {
     Partner& partner = partners_[(first + offset) % partners_.size()];
     while (allowance_ >= 1 && start_one(partner)) --allowance_;
@@ -36,10 +36,10 @@ void Load::post(Instant now) {
 }
 
 bool Load::start_one(Partner& partner) {
-  if (!partner.contact.reachable || partner.contact.life == 0) return false;
-  if (shop_.dice.one_in(12) && partner.scribe.step()) return true;
-  if (shop_.dice.one_in(24) && partner.visitor.visit()) return true;
-  const std::uint64_t draw = shop_.dice.below(4);
+  if (!partner.contact.reachable || partner.contact.incarnation == 0) return false;
+  if (shop_.prng.one_in(12) && partner.scribe.step()) return true;
+  if (shop_.prng.one_in(24) && partner.visitor.visit()) return true;
+  const std::uint64_t draw = shop_.prng.below(4);
   return (draw == 0 && partner.accessor.count()) || (draw == 1 && partner.accessor.advance_a_cell()) ||
          partner.sender.send() || partner.accessor.advance_a_cell() || partner.accessor.count();
 }
@@ -55,8 +55,8 @@ void Load::inject_and_flush() {
     }
     injected_.clear();
     flushing_ = !status.ok();
-  } else if (Partner& partner = any_partner(); partner.contact.reachable && allowance_ >= 1 && shop_.dice.one_in(8)) {
-    for (std::uint64_t left = 1 + shop_.dice.below(kLongestInjectBatch); left > 0; --left, --allowance_) {
+  } else if (Partner& partner = any_partner(); partner.contact.reachable && allowance_ >= 1 && shop_.prng.one_in(8)) {
+    for (std::uint64_t left = 1 + shop_.prng.below(kLongestInjectBatch); left > 0; --left, --allowance_) {
       if (Entry* entry = partner.sender.inject()) injected_.push_back(entry);
     }
     flushing_ = true;
@@ -79,14 +79,14 @@ std::size_t Load::take_completions(Duration timeout) {
 
 void Load::complete(const Completion& done) {
   if (done.operation == Operation::remote_write) {
-    return inspect_landing(shop_, done, by_seat_.at(static_cast<Seat>(done.peer))->plot);
+    return inspect_landing(shop_, done, by_rank_.at(static_cast<Rank>(done.peer))->plot);
   }
   Entry& entry = *static_cast<Entry*>(done.context);
   if (entry.ended != 0) return void(entry.flaw = Flaw::completed_again);
-  Partner& partner = *by_seat_.at(entry.seat);
+  Partner& partner = *by_rank_.at(entry.rank);
   if (is_peer_failure(done.status.code()) && entry.kind != Kind::receive_any) {
     partner.contact.reachable = false;
-    if (done.peer != Peer(entry.seat) || done.status.outcome() == Outcome::happened) entry.flaw = Flaw::wrong_report;
+    if (done.peer != Peer(entry.rank) || done.status.outcome() == Outcome::happened) entry.flaw = Flaw::wrong_report;
   }
   // A receive from anyone can fail only once it has matched, and then the failure is that sender's.
   const bool blames_sender = entry.kind == Kind::receive_any && is_peer_failure(done.status.code());
@@ -99,18 +99,18 @@ void Load::complete(const Completion& done) {
   } else if (is_access(entry.kind)) {
     partner.accessor.complete(entry, done);
   } else {
-    if (blames_sender) entry.seat = static_cast<Seat>(done.peer);
+    if (blames_sender) entry.rank = static_cast<Rank>(done.peer);
     partner.receiver.complete(entry, done);
-    if (entry.lane == kGreeting && entry.life != 0 && entry.size >= kSmallestPayload)
-      meet(entry.life, RegionKey(done.data));
+    if (entry.lane == kGreeting && entry.incarnation != 0 && entry.size >= kSmallestPayload)
+      meet(entry.incarnation, RegionKey(done.data));
   }
 }
 
-void Load::meet(LifeId life, RegionKey key) {
-  Partner& partner = *by_seat_.at(seat_of(life));
-  if (life < partner.contact.life) return;
-  if (life > partner.contact.life) partner.sender.greet_soon();
-  partner.contact.life = life;
+void Load::meet(IncarnationId incarnation, RegionKey key) {
+  Partner& partner = *by_rank_.at(rank_of(incarnation));
+  if (incarnation < partner.contact.incarnation) return;
+  if (incarnation > partner.contact.incarnation) partner.sender.greet_soon();
+  partner.contact.incarnation = incarnation;
   partner.contact.key = key;
   partner.contact.reachable = true;
 }

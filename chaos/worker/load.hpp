@@ -18,7 +18,7 @@ class Load {
   Load(Workshop& shop, double rate) : shop_(shop), rate_(rate), doorkeeper_(shop) {}
 
   /// In the order of the record's neighbours. `plot` is our number among its neighbours.
-  void add_neighbour(Seat seat, std::size_t plot);
+  void add_neighbour(Rank rank, std::size_t plot);
   void post(Instant now);
   /// Returns how many there were.
   std::size_t take_completions(Duration timeout);
@@ -47,8 +47,8 @@ class Load {
   void inject_and_flush();
   void add_locally();
   void complete(const Completion& done);
-  void meet(LifeId life, RegionKey key);
-  Partner& any_partner() { return partners_[shop_.dice.below(partners_.size())]; }
+  void meet(IncarnationId incarnation, RegionKey key);
+  Partner& any_partner() { return partners_[shop_.prng.below(partners_.size())]; }
 
   Workshop& shop_;
   double rate_;
@@ -56,7 +56,7 @@ class Load {
   double allowance_ = 0;
   Instant last_post_ = 0;
   std::deque<Partner> partners_;
-  std::map<Seat, Partner*> by_seat_;
+  std::map<Rank, Partner*> by_rank_;
   std::vector<Entry*> injected_;
   bool flushing_ = false;
   std::uint64_t added_locally_ = 0;

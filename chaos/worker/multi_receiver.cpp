@@ -8,7 +8,7 @@ namespace sennit::chaos {
 void MultiReceiver::post_if_due(Instant now) {
   if (pending_ || now < due_) return;
   const Entry operation{.value = shop_.offset_of(buffer_),
-                        .seat = contact_.seat,
+                        .rank = contact_.rank,
                         .kind = Kind::multi_receive,
                         .slot = kUntaggedSlot,
                         .lane = kUntagged,
@@ -32,14 +32,14 @@ void MultiReceiver::complete(Entry& entry, const Completion& done) {
 
 void MultiReceiver::inspect(const Entry& whole, const Completion& done) {
   Entry message{
-      .posted = whole.posted, .seat = whole.seat, .kind = Kind::receive, .slot = whole.slot, .lane = whole.lane};
-  if (const std::optional<Stamp> stamp = whole_payload({done.buffer, done.size}, seat_of(shop_.life()))) {
-    message.life = stamp->life;
+      .posted = whole.posted, .rank = whole.rank, .kind = Kind::receive, .slot = whole.slot, .lane = whole.lane};
+  if (const std::optional<Stamp> stamp = whole_payload({done.buffer, done.size}, rank_of(shop_.incarnation()))) {
+    message.incarnation = stamp->incarnation;
     message.value = stamp->posted;
     message.sequence = stamp->sequence;
     message.size = stamp->size;
-    const bool as_asked = stamp->lane == kUntagged && seat_of(stamp->life) == whole.seat;
-    if (!as_asked || done.size != stamp->size || done.peer != Peer(whole.seat)) message.flaw = Flaw::wrong_report;
+    const bool as_asked = stamp->lane == kUntagged && rank_of(stamp->incarnation) == whole.rank;
+    if (!as_asked || done.size != stamp->size || done.peer != Peer(whole.rank)) message.flaw = Flaw::wrong_report;
   } else {
     message.flaw = Flaw::wrong_bytes;
   }

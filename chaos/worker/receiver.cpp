@@ -14,7 +14,7 @@ constexpr std::size_t kMargin = 64;
 }  // namespace
 
 Receiver::Receiver(Workshop& shop, const Contact& contact, Desk& desk) : shop_(shop), contact_(contact), desk_(desk) {
-  if (shop.library.has_multi_receive() && shop.dice.one_in(2)) multi_.emplace(shop, contact, desk);
+  if (shop.library.has_multi_receive() && shop.prng.one_in(2)) multi_.emplace(shop, contact, desk);
 }
 
 Bytes Receiver::buffer(std::uint8_t index, bool turn) const {
@@ -33,7 +33,7 @@ void Receiver::post_what_is_due(Instant now) {
 }
 
 void Receiver::cancel_one() {
-  Entry* entry = slots_[shop_.dice.below(slots_.size())].pending;
+  Entry* entry = slots_[shop_.prng.below(slots_.size())].pending;
   if (entry != nullptr && entry->lane != kPeeked) shop_.library.cancel(entry);
 }
 
@@ -41,7 +41,7 @@ Entry* Receiver::post(std::uint8_t index) {
   const Role& role = kRoles[index];
   const Bytes bytes = buffer(index, slots_[index].turn);
   Entry operation{.value = shop_.offset_of(bytes),
-                  .seat = contact_.seat,
+                  .rank = contact_.rank,
                   .kind = role.any_source ? Kind::receive_any : Kind::receive,
                   .slot = index,
                   .lane = role.lane};
@@ -53,16 +53,16 @@ Entry* Receiver::post(std::uint8_t index) {
       return shop_.library.peek(from, tag_of(kPeeked), {.context = &entry, .ignore = kSequenceBits});
     }
     return shop_.library.receive(
-        from, tag_of(role.lane), Pieces(bytes.data(), bytes.size(), shop_.dice),
+        from, tag_of(role.lane), Pieces(bytes.data(), bytes.size(), shop_.prng),
         {.context = &entry, .ignore = role.either_side ? tag_of(kRight) : 0, .untagged = role.lane == kUntagged});
   });
 }
 
 Entry* Receiver::take_claimed(Entry operation, Bytes bytes) {
   std::optional<Completion>& claimed = slots_[operation.slot].claimed;
-  operation.life = claimed->data;
+  operation.incarnation = claimed->data;
   operation.sequence = claimed->tag & kSequenceBits;
-  if (shop_.dice.one_in(3)) operation.kind = Kind::discard;
+  if (shop_.prng.one_in(3)) operation.kind = Kind::discard;
   Entry* posted = shop_.post(operation, [&](Entry& entry) {
     return entry.kind == Kind::discard ? shop_.library.discard(claimed->claim, {.context = &entry})
                                        : shop_.library.receive_claimed(claimed->claim, bytes, {.context = &entry});
@@ -77,7 +77,7 @@ void Receiver::complete(Entry& entry, const Completion& done) {
   slot.pending = nullptr;
   if (entry.kind == Kind::peek && done.status.ok()) {
     slot.claimed = done;
-    entry.life = done.data;
+    entry.incarnation = done.data;
     entry.sequence = done.tag & kSequenceBits;
   }
   const Instant message_posted = is_receive(entry.kind) && done.status.ok() ? inspect(entry, done) : 0;
@@ -98,19 +98,20 @@ Instant Receiver::inspect(Entry& entry, const Completion& done) const {
   const Bytes bytes = buffer(entry.slot, slots_[entry.slot].turn);
   const bool tiny = done.size < kSmallestPayload;
   std::optional<Stamp> stamp =
-      tiny ? whole_tiny_message(bytes, done, shop_.life()) : whole_payload(bytes, seat_of(shop_.life()));
+      tiny ? whole_tiny_message(bytes, done, shop_.incarnation()) : whole_payload(bytes, rank_of(shop_.incarnation()));
   if (!stamp) {
     entry.flaw = role.lane == kOversized ? Flaw::not_truncated : Flaw::wrong_bytes;
-    entry.life = 0;
+    entry.incarnation = 0;
     return 0;
   }
   if (tiny && role.lane == kGreeting) stamp->lane = kGreeting;
-  const bool as_asked = role.takes(stamp->lane) && (role.any_source || seat_of(stamp->life) == entry.seat) &&
-                        (role.lane != kPeeked || (stamp->life == entry.life && stamp->sequence == entry.sequence));
-  const bool as_reported = done.size == stamp->size && done.peer == Peer(seat_of(stamp->life)) &&
+  const bool as_asked =
+      role.takes(stamp->lane) && (role.any_source || rank_of(stamp->incarnation) == entry.rank) &&
+      (role.lane != kPeeked || (stamp->incarnation == entry.incarnation && stamp->sequence == entry.sequence));
+  const bool as_reported = done.size == stamp->size && done.peer == Peer(rank_of(stamp->incarnation)) &&
                            (role.lane == kUntagged || (done.tag & ~kSequenceBits) == tag_of(stamp->lane));
   if (!as_asked || !as_reported) entry.flaw = Flaw::wrong_report;
-  entry.life = stamp->life;
+  entry.incarnation = stamp->incarnation;
   entry.sequence = stamp->sequence;
   entry.size = stamp->size;
   entry.lane = stamp->lane;
@@ -120,7 +121,7 @@ Instant Receiver::inspect(Entry& entry, const Completion& done) const {
 void Receiver::retire_buffer(Entry& entry) {
   Slot& slot = slots_[entry.slot];
   const Bytes used = buffer(entry.slot, slot.turn);
-  std::size_t dirty = entry.life != 0 && entry.succeeded() ? entry.size : used.size();
+  std::size_t dirty = entry.incarnation != 0 && entry.succeeded() ? entry.size : used.size();
   if (!entry.succeeded() && is_peer_failure(entry.code)) {
     // A size marks a message that was cut off half way.
     entry.size = is_blank(used) ? 0 : 1;

@@ -67,10 +67,10 @@ std::uint64_t after(const Atomic& atomic, std::uint64_t target, std::uint64_t op
 }
 
 /// Elements that are now and then 0, or equal to their target, so that every comparison goes both ways.
-std::vector<std::byte> draw_elements(ConstBytes targets, AtomicType type, Dice& dice) {
+std::vector<std::byte> draw_elements(ConstBytes targets, AtomicType type, Prng& prng) {
   std::vector<std::byte> elements(targets.size());
   for (std::size_t at = 0; at < elements.size(); at += size_of(type)) {
-    const std::uint64_t draw = dice.below(~std::uint64_t{0});
+    const std::uint64_t draw = prng.below(~std::uint64_t{0});
     const std::uint64_t value = draw % 7 == 0 ? 0 : draw % 7 == 1 ? load(&targets[at], type) : draw;
     std::memcpy(&elements[at], &value, size_of(type));
   }
@@ -80,28 +80,29 @@ std::vector<std::byte> draw_elements(ConstBytes targets, AtomicType type, Dice& 
 }  // namespace
 
 Bytes Scribe::draw_place(std::size_t size, std::size_t alignment) {
-  return Bytes(copy_).subspan(shop_.dice.below((copy_.size() - size) / alignment + 1) * alignment, size);
+  return Bytes(copy_).subspan(shop_.prng.below((copy_.size() - size) / alignment + 1) * alignment, size);
 }
 
 template <class Call>
 bool Scribe::post(Kind kind, Bytes place, Call call) {
   const RemoteAddress target{contact_.key, contact_.plot_offset() + offsetof(Plot, slate) + (place.data() - &copy_[0])};
   const auto size = static_cast<std::uint32_t>(place.size());
-  pending_ = nullptr != shop_.post({.life = contact_.life, .size = size, .seat = contact_.seat, .kind = kind},
-                                   [&](Entry& entry) { return call(target, shop_.draw_options(entry)); });
+  pending_ =
+      nullptr != shop_.post({.incarnation = contact_.incarnation, .size = size, .rank = contact_.rank, .kind = kind},
+                            [&](Entry& entry) { return call(target, shop_.draw_options(entry)); });
   return pending_;
 }
 
 bool Scribe::step() {
   if (pending_ || !shop_.library.has_every_atomic()) return false;
-  const std::uint64_t draw = shop_.dice.below(64);
+  const std::uint64_t draw = shop_.prng.below(64);
   expected_.clear();
-  if (copy_of_ != contact_.life) {
+  if (copy_of_ != contact_.incarnation) {
     write(copy_.size());
   } else if (draw < 16) {
-    write(shop_.dice.below(kSmallestPayload));
+    write(shop_.prng.below(kSmallestPayload));
   } else if (draw < 32) {
-    read(draw < 20 ? copy_.size() : shop_.dice.below(kSmallestPayload));
+    read(draw < 20 ? copy_.size() : shop_.prng.below(kSmallestPayload));
   } else {
     update();
   }
@@ -110,13 +111,13 @@ bool Scribe::step() {
 
 void Scribe::write(std::size_t size) {
   const Bytes place = draw_place(size, 1), bytes = Bytes(buffer_).first(size);
-  std::ranges::copy(draw_elements(place, AtomicType::u8, shop_.dice), bytes.begin());
+  std::ranges::copy(draw_elements(place, AtomicType::u8, shop_.prng), bytes.begin());
   const auto call = [&](auto target, auto options) {
     return shop_.library.write(contact_.peer(), target, bytes, options);
   };
   if (!post(Kind::slate_write, place, call)) return;
   std::ranges::copy(bytes, place.begin());
-  copy_of_ = contact_.life;
+  copy_of_ = contact_.incarnation;
 }
 
 void Scribe::read(std::size_t size) {
@@ -128,15 +129,15 @@ void Scribe::read(std::size_t size) {
 }
 
 void Scribe::update() {
-  Dice& dice = shop_.dice;
-  Atomic atomic{.op = AtomicOp(dice.below(kOperations)), .type = AtomicType(dice.below(kIntegerTypes))};
+  Prng& prng = shop_.prng;
+  Atomic atomic{.op = AtomicOp(prng.below(kOperations)), .type = AtomicType(prng.below(kIntegerTypes))};
   const std::size_t width = size_of(atomic.type);
-  atomic.count = 1 + dice.below(dice.one_in(8) ? Limits::atomic_bytes / width : 8);
+  atomic.count = 1 + prng.below(prng.one_in(8) ? Limits::atomic_bytes / width : 8);
   const Bytes place = draw_place(atomic.count * width, width);
-  const auto operands = draw_elements(place, atomic.type, dice), compares = draw_elements(place, atomic.type, dice);
+  const auto operands = draw_elements(place, atomic.type, prng), compares = draw_elements(place, atomic.type, prng);
   if (atomic.op != AtomicOp::read) atomic.operand = operands.data();
   if (atomic.op >= AtomicOp::compare_swap) atomic.compare = compares.data();
-  if (atomic.op == AtomicOp::read || !dice.one_in(4)) {
+  if (atomic.op == AtomicOp::read || !prng.one_in(4)) {
     atomic.result = buffer_.data();
     expected_.assign(place.begin(), place.end());
   }

@@ -30,7 +30,7 @@ class Scribe {
   Slate& buffer_;
   Slate copy_{};
   std::vector<std::byte> expected_;  ///< In the buffer, when what is pending has succeeded.
-  LifeId copy_of_ = 0;               ///< 0 while the slate is not known.
+  IncarnationId copy_of_ = 0;        ///< 0 while the slate is not known.
   bool pending_ = false;
 };
 

@@ -20,14 +20,14 @@ Sender::Sender(Workshop& shop, Contact& contact, Desk& desk) : shop_(shop), cont
 void Sender::greet_if_due(Instant now) {
   if (greeting_ || now < next_greeting_) return;
   // A tiny one does not bring the key, so another follows it.
-  if (!tiny_stamp(shop_.life(), contact_.next_sequence)) next_greeting_ = now + kGreetingInterval;
+  if (!tiny_stamp(shop_.incarnation(), contact_.next_sequence)) next_greeting_ = now + kGreetingInterval;
   greeting_ = post(Kind::greeting, kGreeting, kGreetingSlot, kSmallestPayload) != nullptr;
 }
 
 bool Sender::send() {
   if (free_slots_.empty()) return false;
   const std::uint8_t slot = free_slots_.back();
-  const std::uint64_t draw = shop_.dice.below(400);
+  const std::uint64_t draw = shop_.prng.below(400);
   const Lane lane = draw < 1 ? kPeeked : draw < 5 ? kOversized : draw < 40 ? kUntagged : draw % 2 ? kLeft : kRight;
   const std::uint32_t size =
       slot >= kFirstLargeSlot && lane != kUntagged ? shop_.draw_any_size(kHugeOneIn) : shop_.draw_size(kMediumPayload);
@@ -39,18 +39,18 @@ bool Sender::send() {
 }
 
 Entry* Sender::inject() {
-  return post(Kind::inject, shop_.dice.one_in(2) ? kLeft : kRight, kInjectSlot, shop_.draw_size(Limits::inject_bytes));
+  return post(Kind::inject, shop_.prng.one_in(2) ? kLeft : kRight, kInjectSlot, shop_.draw_size(Limits::inject_bytes));
 }
 
 Entry* Sender::post(Kind kind, Lane lane, std::uint8_t slot, std::uint32_t size) {
-  Entry operation{.life = contact_.life,
+  Entry operation{.incarnation = contact_.incarnation,
                   .sequence = contact_.next_sequence,
                   .size = size,
-                  .seat = contact_.seat,
+                  .rank = contact_.rank,
                   .kind = kind,
                   .slot = slot,
                   .lane = lane};
-  if (const auto tiny = tiny_stamp(shop_.life(), operation.sequence); tiny && kind != Kind::oversized) {
+  if (const auto tiny = tiny_stamp(shop_.incarnation(), operation.sequence); tiny && kind != Kind::oversized) {
     operation.size = tiny->size;
     if (lane != kGreeting) operation.lane = tiny->lane;
   }
@@ -61,25 +61,25 @@ Entry* Sender::post(Kind kind, Lane lane, std::uint8_t slot, std::uint32_t size)
 
 std::optional<std::uint64_t> Sender::fill(std::byte* buffer, const Entry& entry) {
   if (entry.size < kSmallestPayload) {
-    const Stamp stamp = tiny_stamp(shop_.life(), entry.sequence).value();
-    std::memcpy(buffer, tiny_bytes(stamp, entry.seat).data(), entry.size);
+    const Stamp stamp = tiny_stamp(shop_.incarnation(), entry.sequence).value();
+    std::memcpy(buffer, tiny_bytes(stamp, entry.rank).data(), entry.size);
     if (entry.size < kShortNameBytes) return stamp.short_name();
-    return shop_.dice.one_in(2) ? std::optional<std::uint64_t>(entry.posted) : std::nullopt;
+    return shop_.prng.one_in(2) ? std::optional<std::uint64_t>(entry.posted) : std::nullopt;
   }
-  write_payload(buffer, {shop_.life(), entry.posted, entry.sequence, entry.size, entry.lane}, entry.seat);
-  if (entry.lane == kPeeked) return shop_.life();
+  write_payload(buffer, {shop_.incarnation(), entry.posted, entry.sequence, entry.size, entry.lane}, entry.rank);
+  if (entry.lane == kPeeked) return shop_.incarnation();
   if (entry.lane == kGreeting) return static_cast<std::uint64_t>(shop_.library.key());
   return std::nullopt;
 }
 
 Status Sender::call(Entry& entry) {
   std::byte* buffer = desk_.sends[entry.slot].data();
-  const Pieces<const std::byte> pieces(buffer, entry.size, shop_.dice);
+  const Pieces<const std::byte> pieces(buffer, entry.size, shop_.prng);
   const Tag tag = tag_of(entry.lane) | (entry.lane == kPeeked ? entry.sequence : 0);
 
   SendOptions options = entry.kind == Kind::greeting ? SendOptions{.context = &entry} : shop_.draw_options(entry);
   options.untagged = entry.lane == kUntagged;
-  options.copy = entry.kind == Kind::inject || (entry.size <= Limits::inject_bytes && shop_.dice.one_in(16));
+  options.copy = entry.kind == Kind::inject || (entry.size <= Limits::inject_bytes && shop_.prng.one_in(16));
   options.data = fill(buffer, entry);
 
   const Status status = entry.kind == Kind::inject ? shop_.library.inject(contact_.peer(), tag, pieces, options.data)

@@ -7,8 +7,8 @@
 namespace sennit::chaos {
 namespace {
 
-/// One seat in so many has a second thread that waits in the library, and so takes its turns at the work.
-constexpr std::size_t kSeatsToAWatcher = 5;
+/// One rank in so many has a second thread that waits in the library, and so takes its turns at the work.
+constexpr std::size_t kRanksToAWatcher = 5;
 constexpr auto kWatch = std::chrono::milliseconds(20);
 
 class SennitLibrary final : public Library {
@@ -17,35 +17,35 @@ class SennitLibrary final : public Library {
       : region_(domain_, region), endpoint_(domain_, {.address = roster[self]}) {
     for (const Address& address : roster) peers_.insert(address);
     endpoint_.enable(peers_, {.send_queue = &queue_, .receive_queue = &queue_});
-    if (self % kSeatsToAWatcher != kSeatsToAWatcher - 1) return;
+    if (self % kRanksToAWatcher != kRanksToAWatcher - 1) return;
     watcher_ = std::jthread([this](const std::stop_token& stop) {
       while (!stop.stop_requested()) endpoint_.next_event(kWatch);
     });
   }
 
   RegionKey key() const override { return region_.key(); }
-  Status send(Peer to, Tag tag, Gather data, const SendOptions& options) override {
+  Status send(Peer to, Tag tag, ConstIoVec data, const SendOptions& options) override {
     return endpoint_.send(to, tag, data, options);
   }
-  Status inject(Peer to, Tag tag, Gather data, std::optional<std::uint64_t> immediate) override {
+  Status inject(Peer to, Tag tag, ConstIoVec data, std::optional<std::uint64_t> immediate) override {
     return endpoint_.inject(to, tag, data, {.data = immediate});
   }
   Status flush() override { return endpoint_.flush(Duration::zero()); }
-  Status receive(Peer from, Tag tag, Scatter buffer, const ReceiveOptions& options) override {
+  Status receive(Peer from, Tag tag, IoVec buffer, const ReceiveOptions& options) override {
     return endpoint_.receive(from, tag, buffer, options);
   }
   Status peek(Peer from, Tag tag, const ReceiveOptions& options) override {
     return endpoint_.peek(from, tag, PeekAction::claim, options);
   }
-  Status receive_claimed(Claim claim, Scatter buffer, const ReceiveOptions& options) override {
+  Status receive_claimed(Claim claim, IoVec buffer, const ReceiveOptions& options) override {
     return endpoint_.receive_claimed(claim, buffer, options);
   }
   Status discard(Claim claim, const ReceiveOptions& options) override { return endpoint_.discard(claim, options); }
   void cancel(void* context) override { endpoint_.cancel(context); }
-  Status read(Peer from, RemoteAddress source, Scatter buffer, const SendOptions& options) override {
+  Status read(Peer from, RemoteAddress source, IoVec buffer, const SendOptions& options) override {
     return endpoint_.read(from, source, buffer, options);
   }
-  Status write(Peer to, RemoteAddress target, Gather data, const SendOptions& options) override {
+  Status write(Peer to, RemoteAddress target, ConstIoVec data, const SendOptions& options) override {
     return endpoint_.write(to, target, data, options);
   }
   Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) override {

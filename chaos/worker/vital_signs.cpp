@@ -10,7 +10,7 @@ constexpr auto kHeartbeat = std::chrono::milliseconds(20);
 constexpr Instant kShortestStall = 100 * kMillisecond;
 constexpr Instant kFootprintInterval = 10 * kSecond;
 
-LifeFacts* facts_for_crash = nullptr;
+IncarnationFacts* facts_for_crash = nullptr;
 
 void note_crash(int signal) {
   facts_for_crash->crash_signal = signal;

@@ -16,7 +16,7 @@ constexpr auto kLinger = std::chrono::seconds(1);
 
 struct Options {
   std::string roster, folder = ".";
-  Seat seat = 0;
+  Rank rank = 0;
   std::size_t reach = 4, stride = 1, bystanders = 0;
   std::uint64_t seed = 1;
   double rate = 0, seconds = 0;
@@ -44,40 +44,40 @@ std::vector<Address> with_bystanders(std::vector<Address> roster, std::size_t co
   return roster;
 }
 
-/// The seat next to it on each side, and then every `stride`-th. Each is a neighbour of its neighbours.
-std::vector<Seat> neighbours_of(Seat seat, std::size_t seats, const Options& options) {
-  std::set<Seat> found;
+/// The rank next to it on each side, and then every `stride`-th. Each is a neighbour of its neighbours.
+std::vector<Rank> neighbours_of(Rank rank, std::size_t ranks, const Options& options) {
+  std::set<Rank> found;
   for (std::size_t step = 0; step < options.reach; ++step) {
-    const std::size_t distance = (1 + step * options.stride) % seats;
-    found.insert({Seat((seat + distance) % seats), Seat((seat + seats - distance) % seats)});
+    const std::size_t distance = (1 + step * options.stride) % ranks;
+    found.insert({Rank((rank + distance) % ranks), Rank((rank + ranks - distance) % ranks)});
   }
-  found.erase(seat);
+  found.erase(rank);
   return {found.begin(), found.end()};
 }
 
 /// Stays out of the library now and then: mostly for a moment, and sometimes for longer than any deadline.
 class Computations {
  public:
-  Computations(Record& record, Dice& dice) : record_(record), dice_(dice) { plan(); }
+  Computations(Record& record, Prng& prng) : record_(record), prng_(prng) { plan(); }
 
   void run_if_due(Instant now) {
     if (now < next_) return;
-    const Instant end = now + (dice_.one_in(25) ? 11 * kSecond : dice_.between(kMillisecond, 400 * kMillisecond));
+    const Instant end = now + (prng_.one_in(25) ? 11 * kSecond : prng_.between(kMillisecond, 400 * kMillisecond));
     record_.add(Note{now, end, Note::Topic::computing});
     while (wall_clock() < end && !asked_to_close) std::this_thread::sleep_for(kLongestWait);
     plan();
   }
 
  private:
-  void plan() { next_ = wall_clock() + dice_.between(kSecond, 20 * kSecond); }
+  void plan() { next_ = wall_clock() + prng_.between(kSecond, 20 * kSecond); }
 
   Record& record_;
-  Dice& dice_;
+  Prng& prng_;
   Instant next_ = 0;
 };
 
 void close_in_good_order(Workshop& shop, Load& load) {
-  LifeFacts& facts = shop.record.facts();
+  IncarnationFacts& facts = shop.record.facts();
   facts.closing = wall_clock();
   shop.library.close(kLinger);
   while (load.take_completions(Duration::zero()) > 0) continue;
@@ -88,22 +88,22 @@ void close_in_good_order(Workshop& shop, Load& load) {
 void live(const Options& options, const OpenLibrary& open) {
   std::signal(SIGTERM, [](int) { asked_to_close = true; });
   const std::vector<Address> roster = read_roster(options.roster);
-  if (options.seat >= roster.size() || roster.size() < 2) throw std::invalid_argument("the roster is too short");
+  if (options.rank >= roster.size() || roster.size() < 2) throw std::invalid_argument("the roster is too short");
   const Instant birth = wall_clock();
-  Record record(options.folder, life_id(options.seat, birth));
-  const std::vector<Seat> neighbours = neighbours_of(options.seat, roster.size(), options);
-  for (const Seat seat : neighbours) record.add(Neighbour{seat, roster[seat].ip == roster[options.seat].ip});
+  Record record(options.folder, incarnation_id(options.rank, birth));
+  const std::vector<Rank> neighbours = neighbours_of(options.rank, roster.size(), options);
+  for (const Rank rank : neighbours) record.add(Neighbour{rank, roster[rank].ip == roster[options.rank].ip});
 
   VitalSigns signs(record);
   const std::unique_ptr<Library> library =
-      open(with_bystanders(roster, options.bystanders), options.seat, bytes_of(record.memory().region));
-  Workshop shop(record, *library, Dice(options.seed, options.seat), options.huge);
+      open(with_bystanders(roster, options.bystanders), options.rank, bytes_of(record.memory().region));
+  Workshop shop(record, *library, Prng(options.seed, options.rank), options.huge);
   Load load(shop, options.rate);
-  for (const Seat seat : neighbours) {
-    const std::vector<Seat> theirs = neighbours_of(seat, roster.size(), options);
-    load.add_neighbour(seat, std::ranges::find(theirs, options.seat) - theirs.begin());
+  for (const Rank rank : neighbours) {
+    const std::vector<Rank> theirs = neighbours_of(rank, roster.size(), options);
+    load.add_neighbour(rank, std::ranges::find(theirs, options.rank) - theirs.begin());
   }
-  Dice habits(options.seed + 1, options.seat);
+  Prng habits(options.seed + 1, options.rank);
   Computations computations(record, habits);
   record.facts().ready = wall_clock();
 
@@ -123,11 +123,11 @@ void live(const Options& options, const OpenLibrary& open) {
 void define_worker(CLI::App& command, const OpenLibrary& open) {
   const auto options = std::make_shared<Options>();
   command.option_defaults()->always_capture_default();
-  command.add_option("--roster", options->roster, "A file with the IP:PORT of each seat")->required();
-  command.add_option("--seat", options->seat, "Which of them this worker takes, from 0")->required();
+  command.add_option("--roster", options->roster, "A file with the IP:PORT of each rank")->required();
+  command.add_option("--seat", options->rank, "Which of them this worker takes, from 0")->required();
   command.add_option("--folder", options->folder, "Where the record goes");
   command.add_option("--reach", options->reach, "Neighbours on each side")->check(CLI::Range(1UL, kMostNeighbours / 2));
-  command.add_option("--stride", options->stride, "Seats from one neighbour to the next");
+  command.add_option("--stride", options->stride, "Ranks from one neighbour to the next");
   command
       .add_option("--bystanders", options->bystanders, "Insert so many further addresses, which are never contacted")
       ->check(CLI::Range(0, 1'000'000));

@@ -6,7 +6,8 @@
 
 namespace sennit::chaos {
 
-/// Gives the command a worker's options, and makes it run one life over this library until its time is up or SIGTERM.
+/// Gives the command a worker's options, and makes it run one incarnation over this library until its time is up or
+/// SIGTERM.
 void define_worker(CLI::App& command, const OpenLibrary& open);
 
 }  // namespace sennit::chaos

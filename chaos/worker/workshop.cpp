@@ -14,24 +14,24 @@ void Workshop::end(Entry& entry, Status status) {
 }
 
 void Workshop::report(Flaw flaw) {
-  Entry entry{.posted = wall_clock(), .seat = seat_of(life()), .kind = Kind::landing, .flaw = flaw};
+  Entry entry{.posted = wall_clock(), .rank = rank_of(incarnation()), .kind = Kind::landing, .flaw = flaw};
   end(entry, Errc::ok);
   record.add(entry);
 }
 
 std::uint32_t Workshop::draw_size(std::size_t largest) {
-  const std::uint64_t draw = dice.below(1000);
+  const std::uint64_t draw = prng.below(1000);
   const std::size_t limit = draw < 650 ? 64 : draw < 920 ? 1600 : draw < 985 ? 8192 : draw < 996 ? 65536 : largest;
-  return dice.between(kSmallestPayload, std::min(limit, largest));
+  return prng.between(kSmallestPayload, std::min(limit, largest));
 }
 
 std::uint32_t Workshop::draw_any_size(std::uint64_t odds) {
-  return huge_payloads_ && dice.one_in(odds) ? dice.between(kLargePayload, kHugePayload) : draw_size(kLargePayload);
+  return huge_payloads_ && prng.one_in(odds) ? prng.between(kLargePayload, kHugePayload) : draw_size(kLargePayload);
 }
 
 SendOptions Workshop::draw_options(Entry& entry) {
-  entry.fenced = dice.one_in(250) && uses_fences(life()) && entry.kind != Kind::inject && library.has_fences();
-  return {.context = &entry, .fence = entry.fenced, .more = dice.one_in(2)};
+  entry.fenced = prng.one_in(250) && uses_fences(incarnation()) && entry.kind != Kind::inject && library.has_fences();
+  return {.context = &entry, .fence = entry.fenced, .more = prng.one_in(2)};
 }
 
 }  // namespace sennit::chaos

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "chaos/dice.hpp"
+#include "chaos/prng.hpp"
 #include "chaos/record/record.hpp"
 #include "chaos/worker/library.hpp"
 
@@ -12,24 +12,24 @@ inline constexpr Instant kRestAfterFailure = 300 * kMillisecond;
 
 /// What a worker knows of one neighbour.
 struct Contact {
-  Seat seat = 0;
-  std::size_t plot = 0;  ///< Ours, in its region.
-  LifeId life = 0;       ///< The latest that greeted us.
+  Rank rank = 0;
+  std::size_t plot = 0;           ///< Ours, in its region.
+  IncarnationId incarnation = 0;  ///< The latest that greeted us.
   RegionKey key{};
   bool reachable = false;  ///< Nothing has failed since a greeting got through.
   std::uint32_t next_sequence = 0;
 
-  Peer peer() const { return Peer(seat); }
+  Peer peer() const { return Peer(rank); }
   std::uint64_t plot_offset() const { return offsetof(Region, plots) + plot * sizeof(Plot); }
 };
 
 /// What all parts of a worker share. Every operation goes through here, so none goes unrecorded.
 class Workshop {
  public:
-  Workshop(Record& own_record, Library& on_trial, Dice seeded, bool huge_payloads)
-      : record(own_record), library(on_trial), dice(seeded), huge_payloads_(huge_payloads) {}
+  Workshop(Record& own_record, Library& on_trial, Prng seeded, bool huge_payloads)
+      : record(own_record), library(on_trial), prng(seeded), huge_payloads_(huge_payloads) {}
 
-  LifeId life() const { return record.facts().life; }
+  IncarnationId incarnation() const { return record.facts().incarnation; }
   std::uint64_t offset_of(Bytes buffer) const { return buffer.data() - reinterpret_cast<std::byte*>(&record.memory()); }
 
   /// Records the operation and then calls `call(entry)`; the entry's address is to be the context. Returns null if
@@ -44,7 +44,7 @@ class Workshop {
       return nullptr;
     }
     if (!status.ok())
-      refused.push_back({.context = &entry, .peer = Peer(entry.seat), .status = status, .buffer_released = true});
+      refused.push_back({.context = &entry, .peer = Peer(entry.rank), .status = status, .buffer_released = true});
     return &entry;
   }
 
@@ -61,7 +61,7 @@ class Workshop {
 
   Record& record;
   Library& library;
-  Dice dice;
+  Prng prng;
   std::vector<Completion> refused;
 
  private:
@@ -73,10 +73,10 @@ class Workshop {
 template <class Byte>
 class Pieces {
  public:
-  Pieces(Byte* data, std::size_t size, Dice& dice) : count_(size > 0 && dice.one_in(8) ? 3 : 1) {
-    const std::size_t first = count_ == 1 ? size : dice.below(std::min<std::size_t>(size, 3000));
-    const std::size_t reach = count_ == 1 || dice.one_in(8) ? size : std::min(size, kLargePayload);
-    const std::size_t second = count_ == 1 ? 0 : dice.below(reach - first);
+  Pieces(Byte* data, std::size_t size, Prng& prng) : count_(size > 0 && prng.one_in(8) ? 3 : 1) {
+    const std::size_t first = count_ == 1 ? size : prng.below(std::min<std::size_t>(size, 3000));
+    const std::size_t reach = count_ == 1 || prng.one_in(8) ? size : std::min(size, kLargePayload);
+    const std::size_t second = count_ == 1 ? 0 : prng.below(reach - first);
     pieces_ = {{{data, first}, {data + first, second}, {data + first + second, size - first - second}}};
   }
 

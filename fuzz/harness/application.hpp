@@ -45,7 +45,9 @@ class Application final : public TransportClient, messaging::Sink {
   Landing landing(PeerIndex peer) override { return messenger_.landing(peer); }
   void landed(PeerIndex peer, std::size_t size) override { messenger_.landed(peer, size); }
   bool waiting_on(PeerIndex peer) const override { return messenger_.waiting_on(peer); }
-  void session_opened(PeerIndex peer, bool new_life) override { messenger_.session_opened(peer, new_life); }
+  void session_opened(PeerIndex peer, bool new_incarnation) override {
+    messenger_.session_opened(peer, new_incarnation);
+  }
   void session_ended(PeerIndex peer, Errc reason) override;
 
   void completed(Completion& completion, PeerIndex, Counter*, bool) override { operations_.completed(completion); }

@@ -18,7 +18,8 @@ Conversation::Party::Party(unsigned side, const reliable::Options& options, bool
 }
 
 Conversation::Conversation(Input& input, bool encrypted, bool trusting)
-    : options_{.settings = cramped_settings(input.get()), .job_key = key(), .life = key()}, trusting_(trusting) {
+    : options_{.settings = cramped_settings(input.get()), .job_key = key(), .incarnation_secret = key()},
+      trusting_(trusting) {
   options_.settings.encrypt = encrypted;
   if (input.flag()) options_.first_offset = (std::uint64_t{1} << 48) - 1000;
   restart(0);
@@ -31,7 +32,7 @@ const Secret& Conversation::key() {
 }
 
 void Conversation::restart(unsigned side) {
-  options_.life = Secret(options_.life.sign("next life", {}));
+  options_.incarnation_secret = Secret(options_.incarnation_secret.sign("next life", {}));
   parties_[side].emplace(side, options_, trusting_);
 }
 

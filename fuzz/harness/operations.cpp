@@ -49,8 +49,8 @@ Settings cramped_settings(std::size_t choice) {
   return {.send_queue = choice & 1 ? 4U : 64U,
           .receive_queue = choice & 1 ? 4U : 64U,
           .eager_bytes = choice & 2 ? 100U : 8192U,
-          .early_bytes = choice & 4 ? 512U : 65536U,
-          .early_messages = (choice >> 3 & 3) * (choice >> 3 & 3),
+          .unexpected_bytes = choice & 4 ? 512U : 65536U,
+          .unexpected_messages = (choice >> 3 & 3) * (choice >> 3 & 3),
           .reorder_bytes = choice & 32 ? 4096U : 65536U};
 }
 

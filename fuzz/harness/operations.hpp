@@ -26,7 +26,7 @@ class Operations {
     void* const context = reinterpret_cast<void*>(++posted_);
     Data& buffer = pending_[context] = message_of(size_from(input));
     const std::array<Bytes, 2> halves{Bytes(buffer).first(buffer.size() / 2), Bytes(buffer).subspan(buffer.size() / 2)};
-    const Scatter place = has(0) ? Scatter(halves) : Scatter(buffer);
+    const IoVec place = has(0) ? IoVec(halves) : IoVec(buffer);
     const Tag tag = choice >> 4 & 3;
     const Name source = has(1) ? anyone : peer;
     const SendOptions sending{.context = context,

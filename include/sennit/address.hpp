@@ -11,8 +11,8 @@
 
 namespace sennit {
 
-/// Where an endpoint lives, on every provider. Plain bytes: copy it to a peer by any means.
-/// It names a place and not a life, so a process that restarts on the same port has the same address.
+/// Where an endpoint is, on every provider. Plain bytes: copy it to a peer by any means.
+/// It names a place and not an incarnation, so a process that restarts on the same port has the same address.
 struct SENNIT_API Address {
   std::array<std::uint8_t, 16> ip{};  ///< IPv6, or IPv4 mapped into it (::ffff:a.b.c.d).
   std::uint16_t port = 0;

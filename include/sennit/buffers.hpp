@@ -51,8 +51,8 @@ class BufferList {
   std::span<const Piece> list_;
 };
 
-using Gather = BufferList<const std::byte>;
-using Scatter = BufferList<std::byte>;
+using ConstIoVec = BufferList<const std::byte>;
+using IoVec = BufferList<std::byte>;
 
 /// The bytes of one plain value.
 template <class T>

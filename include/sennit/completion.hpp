@@ -46,7 +46,7 @@ struct SENNIT_API Completion {
   const Completion& check() const;
 };
 
-/// A change in a peer's life.
+/// A change in a peer's incarnation.
 struct SENNIT_API PeerEvent {
   enum class Kind : std::uint8_t {
     failed,     ///< Its session, or the attempt at one, ended for `reason`. New operations try a new session.

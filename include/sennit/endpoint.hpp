@@ -60,24 +60,24 @@ class SENNIT_API Endpoint {
 
   Address address() const;
 
-  Status send(Peer to, Tag tag, const Gather& data, const SendOptions& options = {});
+  Status send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options = {});
   /// Copies the data and reports no completion, so it claims nothing. Every failure shows in `flush`. One that
   /// comes of the peer's failing or closing is also counted in that event; `truncated` is not, and raises none.
-  Status inject(Peer to, Tag tag, const Gather& data, const SendOptions& options = {});
+  Status inject(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options = {});
   /// Waits until everything injected so far is delivered. Returns the first failure since the last flush, if any;
   /// threads that flush at the same time each get it.
   Status flush(Duration timeout = kForever);
 
-  Status receive(Peer from, Tag tag, const Scatter& buffer, const ReceiveOptions& options = {});
+  Status receive(Peer from, Tag tag, const IoVec& buffer, const ReceiveOptions& options = {});
   /// Completes with the message that such a receive would get now, or with `no_message`.
   Status peek(Peer from, Tag tag, PeekAction action = PeekAction::look, const ReceiveOptions& options = {});
-  Status receive_claimed(Claim claim, const Scatter& buffer, const ReceiveOptions& options = {});
+  Status receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options = {});
   Status discard(Claim claim, const ReceiveOptions& options = {});
   /// Completes the earliest unmatched receive with this context as `canceled`. Returns false if there is none.
   bool cancel(void* context);
 
-  Status read(Peer from, RemoteAddress source, const Scatter& buffer, const SendOptions& options = {});
-  Status write(Peer to, RemoteAddress target, const Gather& data, const SendOptions& options = {});
+  Status read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options = {});
+  Status write(Peer to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options = {});
   Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options = {});
 
   template <class T>
@@ -86,8 +86,8 @@ class SENNIT_API Endpoint {
     return atomic(to, target, {.type = atomic_type_of<T>(), .operand = &addend, .result = &before}, options);
   }
 
-  /// The oldest unread change in a peer's life. Makes progress, and waits for one up to `timeout`. The latest 131,072
-  /// are kept.
+  /// The oldest unread change in a peer's incarnation. Makes progress, and waits for one up to `timeout`. The latest
+  /// 131,072 are kept.
   std::optional<PeerEvent> next_event(Duration timeout = Duration::zero());
   /// The name of the provider that reaches the peer, or nothing if no allowed one does.
   std::optional<std::string> route(Peer peer);

@@ -16,11 +16,11 @@ namespace sennit {
 #define SENNIT_GAUGES(X)                                                                           \
   X(operations_pending, "sends, reads, writes and atomics that have not completed")                \
   X(receives_pending, "receives and peeks that have not completed")                                \
-  X(early_messages, "messages that wait here for their receives")                                  \
-  X(buffer_bytes, "memory held for early messages and copies")                                     \
+  X(unexpected_messages, "messages that wait here for their receives")                                  \
+  X(buffer_bytes, "memory held for unexpected messages and copies")                                     \
   X(reorder_bytes, "memory in use for data that came ahead of a lost packet")                      \
   X(datagram_sessions, "sessions over the network, open or being attempted")                       \
-  X(round_trip_us, "the smoothed round trip over all of them, in microseconds")
+  X(rtt_us, "the smoothed round trip over all of them, in microseconds")
 // clang-format on
 
 /// How things stand now, as against the running totals of `Statistics`.
@@ -38,8 +38,8 @@ struct InspectedPeer {
   std::uint64_t probes = 0;
   std::uint64_t sessions_failed = 0;
   std::uint64_t unacknowledged_bytes = 0;
-  std::uint64_t round_trip_us = 0;  ///< Smoothed. 0 while no packets flow.
-  std::uint64_t least_round_trip_us = 0;
+  std::uint64_t rtt_us = 0;  ///< Smoothed. 0 while no packets flow.
+  std::uint64_t min_rtt_us = 0;
 };
 
 /// An operation that has not completed, or a message that no receive has taken.
@@ -57,7 +57,7 @@ struct Inspection {
   Statistics statistics;
   Gauges gauges;
   std::vector<InspectedPeer> worst_peers;  ///< At most 8, the worst first. Healthy `shm` peers are never listed.
-  /// The oldest 16 sends and accesses, then the oldest 16 receives, then the oldest 16 early messages.
+  /// The oldest 16 sends and accesses, then the oldest 16 receives, then the oldest 16 unexpected messages.
   std::vector<InspectedOperation> waiting;
 };
 

@@ -27,7 +27,7 @@ struct RegionOptions {
 /// registered, but a provider that needs registration sends from those that are without a copy.
 class SENNIT_API MemoryRegion {
  public:
-  MemoryRegion(Domain& domain, Scatter memory, const RegionOptions& options = {});
+  MemoryRegion(Domain& domain, IoVec memory, const RegionOptions& options = {});
   MemoryRegion(MemoryRegion&&) noexcept;
   MemoryRegion& operator=(MemoryRegion&&) noexcept;
   /// A fence: once it returns, no remote operation touches the memory, and those under way fail with `bad_key`.

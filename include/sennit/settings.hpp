@@ -11,7 +11,7 @@
 
 namespace sennit {
 
-/// Everything that can be tuned. Each field is also a variable: `early_bytes` is `SENNIT_EARLY_BYTES`.
+/// Everything that can be tuned. Each field is also a variable: `unexpected_bytes` is `SENNIT_UNEXPECTED_BYTES`.
 struct SENNIT_API Settings {
   std::string providers = "shm,udp";  ///< Which may be used: `shm`, and at most one datagram provider.
   std::string interface;              ///< A name, address or subnet. Empty: the one that routes outwards.
@@ -23,15 +23,15 @@ struct SENNIT_API Settings {
 
   /// Addresses that may call before the application has inserted them. Each is remembered for good.
   std::size_t unlisted_peers = 1 << 18;
-  std::size_t send_queue = 32768;       ///< Sends, reads, writes and atomics that an endpoint holds at once.
-  std::size_t receive_queue = 32768;    ///< Posted receives.
-  std::size_t eager_bytes = 256 << 10;  ///< How much of a message may travel before it is matched.
-  std::size_t early_bytes = 6 << 20;    ///< Payload kept of messages that came before their receives.
-  std::size_t early_messages = 32768;   ///< Headers kept of such messages.
-  std::size_t reorder_bytes = 6 << 20;  ///< Data kept that came ahead of a lost packet.
-  std::size_t socket_bytes = 4 << 20;   ///< Socket buffers asked of the kernel, which may give less.
-  std::size_t mtu = 0;                  ///< 0: the interface's.
-  bool offload = true;                  ///< Use segmentation and receive offload where the kernel has them.
+  std::size_t send_queue = 32768;           ///< Sends, reads, writes and atomics that an endpoint holds at once.
+  std::size_t receive_queue = 32768;        ///< Posted receives.
+  std::size_t eager_bytes = 256 << 10;      ///< How much of a message may travel before it is matched.
+  std::size_t unexpected_bytes = 6 << 20;   ///< Payload kept of messages that came before their receives.
+  std::size_t unexpected_messages = 32768;  ///< Headers kept of such messages.
+  std::size_t reorder_bytes = 6 << 20;      ///< Data kept that came ahead of a lost packet.
+  std::size_t socket_bytes = 4 << 20;       ///< Socket buffers asked of the kernel, which may give less.
+  std::size_t mtu = 0;                      ///< 0: the interface's.
+  bool offload = true;                      ///< Use segmentation and receive offload where the kernel has them.
   bool attach = true;  ///< Let `shm` read large messages straight from the sender, where the kernel allows it.
   std::size_t direct_ring = 64;  ///< Descriptors in each ring of the `direct` adapter.
   double inject_loss = 0;        ///< Percent of outgoing packets dropped on purpose, for trials.

@@ -12,41 +12,41 @@ namespace sennit {
   X(messages_pulled, "messages of which some part was sent only after the match")                  \
   X(messages_truncated, "messages that were longer than their receives")                           \
   X(deliveries_broken, "receives that were half filled when their session ended")                  \
-  X(posts_pushed_back, "posting calls that returned try_again")                                    \
+  X(posts_backpressured, "posting calls that returned try_again")                                    \
   X(posts_fenced, "operations that waited behind a fence")                                         \
-  X(early_with_payload, "early messages kept with their eager parts")                              \
-  X(early_header_only, "early messages kept without payload")                                      \
-  X(early_held, "early messages left with their senders")                                          \
-  X(early_matched_in_flight, "early messages matched while their eager parts were arriving")       \
-  X(early_purged, "early messages dropped with their session")                                     \
-  X(wants_sent, "receives and peeks told to senders that hold messages")                           \
-  X(offers_accepted, "held messages that answered a want")                                         \
-  X(offers_declined, "held messages offered for a want, in vain")                                  \
-  X(held_refilled, "held messages announced again when there was room")                            \
+  X(unexpected_with_payload, "unexpected messages kept with their eager parts")                              \
+  X(unexpected_header_only, "unexpected messages kept without payload")                                      \
+  X(unexpected_held, "unexpected messages left with their senders")                                          \
+  X(unexpected_matched_in_flight, "unexpected messages matched while their eager parts were arriving")       \
+  X(unexpected_purged, "unexpected messages dropped with their session")                                     \
+  X(match_requests_sent, "receives and peeks told to senders that hold messages")                           \
+  X(candidates_accepted, "held messages that answered a want")                                         \
+  X(candidates_declined, "held messages offered for a want, in vain")                                  \
+  X(held_headers_resent, "held messages announced again when there was room")                            \
   X(held_bypassed, "messages matched at once although their sender held earlier ones")             \
   X(peeks_deferred, "peeks that had to ask senders that hold messages")                            \
-  X(access_window_reopened, "times that reads, writes or atomics had waited for earlier answers")  \
-  X(accesses_refused, "peers' reads, writes and atomics that got an error")                        \
-  X(accesses_cut_short, "peers' reads and writes whose region closed midway")                      \
-  X(records_rejected, "records that were nonsense, and ended their session")                       \
+  X(rma_window_reopened, "times that reads, writes or atomics had waited for earlier answers")  \
+  X(rma_refused, "peers' reads, writes and atomics that got an error")                        \
+  X(rma_cut_short, "peers' reads and writes whose region closed midway")                      \
+  X(records_rejected, "records that were malformed, and ended their session")                       \
   X(packets_sent, "packets handed to the datagram provider")                                       \
   X(packets_received, "packets taken from the datagram provider")                                  \
   X(bytes_sent, "bytes in packets sent")                                                           \
   X(bytes_received, "bytes in packets received")                                                   \
   X(retransmissions, "packets that repeated data")                                                 \
   X(probes, "probes sent because an answer was overdue")                                           \
-  X(liveness_probes, "probes sent to quiet peers")                                                 \
+  X(keepalives, "probes sent to quiet peers")                                                 \
   X(grants, "grants issued to waiting senders")                                                    \
   X(grants_repeated, "reminders of a grant that went unused")                                      \
   X(grants_taken_back, "grants that stayed unused, and were given to others")                      \
   X(requests_turned_away, "requests for a grant that found the queue full")                        \
   X(sends_deferred, "times that sending to a peer waited for working state")                       \
-  X(budget_cuts, "times that congestion cut the budget for grants")                                \
-  X(packets_overtaken, "packets that came late without being lost")                                \
-  X(packets_shrunk, "times that packets were made smaller because large ones vanished")            \
+  X(cwnd_reductions, "times that congestion cut the budget for grants")                                \
+  X(packets_reordered, "packets that came late without being lost")                                \
+  X(mtu_reductions, "times that packets were made smaller because large ones vanished")            \
   X(offset_wraps, "packets in which the stream offset wrapped")                                    \
   X(hellos_repeated, "handshake packets sent again")                                               \
-  X(sessions_doubted, "sessions checked because the peer seemed not to hold them")                 \
+  X(sessions_reconfirmed, "sessions checked because the peer seemed not to hold them")                 \
   X(sessions_carried_on, "sessions that the peer never held, renamed without a failure")            \
   X(sessions_replaced, "open sessions replaced by a newer one")                                    \
   X(dropped_corrupt, "packets with a bad checksum or tag")                                         \
@@ -55,7 +55,7 @@ namespace sennit {
   X(dropped_foreign, "hellos without the job's key, or at odds about encryption")                  \
   X(dropped_stale_hello, "hellos that answered no current challenge")                              \
   X(unlisted_turned_away, "calls from new addresses beyond SENNIT_UNLISTED_PEERS")                 \
-  X(dropped_no_session, "packets for no open session, as from an old life")                        \
+  X(dropped_no_session, "packets for no open session, as from an old incarnation")                        \
   X(dropped_duplicate, "packets whose data had arrived before")                                    \
   X(dropped_too_late, "packets whose data came long after that of later ones")                     \
   X(dropped_no_room, "packets ahead of a loss for which there was no room")                        \

@@ -31,7 +31,7 @@ enum class Errc : std::uint8_t {
   peer_refused,      ///< The peer holds another job key, or disagrees about encryption.
   session_reset,     ///< The peer is alive but had given us up, as after a long pause or cut.
   path_drops_data,   ///< The peer answers small packets, but data never arrives: a black-holed MTU.
-  protocol_error,    ///< The peer sent nonsense.
+  protocol_error,    ///< The peer violated the protocol.
   timed_out,         ///< A wait ran out of time. The operations it waited for go on.
   closed,            ///< This endpoint is closed.
   out_of_resources,  ///< Memory, descriptors or registrations ran out.

@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "night/options.hpp"
-#include "night/plan/dice.hpp"
+#include "night/plan/prng.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit::night {
@@ -13,7 +13,7 @@ inline Duration computing_time(const Options& options, int rank, std::uint32_t s
   constexpr double kNanosecondsPerByte = 0.08;
   constexpr double kStragglerChance = 0.02;
 
-  Random random(Dice(options.seed)(Draw::computing, step, rank));
+  Random random(Prng(options.seed)(Draw::computing, step, rank));
   const double factor = random.chance(kStragglerChance) ? 2 + 4 * random.fraction() : 0.8 + 0.4 * random.fraction();
   return Duration(static_cast<Duration::rep>(kNanosecondsPerByte * static_cast<double>(options.step_bytes) * factor));
 }

@@ -16,7 +16,7 @@ static_assert(kSmallestBytes << kOctaves == NotePlan::kLargestBytes);
 }  // namespace
 
 NotePlan::NotePlan(const Options& options, int ranks)
-    : dice_(options.seed),
+    : prng_(options.seed),
       ranks_(ranks),
       step_bytes_(options.step_bytes),
       flatness_(std::max(1.0, ranks / kRanksPerHotSpot)),
@@ -57,8 +57,8 @@ std::uint32_t NotePlan::rounds_in(std::uint32_t step) const {
 }
 
 NotePlan::Round NotePlan::round(std::uint32_t step, std::uint32_t number) const {
-  Random random(dice_(Draw::note_senders, step, number));
-  return {step, number, Shuffle(ranks_, random.next()), Shuffle(ranks_, dice_(Draw::popularity, step / kStepsOfFame)),
+  Random random(prng_(Draw::note_senders, step, number));
+  return {step, number, Shuffle(ranks_, random.next()), Shuffle(ranks_, prng_(Draw::popularity, step / kStepsOfFame)),
           random.fraction()};
 }
 
@@ -78,7 +78,7 @@ int NotePlan::drawn_by(int sender, const Round& round) const {
 }
 
 Note NotePlan::note(int from, int to, const Round& round) const {
-  Random random(dice_(Draw::note, round.step, round.number, from));
+  Random random(prng_(Draw::note, round.step, round.number, from));
   const std::size_t octave_start = kSmallestBytes << random.below(kOctaves);
   return {from, to, octave_start + random.below(octave_start + 1), random.next()};
 }

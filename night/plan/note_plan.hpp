@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "night/options.hpp"
-#include "night/plan/dice.hpp"
+#include "night/plan/prng.hpp"
 #include "night/plan/shuffle.hpp"
 
 namespace sennit::night {
@@ -49,7 +49,7 @@ class NotePlan {
   int drawn_by(int sender, const Round& round) const;
   Note note(int from, int to, const Round& round) const;
 
-  Dice dice_;
+  Prng prng_;
   int ranks_;
   std::uint64_t step_bytes_;
   double flatness_;  ///< Mandelbrot's q.

@@ -22,7 +22,7 @@ class PhasePlan::Writer {
 
   std::vector<Action> write() && {
     constexpr std::array kPhases = {&Writer::overlap, &Writer::late, &Writer::relay, &Writer::request};
-    const Shuffle order(kPhases.size(), plan_.dice_(Draw::phase_order, step_));
+    const Shuffle order(kPhases.size(), plan_.prng_(Draw::phase_order, step_));
     for (int place = 0; place < static_cast<int>(kPhases.size()); ++place) {
       (this->*kPhases[order.at(place)])();
       wait();
@@ -66,7 +66,7 @@ class PhasePlan::Writer {
   }
 
   // For each tag the ranks stand in a fresh random ring.
-  Shuffle line_for(int tag) const { return {plan_.ranks_, plan_.dice_(Draw::phase_peers, step_, tag)}; }
+  Shuffle line_for(int tag) const { return {plan_.ranks_, plan_.prng_(Draw::phase_peers, step_, tag)}; }
   int along(int tag, int distance) const {
     const Shuffle line = line_for(tag);
     return line.at((line.position_of(rank_) + distance) % plan_.ranks_);
@@ -79,7 +79,7 @@ class PhasePlan::Writer {
 
   /// Sizes spread evenly over the octaves.
   void transfer(Action::Kind kind, int sender, int peer, int tag) {
-    const std::uint64_t key = plan_.dice_(Draw::phase_message, step_, tag, sender);
+    const std::uint64_t key = plan_.prng_(Draw::phase_message, step_, tag, sender);
     Random random(key);
     const double range = static_cast<double>(plan_.largest_bytes()) / kSmallestBytes;
     const double factor = tag == kQuestion ? 1 : std::pow(range, random.fraction());
@@ -90,7 +90,7 @@ class PhasePlan::Writer {
 
   /// Between half of this share of the longest computing and all of it.
   void compute(double share) {
-    Random random(plan_.dice_(Draw::phase_computing, step_, rank_, script_.size()));
+    Random random(plan_.prng_(Draw::phase_computing, step_, rank_, script_.size()));
     const double longest = kLongestComputingNanosecondsPerByte * static_cast<double>(plan_.step_bytes_) * share;
     const auto nanoseconds = static_cast<Duration::rep>(longest * (1 + random.fraction()) / 2);
     script_.push_back({.kind = Action::Kind::compute, .duration = Duration(nanoseconds)});

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "night/options.hpp"
-#include "night/plan/dice.hpp"
+#include "night/plan/prng.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit::night {
@@ -33,7 +33,7 @@ class PhasePlan {
  public:
   static constexpr std::size_t kSlots = 8;
 
-  PhasePlan(const Options& options, int ranks) : dice_(options.seed), ranks_(ranks), step_bytes_(options.step_bytes) {}
+  PhasePlan(const Options& options, int ranks) : prng_(options.seed), ranks_(ranks), step_bytes_(options.step_bytes) {}
 
   std::vector<Action> script(int rank, std::uint32_t step) const;
   std::size_t largest_bytes() const;
@@ -41,7 +41,7 @@ class PhasePlan {
  private:
   class Writer;
 
-  Dice dice_;
+  Prng prng_;
   int ranks_;
   std::size_t step_bytes_;
 };

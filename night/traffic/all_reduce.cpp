@@ -61,7 +61,7 @@ AllReduce::Words AllReduce::terms(int first_rank, int end_rank) const {
   Words words{};
   for (std::size_t word = 1; word < words.size(); ++word) {
     words[word] =
-        desk_.dice(Draw::sum, desk_.step(), word, end_rank) - desk_.dice(Draw::sum, desk_.step(), word, first_rank);
+        desk_.prng(Draw::sum, desk_.step(), word, end_rank) - desk_.prng(Draw::sum, desk_.step(), word, first_rank);
   }
   return words;
 }

@@ -19,9 +19,9 @@ AllToAll::AllToAll(Desk& desk)
       blocks_(desk.reserve_buffers(2 * ranks(), kHotFactor * unit_bytes_ << kOctaves)) {}
 
 std::size_t AllToAll::block_bytes(std::uint32_t step, int from, int to) const {
-  Random random(desk_.dice(Draw::block, step, from, to));
+  Random random(desk_.prng(Draw::block, step, from, to));
   const std::size_t octave_start = unit_bytes_ << random.below(kOctaves);
-  const bool hot = static_cast<int>(desk_.dice(Draw::popularity, step) % ranks()) == to;
+  const bool hot = static_cast<int>(desk_.prng(Draw::popularity, step) % ranks()) == to;
   return (octave_start + random.below(octave_start)) * (hot ? kHotFactor : 1);
 }
 
@@ -35,7 +35,7 @@ void AllToAll::exchange() {
   for (int distance = 1; distance < ranks(); ++distance) {
     const int to = (rank() + distance) % ranks();
     const Bytes block = desk_.buffer(blocks_, ranks() + to).first(block_bytes(desk_.step(), rank(), to));
-    fill(block, desk_.dice(Draw::block, desk_.step(), rank(), to));
+    fill(block, desk_.prng(Draw::block, desk_.step(), rank(), to));
     send(to, block, ranks() + to);
   }
 }
@@ -44,7 +44,7 @@ void AllToAll::complete(std::size_t index, std::size_t size_bytes) {
   const int from = static_cast<int>(index);
   if (from >= ranks()) return;
   desk_.check(desk_.buffer(blocks_, from).first(size_bytes), block_bytes(desk_.step(), from, rank()),
-              desk_.dice(Draw::block, desk_.step(), from, rank()));
+              desk_.prng(Draw::block, desk_.step(), from, rank()));
 }
 
 void AllToAll::for_each_arrival(int rank, std::uint32_t step, const Arrival& visit) const {

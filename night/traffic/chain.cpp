@@ -12,7 +12,7 @@ Chain::Chain(Desk& desk)
 
 void Chain::publish(std::uint32_t step) {
   for (std::size_t record = 0; record < kLinks; ++record) {
-    fill(desk_.window(records_, window_slot(step, record)), desk_.dice(Draw::record, step, rank(), record));
+    fill(desk_.window(records_, window_slot(step, record)), desk_.prng(Draw::record, step, rank(), record));
   }
 }
 
@@ -34,7 +34,7 @@ void Chain::complete(std::size_t index, std::size_t) {
     record_ = tickets_.redeem(peer, fetched);
     return access(Request::Kind::read, peer, records_.offset(window_slot(desk_.step(), record_)), fetched, kRecord);
   }
-  desk_.check(fetched, kRecordBytes, desk_.dice(Draw::record, desk_.step(), peer, record_));
+  desk_.check(fetched, kRecordBytes, desk_.prng(Draw::record, desk_.step(), peer, record_));
   if (++link_ < kLinks) take_ticket();
 }
 

@@ -5,7 +5,7 @@
 
 #include "night/backend.hpp"
 #include "night/options.hpp"
-#include "night/plan/dice.hpp"
+#include "night/plan/prng.hpp"
 #include "night/tally.hpp"
 
 namespace sennit::night {
@@ -25,11 +25,11 @@ struct Slots {
 /// What the parts of one rank share: its memory, its back end, the current step, and the books.
 class Desk {
  public:
-  Desk(const Options& options, Place place) : options(options), place(place), dice(options.seed) {}
+  Desk(const Options& options, Place place) : options(options), place(place), prng(options.seed) {}
 
   const Options options;
   const Place place;
-  const Dice dice;
+  const Prng prng;
 
   /// Parts reserve their memory as they are constructed. `open` then allocates it all.
   Slots reserve_window(std::size_t count, std::size_t size_bytes) { return reserve(window_bytes_, count, size_bytes); }

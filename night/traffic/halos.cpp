@@ -23,7 +23,7 @@ void Halos::prepare() {
 void Halos::exchange() {
   for (int direction = 0; direction < Grid::kDirections; ++direction) {
     const Bytes halo = desk_.buffer(buffers_[direction], kOutgoing);
-    fill(halo, desk_.dice(Draw::halo, desk_.step(), rank(), direction));
+    fill(halo, desk_.prng(Draw::halo, desk_.step(), rank(), direction));
     send(grid_.neighbour(rank(), direction), halo, Grid::kDirections + direction, direction);
   }
 }
@@ -32,7 +32,7 @@ void Halos::complete(std::size_t index, std::size_t size_bytes) {
   if (index >= Grid::kDirections) return;
   const int direction = static_cast<int>(index);
   const Bytes halo = desk_.buffer(buffers_[direction], kIncoming);
-  desk_.check(halo, size_bytes, desk_.dice(Draw::halo, desk_.step(), source(rank(), direction), direction));
+  desk_.check(halo, size_bytes, desk_.prng(Draw::halo, desk_.step(), source(rank(), direction), direction));
   if (--missing_ == 0) on_received_();
 }
 

@@ -24,13 +24,13 @@ void ImageGather::prepare() {
 void ImageGather::exchange() {
   if (!gathers(desk_.step())) return;
   const Bytes share = desk_.buffer(shares_, 0);
-  fill(share, desk_.dice(Draw::share, desk_.step(), rank()));
+  fill(share, desk_.prng(Draw::share, desk_.step(), rank()));
   if (rank() != kRoot) send(kRoot, share, 0);
 }
 
 void ImageGather::complete(std::size_t index, std::size_t size_bytes) {
   if (rank() != kRoot) return;
-  desk_.check(desk_.buffer(shares_, index), size_bytes, desk_.dice(Draw::share, desk_.step(), index));
+  desk_.check(desk_.buffer(shares_, index), size_bytes, desk_.prng(Draw::share, desk_.step(), index));
 }
 
 void ImageGather::for_each_arrival(int rank, std::uint32_t step, const Arrival& visit) const {

@@ -19,7 +19,7 @@ Tasks::Tasks(Desk& desk)
 
 void Tasks::publish(std::uint32_t step) {
   for (int layer = 0; layer < Mix::kTasks; ++layer) {
-    fill(desk_.window(held_tiles_, window_slot(step, layer)), desk_.dice(Draw::tile, step, layer, rank()));
+    fill(desk_.window(held_tiles_, window_slot(step, layer)), desk_.prng(Draw::tile, step, layer, rank()));
   }
 }
 
@@ -48,11 +48,11 @@ void Tasks::write_image(std::size_t lane) {
   const std::uint32_t step = desk_.step();
   const Task task = lanes_[lane];
   const int holder = owners(Draw::tile_owners, step, task.layer).at(task.position);
-  desk_.check(desk_.buffer(fetched_tiles_, lane), mix_.tile_bytes, desk_.dice(Draw::tile, step, task.layer, holder));
+  desk_.check(desk_.buffer(fetched_tiles_, lane), mix_.tile_bytes, desk_.prng(Draw::tile, step, task.layer, holder));
 
   const int stacker = owners(Draw::image_owners, step, task.layer).at(task.position);
   const Bytes image = desk_.buffer(made_images_, lane);
-  fill(image, desk_.dice(Draw::image, step, task.layer, stacker));
+  fill(image, desk_.prng(Draw::image, step, task.layer, stacker));
   access(Request::Kind::write, stacker, held_images_.offset(window_slot(step, task.layer)), image,
          lane * kStages + kImage);
 }
@@ -60,7 +60,7 @@ void Tasks::write_image(std::size_t lane) {
 void Tasks::settle() {
   for (int layer = 0; layer < Mix::kTasks; ++layer) {
     desk_.check(desk_.window(held_images_, window_slot(desk_.step(), layer)), mix_.image_bytes,
-                desk_.dice(Draw::image, desk_.step(), layer, rank()));
+                desk_.prng(Draw::image, desk_.step(), layer, rank()));
   }
 }
 

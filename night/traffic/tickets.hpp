@@ -20,14 +20,14 @@ class Tickets {
   /// The owner calls this once in each step.
   void issue() {
     for (std::size_t place = 0; place < per_step_; ++place) {
-      desk_.ticket_balance -= desk_.dice(Draw::ticket, desk_.place.rank, first() + place);
+      desk_.ticket_balance -= desk_.prng(Draw::ticket, desk_.place.rank, first() + place);
     }
   }
 
   /// Books a fetched ticket, and returns its place among those of the step.
   std::size_t redeem(int owner, ConstBytes fetched) {
     const std::uint64_t ticket = first_word(fetched);
-    desk_.ticket_balance += desk_.dice(Draw::ticket, owner, ticket);
+    desk_.ticket_balance += desk_.prng(Draw::ticket, owner, ticket);
     return (ticket - first()) % per_step_;  // Even a wrong ticket must lead somewhere.
   }
 

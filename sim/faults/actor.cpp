@@ -10,14 +10,14 @@ Actor::Actor(World& world, Ledger& ledger, Checkers& checkers, Node node)
     : world_(world),
       ledger_(ledger),
       checkers_(checkers),
-      life_(ledger.add_life(node, world.now())),
+      incarnation_(ledger.add_incarnation(node, world.now())),
       process_(world, node, ledger.plan.processes[node], *this) {
-  world_.trace.say("{} starts", life_.name());
+  world_.trace.say("{} starts", incarnation_.name());
 }
 
 Actor::~Actor() {
-  life_.died = std::min(life_.died, world_.now());
-  ledger_.current[life_.node] = nullptr;
+  incarnation_.died = std::min(incarnation_.died, world_.now());
+  ledger_.current[incarnation_.node] = nullptr;
 }
 
 void Actor::at(Time when, std::function<void()> task) {
@@ -27,13 +27,14 @@ void Actor::at(Time when, std::function<void()> task) {
 
 Time Actor::run(Time now) {
   if (process_.close_report()) {
-    world_.trace.say("{} has closed", life_.name());
-    life_.died = now;
-    life_.closed = true;
-    ledger_.current[life_.node] = nullptr;
+    world_.trace.say("{} has closed", incarnation_.name());
+    incarnation_.died = now;
+    incarnation_.closed = true;
+    ledger_.current[incarnation_.node] = nullptr;
   }
-  while (!life_.closing && !tasks_.empty() && tasks_.begin()->first <= now) tasks_.extract(tasks_.begin()).mapped()();
-  return life_.closing || tasks_.empty() ? kNever : tasks_.begin()->first;
+  while (!incarnation_.closing && !tasks_.empty() && tasks_.begin()->first <= now)
+    tasks_.extract(tasks_.begin()).mapped()();
+  return incarnation_.closing || tasks_.empty() ? kNever : tasks_.begin()->first;
 }
 
 bool Actor::post(Op& op, RemoteAddress remote) {
@@ -104,8 +105,8 @@ void Actor::cancel(Op& receive) {
 }
 
 void Actor::close(Duration linger) {
-  world_.trace.say("{} begins to close", life_.name());
-  life_.closing = true;
+  world_.trace.say("{} begins to close", incarnation_.name());
+  incarnation_.closing = true;
   process_.close(linger);
 }
 
@@ -113,11 +114,11 @@ void Actor::completed(Completion& completion, PeerIndex peer, Counter*, bool) {
   Op* op = static_cast<Op*>(completion.context);
 
   const Node node = peer == messaging::kAnySource ? kAnyNode : process_.node_of(peer);
-  const Report report{completion, life_, node, op, origin_of(completion, op), world_.now()};
+  const Report report{completion, incarnation_, node, op, origin_of(completion, op), world_.now()};
   world_.trace.fold(op != nullptr ? op->id : 0, completion.status.code(), completion.size);
   if (world_.trace.readable()) {
-    world_.trace.say("done {}: {}, {}{}", op != nullptr ? op->name() : life_.name(), name(completion.status.code()),
-                     explain(completion.status.outcome()),
+    world_.trace.say("done {}: {}, {}{}", op != nullptr ? op->name() : incarnation_.name(),
+                     name(completion.status.code()), explain(completion.status.outcome()),
                      report.origin != nullptr ? fmt::format(", got #{}", report.origin->id) : "");
   }
   for (const auto& checker : checkers_) checker->completed(report);
@@ -132,7 +133,7 @@ Op* Actor::origin_of(const Completion& completion, const Op* op) {
     if (op->is_message() || op->access != nullptr || (op->multi && !completion.has_data)) return nullptr;
   }
   if (Op* origin = ledger_.origin_of(completion)) return origin;
-  throw Violation(kDelivered, "{} got something that nobody sent", life_.name());
+  throw Violation(kDelivered, "{} got something that nobody sent", incarnation_.name());
 }
 
 void Actor::record_arrival(const Report& report) {
@@ -145,7 +146,7 @@ void Actor::record_arrival(const Report& report) {
   op->messages.push_back(&origin);
   if (op->seeks() && (!only_seen || op->action == PeekAction::claim)) origin.taker = op;
   if (op->action != PeekAction::claim) return;
-  op->session = life_.of[report.peer].session;
+  op->session = incarnation_.of[report.peer].session;
   take_up_claim(*op, report.completion.claim);
 }
 
@@ -156,8 +157,10 @@ void Actor::record_end(const Report& report) {
   op.status = report.completion.status;
   op.buffer.poison();
   if (!op.status.ok() || op.peer == kAnyNode) return;
-  const Life* answered = op.access != nullptr ? op.access->target : op.taker != nullptr ? op.taker->owner : nullptr;
-  Life::Acquaintance& peer = life_.of[op.peer];
+  const Incarnation* answered = op.access != nullptr  ? op.access->target
+                                : op.taker != nullptr ? op.taker->owner
+                                                      : nullptr;
+  Incarnation::Acquaintance& peer = incarnation_.of[op.peer];
   if (answered == nullptr || peer.session != op.session) return;
   peer.known = answered;
   peer.proved = std::max(peer.proved, op.posted);
@@ -178,11 +181,12 @@ void Actor::peer_changed(PeerEvent& event, PeerIndex peer) {
   const Node node = process_.node_of(peer);
   const bool restarted = event.kind == PeerEvent::Kind::restarted;
   world_.trace.fold(node, event.kind, event.reason);
-  world_.trace.say("event at {}: n{} {}", life_.name(), node, restarted ? "has a new life" : name(event.reason));
-  for (const auto& checker : checkers_) checker->peer_changed(life_, node, event, world_.now());
+  world_.trace.say("event at {}: n{} {}", incarnation_.name(), node,
+                   restarted ? "has a new incarnation" : name(event.reason));
+  for (const auto& checker : checkers_) checker->peer_changed(incarnation_, node, event, world_.now());
   if (restarted) return;
-  ++life_.of[node].session;
-  life_.of[node].known = nullptr;
+  ++incarnation_.of[node].session;
+  incarnation_.of[node].known = nullptr;
 }
 
 }  // namespace sennit::sim

@@ -1,5 +1,5 @@
-// The program of one life in a fault run. It posts what it is told to, writes everything in the ledger, and puts every
-// completion before the checkers.
+// The program of one incarnation in a fault run. It posts what it is told to, writes everything in the ledger, and puts
+// every completion before the checkers.
 #pragma once
 
 #include <functional>
@@ -16,8 +16,8 @@ class Actor final : public Program {
   Actor(World& world, Ledger& ledger, Checkers& checkers, Node node);
   ~Actor() override;
 
-  Node node() const { return life_.node; }
-  Life& life() { return life_; }
+  Node node() const { return incarnation_.node; }
+  Incarnation& incarnation() { return incarnation_; }
   Process& process() { return process_; }
 
   /// Runs the task in a turn of this process, unless it has begun to close by then.
@@ -27,7 +27,7 @@ class Actor final : public Program {
   // These are for tasks.
 
   /// The next entry of the ledger. Fill it in, and `post` it.
-  Op& draft(Operation kind, Node peer) { return ledger_.add_op(kind, life_, peer, world_.now()); }
+  Op& draft(Operation kind, Node peer) { return ledger_.add_op(kind, incarnation_, peer, world_.now()); }
   /// Returns false, and strikes the operation out, if the library says to try again.
   bool post(Op& op, RemoteAddress remote = {});
   void cancel(Op& receive);
@@ -50,7 +50,7 @@ class Actor final : public Program {
   World& world_;
   Ledger& ledger_;
   Checkers& checkers_;
-  Life& life_;
+  Incarnation& incarnation_;
   std::multimap<Time, std::function<void()>> tasks_;
   std::map<const Op*, Claim> claims_;  ///< By peek.
   Process process_;

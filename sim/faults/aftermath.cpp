@@ -21,7 +21,7 @@ class Aftermath {
   Aftermath(World& world, Ledger& ledger, Actors& actors, Workload& workload)
       : world_(world), ledger_(ledger), actors_(actors), workload_(workload) {}
 
-  /// Every message that is left must be within reach: first the latest, which push-back has buried deepest.
+  /// Every message that is left must be within reach: first the latest, which backpressure has buried deepest.
   void drain() {
     settle();
     for (int round = 0;; ++round) {
@@ -42,7 +42,7 @@ class Aftermath {
     }
     for (const auto& actor : actors_) {
       if (!actor) continue;
-      demand([&] { return actor->process().messenger().settled() ? "" : actor->life().name() + " is busy"; });
+      demand([&] { return actor->process().messenger().settled() ? "" : actor->incarnation().name() + " is busy"; });
     }
   }
 
@@ -51,7 +51,7 @@ class Aftermath {
     for (const auto& from : actors_) {
       for (const auto& to : actors_) {
         if (!from || !to || from == to || greet(*from, *to) || greet(*from, *to)) continue;
-        throw Violation(kProgress, "{} cannot reach {}", from->life().name(), to->life().name());
+        throw Violation(kProgress, "{} cannot reach {}", from->incarnation().name(), to->incarnation().name());
       }
     }
   }
@@ -109,7 +109,7 @@ class Aftermath {
       op.tag = kGreeting;
       op.has_data = true;
       op.buffer = Buffer(8);
-      if (!actor.post(op)) throw Violation(kProgress, "{} is idle, yet says to try again", actor.life().name());
+      if (!actor.post(op)) throw Violation(kProgress, "{} is idle, yet says to try again", actor.incarnation().name());
       return &op;
     };
     perform(to, [&] { post(to, to.draft(Operation::receive, kAnyNode)); });

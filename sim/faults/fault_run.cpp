@@ -48,12 +48,13 @@ class FaultRun {
 
  private:
   void suffer_faults() {
-    world_.network.weather().set_climate(plan_.climate);
+    world_.network.network_faults().set_climate(plan_.climate);
     std::multimap<Time, std::function<void()>> script;
     for (Node node = 0; node < actors_.size(); ++node) start(node);
     for (const Fault& fault : plan_.faults) {
       script.emplace(fault.begin, [this, &fault] { strike(fault); });
-      if (fault.ends_life() && fault.end != kNever) script.emplace(fault.end, [this, &fault] { start(fault.node); });
+      if (fault.ends_incarnation() && fault.end != kNever)
+        script.emplace(fault.end, [this, &fault] { start(fault.node); });
     }
     for (const Flurry& flurry : plan_.flurries) {
       script.emplace(flurry.at, [this, &flurry] {
@@ -67,11 +68,11 @@ class FaultRun {
     world_.scheduler.run_to(plan_.healed);
     world_.trace.say("the faults are over");
     for (const auto& checker : checkers_) checker->healed(world_.now());
-    if (!plan_.climate_lasts) world_.network.weather().set_climate({});
+    if (!plan_.climate_lasts) world_.network.network_faults().set_climate({});
   }
 
   void strike(const Fault& fault) {
-    Weather& weather = world_.network.weather();
+    NetworkFaults& network_faults = world_.network.network_faults();
     Actor* actor = actors_[fault.node].get();
     switch (fault.kind) {
       case Fault::Kind::pause:
@@ -82,12 +83,12 @@ class FaultRun {
       case Fault::Kind::close:
         return actor->soon([actor] { actor->close(kLinger); });
       case Fault::Kind::cut:
-        weather.add_cut({fault.other, fault.node, fault.begin, fault.end});
+        network_faults.add_cut({fault.other, fault.node, fault.begin, fault.end});
         [[fallthrough]];
       case Fault::Kind::one_way_cut:
-        return weather.add_cut({fault.node, fault.other, fault.begin, fault.end});
+        return network_faults.add_cut({fault.node, fault.other, fault.begin, fault.end});
       case Fault::Kind::black_hole:
-        return weather.add_cut({fault.node, fault.other, fault.begin, fault.end, kBlackHoleBytes});
+        return network_faults.add_cut({fault.node, fault.other, fault.begin, fault.end, kBlackHoleBytes});
     }
   }
 
@@ -101,7 +102,7 @@ class FaultRun {
 
   void stop(Node node) {
     if (!actors_[node]) return;
-    world_.trace.say("{} is gone", actors_[node]->life().name());
+    world_.trace.say("{} is gone", actors_[node]->incarnation().name());
     marks_.add(actors_[node]->process().statistics());
     actors_[node].reset();
   }
@@ -119,7 +120,7 @@ class FaultRun {
       if (!actor || !world_.trace.readable()) continue;
       for (const messaging::Pending& pending : actor->process().messenger().pending(100)) {
         const Op* op = static_cast<const Op*>(pending.context);
-        world_.trace.say("pending at {}: {}: {}", actor->life().name(),
+        world_.trace.say("pending at {}: {}: {}", actor->incarnation().name(),
                          op != nullptr ? op->name() : fmt::format("tag {:x}", pending.tag), pending.waits_for);
       }
     }
@@ -130,8 +131,8 @@ class FaultRun {
     marks_.packets_lost = traffic.lost;
     marks_.queue_drops = traffic.queue_drops;
     marks_.socket_drops = traffic.socket_drops;
-    marks_.restarts = ledger_.lives.size() - actors_.size();
-    marks_.orderly_closes = std::ranges::count_if(ledger_.lives, &Life::closed);
+    marks_.restarts = ledger_.incarnations.size() - actors_.size();
+    marks_.orderly_closes = std::ranges::count_if(ledger_.incarnations, &Incarnation::closed);
     marks_.operations = ledger_.ops.size();
     for (const Op& op : ledger_.ops) {
       marks_.operations_failed += op.done() && op.status.code() >= Errc::peer_unreachable;

@@ -6,7 +6,7 @@
 
 namespace sennit::sim {
 
-std::string Life::name() const { return fmt::format("n{}.{}", node, number); }
+std::string Incarnation::name() const { return fmt::format("n{}.{}", node, number); }
 
 void Access::retire(const char* checker) {
   if (retired_by != nullptr) return;
@@ -33,15 +33,15 @@ std::string Op::name() const {
   return text + fmt::format(" tag {:x}", tag) + (ignore != 0 ? fmt::format(" ignore {:x}", ignore) : "");
 }
 
-Life& Ledger::add_life(Node node, Time now) {
-  lives.push_back({.node = node,
-                   .number = static_cast<std::uint32_t>(lives.size()),
-                   .born = now,
-                   .of = std::vector<Life::Acquaintance>(current.size())});
-  return *(current[node] = &lives.back());
+Incarnation& Ledger::add_incarnation(Node node, Time now) {
+  incarnations.push_back({.node = node,
+                          .number = static_cast<std::uint32_t>(incarnations.size()),
+                          .born = now,
+                          .of = std::vector<Incarnation::Acquaintance>(current.size())});
+  return *(current[node] = &incarnations.back());
 }
 
-Op& Ledger::add_op(Operation kind, Life& owner, Node peer, Time now) {
+Op& Ledger::add_op(Operation kind, Incarnation& owner, Node peer, Time now) {
   Op& op = ops.emplace_back(Op{.id = ops.size(), .kind = kind, .owner = &owner, .peer = peer, .posted = now});
   if (peer != kAnyNode) {
     op.session = owner.of[peer].session;

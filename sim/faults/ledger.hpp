@@ -19,18 +19,18 @@ inline constexpr std::size_t kCellBytes = sizeof(std::uint64_t);
 
 struct Op;
 
-struct Life {
-  /// What this life has learnt of another node.
+struct Incarnation {
+  /// What this incarnation has learnt of another node.
   struct Acquaintance {
-    std::uint32_t session = 0;    ///< Counts the ends of sessions.
-    const Life* known = nullptr;  ///< The life that has answered in this session.
-    Time proved{};                ///< When the latest operation that succeeded was posted.
+    std::uint32_t session = 0;           ///< Counts the ends of sessions.
+    const Incarnation* known = nullptr;  ///< The incarnation that has answered in this session.
+    Time proved{};                       ///< When the latest operation that succeeded was posted.
   };
 
   std::string name() const;
 
   Node node = 0;
-  std::uint32_t number = 0;  ///< Among all lives, by birth.
+  std::uint32_t number = 0;  ///< Among all incarnations, by birth.
   Time born, died = kNever;
   bool closing = false, closed = false;
   std::vector<Acquaintance> of;  ///< By node.
@@ -45,7 +45,7 @@ struct Access {
   void retire(const char* checker);
 
   std::uint64_t id = 0;
-  Life* target = nullptr;
+  Incarnation* target = nullptr;
   Buffer memory;
   std::size_t data_bytes = 0, cells = 0;
   std::vector<Op*> ops;
@@ -68,10 +68,10 @@ struct Op {
 
   std::uint64_t id = 0;  ///< In the order of posting. It is also the immediate data, or the top half of the tag.
   Operation kind = Operation::send;
-  Life* owner = nullptr;
+  Incarnation* owner = nullptr;
   Node peer = kAnyNode;
-  std::uint32_t session = 0;        ///< The owner's count for the peer, when this was posted or made its claim.
-  const Life* meant_for = nullptr;  ///< The life that the owner knew then, if any.
+  std::uint32_t session = 0;               ///< The owner's count for the peer, when this was posted or made its claim.
+  const Incarnation* meant_for = nullptr;  ///< The incarnation that the owner knew then, if any.
   Buffer buffer;
   Tag tag = 0, ignore = 0;
   bool untagged = false, has_data = false, injected = false, fenced = false, multi = false;
@@ -92,7 +92,7 @@ struct Op {
   bool truncated = false;
 };
 
-/// Posted by one life, for one peer, in one session.
+/// Posted by one incarnation, for one peer, in one session.
 inline bool same_stream(const Op& a, const Op& b) {
   return a.owner == b.owner && a.peer == b.peer && a.session == b.session;
 }
@@ -100,15 +100,15 @@ inline bool same_stream(const Op& a, const Op& b) {
 struct Ledger {
   explicit Ledger(const Plan& plan) : plan(plan), current(plan.topology.nodes()) {}
 
-  Life& add_life(Node node, Time now);
+  Incarnation& add_incarnation(Node node, Time now);
   /// Records an operation as posted now. If the library refuses it, take it back with `ops.pop_back()`.
-  Op& add_op(Operation kind, Life& owner, Node peer, Time now);
+  Op& add_op(Operation kind, Incarnation& owner, Node peer, Time now);
   /// The message or write that a completion at the receiver names, or null.
   Op* origin_of(const Completion& completion);
 
   const Plan& plan;
-  std::deque<Life> lives;
-  std::vector<Life*> current;  ///< By node; null while nobody runs there.
+  std::deque<Incarnation> incarnations;
+  std::vector<Incarnation*> current;  ///< By node; null while nobody runs there.
   std::deque<Op> ops;
   std::deque<Access> accesses;
 };

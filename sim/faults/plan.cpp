@@ -50,8 +50,8 @@ Settings draw_settings(Random& random) {
   perhaps(settings.send_queue, {2, 8, 32});
   perhaps(settings.receive_queue, {2, 8, 32});
   perhaps(settings.eager_bytes, {0, 100, 4 << 10, 20 << 10});
-  perhaps(settings.early_bytes, {0, 1000, 32 << 10});
-  perhaps(settings.early_messages, {0, 1, 2, 8});
+  perhaps(settings.unexpected_bytes, {0, 1000, 32 << 10});
+  perhaps(settings.unexpected_messages, {0, 1, 2, 8});
   perhaps(settings.reorder_bytes, {0, 4 << 10, 64 << 10});
   return settings;
 }
@@ -61,7 +61,7 @@ ProcessOptions draw_process(Random& random, std::size_t packet_bytes) {
   options.library.settings = draw_settings(random);
   const double crowding = random.fraction();  // Each limit alone, and both together.
   if (crowding < 0.2) options.library.most_waiters = 1;
-  if (crowding >= 0.1 && crowding < 0.3) options.most_open_links = 0;
+  if (crowding >= 0.1 && crowding < 0.3) options.most_expanded_peers = 0;
   if (crowding >= 0.97) options.library.crowd_peers = 0;  // Its peers learn that from its hellos.
   options.wake_delay = pick<Duration>(random, {1us, 1us, 20us, 500us});
   options.socket.merges = random.chance(0.5);
@@ -123,10 +123,10 @@ std::vector<Fault> draw_faults(Random& random, Time start, Node nodes) {
     fault.begin = at + random.between({}, pick<Duration>(random, {1ms, 20ms, 3s}));
     fault.begin += any_magnitude(random, 50ms);
     fault.end = fault.begin + draw_length(random, gentle);
-    if (fault.ends_life() && fault.begin <= reborn[fault.node]) fault.kind = cut;
+    if (fault.ends_incarnation() && fault.begin <= reborn[fault.node]) fault.kind = cut;
     at = gentle ? fault.end + 2s : pick(random, {fault.begin, fault.end});
     if (fault.kind == crash && random.chance(0.15)) fault.end = kNever;
-    if (fault.ends_life()) reborn[fault.node] = fault.end;
+    if (fault.ends_incarnation()) reborn[fault.node] = fault.end;
   }
   return faults;
 }
@@ -204,8 +204,8 @@ std::string Plan::describe() const {
         "early {} B and {} messages, reorder {} B\n",
         node, processes[node].device ? "device" : "socket", limits.needs_registration ? " with registration" : "",
         limits.burst_packets, limits.packet_bytes, limits.burst_pieces, limits.send_depth, limits.receive_bytes,
-        settings.send_queue, settings.receive_queue, settings.eager_bytes, settings.early_bytes,
-        settings.early_messages, settings.reorder_bytes);
+        settings.send_queue, settings.receive_queue, settings.eager_bytes, settings.unexpected_bytes,
+        settings.unexpected_messages, settings.reorder_bytes);
   }
   for (const Fault& fault : faults) {
     text += fmt::format("{} of n{}{} from {:.6f} {}\n", kFaultNames[static_cast<int>(fault.kind)], fault.node,

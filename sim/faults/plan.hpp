@@ -5,23 +5,23 @@
 #include <string>
 #include <vector>
 
+#include "world/network_faults.hpp"
 #include "world/process.hpp"
 #include "world/topology.hpp"
-#include "world/weather.hpp"
 
 namespace sennit::sim {
 
 struct Fault {
   enum class Kind : std::uint8_t {
     pause,
-    crash,        ///< At `end`, unless that is never, a new life starts on the same address.
+    crash,        ///< At `end`, unless that is never, a new incarnation starts on the same address.
     close,        ///< The same, but in good order, if the time until `end` allows.
     cut,          ///< Both ways between `node` and `other`.
     one_way_cut,  ///< From `node` to `other`.
     black_hole,   ///< From `node` to `other`, for packets above `kBlackHoleBytes` only.
   };
 
-  bool ends_life() const { return kind == Kind::crash || kind == Kind::close; }
+  bool ends_incarnation() const { return kind == Kind::crash || kind == Kind::close; }
   bool is_on_path() const { return kind >= Kind::cut; }
   /// Whether it disturbs traffic between these two.
   bool touches(Node a, Node b) const {

@@ -81,7 +81,8 @@ void Workload::access(Actor& actor, Node to) {
   access.memory = Buffer(access.data_bytes + access.cells * kCellBytes);
   std::ranges::fill(access.memory.bytes(), std::byte{0});
   std::ranges::copy(pattern(~access.id, access.data_bytes), access.memory.bytes().begin());
-  const auto latest = std::ranges::find(ledger_.lives.rbegin(), ledger_.lives.rend(), to, &Life::node);
+  const auto latest =
+      std::ranges::find(ledger_.incarnations.rbegin(), ledger_.incarnations.rend(), to, &Incarnation::node);
   access.target = &*latest;
 
   const RemoteAddress region = open_region(access, access.target->died == kNever ? actors_[to].get() : nullptr);
@@ -115,7 +116,7 @@ void Workload::disturb_region(Access& access, Actor& target, RegionKey key) {
   }
   if (!random_.chance(mix_.refused)) return;
   target.at(shortly(), [this, &access, &target, key] {
-    world_.trace.say("{} closes region {}", target.life().name(), access.id);
+    world_.trace.say("{} closes region {}", target.incarnation().name(), access.id);
     access.closed = true;
     target.process().close_region(key, access.memory.bytes());
     access.retire(kOnce);

@@ -23,9 +23,9 @@ ProcessOptions process_options(const ScenarioOptions& scenario) {
   options.socket.limits.receive_bytes = scenario.socket_bytes;
   options.core_wait = scenario.core_wait;
   if (scenario.naive) {
-    settings.send_queue = settings.receive_queue = settings.early_messages = 1 << 24;
+    settings.send_queue = settings.receive_queue = settings.unexpected_messages = 1 << 24;
     settings.eager_bytes = 1 << 30;
-    settings.early_bytes = settings.reorder_bytes = 1ULL << 40;
+    settings.unexpected_bytes = settings.reorder_bytes = 1ULL << 40;
     options.library.most_waiters = 1 << 24;
     // The window of libfabric's reliable datagram layer.
     options.library.fixed_policy = {.window_bytes = 128 * ProviderLimits{}.packet_bytes,

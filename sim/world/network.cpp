@@ -43,7 +43,7 @@ Network::Network(Scheduler& scheduler, Trace& trace, const Topology& topology, s
     : scheduler_(scheduler),
       trace_(trace),
       topology_(topology),
-      weather_(seed),
+      network_faults_(seed),
       adapters_(topology.hosts, Link(topology.link_gbit)),
       ports_(adapters_),
       trunk_{Link(topology.trunk_gbit), Link(topology.trunk_gbit)},
@@ -114,14 +114,14 @@ void Network::enter_port(Packet& packet) {
   const Time through = tunnels_.empty() ? ports_[host].carry(packet.bytes.size(), now) : tunnels_[host].carry(now);
   // The weather strikes behind the queue, so that a lost packet has used up its share of the link.
   const Time due = std::max(through, path_opens(packet)) + topology_.hop();
-  const Weather::Fate fate = weather_.draw_fate(topology_.host_of(packet.from), host, now);
+  const NetworkFaults::Fate fate = network_faults_.draw_fate(topology_.host_of(packet.from), host, now);
   if (fate.copy_delay != kForever) {
     Packet& copy = new_packet(packet.from, packet.to);
     copy.bytes = packet.bytes;
     forward(copy, Packet::Stop::socket, due + fate.copy_delay);
   }
   if (fate.lost) return drop(packet, traffic_.lost, "lost");
-  if (fate.corrupted) weather_.corrupt(packet.bytes);
+  if (fate.corrupted) network_faults_.corrupt(packet.bytes);
   forward(packet, Packet::Stop::socket, due + fate.delay);
 }
 
@@ -129,7 +129,7 @@ void Network::enter_socket(Packet& packet) {
   packet.arrived = scheduler_.now();
   // They are about to be read, and were written long ago, mostly by another core.
   for (std::size_t at = 0; at < packet.bytes.size(); at += 64) prefetch(&packet.bytes[at]);
-  if (weather_.is_cut(packet.from, packet.to, packet.bytes.size(), packet.arrived)) {
+  if (network_faults_.is_cut(packet.from, packet.to, packet.bytes.size(), packet.arrived)) {
     return drop(packet, traffic_.lost, "cut");
   }
   Listener* listener = listeners_[packet.to];

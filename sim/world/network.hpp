@@ -10,11 +10,11 @@
 
 #include "base/pool.hpp"
 #include "world/link.hpp"
+#include "world/network_faults.hpp"
 #include "world/scheduler.hpp"
 #include "world/topology.hpp"
 #include "world/trace.hpp"
 #include "world/tunnel.hpp"
-#include "world/weather.hpp"
 
 namespace sennit::sim {
 
@@ -54,7 +54,7 @@ class Network {
   Network(Scheduler& scheduler, Trace& trace, const Topology& topology, std::uint64_t seed);
 
   const Topology& topology() const { return topology_; }
-  Weather& weather() { return weather_; }
+  NetworkFaults& network_faults() { return network_faults_; }
   /// Since the last call.
   Traffic take_traffic() { return std::exchange(traffic_, {}); }
 
@@ -90,7 +90,7 @@ class Network {
   Scheduler& scheduler_;
   Trace& trace_;
   Topology topology_;
-  Weather weather_;
+  NetworkFaults network_faults_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, Time> paths_;  ///< When each opens, by its two hosts.
   Traffic traffic_;
   Pool<Packet> packets_;

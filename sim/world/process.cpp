@@ -23,10 +23,10 @@ std::unique_ptr<Socket> open_socket(World& world, Node node, const ProcessOption
   return std::make_unique<Socket>(world, node, options.socket);
 }
 
-reliable::Options for_new_life(reliable::Options options, Time born, Random& random) {
-  Digest life;
-  for (std::byte& byte : life) byte = std::byte(random.next());
-  options.life = Secret(life);
+reliable::Options for_new_incarnation(reliable::Options options, Time born, Random& random) {
+  Digest incarnation;
+  for (std::byte& byte : incarnation) byte = std::byte(random.next());
+  options.incarnation_secret = Secret(incarnation);
   options.born = born;
   options.job_key = Secret::from_text("the simulated job");
   return options;
@@ -41,10 +41,11 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       wake_delay_(options.wake_delay),
       core_wait_(options.core_wait),
       clock_(options.socket.clock),
-      messenger_(options.library.settings, statistics_, regions_, *this, options.most_open_links),
+      messenger_(options.library.settings, statistics_, regions_, *this, options.most_expanded_peers),
       socket_(open_socket(world, node, options)),
-      transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
-                                          for_new_life(options.library, clock_.read(world.now()), world.random))) {
+      transport_(
+          reliable::make_transport(*socket_, messenger_, peers_, statistics_,
+                                   for_new_incarnation(options.library, clock_.read(world.now()), world.random))) {
   socket_->set_owner(*this);
   messenger_.attach(*transport_);
 }

@@ -1,5 +1,5 @@
-// One life of one simulated process: the shipped messaging and reliable layers, over a simulated provider, driven as
-// a real endpoint's progress loop drives them. Destroying it is a crash.
+// One incarnation of one simulated process: the shipped messaging and reliable layers, over a simulated provider,
+// driven as a real endpoint's progress loop drives them. Destroying it is a crash.
 #pragma once
 
 #include <memory>
@@ -24,8 +24,8 @@ class Program : public messaging::Sink {
 
 struct ProcessOptions {
   /// Its secrets are replaced by seeded ones.
-  reliable::Options library{.job_key = Secret({}), .life = Secret({})};
-  std::size_t most_open_links = messaging::kMostOpenLinks;
+  reliable::Options library{.job_key = Secret({}), .incarnation_secret = Secret({})};
+  std::size_t most_expanded_peers = messaging::kMostExpandedPeers;
   SocketOptions socket;
   std::optional<DeviceOptions> device;
   Duration wake_delay = std::chrono::microseconds(2);  ///< From a packet's arrival to the turn that takes it.

@@ -12,7 +12,7 @@ Shards::Shards(const Topology& topology, std::uint64_t seed) {
 }
 
 void Shards::set_climate(const Climate& climate) {
-  for (World& world : worlds_) world.network.weather().set_climate(climate);
+  for (World& world : worlds_) world.network.network_faults().set_climate(climate);
 }
 
 Traffic Shards::take_traffic() {

@@ -98,8 +98,9 @@ void for_each_setting(Row row) {
   row("send_queue", &S::send_queue, Count{1, 1 << 24}, "sends, reads, writes and atomics held at once");
   row("receive_queue", &S::receive_queue, Count{1, 1 << 24}, "posted receives");
   row("eager_bytes", &S::eager_bytes, Size{{0, kGiB}}, "how much of a message may travel before it is matched");
-  row("early_bytes", &S::early_bytes, Size{{0, 1024 * kGiB}}, "payload kept of messages that came before receives");
-  row("early_messages", &S::early_messages, Count{0, 1 << 24}, "headers kept of such messages");
+  row("unexpected_bytes", &S::unexpected_bytes, Size{{0, 1024 * kGiB}},
+      "payload kept of messages that came before receives");
+  row("unexpected_messages", &S::unexpected_messages, Count{0, 1 << 24}, "headers kept of such messages");
   row("reorder_bytes", &S::reorder_bytes, Size{{0, 1024 * kGiB}}, "data kept that came ahead of a lost packet");
   row("socket_bytes", &S::socket_bytes, Size{{4 << 10, kGiB}}, "socket buffers asked of the kernel");
   row("mtu", &S::mtu, Count{576, 65535, true}, "the largest IP packet; 0: the interface's");
@@ -111,7 +112,7 @@ void for_each_setting(Row row) {
   row("trace", &S::trace, Text{}, "a file to which each endpoint adds a trace for Perfetto as it closes");
 }
 
-/// "early_bytes" and "SENNIT_EARLY_BYTES" both give the latter.
+/// "unexpected_bytes" and "SENNIT_UNEXPECTED_BYTES" both give the latter.
 std::string variable_of(std::string_view name) {
   std::string upper(name);
   std::ranges::transform(upper, upper.begin(), [](unsigned char letter) { return std::toupper(letter); });

@@ -29,7 +29,7 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(peer_unreachable,
                 "the peer stayed silent for the deadline: it is dead, paused or cut off; check that it runs and that "
                 "UDP passes both ways");
-    SENNIT_CASE(peer_restarted, "the peer restarted; new operations reach its new life");
+    SENNIT_CASE(peer_restarted, "the peer restarted; new operations reach its new incarnation");
     SENNIT_CASE(peer_closed, "the peer closed its endpoint");
     SENNIT_CASE(peer_refused,
                 "the peer holds another job key or disagrees about encryption; give every process the same SENNIT_KEY "
@@ -39,7 +39,7 @@ Texts texts_of(Errc code) {
                 "why); new operations open a new session");
     SENNIT_CASE(path_drops_data,
                 "the peer answers small packets but data never arrives; set SENNIT_MTU to what the path carries");
-    SENNIT_CASE(protocol_error, "the peer sent nonsense; check that both run the same version");
+    SENNIT_CASE(protocol_error, "the peer violated the protocol; check that both run the same version");
     SENNIT_CASE(timed_out, "the wait ran out of time; the operations it waited for go on");
     SENNIT_CASE(closed, "this endpoint is closed");
     SENNIT_CASE(out_of_resources, "memory, descriptors or registrations ran out; check `ulimit -a`");

@@ -21,18 +21,19 @@ Collectives::Collectives(Mailbox& mailbox, Rank rank) : mailbox_(mailbox), rank_
   for (std::size_t i = 0; i < kAlarmReceives; ++i) mailbox_.expect(std::nullopt, kAlarmTag, sizeof(Alarm));
 }
 
-void Collectives::reset(const Roster& roster, std::optional<Rank> restarted) {
-  const RankTree tree(roster.seats);
-  job_size_ = roster.seats.size();
+void Collectives::reset(const AddressTable& address_table, std::optional<Rank> restarted) {
+  const RankTree tree(address_table.rank_addresses);
+  job_size_ = address_table.rank_addresses.size();
   parent_.reset();
-  if (const auto parent = tree.parent(rank_)) parent_ = {*parent, roster.seats[*parent].control(), job_size_};
+  if (const auto parent = tree.parent(rank_))
+    parent_ = {*parent, address_table.rank_addresses[*parent].control(), job_size_};
   children_.clear();
   for (const Rank child : tree.children(rank_)) {
-    children_.push_back({child, roster.seats[child].control(), tree.subtree(child).size()});
+    children_.push_back({child, address_table.rank_addresses[child].control(), tree.subtree(child).size()});
   }
   if (!parent_) gathered_order_ = tree.subtree(rank_);
 
-  epoch_ = roster.epoch;
+  epoch_ = address_table.epoch;
   round_ = 0;
   received_.clear();
   sending_ = 0;
@@ -83,7 +84,7 @@ Message Collectives::in_rank_order(const Message& gathered) const {
 std::shared_ptr<Message> Collectives::receive(const Neighbour& from, std::size_t size_bytes) {
   while (!received_.contains(from.address)) {
     throw_if_failed();
-    if (auto letter = mailbox_.next(Channel::collectives, kNever)) take(std::move(*letter));
+    if (auto transfer = mailbox_.next(Channel::collectives, kNever)) take(std::move(*transfer));
   }
   auto message = std::move(received_.extract(from.address).mapped());
   if (message->size() != size_bytes) {
@@ -97,24 +98,24 @@ void Collectives::send_down(const std::shared_ptr<Message>& all) {
   for (const Neighbour& child : children_) mailbox_.send(child.address, data_tag(), all);
   // Every child has its receive posted, so these end soon; and then the caller is free to exit in any way.
   for (sending_ += children_.size(); sending_ > 0;) {
-    if (auto letter = mailbox_.next(Channel::collectives, kNever)) take(std::move(*letter));
+    if (auto transfer = mailbox_.next(Channel::collectives, kNever)) take(std::move(*transfer));
   }
 }
 
-void Collectives::take(Letter letter) {
-  if (letter.received(kAlarmTag)) {
+void Collectives::take(TransferResult transfer) {
+  if (transfer.received(kAlarmTag)) {
     mailbox_.expect(std::nullopt, kAlarmTag, sizeof(Alarm));
-    if (letter.message->size() == sizeof(Alarm)) note(load<Alarm>(letter.message->data()));
+    if (transfer.message->size() == sizeof(Alarm)) note(load<Alarm>(transfer.message->data()));
   }
-  if (letter.tag != data_tag()) return;
-  if (letter.operation == Operation::send) --sending_;
-  if (letter.status.ok()) {
-    if (letter.operation == Operation::receive) received_[*letter.peer] = std::move(letter.message);
+  if (transfer.tag != data_tag()) return;
+  if (transfer.operation == Operation::send) --sending_;
+  if (transfer.status.ok()) {
+    if (transfer.operation == Operation::receive) received_[*transfer.peer] = std::move(transfer.message);
     return;
   }
   for (const Neighbour& neighbour : neighbours()) {
-    if (neighbour.address != letter.peer) continue;
-    note({epoch_, round_, neighbour.rank, static_cast<std::uint32_t>(letter.status.code())});
+    if (neighbour.address != transfer.peer) continue;
+    note({epoch_, round_, neighbour.rank, static_cast<std::uint32_t>(transfer.status.code())});
   }
 }
 

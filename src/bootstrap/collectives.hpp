@@ -12,8 +12,8 @@ class Collectives {
  public:
   Collectives(Mailbox& mailbox, Rank rank);
 
-  /// Starts afresh with this roster, whatever failed before. `restarted` is the rank whose return made it.
-  void reset(const Roster& roster, std::optional<Rank> restarted);
+  /// Starts afresh with this address table, whatever failed before. `restarted` is the rank whose return made it.
+  void reset(const AddressTable& address_table, std::optional<Rank> restarted);
   /// Throws `Error` once a rank has failed, and from then on until `reset`.
   Message all_gather(ConstBytes mine);
 
@@ -34,7 +34,7 @@ class Collectives {
   Message in_rank_order(const Message& gathered) const;
   std::shared_ptr<Message> receive(const Neighbour& from, std::size_t size_bytes);
   void send_down(const std::shared_ptr<Message>& all);
-  void take(Letter letter);
+  void take(TransferResult transfer);
   void note(const Alarm& alarm);
   void throw_if_failed();
   void sound(const Alarm& alarm);

@@ -35,13 +35,14 @@ Address await_address(const std::string& host_and_port, const Address& own, Time
   if (const auto literal = Address::parse(host_and_port)) return *literal;
   const std::size_t colon = host_and_port.rfind(':');
   const auto port = colon == std::string::npos ? std::nullopt : Address::parse("0.0.0.0" + host_and_port.substr(colon));
-  if (!port) throw Error(Errc::bad_setting, fmt::format("the rendezvous must be HOST:PORT, not '{}'", host_and_port));
+  if (!port)
+    throw Error(Errc::bad_setting, fmt::format("the bootstrap server must be HOST:PORT, not '{}'", host_and_port));
 
   const std::string host = host_and_port.substr(0, colon);
   while (true) {
     if (const auto address = look_up(host, own)) return {address->ip, port->port};
     if (now() >= deadline)
-      throw Error(Errc::timed_out, fmt::format("cannot find the rendezvous: no host is called '{}'", host));
+      throw Error(Errc::timed_out, fmt::format("cannot find the bootstrap server: no host is called '{}'", host));
     std::this_thread::sleep_for(kLookupPause);
   }
 }

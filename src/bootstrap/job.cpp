@@ -1,14 +1,14 @@
-// Joining, in order: the launcher says who we are and where the rendezvous is; we report our address there; the
-// roster comes down the tree of ranks. All of it, and the collectives, use a second endpoint in the job's domain,
-// which shares its thread and keeps the application's queue, tags, events and counters to the application.
+// Joining, in order: the launcher says who we are and where the bootstrap server is; we report our address there; the
+// address table comes down the tree of ranks. All of it, and the collectives, use a second endpoint in the job's
+// domain, which shares its thread and keeps the application's queue, tags, events and counters to the application.
 #include "sennit/job.hpp"
 
+#include "bootstrap/bootstrap_server.hpp"
 #include "bootstrap/collectives.hpp"
-#include "bootstrap/enrolment.hpp"
 #include "bootstrap/hosts.hpp"
 #include "bootstrap/launch.hpp"
 #include "bootstrap/pmix.hpp"
-#include "bootstrap/rendezvous.hpp"
+#include "bootstrap/registration.hpp"
 
 namespace sennit {
 
@@ -50,7 +50,7 @@ struct Job::State {
       : rank(launch.rank), size(launch.size), fabric(std::move(settings)), domain(fabric) {}
 
   void find_root(const Launch& launch, Pmix* pmix, Time deadline);
-  void enrol(Time deadline);
+  void register_rank(Time deadline);
   void take_back(const Address& address);
   Member self() const { return {rank, size, {address, control->address().port}}; }
 
@@ -58,43 +58,45 @@ struct Job::State {
   std::uint32_t size;
   Fabric fabric;
   Domain domain;
-  std::optional<Rendezvous> rendezvous;
-  std::optional<Mailbox> control;  ///< This and the rest of the machinery are absent in a job without a rendezvous.
+  std::optional<BootstrapServer> server;
+  std::optional<Mailbox>
+      control;  ///< This and the rest of the machinery are absent in a job without a bootstrap server.
   std::optional<Collectives> collectives;
   AddressVector peers{domain};
   CompletionQueue queue{domain};
-  /// Enabled before its address is given out: a faster rank may post to it while this one still awaits the roster.
+  /// Enabled before its address is given out: a faster rank may post to it while this one still awaits the address
+  /// table.
   Endpoint endpoint{domain, peers, queue};
   Address address = endpoint.address();
   Address root;
-  Roster roster{.seats = {Seat{address}}};
+  AddressTable address_table{.rank_addresses = {RankAddress{address}}};
 };
 
 void Job::State::find_root(const Launch& launch, Pmix* pmix, Time deadline) {
   if (!launch.root.empty()) {
     root = resolve_root(launch.root, address, deadline);
-    if (launch.hosts_root) rendezvous.emplace(fabric, root, size);
+    if (launch.hosts_root) server.emplace(fabric, root, size);
   } else if (launch.hosts_root) {
-    root = rendezvous.emplace(fabric, Address{address.ip}, size).address();
+    root = server.emplace(fabric, Address{address.ip}, size).address();
     pmix->publish_root(root);
   } else {
     root = pmix->await_root(deadline);
   }
 }
 
-void Job::State::enrol(Time deadline) {
+void Job::State::register_rank(Time deadline) {
   control.emplace(domain, Address{address.ip});
   collectives.emplace(*control, rank);
-  Enrolment arrival(*control, root, self(), Request::Kind::arrive);
+  Registration arrival(*control, root, self(), Request::Kind::arrive);
   if (!is_this_machine(root)) arrival.use_relay(domain);
-  roster = arrival.run(deadline);
+  address_table = arrival.run(deadline);
 
-  const bool restarted = roster.seats[rank] != self().seat;
+  const bool restarted = address_table.rank_addresses[rank] != self().rank_address;
   if (restarted) {
-    take_back(roster.seats[rank].address);
-    roster = Enrolment(*control, root, self(), Request::Kind::rejoin).run(deadline);
+    take_back(address_table.rank_addresses[rank].address);
+    address_table = Registration(*control, root, self(), Request::Kind::rejoin).run(deadline);
   }
-  collectives->reset(roster, restarted ? std::optional(rank) : std::nullopt);
+  collectives->reset(address_table, restarted ? std::optional(rank) : std::nullopt);
 }
 
 /// At its old address a restarted rank is reachable at once, and nobody needs to be told.
@@ -115,9 +117,9 @@ Job Job::join(const JoinOptions& options) {
   auto state = std::make_unique<State>(completed(options.settings, launch, deadline), launch);
   if (launch.size > 1) {
     state->find_root(launch, pmix, deadline);
-    state->enrol(deadline);
+    state->register_rank(deadline);
   }
-  for (const Seat& seat : state->roster.seats) state->peers.insert(seat.address);
+  for (const RankAddress& rank_address : state->address_table.rank_addresses) state->peers.insert(rank_address.address);
   if (state->peers.size() != launch.size) {
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
   }
@@ -145,16 +147,17 @@ std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine) {
 std::vector<int> Job::refresh() {
   State& job = *state_;
   if (!job.control) return {};
-  const Rejoined rejoined = ask_who_rejoined(*job.control, job.root, job.self(), job.roster.epoch);
+  const Rejoined rejoined = ask_who_rejoined(*job.control, job.root, job.self(), job.address_table.epoch);
   std::vector<int> ranks;
   for (const Member& member : rejoined.members) {
-    Seat& seat = job.roster.seats.at(member.rank);
-    if (seat.address != member.seat.address) job.peers.replace(Peer(member.rank), member.seat.address).check();
-    seat = member.seat;
+    RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);
+    if (rank_address.address != member.rank_address.address)
+      job.peers.replace(Peer(member.rank), member.rank_address.address).check();
+    rank_address = member.rank_address;
     ranks.push_back(static_cast<int>(member.rank));
   }
-  job.roster.epoch = rejoined.epoch;
-  if (!ranks.empty()) job.collectives->reset(job.roster, ranks.back());
+  job.address_table.epoch = rejoined.epoch;
+  if (!ranks.empty()) job.collectives->reset(job.address_table, ranks.back());
   return ranks;
 }
 

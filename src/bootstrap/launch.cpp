@@ -75,9 +75,10 @@ Launch read_launch(const Environment& environment) {
   }
   if (has(kRootVariable)) launch.root = environment(kRootVariable);
   if (launch.size > 1 && launch.root.empty()) {
-    throw Error(Errc::bad_setting, fmt::format("a job of {} ranks needs a rendezvous: set MASTER_ADDR to the host of "
-                                               "rank 0, or {} to HOST:PORT",
-                                               launch.size, kRootVariable));
+    throw Error(Errc::bad_setting,
+                fmt::format("a job of {} ranks needs a bootstrap server: set MASTER_ADDR to the host of "
+                            "rank 0, or {} to HOST:PORT",
+                            launch.size, kRootVariable));
   }
   return launch;
 }

@@ -18,8 +18,8 @@ inline constexpr const char* kKeyVariable = "SENNIT_JOB_KEY";
 struct Launch {
   Rank rank = 0;
   std::uint32_t size = 1;
-  std::string root;         ///< HOST:PORT of the rendezvous. Empty if there is none, or PMIx carries it.
-  bool hosts_root = false;  ///< This process runs the rendezvous.
+  std::string root;         ///< HOST:PORT of the bootstrap server. Empty if there is none, or PMIx carries it.
+  bool hosts_root = false;  ///< This process runs the bootstrap server.
   bool pmix = false;        ///< Ask PMIx, if its library is here. The fields above are then the fall-back.
   std::string key;          ///< From `sennit run`, if it has one.
   /// The names of a few of the job's machines, if the launcher tells any. The network of those joins them.

@@ -29,13 +29,13 @@ void Mailbox::expect(std::optional<Address> from, Tag tag, std::size_t max_bytes
   post_waiting();
 }
 
-std::optional<Letter> Mailbox::next(Channel channel, Time deadline) {
-  const auto on_channel = [&](const Letter& letter) { return Channel(letter.tag >> 32) == channel; };
+std::optional<TransferResult> Mailbox::next(Channel channel, Time deadline) {
+  const auto on_channel = [&](const TransferResult& transfer) { return Channel(transfer.tag >> 32) == channel; };
   while (true) {
     if (const auto found = std::ranges::find_if(ended_, on_channel); found != ended_.end()) {
-      Letter letter = std::move(*found);
+      TransferResult transfer = std::move(*found);
       ended_.erase(found);
-      return letter;
+      return transfer;
     }
     const auto completion = queue_.next(deadline == kNever ? kForever : std::max(deadline - now(), Duration::zero()));
     if (!completion) return std::nullopt;
@@ -50,29 +50,30 @@ void Mailbox::finish_sending(Channel channel, Time deadline) {
 
 void Mailbox::post_waiting() {
   for (; !waiting_.empty(); waiting_.pop_front()) {
-    Letter& letter = waiting_.front();
-    letter.status = post(letter, ++next_label_);
-    if (letter.status == Errc::try_again) return;
-    if (letter.status.ok()) {
-      posted_.emplace(next_label_, std::move(letter));
+    TransferResult& transfer = waiting_.front();
+    transfer.status = post(transfer, ++next_label_);
+    if (transfer.status == Errc::try_again) return;
+    if (transfer.status.ok()) {
+      posted_.emplace(next_label_, std::move(transfer));
     } else {
-      ended_.push_back(std::move(letter));
+      ended_.push_back(std::move(transfer));
     }
   }
 }
 
-Status Mailbox::post(Letter& letter, std::uint32_t label) {
-  const Peer peer = letter.peer ? peers_.insert(*letter.peer) : kAnyPeer;
-  if (letter.operation == Operation::send) return endpoint_.send(peer, letter.tag, *letter.message, {.label = label});
-  return endpoint_.receive(peer, letter.tag, *letter.message, {.label = label});
+Status Mailbox::post(TransferResult& transfer, std::uint32_t label) {
+  const Peer peer = transfer.peer ? peers_.insert(*transfer.peer) : kAnyPeer;
+  if (transfer.operation == Operation::send)
+    return endpoint_.send(peer, transfer.tag, *transfer.message, {.label = label});
+  return endpoint_.receive(peer, transfer.tag, *transfer.message, {.label = label});
 }
 
 void Mailbox::complete(const Completion& completion) {
   const auto entry = posted_.extract(completion.label);
   if (!entry) return;  // Nothing was posted for it: a peer's write, or a queue that ran out of memory.
-  Letter& letter = ended_.emplace_back(std::move(entry.mapped()));
-  letter.status = completion.status;
-  if (letter.operation == Operation::receive) letter.message->resize(letter.status.ok() ? completion.size : 0);
+  TransferResult& transfer = ended_.emplace_back(std::move(entry.mapped()));
+  transfer.status = completion.status;
+  if (transfer.operation == Operation::receive) transfer.message->resize(transfer.status.ok() ? completion.size : 0);
 }
 
 bool Mailbox::sending() const {

@@ -11,16 +11,16 @@
 namespace sennit::bootstrap {
 
 /// The top half of a tag. One mailbox serves both users, and each sees only its own letters.
-enum class Channel : std::uint32_t { rendezvous, collectives };
+enum class Channel : std::uint32_t { server, collectives };
 
 constexpr Tag tag_on(Channel channel, std::uint32_t number) { return static_cast<Tag>(channel) << 32 | number; }
 
-inline constexpr Tag kRequestTag = tag_on(Channel::rendezvous, 0);
-inline constexpr Tag kAnswerTag = tag_on(Channel::rendezvous, 1);
-inline constexpr Tag kConfirmationTag = tag_on(Channel::rendezvous, 2);
+inline constexpr Tag kRequestTag = tag_on(Channel::server, 0);
+inline constexpr Tag kAnswerTag = tag_on(Channel::server, 1);
+inline constexpr Tag kConfirmationTag = tag_on(Channel::server, 2);
 
 /// How one send or receive ended.
-struct Letter {
+struct TransferResult {
   Operation operation = Operation::send;
   Tag tag = 0;
   std::optional<Address> peer;  ///< As it was posted.
@@ -46,7 +46,7 @@ class Mailbox {
   /// Posts a receive. If it names a sender, it fails when that one does.
   void expect(std::optional<Address> from, Tag tag, std::size_t max_bytes);
   /// Nothing at the deadline, or after `interrupt`.
-  std::optional<Letter> next(Channel channel, Time deadline);
+  std::optional<TransferResult> next(Channel channel, Time deadline);
   /// Drops the channel's letters until every send has ended.
   void finish_sending(Channel channel, Time deadline);
   /// May be called from any thread.
@@ -54,13 +54,13 @@ class Mailbox {
 
  private:
   void post_waiting();
-  Status post(Letter& letter, std::uint32_t label);
+  Status post(TransferResult& transfer, std::uint32_t label);
   void complete(const Completion& completion);
   bool sending() const;
 
-  std::deque<Letter> waiting_;  ///< For room in the endpoint's queue.
-  std::map<std::uint32_t, Letter> posted_;
-  std::deque<Letter> ended_;
+  std::deque<TransferResult> waiting_;  ///< For room in the endpoint's queue.
+  std::map<std::uint32_t, TransferResult> posted_;
+  std::deque<TransferResult> ended_;
   std::uint32_t next_label_ = 0;
   AddressVector peers_;
   CompletionQueue queue_;

@@ -33,13 +33,14 @@ bool take_members(ConstBytes in, std::vector<Member>& members) {
   return in.empty();
 }
 
-void put_body(Message& out, const Roster& roster) {
-  put(out, roster.epoch, std::uint8_t{roster.pass_on});
-  for (auto seat = roster.seats.begin(); seat != roster.seats.end();) {
-    const Ip ip = seat->address.ip;
-    const auto end = std::find_if(seat, roster.seats.end(), [&](const Seat& next) { return next.address.ip != ip; });
-    put(out, ip, static_cast<std::uint32_t>(end - seat));
-    for (; seat != end; ++seat) put(out, seat->address.port, seat->control_port);
+void put_body(Message& out, const AddressTable& address_table) {
+  put(out, address_table.epoch, std::uint8_t{address_table.pass_on});
+  for (auto rank_address = address_table.rank_addresses.begin(); rank_address != address_table.rank_addresses.end();) {
+    const Ip ip = rank_address->address.ip;
+    const auto end = std::find_if(rank_address, address_table.rank_addresses.end(),
+                                  [&](const RankAddress& next) { return next.address.ip != ip; });
+    put(out, ip, static_cast<std::uint32_t>(end - rank_address));
+    for (; rank_address != end; ++rank_address) put(out, rank_address->address.port, rank_address->control_port);
   }
 }
 
@@ -50,24 +51,24 @@ void put_body(Message& out, const Rejoined& rejoined) {
 
 void put_body(Message& out, const Refusal& refusal) {
   put(out, refusal.code);
-  for (const char letter : refusal.text.substr(0, Refusal::kMaxText)) put(out, letter);
+  for (const char transfer : refusal.text.substr(0, Refusal::kMaxText)) put(out, transfer);
 }
 
-std::optional<Answer> decode_roster(ConstBytes in) {
-  Roster roster;
+std::optional<Answer> decode_address_table(ConstBytes in) {
+  AddressTable address_table;
   std::uint8_t pass_on = 0;
-  if (!take(in, roster.epoch, pass_on)) return std::nullopt;
-  roster.pass_on = pass_on != 0;
+  if (!take(in, address_table.epoch, pass_on)) return std::nullopt;
+  address_table.pass_on = pass_on != 0;
   while (!in.empty()) {
-    Seat seat;
+    RankAddress rank_address;
     std::uint32_t count = 0;
-    if (!take(in, seat.address.ip, count)) return std::nullopt;
+    if (!take(in, rank_address.address.ip, count)) return std::nullopt;
     for (; count > 0; --count) {
-      if (!take(in, seat.address.port, seat.control_port)) return std::nullopt;
-      roster.seats.push_back(seat);
+      if (!take(in, rank_address.address.port, rank_address.control_port)) return std::nullopt;
+      address_table.rank_addresses.push_back(rank_address);
     }
   }
-  return roster;
+  return address_table;
 }
 
 std::optional<Answer> decode_rejoined(ConstBytes in) {
@@ -107,7 +108,8 @@ std::optional<Request> decode_request(ConstBytes bytes) {
 }
 
 std::optional<Answer> decode_answer(ConstBytes bytes) {
-  static constexpr std::array kDecoders{decode_roster, decode_rejoined, decode_refusal};  // in the variant's order
+  static constexpr std::array kDecoders{decode_address_table, decode_rejoined,
+                                        decode_refusal};  // in the variant's order
   std::uint8_t version = 0;
   std::uint8_t kind = 0;
   if (!take(bytes, version, kind) || version != kVersion || kind >= kDecoders.size()) return std::nullopt;

@@ -1,5 +1,5 @@
-// What ranks and the rendezvous say to each other. These travel as ordinary Sennit messages, so only holders of the
-// job's key can send one. Decoding trusts nothing all the same, and does no I/O.
+// What ranks and the bootstrap server say to each other. These travel as ordinary Sennit messages, so only holders of
+// the job's key can send one. Decoding trusts nothing all the same, and does no I/O.
 #pragma once
 
 #include <cstdint>
@@ -17,28 +17,28 @@ namespace sennit::bootstrap {
 using Rank = std::uint32_t;
 using Message = std::vector<std::byte>;
 
-/// Where a rank's two endpoints are: the application's, and beside it the one for the rendezvous and collectives.
-struct Seat {
+/// Where a rank's two endpoints are: the application's, and beside it the one for the bootstrap server and collectives.
+struct RankAddress {
   Address address;
   std::uint16_t control_port = 0;
 
   Address control() const { return {address.ip, control_port}; }
-  bool operator==(const Seat&) const = default;
+  bool operator==(const RankAddress&) const = default;
 };
 
 struct Member {
   Rank rank = 0;
   std::uint32_t job_size = 0;  ///< As this rank was told it.
-  Seat seat;
+  RankAddress rank_address;
 
   bool operator==(const Member&) const = default;
 };
 
-/// To the rendezvous, or to the machine's relay. Answers go straight to each member's control endpoint.
+/// To the bootstrap server, or to the machine's relay. Answers go straight to each member's control endpoint.
 struct Request {
   enum class Kind : std::uint8_t {
     arrive,   ///< Answered, through the tree of ranks, once all have arrived.
-    rejoin,   ///< A restarted rank takes this seat.
+    rejoin,   ///< A restarted rank takes this rank address.
     give_up,  ///< The member has waited long enough, and asks who is missing.
     refresh,  ///< Who has rejoined since `epoch`?
   };
@@ -52,13 +52,13 @@ struct Request {
   bool operator==(const Request&) const = default;
 };
 
-/// Every rank's seat. Neighbouring ranks on one machine share its IP address, so a rank costs 4 bytes.
-struct Roster {
+/// Every rank's addresses. Neighbouring ranks on one machine share its IP address, so a rank costs 4 bytes.
+struct AddressTable {
   std::uint32_t epoch = 0;  ///< How many times a rank has rejoined.
   bool pass_on = false;     ///< The receiver sends it on down the tree.
-  std::vector<Seat> seats;
+  std::vector<RankAddress> rank_addresses;
 
-  bool operator==(const Roster&) const = default;
+  bool operator==(const AddressTable&) const = default;
 };
 
 struct Rejoined {
@@ -77,7 +77,7 @@ struct Refusal {
   bool operator==(const Refusal&) const = default;
 };
 
-using Answer = std::variant<Roster, Rejoined, Refusal>;
+using Answer = std::variant<AddressTable, Rejoined, Refusal>;
 
 Message encode(const Request& request);
 Message encode(const Answer& answer);

@@ -94,8 +94,8 @@ std::string Pmix::host_list() const {
 void Pmix::publish_root(const Address& root) {
   std::string text = root.to_string();
   pmix_value_t value{.type = PMIX_STRING, .data = {.string = text.data()}};
-  client_->check(client_->Put(PMIX_GLOBAL, kRootKey, &value), "publish the rendezvous");
-  client_->check(client_->Commit(), "publish the rendezvous");
+  client_->check(client_->Put(PMIX_GLOBAL, kRootKey, &value), "publish the bootstrap server");
+  client_->check(client_->Commit(), "publish the bootstrap server");
 }
 
 Address Pmix::await_root(Time deadline) const {

@@ -7,7 +7,7 @@
 
 namespace sennit::bootstrap {
 
-/// A connection to the launcher's PMIx server. It carries one fact, the rendezvous's address: a PMIx fence could
+/// A connection to the launcher's PMIx server. It carries one fact, the bootstrap server's address: a PMIx fence could
 /// trade all addresses, but it cannot say who is missing, and knows nothing of restarts.
 class Pmix {
  public:

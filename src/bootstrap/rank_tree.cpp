@@ -4,12 +4,12 @@
 
 namespace sennit::bootstrap {
 
-RankTree::RankTree(std::span<const Seat> seats)
-    : parents_(seats.size(), kNone), first_children_(parents_), next_siblings_(parents_) {
+RankTree::RankTree(std::span<const RankAddress> rank_addresses)
+    : parents_(rank_addresses.size(), kNone), first_children_(parents_), next_siblings_(parents_) {
   std::map<decltype(Address::ip), std::vector<Rank>> machines;
   std::vector<Rank> leaders;
-  for (Rank rank = 0; rank < seats.size(); ++rank) {
-    std::vector<Rank>& machine = machines[seats[rank].address.ip];
+  for (Rank rank = 0; rank < rank_addresses.size(); ++rank) {
+    std::vector<Rank>& machine = machines[rank_addresses[rank].address.ip];
     if (machine.empty()) leaders.push_back(rank);
     machine.push_back(rank);
   }

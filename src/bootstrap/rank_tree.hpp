@@ -6,14 +6,15 @@
 
 namespace sennit::bootstrap {
 
-/// The tree, rooted at rank 0, along which the roster and the collectives travel. The lowest rank of each machine
-/// leads it, and only leaders have edges between machines: M machines use M - 1 pairs, however ranks are placed.
+/// The tree, rooted at rank 0, along which the address table and the collectives travel. The lowest rank of each
+/// machine leads it, and only leaders have edges between machines: M machines use M - 1 pairs, however ranks are
+/// placed.
 class RankTree {
  public:
   /// Wide, because each level may cost a first packet between two machines. See journal/joining.md.
   static constexpr std::size_t kFanOut = 8;
 
-  explicit RankTree(std::span<const Seat> seats);
+  explicit RankTree(std::span<const RankAddress> rank_addresses);
 
   std::optional<Rank> parent(Rank rank) const { return rank == 0 ? std::nullopt : std::optional(parents_[rank]); }
   /// Those on other machines first, for they have the longer way to go.

@@ -7,7 +7,7 @@
 
 namespace sennit::bootstrap {
 
-/// All that the rendezvous knows and decides: requests in, replies out, no I/O.
+/// All that the bootstrap server knows and decides: requests in, replies out, no I/O.
 class Registry {
  public:
   struct Reply {
@@ -15,23 +15,23 @@ class Registry {
     Answer answer;
   };
 
-  explicit Registry(std::uint32_t job_size) : seats_(job_size) {}
+  explicit Registry(std::uint32_t job_size) : rank_addresses_(job_size) {}
 
   std::vector<Reply> handle(const Request& request);
   /// Unless the job has started, tells those who are waiting which ranks never came, and forgets them.
   std::vector<Reply> abandon();
 
  private:
-  bool started() const { return arrived_ == seats_.size(); }
-  bool seated(Rank rank) const { return seats_[rank] != Seat{}; }
+  bool started() const { return arrived_ == rank_addresses_.size(); }
+  bool seated(Rank rank) const { return rank_addresses_[rank] != RankAddress{}; }
   void admit(const Member& member, std::vector<Reply>& replies);
   std::optional<Answer> answer_late(const Request& request, const Member& member);
   std::string missing() const;
 
-  std::vector<Seat> seats_;
+  std::vector<RankAddress> rank_addresses_;
   std::size_t arrived_ = 0;
   std::uint32_t epoch_ = 0;
-  std::map<Rank, std::uint32_t> rejoined_in_;  ///< The epoch that each rank's latest life began.
+  std::map<Rank, std::uint32_t> rejoined_in_;  ///< The epoch that each rank's latest incarnation began.
 };
 
 }  // namespace sennit::bootstrap

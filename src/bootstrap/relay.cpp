@@ -6,7 +6,7 @@
 namespace sennit::bootstrap {
 
 Address Relay::address_for(const Address& root) {
-  // In 127.64.0.0/10, where no endpoint of an application lives. Two jobs all but never share an address.
+  // In 127.64.0.0/10, where no endpoint of an application is. Two jobs all but never share an address.
   const std::uint64_t hash = mix(mix(load<std::uint64_t>(&root.ip[0])) ^ load<std::uint64_t>(&root.ip[8]));
   return Address::ipv4(0x7f400000 | (hash & 0x3ffffe), root.port);
 }
@@ -23,15 +23,15 @@ Relay::Relay(Domain& domain, const Address& address) : mailbox_(domain, address)
 
 std::vector<Member> Relay::collect() {
   std::vector<Member> members;
-  while (const auto letter = mailbox_.next(Channel::rendezvous, now())) {
-    if (!letter->received(kRequestTag)) continue;
+  while (const auto transfer = mailbox_.next(Channel::server, now())) {
+    if (!transfer->received(kRequestTag)) continue;
     mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
-    const auto request = decode_request(*letter->message);
+    const auto request = decode_request(*transfer->message);
     if (request) members.insert(members.end(), request->members.begin(), request->members.end());
   }
   return members;
 }
 
-void Relay::confirm(const Member& member) { mailbox_.send(member.seat.control(), kConfirmationTag, Message()); }
+void Relay::confirm(const Member& member) { mailbox_.send(member.rank_address.control(), kConfirmationTag, Message()); }
 
 }  // namespace sennit::bootstrap

@@ -1,5 +1,6 @@
-// The ranks of a machine report through one of their number, so that the rendezvous has a session for each machine
-// and not for each rank. The relay is whichever rank first binds a loopback address made from the rendezvous's.
+// The ranks of a machine report through one of their number, so that the bootstrap server has a session for each
+// machine and not for each rank. The relay is whichever rank first binds a loopback address made from the bootstrap
+// server's.
 #pragma once
 
 #include "bootstrap/mailbox.hpp"
@@ -8,7 +9,7 @@ namespace sennit::bootstrap {
 
 class Relay {
  public:
-  /// Where this machine's relay for the rendezvous at `root` listens.
+  /// Where this machine's relay for the bootstrap server at `root` listens.
   static Address address_for(const Address& root);
   /// Null if another process is the relay already.
   static std::unique_ptr<Relay> try_open(Domain& domain, const Address& root);
@@ -17,7 +18,7 @@ class Relay {
 
   /// The ranks that have reported since the last call. Does not block.
   std::vector<Member> collect();
-  /// Tells a rank that the rendezvous has its address.
+  /// Tells a rank that the bootstrap server has its address.
   void confirm(const Member& member);
 
  private:

@@ -6,7 +6,7 @@
 #include "fabric/fabric_state.hpp"
 #include "fabric/inspector.hpp"
 #include "fabric/progress.hpp"
-#include "messaging/region_table.hpp"
+#include "messaging/rma/region_table.hpp"
 
 namespace sennit::fabric {
 

@@ -26,12 +26,12 @@ Endpoint::~Endpoint() = default;
 
 Address Endpoint::address() const { return state_->address(); }
 
-Status Endpoint::send(Peer to, Tag tag, const Gather& data, const SendOptions& options) {
+Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
   return state_->post_to(
       to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.send(peer, tag, data, options); });
 }
 
-Status Endpoint::inject(Peer to, Tag tag, const Gather& data, const SendOptions& options) {
+Status Endpoint::inject(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
   return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.send(peer, tag, data, options, messaging::Posting::inject);
   });
@@ -39,7 +39,7 @@ Status Endpoint::inject(Peer to, Tag tag, const Gather& data, const SendOptions&
 
 Status Endpoint::flush(Duration timeout) { return state_->flush(timeout); }
 
-Status Endpoint::receive(Peer from, Tag tag, const Scatter& buffer, const ReceiveOptions& options) {
+Status Endpoint::receive(Peer from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
   return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.receive(peer, tag, buffer, options);
   });
@@ -50,7 +50,7 @@ Status Endpoint::peek(Peer from, Tag tag, PeekAction action, const ReceiveOption
       from, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.peek(peer, tag, action, options); });
 }
 
-Status Endpoint::receive_claimed(Claim claim, const Scatter& buffer, const ReceiveOptions& options) {
+Status Endpoint::receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options) {
   return state_->post(options, [&](Messenger& messenger) { return messenger.receive_claimed(claim, buffer, options); });
 }
 
@@ -65,13 +65,13 @@ bool Endpoint::cancel(void* context) {
   return state_->post(ReceiveOptions{}, call).ok();
 }
 
-Status Endpoint::read(Peer from, RemoteAddress source, const Scatter& buffer, const SendOptions& options) {
+Status Endpoint::read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
   return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.read(peer, source, buffer, options);
   });
 }
 
-Status Endpoint::write(Peer to, RemoteAddress target, const Gather& data, const SendOptions& options) {
+Status Endpoint::write(Peer to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options) {
   return state_->post_to(
       to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.write(peer, target, data, options); });
 }

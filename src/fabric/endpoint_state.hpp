@@ -11,7 +11,7 @@
 
 namespace sennit::fabric {
 
-/// An endpoint through its life: bound, enabled, closed. Each method takes the domain's lock.
+/// An endpoint through its incarnation: bound, enabled, closed. Each method takes the domain's lock.
 class EndpointState : public InDomain {
  public:
   EndpointState(std::shared_ptr<DomainState> owner, const EndpointOptions& options);

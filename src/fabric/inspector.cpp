@@ -24,10 +24,10 @@ struct Standing {
   PathState path;
   observe::History history;
 
-  bool stuck() const { return path.greeting || path.stuck_for >= kStalled; }
+  bool stuck() const { return path.connecting || path.stuck_for >= kStalled; }
   auto badness() const {
-    return std::tuple(stuck(), history.last_failure != Errc::ok, path.shrunk_to != 0, history.retransmissions,
-                      history.probes, path.least_round_trip);
+    return std::tuple(stuck(), history.last_failure != Errc::ok, path.reduced_mtu != 0, history.retransmissions,
+                      history.probes, path.min_rtt);
   }
 };
 
@@ -40,14 +40,14 @@ std::string trouble_of(const Standing& standing) {
   const PathState& path = standing.path;
   std::string text;
   const auto add = [&](const std::string& more) { text += (text.empty() ? "" : "; ") + more; };
-  if (path.greeting) add("it has not answered our greeting: check that it runs and that UDP passes both ways");
+  if (path.connecting) add("it has not answered our handshake: check that it runs and that UDP passes both ways");
   if (path.stuck_for >= kStalled) {
     add(fmt::format("it has acknowledged no data for {:.1f} s", to_seconds(path.stuck_for)));
   }
-  if (path.shrunk_to != 0) {
+  if (path.reduced_mtu != 0) {
     add(fmt::format(
         "large packets vanish, so ours are cut to {} bytes: set SENNIT_MTU to what `sennit doctor HOST` finds",
-        path.shrunk_to));
+        path.reduced_mtu));
   }
   if (const Errc failure = standing.history.last_failure; failure != Errc::ok) {
     add(fmt::format("its last session failed: {} ({})", name(failure), explain(failure)));
@@ -74,20 +74,20 @@ std::vector<InspectedPeer> worst_peers(Stack& stack, Time now) {
                      .probes = standing.history.probes,
                      .sessions_failed = standing.history.sessions_failed,
                      .unacknowledged_bytes = standing.path.unacknowledged_bytes,
-                     .round_trip_us = std::uint64_t(standing.path.round_trip / 1us),
-                     .least_round_trip_us = std::uint64_t(standing.path.least_round_trip / 1us)});
+                     .rtt_us = std::uint64_t(standing.path.rtt / 1us),
+                     .min_rtt_us = std::uint64_t(standing.path.min_rtt / 1us)});
   }
   return peers;
 }
 
 InspectedOperation describe(Stack& stack, const messaging::Pending& pending, Time now) {
   const bool anyone = pending.peer == messaging::kAnySource;
-  std::string what =
-      fmt::format("{} {}", pending.early ? "message from" : phrase_of(pending.operation), stack.name_of(pending.peer));
+  std::string what = fmt::format("{} {}", pending.unexpected ? "message from" : phrase_of(pending.operation),
+                                 stack.name_of(pending.peer));
   if (pending.operation <= Operation::discard && !pending.untagged) what += fmt::format(", tag {:#x}", pending.tag);
   if (pending.ignore != 0) what += fmt::format(" ignoring {:#x}", pending.ignore);
   // Messaging cannot tell a message that nobody wants from one that never arrived.
-  const bool cut_off = !anyone && !pending.early && standing_of(stack, pending.peer, now).stuck();
+  const bool cut_off = !anyone && !pending.unexpected && standing_of(stack, pending.peer, now).stuck();
   return {.what = what,
           .waits_for = std::string(cut_off ? "no answer from the peer" : pending.waits_for),
           .peer = anyone ? kAnyPeer : stack.peers().number_of(pending.peer),

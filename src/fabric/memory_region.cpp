@@ -11,7 +11,7 @@ namespace sennit::fabric {
 
 class RegionState : public InDomain {
  public:
-  RegionState(std::shared_ptr<DomainState> owner, Scatter memory, const RegionOptions& options)
+  RegionState(std::shared_ptr<DomainState> owner, IoVec memory, const RegionOptions& options)
       : InDomain(std::move(owner)), start_{options.key ? *options.key : RegionKey{unguessable_number()}, options.base} {
     require_own(options.write_counter);
     for (const Bytes piece : memory.pieces()) {
@@ -69,7 +69,7 @@ class RegionState : public InDomain {
 
 namespace sennit {
 
-MemoryRegion::MemoryRegion(Domain& domain, Scatter memory, const RegionOptions& options)
+MemoryRegion::MemoryRegion(Domain& domain, IoVec memory, const RegionOptions& options)
     : state_(fabric::make_state<fabric::RegionState>(fabric::Access::state(domain), memory, options)) {}
 MemoryRegion::MemoryRegion(MemoryRegion&&) noexcept = default;
 MemoryRegion& MemoryRegion::operator=(MemoryRegion&&) noexcept = default;

@@ -60,7 +60,9 @@ void Reporter::peer_changed(PeerEvent& event, PeerIndex peer) try {
   // The operations that failed with the peer have told the same story.
 }
 
-bool Reporter::swamped() const { return receive_queue_ && receive_queue_->size() >= Limits::unread_completions; }
+bool Reporter::completions_piled_up() const {
+  return receive_queue_ && receive_queue_->size() >= Limits::unread_completions;
+}
 
 std::optional<PeerEvent> Reporter::take_event() {
   if (events_.empty()) return std::nullopt;

@@ -21,7 +21,7 @@ class Reporter final : public messaging::Sink {
   void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) override;
   void accessed(messaging::RemoteAccess access, Counter* region_counter) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
-  bool swamped() const override;
+  bool completions_piled_up() const override;
 
   /// From now on, what would end as `canceled` ends with this.
   void blame(Errc cause) { cancel_cause_ = cause; }

@@ -60,7 +60,7 @@ void Router::abort(PeerIndex peer, Errc reason) {
   note(peer, [&](Transport& transport) { transport.abort(peer, reason); });
 }
 
-void Router::opened(PeerIndex peer, Route route, bool new_life) {
+void Router::opened(PeerIndex peer, Route route, bool new_incarnation) {
   Record& record = records_[peer];
   record.dismissed &= ~bit(route);
   if (route == Route::datagram && is_local(peer)) {
@@ -79,11 +79,11 @@ void Router::opened(PeerIndex peer, Route route, bool new_life) {
   } else if (record.route != route && record.route != Route::none) {
     dismiss(peer, record.route);
   }
-  new_life |= record.last_opened != Route::none && record.last_opened != route;
+  new_incarnation |= record.last_opened != Route::none && record.last_opened != route;
   record.route = record.last_opened = route;
   record.open = 1;
   observer_.noticed(Incident::session_opened, peer, 0);
-  client_.session_opened(peer, new_life);
+  client_.session_opened(peer, new_incarnation);
   repeat_notes(peer);
 }
 

@@ -7,7 +7,7 @@
 // Two endpoints of one machine may still start on different routes, when one was not yet listening as the other
 // chose. If both sessions opened, one would have to fail with data in it. So a datagram session is refused, by both
 // sides and before it carries anything, whenever the peer can be reached through shared memory. If sessions meet all
-// the same, the older is of a life that has ended. See journal/routes.md.
+// the same, the older is of an incarnation that has ended. See journal/routes.md.
 #pragma once
 
 #include <array>
@@ -76,7 +76,9 @@ class Router final : public TransportNotes {
       if (serves(peer)) client_.landed(peer, size);
     }
     bool waiting_on(PeerIndex peer) const override { return serves(peer) && client_.waiting_on(peer); }
-    void session_opened(PeerIndex peer, bool new_life) override { router_.opened(peer, route_, new_life); }
+    void session_opened(PeerIndex peer, bool new_incarnation) override {
+      router_.opened(peer, route_, new_incarnation);
+    }
     void session_ended(PeerIndex peer, Errc reason) override { router_.ended(peer, route_, reason); }
 
    private:
@@ -104,7 +106,7 @@ class Router final : public TransportNotes {
   Route choose(PeerIndex peer) const;
   bool datagrams_reach(PeerIndex peer) const;
   bool is_local(PeerIndex peer) const;
-  void opened(PeerIndex peer, Route route, bool new_life);
+  void opened(PeerIndex peer, Route route, bool new_incarnation);
   void ended(PeerIndex peer, Route route, Errc reason);
   void report_end(PeerIndex peer, Errc reason);
   void dismiss(PeerIndex peer, Route route);

@@ -62,7 +62,7 @@ void Stack::open_shm() {
 void Stack::open_datagrams() {
   const reliable::Options options{.settings = port_.settings(),
                                   .job_key = peers_->domain().fabric->key(),
-                                  .life = Secret::generate(),
+                                  .incarnation_secret = Secret::generate(),
                                   .born = now(),
                                   .observer = &witness_};
   datagrams_ =

@@ -1,30 +1,30 @@
 #pragma once
 
-#include "messaging/commons.hpp"
-#include "messaging/inbox.hpp"
-#include "messaging/initiator.hpp"
-#include "messaging/outbox.hpp"
-#include "messaging/requests.hpp"
-#include "messaging/responder.hpp"
+#include "messaging/matching/tag_matcher.hpp"
+#include "messaging/rma/initiator.hpp"
+#include "messaging/rma/responder.hpp"
+#include "messaging/shared_state.hpp"
+#include "messaging/transfer/rendezvous_sender.hpp"
+#include "messaging/transfer/requests.hpp"
 
 namespace sennit::messaging {
 
 /// The parts of one messenger. intake.hpp hands them the records that arrive; scheduler.hpp takes the ones they make.
 struct Mechanisms {
   Mechanisms(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink,
-             std::size_t most_open_links)
-      : commons(settings, statistics, sink, most_open_links),
-        requests(commons, settings),
-        outbox(commons, requests),
-        initiator(commons, requests),
-        inbox(commons, settings),
-        responder(commons, regions) {}
+             std::size_t most_expanded_peers)
+      : shared(settings, statistics, sink, most_expanded_peers),
+        requests(shared, settings),
+        sender(shared, requests),
+        initiator(shared, requests),
+        matcher(shared, settings),
+        responder(shared, regions) {}
 
-  Commons commons;
+  SharedState shared;
   Requests requests;
-  Outbox outbox;
+  RendezvousSender sender;
   Initiator initiator;
-  Inbox inbox;
+  TagMatcher matcher;
   Responder responder;
 };
 

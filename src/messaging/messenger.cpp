@@ -1,8 +1,8 @@
 #include "messaging/messenger.hpp"
 
-#include "messaging/intake.hpp"
 #include "messaging/mechanisms.hpp"
-#include "messaging/scheduler.hpp"
+#include "messaging/record_input.hpp"
+#include "messaging/record_scheduler.hpp"
 
 namespace sennit::messaging {
 
@@ -10,59 +10,59 @@ struct Messenger::Parts : Mechanisms {
   using Mechanisms::Mechanisms;
 
   /// Fails and forgets all that there was with a peer. Returns how many injects were lost.
-  std::uint64_t end_session(Link& link, Errc reason) {
-    outbox.session_ended(link);
-    requests.fail_all(link, reason);
-    inbox.session_ended(link, reason);
-    responder.session_ended(link);
-    commons.notices.drop_all(link);
-    link.arrival = {};
-    link.owed_bytes = link.window_used = 0;
-    link.aborted = false;
-    const std::uint64_t lost_injects = std::exchange(link.requests.lost_injects, 0);
-    commons.links.tidy(link);
+  std::uint64_t end_session(PeerState& peer_state, Errc reason) {
+    sender.session_ended(peer_state);
+    requests.fail_all(peer_state, reason);
+    matcher.session_ended(peer_state, reason);
+    responder.session_ended(peer_state);
+    shared.control_messages.drop_all(peer_state);
+    peer_state.arrival = {};
+    peer_state.owed_bytes = peer_state.window_used = 0;
+    peer_state.aborted = false;
+    const std::uint64_t lost_injects = std::exchange(peer_state.requests.lost_injects, 0);
+    shared.peer_states.tidy(peer_state);
     return lost_injects;
   }
 };
 
 Messenger::Messenger(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink,
-                     std::size_t most_open_links)
-    : parts_(std::make_unique<Parts>(settings, statistics, regions, sink, most_open_links)) {}
+                     std::size_t most_expanded_peers)
+    : parts_(std::make_unique<Parts>(settings, statistics, regions, sink, most_expanded_peers)) {}
 
 Messenger::~Messenger() = default;
 
-void Messenger::attach(TransportNotes& transport) { parts_->commons.links.attach(transport); }
+void Messenger::attach(TransportNotes& transport) { parts_->shared.peer_states.attach(transport); }
 
-[[gnu::flatten]] Status Messenger::send(PeerIndex to, Tag tag, const Gather& data, const SendOptions& options,
+[[gnu::flatten]] Status Messenger::send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options,
                                         Posting posting) {
-  return parts_->outbox.send(to, tag, data, options, posting == Posting::inject);
+  return parts_->sender.send(to, tag, data, options, posting == Posting::inject);
 }
 
-[[gnu::flatten]] Status Messenger::receive(PeerIndex from, Tag tag, const Scatter& buffer,
+[[gnu::flatten]] Status Messenger::receive(PeerIndex from, Tag tag, const IoVec& buffer,
                                            const ReceiveOptions& options) {
-  parts_->commons.links.fold_surplus();
-  return parts_->inbox.receive(from, tag, buffer, options);
+  parts_->shared.peer_states.compact_surplus();
+  return parts_->matcher.receive(from, tag, buffer, options);
 }
 
 Status Messenger::peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options) {
-  return parts_->inbox.peek(from, tag, action, options);
+  return parts_->matcher.peek(from, tag, action, options);
 }
 
-Status Messenger::receive_claimed(Claim claim, const Scatter& buffer, const ReceiveOptions& options) {
-  return parts_->inbox.take_claimed(claim, Role::receive, buffer, options);
+Status Messenger::receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options) {
+  return parts_->matcher.take_claimed(claim, Role::receive, buffer, options);
 }
 
 Status Messenger::discard(Claim claim, const ReceiveOptions& options) {
-  return parts_->inbox.take_claimed(claim, Role::discard, {}, options);
+  return parts_->matcher.take_claimed(claim, Role::discard, {}, options);
 }
 
-bool Messenger::cancel(void* context) { return parts_->inbox.receives().cancel(context); }
+bool Messenger::cancel(void* context) { return parts_->matcher.receives().cancel(context); }
 
-Status Messenger::read(PeerIndex from, RemoteAddress source, const Scatter& buffer, const SendOptions& options) {
+Status Messenger::read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
   return parts_->initiator.read(from, source, buffer, options);
 }
 
-Status Messenger::write(PeerIndex to, RemoteAddress target, const Gather& data, const SendOptions& options,
+Status Messenger::write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                         Posting posting) {
   return parts_->initiator.write(to, target, data, options, posting == Posting::inject);
 }
@@ -72,7 +72,7 @@ Status Messenger::write(PeerIndex to, RemoteAddress target, const Gather& data, 
   return parts_->initiator.atomic(to, target, atomic, options, posting == Posting::inject);
 }
 
-bool Messenger::take_transmit_due() { return parts_->commons.links.take_transmit_due(); }
+bool Messenger::take_transmit_due() { return parts_->shared.peer_states.take_transmit_due(); }
 
 FlushMark Messenger::flush_mark() { return parts_->requests.injects().mark(); }
 
@@ -81,45 +81,45 @@ bool Messenger::flushed(const FlushMark& mark) const { return parts_->requests.i
 Status Messenger::flush_result(const FlushMark& mark) { return parts_->requests.injects().report(mark); }
 
 void Messenger::begin_close() {
-  if (!std::exchange(parts_->commons.closing, true)) parts_->inbox.begin_close();
+  if (!std::exchange(parts_->shared.closing, true)) parts_->matcher.begin_close();
 }
 
 bool Messenger::settled() const {
-  return parts_->requests.all().lent() == 0 && parts_->inbox.receives().all().lent() == 0;
+  return parts_->requests.all().lent() == 0 && parts_->matcher.receives().all().lent() == 0;
 }
 
 CloseReport Messenger::abandon() {
-  Commons& commons = parts_->commons;
-  commons.links.detach();
+  SharedState& shared = parts_->shared;
+  shared.peer_states.detach();
   const bool begun = try_allocating([this] { begin_close(); });
-  commons.links.for_each([this](Link& link) { parts_->end_session(link, Errc::canceled); });
-  if (!begun) parts_->inbox.receives().cancel_all();
+  shared.peer_states.for_each([this](PeerState& peer_state) { parts_->end_session(peer_state, Errc::canceled); });
+  if (!begun) parts_->matcher.receives().cancel_all();
   parts_->requests.abandon();
-  return {.undelivered_injects = parts_->requests.injects().unreported(), .canceled = commons.canceled_by_closing};
+  return {.undelivered_injects = parts_->requests.injects().unreported(), .canceled = shared.canceled_by_closing};
 }
 
 void Messenger::observe(const Time& clock, OperationObserver* observer) {
-  parts_->commons.clock = &clock;
-  parts_->commons.observer = observer;
+  parts_->shared.clock = &clock;
+  parts_->shared.observer = observer;
 }
 
 void Messenger::measure(Gauges& gauges) const {
   gauges.operations_pending = parts_->requests.all().lent();
-  gauges.receives_pending = parts_->inbox.receives().all().lent();
-  gauges.early_messages = parts_->inbox.early().all().lent();
-  gauges.buffer_bytes = parts_->commons.buffers.held_bytes();
+  gauges.receives_pending = parts_->matcher.receives().all().lent();
+  gauges.unexpected_messages = parts_->matcher.unexpected().all().lent();
+  gauges.buffer_bytes = parts_->shared.buffers.held_bytes();
 }
 
 std::vector<Pending> Messenger::pending(std::size_t limit) const { return list_pending(*parts_, limit); }
 
 [[gnu::flatten]] Backlog Messenger::backlog(PeerIndex peer) const {
-  return parts_->commons.links.inspect(peer, [](const Link& link) { return backlog_of(link); });
+  return parts_->shared.peer_states.inspect(peer, [](const PeerState& peer_state) { return backlog_of(peer_state); });
 }
 
 [[gnu::flatten]] bool Messenger::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) {
-  Link* link = parts_->commons.links.find(peer);
-  if (link == nullptr || !schedule_record(*parts_, *link, payload_room, record)) return false;
-  parts_->commons.links.tidy(*link);
+  PeerState* peer_state = parts_->shared.peer_states.find(peer);
+  if (peer_state == nullptr || !schedule_record(*parts_, *peer_state, payload_room, record)) return false;
+  parts_->shared.peer_states.tidy(*peer_state);
   return true;
 }
 
@@ -134,43 +134,44 @@ void Messenger::released(std::uint64_t loan) {
 
 [[gnu::flatten]] void Messenger::record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size,
                                                 ConstBytes first) {
-  Links& links = parts_->commons.links;
-  Link* link = links.get(peer);
-  if (link == nullptr) return links.abort(peer, Errc::out_of_resources);
-  Intake(*parts_, *link).record_arrived(header, payload_size, first);
-  links.tidy(*link);
+  PeerStates& peer_states = parts_->shared.peer_states;
+  PeerState* peer_state = peer_states.get(peer);
+  if (peer_state == nullptr) return peer_states.abort(peer, Errc::out_of_resources);
+  RecordInput(*parts_, *peer_state).record_arrived(header, payload_size, first);
+  peer_states.tidy(*peer_state);
 }
 
 Landing Messenger::landing(PeerIndex peer) {
-  Link* link = parts_->commons.links.find(peer);
-  return link ? Intake(*parts_, *link).landing() : Landing{nullptr, kMaxRecordPayload};
+  PeerState* peer_state = parts_->shared.peer_states.find(peer);
+  return peer_state ? RecordInput(*parts_, *peer_state).landing() : Landing{nullptr, kMaxRecordPayload};
 }
 
 void Messenger::landed(PeerIndex peer, std::size_t size) {
-  if (Link* link = parts_->commons.links.find(peer)) {
-    Intake(*parts_, *link).landed(size);
-    parts_->commons.links.tidy(*link);
+  if (PeerState* peer_state = parts_->shared.peer_states.find(peer)) {
+    RecordInput(*parts_, *peer_state).landed(size);
+    parts_->shared.peer_states.tidy(*peer_state);
   }
 }
 
 bool Messenger::waiting_on(PeerIndex peer) const {
-  return parts_->commons.links.inspect(peer,
-                                       [](const Link& link) { return link.requests.any() || Inbox::waiting_on(link); });
+  return parts_->shared.peer_states.inspect(peer, [](const PeerState& peer_state) {
+    return peer_state.requests.any() || TagMatcher::waiting_on(peer_state);
+  });
 }
 
-void Messenger::session_opened(PeerIndex peer, bool new_life) {
-  if (!new_life) return;
+void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
+  if (!new_incarnation) return;
   PeerEvent event{.kind = PeerEvent::Kind::restarted};
-  parts_->commons.sink.peer_changed(event, peer);
+  parts_->shared.sink.peer_changed(event, peer);
 }
 
 void Messenger::session_ended(PeerIndex peer, Errc reason) {
   PeerEvent event{.kind = reason == Errc::peer_closed ? PeerEvent::Kind::closed : PeerEvent::Kind::failed,
                   .reason = reason};
-  if (Link* link = parts_->commons.links.find(peer)) {
-    event.lost_injects = parts_->end_session(*link, reason == Errc::closed ? Errc::canceled : reason);
+  if (PeerState* peer_state = parts_->shared.peer_states.find(peer)) {
+    event.lost_injects = parts_->end_session(*peer_state, reason == Errc::closed ? Errc::canceled : reason);
   }
-  if (reason != Errc::closed) parts_->commons.sink.peer_changed(event, peer);
+  if (reason != Errc::closed) parts_->shared.sink.peer_changed(event, peer);
 }
 
 }  // namespace sennit::messaging

@@ -6,10 +6,10 @@
 #include <memory>
 #include <vector>
 
-#include "messaging/inject_ledger.hpp"
 #include "messaging/pending.hpp"
-#include "messaging/region_table.hpp"
+#include "messaging/rma/region_table.hpp"
 #include "messaging/sink.hpp"
+#include "messaging/transfer/inject_ledger.hpp"
 #include "sennit/atomic.hpp"
 #include "sennit/endpoint.hpp"
 #include "sennit/settings.hpp"
@@ -25,8 +25,8 @@ enum class Posting : std::uint8_t {
   inject,  ///< Its data is copied, it reports to no queue, and `flush` waits for it. Its counter still counts it.
 };
 
-/// With more busy peers than this, the state of the others is folded (journal/crowds.md).
-inline constexpr std::size_t kMostOpenLinks = 2048;
+/// With more busy peers than this, the state of the others is compacted (journal/crowds.md).
+inline constexpr std::size_t kMostExpandedPeers = 2048;
 
 /// One endpoint's messaging. Not thread-safe. A posting call only leaves notes with the transport: its caller then
 /// runs `Transport::transmit`, if `take_transmit_due` says so. `SendOptions::more` is that caller's business.
@@ -34,25 +34,26 @@ class Messenger final : public TransportClient {
  public:
   /// Copies what it needs of the settings; the others must outlive it.
   Messenger(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink,
-            std::size_t most_open_links = kMostOpenLinks);
+            std::size_t most_expanded_peers = kMostExpandedPeers);
   /// Reports nothing. The transport must be gone, or never run again: it may hold payloads that die here.
   ~Messenger() override;
 
   /// Once, before any other call. With several transports, pass one that forwards each note by its peer.
   void attach(TransportNotes& transport);
 
-  // Posting: as in `Endpoint`. `out_of_resources` means that memory ran out. If it does so while a folded link is
-  // needed, a receive, peek, discard or cancel throws `std::bad_alloc`: it was accepted, and `abandon` must follow.
+  // Posting: as in `Endpoint`. `out_of_resources` means that memory ran out. If it does so while a compacted peer state
+  // is needed, a receive, peek, discard or cancel throws `std::bad_alloc`: it was accepted, and `abandon` must follow.
 
-  Status send(PeerIndex to, Tag tag, const Gather& data, const SendOptions& options, Posting posting = Posting::normal);
-  Status receive(PeerIndex from, Tag tag, const Scatter& buffer, const ReceiveOptions& options);
+  Status send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options,
+              Posting posting = Posting::normal);
+  Status receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options);
   Status peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options);
   /// If the message's session has ended since the claim, these two are accepted and fail with the reason.
-  Status receive_claimed(Claim claim, const Scatter& buffer, const ReceiveOptions& options);
+  Status receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options);
   Status discard(Claim claim, const ReceiveOptions& options);
   bool cancel(void* context);
-  Status read(PeerIndex from, RemoteAddress source, const Scatter& buffer, const SendOptions& options);
-  Status write(PeerIndex to, RemoteAddress target, const Gather& data, const SendOptions& options,
+  Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
+  Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);
   Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options,
                 Posting posting = Posting::normal);
@@ -85,7 +86,7 @@ class Messenger final : public TransportClient {
   /// Optional. `clock` is a time that the caller keeps roughly current, for the ages in `pending`. `observer` may be
   /// null.
   void observe(const Time& clock, OperationObserver* observer);
-  /// The oldest `limit` requests, then receives, then early messages. Takes time in proportion to the queues.
+  /// The oldest `limit` requests, then receives, then unexpected messages. Takes time in proportion to the queues.
   std::vector<Pending> pending(std::size_t limit) const;
   void measure(Gauges& gauges) const;
 
@@ -98,7 +99,7 @@ class Messenger final : public TransportClient {
   Landing landing(PeerIndex peer) override;
   void landed(PeerIndex peer, std::size_t size) override;
   bool waiting_on(PeerIndex peer) const override;
-  void session_opened(PeerIndex peer, bool new_life) override;
+  void session_opened(PeerIndex peer, bool new_incarnation) override;
   /// Reports a `failed` or `closed` event, unless the reason is `closed`, which fails operations as `canceled`.
   void session_ended(PeerIndex peer, Errc reason) override;
 

@@ -19,7 +19,7 @@ std::string_view waits_for(const Request& request) {
     case Stage::announced:
       return "no matching receive";
     case Stage::held:
-      return "no matching receive, and the peer has no room for more early messages";
+      return "no matching receive, and the peer has no room for more unexpected messages";
     case Stage::pulled_small:
     case Stage::pulled_large:
       return "matched; its bytes are being sent";
@@ -33,8 +33,8 @@ std::string_view waits_for(const Receive& receive) {
   return receive.is_peek() ? "word from peers that hold messages back" : "no matching message";
 }
 
-std::string_view waits_for(const Early& early) {
-  return early.claim == Claim{} ? "no matching receive" : "claimed, and not yet received or discarded";
+std::string_view waits_for(const UnexpectedMessage& unexpected) {
+  return unexpected.claim == Claim{} ? "no matching receive" : "claimed, and not yet received or discarded";
 }
 
 }  // namespace
@@ -43,7 +43,7 @@ std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
   std::vector<Pending> list;
   std::size_t kind_begins = 0;
   const auto add = [&](const auto& item, std::uint32_t since, Pending pending) {
-    pending.age = (mechanisms.commons.stamp() - since) * kAgeUnit;
+    pending.age = (mechanisms.shared.stamp() - since) * kAgeUnit;
     pending.waits_for = waits_for(item);
     const auto same_kind = std::span(list).subspan(kind_begins);
     const auto place = std::ranges::upper_bound(same_kind, pending.age, std::greater{}, &Pending::age);
@@ -54,13 +54,13 @@ std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
     add(request, request.posted_at,
         {.operation = request.operation,
          .peer = request.peer,
-         .tag = request.is_access() ? 0 : request.tag,
+         .tag = request.is_rma() ? 0 : request.tag,
          .size = request.size(),
          .context = request.context,
          .untagged = request.untagged});
   });
   kind_begins = list.size();
-  mechanisms.inbox.receives().all().for_each([&](const Receive& receive) {
+  mechanisms.matcher.receives().all().for_each([&](const Receive& receive) {
     add(receive, receive.posted_at,
         {.operation = receive.is_peek() ? Operation::peek : Operation::receive,
          .peer = receive.pattern.source,
@@ -71,14 +71,14 @@ std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
          .untagged = receive.pattern.untagged});
   });
   kind_begins = list.size();
-  mechanisms.inbox.early().all().for_each([&](const Early& early) {
-    const Envelope& envelope = early.envelope();
-    add(early, early.arrived_at,
+  mechanisms.matcher.unexpected().all().for_each([&](const UnexpectedMessage& unexpected) {
+    const Envelope& envelope = unexpected.envelope();
+    add(unexpected, unexpected.arrived_at,
         {.peer = envelope.peer,
          .tag = envelope.tag,
-         .size = early.message.size,
+         .size = unexpected.message.size,
          .untagged = envelope.untagged,
-         .early = true});
+         .unexpected = true});
   });
   return list;
 }

@@ -21,7 +21,7 @@ struct Pending {
   void* context = nullptr;
   bool untagged = false;
   /// Not an operation of ours: a message that came before its receive. `operation` is `send`.
-  bool early = false;
+  bool unexpected = false;
   Duration age{};              ///< By the clock given to `Messenger::observe`.
   std::string_view waits_for;  ///< Such as "no matching receive". Static text.
 };

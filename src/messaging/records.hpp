@@ -21,7 +21,7 @@ inline constexpr std::size_t kChunkBytes = 256 << 10;
 inline constexpr std::size_t kTypicalHeader = 24;
 
 /// How many reads, writes and atomics may await their answers from one peer. See `window_cost`.
-inline constexpr std::uint32_t kAccessWindow = 1024;
+inline constexpr std::uint32_t kRmaWindow = 1024;
 /// A long result counts for more, because the target has to keep it.
 constexpr std::uint32_t window_cost(std::size_t fetched_bytes) { return 1 + fetched_bytes / 64; }
 
@@ -30,26 +30,38 @@ inline constexpr std::uint32_t kRoundWants = 64;
 inline constexpr std::uint32_t kRefillMessages = 1024;
 
 enum class RecordKind : std::uint8_t {
-  notices,       ///< Any number of notices, each a `NoticeKind` and its fields.
-  message,       ///< `MessageFields`, [data]. The payload is the whole message.
-  message_head,  ///< `MessageFields`, [data], `HeadFields`. The payload is its start.
-  eager,         ///< More of the last message's eager part.
-  pulled,        ///< The id from a `Pull`. More of that message.
-  no_offer,      ///< No held message matches the want.
-  read,          ///< `AccessFields`, a 64-bit size.
-  write,         ///< `AccessFields`, a 64-bit size, [data]. The payload is the start of the bytes.
-  atomic,        ///< `AccessFields`, `AtomicFields`. The payload is the start of the operands, then compare values.
-  access_more,   ///< More of the last write or atomic.
-  reply,         ///< The id of a read or fetching atomic. More of what it asked for.
+  control_messages,  ///< Any number of control messages, each a `ControlMessageKind` and its fields.
+  message,           ///< `MessageFields`, [data]. The payload is the whole message.
+  message_head,      ///< `MessageFields`, [data], `HeadFields`. The payload is its start.
+  eager,             ///< More of the last message's eager part.
+  pulled,            ///< The id from a `ClearToSend`. More of that message.
+  no_candidate,      ///< No held message matches the want.
+  read,              ///< `RmaFields`, a 64-bit size.
+  write,             ///< `RmaFields`, a 64-bit size, [data]. The payload is the start of the bytes.
+  atomic,            ///< `RmaFields`, `AtomicFields`. The payload is the start of the operands, then compare values.
+  rma_more,          ///< More of the last write or atomic.
+  reply,             ///< The id of a read or fetching atomic. More of what it asked for.
 };
 
 inline constexpr std::uint8_t kKindMask = 0x0f;
-inline constexpr std::uint8_t kHasData = 0x10;   ///< Messages and writes: [data] is there, 64 bits.
-inline constexpr std::uint8_t kUntagged = 0x20;  ///< Messages.
-inline constexpr std::uint8_t kOffer = 0x40;     ///< Messages: a held one, in answer to a want or refill.
-inline constexpr std::uint8_t kLean = 0x80;      ///< Messages: without an eager part, as the receiver advised.
+inline constexpr std::uint8_t kHasData = 0x10;     ///< Messages and writes: [data] is there, 64 bits.
+inline constexpr std::uint8_t kUntagged = 0x20;    ///< Messages.
+inline constexpr std::uint8_t kCandidate = 0x40;   ///< Messages: a held one, in answer to a want or refill.
+inline constexpr std::uint8_t kHeaderOnly = 0x80;  ///< Messages: without an eager part, as the receiver advised.
 
-enum class NoticeKind : std::uint8_t { done, failed, fetched, pull, advice, hold, kept, round, want, refill, release };
+enum class ControlMessageKind : std::uint8_t {
+  done,
+  failed,
+  fetched,
+  clear_to_send,
+  advice,
+  hold,
+  kept,
+  round,
+  want,
+  refill,
+  release
+};
 
 #pragma pack(push, 1)
 
@@ -63,7 +75,7 @@ struct HeadFields {
   std::uint32_t eager;  ///< How much comes unasked, this record's payload included.
 };
 
-struct AccessFields {
+struct RmaFields {
   std::uint32_t id;
   RegionKey key;
   std::uint64_t offset;
@@ -78,12 +90,12 @@ struct AtomicFields {
 
 /// The message is in its receive's buffer; or the access has taken effect.
 struct Done {
-  static constexpr NoticeKind kKind = NoticeKind::done;
+  static constexpr ControlMessageKind kKind = ControlMessageKind::done;
   std::uint32_t id;
 };
 
 struct Failed {
-  static constexpr NoticeKind kKind = NoticeKind::failed;
+  static constexpr ControlMessageKind kKind = ControlMessageKind::failed;
   std::uint32_t id;
   Errc code;
   Outcome outcome;
@@ -91,14 +103,14 @@ struct Failed {
 
 /// An atomic has taken effect. Its result follows: `size` bytes, at most `kInlineBytes`.
 struct Fetched {
-  static constexpr NoticeKind kKind = NoticeKind::fetched;
+  static constexpr ControlMessageKind kKind = ControlMessageKind::fetched;
   std::uint32_t id;
   std::uint8_t size;
 };
 
 /// The message is matched: send this range of it. `from` is 0, or the end of its eager part.
-struct Pull {
-  static constexpr NoticeKind kKind = NoticeKind::pull;
+struct ClearToSend {
+  static constexpr ControlMessageKind kKind = ControlMessageKind::clear_to_send;
   std::uint32_t id;
   std::uint32_t delivery;
   std::uint32_t from;
@@ -106,47 +118,47 @@ struct Pull {
 };
 
 /// Whether to leave out eager parts from now on, because they are being dropped.
-struct Advice {
-  static constexpr NoticeKind kKind = NoticeKind::advice;
-  std::uint8_t lean;
+struct EagerAdvice {
+  static constexpr ControlMessageKind kKind = ControlMessageKind::advice;
+  std::uint8_t header_only;
 };
 
 /// I have forgotten this message, and will forget each later one unless I answer it. Hold them.
-struct Hold {
-  static constexpr NoticeKind kKind = NoticeKind::hold;
+struct HoldMessages {
+  static constexpr ControlMessageKind kKind = ControlMessageKind::hold;
   std::uint32_t id;
 };
 
 /// I remember this held message now.
 struct Kept {
-  static constexpr NoticeKind kKind = NoticeKind::kept;
+  static constexpr ControlMessageKind kKind = ControlMessageKind::kept;
   std::uint32_t id;
 };
 
 /// Wants follow. What you offered before and I did not answer is free to be offered again.
-struct Round {
-  static constexpr NoticeKind kKind = NoticeKind::round;
+struct MatchRound {
+  static constexpr ControlMessageKind kKind = ControlMessageKind::round;
   std::uint8_t wants;
 };
 
-/// Offer the earliest held message that matches, and that no earlier want of this round took.
-struct Want {
-  static constexpr NoticeKind kKind = NoticeKind::want;
+/// Propose the earliest held message that matches, and that no earlier want of this round took.
+struct MatchRequest {
+  static constexpr ControlMessageKind kKind = ControlMessageKind::want;
   Tag tag;
   Tag ignore;
   std::uint8_t untagged;
   std::uint8_t look;  ///< This want takes nothing.
 };
 
-/// Offer the earliest `count` held messages.
-struct Refill {
-  static constexpr NoticeKind kKind = NoticeKind::refill;
+/// Propose the earliest `count` held messages.
+struct ResendHeaders {
+  static constexpr ControlMessageKind kKind = ControlMessageKind::refill;
   std::uint16_t count;
 };
 
-/// I have forgotten nothing that you hold. Carry on as before `Hold`.
+/// I have forgotten nothing that you hold. Carry on as before `HoldMessages`.
 struct Release {
-  static constexpr NoticeKind kKind = NoticeKind::release;
+  static constexpr ControlMessageKind kKind = ControlMessageKind::release;
   std::uint8_t unused = 0;
 };
 

@@ -30,7 +30,7 @@ class Sink {
   /// except those whose buffers the transport still holds.
   virtual void peer_changed(PeerEvent& event, PeerIndex peer) = 0;
   /// Whether so many completions lie unread that peers must cause no more than the application has posted.
-  virtual bool swamped() const { return false; }
+  virtual bool completions_piled_up() const { return false; }
 };
 
 }  // namespace sennit::messaging

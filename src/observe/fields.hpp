@@ -26,8 +26,8 @@ void for_each_field(Some<InspectedPeer> auto& value, auto visit) {
   SENNIT_VISIT(probes, "probes sent to it because an answer was overdue")
   SENNIT_VISIT(sessions_failed, "sessions with it, or attempts at one, that failed")
   SENNIT_VISIT(unacknowledged_bytes, "bytes sent to it and not yet acknowledged")
-  SENNIT_VISIT(round_trip_us, "its smoothed round trip, or 0 while no packets flow")
-  SENNIT_VISIT(least_round_trip_us, "its shortest recent round trip")
+  SENNIT_VISIT(rtt_us, "its smoothed round trip, or 0 while no packets flow")
+  SENNIT_VISIT(min_rtt_us, "its shortest recent round trip")
 }
 
 void for_each_field(Some<InspectedOperation> auto& value, auto visit) {

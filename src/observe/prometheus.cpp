@@ -48,7 +48,7 @@ std::string to_prometheus(std::span<const Inspection> endpoints) {
     }
     std::uint64_t oldest = 0;
     for (const InspectedOperation& operation : endpoint.waiting) oldest = std::max(oldest, operation.age_ms);
-    families.add("longest_wait_ms", "the age of the oldest pending operation or early message", labels, oldest);
+    families.add("longest_wait_ms", "the age of the oldest pending operation or unexpected message", labels, oldest);
   }
   return families.text();
 }

@@ -28,15 +28,15 @@ std::string summary_of(const Inspection& endpoint) {
     text += fmt::format("  network   {} sent in {} packets, {} received in {}\n", in_units(counts.bytes_sent),
                         counts.packets_sent, in_units(counts.bytes_received), counts.packets_received);
     text += fmt::format("  loss      {} retransmissions ({:.2f}%), {} probes, {} budget cuts; round trip {} us\n",
-                        counts.retransmissions, repeated, counts.probes, counts.budget_cuts, gauges.round_trip_us);
+                        counts.retransmissions, repeated, counts.probes, counts.cwnd_reductions, gauges.rtt_us);
   }
   counts.for_each([&](std::string_view name, const char* help, std::uint64_t count) {
     if (count != 0 && name.starts_with("dropped_")) text += fmt::format("  dropped   {} {}\n", count, help);
   });
-  text += fmt::format("  memory    {} of early messages and copies, {} ahead of losses\n",
+  text += fmt::format("  memory    {} of unexpected messages and copies, {} ahead of losses\n",
                       in_units(gauges.buffer_bytes), in_units(gauges.reorder_bytes));
-  return text + fmt::format("  pending   {} sends and accesses, {} receives, {} early messages\n",
-                            gauges.operations_pending, gauges.receives_pending, gauges.early_messages);
+  return text + fmt::format("  pending   {} sends and accesses, {} receives, {} unexpected messages\n",
+                            gauges.operations_pending, gauges.receives_pending, gauges.unexpected_messages);
 }
 
 std::string line_of(const InspectedOperation& operation) {
@@ -47,8 +47,8 @@ std::string line_of(const InspectedOperation& operation) {
 std::string line_of(const InspectedPeer& peer) {
   std::string text = fmt::format("{}: {} retransmissions, {} probes", name_of(peer.peer, peer.address),
                                  peer.retransmissions, peer.probes);
-  if (peer.round_trip_us != 0) text += fmt::format(", round trip {} us", peer.round_trip_us);
-  if (peer.least_round_trip_us != 0) text += fmt::format(", least round trip {} us", peer.least_round_trip_us);
+  if (peer.rtt_us != 0) text += fmt::format(", round trip {} us", peer.rtt_us);
+  if (peer.min_rtt_us != 0) text += fmt::format(", least round trip {} us", peer.min_rtt_us);
   if (peer.unacknowledged_bytes != 0) text += fmt::format(", {} unacknowledged", in_units(peer.unacknowledged_bytes));
   return peer.trouble.empty() ? text : text + "\n      " + peer.trouble;
 }

@@ -19,15 +19,15 @@ struct FixedPolicy {
 struct Options {
   Settings settings;
   Secret job_key;
-  /// Fresh for each life. The incarnation, the session ids and all jitter follow from it.
-  Secret life;
+  /// Fresh for each incarnation. The incarnation, the session ids and all jitter follow from it.
+  Secret incarnation_secret;
   Time born{};
   /// Where each session's stream starts counting. The simulator starts near the end, to see the wrap.
   std::uint64_t first_offset = 0;
   /// Bounds the working state, whatever the number of peers: so many senders may wait here for a grant, and a quarter
-  /// as many links are lent to start sending. The others wait their turn without one.
+  /// as many active sessions are lent to start sending. The others wait their turn without one.
   std::size_t most_waiters = 8192;
-  /// With more peers than this, an endpoint is in a crowd, and tells them so: see `Weather::crowd_explains`.
+  /// With more peers than this, an endpoint is in a crowd, and tells them so: see `NetworkEstimates::crowd_explains`.
   std::uint32_t crowd_peers = 1024;
   std::optional<FixedPolicy> fixed_policy{};
   IncidentObserver* observer = nullptr;

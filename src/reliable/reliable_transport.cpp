@@ -4,17 +4,17 @@
 #include <deque>
 #include <utility>
 
-#include "reliable/greeter.hpp"
-#include "reliable/intake.hpp"
-#include "reliable/sender.hpp"
-#include "reliable/warden.hpp"
+#include "reliable/receive/packet_input.hpp"
+#include "reliable/send/tx_scheduler.hpp"
+#include "reliable/session/handshake.hpp"
+#include "reliable/session/session_timers.hpp"
 
 namespace sennit::reliable {
 namespace {
 
 constexpr std::size_t kArrivalsInSlice = 16;
 // A timer that is due while packets keep coming waits this long for them, since its answer may be among them.
-constexpr Duration kTimerCourtesy = std::chrono::milliseconds(1);
+constexpr Duration kTimerSlack = std::chrono::milliseconds(1);
 // When packets have waited this long for us, reading goes first. Else, with thousands of peers, the probes for
 // answers that lie unread take all the time that there is. See journal/scale.md.
 constexpr Duration kFarBehind = std::chrono::milliseconds(2);
@@ -27,27 +27,27 @@ class ReliableTransport final : public Transport {
  public:
   ReliableTransport(DatagramProvider& provider, TransportClient& client, PeerTable& peers, Statistics& statistics,
                     const Options& options)
-      : commons_(provider, client, peers, statistics, options) {}
+      : shared_(provider, client, peers, statistics, options) {}
 
   void request_send(PeerIndex peer) override {
-    if (Link* link = commons_.sessions[peer].link) {
-      commons_.agenda.look_at(*link);
-      if (commons_.liveness.watching(peer)) return;
+    if (ActiveSession* active = shared_.sessions[peer].active) {
+      shared_.ready_list.mark_ready(*active);
+      if (shared_.liveness.watching(peer)) return;
     }
     wanted_.push_back(peer);
   }
 
   void watch(PeerIndex peer) override {
-    if (commons_.sessions[peer].state == Session::State::closed || !commons_.liveness.watching(peer)) {
+    if (shared_.sessions[peer].state == Session::State::closed || !shared_.liveness.watching(peer)) {
       wanted_.push_back(peer);
     }
   }
 
-  void abort(PeerIndex peer, Errc reason) override { links_.doom(peer, reason); }
+  void abort(PeerIndex peer, Errc reason) override { active_sessions_.abort(peer, reason); }
 
   [[gnu::flatten]] bool receive(Time now) override {
-    commons_.tempo.called(now, false);
-    const Statistics& totals = commons_.statistics;
+    shared_.autocork.called(now, false);
+    const Statistics& totals = shared_.statistics;
     const std::uint64_t most_packets = totals.packets_received + kPacketsWhenFarBehind;
     const std::uint64_t enough_bytes = totals.bytes_received + kBytesWorthAnswering;
     std::size_t count = read_some(now);
@@ -64,59 +64,59 @@ class ReliableTransport final : public Transport {
   [[gnu::flatten]] bool transmit(Time now, Moment moment) override {
     // While posting, the caller has not looked at what has arrived, so no answer can be called late.
     const bool arrivals_flowing = std::exchange(more_may_have_arrived_, false);
-    const Duration courtesy = arrivals_flowing ? kTimerCourtesy : Duration::zero();
-    if (moment != Moment::posting && now - courtesy >= warden_.next_deadline()) warden_.run_timers(now);
-    warden_.end_doomed(now);
+    const Duration slack = arrivals_flowing ? kTimerSlack : Duration::zero();
+    if (moment != Moment::posting && now - slack >= timers_.next_deadline()) timers_.run_timers(now);
+    timers_.reap_aborted(now);
     take_up_deferred(now);
     if (!wanted_.empty()) take_up_wanted(now);
-    greeter_.run(now);
-    return sender_.run(now, moment, arrivals_flowing) || !wanted_.empty() || can_greet();
+    handshake_.run(now);
+    return tx_scheduler_.run(now, moment, arrivals_flowing) || !wanted_.empty() || can_send_hellos();
   }
 
   Time next_deadline() const override {
-    if (!wanted_.empty() || can_greet()) return Time{};
-    return std::min(warden_.next_deadline(), sender_.next_deadline());
+    if (!wanted_.empty() || can_send_hellos()) return Time{};
+    return std::min(timers_.next_deadline(), tx_scheduler_.next_deadline());
   }
 
-  int wait_descriptor() const override { return commons_.provider.wait_descriptor(); }
-  bool prepare_to_sleep() override { return commons_.provider.prepare_to_sleep(); }
+  int wait_descriptor() const override { return shared_.provider.wait_descriptor(); }
+  bool prepare_to_sleep() override { return shared_.provider.prepare_to_sleep(); }
 
-  void memory_registered(ConstBytes range) override { commons_.loans.register_memory(range); }
+  void memory_registered(ConstBytes range) override { shared_.device_buffers.register_memory(range); }
   void memory_deregistered(ConstBytes range) override {
-    links_.for_each([&](Link& link) { link.out.stream.detach(range); });
-    commons_.loans.deregister_memory(range);
+    active_sessions_.for_each([&](ActiveSession& active) { active.out.stream.detach(range); });
+    shared_.device_buffers.deregister_memory(range);
   }
 
   void begin_close() override {
-    greeter_.turn_away_newcomers();
-    warden_.begin_close();
+    handshake_.turn_away_newcomers();
+    timers_.begin_close();
   }
-  std::size_t lingering_peers() const override { return warden_.lingering_peers(); }
+  std::size_t lingering_peers() const override { return timers_.lingering_peers(); }
 
   PathState path_to(PeerIndex peer, Time now) const override {
-    const Session* session = commons_.sessions.all().find(peer);
-    if (session == nullptr || !session->usable()) return {session && session->state == Session::State::greeting};
-    PathState path{.least_round_trip = session->gauge.least_round_trip()};
-    if (const Link* link = session->link) {
-      path.stuck_for = link->out.stuck_for(now);
-      path.unacknowledged_bytes = link->out.sent() - link->out.stream.acknowledged();
-      path.shrunk_to = link->packet_bytes < session->packet_bytes ? link->packet_bytes : 0;
-      path.round_trip = link->out.round_trip().if_measured();
+    const Session* session = shared_.sessions.all().find(peer);
+    if (session == nullptr || !session->usable()) return {session && session->state == Session::State::connecting};
+    PathState path{.min_rtt = session->queueing_delay.min_rtt()};
+    if (const ActiveSession* active = session->active) {
+      path.stuck_for = active->out.stuck_for(now);
+      path.unacknowledged_bytes = active->out.sent() - active->out.stream.acknowledged();
+      path.reduced_mtu = active->packet_bytes < session->packet_bytes ? active->packet_bytes : 0;
+      path.rtt = active->out.rtt().if_measured();
     }
     return path;
   }
 
   void measure(Gauges& gauges) const override {
-    gauges.reorder_bytes = commons_.pages.lent_bytes();
-    gauges.datagram_sessions = commons_.sessions.live();
-    gauges.round_trip_us = commons_.weather.typical_round_trip.if_measured() / std::chrono::microseconds(1);
+    gauges.reorder_bytes = shared_.pages.lent_bytes();
+    gauges.datagram_sessions = shared_.sessions.live();
+    gauges.rtt_us = shared_.network.typical_rtt.if_measured() / std::chrono::microseconds(1);
   }
 
  private:
-  bool can_greet() const { return greeter_.has_waiting() && !sender_.jammed(); }
+  bool can_send_hellos() const { return handshake_.has_waiting() && !tx_scheduler_.jammed(); }
 
   std::size_t read_some(Time now) {
-    const std::size_t count = commons_.provider.receive(arrivals_);
+    const std::size_t count = shared_.provider.receive(arrivals_);
     for (const Arrival& arrival : std::span(arrivals_).first(count)) take(arrival, now);
     return count;
   }
@@ -124,41 +124,42 @@ class ReliableTransport final : public Transport {
   void take(const Arrival& arrival, Time now) {
     const Time arrived = std::min(arrival.at.value_or(now), now);
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
-    commons_.statistics.bytes_received += arrival.bytes.size();
-    if (arrival.bytes.size() > 2 * packet_bytes) commons_.tempo.saw_bulk(now);
-    commons_.tempo.saw_backlog(now - arrived);
-    std::optional<Intake> intake;
-    std::uint64_t intake_id = 0;
+    shared_.statistics.bytes_received += arrival.bytes.size();
+    if (arrival.bytes.size() > 2 * packet_bytes) shared_.autocork.saw_bulk(now);
+    shared_.autocork.saw_backlog(now - arrived);
+    std::optional<PacketInput> input;
+    std::uint64_t input_id = 0;
     for (Bytes rest = arrival.bytes; !rest.empty();) {
       const Bytes packet = rest.first(std::min(packet_bytes, rest.size()));
       rest = rest.subspan(packet.size());
-      ++commons_.statistics.packets_received;
+      ++shared_.statistics.packets_received;
       const bool in_session = packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::session;
-      if (intake && (!in_session || wire::id_of(packet) != intake_id)) {
-        intake->finish();
-        intake.reset();
+      if (input && (!in_session || wire::id_of(packet) != input_id)) {
+        input->finish();
+        input.reset();
       }
-      if (!intake && in_session) {
-        intake_id = wire::id_of(packet);
-        const auto peer = commons_.sessions.addressed_by(intake_id);
-        if (peer && !links_.admits(*peer, now)) {
-          ++commons_.statistics.dropped_no_room;
+      if (!input && in_session) {
+        input_id = wire::id_of(packet);
+        const auto peer = shared_.sessions.addressed_by(input_id);
+        if (peer && !active_sessions_.admits(*peer, now)) {
+          ++shared_.statistics.dropped_no_room;
           continue;
         }
-        if (peer) intake.emplace(commons_, links_, *peer, range_storage_, arrived, now);
+        if (peer) input.emplace(shared_, active_sessions_, *peer, range_storage_, arrived, now);
       }
-      if (intake) {
-        intake->take(packet);
+      if (input) {
+        input->take(packet);
       } else {
-        greeter_.take(arrival.from, packet, now);
+        handshake_.take(arrival.from, packet, now);
       }
     }
-    if (intake) intake->finish();
+    if (input) input->finish();
   }
 
   void take_up_deferred(Time now) {
-    for (; !deferred_.empty() && !links_.scarce(); deferred_.pop_front()) {
-      if (commons_.sessions[deferred_.front()].usable()) commons_.agenda.look_at(links_.of(deferred_.front(), now));
+    for (; !deferred_.empty() && !active_sessions_.scarce(); deferred_.pop_front()) {
+      if (shared_.sessions[deferred_.front()].usable())
+        shared_.ready_list.mark_ready(active_sessions_.of(deferred_.front(), now));
     }
   }
 
@@ -170,33 +171,35 @@ class ReliableTransport final : public Transport {
   }
 
   void take_up(PeerIndex peer, Time now) {
-    const Session& session = commons_.sessions[peer];
-    const bool has_backlog = commons_.client.backlog(peer).bytes != 0;
+    const Session& session = shared_.sessions[peer];
+    const bool has_backlog = shared_.client.backlog(peer).bytes != 0;
     if (session.state == Session::State::closed) {
-      if (!has_backlog && !commons_.client.waiting_on(peer)) return;
-      if (warden_.closing()) return links_.doom(peer, Errc::closed);
-      greeter_.begin_attempt(peer, now);
+      if (!has_backlog && !shared_.client.waiting_on(peer)) return;
+      if (timers_.closing()) return active_sessions_.abort(peer, Errc::closed);
+      handshake_.begin_attempt(peer, now);
     }
-    commons_.liveness.watch(peer, now);
-    if (session.state == Session::State::greeting) {
-      // The root of a gather only listens. Its thousands of greetings would cross its senders', and crowd out answers.
-      if (session.link == nullptr && (has_backlog || !links_.many())) greeter_.repeat(links_.of(peer, now), now);
-    } else if (has_backlog && session.link == nullptr && links_.scarce()) {
-      ++commons_.statistics.sends_deferred;
+    shared_.liveness.watch(peer, now);
+    if (session.state == Session::State::connecting) {
+      // The root of a gather only listens. Its thousands of first hellos would cross its senders', and crowd out
+      // answers.
+      if (session.active == nullptr && (has_backlog || !active_sessions_.many()))
+        handshake_.repeat(active_sessions_.of(peer, now), now);
+    } else if (has_backlog && session.active == nullptr && active_sessions_.scarce()) {
+      ++shared_.statistics.sends_deferred;
       deferred_.push_back(peer);
     } else if (has_backlog) {
-      commons_.agenda.look_at(links_.of(peer, now));
+      shared_.ready_list.mark_ready(active_sessions_.of(peer, now));
     }
   }
 
-  Commons commons_;
-  Links links_{commons_};
-  Greeter greeter_{commons_, links_};
-  Sender sender_{commons_, links_};
-  Warden warden_{commons_, links_, greeter_};
+  SharedState shared_;
+  ActiveSessions active_sessions_{shared_};
+  Handshake handshake_{shared_, active_sessions_};
+  TxScheduler tx_scheduler_{shared_, active_sessions_};
+  SessionTimers timers_{shared_, active_sessions_, handshake_};
 
   std::deque<PeerIndex> wanted_;
-  /// Waiting for a link. If dead peers hold them all, the liveness probe lends one within a quiet period.
+  /// Waiting for an active session. If dead peers hold them all, the keepalive lends one within a quiet period.
   std::deque<PeerIndex> deferred_;
   std::array<Arrival, kArrivalsInSlice> arrivals_;
   std::vector<wire::Range> range_storage_;

@@ -74,8 +74,8 @@ bool Liveness::past_deadline(Duration trouble, Time now) const {
 
 void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   const Duration silence = between(proofs_[peer], ticks(now));
-  const Swamped swamped = subject.swamped(peer, now);
-  const Duration quiet = swamped == Swamped::yes ? deadline_ / 4 : quiet_period();
+  const Overloaded overloaded = subject.overloaded(peer, now);
+  const Duration quiet = overloaded == Overloaded::yes ? deadline_ / 4 : quiet_period();
   if (!subject.needs(peer)) {
     proofs_[peer] = kUnwatched;
   } else if (silence < quiet * 3 / 4) {
@@ -84,7 +84,7 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
     proofs_[peer] = kUnwatched;
     subject.give_up(peer, now);
   } else {
-    checks_.schedule(now + gap_after(silence, swamped), peer);
+    checks_.schedule(now + gap_after(silence, overloaded), peer);
     subject.probe(peer, now);
   }
 }
@@ -92,15 +92,15 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
 // At 30% loss half of all probes go unanswered, so a last stretch before the deadline holds about 50.
 //
 // Two cuts of under 5 s can use up the deadline only if the lull between them ends after 3.5 s of silence. So even a
-// swamped peer is probed just before then, and from then on so often that no lull of a second is missed.
-Duration Liveness::gap_after(Duration silence, Swamped swamped) {
+// overloaded peer is probed just before then, and from then on so often that no lull of a second is missed.
+Duration Liveness::gap_after(Duration silence, Overloaded overloaded) {
   const auto up_to = [&](Duration gap) { return random_.between(gap / 2, gap); };
-  const Duration last_stretch = deadline_ / (swamped == Swamped::yes ? 6 : 3);
+  const Duration last_stretch = deadline_ / (overloaded == Overloaded::yes ? 6 : 3);
   const Duration until_last_stretch = deadline_ - last_stretch - silence;
   if (until_last_stretch <= Duration::zero()) return up_to(last_stretch / kProbesInLastStretch);
   const Duration usual = up_to(deadline_ / 32);
-  if (swamped == Swamped::no) return usual;
-  if (swamped == Swamped::perhaps) return std::max(deadline_ * 3 / 10 - silence, usual);
+  if (overloaded == Overloaded::no) return usual;
+  if (overloaded == Overloaded::perhaps) return std::max(deadline_ * 3 / 10 - silence, usual);
   const Duration sparing = std::max(deadline_ * 2 / 5 - silence - usual / 2, deadline_ / 9);
   return std::max(std::min(sparing, until_last_stretch), usual);
 }

@@ -1,7 +1,7 @@
 // When a silent peer counts as dead (P4). Every transport keeps one of these, and supplies only the probes.
 //
-// A watched peer is left alone while it has proved its life within a quiet period. After that it is probed, more
-// often as the deadline nears, so that heavy loss never looks like death. A peer that nothing waits for drops out
+// A watched peer is left alone while it has proved that it is alive within a quiet period. After that it is probed,
+// more often as the deadline nears, so that heavy loss never looks like death. A peer that nothing waits for drops out
 // of the watch at its next check, and then costs no time at all.
 #pragma once
 
@@ -17,7 +17,7 @@ namespace sennit {
 class Liveness {
  public:
   /// Whether a peer has thousands to answer, whose probes together would bury it (journal/gathers.md).
-  enum class Swamped {
+  enum class Overloaded {
     no,
     perhaps,  ///< Only its silence says so, which a cut would too. It is spared while no lull could matter yet.
     yes,      ///< It is probed at most once a second until the last stretch before the deadline.
@@ -28,9 +28,9 @@ class Liveness {
     virtual ~Subject() = default;
     /// Whether anything depends on the peer.
     virtual bool needs(PeerIndex peer) const = 0;
-    /// Ask the peer for a sign of life.
+    /// Ask the peer for a sign of liveness.
     virtual void probe(PeerIndex peer, Time now) = 0;
-    virtual Swamped swamped(PeerIndex, Time) const { return Swamped::no; }
+    virtual Overloaded overloaded(PeerIndex, Time) const { return Overloaded::no; }
     /// The deadline has passed. The peer is no longer watched.
     virtual void give_up(PeerIndex peer, Time now) = 0;
   };
@@ -45,7 +45,7 @@ class Liveness {
   void watch(PeerIndex peer, Time now);
   /// The peer was alive at `then`: it has answered something that we sent at that time, however long ago.
   void alive_at(PeerIndex peer, Time then);
-  /// How long ago a watched peer last proved its life.
+  /// How long ago a watched peer last proved that it is alive.
   Duration silence(PeerIndex peer, Time now) const;
   /// Whether the peer has been silent for three quarters of a quiet period, when its first probe may go.
   bool probe_due(PeerIndex peer, Time now) const { return silence(peer, now) > deadline_ / 8; }
@@ -65,13 +65,13 @@ class Liveness {
 
   void note_pause(Time began, Time now);
   void check(PeerIndex peer, Time now, Subject& subject);
-  Duration gap_after(Duration silence, Swamped swamped);
+  Duration gap_after(Duration silence, Overloaded overloaded);
   Duration quiet_period() const { return deadline_ / 6; }
 
   Duration deadline_;
   Random random_;
   Time now_{};                     ///< When a watch last began or was checked.
-  PerPeer<std::uint32_t> proofs_;  ///< The last proof of life in wrapping milliseconds, made odd; or `kUnwatched`.
+  PerPeer<std::uint32_t> proofs_;  ///< The last proof of liveness in wrapping milliseconds, made odd; or `kUnwatched`.
   TimerHeap<PeerIndex> checks_;    ///< Exactly one entry for each watched peer.
   std::vector<Pause> pauses_;      ///< Our own latest, oldest first.
 };

@@ -13,8 +13,8 @@ enum class Incident : std::uint8_t {
   gap,             ///< Bytes of the peer's that were skipped: lost, or overtaken.
   retransmission,  ///< Bytes sent again.
   probe,           ///< 0. An answer is overdue.
-  budget_cut,      ///< 0. A loss from this peer looked like a full queue.
-  packets_shrunk,  ///< Their new size.
+  cwnd_reduction,  ///< 0. A loss from this peer looked like a full queue.
+  mtu_reductions,  ///< Their new size.
   session_opened,  ///< 0.
   session_ended,   ///< An `Errc`.
 };

@@ -3,7 +3,7 @@
 // the client understands, and a payload of up to 16 MiB.
 //
 // The transport pulls. It has no send queue: it asks its client for the next record when it can send one at once,
-// and says how much payload fits. So priorities, packing and push-back are decided once, above every transport, at
+// and says how much payload fits. So priorities, packing and backpressure are decided once, above every transport, at
 // the last moment; and nothing waits in a stream behind data that cannot move.
 //
 // The transport calls its client only from `receive` and `transmit`. The client may leave `TransportNotes`
@@ -40,9 +40,9 @@ struct OutRecord {
 
 /// What the client could send to one peer now, given room.
 struct Backlog {
-  std::uint64_t bytes = 0;        ///< Headers and payloads, roughly; 0 exactly when there is nothing.
-  bool only_receipts = false;     ///< Nothing but word that messages were placed, which may ride on a prompt reply.
-  std::uint32_t reply_bytes = 0;  ///< What the peer will send back as soon as it has this, if known: a read's size.
+  std::uint64_t bytes = 0;          ///< Headers and payloads, roughly; 0 exactly when there is nothing.
+  bool only_delivery_acks = false;  ///< Nothing but word that messages were placed, which may ride on a prompt reply.
+  std::uint32_t reply_bytes = 0;    ///< What the peer will send back as soon as it has this, if known: a read's size.
 };
 
 /// Where the next bytes of a payload go. Good until control returns to the client.
@@ -59,13 +59,13 @@ class TransportClient {
 
   virtual Backlog backlog(PeerIndex peer) const = 0;
   /// Fills in the next record, with at most `payload_room` bytes of payload, or returns false. With no room, only
-  /// urgent records that have no payload are given: receipts, pulls, requests. Called only in an open session.
+  /// urgent records that have no payload are given: delivery ACKs, pulls, requests. Called only in an open session.
   virtual bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) = 0;
   /// The transport and its device are done with a payload. Comes once for each loan, in any order against the peer's
   /// answer to the record, and perhaps after `session_ended`. It says nothing about delivery.
   virtual void released(std::uint64_t loan) = 0;
 
-  /// A record begins. `first` is the start of its payload: all of it, some or none. The header may be nonsense, but
+  /// A record begins. `first` is the start of its payload: all of it, some or none. The header may be malformed, but
   /// does not change during the call; `first` may, if the peer is hostile.
   virtual void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) = 0;
   /// The rest of the payload follows through these two, before the peer's next record.
@@ -74,8 +74,8 @@ class TransportClient {
 
   /// Whether any operation depends on this peer staying alive.
   virtual bool waiting_on(PeerIndex peer) const = 0;
-  /// `new_life`: we have had a session with another incarnation at this address.
-  virtual void session_opened(PeerIndex peer, bool new_life) = 0;
+  /// `new_incarnation`: we have had a session with another incarnation at this address.
+  virtual void session_opened(PeerIndex peer, bool new_incarnation) = 0;
   /// The session, or the attempt to open one, is over, and nothing more of it will arrive. The client drops all that
   /// it had for the peer. A later `request_send` or `watch` tries a new session.
   virtual void session_ended(PeerIndex peer, Errc reason) = 0;
@@ -104,11 +104,11 @@ class TransportNotes {
 
 /// How the network is treating one peer.
 struct PathState {
-  bool greeting = false;
+  bool connecting = false;
   Duration stuck_for{};  ///< How long the oldest unacknowledged byte has been so.
   std::uint64_t unacknowledged_bytes = 0;
-  std::size_t shrunk_to = 0;                  ///< The size of packets, if larger ones have been vanishing.
-  Duration round_trip{}, least_round_trip{};  ///< 0 if not known.
+  std::size_t reduced_mtu = 0;  ///< The size of packets, if larger ones have been vanishing.
+  Duration rtt{}, min_rtt{};    ///< 0 if not known.
 };
 
 class Transport : public TransportNotes {

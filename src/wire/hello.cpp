@@ -24,13 +24,13 @@ std::array<std::byte, Hello::kBytes> sign(const Hello& hello, const Secret& job_
   std::array<std::byte, Hello::kBytes> packet{};
   Writer(&packet[kChecksumBytes])
       .put<8>(hello.nonce)
-      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.first_meeting ? kFirstMeeting : 0) |
+      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.first_session ? kFirstMeeting : 0) |
               (hello.crowd ? kCrowd : 0))
       .put<8>(hello.echo)
       .put<8>(hello.next_nonce)
       .put<8>(hello.incarnation)
-      .put<kStampBytes>(hello.stamp)
-      .put<kStampBytes>(hello.echo_stamp)
+      .put<kTimestampBytes>(hello.timestamp)
+      .put<kTimestampBytes>(hello.echo_timestamp)
       .put(hello.from)
       .put(hello.to)
       .put<2>(hello.packet_bytes)
@@ -50,13 +50,13 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.nonce = reader.get<8>();
   const auto flags = reader.get<1>();
   hello.encrypted = (flags & kEncrypted) != 0;
-  hello.first_meeting = (flags & kFirstMeeting) != 0;
+  hello.first_session = (flags & kFirstMeeting) != 0;
   hello.crowd = (flags & kCrowd) != 0;
   hello.echo = reader.get<8>();
   hello.next_nonce = reader.get<8>();
   hello.incarnation = reader.get<8>();
-  hello.stamp = reader.get<kStampBytes>();
-  hello.echo_stamp = reader.get<kStampBytes>();
+  hello.timestamp = reader.get<kTimestampBytes>();
+  hello.echo_timestamp = reader.get<kTimestampBytes>();
   hello.from = reader.get_address();
   hello.to = reader.get_address();
   hello.packet_bytes = static_cast<std::uint16_t>(reader.get<2>());

@@ -12,10 +12,10 @@
 namespace sennit::wire {
 
 enum class Kind : std::uint8_t {
-  session,     ///< Stream bytes, a control block or both.
-  hello,       ///< Opens or confirms a session.
-  no_session,  ///< "I hold no session with this id." Only a hint: anyone could send it.
-  refusal,     ///< "Your hello with this nonce is not signed with my key."
+  session,          ///< Stream bytes, an ACK frame or both.
+  hello,            ///< Opens or confirms a session.
+  stateless_reset,  ///< "I hold no session with this id." Only a hint: anyone could send it.
+  auth_reject,      ///< "Your hello with this nonce is not signed with my key."
 };
 
 /// Every packet starts with a checksum of the rest (4 bytes), an id (8) and a byte whose low bits are its kind.
@@ -31,8 +31,8 @@ inline bool checksum_holds(ConstBytes packet) {
   return load<std::uint32_t>(packet.data()) == Checksum().add(packet.subspan(kChecksumBytes)).value();
 }
 
-/// A `no_session` or a `refusal`: the prefix alone, and so never larger than what it answers.
-inline std::array<std::byte, kPrefixBytes> make_rebuff(Kind kind, std::uint64_t id) {
+/// A `stateless_reset` or a `auth_reject`: the prefix alone, and so never larger than what it answers.
+inline std::array<std::byte, kPrefixBytes> make_rejection(Kind kind, std::uint64_t id) {
   std::array<std::byte, kPrefixBytes> packet{};
   store(&packet[kChecksumBytes], id);
   packet.back() = std::byte(kind);
@@ -41,29 +41,29 @@ inline std::array<std::byte, kPrefixBytes> make_rebuff(Kind kind, std::uint64_t 
 }
 
 /// The sender's clock in ticks of 256 ns. On one link each transmission has a higher one, so it is a serial number too.
-using Stamp = std::uint64_t;
-inline constexpr int kStampBytes = 5;
+using Timestamp = std::uint64_t;
+inline constexpr int kTimestampBytes = 5;
 inline constexpr Duration kTick{256};
 
-constexpr Stamp stamp_of(Time time) { return static_cast<Stamp>(time.time_since_epoch() / kTick); }
-constexpr Time time_of(Stamp stamp) { return Time(static_cast<std::int64_t>(stamp) * kTick); }
+constexpr Timestamp timestamp_of(Time time) { return static_cast<Timestamp>(time.time_since_epoch() / kTick); }
+constexpr Time time_of(Timestamp timestamp) { return Time(static_cast<std::int64_t>(timestamp) * kTick); }
 
 // The 40 bits of a timestamp that travel wrap every 78 hours. Either side may be suspended for any length of time, but
 // no packet is overtaken by minutes. So a short timestamp is not widened to the nearest value, which would take a
 // pause of 40 hours for a step back.
-inline constexpr Stamp kStampPeriod = Stamp{1} << (8 * kStampBytes);
-inline constexpr Stamp kMostStampSkew = std::chrono::minutes(2) / kTick;
+inline constexpr Timestamp kTimestampPeriod = Timestamp{1} << (8 * kTimestampBytes);
+inline constexpr Timestamp kMostTimestampSkew = std::chrono::minutes(2) / kTick;
 
 /// Widens a peer's timestamp, which is slightly before the highest one seen or else after it.
-constexpr Stamp widen_peer_stamp(Stamp low, Stamp highest) {
-  const Stamp earliest = highest - kMostStampSkew;
-  return earliest + (low - earliest) % kStampPeriod;
+constexpr Timestamp widen_peer_timestamp(Timestamp low, Timestamp highest) {
+  const Timestamp earliest = highest - kMostTimestampSkew;
+  return earliest + (low - earliest) % kTimestampPeriod;
 }
 /// Widens the echo of one of our timestamps, which is slightly after the clock or else before it, and never before the
 /// clock's origin.
-constexpr Stamp widen_own_stamp(Stamp low, Stamp now) {
-  const Stamp latest = now + kMostStampSkew, age = (latest - low) % kStampPeriod;
-  return age <= latest ? latest - age : low % kStampPeriod;
+constexpr Timestamp widen_own_timestamp(Timestamp low, Timestamp now) {
+  const Timestamp latest = now + kMostTimestampSkew, age = (latest - low) % kTimestampPeriod;
+  return age <= latest ? latest - age : low % kTimestampPeriod;
 }
 
 }  // namespace sennit::wire

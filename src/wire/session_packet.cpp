@@ -6,18 +6,18 @@ namespace sennit::wire {
 namespace {
 
 // Beside the kind, in the prefix.
-constexpr unsigned kHasControl = 0x10;
-constexpr unsigned kRepair = 0x20;
+constexpr unsigned kHasAck = 0x10;
+constexpr unsigned kRetransmission = 0x20;
 
-// In a control block's first byte.
-constexpr unsigned kAskMask = 0x07;
+// In an ACK frame's first byte.
+constexpr unsigned kAckRequestMask = 0x07;
 constexpr unsigned kHasEcho = 0x08;
-constexpr unsigned kMoreRanges = 0x10;
+constexpr unsigned kMoreSackBlocks = 0x10;
 constexpr unsigned kBusy = 0x20;
 
-constexpr std::uint64_t kHeldTooLong = kMostIn<3>;
+constexpr std::uint64_t kAckDelayTooLong = kMostIn<3>;
 
-bool parse_ranges(Reader& reader, std::size_t count, Offset received, std::vector<Range>& ranges) {
+bool parse_sack_blocks(Reader& reader, std::size_t count, Offset received, std::vector<Range>& ranges) {
   ranges.clear();
   for (Offset previous_end = received; ranges.size() < count; previous_end = ranges.back().end) {
     const Offset begin = received + reader.get<3>();
@@ -28,30 +28,30 @@ bool parse_ranges(Reader& reader, std::size_t count, Offset received, std::vecto
   return true;
 }
 
-bool parse_control(const Bearings& bearings, std::vector<Range>& storage, SessionPacket& out) {
-  if (out.data.size() < Control::kFixedBytes) return false;
+bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out) {
+  if (out.data.size() < AckFrame::kFixedBytes) return false;
   Reader reader(out.data.data());
   const std::uint64_t flags = reader.get<1>();
   const std::size_t range_count = reader.get<1>();
-  if (Ask(flags & kAskMask) > Ask::reset) return false;
-  if (out.data.size() < Control::kFixedBytes + range_count * Control::kBytesPerRange) return false;
+  if (AckRequest(flags & kAckRequestMask) > AckRequest::reset) return false;
+  if (out.data.size() < AckFrame::kFixedBytes + range_count * AckFrame::kBytesPerSackBlock) return false;
 
-  Control& control = out.control;
-  control.ask = Ask(flags & kAskMask);
-  control.busy = (flags & kBusy) != 0;
-  control.more_ranges = (flags & kMoreRanges) != 0;
-  control.received = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), bearings.outgoing);
-  control.limit = control.received + reader.get<3>();
-  const Stamp echo = widen_own_stamp(reader.get<kStampBytes>(), bearings.now);
-  control.echo = (flags & kHasEcho) != 0 ? std::optional(echo) : std::nullopt;
+  AckFrame& ack = out.ack;
+  ack.ack_request = AckRequest(flags & kAckRequestMask);
+  ack.busy = (flags & kBusy) != 0;
+  ack.more_sack_blocks = (flags & kMoreSackBlocks) != 0;
+  ack.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
+  ack.limit = ack.cumulative_ack + reader.get<3>();
+  const Timestamp echo = widen_own_timestamp(reader.get<kTimestampBytes>(), expected.now);
+  ack.echo = (flags & kHasEcho) != 0 ? std::optional(echo) : std::nullopt;
   const std::uint64_t held = reader.get<3>();
-  control.held = held != kHeldTooLong ? std::optional(static_cast<std::int64_t>(held) * kTick) : std::nullopt;
-  control.reordering = std::chrono::microseconds(reader.get<2>());
-  control.sent = out.header.offset + reader.get<3>();
-  control.backlog = reader.get<4>();
-  if (!parse_ranges(reader, range_count, control.received, storage)) return false;
-  control.ranges = storage;
-  out.data = out.data.subspan(control.size_bytes());
+  ack.ack_delay = held != kAckDelayTooLong ? std::optional(static_cast<std::int64_t>(held) * kTick) : std::nullopt;
+  ack.reordering = std::chrono::microseconds(reader.get<2>());
+  ack.sent = out.header.offset + reader.get<3>();
+  ack.backlog = reader.get<4>();
+  if (!parse_sack_blocks(reader, range_count, ack.cumulative_ack, storage)) return false;
+  ack.sack_blocks = storage;
+  out.data = out.data.subspan(ack.size_bytes());
   return true;
 }
 
@@ -60,38 +60,38 @@ bool parse_control(const Bearings& bearings, std::vector<Range>& storage, Sessio
 void write_header(std::byte* to, const Header& header) {
   Writer(to + kChecksumBytes)
       .put<8>(header.session_id)
-      .put<1>(unsigned(Kind::session) | (header.has_control ? kHasControl : 0) | (header.repair ? kRepair : 0))
+      .put<1>(unsigned(Kind::session) | (header.has_ack ? kHasAck : 0) | (header.retransmission ? kRetransmission : 0))
       .put<kOffsetBytes>(header.offset)
-      .put<kStampBytes>(header.stamp);
+      .put<kTimestampBytes>(header.timestamp);
 }
 
-void write_control(std::byte* to, const Control& control, Offset offset) {
+void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
   Writer writer(to);
   writer
-      .put<1>(unsigned(control.ask) | (control.echo ? kHasEcho : 0) | (control.more_ranges ? kMoreRanges : 0) |
-              (control.busy ? kBusy : 0))
-      .put<1>(control.ranges.size())
-      .put<kOffsetBytes>(control.received)
-      .put_clamped<3>(control.limit > control.received ? control.limit - control.received : 0)
-      .put<kStampBytes>(control.echo.value_or(0))
-      .put_clamped<3>(control.held ? *control.held / kTick : kHeldTooLong)
-      .put_clamped<2>(std::chrono::ceil<std::chrono::microseconds>(control.reordering).count())
-      .put_clamped<3>(control.sent - offset)
-      .put_clamped<4>(control.backlog);
-  for (const Range& range : control.ranges) writer.put<3>(range.begin - control.received).put<3>(range.size());
+      .put<1>(unsigned(ack.ack_request) | (ack.echo ? kHasEcho : 0) | (ack.more_sack_blocks ? kMoreSackBlocks : 0) |
+              (ack.busy ? kBusy : 0))
+      .put<1>(ack.sack_blocks.size())
+      .put<kOffsetBytes>(ack.cumulative_ack)
+      .put_clamped<3>(ack.limit > ack.cumulative_ack ? ack.limit - ack.cumulative_ack : 0)
+      .put<kTimestampBytes>(ack.echo.value_or(0))
+      .put_clamped<3>(ack.ack_delay ? *ack.ack_delay / kTick : kAckDelayTooLong)
+      .put_clamped<2>(std::chrono::ceil<std::chrono::microseconds>(ack.reordering).count())
+      .put_clamped<3>(ack.sent - offset)
+      .put_clamped<4>(ack.backlog);
+  for (const Range& range : ack.sack_blocks) writer.put<3>(range.begin - ack.cumulative_ack).put<3>(range.size());
 }
 
-bool parse(ConstBytes packet, const Bearings& bearings, std::vector<Range>& storage, SessionPacket& out) {
+bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out) {
   if (packet.size() < Header::kBytes) return false;
   Reader reader(&packet[kChecksumBytes]);
   out.header.session_id = reader.get<8>();
   const std::uint64_t flags = reader.get<1>();
-  out.header.has_control = (flags & kHasControl) != 0;
-  out.header.repair = (flags & kRepair) != 0;
-  out.header.offset = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), bearings.incoming);
-  out.header.stamp = reader.get<kStampBytes>();
+  out.header.has_ack = (flags & kHasAck) != 0;
+  out.header.retransmission = (flags & kRetransmission) != 0;
+  out.header.offset = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.incoming);
+  out.header.timestamp = reader.get<kTimestampBytes>();
   out.data = packet.subspan(Header::kBytes);
-  return !out.header.has_control || parse_control(bearings, storage, out);
+  return !out.header.has_ack || parse_ack(expected, storage, out);
 }
 
 }  // namespace sennit::wire

@@ -20,13 +20,13 @@ auto setting(const char* name, const char* value) {
 
 TEST(Settings, ReadsEachKindOfValueByEitherName) {
   Settings settings;
-  settings.set("early_bytes", "4M");
+  settings.set("unexpected_bytes", "4M");
   settings.set("SENNIT_REORDER_BYTES", "3kib");
   settings.set("peer_timeout", "2.5s");
   settings.set("offload", "off");
   settings.set("inject_loss", "0.5%");
   settings.set("port", "65535");
-  EXPECT_EQ(settings.early_bytes, 4U << 20);
+  EXPECT_EQ(settings.unexpected_bytes, 4U << 20);
   EXPECT_EQ(settings.reorder_bytes, 3072U);
   EXPECT_EQ(settings.peer_timeout, 2500ms);
   EXPECT_FALSE(settings.offload);
@@ -37,7 +37,7 @@ TEST(Settings, ReadsEachKindOfValueByEitherName) {
 TEST(Settings, ABadValueIsRefusedWithWhatWasExpected) {
   EXPECT_THAT(setting("port", "65536"), ThrowsMessage<Error>("SENNIT_PORT=65536: expected a number from 0 to 65535"));
   for (const char* size : {"", "-1", "4X", "4 M", "1.5M", "99999999999999999999", "17179869184G"}) {
-    EXPECT_THAT(setting("early_bytes", size), ThrowsMessage<Error>(HasSubstr("such as 4M"))) << size;
+    EXPECT_THAT(setting("unexpected_bytes", size), ThrowsMessage<Error>(HasSubstr("such as 4M"))) << size;
   }
   for (const char* duration : {"5", "-5s", "1ns", "nans", "infs", "1e30h"}) {
     EXPECT_THAT(setting("peer_timeout", duration), ThrowsMessage<Error>(HasSubstr("such as 5s"))) << duration;
@@ -50,7 +50,8 @@ TEST(Settings, ABadValueIsRefusedWithWhatWasExpected) {
 
 TEST(Settings, AMistypedNameGetsASuggestion) {
   EXPECT_THAT(setting("SENNIT_PROVIDER", "udp"), ThrowsMessage<Error>(HasSubstr("did you mean SENNIT_PROVIDERS?")));
-  EXPECT_THAT(setting("ealry_bytes", "1"), ThrowsMessage<Error>(HasSubstr("did you mean SENNIT_EARLY_BYTES?")));
+  EXPECT_THAT(setting("unexpetced_bytes", "1"),
+              ThrowsMessage<Error>(HasSubstr("did you mean SENNIT_UNEXPECTED_BYTES?")));
   EXPECT_THAT(setting("timeout", "1s"), ThrowsMessage<Error>(HasSubstr("did you mean SENNIT_PEER_TIMEOUT?")));
   EXPECT_THAT(setting("colour", "red"), ThrowsMessage<Error>(HasSubstr("`sennit info` lists them")));
 }

@@ -3,14 +3,14 @@
 #include <gtest/gtest.h>
 
 #include "base/random.hpp"
+#include "bootstrap/rank_addresses.hpp"
 #include "bootstrap/registry.hpp"
-#include "bootstrap/seats.hpp"
 
 namespace sennit::bootstrap {
 namespace {
 
-const Member kMember{1, 3, test::seats(3, 2)[1]};
-const std::vector<Answer> kAnswers{Roster{3, true, test::seats(20, 3)}, Rejoined{2, {kMember}},
+const Member kMember{1, 3, test::rank_addresses(3, 2)[1]};
+const std::vector<Answer> kAnswers{AddressTable{3, true, test::rank_addresses(20, 3)}, Rejoined{2, {kMember}},
                                    Refusal{Errc::timed_out, "late"}};
 
 TEST(Messages, SurviveTheRoundTrip) {
@@ -20,9 +20,9 @@ TEST(Messages, SurviveTheRoundTrip) {
   for (const Answer& answer : kAnswers) EXPECT_EQ(decode_answer(encode(answer)), answer);
 }
 
-TEST(Messages, TheRosterOfTheLargeJobIsSmall) {
-  EXPECT_LE(encode(Roster{.seats = test::seats(8000, 8)}).size(), 53'000U);
-  EXPECT_LE(encode(Roster{.seats = test::seats(8000, 1)}).size(), max_answer_bytes(8000));
+TEST(Messages, TheAddressTableOfTheLargeJobIsSmall) {
+  EXPECT_LE(encode(AddressTable{.rank_addresses = test::rank_addresses(8000, 8)}).size(), 53'000U);
+  EXPECT_LE(encode(AddressTable{.rank_addresses = test::rank_addresses(8000, 1)}).size(), max_answer_bytes(8000));
   EXPECT_LE(encode(Rejoined{1, std::vector(8000, kMember)}).size(), max_answer_bytes(8000));
 }
 

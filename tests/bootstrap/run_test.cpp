@@ -51,7 +51,7 @@ TEST(Run, NamesRanksThatNeverArrive) {
   EXPECT_EQ(occurrences(result, "rank 2 never arrived"), 3) << result;
 }
 
-TEST(Run, ARankThatDiesWhileWaitingDoesNotKeepTheRosterFromItsChildren) {
+TEST(Run, ARankThatDiesWhileWaitingDoesNotKeepTheAddressTableFromItsChildren) {
   // Rank 1 has children. It has 5 s to report, and is dead before the last rank starts.
   const ShellResult result = job_script(R"(export dir
     JOIN_SECONDS=1000 sennit run -n 12 --keep-going -- sh -c 'case $SENNIT_JOB_RANK in
@@ -62,10 +62,10 @@ TEST(Run, ARankThatDiesWhileWaitingDoesNotKeepTheRosterFromItsChildren) {
   EXPECT_EQ(occurrences(result, "error: rank 1 failed"), 11) << result;
 }
 
-TEST(Run, NamesAnAbsentRendezvous) {
+TEST(Run, NamesAnAbsentBootstrapServer) {
   const ShellResult result =
       job_script("JOIN_SECONDS=1 sennit run -n 2 --nodes 2 --node-rank 1 --root $host:7000 -- job_rank ring");
-  EXPECT_THAT(result.output, HasSubstr("no answer from the rendezvous at 127."));
+  EXPECT_THAT(result.output, HasSubstr("no answer from the bootstrap server at 127."));
 }
 
 TEST(Run, AdmitsOnlyHoldersOfTheKey) {
@@ -154,8 +154,8 @@ TEST(Run, ARankRejoinsFromAnotherAddress) {
   EXPECT_EQ(occurrences(result, "new address"), 3) << result;
 }
 
-TEST(Run, LosingTheRendezvousCostsNothing) {
-  // The launcher is the rendezvous, and nothing else. Its ranks run on while it is frozen.
+TEST(Run, LosingTheBootstrapServerCostsNothing) {
+  // The launcher is the bootstrap server, and nothing else. Its ranks run on while it is frozen.
   expect_all_ok(job_script(R"(
     GO_FILE=$dir/go sennit run -n 4 -- job_rank pause >$dir/out 2>&1 & launcher=$!
     until grep -qs joined $dir/out; do sleep 0.05; done

@@ -5,9 +5,9 @@
 namespace sennit::chaos {
 namespace {
 
-/// A life of half an hour whose pools fill in its first minute, and which then leaks so much in each.
+/// An incarnation of half an hour whose pools fill in its first minute, and which then leaks so much in each.
 bool leak_is_caught(std::uint64_t bytes_a_minute, std::uint32_t descriptors_a_minute) {
-  Digest digest{.totals = {.facts = {.life = life_id(0, 0), .last_sign = 1800 * kSecond}}};
+  Digest digest{.totals = {.facts = {.incarnation = incarnation_id(0, 0), .last_sign = 1800 * kSecond}}};
   for (std::uint32_t minute = 0; minute < 30; ++minute) {
     const Instant time = minute * 60 * kSecond;
     const std::uint64_t pools = minute == 0 ? 0 : 30 << 20;

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "chaos/dice.hpp"
+#include "chaos/prng.hpp"
 
 namespace sennit::chaos {
 namespace {
@@ -30,12 +30,12 @@ std::int64_t advance_in(const Bitmap& covered, std::int64_t at, std::int64_t dis
 
 TEST(Spans, AgreeWithABitmap) {
   for (int seed = 0; seed < 2000; ++seed) {
-    Dice dice(seed, 0);
+    Prng prng(seed, 0);
     Spans spans;
     Bitmap covered{};
     for (int step = 0; step < 12; ++step) {
-      const std::int64_t begin = dice.below(kRange), from = dice.below(kRange);
-      const Span added{begin, begin + dice.between(-2, 8)}, asked{from, from + dice.between(1, kRange - 1)};
+      const std::int64_t begin = prng.below(kRange), from = prng.below(kRange);
+      const Span added{begin, begin + prng.between(-2, 8)}, asked{from, from + prng.between(1, kRange - 1)};
       spans.add(added);
       for (std::int64_t at = added.begin; at < added.end; ++at) covered[at] = true;
 

@@ -45,14 +45,15 @@ TEST_F(Trial, EveryPromiseHoldsThroughThePlugIn) {
 }
 #endif
 
-// Found by `--seed 1 --hosts 12 --per-host 3 --faults 250`: the new life's session inherited the old one's deadline.
-TEST_F(Trial, ANewLifeOutlastsAShortLossOfLargePackets) {
+// Found by `--seed 1 --hosts 12 --per-host 3 --faults 250`: the new incarnation's session inherited the old one's
+// deadline.
+TEST_F(Trial, ANewIncarnationOutlastsAShortLossOfLargePackets) {
   const ShellResult result =
       trial("", "--hosts 2 --per-host 1 --calm --rate 2000 --script 0:kill:3:6 1:narrower:8:4.5");
   EXPECT_EQ(result.status, 0) << result;
 }
 
-TEST_F(Trial, ANewLifeDoesNotInheritAHandshakesDeadline) {
+TEST_F(Trial, ANewIncarnationDoesNotInheritAHandshakesDeadline) {
   const ShellResult result =
       trial("", "--hosts 2 --per-host 1 --calm --rate 2000 --script 0:kill:3:15 1:narrower:17:4.5");
   EXPECT_EQ(result.status, 0) << result;
@@ -80,12 +81,12 @@ struct Plant {
   friend std::ostream& operator<<(std::ostream& out, const Plant& plant) { return out << plant.bug; }
 };
 
-class PlantedBug : public Trial, public testing::WithParamInterface<Plant> {};
+class Mutation : public Trial, public testing::WithParamInterface<Plant> {};
 
-TEST_P(PlantedBug, IsCaught) {
+TEST_P(Mutation, IsCaught) {
   const Plant& plant = GetParam();
   const ShellResult result = trial(plant.variables + " CHAOS_BUG=" + plant.bug,
-                                   "--worker $(which chaos_planted) --hosts 2 --per-host 1 --calm " + plant.arguments);
+                                   "--worker $(which chaos_mutant) --hosts 2 --per-host 1 --calm " + plant.arguments);
   EXPECT_EQ(result.status, 1) << result;
   EXPECT_THAT(result.output, ContainsRegex(plant.check + " +VIOLATED"));
 }
@@ -95,7 +96,7 @@ const std::string kFullLoad = "--faults 0 --seconds 5";
 const std::string kOneRestart = "--script 0:kill:8:3 --rate 2000";
 
 INSTANTIATE_TEST_SUITE_P(
-    , PlantedBug,
+    , Mutation,
     testing::Values(
         Plant{"loses-a-message", "P1-delivered", kNoFaults}, Plant{"buffers-sends", "P1-delivered", kNoFaults},
         Plant{"corrupts", "P1-delivered", kNoFaults}, Plant{"sends-twice", "P1-not-twice", kNoFaults},

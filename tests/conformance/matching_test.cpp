@@ -200,8 +200,8 @@ TEST_P(Conformance, AMultiReceiveTakesMessagesUntilItsBufferRunsLow) {
 
 TEST_P(Conformance, PushBackNeverHidesTheMessageThatIsWanted) {
   static constexpr Tag kQueue = 100;
-  settings.early_bytes = 16 << 10;
-  settings.early_messages = 8;
+  settings.unexpected_bytes = 16 << 10;
+  settings.unexpected_messages = 8;
   settings.send_queue = kQueue;
   run(
       [](Rank& rank) {

@@ -34,11 +34,12 @@ TEST(Routes, EachPeerGetsTheBestThatBothAllow) {
 TEST(Routes, APeerThatWasNotYetListeningIsMetInSharedMemoryAndNothingFails) {
   const Settings settings = private_settings("shm,udp");
   for (int round = 0; round < 100; ++round) {
-    Node early(settings), host(settings);
+    Node unexpected(settings), host(settings);
     Endpoint late(host.domain);
-    const Peer to_late = early.peers.insert(late.address()), to_early = host.peers.insert(early.endpoint.address());
-    for (const Tag tag : {1, 2}) early.endpoint.send(to_late, tag, {}).check();
-    early.endpoint.receive(to_late, 3, {}).check();
+    const Peer to_late = unexpected.peers.insert(late.address()),
+               to_early = host.peers.insert(unexpected.endpoint.address());
+    for (const Tag tag : {1, 2}) unexpected.endpoint.send(to_late, tag, {}).check();
+    unexpected.endpoint.receive(to_late, 3, {}).check();
     late.enable(host.peers, {&host.queue, &host.queue});
     std::this_thread::sleep_for(round * 20us);
     late.send(to_early, 3, {}).check();
@@ -46,9 +47,9 @@ TEST(Routes, APeerThatWasNotYetListeningIsMetInSharedMemoryAndNothingFails) {
       late.receive(kAnyPeer, 0, {}, {.ignore = kAnyTag, .label = static_cast<std::uint32_t>(tag)}).check();
     for (const Completion& done : host.finish(3))
       EXPECT_EQ(done.tag, done.operation == Operation::send ? 3 : done.label);
-    early.finish(3);
-    ASSERT_EQ(early.endpoint.route(to_late), "shm");
-    ASSERT_EQ(early.endpoint.next_event(), std::nullopt);
+    unexpected.finish(3);
+    ASSERT_EQ(unexpected.endpoint.route(to_late), "shm");
+    ASSERT_EQ(unexpected.endpoint.next_event(), std::nullopt);
     ASSERT_EQ(late.next_event(), std::nullopt);
   }
 }

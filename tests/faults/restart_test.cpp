@@ -1,18 +1,18 @@
-// P5: a process that comes back on the same address is a new life, also when it comes back on another route.
+// P5: a process that comes back on the same address is a new incarnation, also when it comes back on another route.
 #include "faults/scene.hpp"
 
 namespace sennit::test {
 namespace {
 
-struct Lives {
-  std::string name, survivor, old_life, new_life;  ///< The providers of each.
-  bool new_life_speaks_first = false;
+struct Incarnations {
+  std::string name, survivor, old_incarnation, new_incarnation;  ///< The providers of each.
+  bool new_incarnation_speaks_first = false;
 
-  friend void PrintTo(const Lives& lives, std::ostream* out) { *out << lives.name; }
+  friend void PrintTo(const Incarnations& incarnations, std::ostream* out) { *out << incarnations.name; }
 };
 
-class Restart : public testing::TestWithParam<Lives> {};
-const Lives kLives[] = {
+class Restart : public testing::TestWithParam<Incarnations> {};
+const Incarnations kIncarnations[] = {
     {"udp", "udp", "udp", "udp"},
     {"udp_speaking_first", "udp", "udp", "udp", true},
     {"shm", "shm", "shm", "shm"},
@@ -22,11 +22,11 @@ const Lives kLives[] = {
     {"udp_then_shm", "shm,udp", "udp", "shm,udp"},
     {"udp_then_shm_speaking_first", "shm,udp", "udp", "shm", true},
 };
-INSTANTIATE_TEST_SUITE_P(Over, Restart, testing::ValuesIn(kLives), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Over, Restart, testing::ValuesIn(kIncarnations), testing::PrintToStringParamName());
 
 constexpr Tag kOld = 1, kNew = 2;
 
-void survive(const Channel& test, const Settings& settings, bool new_life_speaks_first) {
+void survive(const Channel& test, const Settings& settings, bool new_incarnation_speaks_first) {
   Node node(settings);
   const RemoteAddress old_memory = meet(test, node);
   node.await_message(kOther, kOld);
@@ -38,9 +38,9 @@ void survive(const Channel& test, const Settings& settings, bool new_life_speaks
   EXPECT_LT(Clock::now() - killed, kPromisedBound);
   test.get();
 
-  if (!new_life_speaks_first) node.finish(node.endpoint.send(kOther, kNew, {}));
+  if (!new_incarnation_speaks_first) node.finish(node.endpoint.send(kOther, kNew, {}));
   EXPECT_EQ(node.finish(node.endpoint.receive(kAnyPeer, 0, {}, {.ignore = kAnyTag})).tag, kNew);
-  if (new_life_speaks_first) node.finish(node.endpoint.send(kOther, kNew, {}));
+  if (new_incarnation_speaks_first) node.finish(node.endpoint.send(kOther, kNew, {}));
   EXPECT_EQ(node.outcome(node.endpoint.write(kOther, old_memory, bytes_of(kOld))), Errc::bad_key);
   bool told = false;
   while (const auto event = node.endpoint.next_event()) told |= event->kind == PeerEvent::Kind::restarted;
@@ -62,12 +62,12 @@ void live_again(const Channel& test, const Settings& settings, const Address& se
   EXPECT_EQ(memory, 0U);
 }
 
-TEST_P(Restart, TheNewLifeIsReachableAndNothingOfTheOldIsDelivered) {
-  const Lives& lives = GetParam();
-  Settings settings = private_settings(lives.survivor);
-  Process survivor([&](const Channel& test) { survive(test, settings, lives.new_life_speaks_first); });
-  settings.providers = lives.old_life;
-  Process old_life([&](const Channel& test) {
+TEST_P(Restart, TheNewIncarnationIsReachableAndNothingOfTheOldIsDelivered) {
+  const Incarnations& incarnations = GetParam();
+  Settings settings = private_settings(incarnations.survivor);
+  Process survivor([&](const Channel& test) { survive(test, settings, incarnations.new_incarnation_speaks_first); });
+  settings.providers = incarnations.old_incarnation;
+  Process old_incarnation([&](const Channel& test) {
     Node node(settings);
     std::uint64_t memory = 0;
     const MemoryRegion region(node.domain, bytes_of(memory));
@@ -75,19 +75,19 @@ TEST_P(Restart, TheNewLifeIsReachableAndNothingOfTheOldIsDelivered) {
     node.endpoint.send(kOther, kOld, {}).check();
     test.get();
   });
-  const std::pair<Card, Card> cards = introduce(survivor, old_life);
+  const std::pair<Card, Card> cards = introduce(survivor, old_incarnation);
   survivor.channel().get();
   survivor.channel().put<Time>(Clock::now());
-  old_life.kill();
-  settings.providers = lives.new_life;
-  Process new_life([&](const Channel& test) {
-    live_again(test, settings, cards.second.address, cards.first.address, lives.new_life_speaks_first);
+  old_incarnation.kill();
+  settings.providers = incarnations.new_incarnation;
+  Process new_incarnation([&](const Channel& test) {
+    live_again(test, settings, cards.second.address, cards.first.address, incarnations.new_incarnation_speaks_first);
   });
-  new_life.channel().get();
+  new_incarnation.channel().get();
   survivor.channel().put();
   survivor.join();
-  new_life.channel().put();
-  new_life.join();
+  new_incarnation.channel().put();
+  new_incarnation.join();
 }
 
 }  // namespace

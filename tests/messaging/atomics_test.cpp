@@ -1,4 +1,4 @@
-#include "messaging/atomics.hpp"
+#include "messaging/rma/atomics.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,9 +3,9 @@
 #include <list>
 #include <map>
 
-#include "messaging/budget.hpp"
-#include "messaging/buffer_pool.hpp"
-#include "messaging/keyed_queues.hpp"
+#include "messaging/backpressure/budget.hpp"
+#include "messaging/matching/keyed_queues.hpp"
+#include "messaging/memory/buffer_pool.hpp"
 #include "scarce_memory.hpp"
 
 namespace sennit::messaging::test {

@@ -17,7 +17,7 @@ WireRecord record_of(Fields... fields) {
 TEST_F(Hostile, CannotAnswerForAnotherPeer) {
   ASSERT_OK(a()->send(kB, 1, {}, {.context = context(1)}));
   world().settle();
-  world().forge(kC, kA, record_of(RecordKind::notices, NoticeKind::done, Done{0}));
+  world().forge(kC, kA, record_of(RecordKind::control_messages, ControlMessageKind::done, Done{0}));
   EXPECT_TRUE(still_pending(a(), 1));
   EXPECT_EQ(a().events.at(0).reason, Errc::protocol_error);
 }
@@ -25,8 +25,8 @@ TEST_F(Hostile, CannotAnswerForAnotherPeer) {
 TEST_F(Hostile, CannotCompleteAReadWithoutItsBytes) {
   Data got(8);
   ASSERT_OK(a()->read(kB, {}, got, {.context = context(1)}));
-  ASSERT_TRUE(world().pull(kA, kB, 0));
-  world().forge(kB, kA, record_of(RecordKind::notices, NoticeKind::done, Done{0}));
+  ASSERT_TRUE(world().clear_to_send(kA, kB, 0));
+  world().forge(kB, kA, record_of(RecordKind::control_messages, ControlMessageKind::done, Done{0}));
   world().deliver(kB, kA);
   EXPECT_STATUS(outcome(a(), 1).status, protocol_error, may_have_happened);
 }
@@ -34,9 +34,9 @@ TEST_F(Hostile, CannotCompleteAReadWithoutItsBytes) {
 TEST_F(Hostile, CannotPileUpReads) {
   Data memory(100);
   ASSERT_OK(a().regions.open(RegionKey{1}, memory, {}));
-  for (std::uint32_t id = 0; id <= kAccessWindow; ++id) {
+  for (std::uint32_t id = 0; id <= kRmaWindow; ++id) {
     EXPECT_EQ(a().aborted[number(kB)], Errc::ok);
-    world().forge(kB, kA, record_of(RecordKind::read, AccessFields{id, RegionKey{1}, 0}, std::uint64_t{100}));
+    world().forge(kB, kA, record_of(RecordKind::read, RmaFields{id, RegionKey{1}, 0}, std::uint64_t{100}));
     world().deliver(kB, kA);
   }
   EXPECT_EQ(a().aborted[number(kB)], Errc::protocol_error);
@@ -82,7 +82,7 @@ TEST(HostileFuzz, GarbledRecordsBreakNothingAndEveryOperationEndsOnce) {
   for (std::uint64_t seed = 0; seed < fuzz_runs() && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     Random random(seed);
-    World world(2, {.eager_bytes = 200, .early_bytes = 1000, .early_messages = random.below(8)}, seed);
+    World world(2, {.eager_bytes = 200, .unexpected_bytes = 1000, .unexpected_messages = random.below(8)}, seed);
     std::deque<Data> buffers;
     for (const PeerIndex node : {kA, kB})
       ASSERT_OK(world[node].regions.open(RegionKey{1}, buffers.emplace_back(1000), {}));

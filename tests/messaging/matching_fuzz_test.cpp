@@ -74,8 +74,8 @@ class Run {
 
   Settings tiny_settings() {
     Settings settings;
-    settings.early_messages = one_of<std::size_t>({0, 1, 2, 3, 8, 30, 1000});
-    settings.early_bytes = one_of<std::size_t>({0, 100, 1000, 100000});
+    settings.unexpected_messages = one_of<std::size_t>({0, 1, 2, 3, 8, 30, 1000});
+    settings.unexpected_bytes = one_of<std::size_t>({0, 100, 1000, 100000});
     settings.eager_bytes = one_of<std::size_t>({0, 50, 300, 5000});
     settings.send_queue = one_of<std::size_t>({8, 1000, 1000});
     return settings;
@@ -259,8 +259,9 @@ void fuzz(Trouble trouble) {
     marks["cuts"] += run.cuts();
   }
   EXPECT_EQ(marks["cuts"] > 0, trouble != Trouble::none) << "the trouble never came";
-  for (const char* name : {"early_with_payload", "early_header_only", "early_held", "early_matched_in_flight",
-                           "offers_accepted", "offers_declined", "held_refilled", "held_bypassed", "peeks_deferred"}) {
+  for (const char* name :
+       {"unexpected_with_payload", "unexpected_header_only", "unexpected_held", "unexpected_matched_in_flight",
+        "candidates_accepted", "candidates_declined", "held_headers_resent", "held_bypassed", "peeks_deferred"}) {
     EXPECT_GT(marks[name], 0U) << name << " was never reached";
   }
 }

@@ -6,14 +6,14 @@ namespace {
 
 using Messages = Fixture;
 
-TEST_F(Messages, ArriveAtEverySizeWhetherEarlyOrExpected) {
+TEST_F(Messages, ArriveAtEverySizeWhetherUnexpectedOrExpected) {
   const std::size_t eager = settings.eager_bytes;
   for (const std::size_t size : {0UL, 1UL, kInlineBytes, kInlineBytes + 1, 4096UL, eager, eager + 1, 3 * eager + 7}) {
-    for (const bool early : {false, true}) {
+    for (const bool unexpected : {false, true}) {
       const Data sent = pattern(size, size);
       Data got(size + 5);
       ASSERT_OK(a()->send(kB, 7, sent, {.context = context(1), .label = 3}));
-      if (early) {
+      if (unexpected) {
         EXPECT_TRUE(still_pending(a(), 1));
       }
       ASSERT_OK(b()->receive(kAnySource, 0, got, {.context = context(2), .ignore = 7}));
@@ -28,13 +28,13 @@ TEST_F(Messages, ArriveAtEverySizeWhetherEarlyOrExpected) {
   EXPECT_FALSE(a()->waiting_on(kB) || b()->waiting_on(kA));
 }
 
-TEST_F(Messages, AnEightByteMessageAndItsReceiptAreSmall) {
+TEST_F(Messages, AnEightByteMessageAndItsDeliveryAckAreSmall) {
   std::uint64_t value = 5, got = 0;
   ASSERT_OK(b()->receive(kA, 1, bytes_of(got), {}));
   ASSERT_OK(a()->send(kB, 1, bytes_of(value), {}));
   world().drain(kA, kB);
   EXPECT_EQ(world().wire_bytes, 21U);
-  EXPECT_TRUE(b()->backlog(kA).only_receipts);
+  EXPECT_TRUE(b()->backlog(kA).only_delivery_acks);
   world().drain(kB, kA);
   EXPECT_EQ(world().wire_bytes, 21U + 6U);
 }
@@ -44,8 +44,8 @@ TEST_F(Messages, ThePullLeavesBeforeTheEagerPartIsIn) {
   Data got(sent.size());
   ASSERT_OK(b()->receive(kA, 1, got, {}));
   ASSERT_OK(a()->send(kB, 1, sent, {}));
-  ASSERT_TRUE(world().pull(kA, kB, 1000) && world().deliver(kA, kB));
-  EXPECT_TRUE(world().pull(kB, kA, 0));
+  ASSERT_TRUE(world().clear_to_send(kA, kB, 1000) && world().deliver(kA, kB));
+  EXPECT_TRUE(world().clear_to_send(kB, kA, 0));
   world().settle();
   EXPECT_EQ(got, sent);
   EXPECT_LT(world().wire_bytes, sent.size() + 4096) << "something travelled twice";
@@ -69,7 +69,7 @@ TEST_F(Messages, SizesPassFourGibibytes) {
   // Never read beyond what the receive takes.
   const Data start = pattern(1 << 20, 1);
   Data got(start.size());
-  ASSERT_OK(a()->send(kB, 1, Gather(start.data(), 5ULL << 30), {}));
+  ASSERT_OK(a()->send(kB, 1, ConstIoVec(start.data(), 5ULL << 30), {}));
   ASSERT_OK(b()->receive(kA, 1, got, {.context = context(2)}));
   EXPECT_EQ(outcome(b(), 2).message_size, 5ULL << 30);
   EXPECT_EQ(got, start);
@@ -161,7 +161,8 @@ TEST_F(Messages, SmallOnesPassAHugeOne) {
     ASSERT_OK(b()->receive(kA, 2, got_small, {}));
     ASSERT_OK(a()->send(kB, 2, small, {}));
   }
-  while (b().reports.size() < 10) ASSERT_TRUE(world().deliver(kA, kB) || world().pull(kA, kB, kMaxRecordPayload));
+  while (b().reports.size() < 10)
+    ASSERT_TRUE(world().deliver(kA, kB) || world().clear_to_send(kA, kB, kMaxRecordPayload));
   EXPECT_LT(world().wire_bytes - before, 2 * kChunkBytes);
 }
 
@@ -174,7 +175,7 @@ TEST_F(Messages, PendingSaysWhatEachWaitsFor) {
   const Pending send = a()->pending(10).at(0);
   EXPECT_EQ(std::tuple(send.peer, send.tag, send.waits_for), std::tuple(kB, 0x2aU, "no matching receive"));
   EXPECT_EQ(std::chrono::round<std::chrono::seconds>(send.age), std::chrono::seconds(3));
-  EXPECT_TRUE(b()->pending(10).at(0).early);
+  EXPECT_TRUE(b()->pending(10).at(0).unexpected);
 }
 
 }  // namespace

@@ -85,10 +85,10 @@ TEST_F(RemoteMemory, ClosingARegionStopsAccessesMidwayEvenIfItsKeyIsReused) {
     ASSERT_OK(b().regions.open(kKey, memory, {}));
     ASSERT_OK(write ? a()->write(kB, kStart, local, {.context = context(1)})
                     : a()->read(kB, kStart, local, {.context = context(1)}));
-    world().pull(kA, kB, 1000);
+    world().clear_to_send(kA, kB, 1000);
     while (world().deliver(kA, kB)) {
     }
-    world().pull(kB, kA, 1000);
+    world().clear_to_send(kB, kA, 1000);
     b().regions.close(kKey);
     const Data before = memory;
     ASSERT_OK(b().regions.open(kKey, memory, {}));
@@ -102,11 +102,11 @@ TEST_F(RemoteMemory, FetchAddsBeyondTheWindowApplyOnceAndInOrder) {
   std::uint64_t counter = 0;
   const std::uint64_t one = 1;
   ASSERT_OK(b().regions.open(kKey, bytes_of(counter), {}));
-  std::vector<std::uint64_t> fetched(3 * kAccessWindow), expected(fetched.size());
+  std::vector<std::uint64_t> fetched(3 * kRmaWindow), expected(fetched.size());
   for (std::uint64_t& result : fetched) ASSERT_OK(a()->atomic(kB, kStart, {.operand = &one, .result = &result}, {}));
-  while (world().pull(kA, kB, 0)) {
+  while (world().clear_to_send(kA, kB, 0)) {
   }
-  EXPECT_EQ(world().wire_records, kAccessWindow);
+  EXPECT_EQ(world().wire_records, kRmaWindow);
   world().settle();
   std::iota(expected.begin(), expected.end(), 0);
   EXPECT_EQ(fetched, expected);

@@ -8,7 +8,7 @@
 
 namespace sennit::messaging::test {
 
-/// While one lives, that share of the allocations within `with_scarce_memory` fails.
+/// While one exists, that share of the allocations within `with_scarce_memory` fails.
 class ScarceMemory {
  public:
   ScarceMemory(double failing, std::uint64_t seed) : failing_(failing), random_(seed) { current_ = this; }

@@ -1,5 +1,5 @@
-// Messengers joined by an in-memory transport that is as awkward as the seam allows: it offers any room, cuts payloads
-// anywhere, reads them late, and returns loans in any order. One seed decides it all.
+// Messengers joined by an in-memory transport that is as awkward as the seam allows: it candidates any room, cuts
+// payloads anywhere, reads them late, and returns loans in any order. One seed decides it all.
 #pragma once
 
 #include <deque>
@@ -65,7 +65,7 @@ class World {
   PeerIndex any_node() { return PeerIndex(random_.below(nodes_.size())); }
 
   /// Takes one record from `from` onto the wire, if it has one.
-  bool pull(PeerIndex from, PeerIndex to, std::size_t room);
+  bool clear_to_send(PeerIndex from, PeerIndex to, std::size_t room);
   /// Delivers the start of the next record, or some more of the current one.
   bool deliver(PeerIndex from, PeerIndex to);
   /// Everything that `from` has for `to`, and nothing in return.

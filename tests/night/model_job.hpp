@@ -44,7 +44,7 @@ class ModelJob {
     return total;
   }
   std::size_t memory_bytes(int rank) const { return processes_[rank].window.size() + processes_[rank].buffers.size(); }
-  std::size_t early_messages() const { return early_messages_; }
+  std::size_t unexpected_messages() const { return unexpected_messages_; }
 
  private:
   struct Posted {
@@ -85,7 +85,7 @@ class ModelJob {
       const Posted &send = sends ? posted : *other, &receive = sends ? *other : posted;
       if (other->request.kind == posted.request.kind || other->request.tag != posted.request.tag) continue;
       if (receive.request.peer != kAnyRank && receive.request.peer != send.by) continue;
-      early_messages_ += !sends && receive.request.peer == kAnyRank;
+      unexpected_messages_ += !sends && receive.request.peer == kAnyRank;
       transfer(send, send.request.buffer, receive.request.buffer.first(send.request.buffer.size()));
       finish(receive.by, receive.request.token, send.request.buffer.size());
       unmatched.erase(other);
@@ -107,7 +107,7 @@ class ModelJob {
   Random random_;
   std::deque<Process> processes_;
   std::vector<std::function<void()>> ready_;
-  std::size_t early_messages_ = 0;
+  std::size_t unexpected_messages_ = 0;
 };
 
 }  // namespace sennit::night

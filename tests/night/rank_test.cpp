@@ -49,7 +49,7 @@ TEST(Rank, APercentOfTheNightHasTheMixOfTheBrief) {
   EXPECT_NEAR((share[{Channel::tasks, write}]), 0.15, 0.005);
   EXPECT_NEAR((share[{Channel::gather, send}]), 0.05, 0.005);
   EXPECT_EQ(notes, kNightNotes / 100 * kRanks);
-  EXPECT_GT(job.early_messages(), notes / 2);
+  EXPECT_GT(job.unexpected_messages(), notes / 2);
   EXPECT_LT(job.memory_bytes(1), 3 << 20);
 }
 

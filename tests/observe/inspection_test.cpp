@@ -29,7 +29,7 @@ TEST(Inspection, DoesNotBlameAMissingReceiveForASilentPeer) {
   node.endpoint.send(node.peers.insert(deaf.address()), 1, {}).check();
   const Inspection seen = node.endpoint.inspect();
   EXPECT_EQ(seen.waiting.at(0).waits_for, "no answer from the peer");
-  EXPECT_THAT(seen.worst_peers.at(0).trouble, HasSubstr("has not answered our greeting"));
+  EXPECT_THAT(seen.worst_peers.at(0).trouble, HasSubstr("has not answered our handshake"));
   node.endpoint.close(0s);
 }
 

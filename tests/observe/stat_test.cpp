@@ -63,7 +63,7 @@ TEST(Stat, SpeaksJsonAndPrometheus) {
   const Deadlock both("udp");
   const auto endpoint = nlohmann::json::parse(stat(both.waiter.id(), "--json").output).at(0);
   EXPECT_EQ(endpoint["statistics"]["messages_sent"], 1);
-  EXPECT_EQ(endpoint["gauges"]["early_messages"], 1);
+  EXPECT_EQ(endpoint["gauges"]["unexpected_messages"], 1);
   EXPECT_EQ(endpoint["waiting"][0]["peer"], 0);
 
   const std::string metrics = stat(both.waiter.id(), "--prometheus").output;

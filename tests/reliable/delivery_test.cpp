@@ -29,8 +29,8 @@ TEST_F(Delivery, RepeatsNothingOnACleanPathAndCrossesTheOffsetWrap) {
   EXPECT_EQ(b.statistics.offset_wraps, 1U);
 }
 
-// An echo from the future proves nothing, so a peer that echoed such stamps would be given up as dead.
-TEST_F(Delivery, StampsKeepToTheClockWhileTheDeviceIsStalled) {
+// An echo from the future proves nothing, so a peer that echoed such timestamps would be given up as dead.
+TEST_F(Delivery, TimestampsKeepToTheClockWhileTheDeviceIsStalled) {
   const auto take_turn = [&](Side& side, Side& other) {
     side.source = other.address();
     side.incoming = std::exchange(other.outgoing, {});
@@ -50,25 +50,25 @@ TEST_F(Delivery, StampsKeepToTheClockWhileTheDeviceIsStalled) {
   std::vector<sennit::wire::Range> ranges;
   sennit::wire::SessionPacket last;
   ASSERT_TRUE(sennit::wire::parse(a.outgoing.back(), {}, ranges, last));
-  EXPECT_LT(sennit::wire::time_of(last.header.stamp) - wire.now, 1ms);
+  EXPECT_LT(sennit::wire::time_of(last.header.timestamp) - wire.now, 1ms);
 }
 
 TEST_F(Delivery, RepeatsLittleMoreThanWasLost) {
   std::uint64_t lost = 0;
-  wire.fate = [&](const Side&, Packet&) { return random.chance(0.3) ? ++lost, std::nullopt : std::optional(20us); };
+  wire.state = [&](const Side&, Packet&) { return random.chance(0.3) ? ++lost, std::nullopt : std::optional(20us); };
   exchange(a, b);
   EXPECT_LT(a.statistics.retransmissions + b.statistics.retransmissions, lost * 11 / 10);
 }
 
 TEST_F(Delivery, SurvivesReorderingCorruptionAndLossTogether) {
-  wire.fate = [&](const Side&, Packet& packet) -> std::optional<Duration> {
+  wire.state = [&](const Side&, Packet& packet) -> std::optional<Duration> {
     if (random.chance(0.05)) packet[random.below(packet.size())] ^= std::byte{0x10};
     if (random.chance(0.05)) return std::nullopt;
     return random.between(10us, 500us);
   };
   exchange(a, b);
   EXPECT_GT(a.statistics.dropped_corrupt, 0U);
-  EXPECT_GT(a.statistics.packets_overtaken, 0U);
+  EXPECT_GT(a.statistics.packets_reordered, 0U);
 }
 
 TEST_F(Delivery, AReplyThatWasAskedForNeedsNoRoundTripForItsGrant) {
@@ -80,24 +80,24 @@ TEST_F(Delivery, AReplyThatWasAskedForNeedsNoRoundTripForItsGrant) {
 }
 
 TEST_F(Delivery, PacketsThatAreMerelyLateAreSeldomRepeated) {
-  wire.fate = [&](const Side&, Packet&) { return random.chance(0.05) ? 220us : 20us; };
+  wire.state = [&](const Side&, Packet&) { return random.chance(0.05) ? 220us : 20us; };
   // In steps, as one burst would be over before anyone knew of the reordering.
   for (int step = 0; step < 100; ++step) {
     a.send_to(b, 50'000);
     wire.run(a, b, 1ms);
   }
   EXPECT_EQ(b.received, 5'000'000U);
-  EXPECT_LT(a.statistics.retransmissions * 10, b.statistics.packets_overtaken);
+  EXPECT_LT(a.statistics.retransmissions * 10, b.statistics.packets_reordered);
 }
 
 TEST_F(Delivery, ShrinksItsPacketsWhenLargeOnesVanish) {
-  wire.fate = [](const Side&, Packet& packet) { return packet.size() > 1000 ? std::nullopt : std::optional(20us); };
+  wire.state = [](const Side&, Packet& packet) { return packet.size() > 1000 ? std::nullopt : std::optional(20us); };
   exchange(a, b);
-  EXPECT_EQ(a.statistics.packets_shrunk, 2U);
+  EXPECT_EQ(a.statistics.mtu_reductions, 2U);
 }
 
 TEST_F(Delivery, ALinkThatIsKeptForItsShrunkPacketsPilesUpNoTimers) {
-  wire.fate = [](const Side&, Packet& packet) { return packet.size() > 1000 ? std::nullopt : std::optional(20us); };
+  wire.state = [](const Side&, Packet& packet) { return packet.size() > 1000 ? std::nullopt : std::optional(20us); };
   exchange(a, b);
   const std::ptrdiff_t before = test::heap_bytes();
   for (int i = 0; i < 10'000; ++i) {
@@ -108,7 +108,7 @@ TEST_F(Delivery, ALinkThatIsKeptForItsShrunkPacketsPilesUpNoTimers) {
 }
 
 TEST_F(Delivery, FailsWhenNoDataGetsThroughThoughProbesDo) {
-  wire.fate = [](const Side&, Packet& packet) { return packet.size() > 300 ? std::nullopt : std::optional(20us); };
+  wire.state = [](const Side&, Packet& packet) { return packet.size() > 300 ? std::nullopt : std::optional(20us); };
   a.send_to(b, kBytes);
   ASSERT_TRUE(wire.run(a, b, 10s, [&] { return !a.endings.empty() && !b.endings.empty(); }));
   EXPECT_EQ(a.endings[0], Errc::path_drops_data);
@@ -116,10 +116,10 @@ TEST_F(Delivery, FailsWhenNoDataGetsThroughThoughProbesDo) {
 }
 
 TEST_F(Delivery, AReceiverKeepsTheDeadlineOfMissingDataThoughTheSenderFallsSilent) {
-  wire.fate = [](const Side&, Packet& packet) { return packet.size() > 300 ? std::nullopt : std::optional(20us); };
+  wire.state = [](const Side&, Packet& packet) { return packet.size() > 300 ? std::nullopt : std::optional(20us); };
   a.send_to(b, kBytes);
   wire.run(a, b, 6s);
-  wire.fate = [](const Side&, Packet&) { return std::nullopt; };
+  wire.state = [](const Side&, Packet&) { return std::nullopt; };
   EXPECT_TRUE(wire.run(a, b, 3s, [&] { return !b.endings.empty(); }));
 }
 
@@ -134,14 +134,14 @@ bool shows_payload(const Packet& packet) { return !std::ranges::search(packet, t
 
 TEST_F(Delivery, WithoutEncryptionThePayloadShows) {
   bool shown = false;
-  wire.fate = [&](const Side&, Packet& packet) { return shown |= shows_payload(packet), 20us; };
+  wire.state = [&](const Side&, Packet& packet) { return shown |= shows_payload(packet), 20us; };
   exchange(a, b);
   EXPECT_TRUE(shown);
 }
 
 TEST_F(Delivery, EncryptionHidesThePayloadAndRejectsTampering) {
   Side c{1, "c", "key", true}, d{2, "d", "key", true};
-  wire.fate = [&](const Side&, Packet& packet) {
+  wire.state = [&](const Side&, Packet& packet) {
     EXPECT_FALSE(shows_payload(packet));
     if (random.chance(0.05)) packet[random.below(packet.size())] ^= std::byte{1};
     return 20us;

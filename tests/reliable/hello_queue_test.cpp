@@ -1,4 +1,4 @@
-#include "reliable/hello_queue.hpp"
+#include "reliable/session/hello_queue.hpp"
 
 #include <gtest/gtest.h>
 

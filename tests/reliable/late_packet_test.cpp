@@ -17,7 +17,7 @@ struct LatePacket : ::testing::Test {
 
   /// From now on the n-th large packet takes `delay(n)`, or is lost.
   void narrow(std::function<std::optional<Duration>(int)> delay) {
-    wire.fate = [delay, count = 0](const Side&, Packet& packet) mutable {
+    wire.state = [delay, count = 0](const Side&, Packet& packet) mutable {
       return packet.size() <= kLargestThatPasses ? 20us : delay(count++);
     };
   }
@@ -56,7 +56,7 @@ TEST_F(LatePacket, APathThatHasHealedStartsAfresh) {
     narrow([](int n) { return n == 0 ? std::optional(3s) : std::nullopt; });
     a.send_to(b, kMuch);
     wire.run(a, b, 4900ms);
-    wire.fate = Wire().fate;
+    wire.state = Wire().state;
     ASSERT_TRUE(wire.run(a, b, 2s, [&] { return b.received == 100'000 + round * kMuch; }));
     wire.run(a, b, 1s);
   }

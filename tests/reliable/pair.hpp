@@ -20,12 +20,13 @@ using Packet = std::vector<std::byte>;
 /// One end: the provider below a transport, and a client above it that sends numbered bytes and checks what comes.
 class Side final : public DatagramProvider, public TransportClient {
  public:
-  Side(std::uint16_t port, std::string_view life, std::string_view key = "key", bool encrypt = false, Time born = {})
+  Side(std::uint16_t port, std::string_view incarnation, std::string_view key = "key", bool encrypt = false,
+       Time born = {})
       : address_(Address::ipv4(0x7f000001, port)) {
     transport = make_transport(*this, *this, peers, statistics,
                                {.settings = {.encrypt = encrypt},
                                 .job_key = Secret::from_text(key),
-                                .life = Secret::from_text(life),
+                                .incarnation_secret = Secret::from_text(incarnation),
                                 .born = born,
                                 .first_offset = (std::uint64_t{1} << 48) - 5000});
   }
@@ -74,7 +75,7 @@ class Side final : public DatagramProvider, public TransportClient {
   Landing landing(PeerIndex /*peer*/) override { return {landing_.data(), landing_.size()}; }
   void landed(PeerIndex /*peer*/, std::size_t size) override { check(std::span(landing_).first(size)); }
   bool waiting_on(PeerIndex /*peer*/) const override { return waiting || unsent != 0; }
-  void session_opened(PeerIndex /*peer*/, bool new_life) override { met_new_life |= new_life; }
+  void session_opened(PeerIndex /*peer*/, bool new_incarnation) override { met_new_incarnation |= new_incarnation; }
   void session_ended(PeerIndex /*peer*/, Errc reason) override {
     endings.push_back(reason);
     unsent = sent_ = received = 0;
@@ -91,7 +92,7 @@ class Side final : public DatagramProvider, public TransportClient {
   std::uint32_t reply_bytes = 0;  ///< What it says that its bytes will draw.
   bool waiting = false;
   bool device_stalled = false;
-  bool met_new_life = false;
+  bool met_new_incarnation = false;
 
  private:
   static constexpr std::size_t kLargestRecord = 20000;
@@ -110,7 +111,7 @@ class Side final : public DatagramProvider, public TransportClient {
 class Wire {
  public:
   /// Returns the packet's delay, or nothing to drop it.
-  std::function<std::optional<Duration>(const Side& from, Packet&)> fate = [](const Side&, Packet&) { return 20us; };
+  std::function<std::optional<Duration>(const Side& from, Packet&)> state = [](const Side&, Packet&) { return 20us; };
   Time now{1h};
 
   /// Runs both sides until the condition holds or the time is up. Returns the condition.
@@ -138,7 +139,7 @@ class Wire {
     while (side.transport->transmit(now, Moment::waiting)) {
     }
     for (Packet& packet : std::exchange(side.outgoing, {})) {
-      if (const auto delay = fate(side, packet)) flying_.insert({now + *delay, {other.address(), packet}});
+      if (const auto delay = state(side, packet)) flying_.insert({now + *delay, {other.address(), packet}});
     }
   }
 

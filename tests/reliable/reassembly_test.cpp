@@ -1,4 +1,4 @@
-#include "reliable/reassembly.hpp"
+#include "reliable/receive/reassembly.hpp"
 
 #include <gtest/gtest.h>
 

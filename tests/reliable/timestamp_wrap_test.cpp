@@ -10,13 +10,13 @@ TEST(TimestampWrap, AnEncryptedPacketReplayedAtAnyAgeIsDroppedUnread) {
     Side a{1, "a", "key", true}, b{2, "b", "key", true};
     Wire wire;
     std::deque<Packet> recorded;
-    wire.fate = [&](const Side& from, Packet& packet) {
+    wire.state = [&](const Side& from, Packet& packet) {
       if (&from == &a && wire::kind_of(packet) == wire::Kind::session) recorded.push_back(packet);
       return 20us;
     };
     a.send_to(b, 10'000);
     wire.run(a, b, 3s);
-    wire.fate = Wire().fate;
+    wire.state = Wire().state;
     wire.now += age;
     b.incoming = recorded;
     a.send_to(b, 10'000);

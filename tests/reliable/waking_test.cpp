@@ -17,7 +17,7 @@ struct Waking : ::testing::Test {
 
   /// `b` is paused for `first`, awake for `awake` and paused for `second`; what gets through waits in its socket.
   void schedule(Duration first, Duration awake, Duration second, std::size_t largest) {
-    wire.fate = [=, this, began = wire.now](const Side& from, Packet& packet) -> std::optional<Duration> {
+    wire.state = [=, this, began = wire.now](const Side& from, Packet& packet) -> std::optional<Duration> {
       const Duration time = wire.now - began;
       const Duration wakes = time < first + awake ? first : first + awake + second;
       if (time >= 1ms && packet.size() > largest) return std::nullopt;
@@ -67,11 +67,11 @@ TEST_F(Waking, WithAnAnswerThatIsStuckDoesNotPutOffTheVerdict) {
 
 TEST_F(Waking, NorInASessionThatOpensThen) { expect_failure_for_stuck_answer(); }
 
-// Found by `sennit sim faults --seed 9376719`: a greeting counted only from the birth of the life that answered it.
-// It still fails: docs/promises.md, "Where P4 is known to fail".
-TEST_F(Waking, DISABLED_NorDoesALifeThatStartsLate) {
+// Found by `sennit sim faults --seed 9376719`: a first hello counted only from the birth of the incarnation that
+// answered it. It still fails: docs/promises.md, "Where P4 is known to fail".
+TEST_F(Waking, DISABLED_NorDoesAnIncarnationThatStartsLate) {
   Side late{2, "late", "key", false, wire.now + 7s};
-  wire.fate = [this, born = wire.now + 7s](const Side&, Packet& packet) -> std::optional<Duration> {
+  wire.state = [this, born = wire.now + 7s](const Side&, Packet& packet) -> std::optional<Duration> {
     return wire.now < born || packet.size() > kLargestThatPasses ? std::nullopt : std::optional<Duration>(20us);
   };
   a.send_to(late, kMuch);

@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 /// How an operation ended, if it has.
 using Ending = std::optional<Status>;
 
-Ending refusal(Status posted) { return posted.ok() ? std::nullopt : Ending(posted); }
+Ending auth_reject(Status posted) { return posted.ok() ? std::nullopt : Ending(posted); }
 
 Ending ending_within(Node& node, Duration timeout) {
   const std::optional<Completion> completion = node.queue.next(timeout);
@@ -30,8 +30,8 @@ Ending ending_within(Node& node, Duration timeout) {
 bool can_talk(const Settings& settings, ConstBytes message, Bytes buffer) try {
   Node a(settings), b(settings);
   const Peer sender = b.peers.insert(a.endpoint.address());
-  Ending received = refusal(b.endpoint.receive(sender, 0, buffer));
-  Ending sent = refusal(a.endpoint.send(a.peers.insert(b.endpoint.address()), 0, message));
+  Ending received = auth_reject(b.endpoint.receive(sender, 0, buffer));
+  Ending sent = auth_reject(a.endpoint.send(a.peers.insert(b.endpoint.address()), 0, message));
   (void)a.queue.descriptor();
   bool first_try = true;
   for (const auto end = std::chrono::steady_clock::now() + kPatience; !sent; sent = ending_within(a, 10ms)) {
@@ -40,7 +40,7 @@ bool can_talk(const Settings& settings, ConstBytes message, Bytes buffer) try {
     // The receiver's call may fail while the sender's gets through. The send then rightly waits for another receive.
     if (received && received->outcome() == Outcome::did_not_happen) {
       first_try = false;
-      received = refusal(b.endpoint.receive(sender, 0, buffer));
+      received = auth_reject(b.endpoint.receive(sender, 0, buffer));
     }
   }
   if (!sent->ok()) b.endpoint.cancel(nullptr);

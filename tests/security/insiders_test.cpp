@@ -28,15 +28,15 @@ TEST(Insider, NonsenseWithValidChecksumsReachesOnlyWhatItHasRightsTo) {
     };
     Buffer data = pattern(5000, 2), got(5000);
     std::uint64_t before = 0;
-    for (std::uint64_t life = 0; life < 300; ++life) {
+    for (std::uint64_t incarnation = 0; incarnation < 300; ++incarnation) {
       Node node(settings, {}, Tap::with(garble));
       const Peer peer = node.peers.insert(victim.address());
       for (const RemoteAddress place :
-           {Victim::kGuessable, Victim::kForPeers, Victim::kForPeers + ((1 << 20) - life)}) {
+           {Victim::kGuessable, Victim::kForPeers, Victim::kForPeers + ((1 << 20) - incarnation)}) {
         node.endpoint.write(peer, place, data).check();
         node.endpoint.fetch_add(peer, place, 1, before).check();
         node.endpoint.read(peer, place, got).check();
-        node.endpoint.send(peer, life, data).check();
+        node.endpoint.send(peer, incarnation, data).check();
         node.queue.next(1ms);
       }
       node.endpoint.close(1ms);
@@ -44,7 +44,7 @@ TEST(Insider, NonsenseWithValidChecksumsReachesOnlyWhatItHasRightsTo) {
   }).join();
   const Victim::Harm harm = victim.examine();
   EXPECT_FALSE(harm.memory_touched);
-  EXPECT_GT(harm.statistics.accesses_refused, 0U);
+  EXPECT_GT(harm.statistics.rma_refused, 0U);
 }
 
 TEST(Insider, CannotMakeUpPeersWithoutEnd) {

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Draws a hello from the dead process's peer, which shows both nonces, and says goodbye under every id that follows.
+/// Draws a hello from the dead process's peer, which shows both nonces, and sends a FIN under every id that follows.
 void speak_for_the_dead(const Address& dead, const Address& mourner, const Channel& test) {
   const FileDescriptor port(socket(AF_INET, SOCK_DGRAM, 0));
   const auto here = udp::SocketAddress::from(dead), there = udp::SocketAddress::from(mourner);
@@ -22,15 +22,15 @@ void speak_for_the_dead(const Address& dead, const Address& mourner, const Chann
   test.put();
   std::array<std::byte, wire::Hello::kBytes> heard;
   while (recv(port.get(), heard.data(), heard.size(), 0) > 0 && wire::kind_of(heard) != wire::Kind::hello) {
-    send(wire::make_rebuff(wire::Kind::no_session, wire::id_of(heard)));
+    send(wire::make_rejection(wire::Kind::stateless_reset, wire::id_of(heard)));
   }
   const std::uint64_t nonce = wire::id_of(heard), echo = load<std::uint64_t>(&heard[wire::kPrefixBytes]);
   for (const std::uint64_t id : {nonce, echo, nonce ^ (mix(echo) >> 24 << 24)}) {
-    std::array<std::byte, wire::Header::kBytes + wire::Control::kFixedBytes> goodbye{};
-    wire::write_header(goodbye.data(), {.session_id = id, .has_control = true});
-    wire::write_control(&goodbye[wire::Header::kBytes], {.ask = wire::Ask::goodbye}, 0);
-    wire::add_checksum(goodbye);
-    send(goodbye);
+    std::array<std::byte, wire::Header::kBytes + wire::AckFrame::kFixedBytes> fin{};
+    wire::write_header(fin.data(), {.session_id = id, .has_ack = true});
+    wire::write_ack(&fin[wire::Header::kBytes], {.ack_request = wire::AckRequest::fin}, 0);
+    wire::add_checksum(fin);
+    send(fin);
   }
 }
 
@@ -68,14 +68,14 @@ std::size_t relay_a_call(const Address& address, const Channel& test) {
   FileDescriptor listener = shm::bind_local_socket(SOCK_SEQPACKET, name);
   EXPECT_EQ(listen(listener.get(), 8), 0);
   test.put();
-  std::vector<std::byte> greeting(1000);
+  std::vector<std::byte> connecting(1000);
   std::array<FileDescriptor, 2> lines;
   ssize_t size = 0;
   while (size <= 0) {  // Some connections only ask who is there.
     lines[0] = FileDescriptor(accept(listener.get(), nullptr, nullptr));
-    size = recv(lines[0].get(), greeting.data(), greeting.size(), MSG_PEEK);
+    size = recv(lines[0].get(), connecting.data(), connecting.size(), MSG_PEEK);
   }
-  greeting.resize(size);
+  connecting.resize(size);
   listener = {};
   test.put();
   test.get();
@@ -83,8 +83,8 @@ std::size_t relay_a_call(const Address& address, const Channel& test) {
   EXPECT_EQ(connect(lines[1].get(), name.get(), name.size()), 0);
   std::vector<FileDescriptor> files;
   for (std::size_t turn = 0; turn < 3; ++turn) {
-    shm::receive_with_files(lines[turn % 2], greeting, files);
-    shm::send_with_files(lines[1 - turn % 2], greeting, {});
+    shm::receive_with_files(lines[turn % 2], connecting, files);
+    shm::send_with_files(lines[1 - turn % 2], connecting, {});
   }
   return files.size();
 }

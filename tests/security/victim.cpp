@@ -49,7 +49,7 @@ void be_honest_peer(const Settings& settings, const Channel& test) {
   }
 }
 
-void ask(const Process& process) {
+void ack_request(const Process& process) {
   process.channel().put(true);
   process.channel().get();
 }
@@ -61,12 +61,12 @@ Victim::Victim(const Settings& settings, const EndpointOptions& options)
       honest_peer_([&](const Channel& test) { be_honest_peer(settings, test); }),
       address_(process_.channel().get<Address>()) {
   honest_peer_.channel().put(address_);
-  for (int i = 0; i < 8; ++i) ask(honest_peer_);
-  ask(process_);
+  for (int i = 0; i < 8; ++i) ack_request(honest_peer_);
+  ack_request(process_);
 }
 
 Victim::Harm Victim::examine() {
-  ask(honest_peer_);
+  ack_request(honest_peer_);
   process_.channel().put();
   const auto harm = process_.channel().get<Harm>();
   honest_peer_.channel().put(false);

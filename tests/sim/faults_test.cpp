@@ -1,13 +1,13 @@
 #include <gtest/gtest.h>
 
-#include "faults/campaign.hpp"
+#include "faults/seed_sweep.hpp"
 
 namespace sennit::sim {
 namespace {
 
-void expect_clean(const CampaignOptions& campaign) {
-  const CampaignResult result = run_campaign(campaign);
-  EXPECT_EQ(result.runs, campaign.runs);
+void expect_clean(const SeedSweepOptions& sweep) {
+  const SeedSweepResult result = run_seed_sweep(sweep);
+  EXPECT_EQ(result.runs, sweep.runs);
   for (const Finding& finding : result.findings) {
     ADD_FAILURE() << finding.checker << " " << finding.violation << "\nreplay: sennit sim faults --seed "
                   << finding.seed << " --trace";
@@ -29,8 +29,8 @@ TEST(Faults, SeedsThatOnceFailed) {
 }
 
 TEST(Faults, TheSameSeedGivesTheSameTrace) {
-  const CampaignResult alone = run_campaign({.runs = 100, .jobs = 1, .most_violations = 100});
-  const CampaignResult shared = run_campaign({.runs = 100, .jobs = 3, .most_violations = 100});
+  const SeedSweepResult alone = run_seed_sweep({.runs = 100, .jobs = 1, .most_violations = 100});
+  const SeedSweepResult shared = run_seed_sweep({.runs = 100, .jobs = 3, .most_violations = 100});
   EXPECT_EQ(alone.trace_hash, shared.trace_hash);
   EXPECT_EQ(run_faults(7).trace_hash, run_faults(7).trace_hash);
   EXPECT_NE(run_faults(7).trace_hash, run_faults(8).trace_hash);

@@ -90,8 +90,8 @@ TEST(Network, ProcessesOfOneHostShareItsAdapterAndAllShareTheTrunk) {
 TEST(Network, LosesTheGivenShareAndCutsOneWay) {
   World world({}, 1);
   Tap first(world, 0), second(world, 1);
-  world.network.weather().set_climate({.loss = 0.3});
-  world.network.weather().add_cut({1, 0, world.now(), kNever});
+  world.network.network_faults().set_climate({.loss = 0.3});
+  world.network.network_faults().add_cut({1, 0, world.now(), kNever});
   send_packets(world, 0, 1, 10'000);
   send_packets(world, 1, 0, 100);
   world.scheduler.run_for(1s);

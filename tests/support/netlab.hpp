@@ -9,7 +9,7 @@ namespace sennit::test {
 /// Runs the command that follows on a lab's host whose default route leads to no other.
 inline const std::string kTwoNetworks = SENNIT_SOURCE_DIR "/tests/support/two-networks ";
 
-/// A lab of bench/netlab under a name of its own, for as long as this object lives.
+/// A lab of bench/netlab under a name of its own, for as long as this object exists.
 class Netlab {
  public:
   /// Whether this process may make network namespaces. Being root in a container is not always enough.

@@ -27,7 +27,7 @@ class Watch : public testing::Test, Liveness::Subject {
   const Time start{1h};
   Time now = start;
   bool needed = true, answers = false;
-  Liveness::Swamped load = Liveness::Swamped::no;
+  Liveness::Overloaded load = Liveness::Overloaded::no;
   int probes = 0;
   std::optional<Time> given_up;
 
@@ -37,7 +37,7 @@ class Watch : public testing::Test, Liveness::Subject {
     ++probes;
     if (answers) liveness.alive_at(peer, when);
   }
-  Liveness::Swamped swamped(PeerIndex, Time) const override { return load; }
+  Liveness::Overloaded overloaded(PeerIndex, Time) const override { return load; }
   void give_up(PeerIndex, Time when) override { given_up = when; }
 };
 
@@ -48,8 +48,8 @@ TEST_F(Watch, ASilentPeerIsProbedOftenAndGivenUpAtTheDeadline) {
   EXPECT_FALSE(liveness.watching(kPeer));
 }
 
-TEST_F(Watch, ASwampedPeerIsHardlyProbedUntilTheLastStretchWhichStillOutlastsHeavyLoss) {
-  load = Liveness::Swamped::yes;
+TEST_F(Watch, AnOverloadedPeerIsHardlyProbedUntilTheLastStretchWhichStillOutlastsHeavyLoss) {
+  load = Liveness::Overloaded::yes;
   run_for(7s);
   EXPECT_LE(probes, 5);
   run_for(1min);
@@ -57,8 +57,8 @@ TEST_F(Watch, ASwampedPeerIsHardlyProbedUntilTheLastStretchWhichStillOutlastsHea
   EXPECT_NEAR((given_up.value() - start) / 1ms, kDeadline / 1ms, 100);
 }
 
-TEST_F(Watch, ASwampedPeerSurvivesACutOfFiveSecondsAtAnyMoment) {
-  load = Liveness::Swamped::yes;
+TEST_F(Watch, AnOverloadedPeerSurvivesACutOfFiveSecondsAtAnyMoment) {
+  load = Liveness::Overloaded::yes;
   for (int i = 0; i < 200; ++i) {
     answers = true;
     run_for(4s + i * 13ms);

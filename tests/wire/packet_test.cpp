@@ -10,22 +10,22 @@ using namespace std::chrono_literals;
 
 constexpr Offset kNearWrap = (Offset{5} << 48) - 100;
 
-std::vector<std::byte> packet_with(const Control& control) {
-  std::vector<std::byte> packet(Header::kBytes + control.size_bytes() + 3);
-  write_header(packet.data(), {.session_id = 42, .offset = kNearWrap + 200, .stamp = 9, .has_control = true});
-  write_control(&packet[Header::kBytes], control, kNearWrap + 200);
+std::vector<std::byte> packet_with(const AckFrame& ack) {
+  std::vector<std::byte> packet(Header::kBytes + ack.size_bytes() + 3);
+  write_header(packet.data(), {.session_id = 42, .offset = kNearWrap + 200, .timestamp = 9, .has_ack = true});
+  write_ack(&packet[Header::kBytes], ack, kNearWrap + 200);
   return packet;
 }
 
 TEST(SessionPacket, WidensItsShortFieldsAcrossTheWrap) {
   const std::vector<Range> ranges{{kNearWrap + 160, kNearWrap + 170}, {kNearWrap + 400, kNearWrap + 900}};
-  const Stamp now = (Stamp{3} << 40) + 5;
-  const auto packet = packet_with({.ask = Ask::ack_now,
-                                   .received = kNearWrap + 150,
-                                   .ranges = ranges,
+  const Timestamp now = (Timestamp{3} << 40) + 5;
+  const auto packet = packet_with({.ack_request = AckRequest::ack_now,
+                                   .cumulative_ack = kNearWrap + 150,
+                                   .sack_blocks = ranges,
                                    .limit = kNearWrap + 5000,
                                    .echo = now - 10,
-                                   .held = 4 * kTick,
+                                   .ack_delay = 4 * kTick,
                                    .reordering = 7us,
                                    .sent = kNearWrap + 203,
                                    .backlog = 77});
@@ -33,11 +33,11 @@ TEST(SessionPacket, WidensItsShortFieldsAcrossTheWrap) {
   SessionPacket parsed;
   ASSERT_TRUE(parse(packet, {kNearWrap, kNearWrap + 1000, now}, storage, parsed));
   EXPECT_EQ(parsed.header.offset, kNearWrap + 200);
-  EXPECT_EQ(parsed.control.received, kNearWrap + 150);
+  EXPECT_EQ(parsed.ack.cumulative_ack, kNearWrap + 150);
   EXPECT_EQ(storage, ranges);
-  EXPECT_EQ(parsed.control.limit, kNearWrap + 5000);
-  EXPECT_EQ(parsed.control.echo, now - 10);
-  EXPECT_EQ(parsed.control.sent, kNearWrap + 203);
+  EXPECT_EQ(parsed.ack.limit, kNearWrap + 5000);
+  EXPECT_EQ(parsed.ack.echo, now - 10);
+  EXPECT_EQ(parsed.ack.sent, kNearWrap + 203);
   EXPECT_EQ(parsed.data.size(), 3U);
 }
 
@@ -45,8 +45,8 @@ TEST(SessionPacket, RefusesTruncationAndRangesOutOfOrder) {
   std::vector<Range> storage;
   SessionPacket parsed;
   const std::vector<Range> backwards{{50, 60}, {20, 30}};
-  EXPECT_FALSE(parse(packet_with({.ranges = backwards, .sent = kNearWrap + 200}), {}, storage, parsed));
-  const auto packet = packet_with({.ranges = std::span(backwards).first(1), .sent = kNearWrap + 200});
+  EXPECT_FALSE(parse(packet_with({.sack_blocks = backwards, .sent = kNearWrap + 200}), {}, storage, parsed));
+  const auto packet = packet_with({.sack_blocks = std::span(backwards).first(1), .sent = kNearWrap + 200});
   ASSERT_TRUE(parse(packet, {}, storage, parsed));
   for (std::size_t size = 0; size < packet.size() - 3; ++size) {
     EXPECT_FALSE(parse(ConstBytes(packet).first(size), {}, storage, parsed)) << size;

@@ -24,7 +24,7 @@ void define_digest(CLI::App& command) {
 void define_check(CLI::App& command) {
   const auto options = std::make_shared<chaos::CheckOptions>();
   command.add_option("folder", options->folders, "Where digests are")->required()->check(CLI::ExistingDirectory);
-  command.add_option("--faults", options->faults, "A file of lines KIND SEATS BEGIN END [SLACK]");
+  command.add_option("--faults", options->faults, "A file of lines KIND Ranks BEGIN END [SLACK]");
   command.add_option("--skew", options->skew_seconds, "Seconds by which the machines' clocks may disagree");
   command.callback([options] {
     if (!chaos::check_and_report(*options)) throw CLI::RuntimeError(1);
@@ -36,7 +36,8 @@ void define_show(CLI::App& command) {
   command.add_option("record", *file)->required()->check(CLI::ExistingFile);
   command.callback([file] {
     const chaos::Record record{std::filesystem::path(*file)};
-    for (const chaos::Entry& entry : record.entries()) fmt::print("{}\n", chaos::describe(record.facts().life, entry));
+    for (const chaos::Entry& entry : record.entries())
+      fmt::print("{}\n", chaos::describe(record.facts().incarnation, entry));
   });
 }
 
@@ -62,7 +63,7 @@ void define(CLI::App& command) {
   command.add_option("--folder", options->folder, "A new folder for the records; by default in /dev/shm");
   command.add_flag("--keep", options->keep, "Keep it even if every promise held");
   command.add_option("--netlab", options->netlab, "bench/netlab, if the sources have moved");
-  chaos::define_worker(*command.add_subcommand("worker", "Be one life of one worker, on any machine"),
+  chaos::define_worker(*command.add_subcommand("worker", "Be one incarnation of one worker, on any machine"),
                        chaos::open_sennit);
   define_digest(*command.add_subcommand("digest", "Reduce ended workers' records to what `check` needs"));
   define_check(*command.add_subcommand("check", "Hold the digests of a run against each promise"));

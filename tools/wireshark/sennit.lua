@@ -8,12 +8,12 @@ local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
 local SESSION, HELLO = 0, 1
 
 local KINDS = { [0] = "session", "hello", "no-session", "refusal" }
-local ASKS = { [0] = "nothing", "acknowledge soon", "acknowledge now", "goodbye", "reset" }
+local ASKS = { [0] = "nothing", "acknowledge soon", "acknowledge now", "FIN", "reset" }
 
 -- A layout lists fields as name:bytes. One with a question mark is there only with immediate data.
-local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 stamp:5 echo_stamp:5 from:16 from_port:2 to:16 to_port:2 "
+local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 from:16 from_port:2 to:16 to_port:2 "
   .. "packet_bytes:2 age_ms:2"
-local HEADER_LAYOUT = "offset:6 stamp:5"
+local HEADER_LAYOUT = "offset:6 timestamp:5"
 local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 ahead:3 backlog:4"
 local RECORDS = {
   [0] = { "notices", "" },
@@ -93,7 +93,7 @@ compile_kinds("notice.", NOTICES)
 local hello_steps, header_steps = compile("hello.", HELLO_LAYOUT), compile("", HEADER_LAYOUT)
 local control_steps, range_steps = compile("control.", CONTROL_LAYOUT), compile("range.", "distance:3 size:3")
 local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "first_meeting", "crowd" })
-local session_flags = compile_flags("", { first = 0x10, "has_control", "repair" })
+local session_flags = compile_flags("", { first = 0x10, "has_control", "retransmission" })
 local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "busy" })
 local record_flags = compile_flags("record.", { first = 0x10, "has_data", "untagged", "offer", "lean" })
 sennit.fields = fields
@@ -229,7 +229,7 @@ local function add_session(tree, packet, pinfo, summary, sealed)
   add_flags(tree, session_flags, flags)
   local at, header = add_fields(tree, header_steps, packet, PREFIX_BYTES)
   if not at or (sealed and packet:len() < HEADER_BYTES + TRAILER_BYTES) then return false end
-  summary[1] = (has(flags:uint(), 0x20) and "repair at " or "offset ") .. tostring(header.offset)
+  summary[1] = (has(flags:uint(), 0x20) and "retransmission at " or "offset ") .. tostring(header.offset)
   if sealed then return tree:add(fields.sealed, packet(at)) end
   if has(flags:uint(), 0x10) then at = add_control(tree, packet, summary) end
   if not at or at == packet:len() then return at end

@@ -21,7 +21,7 @@ class Bounded final : public Checker {
     // A wildcard receive depends on a peer from the match on, which a late packet can bring about.
     if (report.peer == kAnyNode || ledger_.plan.climate.replay > 0) return;
     for (const Fault& fault : ledger_.plan.faults) {
-      if (fault.kind == Fault::Kind::crash && fault.node == report.peer && !may_be_of_later_life(report, fault))
+      if (fault.kind == Fault::Kind::crash && fault.node == report.peer && !may_be_of_later_incarnation(report, fault))
         check_span(op, fault.begin, fault.end, report.now);
     }
   }
@@ -33,8 +33,9 @@ class Bounded final : public Checker {
   }
 
  private:
-  /// A receive that failed does not say which life it had matched. But a later one needs a fault of its own to fail.
-  bool may_be_of_later_life(const Report& report, const Fault& crash) const {
+  /// A receive that failed does not say which incarnation it had matched. But a later one needs a fault of its own to
+  /// fail.
+  bool may_be_of_later_incarnation(const Report& report, const Fault& crash) const {
     if (report.now <= crash.end) return false;
     if (report.origin != nullptr) return report.origin->owner->born >= crash.end;
     return report.at.closing || std::ranges::any_of(ledger_.plan.faults, [&](const Fault& fault) {

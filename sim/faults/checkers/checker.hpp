@@ -12,7 +12,7 @@ namespace sennit::sim {
 /// A completion, with what it refers to. Buffers are as the library left them.
 struct Report {
   const Completion& completion;
-  Life& at;
+  Incarnation& at;
   Node peer;   ///< As the completion says; `kAnyNode` if it does not.
   Op* op;      ///< Null for a peer's write.
   Op* origin;  ///< The message that it received or saw, or the peer's write; otherwise null.
@@ -26,7 +26,7 @@ class Checker {
 
   /// These two come before the ledger has taken the news in.
   virtual void completed(const Report&) {}
-  virtual void peer_changed(const Life& /*at*/, Node /*peer*/, const PeerEvent&, Time /*now*/) {}
+  virtual void peer_changed(const Incarnation& /*at*/, Node /*peer*/, const PeerEvent&, Time /*now*/) {}
   /// The faults are over.
   virtual void healed(Time /*now*/) {}
   /// Every process is gone.

@@ -1,5 +1,6 @@
-// A library could keep every promise by failing everything. So each failure needs a cause: the end of the peer's life,
-// or 5 s of pause or cut, that the pair has not got over since. Loss and the rest of the weather are no excuse.
+// A library could keep every promise by failing everything. So each failure needs a cause: the end of the peer's
+// incarnation, or 5 s of pause or cut, that the pair has not got over since. Loss and the rest of the weather are no
+// excuse.
 #include <algorithm>
 
 #include "faults/checkers/checker.hpp"
@@ -24,7 +25,7 @@ class Failures final : public Checker {
     throw Violation(kNoNeedlessFailure, "{} failed with {}", report.op->name(), name(code));
   }
 
-  void peer_changed(const Life& at, Node peer, const PeerEvent& event, Time now) override {
+  void peer_changed(const Incarnation& at, Node peer, const PeerEvent& event, Time now) override {
     if (event.kind == PeerEvent::Kind::restarted || at.closing || has_cause(at, peer, now)) return;
     throw Violation(kNoNeedlessFailure, "{} lost n{} with {}", at.name(), peer, name(event.reason));
   }
@@ -48,7 +49,7 @@ class Failures final : public Checker {
     }
   }
 
-  /// A peer that closes lingers until we have its receipts.
+  /// A peer that closes lingers until we have its delivery ACKs.
   void check_closed_in_order(const Op& op, Time now) const {
     const auto disturbs = [&](const Fault& fault) {
       return fault.kind != Fault::Kind::close && fault.touches(op.owner->node, op.peer) && fault.begin <= now &&
@@ -58,11 +59,12 @@ class Failures final : public Checker {
     throw Violation(kNoNeedlessFailure, "{} was delivered, but its receiver closed without saying so", op.name());
   }
 
-  bool has_cause(const Life& at, Node peer, Time now) const {
+  bool has_cause(const Incarnation& at, Node peer, Time now) const {
     if (peer == kAnyNode) return false;
     const Time proved = std::max(at.of[peer].proved, at.born);
-    const bool peer_ended = std::ranges::any_of(ledger_.lives, [&](const Life& life) {
-      return life.node == peer && (life.died != kNever ? life.died >= proved : life.closing);
+    const bool peer_ended = std::ranges::any_of(ledger_.incarnations, [&](const Incarnation& incarnation) {
+      return incarnation.node == peer &&
+             (incarnation.died != kNever ? incarnation.died >= proved : incarnation.closing);
     });
     return peer_ended || had_long_outage(at.node, peer, proved, now);
   }

@@ -1,6 +1,6 @@
-// P5. What was meant for one life never reaches the next; and once a process has given a dead life up, or has heard
-// from a later one, nothing more of the old one is delivered or applied. Nor is any message of a session
-// that it has failed, though that life goes on.
+// P5. What was meant for one incarnation never reaches the next; and once a process has given a dead incarnation up, or
+// has heard from a later one, nothing more of the old one is delivered or applied. Nor is any message of a session that
+// it has failed, though that incarnation goes on.
 #include <algorithm>
 #include <map>
 #include <set>
@@ -22,9 +22,9 @@ class Fresh final : public Checker {
                       report.at.name());
     }
     if (fenced_.contains({report.at.number, origin.owner->number})) {
-      throw Violation(kFresh, "{} reached {}, which had seen that life end", origin.name(), report.at.name());
+      throw Violation(kFresh, "{} reached {}, which had seen that incarnation end", origin.name(), report.at.name());
     }
-    fence_lives(report.at, origin.owner->node, origin.owner->born);
+    fence_incarnations(report.at, origin.owner->node, origin.owner->born);
     Sessions& sessions = sessions_[{report.at.number, origin.owner->number}];
     if (origin.session < sessions.failed) {
       throw Violation(kFresh, "{} reached {}, which had seen that session end", origin.name(), report.at.name());
@@ -32,41 +32,46 @@ class Fresh final : public Checker {
     sessions.heard = std::max(sessions.heard, origin.session + 1);
   }
 
-  void peer_changed(const Life& at, Node peer, const PeerEvent& event, Time now) override {
+  void peer_changed(const Incarnation& at, Node peer, const PeerEvent& event, Time now) override {
     if (event.kind == PeerEvent::Kind::failed) fence_sessions(at, peer);
-    if (event.reason == Errc::peer_unreachable) fence_lives(at, peer, now);
-    const Life* known = at.of[peer].known;
-    // A reset is the start of a new session with the same life, whose packets may be here already.
+    if (event.reason == Errc::peer_unreachable) fence_incarnations(at, peer, now);
+    const Incarnation* known = at.of[peer].known;
+    // A reset is the start of a new session with the same incarnation, whose packets may be here already.
     if (event.kind == PeerEvent::Kind::failed && event.reason != Errc::session_reset && known != nullptr &&
         known->died <= now) {
-      fence_lives(at, peer, known->died);
+      fence_incarnations(at, peer, known->died);
     }
   }
 
  private:
-  /// How many of a sender's sessions, by its own count, a life has heard from and has failed.
+  /// How many of a sender's sessions, by its own count, an incarnation has heard from and has failed.
   struct Sessions {
     std::uint32_t heard = 0, failed = 0;
   };
 
-  void fence_sessions(const Life& at, Node peer) {
-    for (auto& [lives, sessions] : sessions_) {
-      if (lives.first == at.number && ledger_.lives[lives.second].node == peer) sessions.failed = sessions.heard;
+  void fence_sessions(const Incarnation& at, Node peer) {
+    for (auto& [incarnations, sessions] : sessions_) {
+      if (incarnations.first == at.number && ledger_.incarnations[incarnations.second].node == peer)
+        sessions.failed = sessions.heard;
     }
   }
 
-  /// `at` is through with the lives of `peer` that had ended by then.
-  void fence_lives(const Life& at, Node peer, Time then) {
-    for (const Life& life : ledger_.lives) {
-      if (life.node != peer || life.died > then || !fenced_.insert({at.number, life.number}).second) continue;
+  /// `at` is through with the incarnations of `peer` that had ended by then.
+  void fence_incarnations(const Incarnation& at, Node peer, Time then) {
+    for (const Incarnation& incarnation : ledger_.incarnations) {
+      if (incarnation.node != peer || incarnation.died > then ||
+          !fenced_.insert({at.number, incarnation.number}).second)
+        continue;
       for (Access& access : ledger_.accesses) {
-        if (access.target == &at && !access.ops.empty() && access.ops.front()->owner == &life) access.retire(kFresh);
+        if (access.target == &at && !access.ops.empty() && access.ops.front()->owner == &incarnation)
+          access.retire(kFresh);
       }
     }
   }
 
-  std::set<std::pair<std::uint32_t, std::uint32_t>> fenced_;  ///< The numbers of a life and of one that it has fenced.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, Sessions> sessions_;  ///< By receiving and sending life.
+  std::set<std::pair<std::uint32_t, std::uint32_t>>
+      fenced_;  ///< The numbers of an incarnation and of one that it has fenced.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Sessions> sessions_;  ///< By receiving and sending incarnation.
 };
 
 }  // namespace

@@ -7,10 +7,10 @@
 
 namespace sennit::shm {
 
-Doorbell::Doorbell(Life life)
+Doorbell::Doorbell(Incarnation incarnation)
     : memory_(Segment::create(sizeof(Lobby), Access::read_write, lobby_file_)),
       lobby_(*memory_.as<Lobby>()),
-      socket_(bind_local_socket(SOCK_DGRAM, SocketName::doorbell(life))) {
+      socket_(bind_local_socket(SOCK_DGRAM, SocketName::doorbell(incarnation))) {
   if (!socket_) throw Error(Errc::system, "cannot name a doorbell: its random name is taken");
 }
 
@@ -35,8 +35,8 @@ Ringer::Ringer() : socket_(open_local_socket(SOCK_DGRAM)) {
   if (!socket_) throw_system_error("open a unix socket");
 }
 
-bool Ringer::ring(Life life) {
-  const SocketName name = SocketName::doorbell(life);
+bool Ringer::ring(Incarnation incarnation) {
+  const SocketName name = SocketName::doorbell(incarnation);
   const auto send = [&] { return sendto(socket_.get(), "", 0, MSG_NOSIGNAL, name.get(), name.size()) == 0; };
   if (send()) return true;
   if (errno != EAGAIN) return errno != ECONNREFUSED;

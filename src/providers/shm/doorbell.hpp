@@ -14,7 +14,7 @@ namespace sennit::shm {
 /// An endpoint's own lobby and bell.
 class Doorbell {
  public:
-  explicit Doorbell(Life life);
+  explicit Doorbell(Incarnation incarnation);
 
   const FileDescriptor& lobby_file() const { return lobby_file_; }
   const FileDescriptor& socket() const { return socket_; }
@@ -61,8 +61,8 @@ class Ringer {
  public:
   Ringer();
 
-  /// Returns false if that life is over.
-  bool ring(Life life);
+  /// Returns false if that incarnation is over.
+  bool ring(Incarnation incarnation);
   /// Whether a datagram socket has this name. Its holder notices nothing.
   bool exists(const SocketName& name);
 

@@ -14,7 +14,7 @@ Introduction::~Introduction() {
 Introduction Introduction::to_self(const Identity& self) {
   Introduction introduction;
   introduction.address = self.address;
-  introduction.life = self.life;
+  introduction.incarnation = self.incarnation;
   FileDescriptor file;
   introduction.session = Segment::create(sizeof(SessionMemory), Access::read_write, file);
   introduction.lobby = Segment::map(self.lobby_file, sizeof(Lobby), Access::read_write);
@@ -48,7 +48,7 @@ Handshake::Step Handshake::advance() {
   }
   last_signature_ = greeting.signature;
   introduction_.address = greeting.from;
-  introduction_.life = greeting.life;
+  introduction_.incarnation = greeting.incarnation;
   return answer(greeting, files);
 }
 
@@ -63,7 +63,8 @@ Handshake::Step Handshake::answer(const Greeting& greeting, const std::vector<Fi
     return offer();
   }
   map_peer(files);
-  if (self_.may_attach) introduction_.peer_memory = PeerMemory::attach(socket_, greeting.life, greeting.life_address);
+  if (self_.may_attach)
+    introduction_.peer_memory = PeerMemory::attach(socket_, greeting.incarnation, greeting.incarnation_address);
   return greeting.kind == Kind::offer ? Step::offered : Step::accepted;
 }
 
@@ -101,9 +102,13 @@ bool Handshake::comes_first_hand(const Greeting& greeting) const {
 }
 
 Handshake::Step Handshake::say(Kind kind, std::initializer_list<int> files) {
-  Greeting greeting{
-      .kind = kind, .from = self_.address, .user = geteuid(), .life = self_.life, .nonce = Secret::generate().bytes()};
-  if (files.size() != 0 && self_.may_attach) greeting.life_address = reinterpret_cast<std::uintptr_t>(&self_.life);
+  Greeting greeting{.kind = kind,
+                    .from = self_.address,
+                    .user = geteuid(),
+                    .incarnation = self_.incarnation,
+                    .nonce = Secret::generate().bytes()};
+  if (files.size() != 0 && self_.may_attach)
+    greeting.incarnation_address = reinterpret_cast<std::uintptr_t>(&self_.incarnation);
   greeting.signature = signature_of(greeting);
   const bool sent = send_with_files(socket_, bytes_of(greeting), files);
   // All of a user's processes together may have only as many descriptors under way as one may have open.

@@ -23,7 +23,7 @@ namespace sennit::shm {
 /// What an endpoint shows of itself.
 struct Identity {
   Address address;
-  Life life;
+  Incarnation incarnation;
   Secret key;
   bool may_attach;
   const FileDescriptor& lobby_file;
@@ -44,7 +44,7 @@ struct Introduction {
   Side& their_side() const { return (*session.as<SessionMemory>())[theirs]; }
 
   Address address;
-  Life life{};
+  Incarnation incarnation{};
   Segment session, lobby, outbox;  ///< The last two are the peer's.
   std::optional<PeerMemory> peer_memory;
   std::size_t ours = 0, theirs = 0;
@@ -88,8 +88,9 @@ class Handshake {
     Address from;
     std::uint16_t unused = 0;
     std::uint64_t user = 0;
-    Life life{};
-    std::uint64_t life_address = 0;  ///< Where the sender keeps `life`; told only to a peer that has proved itself.
+    Incarnation incarnation{};
+    std::uint64_t incarnation_address =
+        0;  ///< Where the sender keeps `life`; told only to a peer that has proved itself.
     Digest nonce{};
     Digest signature{};
   };

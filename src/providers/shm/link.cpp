@@ -37,7 +37,7 @@ void Link::wake() {
   std::uint64_t sleep = lobby_.sleep.load();
   if (sleep == 0) return;
   // Ring first: if we died between the two steps the other way round, no other peer would ring either.
-  ringer_.ring(memory_.life);
+  ringer_.ring(memory_.incarnation);
   lobby_.sleep.compare_exchange_strong(sleep, 0);
 }
 
@@ -49,7 +49,7 @@ void Link::notify() {
 bool Link::probe(Time now) {
   probed_at_ = now;
   notify();
-  return ringer_.ring(memory_.life);
+  return ringer_.ring(memory_.incarnation);
 }
 
 std::optional<Time> Link::answered_probe() const {
@@ -64,7 +64,7 @@ void Link::end(Ending ending) {
 
 bool Link::holds_blocks() {
   return writer_.holds_blocks() && theirs_.ending.load() == Ending::none &&
-         ringer_.exists(SocketName::doorbell(memory_.life));
+         ringer_.exists(SocketName::doorbell(memory_.incarnation));
 }
 
 }  // namespace sennit::shm

@@ -1,4 +1,4 @@
-// One open session: its two streams, and the signals about attention, life and death that go with them.
+// One open session: its two streams, and the signals about attention, incarnation and death that go with them.
 #pragma once
 
 #include <cstdint>
@@ -45,9 +45,9 @@ class Link {
   /// Before we look away, and after we are back: whether we need a signal when the peer has read something.
   void want_room(bool wanted) { update(ours_.wants_room, wanted); }
 
-  // Life and death.
+  // Incarnation and death.
 
-  /// Asks for a sign of life, trusting nothing in the lobby. Returns false if the peer is certainly dead.
+  /// Asks for a sign of liveness, trusting nothing in the lobby. Returns false if the peer is certainly dead.
   bool probe(Time now);
   /// When the last probe was sent, if it has been answered.
   std::optional<Time> answered_probe() const;

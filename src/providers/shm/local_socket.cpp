@@ -33,8 +33,8 @@ SocketName SocketName::marker(const Address& address, const Secret& key) {
   return SocketName(fmt::format("sennit/job/{:016x}", key.derive("shm marker", {bytes_of(address)})));
 }
 
-SocketName SocketName::doorbell(Life life) {
-  return SocketName(fmt::format("sennit/life/{:016x}", static_cast<std::uint64_t>(life)));
+SocketName SocketName::doorbell(Incarnation incarnation) {
+  return SocketName(fmt::format("sennit/life/{:016x}", static_cast<std::uint64_t>(incarnation)));
 }
 
 FileDescriptor open_local_socket(int type) {

@@ -19,7 +19,7 @@
 namespace sennit::shm {
 
 /// One incarnation of an endpoint. Random, and never 0.
-enum class Life : std::uint64_t {};
+enum class Incarnation : std::uint64_t {};
 
 class SocketName {
  public:
@@ -28,8 +28,8 @@ class SocketName {
   /// Exists while an endpoint with this key is at the address. A stranger cannot work it out, and so cannot make a
   /// remote peer look local.
   static SocketName marker(const Address& address, const Secret& key);
-  /// Wakes one life, and exists exactly as long as it.
-  static SocketName doorbell(Life life);
+  /// Wakes one incarnation, and exists exactly as long as it.
+  static SocketName doorbell(Incarnation incarnation);
 
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&address_); }
   socklen_t size() const { return size_; }

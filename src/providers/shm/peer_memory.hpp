@@ -12,20 +12,21 @@ namespace sennit::shm {
 
 class PeerMemory {
  public:
-  /// The memory of the process at the other end of `socket`, which keeps `life` at `life_address`. Nothing if that is
-  /// another user's, or in another namespace of processes, or if the kernel forbids us to read it.
-  static std::optional<PeerMemory> attach(const FileDescriptor& socket, Life life, std::uint64_t life_address);
+  /// The memory of the process at the other end of `socket`, which keeps `life` at `incarnation_address`. Nothing if
+  /// that is another user's, or in another namespace of processes, or if the kernel forbids us to read it.
+  static std::optional<PeerMemory> attach(const FileDescriptor& socket, Incarnation incarnation,
+                                          std::uint64_t incarnation_address);
 
   /// Returns false if the bytes could not be read, or came from another process that has inherited the number.
   bool read(std::uint64_t address, Bytes into) const;
 
  private:
-  PeerMemory(pid_t process, Life life, std::uint64_t life_address)
-      : process_(process), life_(life), life_address_(life_address) {}
+  PeerMemory(pid_t process, Incarnation incarnation, std::uint64_t incarnation_address)
+      : process_(process), incarnation_(incarnation), incarnation_address_(incarnation_address) {}
 
   pid_t process_;
-  Life life_;
-  std::uint64_t life_address_;
+  Incarnation incarnation_;
+  std::uint64_t incarnation_address_;
 };
 
 }  // namespace sennit::shm

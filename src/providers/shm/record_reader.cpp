@@ -8,8 +8,8 @@
 namespace sennit::shm {
 namespace {
 
-// A slice is short, so that its receipts set the sender going while we work on the next. Each record counts for this
-// much besides its payload.
+// A slice is short, so that its delivery ACKs set the sender going while we work on the next. Each record counts for
+// this much besides its payload.
 constexpr std::size_t kSliceBytes = 64 << 10, kRecordWeight = kSliceBytes / 16;
 // Headers are copied in whole steps, or GCC would use `rep movsq`. The ring's slack has a line to spare for the excess.
 constexpr std::size_t kHeaderStep = 16;

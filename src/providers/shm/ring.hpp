@@ -108,7 +108,7 @@ class RingReader {
  public:
   RingReader(Side& writer, Side& reader) : cursor_(writer), consumed_(reader.consumed) {}
 
-  /// The size of the next frame's body, or 0 if there is none yet. A size above `kMaxFrameBody` is nonsense.
+  /// The size of the next frame's body, or 0 if there is none yet. A size above `kMaxFrameBody` is malformed.
   std::size_t next_size() const { return cursor_.announced_by(cursor_.word().load(std::memory_order_acquire)); }
   const std::byte* body() const { return cursor_.body(); }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "providers/shm/attention.hpp"
-#include "providers/shm/receipt_hold.hpp"
+#include "providers/shm/delivery_ack_hold.hpp"
 #include "providers/shm/switchboard.hpp"
 #include "transport/liveness.hpp"
 
@@ -16,26 +16,27 @@ using namespace std::chrono_literals;
 
 // How often a busy endpoint spends a system call on looking for new callers.
 constexpr Duration kListenGap = 250us;
-// Traffic is reported as a proof of life no more often than this.
+// Traffic is reported as a proof of liveness no more often than this.
 constexpr Duration kProofGap = 50ms;
 constexpr Duration kRetiredCheckGap = 500ms;
 constexpr std::size_t kCrowd = 32;  // Sessions. See journal/scale.md.
 
-Life draw_life() { return Life{unguessable_number() | 1}; }
+Incarnation draw_incarnation() { return Incarnation{unguessable_number() | 1}; }
 
 class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard::Owner {
  public:
   ShmTransport(const Address& self, FileDescriptor listener, TransportClient& client, PeerTable& peers,
-               Statistics& statistics, const Settings& settings, const Secret& key, Life life = draw_life())
+               Statistics& statistics, const Settings& settings, const Secret& key,
+               Incarnation incarnation = draw_incarnation())
       : client_(client),
         peers_(peers),
         statistics_(statistics),
         most_unlisted_(settings.unlisted_peers),
-        doorbell_(life),
-        self_{self, life, key, settings.attach, doorbell_.lobby_file(), outbox_.file()},
+        doorbell_(incarnation),
+        self_{self, incarnation, key, settings.attach, doorbell_.lobby_file(), outbox_.file()},
         switchboard_(self_, std::move(listener), doorbell_.socket(), peers, *this),
         marker_(bind_local_socket(SOCK_DGRAM, SocketName::marker(self, key))),
-        liveness_(settings.peer_timeout, static_cast<std::uint64_t>(life)) {
+        liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {
     shutdown(marker_.get(), SHUT_RD);
   }
 
@@ -109,7 +110,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
  private:
   struct Record {
     std::unique_ptr<AttendedLink> link;
-    Life last_life{};
+    Incarnation last_incarnation{};
     Time next_proof{};
     Errc abort_reason = Errc::ok;
     bool noted = false;
@@ -210,13 +211,14 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
 
   void introduced(PeerIndex peer, Introduction introduction, Time now) override {
     Record& record = records_[peer];
-    const bool new_life = record.last_life != Life{} && record.last_life != introduction.life;
+    const bool new_incarnation =
+        record.last_incarnation != Incarnation{} && record.last_incarnation != introduction.incarnation;
     if (record.link) {
       record.link->receive();  // Its last words may explain more.
-      record.link->condemn(new_life ? Errc::peer_restarted : Errc::session_reset);
+      record.link->condemn(new_incarnation ? Errc::peer_restarted : Errc::session_reset);
       end_session(peer, record.link->verdict());
     }
-    record.last_life = introduction.life;
+    record.last_incarnation = introduction.incarnation;
     record.link = std::make_unique<AttendedLink>(peer, std::move(introduction), shared_, ringer_);
     record.link->condemn(record.abort_reason);
     record.link->set_crowded(++links_ > kCrowd);
@@ -224,11 +226,11 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     liveness_.alive_at(peer, now);
     attention_.heat(*record.link);
     note(peer);
-    client_.session_opened(peer, new_life);
+    client_.session_opened(peer, new_incarnation);
   }
 
   void call_failed(PeerIndex peer, Errc reason) override {
-    const bool was_here = reason == Errc::no_route && records_[peer].last_life != Life{};
+    const bool was_here = reason == Errc::no_route && records_[peer].last_incarnation != Incarnation{};
     end_session(peer, was_here ? Errc::peer_unreachable : reason);
   }
 
@@ -310,7 +312,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   std::size_t links_ = 0;
   Time next_listen_{};
   Time next_chores_ = kNever;
-  ReceiptHold hold_;
+  DeliveryAckHold hold_;
   bool closing_ = false;
 };
 
@@ -326,7 +328,7 @@ std::unique_ptr<LocalTransport> make_transport(const Address& self, TransportCli
 std::optional<std::string> obstacle() {
   try {
     const Outbox outbox;
-    const Doorbell doorbell(draw_life());
+    const Doorbell doorbell(draw_incarnation());
     return std::nullopt;
   } catch (const Error& error) {
     return error.what();

@@ -37,7 +37,7 @@ Switchboard::Switchboard(const Identity& self, FileDescriptor listener, const Fi
       owner_(owner),
       listener_(std::move(listener)),
       events_(own_or_throw(epoll_create1(EPOLL_CLOEXEC), "create an event set")),
-      random_(static_cast<std::uint64_t>(self.life)),
+      random_(static_cast<std::uint64_t>(self.incarnation)),
       retry_gap_(kShortestRetryGap) {
   if (::listen(listener_.get(), SOMAXCONN) != 0 || !set_events(events_, EPOLL_CTL_ADD, listener_, EPOLLIN) ||
       !set_events(events_, EPOLL_CTL_ADD, doorbell, EPOLLIN)) {

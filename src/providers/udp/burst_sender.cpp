@@ -29,14 +29,14 @@ int send_one(int descriptor, const msghdr& message) {
 
 }  // namespace
 
-BurstSender::BurstSender(const Socket& socket) : outlet_(socket), segments_(socket.segments()) {
+BurstSender::BurstSender(const Socket& socket) : tx_socket_(socket), segments_(socket.segments()) {
   messages_.reserve(kBatchMessages);
   envelopes_.reserve(kBatchMessages);
   pieces_.reserve(kBatchPieces + kBatchMessages);
 }
 
 std::size_t BurstSender::send(std::span<const Burst> bursts) {
-  if (bursts.empty() || !outlet_.has_room()) return 0;
+  if (bursts.empty() || !tx_socket_.has_room()) return 0;
   std::size_t accepted = 0;
   while (accepted < bursts.size()) {
     const Burst& first = bursts[accepted];
@@ -46,7 +46,7 @@ std::size_t BurstSender::send(std::span<const Burst> bursts) {
     if (done == 0) break;
     accepted += done;
   }
-  if (accepted < bursts.size()) outlet_.filled();
+  if (accepted < bursts.size()) tx_socket_.filled();
   return accepted;
 }
 
@@ -113,8 +113,8 @@ void BurstSender::ask_to_segment(msghdr& message, std::size_t packet_bytes) {
 
 int BurstSender::flush() {
   const int sent = messages_.size() == 1
-                       ? send_one(outlet_.descriptor(), messages_.front().msg_hdr)
-                       : ::syscall(SYS_sendmmsg, outlet_.descriptor(), messages_.data(), messages_.size(), 0);
+                       ? send_one(tx_socket_.descriptor(), messages_.front().msg_hdr)
+                       : ::syscall(SYS_sendmmsg, tx_socket_.descriptor(), messages_.data(), messages_.size(), 0);
   messages_.clear();
   envelopes_.clear();
   pieces_.clear();

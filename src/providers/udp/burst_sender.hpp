@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "providers/udp/outlet.hpp"
 #include "providers/udp/socket_address.hpp"
+#include "providers/udp/tx_socket.hpp"
 
 namespace sennit::udp {
 
@@ -37,7 +37,7 @@ class BurstSender {
   void ask_to_segment(msghdr& message, std::size_t packet_bytes);
   int flush();
 
-  Outlet outlet_;
+  TxSocket tx_socket_;
   bool segments_;
   bool cut_burst_went_whole_ = false;
   // Reserved once and never outgrown, since messages point into them.

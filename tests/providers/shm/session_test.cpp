@@ -124,7 +124,7 @@ TEST(Session, AfterALongPauseNothingOldArrivesAndANewSessionOpens) {
   EXPECT_THAT(b.log(a.address()).endings, ElementsAre(Errc::session_reset));
   EXPECT_EQ(b.log(a.address()).received, 1U);
   EXPECT_TRUE(delivers(a, b, 100));
-  EXPECT_EQ(a.log(b.address()).new_lives, 0);
+  EXPECT_EQ(a.log(b.address()).new_incarnations, 0);
 }
 
 TEST(Session, AReaderPausedInMidCopyStillFindsItsBytes) {
@@ -151,13 +151,13 @@ TEST(Session, PausedPeersThatHoldEveryBlockStarveNobody) {
   EXPECT_TRUE(delivers(a, b, kOutboxBytes));
 }
 
-TEST(Session, ANewLifeIsRecognised) {
+TEST(Session, ANewIncarnationIsRecognised) {
   Station a;
   const Address address = fresh_address();
-  for (int life = 0; life < 3; ++life) {
+  for (int incarnation = 0; incarnation < 3; ++incarnation) {
     Station b({.address = address});
     ASSERT_TRUE(delivers(b, a, 100));
-    EXPECT_EQ(a.log(address).new_lives, life);
+    EXPECT_EQ(a.log(address).new_incarnations, incarnation);
   }
 }
 

@@ -76,9 +76,9 @@ void Station::check(Log& log, ConstBytes arrived) {
   log.received += arrived.size();
 }
 
-void Station::session_opened(PeerIndex peer, bool new_life) {
+void Station::session_opened(PeerIndex peer, bool new_incarnation) {
   ++logs_[peer].opened;
-  logs_[peer].new_lives += new_life;
+  logs_[peer].new_incarnations += new_incarnation;
 }
 
 void Station::session_ended(PeerIndex peer, Errc reason) {

@@ -28,7 +28,7 @@ class Station : TransportClient {
     std::deque<std::size_t> to_send;   ///< Sizes of payloads.
     std::uint64_t sent = 0, next = 0;  ///< Bytes of this session's streams, out and in.
     std::uint64_t received = 0, wrong = 0;
-    int opened = 0, new_lives = 0;
+    int opened = 0, new_incarnations = 0;
     std::vector<Errc> endings;
     bool awaited = false;
   };
@@ -61,7 +61,7 @@ class Station : TransportClient {
   Landing landing(PeerIndex peer) override;
   void landed(PeerIndex peer, std::size_t size) override;
   bool waiting_on(PeerIndex peer) const override { return logs_.contains(peer) && logs_.at(peer).awaited; }
-  void session_opened(PeerIndex peer, bool new_life) override;
+  void session_opened(PeerIndex peer, bool new_incarnation) override;
   void session_ended(PeerIndex peer, Errc reason) override;
   static void check(Log& log, ConstBytes arrived);
 

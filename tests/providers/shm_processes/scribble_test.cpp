@@ -36,8 +36,8 @@ TEST(Scribbles, HarmNobodyButTheScribbler) {
              }});
   ASSERT_TRUE(crew.all_advance(kHonest, 1));
   const std::uint64_t failed_while_starting = crew.total(kHonest, &Ledger::Pair::failed);
-  // New lives, because nonsense soon leaves the scribbler's operations waiting for each other.
-  for (int life = 0; life < 40; ++life) {
+  // New incarnations, because nonsense soon leaves the scribbler's operations waiting for each other.
+  for (int incarnation = 0; incarnation < 40; ++incarnation) {
     std::this_thread::sleep_for(100ms);
     crew.kill(kHonest);
     crew.start(kHonest);

@@ -100,8 +100,8 @@ class Worker {
       const ConstBytes found = ConstBytes(lane.buffers[0]).first(done.size);
       const bool right =
           found.size() == expected.size() && std::memcmp(found.data(), expected.data(), found.size()) == 0;
-      const bool of_new_life = !receiving && all_are(found, std::byte{0});
-      pair.wrong_bytes += !right && !of_new_life;
+      const bool of_new_incarnation = !receiving && all_are(found, std::byte{0});
+      pair.wrong_bytes += !right && !of_new_incarnation;
       ++(receiving ? pair.received : pair.read_back);
       row_.bytes += done.size;
     }

@@ -3,8 +3,8 @@
 #include <memory>
 #include <vector>
 
-#include "bench/crowd.hpp"
 #include "bench/payloads.hpp"
+#include "bench/peer_group.hpp"
 
 namespace sennit::tool::bench {
 
@@ -37,7 +37,7 @@ class Carrier {
 };
 
 /// With `first_contact`, senders use a new endpoint or connection for each round.
-std::unique_ptr<Carrier> make_sennit_carrier(Crowd& crowd, const Payloads& payloads, bool first_contact);
-std::unique_ptr<Carrier> make_tcp_carrier(Crowd& crowd, const Payloads& payloads, bool first_contact);
+std::unique_ptr<Carrier> make_sennit_carrier(PeerGroup& group, const Payloads& payloads, bool first_contact);
+std::unique_ptr<Carrier> make_tcp_carrier(PeerGroup& group, const Payloads& payloads, bool first_contact);
 
 }  // namespace sennit::tool::bench

@@ -4,7 +4,7 @@
 
 #include "base/clock.hpp"
 #include "bench/benchmark.hpp"
-#include "bench/crowd.hpp"
+#include "bench/peer_group.hpp"
 #include "bench/station.hpp"
 
 namespace sennit::tool::bench {
@@ -30,30 +30,30 @@ class Flood {
  public:
   explicit Flood(const FloodOptions& options)
       : options_(options),
-        senders_(crowd_.size() - 1),
+        senders_(group_.size() - 1),
         each_((options.messages + senders_ - 1) / senders_),
-        slots_(crowd_.leads() ? receives_at_once(options.size) : 0),
+        slots_(group_.leads() ? receives_at_once(options.size) : 0),
         space_(slots_.size() * options.size) {}
 
   void run() {
-    const std::vector<Address> addresses = crowd_.job().all_gather(station_.endpoint().address());
-    if (crowd_.leads()) {
+    const std::vector<Address> addresses = group_.job().all_gather(station_.endpoint().address());
+    if (group_.leads()) {
       for (const Address& address : addresses) station_.insert(address);
     }
-    const Peer other = station_.insert(addresses[crowd_.leads()]);
-    crowd_.start();
-    Tally tally = crowd_.leads() ? drain() : offer(other);
+    const Peer other = station_.insert(addresses[group_.leads()]);
+    group_.start();
+    Tally tally = group_.leads() ? drain() : offer(other);
     tally.merge(station_.take_tally());
-    crowd_.note_memory(tally, crowd_.leads(), payloads_.size_bytes() + space_.size());
-    tally = crowd_.total(tally);
-    if (crowd_.leads()) report(tally, station_.endpoint().route(other).value_or("none"));
-    crowd_.finish();
+    group_.note_memory(tally, group_.leads(), payloads_.size_bytes() + space_.size());
+    tally = group_.total(tally);
+    if (group_.leads()) report(tally, station_.endpoint().route(other).value_or("none"));
+    group_.finish();
   }
 
  private:
   Tally offer(Peer receiver) {
     for (Tag number = 0; number < each_; ++number) {
-      station_.send(receiver, Tag(crowd_.rank()) << kNumberBits | number, options_.size);
+      station_.send(receiver, Tag(group_.rank()) << kNumberBits | number, options_.size);
     }
     station_.complete_all();
     return {};
@@ -64,7 +64,7 @@ class Flood {
     std::this_thread::sleep_for(timeout_from_seconds(options_.pause));
     const Time start = now();
     const std::size_t total = each_ * senders_;
-    std::vector<Tag> next_number(crowd_.size());
+    std::vector<Tag> next_number(group_.size());
     Tally tally;
     for (std::size_t posted = 0, seen = 0; seen < total; ++seen) {
       for (; posted < std::min(total, seen + slots_.size()); ++posted) post_receive(posted % slots_.size());
@@ -104,12 +104,12 @@ class Flood {
   }
 
   const FloodOptions& options_;
-  Crowd crowd_{"flood"};
+  PeerGroup group_{"flood"};
   std::size_t senders_, each_;
   std::vector<std::optional<Completion>> slots_;
   std::vector<std::byte> space_;
   Payloads payloads_{options_.size};
-  Station station_{payloads_, crowd_.host()};
+  Station station_{payloads_, group_.host()};
 };
 
 const Benchmark kFlood("flood", "All ranks send to one that posts nothing for a while", [](CLI::App& app) {

@@ -34,7 +34,7 @@ class Incast {
       }
     }
     space_.resize(std::max(most, senders_.size()));
-    carrier_ = (options.tcp ? make_tcp_carrier : make_sennit_carrier)(crowd_, payloads_, options.first_contact);
+    carrier_ = (options.tcp ? make_tcp_carrier : make_sennit_carrier)(group_, payloads_, options.first_contact);
   }
 
   void run() {
@@ -47,22 +47,22 @@ class Incast {
       if (!options_.first_contact) open_sessions(senders);
       for (const std::size_t size : options_.sizes) {
         const Row row = measure(senders, size);
-        if (crowd_.leads()) table.add(row);
+        if (group_.leads()) table.add(row);
       }
     }
-    if (crowd_.leads()) table.finish();
-    crowd_.finish();
+    if (group_.leads()) table.finish();
+    group_.finish();
   }
 
  private:
   /// Senders are spread over the other machines, if there are any.
   void choose_ranks() {
-    const std::vector<int>& first = crowd_.machines()[0];
-    if (options_.receivers > first.size() || options_.receivers >= std::size_t(crowd_.size())) {
+    const std::vector<int>& first = group_.machines()[0];
+    if (options_.receivers > first.size() || options_.receivers >= std::size_t(group_.size())) {
       throw Error(Errc::invalid_argument, "there are too few ranks for so many receivers");
     }
     receivers_.assign(first.begin(), first.begin() + options_.receivers);
-    senders_ = crowd_.ranks_across_machines(1);
+    senders_ = group_.ranks_across_machines(1);
     if (senders_.empty()) senders_.assign(first.begin() + options_.receivers, first.end());
     counts_ = options_.senders.empty() ? std::vector{senders_.size()} : options_.senders;
     if (std::ranges::max(counts_) > senders_.size()) {
@@ -71,15 +71,15 @@ class Incast {
   }
 
   Part plan(std::size_t senders, std::size_t size) {
-    Part part{.receives = std::ranges::count(receivers_, crowd_.rank()) > 0,
+    Part part{.receives = std::ranges::count(receivers_, group_.rank()) > 0,
               .partners = {},
               .messages = std::max<std::size_t>(options_.volume / std::max<std::size_t>(senders * size, 1), 1),
               .size = size,
               .space = space_};
     for (std::size_t i = 0; i < senders; ++i) {
       const int receiver = receivers_[i % receivers_.size()];
-      if (receiver == crowd_.rank()) part.partners.push_back(senders_[i]);
-      if (senders_[i] == crowd_.rank()) part.partners.push_back(receiver);
+      if (receiver == group_.rank()) part.partners.push_back(senders_[i]);
+      if (senders_[i] == group_.rank()) part.partners.push_back(receiver);
     }
     return part;
   }
@@ -93,16 +93,16 @@ class Incast {
   Tally run_round(Part& part) {
     part.round = ++rounds_run_;
     carrier_->prepare(part);
-    const Time start = crowd_.start();
+    const Time start = group_.start();
     carrier_->move(part);
     // Only rank 0's clock is sure to have started first, so it runs until the other receivers have reported.
-    crowd_.await_few(receivers_);
-    Tally tally{.elapsed = crowd_.leads() ? now() - start : Duration{}};
-    crowd_.release();  // The senders' tallies would otherwise join the incast.
+    group_.await_few(receivers_);
+    Tally tally{.elapsed = group_.leads() ? now() - start : Duration{}};
+    group_.release();  // The senders' tallies would otherwise join the incast.
     tally.merge(carrier_->take_tally());
     tally.wrong = part.receives ? count_wrong(part) : 0;
-    crowd_.note_memory(tally, part.receives, payloads_.size_bytes() + space_.size());
-    return crowd_.total(tally);
+    group_.note_memory(tally, part.receives, payloads_.size_bytes() + space_.size());
+    return group_.total(tally);
   }
 
   std::uint64_t count_wrong(const Part& part) const {
@@ -137,7 +137,7 @@ class Incast {
   }
 
   const IncastOptions& options_;
-  Crowd crowd_{"incast"};
+  PeerGroup group_{"incast"};
   std::vector<int> receivers_, senders_;
   std::vector<std::size_t> counts_;
   std::vector<std::byte> space_;

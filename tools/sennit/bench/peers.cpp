@@ -5,7 +5,7 @@
 #include "base/byte_order.hpp"
 #include "base/clock.hpp"
 #include "bench/benchmark.hpp"
-#include "bench/crowd.hpp"
+#include "bench/peer_group.hpp"
 #include "bench/station.hpp"
 #include "night/process/usage.hpp"
 
@@ -35,9 +35,9 @@ class Peers {
  public:
   explicit Peers(const PeersOptions& options)
       : options_(options),
-        ranks_(crowd_.ranks_across_machines()),
-        place_(std::ranges::find(ranks_, crowd_.rank()) - ranks_.begin()),
-        station_(payloads_, crowd_.host(), is_hub() ? 1 : options.endpoints) {
+        ranks_(group_.ranks_across_machines()),
+        place_(std::ranges::find(ranks_, group_.rank()) - ranks_.begin()),
+        station_(payloads_, group_.host(), is_hub() ? 1 : options.endpoints) {
     if (options.hubs >= ranks_.size()) throw Error(Errc::invalid_argument, "there must be more ranks than hubs");
     space_.resize(pairs() * std::ranges::max(options.sizes));
     learn_addresses();
@@ -45,17 +45,17 @@ class Peers {
 
   void run() {
     Row heading{{"test", "peers"}, {"hubs", options_.hubs}, {"peers", spokes()}};
-    crowd_.start();
+    group_.start();
     is_hub() ? contact_all(heading) : await_contact();
-    crowd_.release();
+    group_.release();
     compare_latency(heading);
     Table table(heading, options_.json);
     for (const std::size_t size : options_.sizes) {
       const Row row = exchange(size);
-      if (crowd_.leads()) table.add(row);
+      if (group_.leads()) table.add(row);
     }
-    if (crowd_.leads()) table.finish();
-    crowd_.finish();
+    if (group_.leads()) table.finish();
+    group_.finish();
   }
 
  private:
@@ -73,7 +73,7 @@ class Peers {
   void learn_addresses() {
     std::vector<Address> mine = station_.addresses();
     mine.resize(options_.endpoints);
-    const std::vector<std::byte> all = crowd_.job().all_gather_bytes(std::as_bytes(std::span(mine)));
+    const std::vector<std::byte> all = group_.job().all_gather_bytes(std::as_bytes(std::span(mine)));
     const auto address = [&](std::size_t place, std::size_t endpoint) {
       return load<Address>(&all[(ranks_[place] * options_.endpoints + endpoint) * sizeof(Address)]);
     };
@@ -110,10 +110,10 @@ class Peers {
   /// Rank 0 plays ping-pong with the first spoke's rank: from the hub, and from a twin that has no other peer.
   void compare_latency(Row& heading) {
     std::optional<Station> fresh;
-    if (crowd_.leads() || place_ == options_.hubs) fresh.emplace(payloads_, crowd_.host());
-    const auto addresses = crowd_.job().all_gather(fresh ? fresh->endpoint().address() : Address{});
+    if (group_.leads() || place_ == options_.hubs) fresh.emplace(payloads_, group_.host());
+    const auto addresses = group_.job().all_gather(fresh ? fresh->endpoint().address() : Address{});
     if (!fresh) return;
-    if (!crowd_.leads())
+    if (!group_.leads())
       return answer_pings(*fresh, {fresh->insert(addresses[0]), fresh->insert(station_.address_of(Peer(0)))});
     const Address& partner = addresses[ranks_[options_.hubs]];
     std::vector<Duration> alone, among_many;
@@ -151,8 +151,8 @@ class Peers {
     for (std::size_t round = 0; round < options_.rounds; ++round) elapsed += exchange_once(size);
     Tally tally = station_.take_tally();
     if (is_hub()) tally.elapsed = elapsed / options_.rounds;
-    crowd_.note_memory(tally, is_hub(), payloads_.size_bytes() + space_.size());
-    tally = crowd_.total(tally);
+    group_.note_memory(tally, is_hub(), payloads_.size_bytes() + space_.size());
+    tally = group_.total(tally);
     Row row{{"bytes", size}, {"round_s", to_seconds(tally.elapsed)}};
     tally.add_to(row, "hub", "spoke");
     return row;
@@ -163,7 +163,7 @@ class Peers {
     ++round_;
     const auto tag = [&](std::size_t pair, bool from_hub) { return round_ << 40 | number_of(pair) << 1 | from_hub; };
     const auto buffer = [&](std::size_t pair) { return Bytes(space_).subspan(pair * size, size); };
-    const Time start = crowd_.start();
+    const Time start = group_.start();
     for (std::size_t pair = 0; pair < pairs(); ++pair) {
       station_.send(peer_of(pair), tag(pair, is_hub()), size, endpoint_of(pair));
       if (!is_hub()) station_.receive(peer_of(pair), tag(pair, true), buffer(pair), {}, endpoint_of(pair));
@@ -178,7 +178,7 @@ class Peers {
   }
 
   const PeersOptions& options_;
-  Crowd crowd_{"peers"};
+  PeerGroup group_{"peers"};
   std::vector<int> ranks_;  ///< The hubs, each on a machine of its own while those last, and then the rest.
   std::size_t place_;       ///< Ours in `ranks_`.
   std::vector<Address> spoke_addresses_;  ///< Inserted on contact, so that the address vector is counted too.

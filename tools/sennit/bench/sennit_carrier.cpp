@@ -6,13 +6,13 @@ namespace {
 
 class SennitCarrier final : public Carrier {
  public:
-  SennitCarrier(Crowd& crowd, const Payloads& payloads, bool first_contact)
-      : rank_(crowd.rank()),
+  SennitCarrier(PeerGroup& group, const Payloads& payloads, bool first_contact)
+      : rank_(group.rank()),
         payloads_(payloads),
         first_contact_(first_contact),
-        host_(crowd.host()),
+        host_(group.host()),
         station_(std::in_place, payloads, host_),
-        addresses_(crowd.job().all_gather(station_->endpoint().address())) {}
+        addresses_(group.job().all_gather(station_->endpoint().address())) {}
 
   void prepare(const Part& part) override {
     if (first_contact_ && !part.receives && !part.partners.empty()) {
@@ -63,8 +63,8 @@ class SennitCarrier final : public Carrier {
 
 }  // namespace
 
-std::unique_ptr<Carrier> make_sennit_carrier(Crowd& crowd, const Payloads& payloads, bool first_contact) {
-  return std::make_unique<SennitCarrier>(crowd, payloads, first_contact);
+std::unique_ptr<Carrier> make_sennit_carrier(PeerGroup& group, const Payloads& payloads, bool first_contact) {
+  return std::make_unique<SennitCarrier>(group, payloads, first_contact);
 }
 
 }  // namespace sennit::tool::bench

@@ -63,11 +63,11 @@ Tally Station::take_tally() {
     const Statistics counts = endpoint.statistics();
     sum.packets_sent += counts.packets_sent;
     sum.retransmissions += counts.retransmissions;
-    sum.posts_pushed_back += counts.posts_pushed_back;
+    sum.posts_backpressured += counts.posts_backpressured;
   }
   tally_.packets = sum.packets_sent - reported_.packets_sent;
   tally_.retransmissions = sum.retransmissions - reported_.retransmissions;
-  tally_.pushed_back = sum.posts_pushed_back - reported_.posts_pushed_back;
+  tally_.pushed_back = sum.posts_backpressured - reported_.posts_backpressured;
   reported_ = sum;
   return std::exchange(tally_, {});
 }

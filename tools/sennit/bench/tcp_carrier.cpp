@@ -22,14 +22,14 @@ FileDescriptor open_socket() { return own_or_throw(socket(AF_INET6, SOCK_STREAM,
 
 class TcpCarrier final : public Carrier {
  public:
-  TcpCarrier(Crowd& crowd, const Payloads& payloads, bool first_contact)
-      : rank_(crowd.rank()), payloads_(payloads), first_contact_(first_contact) {
+  TcpCarrier(PeerGroup& group, const Payloads& payloads, bool first_contact)
+      : rank_(group.rank()), payloads_(payloads), first_contact_(first_contact) {
     checked(listen(listener_.get(), SOMAXCONN), "listen");
     watch(listener_.get());
     sockaddr_in6 name{};
     socklen_t length = sizeof name;
     checked(getsockname(listener_.get(), reinterpret_cast<sockaddr*>(&name), &length), "getsockname");
-    addresses_ = crowd.job().all_gather(Address{crowd.job().endpoint().address().ip, ntohs(name.sin6_port)});
+    addresses_ = group.job().all_gather(Address{group.job().endpoint().address().ip, ntohs(name.sin6_port)});
   }
 
   void prepare(const Part& part) override {
@@ -137,8 +137,8 @@ class TcpCarrier final : public Carrier {
 
 }  // namespace
 
-std::unique_ptr<Carrier> make_tcp_carrier(Crowd& crowd, const Payloads& payloads, bool first_contact) {
-  return std::make_unique<TcpCarrier>(crowd, payloads, first_contact);
+std::unique_ptr<Carrier> make_tcp_carrier(PeerGroup& group, const Payloads& payloads, bool first_contact) {
+  return std::make_unique<TcpCarrier>(group, payloads, first_contact);
 }
 
 }  // namespace sennit::tool::bench

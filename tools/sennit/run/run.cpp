@@ -1,11 +1,11 @@
-// `sennit run`: starts this machine's ranks of a job, and on the first machine hosts the rendezvous.
+// `sennit run`: starts this machine's ranks of a job, and on the first machine hosts the bootstrap server.
 #include <fmt/format.h>
 #include <sched.h>
 
 #include "base/job_key.hpp"
+#include "bootstrap/bootstrap_server.hpp"
 #include "bootstrap/hosts.hpp"
 #include "bootstrap/launch.hpp"
-#include "bootstrap/rendezvous.hpp"
 #include "command.hpp"
 #include "run/supervisor.hpp"
 
@@ -46,17 +46,17 @@ std::vector<int> allowed_cpus() {
   return cpus;
 }
 
-Settings rendezvous_settings(const RunOptions& options) {
+Settings bootstrap_server_settings(const RunOptions& options) {
   Settings settings = Settings::from_environment();
   if (settings.key.empty() && options.nodes == 1) settings.key = generate_key_text();
-  // A rank exchanges one or two messages with the rendezvous, which are not worth a ring in shared memory.
+  // A rank exchanges one or two messages with the bootstrap server, which are not worth a ring in shared memory.
   const bool some_have_no_network = settings.providers == "shm" || std::ranges::count(options.providers, "shm") > 0;
   settings.providers = some_have_no_network ? "shm,udp" : "udp";
   settings.port = 0;
   return settings;
 }
 
-Address rendezvous_address(const RunOptions& options, Fabric& fabric) {
+Address bootstrap_server_address(const RunOptions& options, Fabric& fabric) {
   Domain domain(fabric);
   const Address own{Endpoint(domain).address().ip};
   if (options.root.empty()) return own;
@@ -89,14 +89,14 @@ void start_ranks(const RunOptions& options, const std::string& root, const std::
 
 int run(const RunOptions& options) {
   check(options);
-  const Settings settings = rendezvous_settings(options);
+  const Settings settings = bootstrap_server_settings(options);
   Supervisor supervisor(options.policy);
-  std::optional<bootstrap::Rendezvous> rendezvous;
+  std::optional<bootstrap::BootstrapServer> server;
   if (options.node_rank == 0) {
     Fabric fabric(settings);
-    rendezvous.emplace(fabric, rendezvous_address(options, fabric), options.ranks);
+    server.emplace(fabric, bootstrap_server_address(options, fabric), options.ranks);
   }
-  start_ranks(options, rendezvous ? rendezvous->address().to_string() : options.root, settings.key, supervisor);
+  start_ranks(options, server ? server->address().to_string() : options.root, settings.key, supervisor);
   return supervisor.wait();
 }
 
@@ -107,7 +107,7 @@ const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& ap
       ->check(CLI::Range(1, 1 << 24));
   app.add_option("--nodes", options->nodes, "Machines, each of which runs this command")->check(CLI::PositiveNumber);
   app.add_option("--node-rank", options->node_rank, "This machine's number, from 0")->check(CLI::NonNegativeNumber);
-  app.add_option("--root", options->root, "HOST:PORT of the rendezvous: a free UDP port on machine 0");
+  app.add_option("--root", options->root, "HOST:PORT of the bootstrap server: a free UDP port on machine 0");
   app.add_flag("--pin", options->pin, "Pin each rank to one of the allowed CPUs, in turn");
   app.add_option("--providers", options->providers, "SENNIT_PROVIDERS for the ranks; repeat it, and they take turns")
       ->allow_extra_args(false);

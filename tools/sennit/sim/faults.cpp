@@ -4,13 +4,13 @@
 
 #include <nlohmann/json.hpp>
 
-#include "faults/campaign.hpp"
+#include "faults/seed_sweep.hpp"
 
 namespace sennit::tool {
 namespace {
 
 struct Arguments {
-  sim::CampaignOptions campaign;
+  sim::SeedSweepOptions sweep;
   bool trace = false, json = false;
 };
 
@@ -18,16 +18,16 @@ std::string replay_command(const sim::Finding& finding) {
   return fmt::format("sennit sim faults --seed {} --trace", finding.seed);
 }
 
-sim::CampaignResult run_traced(std::uint64_t seed) {
+sim::SeedSweepResult run_traced(std::uint64_t seed) {
   // If the library crashes, the trace is complete up to there.
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const sim::RunResult run = sim::run_faults(seed, stdout);
-  sim::CampaignResult result{.runs = 1, .trace_hash = run.trace_hash, .marks = run.marks};
+  sim::SeedSweepResult result{.runs = 1, .trace_hash = run.trace_hash, .marks = run.marks};
   if (!run.checker.empty()) result.findings.push_back({seed, run.checker, run.violation});
   return result;
 }
 
-void print_json(const sim::CampaignResult& result) {
+void print_json(const sim::SeedSweepResult& result) {
   nlohmann::ordered_json json{{"simulated", true},
                               {"runs", result.runs},
                               {"trace_hash", fmt::format("{:016x}", result.trace_hash)},
@@ -42,7 +42,7 @@ void print_json(const sim::CampaignResult& result) {
   fmt::print("{}\n", json.dump(2));
 }
 
-void print_text(const sim::CampaignResult& result) {
+void print_text(const sim::SeedSweepResult& result) {
   std::string unreached;
   result.marks.for_each([&](const char* name, std::uint64_t count) {
     if (count == 0) return unreached.append(" ").append(name), void();
@@ -60,16 +60,16 @@ void print_text(const sim::CampaignResult& result) {
 
 void define_sim_faults(CLI::App& command) {
   const auto arguments = std::make_shared<Arguments>();
-  sim::CampaignOptions& campaign = arguments->campaign;
-  command.add_option("--seed", campaign.first_seed, "The first run's seed; the others follow it");
-  auto* runs = command.add_option("--runs", campaign.runs, "How many runs");
-  command.add_option("--jobs", campaign.jobs, "Worker processes")->check(CLI::Range(1, 256));
-  command.add_option("--violations", campaign.most_violations, "Stop after so many")->check(CLI::Range(1, 1000));
+  sim::SeedSweepOptions& sweep = arguments->sweep;
+  command.add_option("--seed", sweep.first_seed, "The first run's seed; the others follow it");
+  auto* runs = command.add_option("--runs", sweep.runs, "How many runs");
+  command.add_option("--jobs", sweep.jobs, "Worker processes")->check(CLI::Range(1, 256));
+  command.add_option("--violations", sweep.most_violations, "Stop after so many")->check(CLI::Range(1, 1000));
   auto* json = command.add_flag("--json", arguments->json, "Print JSON");
   command.add_flag("--trace", arguments->trace, "Tell the story of one run")->excludes(runs, json);
   command.callback([arguments] {
-    const sim::CampaignResult result =
-        arguments->trace ? run_traced(arguments->campaign.first_seed) : sim::run_campaign(arguments->campaign);
+    const sim::SeedSweepResult result =
+        arguments->trace ? run_traced(arguments->sweep.first_seed) : sim::run_seed_sweep(arguments->sweep);
     arguments->json ? print_json(result) : print_text(result);
     if (!result.findings.empty()) throw CLI::RuntimeError(1);
   });

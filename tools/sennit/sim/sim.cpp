@@ -63,7 +63,7 @@ void run_and_print(const Scenario& scenario, const sim::ScenarioOptions& options
 sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes_per_host, Scenario scenario) {
   struct Arguments {
     sim::ScenarioOptions options;
-    double loss_percent = 0, round_trip_us = 50;
+    double loss_percent = 0, rtt_us = 50;
     bool json = false;
   };
   const auto arguments = std::make_shared<Arguments>();
@@ -71,7 +71,7 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
   options.topology.nodes_per_host = processes_per_host;
   add_count(command, "--per-host", options.topology.nodes_per_host, "Processes on each host");
   command.add_option("--gbit", options.topology.link_gbit, "Each link's rate")->check(CLI::PositiveNumber);
-  command.add_option("--round-trip-us", arguments->round_trip_us, "With empty queues")->check(CLI::Range(1.0, 1e6));
+  command.add_option("--round-trip-us", arguments->rtt_us, "With empty queues")->check(CLI::Range(1.0, 1e6));
   add_size(command, "--queue", options.topology.queue_bytes, "Each switch port's queue");
   add_size(command, "--socket", options.socket_bytes, "Each receive buffer");
   command.add_option("--loss", arguments->loss_percent, "Percent of packets lost")->check(CLI::Range(0.0, 99.0));
@@ -88,7 +88,7 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
   command.callback([arguments, scenario] {
     arguments->options.settings = Settings::from_environment();
     arguments->options.loss = arguments->loss_percent / 100;
-    arguments->options.topology.round_trip = Duration(std::llround(arguments->round_trip_us * 1000));
+    arguments->options.topology.round_trip = Duration(std::llround(arguments->rtt_us * 1000));
     run_and_print(scenario, arguments->options, arguments->json);
   });
   return options;

@@ -1,0 +1,40 @@
+#include "bootstrap/bootstrap_server.hpp"
+
+#include "base/library_thread.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+constexpr int kPostedReceives = 32;
+constexpr Duration kLastWordsPatience = std::chrono::seconds(2);
+
+}  // namespace
+
+BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size)
+    : domain_(fabric),
+      mailbox_(domain_, address),
+      registry_(job_size),
+      thread_(start_library_thread("sennit-root", [this] { serve(); })) {}
+
+BootstrapServer::~BootstrapServer() {
+  stopping_ = true;
+  mailbox_.interrupt();
+}
+
+void BootstrapServer::serve() {
+  for (int i = 0; i < kPostedReceives; ++i) mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
+  while (!stopping_) {
+    const auto transfer = mailbox_.next(Channel::server, kNever);
+    if (!transfer || !transfer->received(kRequestTag)) continue;
+    mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
+    if (const auto request = decode_request(*transfer->message)) send(registry_.handle(*request));
+  }
+  send(registry_.abandon());
+  mailbox_.finish_sending(Channel::server, now() + kLastWordsPatience);
+}
+
+void BootstrapServer::send(const std::vector<Registry::Reply>& replies) {
+  for (const Registry::Reply& reply : replies) mailbox_.send(reply.to, kAnswerTag, encode(reply.answer));
+}
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,94 @@
+#include "messaging/backpressure/held_sends.hpp"
+
+namespace sennit::messaging {
+
+bool HeldSends::take(PeerState& peer_state, const HoldMessages& control_message) {
+  Request* request = requests_.find(peer_state, control_message.id);
+  if (peer_state.held || request == nullptr || request->stage != Stage::announced) return false;
+  peer_state.held = states_.take();
+  if (peer_state.held == nullptr) {
+    shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
+    return true;
+  }
+  *peer_state.held = {.id = peer_state.held->id, .lent = true};
+  peer_state.header_only = true;
+  while (request) add(peer_state, *std::exchange(request, RequestList::next(*request)));
+  return true;
+}
+
+bool HeldSends::take(PeerState& peer_state, const Kept& control_message) {
+  Request* request = requests_.find(peer_state, control_message.id);
+  if (request == nullptr || request->stage != Stage::held) return false;
+  remove(peer_state, *request);
+  return true;
+}
+
+bool HeldSends::take(PeerState& peer_state, const MatchRound& control_message) {
+  if (!peer_state.held || peer_state.held->answers_due() != 0 || control_message.wants > kRoundWants) return false;
+  HeldState& state = *peer_state.held;
+  state.wants.clear();
+  state.answered = state.round_size = 0;
+  if (++state.round == 0) state.round = 1;  // 0 is for messages that were never offered.
+  if (try_allocating([&] { state.wants.reserve(control_message.wants); })) {
+    state.round_size = control_message.wants;
+  } else {
+    shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
+  }
+  return true;
+}
+
+bool HeldSends::take(PeerState& peer_state, const MatchRequest& control_message) {
+  if (!peer_state.held || peer_state.held->wants.size() >= peer_state.held->round_size) return false;
+  peer_state.held->wants.push_back(control_message);
+  shared_.peer_states.request_send(peer_state);
+  return true;
+}
+
+bool HeldSends::take(PeerState& peer_state, const ResendHeaders& control_message) {
+  if (!peer_state.held || peer_state.held->answers_due() != 0 || control_message.count > kRefillMessages) return false;
+  peer_state.held->refill_left = control_message.count;
+  peer_state.held->next_refill = peer_state.requests[Stage::held].front();
+  shared_.peer_states.request_send(peer_state);
+  return true;
+}
+
+bool HeldSends::take(PeerState& peer_state, const Release&) {
+  if (!peer_state.held) return false;
+  end(peer_state);
+  return true;
+}
+
+void HeldSends::add(PeerState& peer_state, Request& request) {
+  request.offered_in = 0;
+  Requests::move(peer_state, request, Stage::held);
+}
+
+void HeldSends::remove(PeerState& peer_state, Request& request) {
+  if (peer_state.held->next_refill == &request) peer_state.held->next_refill = RequestList::next(request);
+  index_.remove(request);
+  Requests::move(peer_state, request, Stage::announced);
+}
+
+Request* HeldSends::next_candidate(PeerState& peer_state) {
+  HeldState& state = *peer_state.held;
+  if (state.refill_left != 0) {
+    --state.refill_left;
+    Request* request = state.next_refill;
+    if (request) state.next_refill = RequestList::next(*request);
+    return request;
+  }
+  const MatchRequest want = state.wants[state.answered++];
+  Request* request = index_.earliest(peer_state.requests[Stage::held],
+                                     Pattern::of(peer_state.peer, want.tag, want.ignore, want.untagged != 0),
+                                     [&](const Request& candidate) { return candidate.offered_in != state.round; });
+  if (request && want.look == 0) request->offered_in = state.round;
+  return request;
+}
+
+void HeldSends::end(PeerState& peer_state) {
+  if (!peer_state.held) return;
+  while (Request* request = peer_state.requests[Stage::held].front()) remove(peer_state, *request);
+  states_.give_back(*std::exchange(peer_state.held, nullptr));
+}
+
+}  // namespace sennit::messaging

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "messaging/matching/message_index.hpp"
+#include "messaging/transfer/requests.hpp"
+
+namespace sennit::messaging {
+
+/// What a peer that makes us hold messages has asked about them.
+struct HeldState {
+  std::vector<MatchRequest> wants;  ///< Of this round.
+  std::uint32_t answered = 0;       ///< How many of them.
+  std::uint32_t round_size = 0;     ///< How many there will be.
+  std::uint32_t round = 0;
+  std::uint32_t refill_left = 0;
+  Request* next_refill = nullptr;
+  std::uint32_t id = 0;
+  bool lent = false;
+
+  std::uint32_t answers_due() const { return refill_left + static_cast<std::uint32_t>(wants.size()) - answered; }
+};
+
+/// The sender's half of backpressure: it stands in for a receiver that has no room for our messages' headers, by
+/// matching that receiver's wants against them. The other half, and the reasoning, are in arbiter.hpp.
+///
+/// Methods that take a control message return false if it is malformed.
+class HeldSends {
+ public:
+  HeldSends(SharedState& shared, Requests& requests) : shared_(shared), requests_(requests), index_(requests.all()) {}
+
+  bool take(PeerState& peer_state, const HoldMessages& control_message);
+  bool take(PeerState& peer_state, const Kept& control_message);
+  bool take(PeerState& peer_state, const MatchRound& control_message);
+  bool take(PeerState& peer_state, const MatchRequest& control_message);
+  bool take(PeerState& peer_state, const ResendHeaders& control_message);
+  bool take(PeerState& peer_state, const Release& control_message);
+
+  /// Holds a message that has just been announced.
+  static void add(PeerState& peer_state, Request& request);
+  /// Moves a held message back among the announced, because the peer has answered it.
+  void remove(PeerState& peer_state, Request& request);
+
+  static std::uint32_t answers_due(const PeerState& peer_state) {
+    return peer_state.held ? peer_state.held->answers_due() : 0;
+  }
+  /// The message to propose for the next answer that is due, or null if there is none. It is chosen only now, so that
+  /// it is true of everything that precedes it in the stream.
+  Request* next_candidate(PeerState& peer_state);
+
+  /// Stops holding, if we do.
+  void end(PeerState& peer_state);
+
+ private:
+  SharedState& shared_;
+  Requests& requests_;
+  Slab<HeldState> states_;
+  MessageIndex<Request> index_;
+};
+
+}  // namespace sennit::messaging

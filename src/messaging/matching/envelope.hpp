@@ -1,0 +1,72 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "base/random.hpp"
+#include "messaging/sink.hpp"
+
+namespace sennit::messaging {
+
+/// What a message is matched by.
+struct Envelope {
+  Tag tag = 0;  ///< 0 if untagged.
+  PeerIndex peer{};
+  bool untagged = false;
+};
+
+/// All that a message says about itself.
+struct MessageHeader {
+  Envelope envelope;
+  std::uint64_t size = 0;
+  std::uint64_t data = 0;
+  std::uint32_t id = 0;     ///< The sender's.
+  std::uint32_t eager = 0;  ///< How many bytes come without being pulled.
+  bool has_data = false;
+  bool candidate = false;
+  bool header_only = false;
+};
+
+/// Which parts of an envelope a pattern looks at. Patterns of one shape can share an index.
+struct Shape {
+  Tag ignore = 0;
+  bool any_source = false;
+
+  bool operator==(const Shape&) const = default;
+};
+
+/// What a receive or peek accepts.
+struct Pattern {
+  Tag tag = 0;  ///< Its ignored bits are 0.
+  Tag ignore = 0;
+  PeerIndex source = kAnySource;
+  bool untagged = false;
+
+  static Pattern of(PeerIndex source, Tag tag, Tag ignore, bool untagged) {
+    return untagged ? Pattern{0, 0, source, true} : Pattern{tag & ~ignore, ignore, source, false};
+  }
+  /// The one pattern of this shape that matches the envelope.
+  static Pattern of(const Envelope& envelope, const Shape& shape) {
+    return {envelope.tag & ~shape.ignore, shape.ignore, shape.any_source ? kAnySource : envelope.peer,
+            envelope.untagged};
+  }
+
+  bool operator==(const Pattern&) const = default;
+  Shape shape() const { return {ignore, source == kAnySource}; }
+
+  bool matches(const Envelope& envelope) const {
+    return (envelope.tag & ~ignore) == tag && envelope.untagged == untagged &&
+           (source == envelope.peer || source == kAnySource);
+  }
+
+  std::uint32_t hash() const {
+    const std::uint64_t rest = (std::uint64_t{number(source)} * 2 + untagged) ^ std::rotl(ignore, 29);
+    return static_cast<std::uint32_t>(mix(tag + rest * 0x9e3779b97f4a7c15));
+  }
+};
+
+/// How many entries at the front of a queue are tried before an index is used. Short queues and in-order traffic thus
+/// never hash. See journal/matching.md.
+inline constexpr int kScanDepth = 4;
+
+}  // namespace sennit::messaging

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "messaging/matching/keyed_queues.hpp"
+#include "messaging/memory/slab.hpp"
+#include "messaging/peers/peer_state.hpp"
+
+namespace sennit::messaging {
+
+/// The receives and peeks that wait for a message, in posting order: a list for each source, and one for any source.
+/// Finding a message's receive takes one look-up for each shape of pattern in use, and none if it is near the front.
+class PostedReceives {
+ public:
+  explicit PostedReceives(const Slab<Receive>& receives) : receives_(receives) {}
+
+  // `source` is the peer state of the receive's source, or null for any.
+
+  void add(PeerState* source, Receive& receive) {
+    receive.order = next_order_++;
+    list_of(source).push_back(receive);
+  }
+  void remove(PeerState* source, Receive& receive) {
+    if (indexed(receive)) unindex(receive);
+    list_of(source).remove(receive);
+  }
+
+  /// The earliest that matches a message from this peer state's peer.
+  Receive* earliest(const PeerState& peer_state, const Envelope& envelope) {
+    Receive* oldest = earlier(peer_state.posted.front(), any_source_.front());
+    return oldest == nullptr || oldest->pattern.matches(envelope) ? oldest : search(peer_state, envelope);
+  }
+
+  /// The earliest that names this peer state's peer or nobody, whatever its tag.
+  Receive* oldest(const PeerState& peer_state) const { return earlier(peer_state.posted.front(), any_source_.front()); }
+
+  std::uint64_t next_order() const { return next_order_; }
+
+  /// Calls `visit(receive)`, in order and until it returns false, for each from `order` on that names this peer state's
+  /// peer or nobody. It may remove the one that it is given.
+  template <class Visit>
+  void for_each_from(const PeerState& peer_state, std::uint64_t order, Visit visit) const {
+    Receive* named = first_from(peer_state.posted, order);
+    Receive* any = first_from(any_source_, order);
+    while (Receive* receive = earlier(named, any)) {
+      (receive == named ? named : any) = ReceiveList::next(*receive);
+      if (!visit(*receive)) return;
+    }
+  }
+
+ private:
+  struct ShapeInUse {
+    Shape shape;
+    std::size_t receives = 0;
+  };
+
+  static Receive* earlier(Receive* a, Receive* b) { return !a || (b && b->order < a->order) ? b : a; }
+  static Receive* first_from(const ReceiveList& list, std::uint64_t order);
+
+  ReceiveList& list_of(PeerState* source) { return source ? source->posted : any_source_; }
+  bool indexed(const Receive& receive) const { return !index_.empty() && index_.contains(slot_of(receive.id)); }
+
+  Receive* search(const PeerState& peer_state, const Envelope& envelope);
+  Receive* earliest_in(const ReceiveList& list, const Envelope& envelope);
+  bool catch_up(const ReceiveList& list);
+  void index(const Receive& receive);
+  void unindex(const Receive& receive);
+  Receive* look_up(const Envelope& envelope, bool any_source) const;
+
+  const Slab<Receive>& receives_;
+  ReceiveList any_source_;
+  std::uint64_t next_order_ = 0;
+  KeyedQueues index_;  ///< By pattern. It holds a front part of each list.
+  std::vector<ShapeInUse> shapes_;
+};
+
+}  // namespace sennit::messaging

@@ -1,0 +1,151 @@
+#include "messaging/matching/receives.hpp"
+
+#include "sennit/limits.hpp"
+
+namespace sennit::messaging {
+namespace {
+
+inline Completion completion_of(const Receive& receive, const MessageHeader& message, Receives::Share placed) {
+  const Buffer& buffer = receive.buffer;
+  return {.context = receive.context,
+          .tag = message.envelope.tag,
+          .data = message.data,
+          .size = placed.size,
+          .message_size = message.size,
+          .buffer = (buffer.pieces == 0 ? buffer.data : buffer.at(0).data()) + placed.start,
+          .label = receive.label,
+          .operation = receive.is_peek()               ? Operation::peek
+                       : receive.role == Role::discard ? Operation::discard
+                                                       : Operation::receive,
+          .untagged = receive.pattern.untagged,
+          .has_data = message.has_data};
+}
+
+}  // namespace
+
+Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted) {
+  if (shared_.closing) return Errc::closed;
+  if (buffer.pieces().size() > Limits::pieces) return Errc::too_large;
+  if (has_null_piece(buffer.pieces())) return Errc::invalid_argument;
+  if (slab_.lent() >= limit_ && (queued || slab_.lent() - limit_ >= kReserve)) {
+    ++shared_.statistics.posts_backpressured;
+    return Errc::try_again;
+  }
+  Receive* receive = slab_.take();
+  if (receive == nullptr) return Errc::out_of_resources;
+  if (!shared_.buffers.refer(receive->buffer, buffer.pieces())) {
+    slab_.give_back(*receive);
+    return Errc::out_of_resources;
+  }
+  receive->quiet = options.quiet;
+  receive->accepting = true;
+  receive->role = role;
+  receive->context = options.context;
+  receive->counter = options.counter;
+  receive->used = receive->outstanding = 0;
+  receive->min_free = options.multi_min_free.value_or(0);
+  receive->label = options.label;
+  receive->posted_at = shared_.stamp();
+  shared_.note_beginning({true, slot_of(receive->id)});
+  receive->ending = Errc::ok;
+  admitted = receive;
+  return Errc::ok;
+}
+
+bool Receives::post(Receive& receive) {
+  PeerState* source = nullptr;
+  if (receive.pattern.source != kAnySource) {
+    source = shared_.peer_states.get(receive.pattern.source);
+    if (source == nullptr) {
+      fail(receive, Errc::out_of_resources);
+      return false;
+    }
+    if (source->posted.empty()) shared_.peer_states.watch(*source);
+  }
+  posted_.add(source, receive);
+  posted_peeks_ += receive.is_peek();
+  return true;
+}
+
+Receives::Share Receives::assign(Receive& receive, const MessageHeader& message) {
+  const Share share{receive.used, std::min(message.size, receive.buffer.size - receive.used)};
+  receive.used += share.size;
+  const std::uint64_t left = receive.buffer.size - receive.used;
+  // Empty messages never fill a buffer.
+  const bool goes_on = receive.role == Role::multi_receive && left != 0 && left >= receive.min_free &&
+                       !shared_.sink.completions_piled_up();
+  if (!goes_on) stop_accepting(receive);
+  ++receive.outstanding;
+  return share;
+}
+
+void Receives::conclude(Receive& receive, const MessageHeader& message, Share placed, Status status, Claim claim) {
+  const bool finished = --receive.outstanding == 0 && !receive.accepting;
+  Completion completion = completion_of(receive, message, placed);
+  completion.claim = claim;
+  completion.status = status;
+  completion.buffer_released = finished && receive.ending == Errc::ok && receive.role == Role::multi_receive;
+  shared_.note_end({true, slot_of(receive.id)}, completion, message.envelope.peer);
+  shared_.report(completion, message.envelope.peer, receive.counter, receive.quiet && !completion.buffer_released);
+  if (finished) retire(receive);
+}
+
+void Receives::succeed(PeerState& peer_state, Receive& receive, const MessageHeader& message) {
+  receive.accepting = false;
+  if (receive.hook.linked()) posted_.remove(receive.pattern.source == kAnySource ? nullptr : &peer_state, receive);
+  Completion completion = completion_of(receive, message, {0, message.size});
+  shared_.note_end({true, slot_of(receive.id)}, completion, peer_state.peer);
+  shared_.report(completion, peer_state.peer, receive.counter, receive.quiet);
+  shared_.buffers.release(receive.buffer);
+  slab_.give_back(receive);
+}
+
+void Receives::fail(Receive& receive, Errc reason) {
+  stop_accepting(receive);
+  receive.ending = reason;
+  if (receive.outstanding == 0) retire(receive);
+}
+
+bool Receives::cancel(void* context) {
+  Receive* earliest = nullptr;
+  slab_.for_each([&](Receive& receive) {
+    if (receive.context == context && receive.accepting && (!earliest || receive.order < earliest->order)) {
+      earliest = &receive;
+    }
+  });
+  if (earliest == nullptr) return false;
+  PeerState* source = shared_.peer_states.find(earliest->pattern.source);
+  fail(*earliest, Errc::canceled);
+  if (source) shared_.peer_states.tidy(*source);
+  return true;
+}
+
+void Receives::cancel_all() {
+  slab_.for_each([this](Receive& receive) {
+    if (receive.accepting) fail(receive, Errc::canceled);
+  });
+}
+
+void Receives::stop_accepting(Receive& receive) {
+  receive.accepting = false;
+  if (!receive.hook.linked()) return;
+  posted_.remove(shared_.peer_states.find(receive.pattern.source), receive);
+  if (receive.is_peek()) {
+    --posted_peeks_;
+    receive.outstanding = 0;
+  }
+}
+
+void Receives::retire(Receive& receive) {
+  if (receive.ending != Errc::ok) [[unlikely]] {
+    Completion completion = completion_of(receive, {.envelope = {receive.pattern.tag}}, {});
+    completion.status = receive.ending;
+    completion.buffer_released = receive.role == Role::multi_receive;
+    shared_.note_end({true, slot_of(receive.id)}, completion, receive.pattern.source);
+    shared_.report(completion, receive.pattern.source, receive.counter, false);
+  }
+  shared_.buffers.release(receive.buffer);
+  slab_.give_back(receive);
+}
+
+}  // namespace sennit::messaging

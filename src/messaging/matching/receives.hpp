@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+
+#include "messaging/matching/posted_receives.hpp"
+#include "messaging/shared_state.hpp"
+
+namespace sennit::messaging {
+
+/// The course of our receives, peeks and discards: admission, posting, sharing out a buffer, and completion.
+/// A receive is gone once it accepts no more messages and none is on its way into it.
+class Receives {
+ public:
+  /// The part of a receive's buffer that one message gets.
+  struct Share {
+    std::uint64_t start = 0;
+    std::uint64_t size = 0;
+  };
+
+  Receives(SharedState& shared, const Settings& settings)
+      : shared_(shared), posted_(slab_), limit_(settings.receive_queue) {}
+
+  /// The new receive lacks its pattern, and is not posted yet. `queued` is false for those that must work with a full
+  /// queue.
+  Errc admit(Role role, const IoVec& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted);
+  /// Makes it wait for a message. Returns false if it had to be failed for lack of memory.
+  bool post(Receive& receive);
+
+  /// Gives a message its place. `conclude` must follow, now or when its bytes have come.
+  Share assign(Receive& receive, const MessageHeader& message);
+  /// Reports one message, of which `placed` is in the buffer.
+  void conclude(Receive& receive, const MessageHeader& message, Share placed, Status status, Claim claim = {});
+  /// Both at once, for the commonest case: a plain receive has all of a message from this peer state's peer.
+  void succeed(PeerState& peer_state, Receive& receive, const MessageHeader& message);
+  /// Ends a receive that is still accepting.
+  void fail(Receive& receive, Errc reason);
+
+  bool cancel(void* context);
+  void cancel_all();
+
+  PostedReceives& posted() { return posted_; }
+  const Slab<Receive>& all() const { return slab_; }
+  bool any_peek_posted() const { return posted_peeks_ != 0; }
+
+ private:
+  /// How many peeks, discards and receives of claimed messages are taken beyond a full queue.
+  static constexpr std::size_t kReserve = 1024;
+
+  void stop_accepting(Receive& receive);
+  void retire(Receive& receive);
+
+  SharedState& shared_;
+  Slab<Receive> slab_;
+  PostedReceives posted_;
+  std::size_t limit_;
+  std::size_t posted_peeks_ = 0;
+};
+
+}  // namespace sennit::messaging

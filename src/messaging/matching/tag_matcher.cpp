@@ -1,0 +1,214 @@
+#include "messaging/matching/tag_matcher.hpp"
+
+namespace sennit::messaging {
+
+TagMatcher::TagMatcher(SharedState& shared, const Settings& settings)
+    : shared_(shared),
+      receives_(shared, settings),
+      receiver_(shared, receives_),
+      unexpected_(shared, settings),
+      backpressure_(shared, receives_, unexpected_) {}
+
+Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
+  const bool multi = options.multi_min_free.has_value();
+  if (multi && (!options.untagged || buffer.pieces().size() != 1)) return Errc::invalid_argument;
+  Receive* receive = nullptr;
+  const Errc refusal = receives_.admit(multi ? Role::multi_receive : Role::receive, buffer, options, true, receive);
+  if (refusal != Errc::ok) return refusal;
+  receive->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
+
+  // A receive that is gone still reads as not accepting: nothing can have taken its place yet.
+  while (UnexpectedMessage* unexpected = unexpected_.find(receive->pattern)) {
+    give_unexpected(*receive, *unexpected);
+    if (!receive->accepting) return {};
+  }
+  if (receives_.post(*receive)) backpressure_.receive_posted(from);
+  return {};
+}
+
+Status TagMatcher::peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options) {
+  const Role role = action == PeekAction::look    ? Role::peek_look
+                    : action == PeekAction::claim ? Role::peek_claim
+                                                  : Role::peek_discard;
+  Receive* peek = nullptr;
+  if (const Errc refusal = receives_.admit(role, {}, options, false, peek); refusal != Errc::ok) {
+    return refusal;
+  }
+  peek->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
+  if (UnexpectedMessage* unexpected = unexpected_.find(peek->pattern)) {
+    give_unexpected(*peek, *unexpected);
+  } else if (const std::uint32_t holders = backpressure_.holders(from); holders == 0) {
+    receives_.fail(*peek, Errc::no_message);
+  } else if (receives_.post(*peek)) {
+    ++shared_.statistics.peeks_deferred;
+    peek->outstanding = holders;
+    backpressure_.receive_posted(from);
+  }
+  return {};
+}
+
+Status TagMatcher::take_claimed(Claim claim, Role role, const IoVec& buffer, const ReceiveOptions& options) {
+  if (shared_.closing) return Errc::closed;
+  UnexpectedMessage* unexpected = unexpected_.find_claimed(claim);
+  if (unexpected == nullptr || options.multi_min_free) return Errc::invalid_argument;
+  Receive* receive = nullptr;
+  const Errc refusal = receives_.admit(role, buffer, options, false, receive);
+  if (refusal != Errc::ok) return refusal;
+  receive->pattern = Pattern::of(unexpected->envelope(), {});
+  if (unexpected->lost == Errc::ok) {
+    give_unexpected(*receive, *unexpected);
+  } else {
+    receives_.fail(*receive, unexpected->lost);
+    unexpected_.forget(*unexpected);
+  }
+  return {};
+}
+
+void TagMatcher::give_unexpected(Receive& receive, UnexpectedMessage& unexpected) {
+  if (receive.role == Role::peek_look) return show(receive, unexpected.message, {});
+  PeerState& peer_state = *shared_.peer_states.find(unexpected.envelope().peer);
+  if (receive.role == Role::peek_claim) {
+    show(receive, unexpected.message, {}, unexpected_.claim(peer_state, unexpected));
+  } else {
+    shared_.statistics.unexpected_matched_in_flight += peer_state.unexpected.arriving == &unexpected;
+    receiver_.begin(peer_state, receive, unexpected.message, unexpected.bytes());
+    unexpected_.remove(peer_state, unexpected);
+  }
+  backpressure_.header_freed(peer_state);
+}
+
+bool TagMatcher::message_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
+  if (peer_state.eager_delivery || peer_state.unexpected.arriving) return false;
+  if (peer_state.holding) [[unlikely]] {
+    return held_message_arrived(peer_state, message, first);
+  }
+  if (message.candidate) return false;
+
+  const bool matched = match(peer_state, message, first, kEveryReceive);
+  if (!matched) {
+    if (shared_.closing) {
+      refuse(peer_state, message);
+    } else if (unexpected_.header_allowance(peer_state) == 0 || !unexpected_.keep(peer_state, message, first)) {
+      backpressure_.hold(peer_state, message.id);
+      return true;
+    }
+  }
+  if (message.header_only) unexpected_.reconsider_advice(peer_state, message, matched);
+  return true;
+}
+
+bool TagMatcher::held_message_arrived(PeerState& peer_state, MessageHeader message, ConstBytes first) {
+  // The sender must hear at once that it need not hold what we take, so an unfinished eager part is not waited for.
+  if (first.size() < message.size) {
+    message.eager = 0;
+    first = {};
+  }
+  if (message.candidate)
+    return ReceiverBackpressure::answer_due(peer_state) && candidate_arrived(peer_state, message, first);
+  backpressure_.announced(peer_state, match(peer_state, message, first, peer_state.holding->cleared));
+  return true;
+}
+
+bool TagMatcher::candidate_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
+  if (peer_state.holding->refilling) {
+    if (shared_.closing) {
+      refuse(peer_state, message);
+    } else if (!match(peer_state, message, first, kEveryReceive)) {
+      keep(peer_state, message, first);
+    }
+    backpressure_.refilled(peer_state);
+  } else if (Receive* receive = ReceiverBackpressure::wanting(peer_state)) {
+    if (peer_state.holding->forgotten == 0 || !receive->pattern.matches(message.envelope)) return false;
+    backpressure_.candidate_accepted(peer_state, give(peer_state, *receive, message, first));
+  } else {
+    backpressure_.candidate_declined(peer_state);
+  }
+  return true;
+}
+
+bool TagMatcher::no_candidate_arrived(PeerState& peer_state) {
+  if (!ReceiverBackpressure::answer_due(peer_state) || peer_state.holding->refilling) return false;
+  backpressure_.nothing_offered(peer_state);
+  return true;
+}
+
+// Returns whether the message was taken.
+inline bool TagMatcher::match(PeerState& peer_state, const MessageHeader& message, ConstBytes first,
+                              std::uint64_t posted_before) {
+  while (true) {
+    Receive* receive = receives_.posted().earliest(peer_state, message.envelope);
+    if (receive == nullptr || receive->order >= posted_before) return false;
+    if (give(peer_state, *receive, message, first)) return true;
+  }
+}
+
+// Returns whether the message was taken, which a peek that only looks does not do.
+inline bool TagMatcher::give(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes first) {
+  if (receive.role == Role::peek_look) {
+    show(receive, message, {});
+    return false;
+  }
+  if (receive.role != Role::peek_claim) [[likely]] {
+    receiver_.begin(peer_state, receive, message, first);
+  } else if (UnexpectedMessage* unexpected = keep(peer_state, message, first)) {
+    show(receive, message, {}, unexpected_.claim(peer_state, *unexpected));
+  } else {
+    show(receive, message, Errc::out_of_resources);
+  }
+  return true;
+}
+
+// For a message that can no longer be left with its sender.
+UnexpectedMessage* TagMatcher::keep(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
+  UnexpectedMessage* unexpected = unexpected_.keep(peer_state, message, first);
+  if (unexpected == nullptr) {
+    shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
+  } else if (peer_state.holding) {
+    shared_.control_messages.urgent(peer_state, Kept{message.id});
+  }
+  return unexpected;
+}
+
+void TagMatcher::show(Receive& peek, const MessageHeader& message, Status status, Claim claim) {
+  receives_.conclude(peek, message, receives_.assign(peek, message), status, claim);
+}
+
+void TagMatcher::refuse(PeerState& peer_state, const MessageHeader& message) {
+  shared_.control_messages.urgent(peer_state, Failed{message.id, Errc::peer_closed, Outcome::did_not_happen});
+}
+
+Bytes TagMatcher::eager_landing(const PeerState& peer_state) {
+  if (peer_state.eager_delivery) return RendezvousReceiver::landing(*peer_state.eager_delivery);
+  return peer_state.unexpected.arriving ? UnexpectedMessages::landing(*peer_state.unexpected.arriving) : Bytes{};
+}
+
+void TagMatcher::eager_landed(PeerState& peer_state, std::size_t size) {
+  if (peer_state.eager_delivery) {
+    receiver_.landed(peer_state, *peer_state.eager_delivery, size);
+  } else if (peer_state.unexpected.arriving) {
+    UnexpectedMessages::landed(peer_state, size);
+  }
+}
+
+void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
+  receiver_.fail_all(peer_state, reason);
+  while (Receive* receive = peer_state.posted.front()) receives_.fail(*receive, reason);
+  backpressure_.end(peer_state);
+  unexpected_.purge(peer_state, reason);
+}
+
+// Refusing, rather than ignoring, spares two peers that close with unmatched sends to each other the whole linger.
+void TagMatcher::begin_close() {
+  receives_.cancel_all();
+  shared_.peer_states.for_each([this](PeerState& peer_state) {
+    for (PeerUnexpectedList* list : {&peer_state.unexpected.unclaimed, &peer_state.unexpected.claimed}) {
+      while (UnexpectedMessage* unexpected = list->front()) {
+        refuse(peer_state, unexpected->message);
+        unexpected_.remove(peer_state, *unexpected);
+      }
+    }
+  });
+  backpressure_.receive_posted(kAnySource);
+}
+
+}  // namespace sennit::messaging

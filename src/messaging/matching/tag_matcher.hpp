@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+
+#include "messaging/backpressure/receiver_backpressure.hpp"
+#include "messaging/matching/receives.hpp"
+#include "messaging/matching/unexpected_messages.hpp"
+#include "messaging/transfer/rendezvous_receiver.hpp"
+
+namespace sennit::messaging {
+
+/// Matches. A message goes to the earliest posted receive that fits it, and a receive takes the earliest message that
+/// fits it; whichever comes first waits for the other.
+///
+/// Methods that take a record return false if it is malformed.
+class TagMatcher {
+ public:
+  TagMatcher(SharedState& shared, const Settings& settings);
+
+  Status receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options);
+  Status peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options);
+  /// `role` is `receive` or `discard`.
+  Status take_claimed(Claim claim, Role role, const IoVec& buffer, const ReceiveOptions& options);
+
+  /// `first` is what has come of the message's eager part.
+  bool message_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
+  /// A shortcut for a message that has come whole. Returns false, having done nothing, unless the case is the plainest.
+  bool place_expected(PeerState& peer_state, const MessageHeader& message, const std::byte* payload) {
+    if (peer_state.eager_delivery || peer_state.unexpected.arriving || peer_state.holding) return false;
+    Receive* receive = receives_.posted().oldest(peer_state);
+    if (receive == nullptr || !receive->pattern.matches(message.envelope) || receive->role != Role::receive ||
+        receive->buffer.pieces != 0 || receive->buffer.size < message.size) {
+      return false;
+    }
+    receiver_.deliver_whole(peer_state, *receive, message, {payload, message.size});
+    return true;
+  }
+  bool no_candidate_arrived(PeerState& peer_state);
+
+  /// Where the eager bytes that come next belong; empty if they are not wanted.
+  static Bytes eager_landing(const PeerState& peer_state);
+  void eager_landed(PeerState& peer_state, std::size_t size);
+
+  static bool waiting_on(const PeerState& peer_state) {
+    return !peer_state.posted.empty() || !peer_state.deliveries.empty() || ReceiverBackpressure::answer_due(peer_state);
+  }
+  void session_ended(PeerState& peer_state, Errc reason);
+  void begin_close();
+
+  Receives& receives() { return receives_; }
+  RendezvousReceiver& deliveries() { return receiver_; }
+  const UnexpectedMessages& unexpected() const { return unexpected_; }
+
+ private:
+  static constexpr std::uint64_t kEveryReceive = ~std::uint64_t{0};
+
+  bool held_message_arrived(PeerState& peer_state, MessageHeader message, ConstBytes first);
+  bool candidate_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
+  bool match(PeerState& peer_state, const MessageHeader& message, ConstBytes first, std::uint64_t posted_before);
+  bool give(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes first);
+  void give_unexpected(Receive& receive, UnexpectedMessage& unexpected);
+  UnexpectedMessage* keep(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
+  void show(Receive& peek, const MessageHeader& message, Status status, Claim claim = {});
+  void refuse(PeerState& peer_state, const MessageHeader& message);
+
+  SharedState& shared_;
+  Receives receives_;
+  RendezvousReceiver receiver_;
+  UnexpectedMessages unexpected_;
+  ReceiverBackpressure backpressure_;
+};
+
+}  // namespace sennit::messaging

@@ -1,0 +1,126 @@
+#include "messaging/matching/unexpected_messages.hpp"
+
+namespace sennit::messaging {
+
+UnexpectedMessages::UnexpectedMessages(SharedState& shared, const Settings& settings)
+    : shared_(shared),
+      index_(slab_),
+      headers_(std::min<std::uint64_t>(settings.unexpected_messages, kSlots / 2)),
+      bytes_(settings.unexpected_bytes) {}
+
+void UnexpectedMessages::reserve_headers(PeerState& peer_state, std::uint32_t count) {
+  headers_.take(count);
+  peer_state.unexpected.headers += count;
+}
+
+void UnexpectedMessages::release_headers(PeerState& peer_state, std::uint32_t count) {
+  headers_.give_back(count);
+  peer_state.unexpected.headers -= count;
+}
+
+UnexpectedMessage* UnexpectedMessages::keep(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
+  UnexpectedMessage* unexpected = slab_.take();
+  if (unexpected == nullptr) return nullptr;
+  unexpected->message = message;
+  unexpected->payload = nullptr;
+  unexpected->claim = {};
+  unexpected->filled = 0;
+  unexpected->arrived_at = shared_.stamp();
+  unexpected->lost = Errc::ok;
+  peer_state.unexpected.unclaimed.push_back(*unexpected);
+  arrived_.push_back(*unexpected);
+  reserve_headers(peer_state, 1);
+
+  if (message.eager != 0 && !keep_payload(peer_state, *unexpected, first)) {
+    unexpected->message.eager = 0;
+    if (message.size > kInlineBytes) shared_.control_messages.advise(peer_state, true);
+  }
+  ++(unexpected->payload || message.size == 0 ? shared_.statistics.unexpected_with_payload
+                                              : shared_.statistics.unexpected_header_only);
+  return unexpected;
+}
+
+bool UnexpectedMessages::keep_payload(PeerState& peer_state, UnexpectedMessage& unexpected, ConstBytes first) {
+  const std::size_t size = unexpected.message.eager;
+  unexpected.payload = size <= unexpected.tiny.size() ? unexpected.tiny.data() : take_block(peer_state, size);
+  if (unexpected.payload == nullptr) return false;
+  copy_bytes(unexpected.payload, first);
+  unexpected.filled = first.size();
+  if (unexpected.filled < size) peer_state.unexpected.arriving = &unexpected;
+  return true;
+}
+
+std::byte* UnexpectedMessages::take_block(PeerState& peer_state, std::size_t size) {
+  if (size > BufferPool::kLargest) return nullptr;
+  const std::size_t cost = BufferPool::cost(size);
+  std::byte* block = cost <= bytes_.allowance(peer_state.unexpected.bytes) ? shared_.buffers.take(size) : nullptr;
+  if (block) {
+    bytes_.take(cost);
+    peer_state.unexpected.bytes += cost;
+  }
+  return block;
+}
+
+void UnexpectedMessages::reconsider_advice(PeerState& peer_state, const MessageHeader& message, bool matched) {
+  const bool keeping_up = matched && peer_state.unexpected.unclaimed.empty();
+  const std::size_t cost = BufferPool::cost(std::min(message.size, shared_.eager_bytes));
+  if (keeping_up || (bytes_.half_free() && cost <= bytes_.allowance(peer_state.unexpected.bytes))) {
+    shared_.control_messages.advise(peer_state, false);
+  }
+}
+
+void UnexpectedMessages::landed(PeerState& peer_state, std::size_t size) {
+  UnexpectedMessage& unexpected = *peer_state.unexpected.arriving;
+  unexpected.filled += size;
+  if (unexpected.filled == unexpected.message.eager) peer_state.unexpected.arriving = nullptr;
+}
+
+void UnexpectedMessages::remove(PeerState& peer_state, UnexpectedMessage& unexpected) {
+  if (unexpected.arrival_hook.linked()) {
+    unlist(peer_state, unexpected);
+  } else {
+    peer_state.unexpected.claimed.remove(unexpected);
+  }
+  drop_payload(peer_state, unexpected);
+  slab_.give_back(unexpected);
+}
+
+Claim UnexpectedMessages::claim(PeerState& peer_state, UnexpectedMessage& unexpected) {
+  unlist(peer_state, unexpected);
+  peer_state.unexpected.claimed.push_back(unexpected);
+  return unexpected.claim = Claim{++claims_ * kSlots + slot_of(unexpected.id)};
+}
+
+UnexpectedMessage* UnexpectedMessages::find_claimed(Claim claim) const {
+  UnexpectedMessage* unexpected = slab_.find_in_slot(static_cast<std::uint64_t>(claim) % kSlots);
+  return unexpected && claim != Claim{} && unexpected->claim == claim ? unexpected : nullptr;
+}
+
+void UnexpectedMessages::purge(PeerState& peer_state, Errc reason) {
+  while (UnexpectedMessage* unexpected = peer_state.unexpected.unclaimed.front()) {
+    ++shared_.statistics.unexpected_purged;
+    remove(peer_state, *unexpected);
+  }
+  while (UnexpectedMessage* unexpected = peer_state.unexpected.claimed.pop_front()) {
+    drop_payload(peer_state, *unexpected);
+    unexpected->lost = reason;
+  }
+}
+
+void UnexpectedMessages::drop_payload(PeerState& peer_state, UnexpectedMessage& unexpected) {
+  if (peer_state.unexpected.arriving == &unexpected) peer_state.unexpected.arriving = nullptr;
+  if (unexpected.payload == nullptr || unexpected.payload == unexpected.tiny.data()) return;
+  const std::size_t cost = BufferPool::cost(unexpected.message.eager);
+  bytes_.give_back(cost);
+  peer_state.unexpected.bytes -= cost;
+  shared_.buffers.give_back(std::exchange(unexpected.payload, nullptr), unexpected.message.eager);
+}
+
+void UnexpectedMessages::unlist(PeerState& peer_state, UnexpectedMessage& unexpected) {
+  index_.remove(unexpected);
+  peer_state.unexpected.unclaimed.remove(unexpected);
+  arrived_.remove(unexpected);
+  release_headers(peer_state, 1);
+}
+
+}  // namespace sennit::messaging

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+
+#include "messaging/backpressure/budget.hpp"
+#include "messaging/matching/message_index.hpp"
+#include "messaging/shared_state.hpp"
+
+namespace sennit::messaging {
+
+/// Keeps messages that came before their receives, within two budgets. While the one for bytes lasts, a message is kept
+/// with its eager part; after that only its header is, and the sender is advised to send no more than that. What
+/// happens when the one for headers is spent is in arbiter.hpp.
+class UnexpectedMessages {
+ public:
+  UnexpectedMessages(SharedState& shared, const Settings& settings);
+
+  /// How many more headers the peer may have kept.
+  std::uint64_t header_allowance(const PeerState& peer_state) const {
+    return headers_.allowance(peer_state.unexpected.headers);
+  }
+  void reserve_headers(PeerState& peer_state, std::uint32_t count);
+  void release_headers(PeerState& peer_state, std::uint32_t count);
+
+  /// Keeps the header whatever its allowance. `first` is what has come of the eager part. Null without memory.
+  UnexpectedMessage* keep(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
+  /// For a lean message that has arrived: lets the peer send eager parts again if they would not go to waste.
+  void reconsider_advice(PeerState& peer_state, const MessageHeader& message, bool matched);
+
+  static Bytes landing(const UnexpectedMessage& unexpected) {
+    return {unexpected.payload + unexpected.filled, unexpected.message.eager - unexpected.filled};
+  }
+  static void landed(PeerState& peer_state, std::size_t size);
+
+  /// The earliest unclaimed message that matches.
+  UnexpectedMessage* find(const Pattern& pattern) {
+    if (arrived_.empty()) return nullptr;
+    const auto any = [](const UnexpectedMessage&) { return true; };
+    if (pattern.source == kAnySource) return index_.earliest(arrived_, pattern, any);
+    const PeerState* peer_state = shared_.peer_states.find(pattern.source);
+    return peer_state ? index_.earliest(peer_state->unexpected.unclaimed, pattern, any) : nullptr;
+  }
+  void remove(PeerState& peer_state, UnexpectedMessage& unexpected);
+
+  Claim claim(PeerState& peer_state, UnexpectedMessage& unexpected);
+  UnexpectedMessage* find_claimed(Claim claim) const;
+  /// For a claimed message that was `lost`.
+  void forget(UnexpectedMessage& unexpected) { slab_.give_back(unexpected); }
+
+  /// Drops all of a peer's messages. Claims stay valid, and lead to the reason.
+  void purge(PeerState& peer_state, Errc reason);
+  const Slab<UnexpectedMessage>& all() const { return slab_; }
+
+ private:
+  bool keep_payload(PeerState& peer_state, UnexpectedMessage& unexpected, ConstBytes first);
+  std::byte* take_block(PeerState& peer_state, std::size_t size);
+  void drop_payload(PeerState& peer_state, UnexpectedMessage& unexpected);
+  void unlist(PeerState& peer_state, UnexpectedMessage& unexpected);
+
+  SharedState& shared_;
+  Slab<UnexpectedMessage> slab_;
+  IntrusiveList<UnexpectedMessage, &UnexpectedMessage::arrival_hook> arrived_;
+  MessageIndex<UnexpectedMessage> index_;
+  FairBudget headers_;
+  FairBudget bytes_;
+  std::uint64_t claims_ = 0;
+};
+
+}  // namespace sennit::messaging

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <type_traits>
+#include <utility>
+
+#include "messaging/memory/slab.hpp"
+#include "messaging/peers/compacted_peer_state.hpp"
+#include "transport/transport.hpp"
+
+namespace sennit::messaging {
+
+/// Lends each busy peer a peer state, and leaves the transport its notes. Peer states beyond `most_open` are compacted
+/// until they are next needed (journal/crowds.md).
+class PeerStates {
+ public:
+  explicit PeerStates(std::size_t most_open) : most_open_(most_open) {}
+
+  void attach(TransportNotes& transport) { transport_ = &transport; }
+  /// Leaves no more notes.
+  void detach() { transport_ = nullptr; }
+
+  /// Throws `std::bad_alloc` if the peer state is compacted, none is spare, and memory has run out.
+  PeerState* find(PeerIndex peer) {
+    PeerState* peer_state = find_open(peer);
+    return peer_state || compacted_count_ == 0 ? peer_state : find_compacted(peer);
+  }
+  /// Returns `look(peer_state)`, or an empty result if the peer has no peer state. One that is compacted stays so.
+  template <class Look, class Result = std::invoke_result_t<Look, const PeerState&>>
+  Result inspect(PeerIndex peer, Look look) const {
+    if (const PeerState* peer_state = find_open(peer)) return look(*peer_state);
+    return compacted_count_ == 0 ? Result{} : inspect_compacted(peer, look);
+  }
+  /// Null if memory has run out. Only for outermost calls, as any other peer state may be compacted afterwards.
+  PeerState* get(PeerIndex peer) {
+    PeerState* peer_state = find_open(peer);
+    return peer_state ? peer_state : lend(peer);
+  }
+  /// Only for outermost calls.
+  void compact_surplus() {
+    if (peer_states_.lent() > most_open_) [[unlikely]] {
+      compact_down();
+    }
+  }
+  /// Takes the peer state back if nothing is under way. Only for outermost calls, as any peer state may be gone
+  /// afterwards.
+  void tidy(PeerState& peer_state) {
+    if (peer_state.idle()) take_back(peer_state);
+  }
+
+  /// It needs no memory if each visit gives its peer state back.
+  template <class Visit>
+  void for_each(Visit visit) {
+    peer_states_.for_each(visit);
+    for (std::uint32_t peer = 0; compacted_count_ != 0; ++peer) {
+      if (PeerState* peer_state = find_compacted(PeerIndex{peer})) visit(*peer_state);
+    }
+  }
+
+  void request_send(const PeerState& peer_state) {
+    transmit_due_ = true;
+    if (transport_) transport_->request_send(peer_state.peer);
+  }
+  void watch(const PeerState& peer_state) {
+    transmit_due_ = true;
+    if (transport_) transport_->watch(peer_state.peer);
+  }
+  /// Gives the session up. Its state stays, untouched by the peer, until the transport says that it has ended.
+  void abort(PeerIndex peer, Errc reason);
+  bool take_transmit_due() { return std::exchange(transmit_due_, false); }
+
+ private:
+  PeerState* find_open(PeerIndex peer) const {
+    PeerState* const* peer_state = by_peer_.find(peer);
+    return peer_state ? *peer_state : nullptr;
+  }
+  bool is_compacted(PeerIndex peer) const {
+    return compacted_count_ != 0 && compacted_.find(peer) && *compacted_.find(peer);
+  }
+  template <class Look, class Result = std::invoke_result_t<Look, const PeerState&>>
+  [[gnu::noinline, gnu::cold]] Result inspect_compacted(PeerIndex peer, Look look) const {
+    return is_compacted(peer) ? look(copy_of_compacted(peer)) : Result{};
+  }
+  PeerState copy_of_compacted(PeerIndex peer) const;
+  [[gnu::noinline, gnu::cold]] PeerState* find_compacted(PeerIndex peer);
+  PeerState* lend(PeerIndex peer);
+  PeerState* open(PeerIndex peer);
+  [[gnu::noinline, gnu::cold]] void expand_into(PeerState& peer_state);
+  [[gnu::noinline, gnu::cold]] void compact_down();
+  void compact(PeerState& peer_state);
+  void take_back(PeerState& peer_state);
+
+  PerPeer<PeerState*> by_peer_;
+  Slab<PeerState> peer_states_;
+  std::size_t most_open_;
+  std::size_t compacted_count_ = 0;
+  PerPeer<CompactedPeerState> compacted_;
+  std::uint32_t next_to_compact_ = 0;  ///< A slot. They take turns.
+  TransportNotes* transport_ = nullptr;
+  bool transmit_due_ = false;
+};
+
+}  // namespace sennit::messaging

@@ -1,0 +1,239 @@
+#include "messaging/record_input.hpp"
+
+namespace sennit::messaging {
+namespace {
+
+RecordKind kind_of(std::uint8_t first_byte) { return static_cast<RecordKind>(first_byte & kKindMask); }
+
+/// Whether a peer may end one of our requests with this.
+bool plausible(const Failed& control_message) {
+  switch (control_message.code) {
+    case Errc::truncated:
+    case Errc::bad_key:
+    case Errc::out_of_bounds:
+    case Errc::access_denied:
+    case Errc::misaligned:
+    case Errc::peer_closed:
+    case Errc::out_of_resources:
+      return control_message.outcome <= Outcome::may_have_happened;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+bool RecordInput::Payload::settle(const HeaderReader& header) {
+  if (header.rest().empty()) return header.ok();
+  const bool only_inline = size == 0;
+  first = header.rest();
+  size = first.size();
+  return only_inline;
+}
+
+// The commonest record by far: a whole tagged message, for the receive that has waited longest. This shortcut must do
+// exactly what `take_message` would, or nothing (journal/one-host.md).
+[[gnu::flatten]] inline bool RecordInput::take_expected(ConstBytes header, std::size_t payload_size, ConstBytes first) {
+  const auto first_byte = static_cast<std::uint8_t>(header.empty() ? std::byte{} : header[0]);
+  const bool has_data = (first_byte & kHasData) != 0;
+  const std::size_t fields_end = 1 + sizeof(MessageFields) + (has_data ? sizeof(std::uint64_t) : 0);
+  if ((first_byte & ~kHasData) != static_cast<std::uint8_t>(RecordKind::message) || header.size() < fields_end ||
+      first.size() != payload_size || (payload_size != 0 && header.size() != fields_end)) {
+    return false;
+  }
+  const auto id = load<std::uint32_t>(&header[1 + offsetof(MessageFields, id)]);
+  const auto tag = load<Tag>(&header[1 + offsetof(MessageFields, tag)]);
+  const ConstBytes payload = payload_size != 0 ? first : header.subspan(fields_end);
+  const std::uint64_t data = has_data ? load<std::uint64_t>(&header[1 + sizeof(MessageFields)]) : 0;
+  return mechanisms_.matcher.place_expected(
+      peer_state_, {{tag, peer_state_.peer}, payload.size(), data, id, 0, has_data}, payload.data());
+}
+
+void RecordInput::record_arrived(ConstBytes bytes, std::size_t payload_size, ConstBytes first) {
+  if (!peer_state_.aborted && !take_expected(bytes, payload_size, first)) take_any(bytes, payload_size, first);
+}
+
+void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, const ConstBytes& first) {
+  HeaderReader header(bytes);
+  Payload payload{payload_size, first};
+  if (take_record(header, payload) || peer_state_.aborted) [[likely]] {
+    return;
+  }
+  ++mechanisms_.shared.statistics.records_rejected;
+  mechanisms_.shared.peer_states.abort(peer_state_.peer, Errc::protocol_error);
+}
+
+[[gnu::always_inline]] inline bool RecordInput::take_record(HeaderReader& header, Payload& payload) {
+  const auto first_byte = header.take<std::uint8_t>();
+  switch (kind_of(first_byte)) {
+    case RecordKind::control_messages:
+      if (mechanisms_.requests.all().outgrows_cache()) prefetch_acknowledged(header);
+      while (!header.rest().empty() && !peer_state_.aborted) {
+        if (!take_control_message(header)) return false;
+      }
+      return header.ok() && payload.size == 0;
+    case RecordKind::message:
+    case RecordKind::message_head:
+      return take_message(first_byte, header, payload);
+    case RecordKind::eager:
+      return payload.settle(header) && pour(Into::eager, 0, payload);
+    case RecordKind::pulled: {
+      const auto id = header.take<std::uint32_t>();
+      return payload.settle(header) && mechanisms_.matcher.deliveries().find_pulled(peer_state_, id, payload.size) &&
+             pour(Into::delivery, id, payload);
+    }
+    case RecordKind::no_candidate:
+      return payload.settle(header) && payload.size == 0 && mechanisms_.matcher.no_candidate_arrived(peer_state_);
+    case RecordKind::read:
+    case RecordKind::write:
+    case RecordKind::atomic:
+      return take_rma_operation(first_byte, header, payload);
+    case RecordKind::rma_more:
+      return payload.settle(header) && payload.size <= Responder::expected(peer_state_) &&
+             pour(Into::access, 0, payload);
+    case RecordKind::reply: {
+      const auto id = header.take<std::uint32_t>();
+      return payload.settle(header) && mechanisms_.initiator.find_replied(peer_state_, id, payload.size) &&
+             pour(Into::reply, id, payload);
+    }
+  }
+  return false;
+}
+
+bool RecordInput::take_message(std::uint8_t first_byte, HeaderReader& header, Payload& payload) {
+  const auto fields = header.take<MessageFields>();
+  const bool untagged = (first_byte & kUntagged) != 0;
+  MessageHeader message{.envelope = {untagged ? 0 : fields.tag, peer_state_.peer, untagged},
+                        .id = fields.id,
+                        .has_data = (first_byte & kHasData) != 0,
+                        .candidate = (first_byte & kCandidate) != 0,
+                        .header_only = (first_byte & kHeaderOnly) != 0};
+  if (message.has_data) message.data = header.take<std::uint64_t>();
+  const bool whole = kind_of(first_byte) == RecordKind::message;
+  const auto head = whole ? HeadFields{} : header.take<HeadFields>();
+  if (!payload.settle(header)) return false;
+  message.size = whole ? payload.size : head.size;
+  message.eager = whole ? payload.size : head.eager;
+  if (payload.size > message.eager || message.eager > message.size) return false;
+
+  peer_state_.arrival = {static_cast<std::uint32_t>(payload.size - payload.first.size()), 0, Into::eager};
+  return mechanisms_.matcher.message_arrived(peer_state_, message, payload.first);
+}
+
+bool RecordInput::take_rma_operation(std::uint8_t first_byte, HeaderReader& header, Payload& payload) {
+  Responder& responder = mechanisms_.responder;
+  const auto access = header.take<RmaFields>();
+  bool sensible = false;
+  if (kind_of(first_byte) == RecordKind::atomic) {
+    const auto atomic = header.take<AtomicFields>();
+    sensible = payload.settle(header) && responder.atomic_arrived(peer_state_, access, atomic);
+  } else if (const auto size = header.take<std::uint64_t>(); kind_of(first_byte) == RecordKind::read) {
+    sensible = payload.settle(header) && responder.read_arrived(peer_state_, access, size);
+  } else {
+    const auto data = first_byte & kHasData ? std::optional(header.take<std::uint64_t>()) : std::nullopt;
+    sensible = payload.settle(header) && responder.write_arrived(peer_state_, access, size, data);
+  }
+  return sensible && payload.size <= Responder::expected(peer_state_) && pour(Into::access, 0, payload);
+}
+
+// So that the cache misses of a run of delivery ACKs overlap.
+void RecordInput::prefetch_acknowledged(HeaderReader header) const {
+  const Slab<Request>& requests = mechanisms_.requests.all();
+  const auto for_each_delivery_ack = [header](auto visit) {
+    for (HeaderReader rest = header; rest.take<ControlMessageKind>() == ControlMessageKind::done && rest.ok();) {
+      visit(rest.take<Done>().id);
+    }
+  };
+  for_each_delivery_ack([&](std::uint32_t id) { requests.fetch_ahead(id); });
+  for_each_delivery_ack([&](std::uint32_t id) {
+    if (const Request* request = requests.find(id)) RequestList::prefetch_neighbours(*request);
+  });
+}
+
+[[gnu::always_inline]] inline bool RecordInput::take_control_message(HeaderReader& header) {
+  // clang-format off
+  switch (header.take<ControlMessageKind>()) {
+    case ControlMessageKind::done: {
+      const auto control_message = header.take<Done>();
+      return header.ok() && take_answer(control_message.id, {});
+    }
+    case ControlMessageKind::failed: {
+      const auto control_message = header.take<Failed>();
+      return header.ok() && plausible(control_message) && take_answer(control_message.id, {control_message.code, control_message.outcome});
+    }
+    case ControlMessageKind::fetched: {
+      const auto control_message = header.take<Fetched>();
+      const ConstBytes result = header.take_bytes(control_message.size);
+      return header.ok() && mechanisms_.initiator.fetched(peer_state_, control_message.id, result);
+    }
+    case ControlMessageKind::clear_to_send:    return pass_to_sender<ClearToSend>(header);
+    case ControlMessageKind::advice:  return pass_to_sender<EagerAdvice>(header);
+    case ControlMessageKind::hold:    return pass_to_sender<HoldMessages>(header);
+    case ControlMessageKind::kept:    return pass_to_sender<Kept>(header);
+    case ControlMessageKind::round:   return pass_to_sender<MatchRound>(header);
+    case ControlMessageKind::want:    return pass_to_sender<MatchRequest>(header);
+    case ControlMessageKind::refill:  return pass_to_sender<ResendHeaders>(header);
+    case ControlMessageKind::release: return pass_to_sender<Release>(header);
+  }
+  // clang-format on
+  return false;
+}
+
+template <class ControlMessage>
+bool RecordInput::pass_to_sender(HeaderReader& header) {
+  const auto control_message = header.take<ControlMessage>();
+  return header.ok() && mechanisms_.sender.take(peer_state_, control_message);
+}
+
+[[gnu::always_inline]] inline bool RecordInput::take_answer(std::uint32_t id, Status status) {
+  Request* request = mechanisms_.requests.find(peer_state_, id);
+  if (request == nullptr) return false;
+  return request->is_rma() ? mechanisms_.initiator.answer(peer_state_, *request, status)
+                           : mechanisms_.sender.answer(peer_state_, *request, status);
+}
+
+// What came with the header goes the same way as what follows it. Always true, to end a chain of checks.
+bool RecordInput::pour(Into into, std::uint32_t id, const Payload& payload) {
+  peer_state_.arrival = {static_cast<std::uint32_t>(payload.size), id, into};
+  for (ConstBytes rest = payload.first; !rest.empty();) {
+    const Landing place = landing();
+    const std::size_t size = std::min(place.size, rest.size());
+    if (place.data) copy_bytes(place.data, rest.first(size));
+    landed(size);
+    rest = rest.subspan(size);
+  }
+  return true;
+}
+
+Landing RecordInput::landing() {
+  const PeerState::Arrival& arrival = peer_state_.arrival;
+  if (peer_state_.aborted || arrival.left == 0) return {nullptr, kMaxRecordPayload};
+  Bytes place;
+  // clang-format off
+  switch (arrival.into) {
+    case Into::eager:    place = TagMatcher::eager_landing(peer_state_); break;
+    case Into::delivery: place = RendezvousReceiver::landing(mechanisms_.matcher.deliveries().get(arrival.id)); break;
+    case Into::access:   place = mechanisms_.responder.landing(peer_state_); break;
+    case Into::reply:    place = Initiator::landing(mechanisms_.requests.get(arrival.id)); break;
+  }
+  // clang-format on
+  if (place.empty()) return {nullptr, arrival.left};
+  return {place.data(), std::min<std::size_t>(place.size(), arrival.left), arrival.into != Into::access};
+}
+
+void RecordInput::landed(std::size_t size) {
+  PeerState::Arrival& arrival = peer_state_.arrival;
+  if (peer_state_.aborted || arrival.left == 0) return;
+  arrival.left -= size;
+  RendezvousReceiver& deliveries = mechanisms_.matcher.deliveries();
+  // clang-format off
+  switch (arrival.into) {
+    case Into::eager:    return mechanisms_.matcher.eager_landed(peer_state_, size);
+    case Into::delivery: return deliveries.landed(peer_state_, deliveries.get(arrival.id), size);
+    case Into::access:   return mechanisms_.responder.landed(peer_state_, size);
+    case Into::reply:    return mechanisms_.initiator.landed(peer_state_, mechanisms_.requests.get(arrival.id), size);
+  }
+  // clang-format on
+}
+
+}  // namespace sennit::messaging

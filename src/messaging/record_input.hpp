@@ -1,0 +1,44 @@
+#pragma once
+
+#include "messaging/mechanisms.hpp"
+
+namespace sennit::messaging {
+
+/// Reads one peer's records, hands each to its mechanism, and steers its payload. It lives for one call.
+class RecordInput {
+ public:
+  RecordInput(Mechanisms& mechanisms, PeerState& peer_state) : mechanisms_(mechanisms), peer_state_(peer_state) {}
+
+  /// Nonsense aborts the session.
+  void record_arrived(ConstBytes header, std::size_t payload_size, ConstBytes first);
+  Landing landing();
+  void landed(std::size_t size);
+
+ private:
+  using Into = PeerState::Arrival::Into;
+
+  struct Payload {
+    std::size_t size;
+    ConstBytes first;
+
+    /// For when the fields have been read: what is left of the header is the payload. False if anything is amiss.
+    bool settle(const HeaderReader& header);
+  };
+
+  bool take_expected(ConstBytes header, std::size_t payload_size, ConstBytes first);
+  [[gnu::noinline]] void take_any(ConstBytes header, std::size_t payload_size, const ConstBytes& first);
+  bool take_record(HeaderReader& header, Payload& payload);
+  bool take_message(std::uint8_t first_byte, HeaderReader& header, Payload& payload);
+  bool take_rma_operation(std::uint8_t first_byte, HeaderReader& header, Payload& payload);
+  void prefetch_acknowledged(HeaderReader header) const;
+  bool take_control_message(HeaderReader& header);
+  template <class ControlMessage>
+  bool pass_to_sender(HeaderReader& header);
+  bool take_answer(std::uint32_t id, Status status);
+  bool pour(Into into, std::uint32_t id, const Payload& payload);
+
+  Mechanisms& mechanisms_;
+  PeerState& peer_state_;
+};
+
+}  // namespace sennit::messaging

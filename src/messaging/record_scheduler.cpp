@@ -1,0 +1,67 @@
+#include "messaging/record_scheduler.hpp"
+
+namespace sennit::messaging {
+namespace {
+
+enum Lane : std::uint8_t { kMessages, kAccesses, kPulledSmall, kReplies, kPulledLarge, kLanes };
+
+/// A lane keeps its turn for this long. Turns of one record would send one small message for each chunk of bulk.
+constexpr std::size_t kTurnBytes = 32 << 10;
+
+std::size_t message_room(std::size_t room, const OutRecord& record) { return std::max(room, record.fetch_room); }
+
+bool next_in_lane(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
+  // clang-format off
+  switch (peer_state.lane) {
+    case kMessages:    return mechanisms.sender.next_message(peer_state, message_room(room, record), record);
+    case kAccesses:    return Initiator::next_record(peer_state, room, record);
+    case kPulledSmall: return RendezvousSender::next_pulled(peer_state, Stage::pulled_small, message_room(room, record), record);
+    case kReplies:     return mechanisms.responder.replies().next_record(peer_state, room, record);
+    default:           return RendezvousSender::next_pulled(peer_state, Stage::pulled_large, message_room(room, record), record);
+  }
+  // clang-format on
+}
+
+void pass_turn(PeerState& peer_state) {
+  peer_state.lane = peer_state.lane + 1 == kLanes ? 0 : peer_state.lane + 1;
+  peer_state.lane_bytes = 0;
+}
+
+[[gnu::noinline]] bool take_turns(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
+  for (int tried = 0; tried < kLanes; ++tried) {
+    if (next_in_lane(mechanisms, peer_state, room, record)) {
+      peer_state.lane_bytes += record.header_size + record.payload.size();
+      if (peer_state.lane_bytes >= kTurnBytes) pass_turn(peer_state);
+      return true;
+    }
+    pass_turn(peer_state);
+  }
+  return false;
+}
+
+}  // namespace
+
+Backlog backlog_of(const PeerState& peer_state) {
+  if (peer_state.aborted) return {};
+  const std::uint64_t control_messages = ControlMessages::backlog(peer_state);
+  const std::uint64_t rest =
+      peer_state.owed_bytes + RendezvousSender::backlog(peer_state) + Initiator::backlog(peer_state);
+  return {control_messages + rest, control_messages != 0 && rest == 0 && !peer_state.control_messages.urgent,
+          Initiator::next_read_bytes(peer_state)};
+}
+
+bool schedule_record(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
+  if (peer_state.aborted) return false;
+  if (!peer_state.control_messages.blocks.empty()) {
+    mechanisms.shared.control_messages.next_record(peer_state, record);
+    return true;
+  }
+  if (peer_state.held && mechanisms.sender.next_candidate(peer_state, record)) return true;
+  if (room == 0) return Initiator::next_record(peer_state, 0, record);
+  if ((peer_state.requests.rma_bytes | peer_state.owed_bytes) != 0)
+    return take_turns(mechanisms, peer_state, room, record);
+  return peer_state.requests.queued_bytes != 0 &&
+         mechanisms.sender.next_message(peer_state, message_room(room, record), record);
+}
+
+}  // namespace sennit::messaging

@@ -1,0 +1,13 @@
+// Decides which of a peer's records goes next. Control messages and candidates go first. The rest are in lanes that
+// take turns, so that accesses and pulled data never wait behind a flood of messages, nor small things behind a huge
+// transfer.
+#pragma once
+
+#include "messaging/mechanisms.hpp"
+
+namespace sennit::messaging {
+
+Backlog backlog_of(const PeerState& peer_state);
+bool schedule_record(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record);
+
+}  // namespace sennit::messaging

@@ -1,0 +1,95 @@
+#include "messaging/rma/atomics.hpp"
+
+#include <atomic>
+#include <cstdint>
+#include <optional>
+#include <type_traits>
+
+#include "base/byte_order.hpp"
+#include "sennit/limits.hpp"
+
+namespace sennit::messaging {
+namespace {
+
+/// Integers are combined as unsigned 64-bit ones, so that they wrap.
+template <class T>
+using Wide = std::conditional_t<std::is_integral_v<T>, std::uint64_t, T>;
+
+template <class T>
+std::optional<T> only_if(bool condition, T value) {
+  return condition ? std::optional<T>(value) : std::nullopt;
+}
+
+/// The target's new value, or nothing if it is to be left alone.
+template <class T>
+std::optional<T> updated(AtomicOp op, T old, T operand, T compare) {
+  if constexpr (std::is_integral_v<T>) {
+    if (op == AtomicOp::bit_or) return static_cast<T>(old | operand);
+    if (op == AtomicOp::bit_and) return static_cast<T>(old & operand);
+    if (op == AtomicOp::bit_xor) return static_cast<T>(old ^ operand);
+    if (op == AtomicOp::masked_swap) return static_cast<T>((operand & compare) | (old & ~compare));
+  }
+  // clang-format off
+  switch (op) {
+    case AtomicOp::sum:             return static_cast<T>(static_cast<Wide<T>>(old) + static_cast<Wide<T>>(operand));
+    case AtomicOp::product:         return static_cast<T>(static_cast<Wide<T>>(old) * static_cast<Wide<T>>(operand));
+    case AtomicOp::min:             return only_if(operand < old, operand);
+    case AtomicOp::max:             return only_if(operand > old, operand);
+    case AtomicOp::logical_or:      return static_cast<T>(old != 0 || operand != 0);
+    case AtomicOp::logical_and:     return static_cast<T>(old != 0 && operand != 0);
+    case AtomicOp::logical_xor:     return static_cast<T>((old != 0) != (operand != 0));
+    case AtomicOp::write:           return operand;
+    case AtomicOp::compare_swap:    return only_if(compare == old, operand);
+    case AtomicOp::compare_swap_ne: return only_if(compare != old, operand);
+    case AtomicOp::compare_swap_le: return only_if(compare <= old, operand);
+    case AtomicOp::compare_swap_lt: return only_if(compare < old, operand);
+    case AtomicOp::compare_swap_ge: return only_if(compare >= old, operand);
+    case AtomicOp::compare_swap_gt: return only_if(compare > old, operand);
+    default:                        return std::nullopt;
+  }
+  // clang-format on
+}
+
+/// Returns the value from before.
+template <class T>
+T apply_one(AtomicOp op, T& element, T operand, T compare) {
+  std::atomic_ref<T> target(element);
+  if constexpr (std::is_integral_v<T>) {
+    if (op == AtomicOp::sum) return target.fetch_add(operand);
+  }
+  T old = target.load();
+  while (const std::optional<T> next = updated(op, old, operand, compare)) {
+    if (target.compare_exchange_weak(old, *next)) break;
+  }
+  return old;
+}
+
+template <class T>
+void apply_all(AtomicOp op, Bytes target, const std::byte* operand, const std::byte* compare, std::byte* result) {
+  for (std::size_t at = 0; at < target.size(); at += sizeof(T)) {
+    const T old = apply_one<T>(op, *reinterpret_cast<T*>(&target[at]), operand ? load<T>(operand + at) : T{},
+                               compare ? load<T>(compare + at) : T{});
+    if (result) store(result + at, old);
+  }
+}
+
+}  // namespace
+
+Errc check_atomic(AtomicOp op, AtomicType type, std::size_t count, bool fetch) {
+  if (op > AtomicOp::masked_swap || type > AtomicType::f64 || count == 0) return Errc::invalid_argument;
+  if (op == AtomicOp::read && !fetch) return Errc::invalid_argument;
+  const bool bitwise = (op >= AtomicOp::bit_or && op <= AtomicOp::bit_xor) || op == AtomicOp::masked_swap;
+  if (bitwise && type >= AtomicType::f32) return Errc::unsupported;
+  return count > Limits::atomic_bytes / size_of(type) ? Errc::too_large : Errc::ok;
+}
+
+void apply_atomic(AtomicOp op, AtomicType type, Bytes target, const std::byte* operand, const std::byte* compare,
+                  std::byte* result) {
+  static constexpr decltype(&apply_all<float>) kByType[] = {
+      apply_all<std::int8_t>,  apply_all<std::uint8_t>,  apply_all<std::int16_t>, apply_all<std::uint16_t>,
+      apply_all<std::int32_t>, apply_all<std::uint32_t>, apply_all<std::int64_t>, apply_all<std::uint64_t>,
+      apply_all<float>,        apply_all<double>};
+  kByType[static_cast<std::size_t>(type)](op, target, operand, compare, result);
+}
+
+}  // namespace sennit::messaging

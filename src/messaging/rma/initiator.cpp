@@ -1,0 +1,150 @@
+#include "messaging/rma/initiator.hpp"
+
+#include <array>
+
+#include "messaging/rma/atomics.hpp"
+#include "sennit/limits.hpp"
+
+namespace sennit::messaging {
+namespace {
+
+void aim(Request& request, RemoteAddress address) {
+  request.tag = static_cast<Tag>(address.key);
+  request.offset = address.offset;
+  request.until = request.operation == Operation::read ? 0 : request.buffer.size;
+}
+
+bool fetches(const Request& request) { return request.operation == Operation::atomic && request.result; }
+
+/// How many bytes come back.
+std::uint64_t reply_size(const Request& request) {
+  return request.operation == Operation::read || fetches(request) ? request.size() : 0;
+}
+
+std::uint32_t cost_of(const Request& request) { return window_cost(fetches(request) ? request.size() : 0); }
+
+}  // namespace
+
+Status Initiator::read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
+  if (buffer.pieces().size() > Limits::pieces) return Errc::too_large;
+  std::array<ConstBytes, Limits::pieces> pieces;
+  std::ranges::copy(buffer.pieces(), pieces.begin());
+  return requests_.post({Operation::read, from, std::span(pieces).first(buffer.pieces().size()), options},
+                        [&](Request& request) { aim(request, source); });
+}
+
+Status Initiator::write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
+                        bool injected) {
+  return requests_.post({Operation::write, to, data.pieces(), options, injected || options.copy, injected},
+                        [&](Request& request) { aim(request, target); });
+}
+
+Status Initiator::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options,
+                         bool injected) {
+  const bool fetch = atomic.result != nullptr;
+  if (const Errc flaw = check_atomic(atomic.op, atomic.type, atomic.count, fetch); flaw != Errc::ok) return flaw;
+  if ((takes_operand(atomic.op) && !atomic.operand) || (takes_compare(atomic.op) && !atomic.compare) ||
+      (injected && fetch)) {
+    return Errc::invalid_argument;
+  }
+  const auto values = [&](const void* first, bool taken) {
+    return ConstBytes(static_cast<const std::byte*>(first), taken ? atomic.count * size_of(atomic.type) : 0);
+  };
+  const std::array pieces{values(atomic.operand, takes_operand(atomic.op)),
+                          values(atomic.compare, takes_compare(atomic.op))};
+  return requests_.post({Operation::atomic, to, pieces, options, true, injected}, [&](Request& request) {
+    aim(request, target);
+    request.op = atomic.op;
+    request.type = atomic.type;
+    request.count = static_cast<std::uint16_t>(atomic.count);
+    request.result = static_cast<std::byte*>(atomic.result);
+  });
+}
+
+Request* Initiator::sendable(const PeerState& peer_state) {
+  Request* request = peer_state.requests[Stage::access].front();
+  return request && (request->handed || peer_state.window_used + cost_of(*request) <= kRmaWindow) ? request : nullptr;
+}
+
+std::uint32_t Initiator::next_read_bytes(const PeerState& peer_state) {
+  const Request* request = sendable(peer_state);
+  if (request == nullptr || request->operation != Operation::read) return 0;
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(request->buffer.size, UINT32_MAX));
+}
+
+bool Initiator::next_record(PeerState& peer_state, std::size_t room, OutRecord& record) {
+  Request* request = sendable(peer_state);
+  if (request == nullptr || (room == 0 && request->until - request->moved > kInlineBytes)) return false;
+  if (request->handed) {
+    begin_header(record, RecordKind::rma_more);
+  } else {
+    write_fields(*request, record);
+    peer_state.window_used += cost_of(*request);
+  }
+  const std::size_t size = Requests::next_size(*request, request->until, room);
+  Requests::attach(*request, size, record);
+  peer_state.requests.rma_bytes -= size;
+  if (request->moved == request->until) {
+    peer_state.requests.rma_bytes -= kTypicalHeader;
+    request->moved = 0;
+    Requests::move(peer_state, *request, Stage::awaiting);
+  }
+  return true;
+}
+
+void Initiator::write_fields(const Request& request, OutRecord& record) {
+  const RmaFields access{request.id, RegionKey{request.tag}, request.offset};
+  if (request.operation == Operation::atomic) {
+    begin_header(record, RecordKind::atomic);
+    append(record, access);
+    return append(record, AtomicFields{request.op, request.type, fetches(request), request.count});
+  }
+  const bool write = request.operation == Operation::write;
+  const bool has_data = write && request.has_data;
+  begin_header(record, write ? RecordKind::write : RecordKind::read, has_data ? kHasData : 0);
+  append(record, access);
+  append(record, request.buffer.size);
+  if (has_data) append(record, request.data);
+}
+
+bool Initiator::answer(PeerState& peer_state, Request& request, Status status) {
+  if (request.stage != Stage::awaiting || (status.ok() && reply_size(request) != 0)) return false;
+  finish(peer_state, request, status);
+  return true;
+}
+
+bool Initiator::fetched(PeerState& peer_state, std::uint32_t id, ConstBytes result) {
+  Request* request = find_replied(peer_state, id, result.size());
+  if (request == nullptr || !fetches(*request) || result.size() != request->size()) return false;
+  copy_bytes(request->result, result);
+  finish(peer_state, *request, {});
+  return true;
+}
+
+Request* Initiator::find_replied(const PeerState& peer_state, std::uint32_t id, std::size_t size) const {
+  Request* request = requests_.find(peer_state, id);
+  if (request == nullptr || !request->is_rma() || request->stage != Stage::awaiting) return nullptr;
+  return size <= reply_size(*request) - request->moved ? request : nullptr;
+}
+
+Bytes Initiator::landing(const Request& request) {
+  if (request.operation == Operation::read) return request.buffer.at(request.moved);
+  return Bytes(request.result, request.size()).subspan(request.moved);
+}
+
+void Initiator::landed(PeerState& peer_state, Request& request, std::size_t size) {
+  request.moved += size;
+  if (request.moved == request.size()) finish(peer_state, request, {});
+}
+
+void Initiator::finish(PeerState& peer_state, Request& request, Status status) {
+  const bool was_blocked = !sendable(peer_state);
+  peer_state.window_used -= cost_of(request);
+  if (was_blocked && sendable(peer_state)) {
+    ++shared_.statistics.rma_window_reopened;
+    shared_.peer_states.request_send(peer_state);
+  }
+  requests_.answer(peer_state, request, status);
+}
+
+}  // namespace sennit::messaging

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+
+#include "messaging/transfer/requests.hpp"
+#include "sennit/atomic.hpp"
+
+namespace sennit::messaging {
+
+/// Our reads, writes and atomics. Those to one peer go out strictly in order, which is all that it takes for them to
+/// take effect in order, and within a window, which bounds what that peer has to keep for us.
+///
+/// Methods that take a peer's word return false, or null, if it is malformed.
+class Initiator {
+ public:
+  Initiator(SharedState& shared, Requests& requests) : shared_(shared), requests_(requests) {}
+
+  Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
+  Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options, bool injected);
+  Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options, bool injected);
+
+  /// The size of the next access to be sent, if that is a read.
+  static std::uint32_t next_read_bytes(const PeerState& peer_state);
+  static std::uint64_t backlog(const PeerState& peer_state) {
+    return sendable(peer_state) ? peer_state.requests.rma_bytes : 0;
+  }
+  /// With no room, gives only a record that needs none.
+  static bool next_record(PeerState& peer_state, std::size_t room, OutRecord& record);
+
+  bool answer(PeerState& peer_state, Request& request, Status status);
+  bool fetched(PeerState& peer_state, std::uint32_t id, ConstBytes result);
+
+  /// The request that a `reply` record names, if it lacks at least `size` bytes.
+  Request* find_replied(const PeerState& peer_state, std::uint32_t id, std::size_t size) const;
+  static Bytes landing(const Request& request);
+  void landed(PeerState& peer_state, Request& request, std::size_t size);
+
+ private:
+  static Request* sendable(const PeerState& peer_state);
+  static void write_fields(const Request& request, OutRecord& record);
+  void finish(PeerState& peer_state, Request& request, Status status);
+
+  SharedState& shared_;
+  Requests& requests_;
+};
+
+}  // namespace sennit::messaging

@@ -1,0 +1,94 @@
+#include "messaging/rma/replies.hpp"
+
+namespace sennit::messaging {
+
+void Replies::add_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, std::uint64_t serial) {
+  Reply* reply = add(peer_state, access.id, size, {});
+  if (reply == nullptr) {
+    return shared_.control_messages.answer(peer_state,
+                                           Failed{access.id, Errc::out_of_resources, Outcome::did_not_happen});
+  }
+  reply->key = access.key;
+  reply->serial = serial;
+  reply->offset = access.offset;
+}
+
+std::byte* Replies::add_result(PeerState& peer_state, std::uint32_t request, std::size_t size) {
+  Buffer result;
+  if (shared_.buffers.allocate(result, size) && add(peer_state, request, size, result)) return result.data;
+  shared_.buffers.release(result);
+  return nullptr;
+}
+
+Reply* Replies::add(PeerState& peer_state, std::uint32_t request, std::uint64_t size, const Buffer& result) {
+  Reply* reply = slab_.take();
+  if (reply == nullptr) return nullptr;
+  *reply = {.result = result, .left = size, .request = request, .id = reply->id, .lent = true};
+  peer_state.replies.push_back(*reply);
+  peer_state.reply_cost += window_cost(result.size);
+  peer_state.owed_bytes += size;
+  shared_.peer_states.request_send(peer_state);
+  return reply;
+}
+
+bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& record) {
+  Reply* reply = peer_state.replies.front();
+  if (reply == nullptr) return false;
+  const bool is_read = reply->result.size == 0;
+  const Region* region = is_read ? regions_.find(reply->key, reply->serial) : nullptr;
+  if (is_read && region == nullptr) {
+    ++shared_.statistics.rma_cut_short;
+    shared_.control_messages.answer(peer_state, Failed{reply->request, Errc::bad_key, Outcome::may_have_happened});
+    unlist(peer_state, *reply);
+    if (peer_state.control_messages.blocks.empty()) return false;
+    shared_.control_messages.next_record(peer_state, record);
+    return true;
+  }
+
+  ConstBytes bytes = is_read ? region->at(reply->offset) : reply->result.at(reply->offset);
+  bytes = bytes.first(std::min({bytes.size(), reply->left, room, kChunkBytes}));
+  begin_header(record, RecordKind::reply);
+  append(record, reply->request);
+  if (bytes.size() <= kInlineBytes) {
+    copy_bytes(record.header + record.header_size, bytes);
+    record.header_size += bytes.size();
+  } else {
+    record.payload = bytes;
+    record.loan = make_loan(Lender::reply, reply->id);
+    record.changing = is_read;
+    ++reply->loans;
+  }
+  reply->offset += bytes.size();
+  reply->left -= bytes.size();
+  peer_state.owed_bytes -= bytes.size();
+  if (reply->left == 0) unlist(peer_state, *reply);
+  return true;
+}
+
+void Replies::released(std::uint32_t id) {
+  if (Reply* reply = slab_.find(id)) {
+    --reply->loans;
+    retire_if_done(*reply);
+  }
+}
+
+void Replies::drop_all(PeerState& peer_state) {
+  while (Reply* reply = peer_state.replies.front()) unlist(peer_state, *reply);
+}
+
+void Replies::unlist(PeerState& peer_state, Reply& reply) {
+  peer_state.replies.remove(reply);
+  peer_state.reply_cost -= window_cost(reply.result.size);
+  peer_state.owed_bytes -= reply.left;
+  retire_if_done(reply);
+}
+
+// A read is counted only now, so that an application which waits for the count may then change the memory.
+void Replies::retire_if_done(Reply& reply) {
+  if (reply.loans != 0 || reply.hook.linked()) return;
+  if (reply.result.size == 0 && reply.left == 0) shared_.sink.accessed(RemoteAccess::read, nullptr);
+  shared_.buffers.release(reply.result);
+  slab_.give_back(reply);
+}
+
+}  // namespace sennit::messaging

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+#include "messaging/rma/region_table.hpp"
+#include "messaging/shared_state.hpp"
+
+namespace sennit::messaging {
+
+/// Sends what peers have read, straight from the region, and the results of their long fetching atomics.
+class Replies {
+ public:
+  Replies(SharedState& shared, const RegionTable& regions) : shared_(shared), regions_(regions) {}
+
+  /// For a checked read of at least one byte.
+  void add_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, std::uint64_t serial);
+  /// Returns where to put the result, or null if memory has run out.
+  std::byte* add_result(PeerState& peer_state, std::uint32_t request, std::size_t size);
+
+  /// If a region has closed under its read, the record is the control message of that.
+  bool next_record(PeerState& peer_state, std::size_t room, OutRecord& record);
+  void released(std::uint32_t id);
+  void drop_all(PeerState& peer_state);
+
+ private:
+  Reply* add(PeerState& peer_state, std::uint32_t request, std::uint64_t size, const Buffer& result);
+  void unlist(PeerState& peer_state, Reply& reply);
+  void retire_if_done(Reply& reply);
+
+  SharedState& shared_;
+  const RegionTable& regions_;
+  Slab<Reply> slab_;
+};
+
+}  // namespace sennit::messaging

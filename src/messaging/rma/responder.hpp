@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "messaging/rma/region_table.hpp"
+#include "messaging/rma/replies.hpp"
+#include "messaging/shared_state.hpp"
+
+namespace sennit::messaging {
+
+/// A peer's write or atomic whose bytes are coming.
+struct IncomingRma {
+  RmaFields access{};
+  std::uint64_t size = 0;
+  std::uint64_t arrived = 0;
+  std::uint64_t serial = 0;  ///< Of a write's region.
+  std::optional<std::uint64_t> data;
+  std::optional<AtomicFields> atomic;
+  Buffer operands;  ///< An atomic's, kept until all have come.
+  Status status;    ///< If not ok, the bytes are skipped.
+  std::uint32_t id = 0;
+  bool lent = false;
+};
+
+/// Serves peers' reads, writes and atomics, each as it arrives. Nothing that a peer says is trusted, and since a region
+/// may close at any time, it is looked up afresh whenever it is touched.
+///
+/// Methods that take a record return false if it is malformed. A bad key, range or right is not: it gets an error.
+class Responder {
+ public:
+  Responder(SharedState& shared, const RegionTable& regions)
+      : shared_(shared), regions_(regions), replies_(shared, regions) {}
+
+  bool read_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size);
+  bool write_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size,
+                     std::optional<std::uint64_t> data);
+  bool atomic_arrived(PeerState& peer_state, const RmaFields& access, const AtomicFields& atomic);
+
+  /// How many bytes the write or atomic that is coming still lacks.
+  static std::uint64_t expected(const PeerState& peer_state) {
+    return peer_state.incoming ? peer_state.incoming->size - peer_state.incoming->arrived : 0;
+  }
+  /// Empty if the bytes are not wanted.
+  Bytes landing(const PeerState& peer_state);
+  void landed(PeerState& peer_state, std::size_t size);
+
+  Replies& replies() { return replies_; }
+  void session_ended(PeerState& peer_state);
+
+ private:
+  static bool admits(const PeerState& peer_state, std::uint32_t cost) {
+    return !peer_state.incoming && peer_state.control_messages.answers + peer_state.reply_cost + cost <= kRmaWindow;
+  }
+  IncomingRma* begin(PeerState& peer_state, const RmaFields& access, std::uint64_t size);
+  void finish_write(PeerState& peer_state, const IncomingRma& write);
+  void finish_atomic(PeerState& peer_state, const IncomingRma& incoming);
+  void refuse(PeerState& peer_state, std::uint32_t id, Status status);
+  void end(PeerState& peer_state);
+
+  SharedState& shared_;
+  const RegionTable& regions_;
+  Slab<IncomingRma> incoming_;
+  Replies replies_;
+};
+
+}  // namespace sennit::messaging

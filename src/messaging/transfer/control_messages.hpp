@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstddef>
+
+#include "messaging/peers/peer_states.hpp"
+#include "messaging/records.hpp"
+
+namespace sennit::messaging {
+
+/// The small things that we have to tell each peer. They go before all else, many to a record, and in the order in
+/// which they were queued, which the protocol for held messages relies on.
+///
+/// Queueing cannot fail: if there is no memory for a control message, the session is aborted instead.
+class ControlMessages {
+ public:
+  ControlMessages(PeerStates& peer_states, std::size_t max_blocks_per_peer)
+      : peer_states_(peer_states), max_blocks_(max_blocks_per_peer) {}
+
+  /// Word that a message was placed. It may wait for a prompt reply to ride on.
+  void delivery_ack(PeerState& peer_state, std::uint32_t id) {
+    // One that joins other control messages needs no note of its own: the transport will come for them.
+    if (ControlMessageBlock* last = peer_state.control_messages.blocks.back();
+        last && last->size + 1 + sizeof(Done) <= kMaxRecordHeader) {
+      append_to(*last, Done{id}, {});
+    } else {
+      queue(peer_state, Done{id}, {});
+    }
+  }
+
+  template <class ControlMessage>
+  void urgent(PeerState& peer_state, const ControlMessage& control_message) {
+    if (queue(peer_state, control_message, {})) peer_state.control_messages.urgent = true;
+  }
+
+  /// The end of a peer's access, which counts against that peer's window until it has left.
+  template <class ControlMessage>
+  void answer(PeerState& peer_state, const ControlMessage& control_message, ConstBytes tail = {}) {
+    if (ControlMessageBlock* block = queue(peer_state, control_message, tail)) {
+      peer_state.control_messages.urgent = true;
+      ++peer_state.control_messages.answers;
+      ++block->answers;
+    }
+  }
+
+  /// At most one is queued at a time; a flood repeats the occasion.
+  void advise(PeerState& peer_state, bool header_only) {
+    if (!std::exchange(peer_state.control_messages.advised, true)) urgent(peer_state, EagerAdvice{header_only});
+  }
+
+  static std::uint64_t backlog(const PeerState& peer_state) {
+    const ControlMessageBlock* last = peer_state.control_messages.blocks.back();
+    return last ? (peer_state.control_messages.block_count - 1) * kMaxRecordHeader + last->size : 0;
+  }
+  /// There must be some.
+  void next_record(PeerState& peer_state, OutRecord& record);
+  void drop_all(PeerState& peer_state);
+
+ private:
+  template <class ControlMessage>
+  ControlMessageBlock* queue(PeerState& peer_state, const ControlMessage& control_message, ConstBytes tail) {
+    const std::size_t size = 1 + sizeof control_message + tail.size();
+    ControlMessageBlock* block = peer_state.control_messages.blocks.back();
+    if (block == nullptr || block->size + size > kMaxRecordHeader) block = add_block(peer_state);
+    if (block == nullptr) return nullptr;
+    append_to(*block, control_message, tail);
+    peer_states_.request_send(peer_state);
+    return block;
+  }
+
+  template <class ControlMessage>
+  static void append_to(ControlMessageBlock& block, const ControlMessage& control_message, ConstBytes tail) {
+    std::byte* at = block.header.data() + block.size;
+    block.size += 1 + sizeof control_message + tail.size();
+    store(at, ControlMessage::kKind);
+    store(at + 1, control_message);
+    copy_bytes(at + 1 + sizeof control_message, tail);
+  }
+
+  ControlMessageBlock* add_block(PeerState& peer_state);
+
+  PeerStates& peer_states_;
+  Slab<ControlMessageBlock> blocks_;
+  std::size_t max_blocks_;
+};
+
+}  // namespace sennit::messaging

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+
+#include "messaging/matching/receives.hpp"
+
+namespace sennit::messaging {
+
+/// Gets matched messages into their receives' buffers: takes the eager part, pulls the rest, and only then completes
+/// the receive and sends the delivery ACK that lets the send complete (P1).
+class RendezvousReceiver {
+ public:
+  RendezvousReceiver(SharedState& shared, Receives& receives) : shared_(shared), receives_(receives) {}
+
+  /// `first` is what has come of the eager part. If that is not all, the rest is what the peer sends next.
+  void begin(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes first) {
+    if (receive.role != Role::receive || first.size() != message.size || message.size > receive.buffer.size) {
+      return begin_in_steps(peer_state, receive, message, first);
+    }
+    deliver_whole(peer_state, receive, message, first);
+  }
+  /// The commonest case: all of the message is here, and a plain receive has room for it.
+  void deliver_whole(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes bytes) {
+    receive.buffer.write(0, bytes);
+    ++shared_.statistics.messages_received;
+    shared_.control_messages.delivery_ack(peer_state, message.id);
+    receives_.succeed(peer_state, receive, message);
+  }
+
+  /// The delivery that a `pulled` record names, if it is the peer's and lacks at least `size` pulled bytes.
+  Delivery* find_pulled(const PeerState& peer_state, std::uint32_t id, std::size_t size) const;
+  Delivery& get(std::uint32_t id) const { return slab_.in_slot(slot_of(id)); }
+
+  static Bytes landing(const Delivery& delivery);
+  void landed(PeerState& peer_state, Delivery& delivery, std::size_t size);
+
+  void fail_all(PeerState& peer_state, Errc reason);
+
+ private:
+  void begin_in_steps(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes first);
+  void finish(PeerState& peer_state, Receive& receive, const MessageHeader& message, Receives::Share share);
+  void remove(PeerState& peer_state, Delivery& delivery);
+
+  SharedState& shared_;
+  Receives& receives_;
+  Slab<Delivery> slab_;
+};
+
+}  // namespace sennit::messaging

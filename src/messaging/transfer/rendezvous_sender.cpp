@@ -1,0 +1,158 @@
+#include "messaging/transfer/rendezvous_sender.hpp"
+
+namespace sennit::messaging {
+
+Status RendezvousSender::send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options,
+                              bool injected) {
+  return requests_.post({Operation::send, to, data.pieces(), options, injected || options.copy, injected},
+                        [&](Request& request) {
+                          request.untagged = options.untagged;
+                          request.tag = options.untagged ? 0 : tag;
+                          request.until = eager_size(request);
+                          ++shared_.statistics.messages_sent;
+                        });
+}
+
+std::uint64_t RendezvousSender::backlog(const PeerState& peer_state) {
+  const std::uint64_t queued = peer_state.requests.queued_bytes;
+  if (!peer_state.header_only && !peer_state.held) return queued;
+  return std::min(queued, kTypicalHeader * peer_state.requests.usage[0].count) +
+         kTypicalHeader * HeldSends::answers_due(peer_state);
+}
+
+bool RendezvousSender::next_candidate(PeerState& peer_state, OutRecord& record) {
+  if (HeldSends::answers_due(peer_state) == 0) return false;
+  if (Request* request = held_.next_candidate(peer_state)) {
+    request->moved = 0;
+    if (request->buffer.size > kInlineBytes) request->until = 0;
+    announce(*request, kCandidate, 0, record);
+  } else {
+    begin_header(record, RecordKind::no_candidate);
+  }
+  return true;
+}
+
+// The first branch is a shortcut for the commonest message, and does just what `next_any_message` would.
+bool RendezvousSender::next_message(PeerState& peer_state, std::size_t room, OutRecord& record) {
+  Request* request = peer_state.requests[Stage::queued].front();
+  if (request == nullptr || peer_state.streaming || peer_state.held || request->buffer.size > kInlineBytes ||
+      request->buffer.pieces != 0 || request->untagged) {
+    return next_any_message(peer_state, room, record);
+  }
+  const ConstBytes payload(request->buffer.data, request->buffer.size);
+  peer_state.requests.queued_bytes -= kTypicalHeader + payload.size();
+  Requests::move(peer_state, *request, Stage::announced);
+  request->moved = payload.size();
+  request->handed = true;
+  begin_header(record, RecordKind::message, request->has_data ? kHasData : 0);
+  append(record, request->id);
+  append(record, request->tag);
+  if (request->has_data) append(record, request->data);
+  copy_bytes(record.header + std::exchange(record.header_size, record.header_size + payload.size()), payload);
+  return true;
+}
+
+bool RendezvousSender::next_any_message(PeerState& peer_state, std::size_t room, OutRecord& record) {
+  if (Request* request = peer_state.streaming) {
+    const std::size_t size = Requests::next_size(*request, eager_size(*request), room);
+    begin_header(record, RecordKind::eager);
+    Requests::attach(*request, size, record);
+    peer_state.owed_bytes -= size;
+    if (request->moved == eager_size(*request)) peer_state.streaming = nullptr;
+    return true;
+  }
+  Request* request = peer_state.requests[Stage::queued].front();
+  if (request == nullptr) return false;
+  peer_state.requests.queued_bytes -= kTypicalHeader + request->until;
+  const bool header_only = (peer_state.header_only || peer_state.held) && request->buffer.size > kInlineBytes;
+  if (header_only) request->until = 0;
+  announce(*request, header_only ? kHeaderOnly : 0, room, record);
+  if (peer_state.held) {
+    HeldSends::add(peer_state, *request);
+  } else {
+    Requests::move(peer_state, *request, Stage::announced);
+  }
+  if (request->moved < request->until) {
+    peer_state.streaming = request;
+    peer_state.owed_bytes += request->until - request->moved;
+  }
+  return true;
+}
+
+[[gnu::always_inline]] inline void RendezvousSender::announce(Request& request, std::uint8_t flags, std::size_t room,
+                                                              OutRecord& record) {
+  const std::size_t size = Requests::next_size(request, request.until, room);
+  const bool whole = size == request.buffer.size;
+  flags |= (request.has_data ? kHasData : 0) | (request.untagged ? kUntagged : 0);
+  begin_header(record, whole ? RecordKind::message : RecordKind::message_head, flags);
+  append(record, MessageFields{request.id, request.tag});
+  if (request.has_data) append(record, request.data);
+  if (!whole) append(record, HeadFields{request.buffer.size, static_cast<std::uint32_t>(request.until)});
+  Requests::attach(request, size, record);
+}
+
+bool RendezvousSender::next_pulled(PeerState& peer_state, Stage lane, std::size_t room, OutRecord& record) {
+  Request* request = peer_state.requests[lane].front();
+  if (request == nullptr || request == peer_state.streaming) return false;
+  const std::size_t size = Requests::next_size(*request, request->until, room);
+  begin_header(record, RecordKind::pulled);
+  append(record, request->delivery);
+  Requests::attach(*request, size, record);
+  peer_state.owed_bytes -= size;
+  if (request->moved == request->until) Requests::move(peer_state, *request, Stage::awaiting);
+  return true;
+}
+
+bool RendezvousSender::answer(PeerState& peer_state, Request& request, Status status) {
+  if (request.stage == Stage::pulled_small || request.stage == Stage::pulled_large) return false;
+  if (request.stage == Stage::held) held_.remove(peer_state, request);
+  if (&request == peer_state.streaming) cut_eager_part(peer_state);
+  requests_.answer(peer_state, request, status);
+  return true;
+}
+
+bool RendezvousSender::take(PeerState& peer_state, const ClearToSend& control_message) {
+  Request* request = requests_.find(peer_state, control_message.id);
+  if (request == nullptr || (request->stage != Stage::announced && request->stage != Stage::held)) return false;
+  if (control_message.from >= control_message.until || control_message.until > request->buffer.size) return false;
+  if (control_message.from != 0 && control_message.from != request->until) return false;
+
+  if (request->stage == Stage::held) held_.remove(peer_state, *request);
+  if (control_message.from == 0) {
+    if (request == peer_state.streaming) cut_eager_part(peer_state);
+    request->moved = 0;
+  }
+  const std::uint64_t size = control_message.until - control_message.from;
+  request->until = control_message.until;
+  request->delivery = control_message.delivery;
+  Requests::move(peer_state, *request, size <= kChunkBytes ? Stage::pulled_small : Stage::pulled_large);
+  peer_state.owed_bytes += size;
+  shared_.peer_states.request_send(peer_state);
+  return true;
+}
+
+bool RendezvousSender::take(PeerState& peer_state, const HoldMessages& control_message) {
+  if (!held_.take(peer_state, control_message)) return false;
+  if (peer_state.streaming && peer_state.streaming->stage == Stage::held) cut_eager_part(peer_state);
+  return true;
+}
+
+bool RendezvousSender::take(PeerState& peer_state, const EagerAdvice& control_message) {
+  peer_state.header_only = control_message.header_only != 0;
+  return true;
+}
+
+// Only ever when the peer has shown that it is skipping those bytes.
+void RendezvousSender::cut_eager_part(PeerState& peer_state) {
+  Request& request = *std::exchange(peer_state.streaming, nullptr);
+  peer_state.owed_bytes -= request.until - request.moved;
+  request.until = request.moved;
+}
+
+void RendezvousSender::session_ended(PeerState& peer_state) {
+  held_.end(peer_state);
+  peer_state.streaming = nullptr;
+  peer_state.header_only = false;
+}
+
+}  // namespace sennit::messaging

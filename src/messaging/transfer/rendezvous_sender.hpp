@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+
+#include "messaging/backpressure/held_sends.hpp"
+#include "messaging/transfer/requests.hpp"
+
+namespace sennit::messaging {
+
+/// Sends messages. Each is announced in order, with its eager part unless the peer has advised against that; the rest
+/// follows when the peer pulls it; and the peer's delivery ACK ends it.
+///
+/// Methods that take a control message return false if it is malformed. Those that make a record return false if there
+/// is none.
+class RendezvousSender {
+ public:
+  RendezvousSender(SharedState& shared, Requests& requests)
+      : shared_(shared), requests_(requests), held_(shared, requests) {}
+
+  Status send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options, bool injected);
+
+  /// Without `PeerState::owed_bytes`.
+  static std::uint64_t backlog(const PeerState& peer_state);
+  bool next_candidate(PeerState& peer_state, OutRecord& record);
+  bool next_message(PeerState& peer_state, std::size_t room, OutRecord& record);
+  static bool next_pulled(PeerState& peer_state, Stage lane, std::size_t room, OutRecord& record);
+
+  bool answer(PeerState& peer_state, Request& request, Status status);
+  bool take(PeerState& peer_state, const ClearToSend& control_message);
+  bool take(PeerState& peer_state, const HoldMessages& control_message);
+  static bool take(PeerState& peer_state, const EagerAdvice& control_message);
+  template <class ControlMessage>
+  bool take(PeerState& peer_state, const ControlMessage& control_message) {
+    return held_.take(peer_state, control_message);
+  }
+
+  void session_ended(PeerState& peer_state);
+
+ private:
+  std::uint64_t eager_size(const Request& request) const {
+    return request.buffer.size <= kInlineBytes ? request.buffer.size
+                                               : std::min(request.buffer.size, shared_.eager_bytes);
+  }
+  [[gnu::noinline]] bool next_any_message(PeerState& peer_state, std::size_t room, OutRecord& record);
+  static void announce(Request& request, std::uint8_t flags, std::size_t room, OutRecord& record);
+  static void cut_eager_part(PeerState& peer_state);
+
+  SharedState& shared_;
+  Requests& requests_;
+  HeldSends held_;
+};
+
+}  // namespace sennit::messaging

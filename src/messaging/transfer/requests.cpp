@@ -1,0 +1,167 @@
+#include "messaging/transfer/requests.hpp"
+
+#include "sennit/limits.hpp"
+
+namespace sennit::messaging {
+namespace {
+
+// With the default queue: when it is full, 8,192 more are taken, up to 64 messages and 64 accesses for each peer.
+Quota place_quota(std::size_t send_queue) {
+  const std::uint64_t limit = std::min<std::uint64_t>(send_queue, kSlots / 2);
+  return {limit, std::max<std::uint64_t>(limit / 4, 64), std::clamp<std::uint64_t>(limit / 512, 1, 64)};
+}
+
+std::size_t copied_bytes(const Request& request) {
+  return request.buffer.copy ? BufferPool::cost(request.buffer.size) : 0;
+}
+
+}  // namespace
+
+Requests::Requests(SharedState& shared, const Settings& settings)
+    : shared_(shared),
+      places_(place_quota(settings.send_queue)),
+      copies_(kCopyBytes, kCopyBytes / 2, 2 * Limits::inject_bytes) {}
+
+Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitted) {
+  if (shared_.closing) return Errc::closed;
+  std::size_t copy_size = 0;
+  if (draft.copy) {
+    for (const ConstBytes& piece : draft.pieces) copy_size += piece.size();
+  }
+  if (draft.pieces.size() > Limits::pieces || copy_size > Limits::inject_bytes) return Errc::too_large;
+  if (has_null_piece(draft.pieces)) return Errc::invalid_argument;
+
+  const std::size_t cost = BufferPool::cost(copy_size);
+  PeerState::Requests::Usage& usage = peer_state.requests.usage[draft.operation != Operation::send];
+  if (!places_.admits(usage.count, 1) || (cost != 0 && !copies_.admits(usage.copied_bytes, cost))) {
+    ++shared_.statistics.posts_backpressured;
+    return Errc::try_again;
+  }
+
+  Request* request = slab_.take();
+  if (request == nullptr) return Errc::out_of_resources;
+  request->buffer = {};
+  if (!(draft.copy ? shared_.buffers.copy(request->buffer, draft.pieces, copy_size)
+                   : shared_.buffers.refer(request->buffer, draft.pieces))) {
+    slab_.give_back(*request);
+    return Errc::out_of_resources;
+  }
+  places_.take(1);
+  copies_.take(cost);
+  ++usage.count;
+  usage.copied_bytes += cost;
+
+  const SendOptions& options = draft.options;
+  request->operation = draft.operation;
+  request->handed = request->answered = request->untagged = false;
+  request->injected = draft.injected;
+  request->quiet = options.quiet;
+  request->fence = options.fence;
+  request->has_data = options.data.has_value();
+  request->data = options.data.value_or(0);
+  request->peer = draft.peer;
+  request->context = options.context;
+  request->counter = options.counter;
+  request->label = options.label;
+  request->moved = request->loans = 0;
+  request->posted_at = shared_.stamp();
+  shared_.note_beginning({false, slot_of(request->id)});
+  if (draft.injected) request->flush_epoch = injects_.began();
+  admitted = request;
+  return Errc::ok;
+}
+
+void Requests::start_or_fence(PeerState& peer_state, Request& request) {
+  RequestList& fenced = peer_state.requests[Stage::fenced];
+  if (fenced.empty() && !(request.fence && peer_state.requests.started != 0)) return start(peer_state, request);
+  ++shared_.statistics.posts_fenced;
+  request.stage = Stage::fenced;
+  fenced.push_back(request);
+}
+
+inline void Requests::start(PeerState& peer_state, Request& request) {
+  request.stage = request.is_rma() ? Stage::access : Stage::queued;
+  peer_state.requests[request.stage].push_back(request);
+  (request.is_rma() ? peer_state.requests.rma_bytes : peer_state.requests.queued_bytes) +=
+      kTypicalHeader + request.until;
+  ++peer_state.requests.started;
+  shared_.peer_states.request_send(peer_state);
+}
+
+void Requests::lift_fence(PeerState& peer_state) {
+  RequestList& fenced = peer_state.requests[Stage::fenced];
+  while (!fenced.empty() && (peer_state.requests.started == 0 || !fenced.front()->fence))
+    start(peer_state, *fenced.pop_front());
+}
+
+void Requests::released(std::uint32_t id) {
+  Request* request = slab_.find(id);
+  if (request == nullptr || --request->loans != 0 || !request->answered) return;
+  if (request->stage == Stage::orphaned) return complete(*request);
+  PeerState& peer_state = *shared_.peer_states.find(request->peer);
+  answer(peer_state, *request, request->status);
+  shared_.peer_states.tidy(peer_state);
+}
+
+void Requests::answer(PeerState& peer_state, Request& request, Status status) {
+  request.answered = true;
+  request.status = status;
+  if (request.loans != 0) return move(peer_state, request, Stage::awaiting);
+  // A closing peer refuses messages before it says goodbye; they belong in the event all the same.
+  if (request.injected && status == Errc::peer_closed) ++peer_state.requests.lost_injects;
+  leave(peer_state, request);
+  complete(request);
+  if (peer_state.requests.started == 0) lift_fence(peer_state);
+}
+
+void Requests::fail_all(PeerState& peer_state, Errc reason) {
+  for (RequestList& list : peer_state.requests.lists) {
+    while (Request* request = list.front()) {
+      if (!std::exchange(request->answered, true)) {
+        request->status = {reason, request->handed ? Outcome::may_have_happened : Outcome::did_not_happen};
+      }
+      if (request->injected && !request->status.ok()) ++peer_state.requests.lost_injects;
+      leave(peer_state, *request);
+      if (request->loans == 0) complete(*request);
+    }
+  }
+  peer_state.requests.queued_bytes = peer_state.requests.rma_bytes = 0;
+}
+
+void Requests::abandon() {
+  slab_.for_each([this](Request& request) { complete(request); });
+}
+
+inline void Requests::leave(PeerState& peer_state, Request& request) {
+  peer_state.requests[request.stage].remove(request);
+  if (request.stage != Stage::fenced) --peer_state.requests.started;
+  request.stage = Stage::orphaned;
+  PeerState::Requests::Usage& usage = peer_state.requests.usage[request.is_rma()];
+  --usage.count;
+  usage.copied_bytes -= copied_bytes(request);
+}
+
+void Requests::complete(Request& request) {
+  if (request.injected) injects_.ended(request.flush_epoch, request.status);
+  if (!request.injected || request.counter || shared_.observer) {
+    Completion completion{.context = request.context,
+                          .tag = request.is_rma() ? 0 : request.tag,
+                          .size = request.status.ok() ? request.size() : 0,
+                          .label = request.label,
+                          .status = request.status,
+                          .operation = request.operation,
+                          .untagged = request.untagged};
+    shared_.note_end({false, slot_of(request.id)}, completion, request.peer);
+    if (request.injected) {
+      shared_.sink.completed(completion, request.peer, request.counter, false);
+    } else {
+      shared_.report(completion, request.peer, request.counter, request.quiet);
+    }
+  }
+  places_.give_back(1);
+  copies_.give_back(copied_bytes(request));
+  shared_.buffers.release(request.buffer);
+  slab_.give_back(request);
+}
+
+}  // namespace sennit::messaging

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "messaging/backpressure/budget.hpp"
+#include "messaging/shared_state.hpp"
+#include "messaging/transfer/inject_ledger.hpp"
+#include "messaging/transfer/request.hpp"
+
+namespace sennit::messaging {
+
+/// The course of our sends, reads, writes and atomics, apart from what they say on the wire: admission, fences, loans
+/// of their buffers, and completion. A request completes when it has its answer and every loan is back.
+class Requests {
+ public:
+  /// What all kinds of request are posted with.
+  struct Draft {
+    Operation operation;
+    PeerIndex peer;
+    std::span<const ConstBytes> pieces;
+    const SendOptions& options;
+    bool copy = false;
+    bool injected = false;
+  };
+
+  Requests(SharedState& shared, const Settings& settings);
+
+  /// Admits a request, has `describe(request)` fill in what is special to its kind, and starts it.
+  template <class Describe>
+  Status post(const Draft& draft, Describe describe) {
+    PeerState* peer_state = shared_.peer_states.get(draft.peer);
+    if (peer_state == nullptr) return Errc::out_of_resources;
+    Request* request = nullptr;
+    if (const Errc refusal = admit(*peer_state, draft, request); refusal != Errc::ok) {
+      shared_.peer_states.tidy(*peer_state);
+      return refusal;
+    }
+    describe(*request);
+    start_or_fence(*peer_state, *request);
+    return {};
+  }
+
+  /// The request that a peer names, if it is that peer's, has been sent to it, and has no answer yet.
+  Request* find(const PeerState& peer_state, std::uint32_t id) const {
+    Request* request = slab_.find(id);
+    return request && request->peer == peer_state.peer && request->handed && !request->answered ? request : nullptr;
+  }
+
+  Request& get(std::uint32_t id) const { return slab_.in_slot(slot_of(id)); }
+
+  static void move(PeerState& peer_state, Request& request, Stage stage) {
+    peer_state.requests[request.stage].remove(request);
+    peer_state.requests[stage].push_back(request);
+    request.stage = stage;
+  }
+
+  /// How many of the request's next bytes, short of `end`, can go into one record.
+  static std::size_t next_size(const Request& request, std::uint64_t end, std::size_t room) {
+    const std::uint64_t left = end - request.moved;
+    return left <= kInlineBytes ? left : std::min({left, room, kChunkBytes, request.buffer.at(request.moved).size()});
+  }
+  /// Makes that many the payload of a record whose fields are written: inline if they are few, else as a loan.
+  [[gnu::always_inline]] static void attach(Request& request, std::size_t size, OutRecord& record) {
+    if (size <= kInlineBytes) {
+      request.buffer.read(request.moved, {record.header + record.header_size, size});
+      record.header_size += size;
+    } else {
+      record.payload = request.buffer.at(request.moved).first(size);
+      record.loan = make_loan(Lender::request, request.id);
+      ++request.loans;
+    }
+    request.moved += size;
+    request.handed = true;
+  }
+
+  void released(std::uint32_t id);
+  void answer(PeerState& peer_state, Request& request, Status status);
+  /// Fails all that have no answer yet, and cuts the rest loose from the peer state.
+  void fail_all(PeerState& peer_state, Errc reason);
+  /// Completes those that wait for loans which will never come back.
+  void abandon();
+
+  const Slab<Request>& all() const { return slab_; }
+  InjectLedger& injects() { return injects_; }
+
+ private:
+  Errc admit(PeerState& peer_state, const Draft& draft, Request*& admitted);
+  void start_or_fence(PeerState& peer_state, Request& request);
+  void start(PeerState& peer_state, Request& request);
+  void leave(PeerState& peer_state, Request& request);
+  void lift_fence(PeerState& peer_state);
+  void complete(Request& request);
+
+  SharedState& shared_;
+  Slab<Request> slab_;
+  Quota places_;
+  Quota copies_;
+  InjectLedger injects_;
+};
+
+}  // namespace sennit::messaging

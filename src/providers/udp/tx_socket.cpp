@@ -1,0 +1,48 @@
+#include "providers/udp/tx_socket.hpp"
+
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+
+#include "base/clock.hpp"
+
+namespace sennit::udp {
+namespace {
+
+/// A burst is freed whole, and takes 5 ms at 100 Mbit/s.
+constexpr Duration kCloggedAfter = std::chrono::milliseconds(6);
+/// With less room than two bursts, a nearly clogged buffer would let the link idle.
+constexpr int kEnoughRoom = 2 * kLargestArrival;
+
+}  // namespace
+
+void TxSocket::filled() {
+  draining_ = true;
+  last_bytes_ = queued_bytes();
+  resume_bytes_ = std::max(last_bytes_ / 2, last_bytes_ - kEnoughRoom);
+  last_change_ = now();
+}
+
+bool TxSocket::check_drain() {
+  const int bytes = queued_bytes();
+  if (bytes <= resume_bytes_) {
+    draining_ = false;
+  } else if (bytes != std::exchange(last_bytes_, bytes)) {
+    last_change_ = now();
+  } else if (now() - last_change_ >= kCloggedAfter) {
+    draining_ = false;
+    twin_ = {};  // It would stand in the way. What it holds still leaves, if that machine answers after all.
+    twin_ = socket_.open_twin();
+    descriptor_ = twin_ ? twin_.get() : socket_.descriptor();
+  }
+  return !draining_;
+}
+
+int TxSocket::queued_bytes() const {
+  int bytes = 0;
+  ::ioctl(descriptor_, SIOCOUTQ, &bytes);
+  return bytes;
+}
+
+}  // namespace sennit::udp

@@ -1,0 +1,37 @@
+// The socket that packets leave by.
+//
+// The kernel holds packets for a machine that does not answer ARP for seconds, and counts them against the sender's
+// buffer, so a few dead machines could stop all sending. A buffer that an adapter drains and one that is clogged like
+// that differ in one way: left alone, the first empties. So a full buffer is left alone, and if nothing leaves it,
+// sending moves to a fresh socket on the same port. journal/scale.md has the measurements.
+#pragma once
+
+#include "providers/udp/socket.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::udp {
+
+class TxSocket {
+ public:
+  explicit TxSocket(const Socket& socket) : socket_(socket), descriptor_(socket.descriptor()) {}
+
+  int descriptor() const { return descriptor_; }
+  /// The kernel has refused a packet for lack of room.
+  void filled();
+  /// Whether to send now. It may change the descriptor.
+  bool has_room() { return !draining_ || check_drain(); }
+
+ private:
+  bool check_drain();
+  int queued_bytes() const;
+
+  const Socket& socket_;
+  FileDescriptor twin_;
+  int descriptor_;
+  bool draining_ = false;
+  int resume_bytes_ = 0;  ///< Sending goes on once no more than this is queued.
+  int last_bytes_ = 0;
+  Time last_change_{};
+};
+
+}  // namespace sennit::udp

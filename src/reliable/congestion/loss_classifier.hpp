@@ -1,0 +1,29 @@
+// Tells a queue that overflows from a path that loses packets at random.
+//
+// It learns the path's own loss rate from packets that met no queue. Loss among those that did is evidence of overflow
+// only as far as it exceeds that rate, and the evidence is summed until chance is no longer a likely cause. So on a
+// clean path one loss is enough, as it is for TCP; at 1% it takes four close together, and at 30% dozens. A gap that is
+// too long for chance counts whatever the delay, since some queues are too short to measure.
+#pragma once
+
+#include <cstddef>
+
+namespace sennit::reliable {
+
+class LossClassifier {
+ public:
+  /// So many packets have arrived, with `missing` between them and at most `longest_gap` of those in a row. Returns
+  /// whether that shows an overflow.
+  bool observe(std::size_t arrived, std::size_t missing, std::size_t longest_gap, bool met_queue);
+
+  double random_loss() const { return random_loss_; }
+
+ private:
+  bool too_long_for_chance(std::size_t missing) const;
+
+  double random_loss_ = 0;
+  double unqueued_packets_ = 128;  ///< The weight of that estimate.
+  double evidence_ = 0;            ///< The logarithm of how much better an overflow explains the latest packets.
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+#include "wire/packet.hpp"
+
+namespace sennit::reliable {
+
+/// How long a peer's packets wait in queues on their way here. The two clocks share no origin, so it compares each
+/// packet's transit with the shortest that is possible. Clocks drift, so after a quiet time that is no longer known,
+/// and it assumes the worst. Round trips need no second clock, and bound the error: a packet cannot have waited for
+/// longer than its round trip exceeds the shortest. journal/incast.md has the reasons.
+class QueueingDelay {
+ public:
+  /// `rtt` is the one that this packet completes, if it does.
+  Duration measure(wire::Timestamp sent, Time arrived, std::optional<Duration> rtt) {
+    const auto transit = static_cast<std::uint32_t>(wire::timestamp_of(arrived) - sent);
+    const auto period = static_cast<std::uint16_t>(arrived.time_since_epoch() / kPeriod);
+    const auto periods = static_cast<std::uint16_t>(period - period_);
+    if (periods != kStepBack) {
+      period_ = period;
+      shortest_ -= periods * kTicksInStep;
+    }
+    std::int64_t waited = std::max(static_cast<std::int32_t>(transit - shortest_), 0);
+    if (min_rtt_ == kUnknown) waited = 0;
+    if (rtt) waited = std::min(waited, excess_of(*rtt, periods == 1));
+    shortest_ = transit - static_cast<std::uint32_t>(waited);
+    return waited * wire::kTick;
+  }
+
+  /// If no round trip has been measured yet, takes this as the least. In a crowd the first has met the queue already.
+  void presume_least(Duration rtt) {
+    if (has_rtt()) return;
+    excess_of(rtt, false);
+    shortest_ -= kUnknown * kTicksInStep;  // So had the first transit.
+  }
+
+  bool has_rtt() const { return min_rtt_ != kUnknown; }
+  /// 0 before the first.
+  Duration min_rtt() const { return min_rtt_ == kUnknown ? Duration::zero() : min_rtt_ * kTicksInStep * wire::kTick; }
+
+ private:
+  /// One step in each period is 122 parts in a million.
+  static constexpr std::uint32_t kTicksInStep = 4;
+  static constexpr Duration kPeriod = wire::kTick * kTicksInStep * 8192;
+  static constexpr std::uint16_t kStepBack = 0xffff;  ///< Arrival times may.
+  static constexpr std::uint16_t kUnknown = 0xffff;
+
+  /// In ticks. While traffic lasts the least round trip rises slowly, in case the path has become longer.
+  std::int64_t excess_of(Duration rtt, bool rises) {
+    const std::int64_t steps = std::min<std::int64_t>(rtt / (wire::kTick * kTicksInStep), kUnknown - 1);
+    min_rtt_ = static_cast<std::uint16_t>(std::min<std::int64_t>(min_rtt_ + rises, steps));
+    return rtt / wire::kTick - min_rtt_ * kTicksInStep;
+  }
+
+  std::uint32_t shortest_ = 0;        ///< In wrapping ticks.
+  std::uint16_t period_ = 0;          ///< Of the last measurement.
+  std::uint16_t min_rtt_ = kUnknown;  ///< In steps.
+};
+
+}  // namespace sennit::reliable

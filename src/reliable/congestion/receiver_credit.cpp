@@ -1,0 +1,113 @@
+#include "reliable/congestion/receiver_credit.hpp"
+
+#include <algorithm>
+
+namespace sennit::reliable {
+namespace {
+
+// A waiter's place is the clock plus its size, up to a point, times a weight. So the largest is passed by at most
+// their product in bytes of later, smaller ones.
+constexpr std::uint64_t kLargestSizeRanked = 1 << 20;
+constexpr std::uint64_t kSizeWeight = 16;
+constexpr std::uint64_t kLargestQuantum = 256 << 10;
+// A sender that is repairing a loss holds its share and sends little. Among many small shares that evens out.
+constexpr std::uint64_t kSharesInIncast = 8;
+constexpr std::uint64_t kLeastPacketsInShare = 8;
+// A sender that claims much and sends a trickle never counts as stalled. It may keep the others waiting this long.
+constexpr Duration kLongestStandstill = std::chrono::seconds(1);
+
+}  // namespace
+
+std::uint64_t Credit::expected() const {
+  const wire::Offset end = wants_more() ? limit : demand;
+  const std::uint64_t bytes = end > arrived ? end - arrived : 0;
+  return wants_more() && bytes < kLeastUsefulGrant ? 0 : bytes;
+}
+
+std::uint64_t GrantScheduler::contested_share() const {
+  const std::uint64_t half = cwnd_.window() / 2;
+  if (!incast()) return half;
+  return std::min(half, std::max<std::uint64_t>(cwnd_.window() / kSharesInIncast, kLeastPacketsInShare * packet_));
+}
+
+std::uint64_t GrantScheduler::quantum() const {
+  return std::clamp<std::uint64_t>(contested_share() / 2, packet_, kLargestQuantum);
+}
+
+std::uint64_t GrantScheduler::worth_granting(const Credit& credit) const {
+  if (credit.stalled || !credit.wants_more() || credit.ceiling <= credit.limit) return 0;
+  // Twice the crumb, so that a backlog that was counted a little short still fits.
+  const std::uint64_t wanted = credit.demand - credit.limit + 2 * kLeastUsefulGrant;
+  // One busy sender must not hold the whole budget while others could use it.
+  const std::uint64_t share = queue_.size() > (credit.place != 0 ? 1 : 0) ? contested_share() : cwnd_.window();
+  const std::uint64_t room =
+      std::min(share - std::min<std::uint64_t>(share, credit.counted), credit.ceiling - credit.limit);
+  return room >= std::min(wanted, quantum()) ? std::min(wanted, room) : 0;
+}
+
+void GrantScheduler::update(Credit& credit) {
+  if (!credit.active) ++senders_;
+  credit.active = true;
+  in_flight_ -= credit.counted;
+  credit.counted = credit.stalled ? 0 : credit.expected();
+  in_flight_ += credit.counted;
+
+  if (credit.wants_more()) cwnd_.wanted();
+  if (credit.place != 0 || worth_granting(credit) == 0) return;
+  credit.place = granted_ + std::min(credit.demand - credit.limit, kLargestSizeRanked) * kSizeWeight;
+  queue_.push_back({credit.place, &credit});
+  std::ranges::push_heap(queue_, std::ranges::greater{}, &Waiter::place);
+}
+
+void GrantScheduler::leave_queue() {
+  const Waiter first = queue_.front();
+  if (first.credit->place == first.place) first.credit->place = 0;
+  std::ranges::pop_heap(queue_, std::ranges::greater{}, &Waiter::place);
+  queue_.pop_back();
+}
+
+std::uint64_t GrantScheduler::free_window(Time now) {
+  if (now >= write_off_at_) written_off_ = in_flight_;
+  written_off_ = std::min(written_off_, in_flight_);
+  return cwnd_.window() - std::min(cwnd_.window(), in_flight_ - written_off_);
+}
+
+Credit* GrantScheduler::grant_next(Time now) {
+  for (; !queue_.empty(); leave_queue()) {
+    Credit& credit = *queue_.front().credit;
+    const std::uint64_t worth = credit.place == queue_.front().place ? worth_granting(credit) : 0;
+    if (worth == 0) continue;
+    const std::uint64_t free = free_window(now);
+    if (free < std::min(worth, quantum())) {
+      write_off_at_ = std::min(write_off_at_, now + kLongestStandstill);
+      return nullptr;
+    }
+    write_off_at_ = kNever;
+
+    std::uint64_t bytes = std::min(worth, free);
+    if (credit.limit + bytes < credit.demand && bytes > packet_) bytes -= bytes % packet_;
+    credit.limit += bytes;
+    granted_ += bytes;
+    leave_queue();
+    update(credit);
+    return &credit;
+  }
+  write_off_at_ = kNever;
+  return nullptr;
+}
+
+wire::Offset GrantScheduler::announce(Credit& credit) const {
+  if (credit.active && !credit.wants_more()) {
+    const std::uint64_t share = cwnd_.window() / senders_ / (queue_.empty() ? 1 : 2);
+    credit.limit = std::max(credit.demand, std::min(credit.ceiling, credit.demand + (share < packet_ ? 0 : share)));
+  }
+  return credit.limit;
+}
+
+void GrantScheduler::forget(Credit& credit) {
+  in_flight_ -= credit.counted;
+  if (credit.active && --senders_ == 0) queue_ = std::vector<Waiter>();
+  credit = {};
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,80 @@
+// Shares one budget of bytes in flight among all who send to this endpoint.
+//
+// A grant is an offset up to which a peer may send. Senders say how much they have waiting; those that need more than
+// they hold queue here, shortest first, and are served as granted bytes arrive. Waiting ages a place in the queue, so
+// nobody starves. A sender that has been active lately is also left a pre-granted credit beyond what it has asked for,
+// so that the next step of a lock-step job starts without a round trip. With a thousand senders that share is nothing.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "reliable/congestion/congestion_window.hpp"
+#include "transport/peer_table.hpp"
+#include "wire/session_packet.hpp"
+
+namespace sennit::reliable {
+
+/// Less of a grant than this is no use, so both sides take it as spent.
+inline constexpr std::uint64_t kLeastUsefulGrant = 128;
+
+/// What one sender has been allowed. It must stay in place until `GrantScheduler` has forgotten every credit.
+struct Credit {
+  wire::Offset limit = 0;
+  wire::Offset demand = 0;    ///< Where the sender's stream would end if it sent all that it has.
+  wire::Offset arrived = 0;   ///< The stream's start plus all bytes received, in order or not.
+  wire::Offset ceiling = 0;   ///< The limit's own limit.
+  std::uint64_t place = 0;    ///< In the queue; 0 if not there.
+  std::uint32_t counted = 0;  ///< Its part of the bytes in flight.
+  PeerIndex peer{};
+  bool active = false;   ///< It has sent or asked, and so has a share.
+  bool stalled = false;  ///< It has left its grant unused, which then no longer counts.
+
+  /// Granted, wanted and not yet here.
+  std::uint64_t expected() const;
+  bool wants_more() const { return demand > limit; }
+};
+
+class GrantScheduler {
+ public:
+  GrantScheduler(CongestionWindow& cwnd, std::size_t packet_payload) : cwnd_(cwnd), packet_(packet_payload) {}
+
+  /// Call after changing the credit's demand, arrivals, ceiling or `stalled`.
+  void update(Credit& credit);
+  /// Raises the limit of the next sender in the queue, if the budget allows, and returns its credit.
+  Credit* grant_next(Time now);
+  /// The limit to tell the sender now.
+  wire::Offset announce(Credit& credit) const;
+  void forget(Credit& credit);
+
+  /// Whether so many senders wait that this is an incast.
+  bool incast() const { return queue_.size() >= kIncastSenders; }
+  std::size_t waiting() const { return queue_.size(); }
+
+ private:
+  static constexpr std::size_t kIncastSenders = 32;
+
+  struct Waiter {
+    std::uint64_t place;
+    Credit* credit;
+  };
+
+  /// How much the sender could be granted now if the budget were free. 0 if too little to be worth a packet.
+  std::uint64_t worth_granting(const Credit& credit) const;
+  /// The most that one sender may hold while others wait.
+  std::uint64_t contested_share() const;
+  std::uint64_t quantum() const;
+  std::uint64_t free_window(Time now);
+  void leave_queue();
+
+  CongestionWindow& cwnd_;
+  std::size_t packet_;
+  std::vector<Waiter> queue_;  ///< A heap. An entry whose place is not its credit's is stale.
+  std::uint64_t granted_ = 1;  ///< All bytes ever granted: the clock by which waiters age.
+  std::size_t in_flight_ = 0;
+  std::size_t written_off_ = 0;  ///< The part of that which has held everyone up, and no longer counts.
+  Time write_off_at_ = kNever;   ///< Set while somebody waits and nothing can be granted.
+  std::size_t senders_ = 0;      ///< Active credits.
+};
+
+}  // namespace sennit::reliable

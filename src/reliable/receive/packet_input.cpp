@@ -1,0 +1,192 @@
+#include "reliable/receive/packet_input.hpp"
+
+#include <utility>
+
+namespace sennit::reliable {
+namespace {
+
+// Each transmission takes a new timestamp, so in a rush they run a little ahead of the clock.
+constexpr Duration kTimestampLead = std::chrono::milliseconds(100);
+// Until its first round trip a gauge shows no queue. In a crowd that would pass overflow off as random loss.
+constexpr Duration kDelayInIncast = std::chrono::milliseconds(1);
+// Data that was overtaken by more than this part of the deadline has been sent again since. Taking it would pass for
+// progress on a path that has stopped carrying data, and so put off the verdict (journal/lives.md).
+constexpr int kLatenessesInDeadline = 16;
+
+}  // namespace
+
+PacketInput::PacketInput(SharedState& shared, ActiveSessions& active_sessions, PeerIndex peer,
+                         std::vector<wire::Range>& range_storage, Time arrived, Time now)
+    : shared_(shared),
+      active_sessions_(active_sessions),
+      active_(active_sessions.of(peer, now)),
+      reader_(shared.client, peer, active_.in.position, active_.session->close_reason),
+      range_storage_(range_storage),
+      arrived_(arrived),
+      now_(now) {}
+
+bool PacketInput::unseal(Bytes& packet) {
+  if (!shared_.cipher) {
+    if (wire::checksum_holds(packet)) return true;
+  } else if (const auto number = shared_.cipher->decrypt(shared_.sessions.incoming_key(*active_.session), packet)) {
+    packet = packet.first(packet.size() - wire::Cipher::kTrailerBytes);
+    if (active_.replay_window.accept(*number)) return true;
+    ++shared_.statistics.dropped_replayed;
+    return false;
+  }
+  ++shared_.statistics.dropped_corrupt;
+  return false;
+}
+
+void PacketInput::take(Bytes packet) {
+  if (!active_.session->usable() || !unseal(packet)) return;
+  wire::SessionPacket parsed;
+  const wire::ExpectedNumbers expected{active_.in.reassembly.in_order(), active_.out.sent(), wire::timestamp_of(now_)};
+  if (!wire::parse(packet, expected, range_storage_, parsed)) {
+    ++shared_.statistics.dropped_malformed;
+    return;
+  }
+  ++packets_;
+  last_timestamp_ = active_.in.saw_timestamp(parsed.header.timestamp, arrived_);
+  if (!parsed.data.empty()) take_data(parsed, last_timestamp_);
+  if (parsed.header.has_ack) take_ack(parsed.ack, last_timestamp_);
+}
+
+void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp) {
+  if (active_.in.age_behind_newest(timestamp) * kLatenessesInDeadline > shared_.options.settings.peer_timeout)
+      [[unlikely]] {
+    ++shared_.statistics.dropped_too_late;
+    return;
+  }
+  Reassembly& reassembly = active_.in.reassembly;
+  const wire::Offset offset = packet.header.offset;
+  const wire::Offset highest = reassembly.highest();
+  const wire::Offset total = reassembly.total();
+  const auto kept = reassembly.add(offset, packet.data, shared_.pages, [&](ConstBytes bytes) {
+    if (!reader_.read(bytes)) active_sessions_.abort(active_.peer, Errc::protocol_error);
+  });
+  new_bytes_ += reassembly.total() - total;
+  if (!packet.header.retransmission && offset >= highest) ++leading_;
+  schedule_ack(packet.header.retransmission ? AckUrgency::soon : AckUrgency::delayed);
+
+  if (kept == Reassembly::Kept::duplicate) {
+    ++shared_.statistics.dropped_duplicate;
+    if (!packet.header.retransmission) active_.in.saw_reordered(timestamp, arrived_);  // By its own retransmission.
+  } else if (kept == Reassembly::Kept::no_room) {
+    ++shared_.statistics.dropped_no_room;
+  } else if (offset > highest) {
+    note_gap(active_.in.widen_gap(highest, offset));
+    shared_.trace(Incident::gap, active_, offset - highest);
+  } else if (packet.header.retransmission) {
+    saw_retransmission_ = true;
+    shared_.network.saw_loss();
+  } else if (offset < highest) {
+    ++shared_.statistics.packets_reordered;
+    active_.in.saw_reordered(timestamp, arrived_);
+    if (reassembly.ranges().empty()) active_.in.suspects_overflow = false;
+    schedule_ack(AckUrgency::soon);  // The sender may have heard of the gap, and is about to retransmit it.
+  }
+  if (wire::wraps({offset, offset + packet.data.size()})) ++shared_.statistics.offset_wraps;
+}
+
+void PacketInput::note_gap(std::uint64_t bytes) {
+  const std::size_t payload = shared_.payload_in(active_.session->packet_bytes);
+  const std::size_t packets = (bytes + payload - 1) / payload;
+  missing_ += packets;
+  longest_gap_ = std::max(longest_gap_, packets);
+}
+
+void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp) {
+  reader_.finish();
+  const bool newest = active_.in.is_newest_ack(timestamp);
+  const Duration stuck = active_.out.stuck_for(now_);
+  if (!active_.out.take(ack, newest, arrived_, now_, shared_.network)) {
+    ++shared_.statistics.dropped_malformed;
+    return;
+  }
+  active_.out.stream.acknowledge(ack.cumulative_ack, shared_.records,
+                                 [&](const SentRecord& record) { shared_.device_buffers.retire(record); });
+  // An echo from the future proves nothing.
+  if (ack.echo && wire::time_of(*ack.echo) <= now_ + kTimestampLead) {
+    active_.end_outage(shared_.liveness.silence(active_.peer, now_), stuck, now_);
+    shared_.liveness.alive_at(active_.peer, std::min(wire::time_of(*ack.echo), now_));
+  }
+  if (newest) {
+    active_.in.take(ack);
+    // The end of what it has sent is missing.
+    const wire::Offset highest = active_.in.reassembly.highest();
+    if (ack.sent > highest) {
+      note_gap(active_.in.widen_gap(highest, ack.sent));
+      schedule_ack(AckUrgency::now);
+    }
+  }
+  obey(ack.ack_request);
+}
+
+void PacketInput::obey(wire::AckRequest ack_request) {
+  switch (ack_request) {
+    case wire::AckRequest::nothing:
+      break;
+    case wire::AckRequest::ack_soon:
+      schedule_ack(AckUrgency::soon);
+      break;
+    case wire::AckRequest::ack_now:
+      schedule_ack(AckUrgency::soon);  // A gap that the probe shows makes it urgent.
+      // If our own probe is due, it rides on the answer: a packet less, and one more try under heavy loss.
+      if (shared_.liveness.probe_due(active_.peer, now_)) active_.out.request_immediate_ack();
+      if (shared_.network.lossy()) active_.out.probe_tail(shared_.lone_payload(active_), arrived_);
+      break;
+    case wire::AckRequest::fin:
+      // The answer is what any later copy will draw too.
+      shared_.packet_builder.send_or_drop(shared_.peers.address_of(active_.peer),
+                                          wire::make_rejection(wire::Kind::stateless_reset, active_.ids.incoming));
+      active_sessions_.abort(active_.peer, Errc::peer_closed);
+      break;
+    case wire::AckRequest::reset:
+      active_sessions_.abort(active_.peer, Errc::session_reset);
+      break;
+  }
+}
+
+void PacketInput::judge_congestion() {
+  const AckLatency& ack_latency = shared_.network.ack_latency;
+  const bool incast = shared_.grants.incast();
+  QueueingDelay& queueing_delay = active_.session->queueing_delay;
+  const auto rtt = active_.out.take_sample();
+  if (rtt && incast) queueing_delay.presume_least(shared_.network.min_rtt);
+  const Duration delay = queueing_delay.measure(last_timestamp_, arrived_, rtt);
+  // A crowd of slow senders holds most of the budget in grants that they have yet to read, and not in any queue.
+  const bool met_queue = CongestionWindow::met_queue(incast ? delay - ack_latency.slight_delay() : delay, packets_);
+  if (new_bytes_ != 0) shared_.cwnd.arrived(new_bytes_, met_queue, incast);
+  if (saw_retransmission_ && std::exchange(active_.in.suspects_overflow, false) && shared_.cwnd.overflowed()) {
+    ++shared_.statistics.cwnd_reductions;
+    shared_.trace(Incident::cwnd_reduction, active_);
+  }
+  const Duration likely_delay = incast && !queueing_delay.has_rtt() ? kDelayInIncast : delay;
+  const bool met_long_queue = CongestionWindow::met_queue(likely_delay - ack_latency.delay_noise(), packets_);
+  if (shared_.loss_classifier.observe(leading_, missing_, longest_gap_, met_long_queue))
+    active_.in.suspects_overflow = true;
+  shared_.network.high_random_loss = shared_.loss_classifier.random_loss() > NetworkEstimates::kHighRandomLoss;
+}
+
+void PacketInput::finish() {
+  reader_.finish();
+  if (packets_ == 0 || !active_.session->usable()) return;
+  active_.last_packet_at = now_;
+  if (active_.fins_left == 0) active_.handshake_timer = {};
+
+  judge_congestion();
+  // While there is a gap, every arrival is evidence that the sender needs: its retransmission may be lost too.
+  if (!active_.in.reassembly.ranges().empty() && urgency_ != AckUrgency::none) schedule_ack(AckUrgency::now);
+
+  active_.in.schedule_ack(urgency_, now_);
+  active_.in.time_gap(now_);
+  if (shared_.grants.waiting() >= shared_.options.most_waiters && active_.in.turn_away())
+    ++shared_.statistics.requests_turned_away;
+  active_.in.settle(new_bytes_ != 0, shared_.grants);
+  active_.in.expect(new_bytes_ != 0, active_.out.rtt().pto(), now_, shared_.network);
+  shared_.ready_list.mark_ready(active_);
+  active_sessions_.arm(active_, now_);
+}
+
+}  // namespace sennit::reliable

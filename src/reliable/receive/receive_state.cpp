@@ -1,0 +1,156 @@
+#include "reliable/receive/receive_state.hpp"
+
+#include "sennit/datagram_provider.hpp"
+#include "wire/cipher.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+using wire::AckFrame;
+
+// Waiting any longer for an overtaken packet would cost more than repeating it.
+constexpr Duration kMostReordering = std::chrono::milliseconds(20);
+// A grant is repeated a few times before it is taken back: the sender may only be busy.
+constexpr int kLevelOfStall = 3;
+// An acknowledgement must get through where data does not. It always fits the smallest packet, and if the sender
+// seems not to hear it, it gets smaller still.
+constexpr std::size_t kMostSackBlocks = 72;
+constexpr std::size_t kFewSackBlocks = 4;
+static_assert(wire::Header::kBytes + AckFrame::kFixedBytes + kMostSackBlocks * AckFrame::kBytesPerSackBlock +
+                  wire::Cipher::kTrailerBytes <
+              ProviderLimits::least_packet_bytes);
+
+}  // namespace
+
+ReceiveState::ReceiveState(PeerIndex peer, wire::Offset start)
+    : reassembly(start), credit{.limit = start, .demand = start, .arrived = start, .ceiling = start, .peer = peer} {}
+
+wire::Timestamp ReceiveState::saw_timestamp(wire::Timestamp short_timestamp, Time arrived) {
+  // The first is put far from 0, so that an older one can be widened too.
+  constexpr wire::Timestamp kOrigin = wire::Timestamp{1} << 62;
+  const wire::Timestamp timestamp = wire::widen_peer_timestamp(short_timestamp, timestamp_.value_or(kOrigin));
+  if (!timestamp_ || timestamp > *timestamp_) {
+    timestamp_ = timestamp;
+    timestamp_arrived_ = arrived;
+  }
+  return timestamp;
+}
+
+void ReceiveState::saw_reordered(wire::Timestamp timestamp, Time arrived) {
+  const Duration lateness = arrived - timestamp_arrived_ + age_behind_newest(timestamp);
+  reordering_ = std::clamp(std::max(reordering_ - reordering_ / 32, lateness), wire::kTick, kMostReordering);
+}
+
+bool ReceiveState::is_newest_ack(wire::Timestamp timestamp) {
+  if (timestamp < ack_timestamp_) return false;
+  ack_timestamp_ = timestamp;
+  return true;
+}
+
+void ReceiveState::take(const AckFrame& ack) {
+  credit.demand = ack.sent + ack.backlog;
+  credit.limit = std::max(credit.limit, std::min(ack.sent, reassembly.in_order() + kMaxWindow));
+}
+
+std::uint64_t ReceiveState::widen_gap(wire::Offset highest, wire::Offset end) {
+  const wire::Offset known = std::max(highest, gaps_end_);
+  gaps_end_ = std::max(known, end);
+  return gaps_end_ - known;
+}
+
+void ReceiveState::invite(std::uint64_t bytes, GrantScheduler& grants) {
+  const wire::Offset end = reassembly.highest() + bytes + kLeastUsefulGrant;
+  if (end <= std::max(credit.limit, credit.demand)) return;
+  credit.demand = end;
+  settle(false, grants);
+}
+
+bool ReceiveState::turn_away() {
+  // Having sent something unasked makes a sender active, but gives it no claim to a place.
+  const bool being_served = credit.active && (credit.place != 0 || credit.expected() != 0);
+  if (being_served || !credit.wants_more()) return false;
+  credit.demand = credit.limit;
+  return true;
+}
+
+void ReceiveState::settle(bool progressed, GrantScheduler& grants) {
+  credit.arrived = reassembly.total();
+  credit.ceiling = reassembly.in_order() + kMaxWindow;
+  credit.demand = std::max(credit.demand, reassembly.highest());
+  credit.limit = std::max(credit.limit, reassembly.highest());
+  if (progressed || credit.expected() == 0) {
+    credit.stalled = false;
+    grant_timer_.answered();
+  }
+  if (progressed || credit.active || credit.demand > credit.arrived) grants.update(credit);
+}
+
+void ReceiveState::time_gap(Time now) {
+  const wire::Offset next = reassembly.in_order();
+  if (next >= std::max(gaps_end_, reassembly.highest())) {
+    stuck_since_ = kNever;
+  } else if (stuck_since_ == kNever || next != stuck_at_) {
+    stuck_at_ = next;
+    stuck_since_ = now;
+  }
+}
+
+void ReceiveState::schedule_ack(AckUrgency urgency, Time now) {
+  if (urgency_ == AckUrgency::none && urgency == AckUrgency::delayed) ack_due_ = now + wire::kMaxAckDelay;
+  urgency_ = std::max(urgency_, urgency);
+}
+
+std::span<const wire::Range> ReceiveState::blocks_to_report() const {
+  return reassembly.ranges().first(
+      std::min(reassembly.ranges().size(), credit.stalled ? kFewSackBlocks : kMostSackBlocks));
+}
+
+std::size_t ReceiveState::ack_bytes() const { return AckFrame{.sack_blocks = blocks_to_report()}.size_bytes(); }
+
+void ReceiveState::describe(AckFrame& ack, const GrantScheduler& grants, Time now) {
+  ack.cumulative_ack = reassembly.in_order();
+  ack.sack_blocks = blocks_to_report();
+  ack.more_sack_blocks = ack.sack_blocks.size() < reassembly.ranges().size();
+  ack.limit = grants.announce(credit);
+  ack.echo = timestamp_;
+  ack.ack_delay = timestamp_ ? std::max(now - timestamp_arrived_, Duration::zero()) : Duration::zero();
+  ack.reordering = reordering_;
+  urgency_ = AckUrgency::none;
+  ack_due_ = kNever;
+}
+
+void ReceiveState::expect(bool afresh, Duration pto, Time now, NetworkEstimates& network) {
+  if (credit.expected() == 0 || network.fixed_policy) {
+    grant_timer_.stop();
+  } else if (afresh || !grant_timer_.running()) {
+    // The sender's own probe is the quicker remedy for all but a lost grant, so this waits for two.
+    grant_timer_.start(now,
+                       2 * (pto + network.ack_latency.allowance()) +
+                           (network.lossy() ? Duration::zero() : NetworkEstimates::kDelayedAckWait),
+                       network);
+  }
+}
+
+bool ReceiveState::run_timers(Time now, GrantScheduler& grants, NetworkEstimates& network) {
+  if (now >= ack_due_) {
+    ack_due_ = kNever;
+    urgency_ = AckUrgency::now;
+  }
+  // The unluckiest of a thousand senders ends an incast, so in a storm only one wait in four is made longer.
+  const bool steady = network.high_random_loss && credit.stalled && network.random.chance(0.75);
+  if (!grant_timer_.expire(now, steady ? Backoff::Growth::steady : Backoff::Growth::gentle)) return false;
+  ++network.statistics.grants_repeated;
+  if (grant_timer_.level() >= kLevelOfStall && !credit.stalled) {
+    credit.stalled = true;
+    grants.update(credit);
+    ++network.statistics.grants_taken_back;
+  }
+  return true;
+}
+
+bool ReceiveState::idle() const {
+  return urgency_ == AckUrgency::none && reassembly.ranges().empty() && position.between_records() &&
+         credit.demand <= credit.arrived;
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "reliable/congestion/receiver_credit.hpp"
+#include "reliable/receive/reassembly.hpp"
+#include "reliable/receive/record_reader.hpp"
+#include "reliable/recovery/backoff.hpp"
+#include "reliable/recovery/network_estimates.hpp"
+
+namespace sennit::reliable {
+
+/// How soon a peer is to hear what we have received.
+enum class AckUrgency : std::uint8_t {
+  none,
+  delayed,  ///< With the next packet, or after `kMaxAckDelay`.
+  soon,     ///< With the next packet, or when we have nothing better to do.
+  now,
+};
+
+/// The receiving half of an active session: what has arrived, what the peer was granted, and what it has yet to be
+/// told.
+class ReceiveState {
+ public:
+  ReceiveState() = default;
+  ReceiveState(PeerIndex peer, wire::Offset start);
+
+  Reassembly reassembly;
+  RecordPosition position;
+  Credit credit;
+  /// A gap in this stream looked like a full queue. It counts as one when a retransmission proves it to be loss.
+  bool suspects_overflow = false;
+
+  /// Notes a packet's timestamp, and returns it widened.
+  wire::Timestamp saw_timestamp(wire::Timestamp short_timestamp, Time arrived);
+  /// How long before the latest that we have seen a packet with this timestamp left.
+  Duration age_behind_newest(wire::Timestamp timestamp) const {
+    return static_cast<std::int64_t>(*timestamp_ - timestamp) * wire::kTick;
+  }
+  /// A first copy has filled a gap: it was overtaken and not lost.
+  void saw_reordered(wire::Timestamp timestamp, Time arrived);
+  /// Whether no ACK frame with a later timestamp has come.
+  bool is_newest_ack(wire::Timestamp timestamp);
+  /// Takes in the peer's half of its newest ACK frame.
+  void take(const wire::AckFrame& ack);
+  /// The stream is missing bytes from `highest` up to here. Returns how many of them were not known to be missing.
+  std::uint64_t widen_gap(wire::Offset highest, wire::Offset end);
+  /// We are asking the peer for this much, so it need not ask us in turn.
+  void invite(std::uint64_t bytes, GrantScheduler& grants);
+  /// Forgets a newcomer's request for a grant, and returns whether there was one. The sender will ask again.
+  bool turn_away();
+  /// After a run of packets: brings the credit up to date.
+  void settle(bool progressed, GrantScheduler& grants);
+
+  /// After a run of packets: starts, restarts or stops the clock of `stuck_for`.
+  void time_gap(Time now);
+  /// How long the stream's next byte is known to have been sent, and has not come.
+  Duration stuck_for(Time now) const { return stuck_since_ == kNever ? Duration::zero() : now - stuck_since_; }
+
+  void schedule_ack(AckUrgency urgency, Time now);
+  AckUrgency urgency() const { return urgency_; }
+  /// Fills in our half of an ACK frame.
+  void describe(wire::AckFrame& ack, const GrantScheduler& grants, Time now);
+  std::size_t ack_bytes() const;
+
+  /// Times the bytes that were granted, if any are expected. `afresh` restarts a running timer.
+  void expect(bool afresh, Duration pto, Time now, NetworkEstimates& network);
+  /// Returns whether the peer should be asked where its bytes are.
+  bool run_timers(Time now, GrantScheduler& grants, NetworkEstimates& network);
+  Time next_deadline() const { return std::min(ack_due_, grant_timer_.deadline()); }
+
+  bool idle() const;
+
+ private:
+  std::span<const wire::Range> blocks_to_report() const;
+
+  std::optional<wire::Timestamp> timestamp_;  ///< The peer's highest.
+  Time timestamp_arrived_{};
+  wire::Timestamp ack_timestamp_ = 0;
+  wire::Offset gaps_end_ = 0;
+  wire::Offset stuck_at_ = 0;
+  Time stuck_since_ = kNever;
+  Duration reordering_{};
+  Time ack_due_ = kNever;
+  Backoff grant_timer_;
+  AckUrgency urgency_ = AckUrgency::none;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+
+#include "transport/transport.hpp"
+#include "wire/session_packet.hpp"
+
+namespace sennit::reliable {
+
+/// Where one peer's stream stands within a record, between packets.
+struct RecordPosition {
+  std::uint32_t payload_left = 0;
+  std::uint8_t head_size = 0;  ///< Of a head that a packet's end has cut.
+  std::array<std::byte, wire::kRecordPrefixBytes + kMaxRecordHeader> head;
+
+  bool between_records() const { return payload_left == 0 && head_size == 0; }
+};
+
+/// Cuts a run of packets from one peer into records for the client, asking it once for each landing, not for each
+/// packet. Call `finish` before anything else calls the client.
+class RecordReader {
+ public:
+  /// It stops delivering once `close_reason` is set, which the client can cause.
+  RecordReader(TransportClient& client, PeerIndex peer, RecordPosition& position, const Errc& close_reason)
+      : client_(client), peer_(peer), position_(position), close_reason_(close_reason) {}
+
+  /// Returns false if the bytes are not records.
+  bool read(ConstBytes bytes);
+  void finish();
+
+ private:
+  std::size_t read_payload(ConstBytes bytes);
+  /// Returns the bytes taken, or 0 if they make no sense.
+  std::size_t read_head(ConstBytes bytes);
+  std::size_t begin_record(ConstBytes head, ConstBytes following);
+
+  TransportClient& client_;
+  PeerIndex peer_;
+  RecordPosition& position_;
+  const Errc& close_reason_;
+  Landing landing_;
+  std::size_t filled_ = 0;
+};
+
+}  // namespace sennit::reliable

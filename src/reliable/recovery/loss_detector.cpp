@@ -1,0 +1,109 @@
+#include "reliable/recovery/loss_detector.hpp"
+
+#include <algorithm>
+
+namespace sennit::reliable {
+namespace {
+
+// Bounds what a peer can make us keep by acknowledging every other byte. Ranges that are not heeded are sent again.
+constexpr std::size_t kMostSentRanges = 8192;
+
+}  // namespace
+
+void LossDetector::sent(wire::Range range, wire::Timestamp timestamp) {
+  if (!sent_ranges_.empty() && sent_ranges_.back().timestamp == timestamp &&
+      sent_ranges_.back().range.end == range.begin) {
+    sent_ranges_.back().range.end = range.end;
+  } else {
+    sent_ranges_.push_back({range, timestamp});
+  }
+}
+
+bool LossDetector::acknowledge(const wire::AckFrame& ack) {
+  if (ack.echo) newest_arrived_ = std::max(newest_arrived_, {*ack.echo, 0});
+  bool any = false;
+  std::size_t at = remove({0, ack.cumulative_ack}, 0, ack.echo, any);
+  for (const wire::Range& range : ack.sack_blocks) {
+    if (sent_ranges_.size() < kMostSentRanges) at = remove(range, at, ack.echo, any);
+  }
+
+  const std::size_t reported = ack.more_sack_blocks ? at : sent_ranges_.size();
+  for (SentRange& sent_range : std::span(sent_ranges_).first(reported)) {
+    const bool overtaken = std::pair(sent_range.timestamp, sent_range.range.end) <= newest_arrived_;
+    if (overtaken && sent_range.state == State::in_flight) sent_range.state = State::within_reordering_window;
+  }
+  if (lost_runs_ != 0) lost_runs_ = std::ranges::count(sent_ranges_, State::lost, &SentRange::state);
+  return any;
+}
+
+std::size_t LossDetector::remove(wire::Range arrived, std::size_t at, std::optional<wire::Timestamp> echo, bool& any) {
+  while (at < sent_ranges_.size() && sent_ranges_[at].range.end <= arrived.begin) ++at;
+  if (at < sent_ranges_.size() && sent_ranges_[at].range.begin < arrived.begin) {
+    SentRange before = sent_ranges_[at];
+    before.range.end = sent_ranges_[at].range.begin = arrived.begin;
+    sent_ranges_.insert(sent_ranges_.begin() + static_cast<std::ptrdiff_t>(at++), before);
+  }
+  auto first = sent_ranges_.begin() + static_cast<std::ptrdiff_t>(at);
+  auto last = first;
+  for (; last != sent_ranges_.end() && last->range.begin < arrived.end; ++last) {
+    any = true;
+    // Under a later timestamp than the peer has seen, it was an earlier copy that arrived.
+    if (echo && last->timestamp <= *echo) {
+      newest_arrived_ = std::max(newest_arrived_, {last->timestamp, std::min(last->range.end, arrived.end)});
+    }
+    if (last->range.end > arrived.end) {
+      last->range.begin = arrived.end;
+      break;
+    }
+  }
+  sent_ranges_.erase(first, last);
+  return at;
+}
+
+Time LossDetector::detect_lost(Time now, Duration reordering_window) {
+  Time next = kNever;
+  for (SentRange& sent_range : sent_ranges_) {
+    if (sent_range.state != State::within_reordering_window) continue;
+    const Time due = wire::time_of(sent_range.timestamp) + reordering_window;
+    if (reordering_window == Duration::zero() || due <= now) {
+      sent_range.state = State::lost;
+      ++lost_runs_;
+    } else {
+      next = std::min(next, due);
+    }
+  }
+  return next;
+}
+
+bool LossDetector::declare_tail_lost(std::size_t most_bytes, Time sent_by) {
+  if (sent_ranges_.empty() || has_losses() || wire::time_of(sent_ranges_.back().timestamp) > sent_by) return false;
+  const wire::Range all{sent_ranges_.front().range.begin, sent_ranges_.back().range.end};
+  if (all.size() > most_bytes) return false;
+  sent_ranges_ = {{all, sent_ranges_.back().timestamp, State::lost}};
+  lost_runs_ = 1;
+  return true;
+}
+
+wire::Range LossDetector::first_loss() const {
+  return std::ranges::find(sent_ranges_, State::lost, &SentRange::state)->range;
+}
+
+void LossDetector::retransmitted(std::size_t bytes, wire::Timestamp timestamp) {
+  const auto lost = std::ranges::find(sent_ranges_, State::lost, &SentRange::state);
+  const SentRange retransmission{{lost->range.begin, lost->range.begin + bytes}, timestamp};
+  if (retransmission.range == lost->range) {
+    *lost = retransmission;
+    --lost_runs_;
+    return;
+  }
+  lost->range.begin = retransmission.range.end;
+  const bool continues = lost != sent_ranges_.begin() && lost[-1].timestamp == timestamp &&
+                         lost[-1].range.end == retransmission.range.begin;
+  if (continues) {
+    lost[-1].range.end = retransmission.range.end;
+  } else {
+    sent_ranges_.insert(lost, retransmission);
+  }
+}
+
+}  // namespace sennit::reliable

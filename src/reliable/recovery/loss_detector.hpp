@@ -1,0 +1,56 @@
+// Which of the bytes sent to one peer are still on their way, and which are lost.
+//
+// It keeps one entry for each run of unacknowledged bytes that left together, so a burst costs what a packet does. A
+// run is lost once the peer has seen something that left after it: a higher timestamp, or a higher offset under the
+// same timestamp. If the path reorders packets, it is first given that much longer. A timeout alone never declares a
+// window lost; it sends a probe, and the answer to the probe is such later evidence.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "wire/session_packet.hpp"
+
+namespace sennit::reliable {
+
+class LossDetector {
+ public:
+  void sent(wire::Range range, wire::Timestamp timestamp);
+
+  /// Forgets what the block acknowledges, and suspects what it has overtaken. Returns whether anything was news.
+  bool acknowledge(const wire::AckFrame& ack);
+  /// Declares lost the suspects that left at least `reordering_window` ago. Returns when to call again.
+  Time detect_lost(Time now, Duration reordering_window);
+  /// If all that is in flight spans at most `most_bytes` and left by `sent_by`, declares it lost.
+  bool declare_tail_lost(std::size_t most_bytes, Time sent_by);
+
+  bool has_losses() const { return lost_runs_ != 0; }
+  /// The first lost run. Needs `has_losses`.
+  wire::Range first_loss() const;
+  /// That many bytes at its start have been sent again.
+  void retransmitted(std::size_t bytes, wire::Timestamp timestamp);
+
+  bool empty() const { return sent_ranges_.empty(); }
+  /// Whether the oldest bytes in flight had left by then.
+  bool awaited_since(wire::Timestamp timestamp) const {
+    return !sent_ranges_.empty() && sent_ranges_.front().timestamp <= timestamp;
+  }
+
+ private:
+  enum class State : std::uint8_t { in_flight, within_reordering_window, lost };
+  struct SentRange {
+    wire::Range range;
+    wire::Timestamp timestamp = 0;
+    State state = State::in_flight;
+  };
+
+  /// Takes the range out of the flights from `at` on. Returns the first flight beyond it.
+  std::size_t remove(wire::Range arrived, std::size_t at, std::optional<wire::Timestamp> echo, bool& any);
+
+  std::vector<SentRange> sent_ranges_;  ///< In order of offset, and disjoint.
+  std::uint32_t lost_runs_ = 0;
+  /// The latest to leave of all that is known to have arrived.
+  std::pair<wire::Timestamp, wire::Offset> newest_arrived_{};
+};
+
+}  // namespace sennit::reliable

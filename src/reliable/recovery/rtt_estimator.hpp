@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+
+#include "sennit/time.hpp"
+
+namespace sennit::reliable {
+
+/// The smoothed round trip through the network alone: the time that either side sat on a packet is left out.
+class RttEstimator {
+ public:
+  void add(Duration sample) {
+    if (!measured_) {
+      srtt_ = std::min(sample, kMostAtFirst);
+      rttvar_ = srtt_ / 2;
+      measured_ = true;
+      return;
+    }
+    // One packet that was held for seconds says little about the next.
+    sample = std::min(sample, 4 * srtt_ + kMostAtFirst / 8);
+    rttvar_ += (std::chrono::abs(sample - srtt_) - rttvar_) / 4;
+    srtt_ += (sample - srtt_) / 8;
+  }
+
+  /// A first guess for another path, which its first sample replaces.
+  RttEstimator as_guess() const {
+    RttEstimator guess = *this;
+    guess.measured_ = false;
+    return guess;
+  }
+
+  /// The peer took this long to answer a first hello. Until the first sample, no answer is expected sooner.
+  void handshake_took(Duration wait) { srtt_ = std::max(srtt_, std::min(wait, kMostForHandshake)); }
+
+  Duration srtt() const { return srtt_; }
+  Duration if_measured() const { return measured_ ? srtt_ : Duration::zero(); }
+  /// An answer that takes longer than this is probably not coming.
+  Duration pto() const { return srtt_ + 2 * rttvar_ + kTurnaround; }
+
+ private:
+  static constexpr Duration kMostAtFirst = std::chrono::milliseconds(16);
+  static constexpr Duration kMostForHandshake = std::chrono::milliseconds(200);
+  static constexpr Duration kTurnaround = std::chrono::microseconds(30);
+
+  Duration srtt_ = std::chrono::microseconds(500);
+  Duration rttvar_ = std::chrono::microseconds(250);
+  bool measured_ = false;
+};
+
+}  // namespace sennit::reliable

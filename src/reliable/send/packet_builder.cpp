@@ -1,0 +1,192 @@
+#include "reliable/send/packet_builder.hpp"
+
+#include <algorithm>
+
+#include "sennit/status.hpp"
+#include "wire/packet.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+constexpr std::size_t kMostWaitingBursts = 64;
+constexpr std::size_t kStagingBytes = 256 << 10;
+constexpr std::size_t kLeastSummedAsCopied = 192;  // Smaller pieces are summed together.
+constexpr std::size_t kLeastLentBytes = 256;       // Below this a descriptor costs more than a copy.
+
+ProviderLimits checked(ProviderLimits limits) {
+  if (limits.packet_bytes < ProviderLimits::least_packet_bytes || limits.burst_packets == 0 ||
+      limits.burst_pieces == 0 || limits.send_depth == 0) {
+    throw Error(Errc::invalid_argument, "a provider must take packets of 512 bytes, and at least one at a time");
+  }
+  limits.packet_bytes = std::min(limits.packet_bytes, ProviderLimits::most_burst_bytes);
+  limits.burst_packets = std::min(limits.burst_packets, ProviderLimits::most_burst_bytes / limits.packet_bytes);
+  return limits;
+}
+
+}  // namespace
+
+PacketBuilder::PacketBuilder(DatagramProvider& provider, Statistics& statistics)
+    : provider_(provider),
+      statistics_(statistics),
+      limits_(checked(provider.limits())),
+      burst_room_(limits_.packet_bytes * limits_.burst_packets + ProviderLimits::least_packet_bytes),
+      staging_bytes_(std::min(kStagingBytes, burst_room_ * (kMostWaitingBursts + 2))),
+      staging_(make_aligned_bytes(staging_bytes_)) {
+  if (!limits_.needs_registration) return;
+  const auto key = provider_.register_memory({staging_.get(), staging_bytes_});
+  if (!key) throw Error(Errc::out_of_resources, "the provider cannot register even the endpoint's own buffers");
+  staging_key_ = *key;
+}
+
+PacketBuilder::~PacketBuilder() {
+  if (limits_.needs_registration) provider_.deregister_memory(staging_key_);
+}
+
+bool PacketBuilder::begin_packet(const Address& to, std::size_t packet_bytes) {
+  if (!joins_last_burst(to, packet_bytes)) {
+    if (!has_room_for_burst()) {
+      flush();
+      if (!has_room_for_burst()) {
+        full_at_ = accepted_ + finished_;
+        return false;
+      }
+    }
+    begin_burst(to, packet_bytes);
+  }
+  start_packet();
+  return true;
+}
+
+void PacketBuilder::begin_trailing_packet(const Address& to, std::size_t packet_bytes) {
+  if (!joins_last_burst(to, packet_bytes)) begin_burst(to, packet_bytes);
+  start_packet();
+}
+
+bool PacketBuilder::joins_last_burst(const Address& to, std::size_t packet_bytes) const {
+  if (waiting_.empty()) return false;
+  const Draft& last = waiting_.back();
+  return last.packets < limits_.burst_packets && last.packet_bytes == packet_bytes &&
+         last.bytes == last.packets * packet_bytes && last.to == to;
+}
+
+void PacketBuilder::begin_burst(const Address& to, std::size_t packet_bytes) {
+  waiting_.push_back({.to = to, .first_piece = pieces_.size(), .packet_bytes = packet_bytes, .staging_start = head_});
+  pieces_.push_back({{&staging_[head_], 0}, staging_key_});
+}
+
+void PacketBuilder::start_packet() {
+  packet_ = &staging_[head_];
+  packet_size_ = 0;
+  checksum_ = {};
+  unsummed_ = head_ + wire::kChecksumBytes;
+}
+
+// If there is room, it starts at `head_`.
+bool PacketBuilder::has_room_for_burst() {
+  if (waiting_.size() >= kMostWaitingBursts) return false;
+  if (unfinished_.empty() && waiting_.empty()) {
+    head_ = 0;  // The start of the ring is what the cache holds.
+    return true;
+  }
+  const std::size_t tail = unfinished_.empty() ? waiting_.front().staging_start : unfinished_.front();
+  if (head_ < tail) return head_ + burst_room_ < tail;
+  if (head_ + burst_room_ < staging_bytes_) return true;
+  if (burst_room_ >= tail) return false;
+  head_ = 0;
+  return true;
+}
+
+std::byte* PacketBuilder::extend(std::size_t size) {
+  std::byte* start = &staging_[head_];
+  ConstBytes& last = pieces_.back().bytes;
+  if (last.data() + last.size() == start) {
+    last = {last.data(), last.size() + size};
+  } else {
+    pieces_.push_back({{start, size}, staging_key_});
+  }
+  head_ += size;
+  packet_size_ += size;
+  return start;
+}
+
+void PacketBuilder::add(ConstBytes bytes, std::optional<MemoryKey> key) {
+  // A lent piece must leave room for the staged one that follows it.
+  if (key && bytes.size() >= kLeastLentBytes &&
+      pieces_.size() - waiting_.back().first_piece + 2 <= limits_.burst_pieces) {
+    sum_staged();
+    checksum_.add(bytes);
+    pieces_.push_back({bytes, *key});
+    packet_size_ += bytes.size();
+  } else if (bytes.size() >= kLeastSummedAsCopied) {
+    sum_staged();
+    checksum_.add_copy(bytes, extend(bytes.size()));
+    unsummed_ = head_;
+  } else {
+    add_plain(bytes);
+  }
+}
+
+void PacketBuilder::sum_staged() {
+  if (head_ != unsummed_) checksum_.add({&staging_[unsummed_], head_ - unsummed_});
+  unsummed_ = head_;
+}
+
+void PacketBuilder::end_packet() {
+  sum_staged();
+  store(packet_, checksum_.value());
+  end_plain_packet();
+}
+
+Bytes PacketBuilder::end_plain_packet() {
+  ++waiting_.back().packets;
+  waiting_.back().bytes += packet_size_;
+  waiting_bytes_ += packet_size_;
+  return {packet_, packet_size_};
+}
+
+void PacketBuilder::send_or_drop(const Address& to, ConstBytes packet) {
+  if (!begin_packet(to, limits_.packet_bytes)) return;
+  add_plain(packet);
+  end_plain_packet();
+}
+
+bool PacketBuilder::flush() {
+  note_finished();
+  while (!waiting_.empty() && unfinished_.size() < limits_.send_depth) {
+    offered_.clear();
+    const std::size_t count = std::min(waiting_.size(), limits_.send_depth - unfinished_.size());
+    for (std::size_t i = 0; i < count; ++i) {
+      const Draft& draft = waiting_[i];
+      const std::size_t end = i + 1 < waiting_.size() ? waiting_[i + 1].first_piece : pieces_.size();
+      offered_.push_back({draft.to, {&pieces_[draft.first_piece], end - draft.first_piece}, draft.packet_bytes});
+    }
+    const std::size_t taken = provider_.send(offered_);
+    retire(taken);
+    note_finished();
+    if (taken < count) break;
+  }
+  return waiting_.empty() && !full();
+}
+
+void PacketBuilder::retire(std::size_t bursts) {
+  for (const Draft& draft : std::span(waiting_).first(bursts)) {
+    unfinished_.push_back(draft.staging_start);
+    waiting_bytes_ -= draft.bytes;
+    statistics_.packets_sent += draft.packets;
+    statistics_.bytes_sent += draft.bytes;
+  }
+  accepted_ += bursts;
+  const std::size_t pieces = bursts < waiting_.size() ? waiting_[bursts].first_piece : pieces_.size();
+  waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(bursts));
+  pieces_.erase(pieces_.begin(), pieces_.begin() + static_cast<std::ptrdiff_t>(pieces));
+  for (Draft& draft : waiting_) draft.first_piece -= pieces;
+}
+
+void PacketBuilder::note_finished() {
+  if (unfinished_.empty()) return;
+  for (const std::size_t held = provider_.unfinished_sends(); unfinished_.size() > held; ++finished_) {
+    unfinished_.pop_front();
+  }
+}
+
+}  // namespace sennit::reliable

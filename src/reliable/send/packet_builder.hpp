@@ -1,0 +1,106 @@
+// Builds packets and hands them to the provider, within whatever limits it declares. Packets for one destination join
+// a burst while they can, and bursts go out together. Bytes are copied into a ring of staging memory, which is
+// registered if the provider needs that; those in a registered region of the application's are lent where they lie.
+#pragma once
+
+#include <cstring>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/aligned_bytes.hpp"
+#include "sennit/datagram_provider.hpp"
+#include "sennit/statistics.hpp"
+#include "wire/checksum.hpp"
+
+namespace sennit::reliable {
+
+/// About what it takes to send a packet of a burst, without offload.
+inline constexpr Duration kTimePerPacket = std::chrono::microseconds(3);
+
+class PacketBuilder {
+ public:
+  /// Counts bursts: "all that was built until now".
+  using Ticket = std::uint64_t;
+
+  PacketBuilder(DatagramProvider& provider, Statistics& statistics);
+  ~PacketBuilder();
+  PacketBuilder(const PacketBuilder&) = delete;
+  PacketBuilder& operator=(const PacketBuilder&) = delete;
+
+  const ProviderLimits& limits() const { return limits_; }
+
+  /// Starts a packet of at most `packet_bytes`. False if there is no room until the provider has taken some.
+  bool begin_packet(const Address& to, std::size_t packet_bytes);
+  /// Starts a packet that is smaller than `least_packet_bytes`, straight after one from `begin_packet` or a refusal of
+  /// the next. Room for that is always kept, so that no amount of data can shut out the ACK frame that ends it.
+  void begin_trailing_packet(const Address& to, std::size_t packet_bytes);
+  /// The next bytes of the packet, to be filled in.
+  std::byte* extend(std::size_t size);
+  /// Adds bytes to a packet that will get no checksum.
+  void add_plain(ConstBytes bytes) { std::memcpy(extend(bytes.size()), bytes.data(), bytes.size()); }
+  /// Adds bytes, without a copy if they have a key and that pays. All before them must have been filled in.
+  void add(ConstBytes bytes, std::optional<MemoryKey> key);
+  /// Ends the packet with its checksum.
+  void end_packet();
+  /// Ends a packet of plain bytes, and returns it for the caller to seal.
+  Bytes end_plain_packet();
+  /// Sends a finished packet, or drops it if there is no room.
+  void send_or_drop(const Address& to, ConstBytes packet);
+
+  /// Offers the provider what waits. Returns whether it took everything, and there is room for more.
+  bool flush();
+  /// Whether a packet found no room, and nothing has left or finished since.
+  bool full() const { return full_at_ == accepted_ + finished_; }
+  bool device_busy() const { return !unfinished_.empty(); }
+  bool empty() const { return waiting_.empty(); }
+  std::size_t waiting_bytes() const { return waiting_bytes_; }
+
+  Ticket ticket() const { return accepted_ + waiting_.size(); }
+  /// Whether the device is done with the bursts before the ticket, as of the last `flush`.
+  bool finished(Ticket ticket) const { return finished_ >= ticket; }
+
+ private:
+  struct Draft {
+    Address to;
+    std::size_t first_piece;
+    std::size_t packet_bytes;
+    std::size_t packets = 0;
+    std::size_t bytes = 0;
+    std::size_t staging_start;
+  };
+
+  bool joins_last_burst(const Address& to, std::size_t packet_bytes) const;
+  bool has_room_for_burst();
+  void begin_burst(const Address& to, std::size_t packet_bytes);
+  void start_packet();
+  void sum_staged();
+  void note_finished();
+  void retire(std::size_t bursts);
+
+  DatagramProvider& provider_;
+  Statistics& statistics_;
+  ProviderLimits limits_;
+  std::size_t burst_room_;  ///< The staging that a burst may need, with its trailing packet.
+  std::size_t staging_bytes_;
+  AlignedBytes staging_;
+  MemoryKey staging_key_{};
+  std::size_t head_ = 0;                ///< Where the next staged byte goes.
+  std::deque<std::size_t> unfinished_;  ///< Where the staging of each burst that the device holds starts.
+
+  std::vector<Draft> waiting_;
+  std::vector<BurstPiece> pieces_;  ///< Of all waiting bursts.
+  std::vector<Burst> offered_;
+  std::size_t waiting_bytes_ = 0;
+  Ticket accepted_ = 0;
+  Ticket finished_ = 0;
+  std::optional<Ticket> full_at_;
+
+  // The packet being built.
+  std::byte* packet_ = nullptr;
+  wire::Checksum checksum_;
+  std::size_t unsummed_ = 0;  ///< Where the staged bytes begin that `checksum_` has yet to take in.
+  std::size_t packet_size_ = 0;
+};
+
+}  // namespace sennit::reliable

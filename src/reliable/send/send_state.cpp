@@ -1,0 +1,182 @@
+#include "reliable/send/send_state.hpp"
+
+#include "reliable/congestion/receiver_credit.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+// At 30% loss, a lull of two seconds between outages must still hold so many retransmissions that one gets through.
+constexpr Duration kMostRetransmissionDelay = std::chrono::milliseconds(40);
+// A retransmission takes two round trips, and both must fit in a lull between two cuts. So even in a crowd, data that
+// has long been stuck is probed for more often than incarnation is (journal/gathers.md).
+constexpr Duration kStuckBeforeLullsMatter = std::chrono::milliseconds(2600);
+constexpr Duration kGapForRetransmissionInLull = std::chrono::milliseconds(600);
+
+}  // namespace
+
+SendState::SendState(wire::Offset start, const NetworkEstimates& network, Time now)
+    : stream(start),
+      sent_(start),
+      limit_(start + (network.fixed_policy ? network.fixed_policy->window_bytes : 0)),
+      told_demand_(start),
+      timestamp_(wire::timestamp_of(now)),
+      progressed_at_(now),
+      rtt_(network.typical_rtt.as_guess()) {}
+
+std::uint64_t SendState::credit(std::uint64_t backlog, std::size_t packet_payload) const {
+  const std::uint64_t granted = limit_ >= stream.end() + kLeastUsefulGrant ? limit_ - stream.end() : 0;
+  const bool fits_one_packet = stream.end() - stream.acknowledged() + backlog <= packet_payload;
+  return fits_one_packet ? std::max(granted, backlog + kLeastUsefulGrant) : granted;
+}
+
+bool SendState::may_overdraw(std::size_t packet_payload) const {
+  return stream.end() < std::max(limit_, stream.acknowledged()) + packet_payload;
+}
+
+// If the oldest bytes are lost again and again, our other retransmissions may be what crowds them out: they then go
+// alone.
+bool SendState::must_retransmit() const {
+  constexpr int kFewFailedRetransmissions = 3;
+  return loss_detector.has_losses() && (failed_retransmissions_ <= kFewFailedRetransmissions ||
+                                        loss_detector.first_loss().begin == stream.acknowledged());
+}
+
+wire::Timestamp SendState::next_timestamp(Time now) {
+  return timestamp_ = std::max(timestamp_ + 1, wire::timestamp_of(now));
+}
+
+void SendState::sent_new(std::size_t bytes, wire::Timestamp timestamp) {
+  if (sent_ == stream.acknowledged()) progressed_at_ = wire::time_of(timestamp);
+  loss_detector.sent({sent_, sent_ + bytes}, timestamp);
+  sent_ += bytes;
+}
+
+void SendState::sent_retransmission(std::size_t bytes, wire::Timestamp timestamp) {
+  if (loss_detector.first_loss().begin == stream.acknowledged() && !must_probe_) ++failed_retransmissions_;
+  loss_detector.retransmitted(bytes, timestamp);
+}
+
+void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, bool stopping, const NetworkEstimates& network) {
+  ack.busy = network.busy;
+  ack.sent = sent_;
+  ack.backlog = stream.end() - sent_ + backlog;
+  const wire::Offset demand = ack.sent + ack.backlog;
+  const bool starved = backlog != 0 && demand > limit_;
+  const bool requests = starved && (must_request() || must_probe_);
+  // A probe repeats the request, so an answer to any copy will do. Else a slow peer's answers would all be too old.
+  if (requests && (must_request() || request_timestamp_ == 0)) request_timestamp_ = timestamp_;
+  told_demand_ = starved ? demand : 0;
+
+  const bool wants_prompt_ack = network.lossy() || echoed_ == 0;
+  if (must_probe_) {
+    ack.ack_request = wire::AckRequest::ack_now;
+  } else if (stopping && (requests || (wants_prompt_ack && !idle()))) {
+    ack.ack_request = wire::AckRequest::ack_soon;
+  }
+  must_probe_ = false;
+}
+
+void SendState::handshake_took(Duration wait, const NetworkEstimates& network, Time now) {
+  rtt_.handshake_took(wait);
+  if (wait > AckLatency::kLongest && network.crowd_explains(1, wait) && network.machines_slow(now))
+    overloaded_wait_ = wait;
+}
+
+void SendState::arm_pto(bool prompt, Time gone, NetworkEstimates& network) {
+  prompt_timestamp_ = prompt ? timestamp_ : 0;
+  restart_timer(gone, network);
+}
+
+void SendState::restart_timer(Time now, NetworkEstimates& network) {
+  if (network.fixed_policy && !loss_detector.empty()) {
+    probe_.start_exactly(now + network.fixed_policy->timeout);
+  } else if (!loss_detector.empty() || request_timestamp_ != 0) {
+    // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
+    const Duration retransmission_delay =
+        failed_retransmissions_ > 2 ? std::min(stuck_for(now) / 8, kMostRetransmissionDelay) : Duration::zero();
+    // A first packet that goes unanswered on a calm network is likelier one of a crowd than lost by chance.
+    const bool wants_prompt_ack = prompt_timestamp_ != 0 && (network.lossy() || (echoed_ == 0 && probe_.level() > 0));
+    const Duration to_answer = overloaded() ? 2 * overloaded_wait_ : network.time_to_answer();
+    probe_.start(now,
+                 rtt_.pto() + to_answer + retransmission_delay +
+                     (wants_prompt_ack ? Duration::zero() : NetworkEstimates::kDelayedAckWait),
+                 network);
+    if (network.in_crowd && !loss_detector.empty()) {
+      const Time latest = std::max(progressed_at_ + kStuckBeforeLullsMatter, now) + kGapForRetransmissionInLull;
+      probe_.start_exactly(std::min(probe_.deadline(), latest));
+    }
+  } else if (!must_request()) {
+    // The peer knows what we want, and repeats a grant that is lost. This is only in case it has forgotten.
+    probe_.start_about(now, overloaded() ? Backoff::kLongestInCrowd : Backoff::kLongest, network.random);
+  } else {
+    probe_.stop();
+  }
+}
+
+bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time now, NetworkEstimates& network) {
+  const wire::Offset highest = ack.sack_blocks.empty() ? ack.cumulative_ack : ack.sack_blocks.back().end;
+  if (highest > sent_) return false;
+  if (newest) {
+    limit_ = network.fixed_policy ? ack.cumulative_ack + network.fixed_policy->window_bytes : ack.limit;
+    reordering_ = ack.reordering;
+  }
+  const bool answers = ack.echo && *ack.echo > echoed_ && *ack.echo <= timestamp_;
+  if (answers) {
+    echoed_ = *ack.echo;
+    must_probe_ = false;
+    const bool answers_request = request_timestamp_ != 0 && echoed_ >= request_timestamp_;
+    // When both sides speak after a quiet time, each echoes something old that nobody was waiting on.
+    if (answers_request || loss_detector.awaited_since(echoed_)) {
+      const Duration wait = arrived - wire::time_of(echoed_);
+      network.ack_latency.answered_after(wait, network.lossy());
+      overloaded_wait_ =
+          ack.busy && network.in_crowd && !network.high_random_loss && wait > AckLatency::kLongest ? wait : Duration{};
+      if (overloaded()) network.saw_overloaded_peer(now);
+    }
+    if (answers_request) request_timestamp_ = 0;
+    if (ack.ack_delay) {
+      const Duration sample = std::max(arrived - wire::time_of(echoed_) - *ack.ack_delay, Duration::zero());
+      sample_ = sample;
+      if (echoed_ == prompt_timestamp_) network.saw_answer_held(*ack.ack_delay);
+      rtt_.add(sample);
+      network.typical_rtt.add(sample);
+      network.min_rtt = std::min(network.min_rtt, sample);
+    }
+  }
+  if (ack.cumulative_ack > stream.acknowledged()) {
+    progressed_at_ = now;
+    failed_retransmissions_ = 0;
+  }
+  const bool news = ack.cumulative_ack >= stream.acknowledged() && loss_detector.acknowledge(ack);
+  detect_lost(now, network);
+  if (answers || news) {
+    probe_.answered();
+    restart_timer(now, network);
+  }
+  return true;
+}
+
+void SendState::detect_lost(Time now, NetworkEstimates& network) {
+  const Duration reordering_window =
+      reordering_ == Duration::zero() ? reordering_ : rtt_.srtt() + reordering_ * 5 / 4 + network.time_to_answer();
+  const bool had_losses = loss_detector.has_losses();
+  loss_time_ = loss_detector.detect_lost(now, reordering_window);
+  if (loss_detector.has_losses() && !had_losses) network.saw_loss();
+}
+
+void SendState::probe_tail(std::size_t packet_payload, Time probe_arrived) {
+  loss_detector.declare_tail_lost(packet_payload, probe_arrived - rtt_.srtt());
+}
+
+bool SendState::run_timers(Time now, std::size_t packet_payload, NetworkEstimates& network) {
+  if (now >= loss_time_) detect_lost(now, network);
+  if (!probe_.expire(now, probe_.or_steep(Backoff::Growth::gentle))) return false;
+  must_probe_ = true;
+  ++network.statistics.probes;
+  if (network.fixed_policy) loss_detector.declare_tail_lost(kMaxRecordPayload, now);
+  // Where packets are being lost, a small tail is its own probe, which saves a round trip.
+  if (network.lossy()) loss_detector.declare_tail_lost(packet_payload, now);
+  return true;
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "reliable/recovery/backoff.hpp"
+#include "reliable/recovery/loss_detector.hpp"
+#include "reliable/recovery/network_estimates.hpp"
+#include "reliable/send/send_stream.hpp"
+
+namespace sennit::reliable {
+
+/// The sending half of an active session: how much may be sent, what the peer has answered, and when to ask again.
+class SendState {
+ public:
+  SendState() = default;
+  SendState(wire::Offset start, const NetworkEstimates& network, Time now);
+
+  SendStream stream;
+  LossDetector loss_detector;
+
+  /// Bytes up to here have left at least once. The stream may end later, if the provider ran out of room.
+  wire::Offset sent() const { return sent_; }
+  /// How many more bytes the stream may take. A backlog that fits one packet needs no grant.
+  std::uint64_t credit(std::uint64_t backlog, std::size_t packet_payload) const;
+  /// Whether urgent records may still be added without credit.
+  bool may_overdraw(std::size_t packet_payload) const;
+  /// Whether the peer has yet to be told that we need more than it has granted.
+  bool must_request() const { return told_demand_ <= limit_; }
+  /// Whether `loss_detector.first_loss()` should be sent again now.
+  bool must_retransmit() const;
+  bool must_probe() const { return must_probe_; }
+  void request_immediate_ack() { must_probe_ = true; }
+  /// Whether the ACK frame just described carries a request for a grant.
+  bool requesting() const { return request_timestamp_ == timestamp_; }
+
+  wire::Timestamp next_timestamp(Time now);
+  void sent_new(std::size_t bytes, wire::Timestamp timestamp);
+  void sent_retransmission(std::size_t bytes, wire::Timestamp timestamp);
+  /// Fills in our half of an ACK frame. `stopping`: nothing more can be sent until the peer or the client acts.
+  void describe(wire::AckFrame& ack, std::uint64_t backlog, bool stopping, const NetworkEstimates& network);
+  /// Starts the timer for a transmission that leaves by `gone`.
+  void arm_pto(bool prompt, Time gone, NetworkEstimates& network);
+
+  /// Takes in the peer's half of an ACK frame. `newest`: no later block has come. Returns false if it is malformed.
+  bool take(const wire::AckFrame& ack, bool newest, Time arrived, Time now, NetworkEstimates& network);
+  /// The round trip that was measured since the last call, if one was.
+  std::optional<Duration> take_sample() { return std::exchange(sample_, std::nullopt); }
+  /// The peer has probed us. If our last small packet has had time to arrive and has not, it goes with the answer.
+  void probe_tail(std::size_t packet_payload, Time probe_arrived);
+
+  /// Returns whether an answer has become overdue, so that a probe must go.
+  bool run_timers(Time now, std::size_t packet_payload, NetworkEstimates& network);
+  /// Whether the peer's answer is missing in a way that a crowd explains.
+  bool behind_crowd() const { return probe_.behind_crowd(); }
+  /// Whether a crowd has made its last answer later than any `AckLatency`. The next will be as late.
+  bool overloaded() const { return overloaded_wait_ != Duration::zero(); }
+  Time next_deadline() const { return std::min(probe_.deadline(), loss_time_); }
+
+  /// How long the oldest unacknowledged byte has been so.
+  Duration stuck_for(Time now) const { return loss_detector.empty() ? Duration::zero() : now - progressed_at_; }
+  /// How often it has been retransmitted meanwhile, each time because the peer said that it was missing.
+  int failed_retransmissions() const { return failed_retransmissions_; }
+  void forget_failed_retransmissions() { failed_retransmissions_ = 0; }
+
+  /// When the last of our packets left that the peer has answered.
+  Time last_answered() const { return wire::time_of(echoed_); }
+
+  bool idle() const { return stream.acknowledged() == stream.end(); }
+  const RttEstimator& rtt() const { return rtt_; }
+  void handshake_took(Duration wait, const NetworkEstimates& network, Time now);
+
+ private:
+  void detect_lost(Time now, NetworkEstimates& network);
+  void restart_timer(Time now, NetworkEstimates& network);
+
+  wire::Offset sent_ = 0;
+  wire::Offset limit_ = 0;
+  wire::Offset told_demand_ = 0;
+  wire::Timestamp timestamp_ = 0;          ///< The last that we used.
+  wire::Timestamp request_timestamp_ = 0;  ///< Of a request for a grant that the peer is not known to have; else 0.
+  wire::Timestamp echoed_ = 0;             ///< The highest that has come back; 0 before any.
+  wire::Timestamp prompt_timestamp_ = 0;   ///< Of the last transmission, if it asked to be answered promptly; else 0.
+  Time progressed_at_{};
+  Time loss_time_ = kNever;
+  Duration reordering_{};
+  Duration overloaded_wait_{};  ///< For the peer's last answer, if it was overloaded; else 0.
+  RttEstimator rtt_;
+  std::optional<Duration> sample_;
+  Backoff probe_;
+  int failed_retransmissions_ = 0;
+  bool must_probe_ = false;
+};
+
+}  // namespace sennit::reliable

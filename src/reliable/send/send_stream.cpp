@@ -1,0 +1,50 @@
+#include "reliable/send/send_stream.hpp"
+
+#include <functional>
+
+#include "wire/cursor.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+bool overlap(ConstBytes a, ConstBytes b) {
+  return std::less{}(a.data(), b.data() + b.size()) && std::less{}(b.data(), a.data() + a.size());
+}
+
+}  // namespace
+
+SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_t payload_room,
+                             Pool<SentRecord>& pool) {
+  SentRecord& record = pool.take();
+  OutRecord out{.header = &record.head[wire::kRecordPrefixBytes]};
+  if (!client.next_record(peer, payload_room, out)) {
+    pool.give_back(record);
+    return nullptr;
+  }
+  wire::Writer(record.head.data()).put<1>(out.header_size).put<3>(out.payload.size());
+  record.head_size = static_cast<std::uint8_t>(wire::kRecordPrefixBytes + out.header_size);
+  record.begin = end_;
+  record.payload = out.payload;
+  record.loan = out.loan;
+  record.changing = out.changing;
+  record.key.reset();
+  record.lent = false;
+  records_.push_back(record);
+  ++record_count_;
+  end_ = record.end();
+  return &record;
+}
+
+void SendStream::detach(ConstBytes memory) {
+  for (SentRecord* record = records_.front(); record; record = record->hook.next) {
+    if (!overlap(record->payload, memory)) continue;
+    record->key.reset();
+    if (!record->changing) continue;
+    record->snapshot = std::make_unique_for_overwrite<std::byte[]>(record->payload.size());
+    std::ranges::copy(record->payload, record->snapshot.get());
+    record->payload = {record->snapshot.get(), record->payload.size()};
+    record->changing = false;
+  }
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,163 @@
+#include "reliable/send/transmission.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+// Caps on records in flight. Past the endpoint's, each active session still gets a few.
+constexpr std::size_t kMostRecordsOfSession = 2048;
+constexpr std::size_t kMostRecords = 8192;
+constexpr std::size_t kFewRecords = 4;
+
+constexpr std::size_t kMostRetransmissionsInTurn = 64;
+
+}  // namespace
+
+Transmission::Transmission(SharedState& shared, ActiveSession& active, Time now)
+    : shared_(shared),
+      active_(active),
+      out_(active.out),
+      address_(shared.peers.address_of(active.peer)),
+      now_(now),
+      payload_(shared.payload_in(active.packet_bytes)),
+      ack_bytes_(active.in.ack_bytes()) {}
+
+bool Transmission::run(std::size_t most_packets) {
+  fill_stream(most_packets == 0 ? 0 : most_packets * payload_ - std::min(ack_bytes_, payload_ / 2));
+  // Only an acknowledgement frees records.
+  if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.request_immediate_ack();
+  send_retransmissions();
+  send_new_data();
+  const bool requests = backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull();
+  if (!sent_ack_ && (sent_new_data_ || requests || out_.must_probe() || active_.in.urgency() >= AckUrgency::soon)) {
+    send_lone_ack();
+  }
+
+  if (packets_ != 0) active_.last_packet_at = now_;
+  if (sent_new_data_ || sent_retransmission_ || ack_request_ != wire::AckRequest::nothing) {
+    // A turn's packets leave one after another, and the answer's clock starts with the last.
+    const std::size_t ahead = shared_.packet_builder.waiting_bytes() / active_.packet_bytes;
+    out_.arm_pto(sent_retransmission_ || ack_request_ != wire::AckRequest::nothing,
+                 now_ + static_cast<int>(ahead) * kTimePerPacket, shared_.network);
+  }
+  active_.in.expect(false, out_.rtt().pto(), now_, shared_.network);
+  return jammed_ || can_go_on();
+}
+
+void Transmission::send_last(wire::AckRequest last_request) {
+  ack_request_ = last_request;
+  send_lone_ack();
+}
+
+bool Transmission::may_pull() const {
+  const std::size_t most = shared_.records.lent() < kMostRecords ? kMostRecordsOfSession : kFewRecords;
+  return out_.stream.record_count() < most;
+}
+
+bool Transmission::can_go_on() const {
+  return out_.must_retransmit() ||
+         (backlog_ != 0 && may_pull() && out_.credit(backlog_, shared_.lone_payload(active_)) != 0);
+}
+
+void Transmission::fill_stream(std::size_t room) {
+  TransportClient& client = shared_.client;
+  backlog_ = client.backlog(active_.peer).bytes;
+  if (backlog_ == 0) return;
+  const std::size_t lone_payload = shared_.lone_payload(active_);
+  const wire::Offset granted_end = out_.stream.end() + out_.credit(backlog_, lone_payload);
+  const wire::Offset end = std::min(granted_end, out_.sent() + room);
+  while (active_.session->usable() && may_pull()) {
+    // A record's head comes on top of its payload, and is smaller than a crumb.
+    const bool has_room = end >= out_.stream.end() + kLeastUsefulGrant;
+    const bool has_urgent_room =
+        out_.may_overdraw(lone_payload) && out_.stream.end() - out_.sent() < room + lone_payload;
+    if (!has_room && !has_urgent_room) break;
+    const std::size_t payload_room = has_room ? end - out_.stream.end() - (kLeastUsefulGrant - 1) : 0;
+    SentRecord* record = out_.stream.pull(client, active_.peer, payload_room, shared_.records);
+    if (record == nullptr) break;
+    if (record->changing || shared_.cipher) continue;
+    record->key = shared_.device_buffers.key_for(record->payload);
+    record->lent = record->key.has_value();
+  }
+  backlog_ = client.backlog(active_.peer).bytes;
+}
+
+void Transmission::send_retransmissions() {
+  while (out_.must_retransmit() && packets_ < kMostRetransmissionsInTurn) {
+    wire::Range range = out_.loss_detector.first_loss();
+    range.end = std::min(range.end, range.begin + payload_);
+    // A small tail is repeated in one packet with all else that there is to say.
+    const bool alone = range.end == out_.stream.end() && range.size() + ack_bytes_ <= payload_;
+    if (!send_packet(range, Carries::retransmission, alone)) return;
+    ++shared_.statistics.retransmissions;
+    shared_.trace(Incident::retransmission, active_, range.size());
+    sent_retransmission_ = true;
+  }
+}
+
+void Transmission::send_new_data() {
+  while (out_.sent() < out_.stream.end()) {
+    const wire::Range range{out_.sent(), std::min(out_.stream.end(), out_.sent() + payload_)};
+    const bool ends_turn = range.end == out_.stream.end() && range.size() + ack_bytes_ <= payload_;
+    if (!send_packet(range, Carries::new_data, ends_turn)) return;
+    sent_new_data_ = true;
+  }
+}
+
+void Transmission::send_lone_ack() {
+  // Under a later timestamp than the data before it, so that its echo shows whether that was lost.
+  timestamp_ = 0;
+  send_packet({out_.sent(), out_.sent()}, Carries::new_data, true);
+}
+
+bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack) {
+  PacketBuilder& packet_builder = shared_.packet_builder;
+  if (range.size() == 0 && packets_ != 0) {
+    packet_builder.begin_trailing_packet(address_, active_.packet_bytes);
+  } else if (jammed_ || !packet_builder.begin_packet(address_, active_.packet_bytes)) {
+    jammed_ = true;
+    return false;
+  }
+  ++packets_;
+  // Only now: turns that find no room come faster than the clock ticks, and would carry the timestamps into the future.
+  if (timestamp_ == 0) timestamp_ = out_.next_timestamp(now_);
+  if (carries == Carries::retransmission) {
+    out_.sent_retransmission(range.size(), timestamp_);
+  } else if (range.size() != 0) {
+    out_.sent_new(range.size(), timestamp_);
+  }
+
+  wire::write_header(packet_builder.extend(wire::Header::kBytes),
+                     {.session_id = active_.ids.outgoing,
+                      .offset = range.begin,
+                      .timestamp = timestamp_,
+                      .has_ack = with_ack,
+                      .retransmission = carries == Carries::retransmission});
+  if (with_ack) add_ack(range.begin);
+  if (range.size() != 0) {
+    out_.stream.read(range, [&](ConstBytes bytes, std::optional<MemoryKey> key) {
+      shared_.cipher ? packet_builder.add_plain(bytes) : packet_builder.add(bytes, key);
+    });
+  }
+  if (shared_.cipher) {
+    packet_builder.extend(wire::Cipher::kTrailerBytes);
+    shared_.cipher->encrypt(shared_.sessions.outgoing_key(*active_.session), active_.next_packet_number++,
+                            packet_builder.end_plain_packet());
+  } else {
+    packet_builder.end_packet();
+  }
+  return true;
+}
+
+void Transmission::add_ack(wire::Offset offset) {
+  wire::AckFrame ack;
+  active_.in.describe(ack, shared_.grants, now_);
+  out_.describe(ack, backlog_, !can_go_on(), shared_.network);
+  // A bare acknowledgement asks for none, or two idle peers would go on for ever.
+  const bool bare =
+      packets_ == 1 && offset == out_.sent() && ack.ack_request == wire::AckRequest::ack_soon && !out_.requesting();
+  ack_request_ = ack.ack_request = std::max(ack_request_, bare ? wire::AckRequest::nothing : ack.ack_request);
+  wire::write_ack(shared_.packet_builder.extend(ack_bytes_), ack, offset);
+  sent_ack_ = true;
+}
+
+}  // namespace sennit::reliable

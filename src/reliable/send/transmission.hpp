@@ -1,0 +1,49 @@
+#pragma once
+
+#include "reliable/shared_state.hpp"
+
+namespace sennit::reliable {
+
+/// One turn of one active session: its retransmissions, then as much new data as the turn and the grant allow, and an
+/// ACK frame in the last packet, where there is usually room for it.
+class Transmission {
+ public:
+  Transmission(SharedState& shared, ActiveSession& active, Time now);
+
+  /// Sends at most `most_packets` of new data. Returns whether the active session could send more at once.
+  bool run(std::size_t most_packets);
+  /// Sends an ACK frame alone, with these last words.
+  void send_last(wire::AckRequest last_request);
+
+ private:
+  enum class Carries : std::uint8_t { new_data, retransmission };
+
+  /// Pulls records from the client until the stream holds `room` unsent bytes, or may take no more.
+  void fill_stream(std::size_t room);
+  bool may_pull() const;
+  bool can_go_on() const;
+  void send_retransmissions();
+  void send_new_data();
+  void send_lone_ack();
+  /// False if the packet builder is full.
+  bool send_packet(wire::Range range, Carries carries, bool with_ack);
+  void add_ack(wire::Offset offset);
+
+  SharedState& shared_;
+  ActiveSession& active_;
+  SendState& out_;
+  const Address& address_;
+  Time now_;
+  wire::Timestamp timestamp_ = 0;  ///< 0 until a packet needs one.
+  std::size_t payload_;            ///< Of a full packet.
+  std::size_t ack_bytes_;          ///< Of our ACK frame.
+  std::uint64_t backlog_ = 0;      ///< What the client has left.
+  std::size_t packets_ = 0;
+  wire::AckRequest ack_request_ = wire::AckRequest::nothing;
+  bool sent_retransmission_ = false;
+  bool sent_new_data_ = false;
+  bool sent_ack_ = false;
+  bool jammed_ = false;  ///< The packet builder is full.
+};
+
+}  // namespace sennit::reliable

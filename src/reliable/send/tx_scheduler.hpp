@@ -1,0 +1,41 @@
+#pragma once
+
+#include "reliable/session/active_sessions.hpp"
+
+namespace sennit::reliable {
+
+/// Works through the ready list. Small things for many peers share one call to the provider. Bulk goes one burst to a
+/// call, so that arrivals are looked at in between and each burst bears the time at which it really left.
+class TxScheduler {
+ public:
+  TxScheduler(SharedState& shared, ActiveSessions& active_sessions)
+      : shared_(shared), active_sessions_(active_sessions) {}
+
+  /// Returns whether more could be sent at once.
+  bool run(Time now, Moment moment, bool arrivals_flowing);
+  /// When `run` is next needed.
+  Time next_deadline() const;
+  /// The provider refuses packets for now.
+  bool jammed() const { return jammed_; }
+
+ private:
+  void issue_grants(Time now);
+  void serve_ready_list(Time now, Moment moment);
+  void serve_quick(ActiveSession& active, Time now, Moment moment);
+  /// Whether all that the active session has is acknowledgements, grants and delivery ACKs, and they are better sent
+  /// later.
+  bool answer_can_wait(const ActiveSession& active, const Backlog& backlog, Time now) const;
+  [[gnu::noinline]] void give_turn(ActiveSession& active, std::size_t most_packets, Time now);
+  bool blocked() const { return jammed_ || shared_.packet_builder.full(); }
+  bool has_room() const;
+
+  SharedState& shared_;
+  ActiveSessions& active_sessions_;
+  PostBatch post_batch_;
+  Time retry_at_ = kNever;      ///< Set while the provider has no room, or holds memory that is wanted back.
+  bool in_bulk_burst_ = false;  ///< During this `run`.
+  bool behind_ = false;         ///< Likewise: more has probably arrived, and the caller will look at once.
+  bool jammed_ = false;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "reliable/receive/receive_state.hpp"
+#include "reliable/send/coalescing.hpp"
+#include "reliable/send/send_state.hpp"
+#include "reliable/session/last_outage.hpp"
+#include "reliable/session/sessions.hpp"
+#include "wire/replay_window.hpp"
+
+namespace sennit::reliable {
+
+/// The working state of a session. It is lent while packets flow, and taken back soon after they stop.
+struct ActiveSession {
+  PeerIndex peer{};
+  std::uint16_t packet_bytes = 0;  ///< The session's, unless large packets have been vanishing.
+  std::uint8_t fins_left = 0;
+  bool final_ack_requested = false;  ///< We are closing, and have asked for its last acknowledgement.
+  bool held = false;                 ///< Which list `quick_hook` is in.
+  Session* session = nullptr;
+  SessionIds ids;  ///< Kept here, because each costs a keyed hash.
+
+  // Only with encryption.
+  std::uint64_t next_packet_number = 0;
+  wire::ReplayWindow replay_window;
+
+  SendState out;
+  ReceiveState in;
+  Coalescing coalescing;
+  LastOutage out_outage, in_outage;
+
+  /// Repeats the first hello, the confirmation or the FIN. It runs for as long as one is unanswered.
+  Backoff handshake_timer;
+  bool first_session = false;           ///< For our confirmation to say.
+  wire::Timestamp hello_timestamp = 0;  ///< The peer's, for our confirmation to echo.
+
+  Time turn_at{};          ///< When it last sent.
+  Time last_packet_at{};   ///< Of the last packet either way.
+  Time keep_until{};       ///< Set when packets shrink, so that it is not learned anew for every message.
+  Time timer_at = kNever;  ///< Its earliest entry among the timers.
+  ListHook<ActiveSession> quick_hook;
+  ListHook<ActiveSession> bulk_hook;
+
+  /// Whether our first hello or confirmation is unanswered, so that the peer may not hold the session.
+  bool shaking_hands() const { return handshake_timer.running() && fins_left == 0; }
+  /// The peer has answered. `out_stuck` is how long our data had been stuck before that answer.
+  void end_outage(Duration length, Duration out_stuck, Time now) {
+    out_outage.ended(length, out_stuck, out.sent(), now);
+    in_outage.ended(length, in.stuck_for(now), in.reassembly.highest(), now);
+    out_outage.arrived(out.stream.acknowledged());
+    in_outage.arrived(in.reassembly.in_order());
+  }
+  /// Whether it has something to send that somebody is blocked on.
+  bool is_urgent() const { return in.urgency() == AckUrgency::now || out.must_probe() || out.must_retransmit(); }
+};
+
+}  // namespace sennit::reliable

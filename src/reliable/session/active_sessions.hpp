@@ -1,0 +1,66 @@
+#pragma once
+
+#include <vector>
+
+#include "base/rate_limit.hpp"
+#include "base/timer_heap.hpp"
+#include "reliable/shared_state.hpp"
+
+namespace sennit::reliable {
+
+/// Lends active sessions to sessions and takes them back, keeps their timers, and ends sessions.
+class ActiveSessions {
+ public:
+  explicit ActiveSessions(SharedState& shared) : shared_(shared) {}
+
+  /// The peer's active session, lent now if it had none.
+  ActiveSession& of(PeerIndex peer, Time now);
+  /// Whether so many are lent that their peers are a crowd.
+  bool many() const { return pool_.lent() > shared_.options.most_waiters / 32; }
+  /// Whether sending to one more peer should wait. Active sessions that wait for our grants do not count: two crowded
+  /// endpoints would otherwise wait for each other.
+  bool scarce() const { return pool_.lent() > shared_.grants.waiting() + shared_.options.most_waiters / 4; }
+  /// Whether a packet from this peer may be taken in. When far too many active sessions are lent, new ones are lent at
+  /// a fixed rate and other packets are dropped: not none, since dead peers may be holding the rest.
+  bool admits(PeerIndex peer, Time now) {
+    return pool_.lent() <= shared_.options.most_waiters * 9 / 8 || shared_.sessions[peer].active != nullptr ||
+           beyond_limit_.allows(now);
+  }
+  /// Sets the active session's streams to where its session stands.
+  void rewind(ActiveSession& active, Time now);
+  /// Whether the active session has nothing unfinished.
+  static bool idle(const ActiveSession& active);
+  /// Takes the active session back if it has been idle for long enough. Returns whether it did.
+  bool reclaim(ActiveSession& active, Time now);
+
+  /// Makes sure that the active session comes up by the earliest of its deadlines.
+  void arm(ActiveSession& active, Time now);
+  ActiveSession* next_due(Time now);
+  Time next_deadline() const { return aborted_.empty() ? timers_.next_deadline() : Time{}; }
+
+  /// Stops a session's traffic now, and leaves ending it to `next_aborted`'s caller. Safe from within the client.
+  void abort(PeerIndex peer, Errc reason);
+  std::optional<PeerIndex> next_aborted();
+  /// Ends the session or the attempt at one, and tells the client.
+  void end_session(PeerIndex peer, Errc reason);
+
+  /// Calls `visit(active)` for each active session that is lent.
+  template <class Visit>
+  void for_each(Visit visit) {
+    pool_.for_each([&](ActiveSession& active) {
+      if (active.session != nullptr) visit(active);
+    });
+  }
+
+ private:
+  Time reclaim_at(const ActiveSession& active) const;
+  void give_back(ActiveSession& active);
+
+  SharedState& shared_;
+  Pool<ActiveSession> pool_;
+  TimerHeap<PeerIndex> timers_;
+  std::vector<PeerIndex> aborted_;
+  RateLimit beyond_limit_{std::chrono::microseconds(50), 64};
+};
+
+}  // namespace sennit::reliable

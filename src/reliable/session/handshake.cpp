@@ -1,0 +1,183 @@
+#include "reliable/session/handshake.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+using wire::Kind;
+using enum HelloQueue::Precedence;
+
+constexpr int kHellosInSlice = 48;
+
+// A hello is answered by the peer's thread and not by its network, and that may be asleep.
+constexpr Duration kAnswerTime = std::chrono::microseconds(500);
+
+}  // namespace
+
+void Handshake::begin_attempt(PeerIndex peer, Time now) {
+  shared_.sessions.start_connecting(peer);
+  // The attempt gets a whole deadline, whatever is left of the last session's.
+  shared_.liveness.watch(peer, now);
+  shared_.liveness.alive_at(peer, now);
+}
+
+void Handshake::repeat(ActiveSession& active, Time now) {
+  send_in_turn(active.peer, shared_.sessions.hello_to(active.peer, active.hello_timestamp, now), yields);
+  time_repeat(active, now);
+}
+
+void Handshake::time_repeat(ActiveSession& active, Time now) {
+  active.handshake_timer.start(now, active.out.rtt().pto() + shared_.network.ack_latency.allowance() + kAnswerTime,
+                               shared_.network);
+  active_sessions_.arm(active, now);
+}
+
+void Handshake::take(const Address& from, ConstBytes packet, Time now) {
+  Statistics& statistics = shared_.statistics;
+  if (packet.size() < wire::kPrefixBytes || wire::kind_of(packet) > Kind::auth_reject) {
+    ++statistics.dropped_malformed;
+    return;
+  }
+  const Kind kind = wire::kind_of(packet);
+  const bool has_checksum = kind != Kind::session || !shared_.cipher;
+  if (has_checksum && !wire::checksum_holds(packet)) {
+    ++statistics.dropped_corrupt;
+  } else if (kind == Kind::session) {
+    ++statistics.dropped_no_session;
+    reject(from, Kind::stateless_reset, wire::id_of(packet), now);
+  } else if (kind == Kind::hello) {
+    take_hello(from, packet, now);
+  } else if (kind == Kind::stateless_reset) {
+    take_stateless_reset(from, wire::id_of(packet), now);
+  } else if (const auto peer = shared_.sessions.connecting_with(wire::id_of(packet))) {
+    active_sessions_.abort(*peer, Errc::peer_refused);
+  }
+}
+
+void Handshake::take_hello(const Address& from, ConstBytes packet, Time now) {
+  const auto hello = wire::verify(packet, shared_.options.job_key);
+  if (!hello || hello->encrypted != shared_.cipher.has_value()) {
+    ++shared_.statistics.dropped_foreign;
+    reject(from, Kind::auth_reject, wire::id_of(packet), now);
+    return;
+  }
+  if (hello->to != shared_.provider.address()) {
+    ++shared_.statistics.dropped_stale_hello;
+  } else if (const auto peer = shared_.peers.admit(hello->from, shared_.options.settings.unlisted_peers)) {
+    take_hello(*peer, *hello, now);
+  } else {
+    ++shared_.statistics.unlisted_turned_away;
+  }
+}
+
+void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
+  const Session& session = shared_.sessions[peer];
+  if (session.close_reason != Errc::ok) active_sessions_.end_session(peer, session.close_reason);
+  if (closing_ && session.state == Session::State::closed) return;
+
+  shared_.network.in_crowd |= hello.crowd;
+  switch (shared_.sessions.judge(peer, hello, now)) {
+    case Sessions::Verdict::ignore:
+      ++shared_.statistics.dropped_stale_hello;
+      break;
+    case Sessions::Verdict::answer:
+      send_in_turn(peer, shared_.sessions.answer_to(peer, hello, now), replaces);
+      break;
+    case Sessions::Verdict::open:
+      open(peer, hello, now);
+      break;
+    case Sessions::Verdict::confirmed:
+      confirmed(active_sessions_.of(peer, now), now);
+      break;
+    case Sessions::Verdict::reconfirm:
+      send_in_turn(peer, shared_.sessions.hello_to(peer, hello.timestamp, now), replaces);
+      break;
+  }
+}
+
+void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
+  const Session& session = shared_.sessions[peer];
+  const bool new_incarnation = session.peer_incarnation != 0 && session.peer_incarnation != hello.incarnation;
+  const bool first_session = session.peer_incarnation != hello.incarnation;
+  // The peer gave the nonce of our session to our predecessor too, and opened with that one. It never held ours and
+  // has taken nothing from it, so the streams carry on in the new session and nothing need fail.
+  const bool carries_on = session.state == Session::State::open && !first_session && hello.first_session &&
+                          hello.nonce != session.peer_nonce && session.active != nullptr;
+  const bool was_connecting = session.state == Session::State::connecting;
+  if (session.state == Session::State::open && !carries_on) {
+    ++shared_.statistics.sessions_replaced;
+    active_sessions_.end_session(peer, new_incarnation ? Errc::peer_restarted : Errc::session_reset);
+    if (closing_) return;
+  }
+  shared_.sessions.open(peer, hello);
+  waiting_.withdraw(peer);
+  ActiveSession& active = active_sessions_.of(peer, now);
+  if (!carries_on) active_sessions_.rewind(active, now);
+  active.first_session = first_session;
+  active.hello_timestamp = hello.timestamp;
+  active.handshake_timer.answered();
+  // The silence of an earlier incarnation or session is not this one's to answer for.
+  if (was_connecting) active.end_outage(std::min<Duration>(shared_.liveness.silence(peer, now), hello.age), {}, now);
+  // The answer may have been on its way for seconds, and its sender dead for as long.
+  const Time challenged = Sessions::challenged_at(hello, now);
+  shared_.liveness.alive_at(peer, challenged);
+  const Duration rtt = now - challenged;
+  // In a crowd's first contact, only hellos may ever meet an empty queue.
+  shared_.network.min_rtt = std::min(shared_.network.min_rtt, rtt);
+  if (hello.holds_open()) {
+    confirmed(active, now);
+  } else {
+    active.out.handshake_took(rtt, shared_.network, now);
+    send(shared_.sessions.hello_to(peer, hello.timestamp, now));  // Out of turn, since data follows it.
+    time_repeat(active, now);
+  }
+  shared_.ready_list.mark_ready(active);
+  ++(carries_on ? shared_.statistics.sessions_carried_on : shared_.statistics.sessions_opened);
+  if (!carries_on) shared_.client.session_opened(peer, new_incarnation);
+}
+
+void Handshake::confirmed(ActiveSession& active, Time now) {
+  if (active.fins_left == 0) active.handshake_timer = {};
+  active.in.schedule_ack(AckUrgency::soon, now);
+  shared_.ready_list.mark_ready(active);
+}
+
+void Handshake::take_stateless_reset(const Address& from, std::uint64_t session_id, Time now) {
+  const auto peer = shared_.peers.find(from);
+  const Session* session = peer ? shared_.sessions.all().find(*peer) : nullptr;
+  if (!session || !session->usable() || shared_.sessions.ids_of(*session).outgoing != session_id) return;
+  ActiveSession& active = active_sessions_.of(*peer, now);
+  if (active.fins_left != 0) {
+    active_sessions_.abort(*peer, Errc::closed);
+  } else if (!active.handshake_timer.running()) {
+    ++shared_.statistics.sessions_reconfirmed;
+    repeat(active, now);
+  }
+}
+
+void Handshake::send_in_turn(PeerIndex peer, const wire::Hello& hello, HelloQueue::Precedence precedence) {
+  if (has_waiting() || (hello.crowd && sent_in_slice_ >= kHellosInSlice)) return waiting_.add(peer, hello, precedence);
+  ++sent_in_slice_;
+  send(hello);
+}
+
+void Handshake::send_waiting(Time now) {
+  for (int i = 0; i < kHellosInSlice && !shared_.packet_builder.full(); ++i) {
+    std::optional<wire::Hello> hello = waiting_.next();
+    if (!hello) return;
+    hello->timestamp = wire::timestamp_of(now);  // Its echo will prove the peer alive as of now.
+    send(*hello);
+  }
+}
+
+void Handshake::send(const wire::Hello& hello) {
+  shared_.network.in_crowd |= hello.crowd;
+  shared_.packet_builder.send_or_drop(hello.to, wire::sign(hello, shared_.options.job_key));
+}
+
+void Handshake::reject(const Address& to, Kind kind, std::uint64_t id, Time now) {
+  RateLimit& limit = shared_.peers.find(to) ? rejections_to_peers_ : rejections_to_unknown_;
+  if (!limit.allows(now)) return;
+  shared_.packet_builder.send_or_drop(to, wire::make_rejection(kind, id));
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "reliable/session/active_sessions.hpp"
+#include "reliable/session/hello_queue.hpp"
+
+namespace sennit::reliable {
+
+/// Carries out the handshake that `Sessions` judges, and deals with every packet that belongs to no open session.
+/// A stranger's packet allocates nothing, and draws at most a rejection: a smaller packet, at a bounded rate.
+class Handshake {
+ public:
+  Handshake(SharedState& shared, ActiveSessions& active_sessions)
+      : shared_(shared), active_sessions_(active_sessions) {}
+
+  /// Starts the deadline of an attempt at a session. Its first first hello is for `repeat`, at the latest as a probe.
+  [[gnu::noinline]] void begin_attempt(PeerIndex peer, Time now);
+  /// Sends the active session's first hello or confirmation, and sets the timer that repeats it.
+  [[gnu::noinline]] void repeat(ActiveSession& active, Time now);
+  [[gnu::noinline]] void take(const Address& from, ConstBytes packet, Time now);
+  /// Sends some of the hellos that wait, and begins a new slice of those that need not.
+  void run(Time now) {
+    sent_in_slice_ = 0;
+    if (has_waiting()) [[unlikely]]
+      send_waiting(now);
+  }
+  bool has_waiting() const { return !waiting_.empty(); }
+  /// From now on, opens only the sessions that we are asking for.
+  void turn_away_newcomers() { closing_ = true; }
+
+ private:
+  void take_hello(const Address& from, ConstBytes packet, Time now);
+  void take_hello(PeerIndex peer, const wire::Hello& hello, Time now);
+  void take_stateless_reset(const Address& from, std::uint64_t session_id, Time now);
+  void open(PeerIndex peer, const wire::Hello& hello, Time now);
+  void confirmed(ActiveSession& active, Time now);
+  void time_repeat(ActiveSession& active, Time now);
+  void send_in_turn(PeerIndex peer, const wire::Hello& hello, HelloQueue::Precedence precedence);
+  [[gnu::noinline]] void send_waiting(Time now);
+  void send(const wire::Hello& hello);
+  void reject(const Address& to, wire::Kind kind, std::uint64_t id, Time now);
+
+  SharedState& shared_;
+  ActiveSessions& active_sessions_;
+  HelloQueue waiting_;
+  int sent_in_slice_ = 0;
+  RateLimit rejections_to_peers_{std::chrono::microseconds(500), 64};
+  /// One to a forged address on our own subnet holds room in the socket until ARP gives up (journal/security.md).
+  RateLimit rejections_to_unknown_{std::chrono::milliseconds(50), 64};
+  bool closing_ = false;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,118 @@
+// Who is admitted, and which of a peer's incarnations we are talking to (P5).
+//
+// A session is a pair of nonces, one from each side. For every peer we always have a *next* nonce, a secret function
+// of our incarnation, the peer and an epoch, so offering it costs no state. A session opens only on a hello that echoes
+// that nonce, with a recent timestamp of ours: only the answer to a current challenge. Opening or ending a session
+// moves the epoch on, so nothing said before can open another, and a delayed hello from an old incarnation cannot evict
+// the new one.
+//
+//     A -> B   hello(a)                 a first hello
+//     B -> A   hello(b, echo a)         an answer: A opens, and may send data at once
+//     A -> B   hello(a, echo b, next)   a confirmation: B opens. Repeated until B is heard in the session.
+//
+// The rules are the same on both sides, so two first hellos that cross open one session. A side that doubts its session
+// sends the confirmation again; a peer that does not hold the session answers `next`, which replaces it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/sip_hash.hpp"
+#include "reliable/congestion/queueing_delay.hpp"
+#include "reliable/options.hpp"
+#include "sennit/status.hpp"
+#include "transport/peer_table.hpp"
+#include "wire/cipher.hpp"
+#include "wire/hello.hpp"
+#include "wire/session_packet.hpp"
+
+namespace sennit::reliable {
+
+struct ActiveSession;
+
+/// All that this layer keeps for good about a peer.
+struct Session {
+  enum class State : std::uint8_t { closed, connecting, open };
+
+  std::uint64_t nonce = 0;
+  std::uint64_t peer_nonce = 0;
+  std::uint64_t peer_incarnation = 0;  ///< Of the last session; 0 before the first.
+  wire::Offset sent = 0;               ///< Where the two streams stand while there is no active session.
+  wire::Offset received = 0;
+  ActiveSession* active = nullptr;
+  QueueingDelay queueing_delay;
+  std::uint32_t epoch = 0;
+  std::uint16_t packet_bytes = 0;
+  State state = State::closed;
+  Errc close_reason =
+      Errc::ok;  ///< If set, the session is about to be ended for this reason, and carries nothing more.
+
+  bool usable() const { return state == State::open && close_reason == Errc::ok; }
+};
+static_assert(sizeof(Session) <= 64);
+
+/// What marks the packets of a session, in each direction.
+struct SessionIds {
+  std::uint64_t outgoing = 0;
+  std::uint64_t incoming = 0;
+};
+
+class Sessions {
+ public:
+  /// What a verified hello calls for.
+  enum class Verdict : std::uint8_t {
+    ignore,
+    answer,     ///< Send `answer_to` it.
+    open,       ///< It answers our challenge. End the present session, if any, and `open` the new one.
+    confirmed,  ///< The peer holds our present session.
+    reconfirm,  ///< The peer has yet to hear that we hold it.
+  };
+
+  Sessions(const Options& options, const Address& own_address, std::size_t packet_bytes, const PeerTable& peers);
+
+  Session& operator[](PeerIndex peer) { return sessions_[peer]; }
+  const PerPeer<Session>& all() const { return sessions_; }
+
+  /// Whose open session an arriving packet belongs to.
+  std::optional<PeerIndex> addressed_by(std::uint64_t session_id) const;
+  SessionIds ids_of(const Session& session) const;
+  /// Whom we are first hello with this nonce.
+  std::optional<PeerIndex> connecting_with(std::uint64_t nonce) const;
+  wire::KeyName outgoing_key(const Session& session) const;
+  wire::KeyName incoming_key(const Session& session) const;
+  /// What an encrypted session keeps of its replay window while it is idle: the lowest packet number that is still new.
+  std::uint64_t& replay_floor(PeerIndex peer) { return replay_floors_[peer]; }
+
+  /// When we sent what the hello says that it answers.
+  static Time challenged_at(const wire::Hello& hello, Time now);
+  Verdict judge(PeerIndex peer, const wire::Hello& hello, Time now);
+  void start_connecting(PeerIndex peer);
+  /// After the verdict `open`.
+  void open(PeerIndex peer, const wire::Hello& hello);
+  void close(PeerIndex peer);
+
+  /// A first hello, or in an open session a confirmation, which echoes `peer_timestamp`.
+  wire::Hello hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, Time now);
+  wire::Hello answer_to(PeerIndex peer, const wire::Hello& hello, Time now);
+
+  /// How many are open or being attempted.
+  std::size_t live() const { return live_; }
+
+ private:
+  PeerIndex index_in(std::uint64_t nonce_or_id) const;
+  std::uint64_t session_id(std::uint64_t receiver_nonce, std::uint64_t sender_nonce) const;
+  std::uint64_t next_nonce(PeerIndex peer, const Session& session) const;
+
+  const Options& options_;
+  const PeerTable& peers_;
+  Address own_address_;
+  std::size_t packet_bytes_;
+  std::uint64_t incarnation_;
+  std::uint32_t index_mask_;
+  SipHash id_hash_;
+  PerPeer<Session> sessions_;
+  PerPeer<std::uint64_t> replay_floors_;  ///< Takes no memory without encryption.
+  std::size_t live_ = 0;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,32 @@
+#include "reliable/shared_state.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+// Pre-granted credits and acknowledgements arrive on top of what is granted, so the provider's queue needs slack.
+std::size_t most_in_flight(const ProviderLimits& limits) {
+  return std::min<std::size_t>(limits.receive_bytes * 3 / 4, kMaxWindow);
+}
+
+}  // namespace
+
+SharedState::SharedState(DatagramProvider& provider, TransportClient& client, PeerTable& peers, Statistics& statistics,
+                         const Options& given)
+    : provider(provider),
+      client(client),
+      peers(peers),
+      statistics(statistics),
+      options(given),
+      cipher(options.settings.encrypt ? std::make_optional<wire::Cipher>(options.job_key) : std::nullopt),
+      network(statistics, options.incarnation_secret.derive("jitter")),
+      packet_builder(provider, statistics),
+      device_buffers(provider, packet_builder, client),
+      sessions(options, provider.address(), packet_builder.limits().packet_bytes, peers),
+      liveness(options.settings.peer_timeout, network.random.next()),
+      cwnd(packet_builder.limits().packet_bytes, most_in_flight(packet_builder.limits())),
+      grants(cwnd, payload_in(packet_builder.limits().packet_bytes)),
+      pages(options.settings.reorder_bytes) {
+  network.fixed_policy = options.fixed_policy;
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "reliable/congestion/congestion_window.hpp"
+#include "reliable/congestion/loss_classifier.hpp"
+#include "reliable/congestion/receiver_credit.hpp"
+#include "reliable/recovery/network_estimates.hpp"
+#include "reliable/send/autocork.hpp"
+#include "reliable/send/device_buffers.hpp"
+#include "reliable/send/packet_builder.hpp"
+#include "reliable/send/ready_list.hpp"
+#include "reliable/session/sessions.hpp"
+#include "transport/liveness.hpp"
+
+namespace sennit::reliable {
+
+/// What all active sessions of one endpoint draw on.
+struct SharedState {
+  SharedState(DatagramProvider& provider, TransportClient& client, PeerTable& peers, Statistics& statistics,
+              const Options& options);
+
+  /// What a packet of this size has left after its header and trailer.
+  std::size_t payload_in(std::size_t packet_bytes) const {
+    return packet_bytes - wire::Header::kBytes - (cipher ? wire::Cipher::kTrailerBytes : 0);
+  }
+  /// The stream bytes that share an active session's packet with a plain ACK frame.
+  std::size_t lone_payload(const ActiveSession& active) const {
+    return payload_in(active.packet_bytes) - wire::AckFrame::kFixedBytes;
+  }
+
+  void trace(Incident incident, const ActiveSession& active, std::uint64_t detail = 0) const {
+    if (options.observer != nullptr) options.observer->noticed(incident, active.peer, detail);
+  }
+
+  DatagramProvider& provider;
+  TransportClient& client;
+  PeerTable& peers;
+  Statistics& statistics;
+  const Options options;
+
+  std::optional<wire::Cipher> cipher;
+  NetworkEstimates network;
+  PacketBuilder packet_builder;
+  DeviceBuffers device_buffers;
+  Sessions sessions;
+  Liveness liveness;
+  LossClassifier loss_classifier;
+  CongestionWindow cwnd;
+  GrantScheduler grants;
+  ReadyList ready_list;
+  Autocork autocork;
+  Pool<SentRecord> records;
+  PagePool pages;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,134 @@
+#include "fixture.hpp"
+#include "scarce_memory.hpp"
+
+namespace sennit::messaging::test {
+namespace {
+
+class Backpressure : public Fixture {
+ protected:
+  /// Sends with tags 0, 1, ... until told to try again. Returns how many were accepted.
+  Tag flood(Node& sender) {
+    Tag tag = 0;
+    while (sender->send(kA, tag, payload, {.quiet = true}).ok()) ++tag;
+    return tag;
+  }
+
+  const Data payload = pattern(4096, 1);
+  Data got = Data(4096);
+};
+
+TEST_F(Backpressure, AFloodCostsBoundedMemoryAndLittleTraffic) {
+  const std::uint64_t before = ScarceMemory::requested_bytes;
+  for (int batch = 0; batch < 128; ++batch) {
+    for (int i = 0; i < 256; ++i) {
+      ASSERT_OK(b()->send(kA, 1, payload, {}));
+      ASSERT_OK(c()->send(kA, 1, payload, {}));
+    }
+    world().settle();
+  }
+  EXPECT_EQ(b()->send(kA, 1, payload, {}), Errc::try_again);
+  EXPECT_GT(a().statistics.unexpected_held, 0U);
+  EXPECT_LT(ScarceMemory::requested_bytes - before, 11U << 20);
+  EXPECT_LT(world().wire_bytes, 16U << 20) << "of 256 MiB that were offered";
+}
+
+TEST_F(Backpressure, TheLastMessageCanBePeekedAndReceived) {
+  const Tag count = flood(b());
+  EXPECT_EQ(flood(c()), 32768U);
+  world().settle();
+  ASSERT_OK(a()->peek(kAnySource, count - 1, PeekAction::look, {.context = context(1)}));
+  ASSERT_OK(a()->peek(kAnySource, count, PeekAction::look, {.context = context(2)}));
+  ASSERT_OK(a()->receive(kB, count - 1, got, {.context = context(3)}));
+  ASSERT_OK(a()->receive(kAnySource, count - 1, got, {.context = context(4)}));
+  ASSERT_OK(outcome(a(), 1).status);
+  EXPECT_EQ(outcome(a(), 2).status, Errc::no_message);
+  EXPECT_EQ(outcome(a(), 3).from, kB);
+  EXPECT_EQ(outcome(a(), 4).from, kC);
+  EXPECT_EQ(got, payload);
+}
+
+TEST_F(Backpressure, ReceivingInReverseCostsEachMessageAFewRecords) {
+  settings.unexpected_messages = 16;
+  settings.send_queue = 4000;
+  const Tag count = flood(b());
+  world().settle();
+  const std::uint64_t before = world().wire_bytes;
+  for (Tag tag = count; tag-- > 0;) {
+    ASSERT_OK(a()->receive(kB, tag, got, {.context = context(1)}));
+    ASSERT_OK(outcome(a(), 1).status);
+  }
+  EXPECT_LT((world().wire_bytes - before) / count, payload.size() + 150);
+  EXPECT_TRUE(b()->settled());
+}
+
+TEST_F(Backpressure, AfterTheFloodMessagesAreEagerAgain) {
+  settings.unexpected_messages = 64;
+  settings.send_queue = 1000;
+  const Tag count = flood(b());
+  world().settle();
+  for (Tag tag = 0; tag <= count; ++tag) {
+    if (tag == count) {
+      ASSERT_OK(b()->send(kA, tag, payload, {}));
+    }
+    ASSERT_OK(a()->receive(kAnySource, 0, got, {.context = context(1), .ignore = ~Tag{0}}));
+    ASSERT_EQ(outcome(a(), 1).tag, tag);
+  }
+  EXPECT_GT(a().statistics.held_headers_resent, count / 2);
+  const std::uint64_t pulled = a().statistics.messages_pulled;
+  ASSERT_OK(b()->send(kA, 1, payload, {}));
+  ASSERT_OK(a()->receive(kB, 1, got, {.context = context(1)}));
+  ASSERT_OK(outcome(a(), 1).status);
+  EXPECT_EQ(a().statistics.messages_pulled, pulled);
+}
+
+TEST_F(Backpressure, OnePeerCannotUseUpTheUnexpectedBudgets) {
+  flood(b());
+  world().settle();
+  const std::uint64_t kept = a().statistics.unexpected_with_payload;
+  ASSERT_OK(c()->send(kA, 1, payload, {}));
+  world().settle();
+  EXPECT_EQ(a().statistics.unexpected_with_payload, kept + 1);
+}
+
+TEST_F(Backpressure, AFullQueueBlocksNeitherOtherPeersNorAccesses) {
+  ASSERT_OK(a().regions.open(RegionKey{1}, got, {}));
+  while (b()->send(kA, 1, payload, {}, Posting::inject).ok()) {
+  }
+  flood(b());
+  ASSERT_OK(b()->send(kC, 1, payload, {}, Posting::inject));
+  ASSERT_OK(b()->write(kA, {RegionKey{1}}, payload, {.context = context(1), .copy = true}));
+  while (b().reports.empty()) {
+    ASSERT_TRUE(world().deliver(kB, kA) || world().clear_to_send(kB, kA, 1400));
+    world().drain(kA, kB);
+  }
+  EXPECT_LT(world().wire_records, 1000U);
+}
+
+TEST_F(Backpressure, AFullReceiveQueueStillAllowsPeeks) {
+  settings.receive_queue = 2;
+  ASSERT_OK(a()->receive(kB, 1, got, {}));
+  ASSERT_OK(a()->receive(kB, 1, got, {}));
+  EXPECT_EQ(a()->receive(kB, 1, got, {}), Errc::try_again);
+  ASSERT_OK(a()->peek(kB, 2, PeekAction::look, {}));
+}
+
+TEST(Footprint, AnUnusedMessengerIsSmallAndAnIdlePeerCostsEightBytes) {
+  constexpr std::uint32_t kPeers = 100000;
+  Node node({}, kPeers);
+  const auto cost_of = [](auto work) {
+    const std::uint64_t before = ScarceMemory::requested_bytes;
+    with_scarce_memory(work);
+    return ScarceMemory::requested_bytes - before;
+  };
+  const Settings settings;
+  EXPECT_LT(cost_of([&] { Messenger(settings, node.statistics, node.regions, node); }), 4096U);
+  const std::uint64_t for_peers = cost_of([&] {
+    for (std::uint32_t peer = 0; peer < kPeers; ++peer) {
+      EXPECT_TRUE(node->receive(PeerIndex{peer}, 1, {}, {}).ok() && node->cancel(nullptr));
+    }
+  });
+  EXPECT_LT(for_peers, 8 * kPeers + (80 << 10));
+}
+
+}  // namespace
+}  // namespace sennit::messaging::test

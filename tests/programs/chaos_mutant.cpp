@@ -1,0 +1,192 @@
+// A worker for `sennit chaos --worker`, with the bug that CHAOS_BUG names planted between it and the library.
+#include <cstdlib>
+#include <deque>
+#include <map>
+
+#include "chaos/record/layout.hpp"
+#include "chaos/record/stamp.hpp"
+#include "chaos/worker/worker.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+const Entry& entry_of(void* context) { return *static_cast<Entry*>(context); }
+
+class Mutation final : public Library {
+ public:
+  Mutation(std::unique_ptr<Library> real, std::string bug) : real_(std::move(real)), bug_(std::move(bug)) {}
+
+  Status send(Peer to, Tag tag, ConstIoVec data, const SendOptions& options) override {
+    if (bug_ == "fails-everything") return Status(Errc::peer_unreachable);
+    if (bug_ == "tries-for-ever" && entry_of(options.context).kind == Kind::send) return Status(Errc::try_again);
+    if (data.size_bytes() == 0 && bug_ == "loses-empty-messages") return pretend(to, options, Errc::ok);
+    if (options.data || entry_of(options.context).kind != Kind::send) return real_->send(to, tag, data, options);
+    if (strikes("crashes")) std::abort();
+    if (strikes("exits")) std::_Exit(0);
+    if (strikes("loses-its-record")) std::ignore = std::system("rm -f 0-*.record");
+    if (strikes("loses-a-message")) return pretend(to, options, Errc::ok);
+    if (strikes("forgets-a-send")) return {};
+
+    Send copy{to, tag, {}, options};
+    for (const ConstBytes piece : data.pieces()) copy.bytes.insert(copy.bytes.end(), piece.begin(), piece.end());
+    const bool small = copy.bytes.size() <= Limits::inject_bytes;
+    if (small && strikes("buffers-sends")) return unreported(copy), pretend(to, options, Errc::ok);
+    if (small && strikes("sends-twice")) unreported(copy);
+    const bool tiny = copy.bytes.size() < kSmallestPayload;
+    if (tiny && strikes("sends-tiny-twice")) unreported(copy);
+    if (tiny && !held_ && strikes("reorders-tiny")) return held_ = copy, Status();
+    if (small && !held_ && strikes("reorders")) return held_ = copy, Status();
+    if (small && (bug_ == "resends-to-new-life" || bug_ == "hides-a-restart")) kept_[options.context] = copy;
+    const Status status = real_->send(to, tag, data, options);
+    if (held_ && held_->to == to && held_->tag == tag) post(*std::exchange(held_, std::nullopt));
+    return status;
+  }
+
+  Status write(Peer to, RemoteAddress target, ConstIoVec data, const SendOptions& options) override {
+    if (strikes("loses-a-write")) return pretend(to, options, Errc::ok);
+    if (entry_of(options.context).kind == Kind::slate_write && strikes("loses-a-tiny-write")) {
+      return pretend(to, options, Errc::ok);
+    }
+    if (data.size_bytes() > kLargePayload && bug_ == "cuts-huge-writes")
+      data = data.pieces()[0].first(std::min(data.pieces()[0].size(), kLargePayload));
+    return real_->write(to, target, data, options);
+  }
+
+  Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) override {
+    // Not every incarnation asks for fences, so the record is made to say that one was asked for.
+    if (strikes("ignores-fences")) static_cast<Entry*>(options.context)->fenced = true;
+    const Kind kind = entry_of(options.context).kind;
+    if (kind == Kind::add && strikes("adds-twice")) std::ignore = real_->atomic(to, target, atomic, {});
+    if (kind == Kind::shared_add && strikes("loses-an-addition")) return pretend(to, options, Errc::ok);
+    Atomic sent = atomic;
+    if (bug_ == "compares-unsigned" && atomic.type == AtomicType::i16) sent.type = AtomicType::u16;
+    return real_->atomic(to, target, sent, options);
+  }
+
+  std::size_t wait(std::span<Completion> out, Duration timeout) override {
+    for (Completion& done : out.first(real_->wait(out, timeout))) {
+      if (done.operation == Operation::remote_write || (done.context != nullptr && tamper(done)))
+        ready_.push_back(done);
+    }
+    for (; !delayed_.empty() && delayed_.front().first <= wall_clock(); delayed_.pop_front()) {
+      ready_.push_back(delayed_.front().second);
+    }
+    std::size_t count = 0;
+    for (; count < out.size() && !ready_.empty(); ready_.pop_front()) out[count++] = ready_.front();
+    return count;
+  }
+
+  void open_annex(Bytes memory, RegionKey key) override {
+    real_->close_annex();
+    real_->open_annex(memory, key);
+  }
+  void close_annex() override {
+    if (bug_ != "leaves-a-region-open") real_->close_annex();
+  }
+
+  bool has_multi_receive() const override { return false; }
+  RegionKey key() const override { return real_->key(); }
+  Status inject(Peer to, Tag tag, ConstIoVec data, std::optional<std::uint64_t> immediate) override {
+    return real_->inject(to, tag, data, immediate);
+  }
+  Status flush() override { return real_->flush(); }
+  Status receive(Peer from, Tag tag, IoVec buffer, const ReceiveOptions& options) override {
+    return real_->receive(from, tag, buffer, options);
+  }
+  Status peek(Peer from, Tag tag, const ReceiveOptions& options) override { return real_->peek(from, tag, options); }
+  Status receive_claimed(Claim claim, IoVec buffer, const ReceiveOptions& options) override {
+    return real_->receive_claimed(claim, buffer, options);
+  }
+  Status discard(Claim claim, const ReceiveOptions& options) override { return real_->discard(claim, options); }
+  void cancel(void* context) override { real_->cancel(context); }
+  Status read(Peer from, RemoteAddress source, IoVec buffer, const SendOptions& options) override {
+    return real_->read(from, source, buffer, options);
+  }
+  void close(Duration linger) override { real_->close(linger); }
+
+ private:
+  struct Send {
+    Peer to;
+    Tag tag;
+    std::vector<std::byte> bytes;
+    SendOptions options;
+  };
+
+  bool strikes(std::string_view bug) { return bug == bug_ && ++chances_ % (bug == "buffers-sends" ? 1 : 100) == 0; }
+
+  void post(Send send) {
+    send.options.copy = true;
+    std::ignore = real_->send(send.to, send.tag, send.bytes, send.options);
+  }
+
+  void unreported(Send send) {
+    send.options.context = nullptr;
+    post(std::move(send));
+  }
+
+  Status pretend(Peer peer, const SendOptions& options, Status status) {
+    ready_.push_back({.context = options.context, .peer = peer, .status = status});
+    return {};
+  }
+
+  /// Returns whether to pass it on now.
+  bool tamper(Completion& done) {
+    if (auto kept = kept_.extract(done.context); kept && is_peer_failure(done.status.code())) {
+      return post(kept.mapped()), false;
+    }
+    if (bug_ == "hides-a-restart" && is_peer_failure(done.status.code())) return false;
+    if (bug_ == "reports-death-late" && done.status == Errc::peer_unreachable) {
+      return delayed_.emplace_back(wall_clock() + 5 * kSecond, done), false;
+    }
+    if (!done.status.ok()) return true;
+    if (strikes("completes-twice")) ready_.push_back(done);
+    if (entry_of(done.context).kind == Kind::send && strikes("denies-a-send")) done.status = Errc::session_reset;
+    return done.operation != Operation::receive || tamper_with_receive(done);
+  }
+
+  bool tamper_with_receive(const Completion& done) {
+    const bool tiny = done.size<kSmallestPayload, huge = done.size> kLargePayload;
+    if (done.size > 0 && (strikes(tiny ? "corrupts-tiny" : "corrupts") || (huge && bug_ == "corrupts-huge"))) {
+      done.buffer[done.size - 1] ^= std::byte{1};
+    }
+    if (bug_ == "overruns-huge" && huge && done.size < kHugePayload) done.buffer[done.size] = std::byte{1};
+    if (strikes("writes-late") && last_buffer_ != nullptr) *last_buffer_ = std::byte{1};
+    last_buffer_ = done.buffer;
+    if (bug_ != "keeps-old-messages" || tiny) return true;
+    const auto incarnation = [](const Completion& message) {
+      return reinterpret_cast<const Stamp*>(message.buffer)->incarnation;
+    };
+    if (entry_of(done.context).slot == kEitherSideSlot && old_.try_emplace(done.peer, done).second) return false;
+    if (const auto old = old_.find(done.peer); old != old_.end() && incarnation(old->second) < incarnation(done)) {
+      delayed_.emplace_back(0, old_.extract(old).mapped());
+    }
+    return true;
+  }
+
+  /// The worker can do without this one of its receives.
+  static constexpr std::uint8_t kEitherSideSlot = 2;
+  static_assert(kRoles[kEitherSideSlot].either_side && !kRoles[kEitherSideSlot].any_source);
+
+  std::unique_ptr<Library> real_;
+  std::string bug_;
+  std::uint64_t chances_ = 0;
+  std::deque<Completion> ready_;
+  std::deque<std::pair<Instant, Completion>> delayed_;
+  std::optional<Send> held_;
+  std::map<void*, Send> kept_;
+  std::map<Peer, Completion> old_;
+  std::byte* last_buffer_ = nullptr;
+};
+
+}  // namespace
+}  // namespace sennit::chaos
+
+int main(int argc, char** argv) {
+  using namespace sennit::chaos;
+  CLI::App program("A chaos worker with the bug that CHAOS_BUG names");
+  define_worker(program, [](auto roster, std::size_t self, sennit::Bytes region) {
+    const char* bug = std::getenv("CHAOS_BUG");
+    return std::make_unique<Mutation>(open_sennit(roster, self, region), bug != nullptr ? bug : "");
+  });
+  CLI11_PARSE(program, argc, argv);
+}

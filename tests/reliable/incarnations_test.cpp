@@ -1,0 +1,110 @@
+#include "reliable/pair.hpp"
+
+namespace sennit::reliable::testing {
+namespace {
+
+struct Incarnations : ::testing::Test {
+  void deliver(Side& from, Side& to, std::uint64_t bytes) {
+    const std::uint64_t goal = to.received + bytes;
+    from.send_to(to, bytes);
+    ASSERT_TRUE(wire.run(from, to, 9s, [&] { return to.received == goal; }));
+  }
+  void cut() {
+    wire.state = [](const Side&, Packet&) { return std::nullopt; };
+  }
+  void heal() { wire.state = Wire().state; }
+
+  Side a{1, "a"}, b{2, "b"};
+  Wire wire;
+};
+
+TEST_F(Incarnations, AnotherKeyIsRefusedAndAllocatesNothing) {
+  Side stranger{2, "s", "another key"};
+  a.send_to(stranger, 10);
+  ASSERT_TRUE(wire.run(a, stranger, 1s, [&] { return !a.endings.empty(); }));
+  EXPECT_EQ(a.endings[0], Errc::peer_refused);
+  EXPECT_EQ(stranger.peers.size(), 0U);
+  EXPECT_LT(stranger.statistics.bytes_sent, stranger.statistics.bytes_received);
+}
+
+TEST_F(Incarnations, EncryptionIsNeverNegotiatedAway) {
+  Side careful{2, "c", "key", true};
+  a.send_to(careful, 10);
+  ASSERT_TRUE(wire.run(a, careful, 1s, [&] { return !a.endings.empty(); }));
+  EXPECT_EQ(a.endings[0], Errc::peer_refused);
+}
+
+TEST_F(Incarnations, AShortCutFailsNothingAndALongOneFailsWithinTenSeconds) {
+  deliver(a, b, 100);
+  a.waiting = true;
+  wire.run(a, b, 30s);
+  cut();
+  a.send_to(b, 100'000);
+  wire.run(a, b, 5s);
+  heal();
+  ASSERT_TRUE(wire.run(a, b, 1s, [&] { return b.received == 100'100; }));
+  wire.run(a, b, 20s);
+  EXPECT_TRUE(a.endings.empty() && b.endings.empty());
+
+  cut();
+  ASSERT_TRUE(wire.run(a, b, 9s, [&] { return !a.endings.empty(); }));
+  EXPECT_EQ(a.endings[0], Errc::peer_unreachable);
+  heal();
+  a.send_to(b, 7);
+  EXPECT_TRUE(wire.run(a, b, 1s, [&] { return b.received == 7; }));
+  EXPECT_EQ(b.endings, std::vector{Errc::session_reset});
+}
+
+TEST_F(Incarnations, ARestartedPeerGetsNothingMeantForItsOldIncarnation) {
+  deliver(a, b, 100);
+  Side reborn{2, "b again"};
+  a.send_to(reborn, 100);
+  ASSERT_TRUE(wire.run(a, reborn, 1s, [&] { return a.met_new_incarnation; }));
+  EXPECT_EQ(a.endings, std::vector{Errc::peer_restarted});
+  EXPECT_EQ(reborn.received, 0U);
+  deliver(a, reborn, 50);
+}
+
+TEST_F(Incarnations, ReplayingAnOldIncarnationNeitherDeliversNorEvictsTheNewOne) {
+  std::vector<Packet> from_old_incarnation, to_old_incarnation;
+  wire.state = [&](const Side& from, Packet& packet) {
+    (&from == &b ? from_old_incarnation : to_old_incarnation).push_back(packet);
+    return 20us;
+  };
+  a.send_to(b, 5000);
+  deliver(b, a, 5000);
+  heal();
+  Side reborn{2, "b again"};
+  reborn.send_to(a, 70);
+  ASSERT_TRUE(wire.run(a, reborn, 1s, [&] { return a.received == 70; }));
+
+  a.incoming.assign(from_old_incarnation.begin(), from_old_incarnation.end());
+  reborn.incoming.assign(to_old_incarnation.begin(), to_old_incarnation.end());
+  wire.run(a, reborn, 20s);
+  EXPECT_EQ(a.endings, std::vector{Errc::peer_restarted});
+  EXPECT_TRUE(reborn.endings.empty());
+  EXPECT_EQ(a.received, 70U);
+  EXPECT_EQ(reborn.received, 0U);
+}
+
+TEST_F(Incarnations, ClosingDeliversWhatIsLeftAtThirtyPercentLoss) {
+  Random random(3);
+  wire.state = [&](const Side&, Packet&) { return random.chance(0.3) ? std::nullopt : std::optional(20us); };
+  for (int round = 0; round < 200; ++round) {
+    Side c{1, "c" + std::to_string(round)}, d{2, "d" + std::to_string(round)};
+    deliver(c, d, 10);
+    c.send_to(d, 20'000);
+    c.transport->begin_close();
+    std::uint64_t most = 0;
+    ASSERT_TRUE(wire.run(c, d, 5s, [&] {
+      most = std::max(most, d.received);
+      return c.transport->lingering_peers() == 0;
+    }));
+    EXPECT_EQ(most, 20'010U);
+    EXPECT_EQ(c.endings, std::vector{Errc::closed});
+    EXPECT_EQ(d.endings, std::vector{Errc::peer_closed});
+  }
+}
+
+}  // namespace
+}  // namespace sennit::reliable::testing

@@ -1,0 +1,36 @@
+// Found by `sennit chaos --seed 4114 --hosts 12 --per-host 1 --faults 240 --gap 3 --rate 10000 --kinds narrow narrower
+// storm cut-in cut-out pause`: large packets began to vanish while the peer was paused. It woke, acknowledged what had
+// waited in its socket, and later fell silent again. The deadline then counted from its waking.
+#include "reliable/pair.hpp"
+
+namespace sennit::reliable::testing {
+namespace {
+
+constexpr std::size_t kLargestThatPasses = 300;
+
+/// Whether the sender gives up within 10 s. The peer is away at first, and again for `second` from 5.5 s on.
+bool fails_in_time(Duration first, Duration second) {
+  Side a{1, "a"}, b{2, "b"};
+  Wire wire;
+  a.send_to(b, 100'000);
+  EXPECT_TRUE(wire.run(a, b, 1s, [&] { return b.received == 100'000; }));
+  wire.run(a, b, 10ms);
+  wire.state = [&, began = wire.now](const Side& from, Packet& packet) -> std::optional<Duration> {
+    const Duration time = wire.now - began;
+    if (time < 1ms && &from == &a) return first;
+    const bool away = time < first || (time >= 5500ms && time < 5500ms + second);
+    return away || packet.size() > kLargestThatPasses ? std::nullopt : std::optional(20us);
+  };
+  a.send_to(b, 4 << 20);
+  return wire.run(a, b, 10s, [&] { return !a.endings.empty(); });
+}
+
+TEST(Silences, DataThatVanishesFromASilenceOnCountsFromItsBeginning) { EXPECT_TRUE(fails_in_time(2500ms, 0s)); }
+
+TEST(Silences, ASecondDoesNotHideTheFirst) {
+  EXPECT_TRUE(fails_in_time(2500ms, 1500ms));
+  EXPECT_TRUE(fails_in_time(4500ms, 2500ms));
+}
+
+}  // namespace
+}  // namespace sennit::reliable::testing
