@@ -119,6 +119,13 @@ std::string variable_of(std::string_view name) {
   return upper.starts_with(kPrefix) ? upper : std::string(kPrefix) + upper;
 }
 
+/// A setting that was renamed keeps working under its old name.
+std::string current_name(const std::string& variable) {
+  if (variable == "SENNIT_EARLY_BYTES") return "SENNIT_UNEXPECTED_BYTES";
+  if (variable == "SENNIT_EARLY_MESSAGES") return "SENNIT_UNEXPECTED_MESSAGES";
+  return variable;
+}
+
 /// How many letters must be added, dropped, changed or swapped with a neighbour to turn one text into the other.
 std::size_t edit_distance(std::string_view a, std::string_view b) {
   std::vector<std::size_t> two_back(b.size() + 1), one_back(b.size() + 1), costs(b.size() + 1);
@@ -140,7 +147,7 @@ std::size_t edit_distance(std::string_view a, std::string_view b) {
 bool is_meant_as_setting(std::string_view name, std::string_view value) {
   // For a service named "sennit", Kubernetes sets SENNIT_PORT=tcp://10.0.0.1:80.
   if (name == "SENNIT_PORT" && value.find("://") != std::string_view::npos) return false;
-  const std::string typed = variable_of(name).substr(kPrefix.size());
+  const std::string typed = current_name(variable_of(name)).substr(kPrefix.size());
   bool meant = false;
   for_each_setting([&](std::string_view setting, auto...) {
     const std::string known = variable_of(setting).substr(kPrefix.size());
@@ -182,7 +189,7 @@ Settings Settings::from_environment() {
 }
 
 void Settings::set(std::string_view name, std::string_view value) {
-  const std::string variable = variable_of(name);
+  const std::string variable = current_name(variable_of(name));
   bool known = false;
   for_each_setting([&]<class T>(std::string_view row_name, T Settings::* field, auto kind, std::string_view) {
     if (variable_of(row_name) != variable) return;

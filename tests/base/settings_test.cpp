@@ -48,6 +48,14 @@ TEST(Settings, ABadValueIsRefusedWithWhatWasExpected) {
   EXPECT_THROW(Settings{.send_queue = 0}.check(), Error);
 }
 
+TEST(Settings, ARenamedSettingWorksUnderItsOldName) {
+  Settings settings;
+  settings.set("SENNIT_EARLY_BYTES", "4M");
+  settings.set("early_messages", "7");
+  EXPECT_EQ(settings.unexpected_bytes, 4U << 20);
+  EXPECT_EQ(settings.unexpected_messages, 7U);
+}
+
 TEST(Settings, AMistypedNameGetsASuggestion) {
   EXPECT_THAT(setting("SENNIT_PROVIDER", "udp"), ThrowsMessage<Error>(HasSubstr("did you mean SENNIT_PROVIDERS?")));
   EXPECT_THAT(setting("unexpetced_bytes", "1"),
