@@ -43,3 +43,31 @@ next check was put off for weeks, and a local peer that then stopped was never g
 simulator has no shared memory, and `sennit chaos` only ever set clocks back. Under `unshare --time --monotonic=2592000`,
 `sennit chaos --hosts 2 --per-host 2 --rate 3000 --script 0:pause:4:13 3:cut:22:4` showed 48 violations of P4. `Liveness` now
 ignores a proof that is over a week old, and the same run is clean, as are runs across 2^31 ms, 2^32 ms and the wrap of the stamps.
+
+## Descriptors that block whoever closes them
+
+Another user froze a process for as long as it liked, by passing a TCP socket with `SO_LINGER` and unsent data to the listener or the
+doorbell. The thread that drops the last reference runs the release. Reading the message without room for descriptors drops
+it too, and so does closing a socket in whose queue or backlog it waits. The same was open in three more places: a call
+to a squatter, the router's trial connection, and the marker between its `bind` and its `shutdown`.
+
+| option | verdict |
+|---|---|
+| `SO_PASSRIGHTS` off | Complete, but only from Linux 6.16, and it must be on for the offer, after a hello that a squatter can have recorded. Used, and not relied on. |
+| A socket filter | The message is dropped in the sender's thread, on any kernel. Chosen for the doorbell, with a token derived from the key and the incarnation. A listener's connections do not inherit it. |
+| Turning `SO_LINGER` off before closing | The trap can be nested in other sockets, and FUSE blocks in other ways. |
+| Closing in an exiting thread, where the kernel does not linger | It needs a private descriptor table, and copying ours holds every port for a moment. |
+| Peek, check, and close whatever has unread messages on another thread | Chosen for connections. At most 32 such threads; beyond that no connection is accepted, so descriptors stay bounded. |
+
+## Dead peers that nothing waits for
+
+Only a peer that something waited for was probed, so each killed client left three mappings in its server. Probing every peer would
+wake idle processes, and would end the session of one that is only paused. A `connect` to its doorbell's name does neither, so all
+sessions are swept that way every 4 s, 64 at a time.
+
+## User namespaces
+
+Inside a user namespace every unmapped user is 65534, so the check against relayed greetings refused two containers of different
+users, and blamed the key. The router now knows beforehand: the marker's name says whether its endpoint is in a user
+namespace, and if either side is, shared memory is chosen only when the listener's user is our own. Naming the marker after the
+namespace would have been simpler, but would put one user's rootless containers, a common way to run ranks, on the network.

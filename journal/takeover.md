@@ -21,3 +21,10 @@ One traced run each of `sennit night --steps 300`, at real-time priority on a lo
 computes can wait 1 ms the first time; for the next 5 ms the helper looks every 250 µs.
 
 **The wrong guess** was that a thread that never wakes is the cheapest. It is, if keeping it asleep is free.
+
+## Real-time ranks
+
+A thread inherits its creator's policy, priority and cores, so under `chrt -f` with `--pin` the helper never ran while its rank computed,
+and the rank was declared dead. The helper now takes the next higher priority, since it sleeps whenever it is idle. Without
+the right to that it drops to the ordinary policy and leaves the pinned core: it then needs an idle core, or the 5% that the
+kernel keeps from real-time tasks. The emulated adapter spins, so it always takes the second way.

@@ -13,7 +13,7 @@ HelperThread::HelperThread(std::function<void()> body)
     : thread_(start_library_thread("sennit-helper", [body = std::move(body)] {
         in_helper = true;
         body();
-      })) {}
+      }, BesideRealTime::preempt)) {}
 
 bool HelperThread::is_current() { return in_helper; }
 

@@ -84,7 +84,8 @@ void Progress::recall_watchers() {
   if (watchers_ == 0) return;
   if (driver_asleep_) driver_bell_.raise();
   takeover_.stand_in(Time{});
-  while (watchers_ != 0) sched_yield();
+  // Yielding would not help a thread of lower priority to run.
+  while (watchers_ != 0) std::this_thread::sleep_for(std::chrono::microseconds(20));
 }
 
 Progress::Pass Progress::pass(Time now, Goal goal, bool dwell) {

@@ -1,17 +1,49 @@
 #include "providers/shm/doorbell.hpp"
 
+#include <arpa/inet.h>
+#include <linux/filter.h>
+
 #include <array>
+#include <bit>
 #include <cerrno>
 
 #include "sennit/status.hpp"
 
 namespace sennit::shm {
+namespace {
 
-Doorbell::Doorbell(Incarnation incarnation)
+void drop_all_but(const FileDescriptor& socket, DoorbellToken token) {
+  const auto halves = std::bit_cast<std::array<std::uint32_t, 2>>(token);
+  std::array<sock_filter, 6> program{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(halves[0]), 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof halves[0]),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(halves[1]), 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, sizeof token),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  }};
+  const sock_fprog filter{program.size(), program.data()};
+  // Sandboxes that emulate the kernel may not know the option.
+  if (setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) != 0 && errno != ENOPROTOOPT) {
+    throw_system_error("attach a filter to a unix socket");
+  }
+}
+
+}  // namespace
+
+DoorbellToken doorbell_token(const Secret& key, Incarnation incarnation) {
+  return DoorbellToken{key.derive("shm doorbell", {bytes_of(incarnation)})};
+}
+
+Doorbell::Doorbell(Incarnation incarnation, DoorbellToken token)
     : memory_(Segment::create(sizeof(Lobby), Access::read_write, lobby_file_)),
       lobby_(*memory_.as<Lobby>()),
-      socket_(bind_local_socket(SOCK_DGRAM, SocketName::doorbell(incarnation))) {
-  if (!socket_) throw Error(Errc::system, "cannot name a doorbell: its random name is taken");
+      socket_(open_local_socket(SOCK_DGRAM)) {
+  if (!socket_) throw_system_error("open a unix socket");
+  allow_files(socket_, false);
+  drop_all_but(socket_, token);
+  if (!name_socket(socket_, SocketName::doorbell(incarnation)))
+    throw Error(Errc::system, "cannot name a doorbell: its random name is taken");
 }
 
 void Doorbell::announce_sleep() {
@@ -35,9 +67,11 @@ Ringer::Ringer() : socket_(open_local_socket(SOCK_DGRAM)) {
   if (!socket_) throw_system_error("open a unix socket");
 }
 
-bool Ringer::ring(Incarnation incarnation) {
+bool Ringer::ring(Incarnation incarnation, DoorbellToken token) {
   const SocketName name = SocketName::doorbell(incarnation);
-  const auto send = [&] { return sendto(socket_.get(), "", 0, MSG_NOSIGNAL, name.get(), name.size()) == 0; };
+  const auto send = [&] {
+    return sendto(socket_.get(), &token, sizeof token, MSG_NOSIGNAL, name.get(), name.size()) >= 0;
+  };
   if (send()) return true;
   if (errno != EAGAIN) return errno != ECONNREFUSED;
   // Either that bell is ringing already, or rings that paused peers have not heard fill our socket's buffer.

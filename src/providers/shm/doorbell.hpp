@@ -11,10 +11,16 @@
 
 namespace sennit::shm {
 
+/// The content of a datagram that rings a doorbell. The kernel drops any other, and does so in the sender's thread, so
+/// that a process without the key can neither wake an endpoint nor leave descriptors in its socket.
+enum class DoorbellToken : std::uint64_t {};
+
+DoorbellToken doorbell_token(const Secret& key, Incarnation incarnation);
+
 /// An endpoint's own lobby and bell.
 class Doorbell {
  public:
-  explicit Doorbell(Incarnation incarnation);
+  Doorbell(Incarnation incarnation, DoorbellToken token);
 
   const FileDescriptor& lobby_file() const { return lobby_file_; }
   const FileDescriptor& socket() const { return socket_; }
@@ -62,7 +68,7 @@ class Ringer {
   Ringer();
 
   /// Returns false if that incarnation is over.
-  bool ring(Incarnation incarnation);
+  bool ring(Incarnation incarnation, DoorbellToken token);
   /// Whether a datagram socket has this name. Its holder notices nothing.
   bool exists(const SocketName& name);
 

@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "providers/shm/user_namespace.hpp"
+
 namespace sennit::shm {
 
 Introduction::~Introduction() {
@@ -15,6 +17,7 @@ Introduction Introduction::to_self(const Identity& self) {
   Introduction introduction;
   introduction.address = self.address;
   introduction.incarnation = self.incarnation;
+  introduction.doorbell_token = shm::doorbell_token(self.key, self.incarnation);
   FileDescriptor file;
   introduction.session = Segment::create(sizeof(SessionMemory), Access::read_write, file);
   introduction.lobby = Segment::map(self.lobby_file, sizeof(Lobby), Access::read_write);
@@ -22,12 +25,12 @@ Introduction Introduction::to_self(const Identity& self) {
   return introduction;
 }
 
-Handshake::Handshake(const Identity& self, FileDescriptor socket)
+Handshake::Handshake(const Identity& self, UntrustedSocket socket)
     : self_(self), socket_(std::move(socket)), callee_(self.address), expected_(Kind::hello) {
   introduction_.ours = 1;
 }
 
-Handshake::Handshake(const Identity& self, FileDescriptor socket, const Address& callee)
+Handshake::Handshake(const Identity& self, UntrustedSocket socket, const Address& callee)
     : self_(self), socket_(std::move(socket)), callee_(callee), expected_(Kind::challenge) {
   introduction_.theirs = 1;
   say(Kind::hello);  // If it fails, the socket soon reads as broken.
@@ -35,8 +38,9 @@ Handshake::Handshake(const Identity& self, FileDescriptor socket, const Address&
 
 Handshake::Step Handshake::advance() {
   Greeting greeting;
-  std::vector<FileDescriptor> files;
-  const Arrival arrival = receive_with_files(socket_, bytes_of(greeting), files);
+  bool has_files = false;
+  // Taking the message would make its descriptors ours to close, so it stays queued until it has been checked.
+  const Arrival arrival = peek_message(socket_, bytes_of(greeting), has_files);
   if (arrival == Arrival::nothing_yet && held_up_) return session_file_ ? offer() : Step::offered;
   if (arrival != Arrival::message) return arrival == Arrival::broken ? Step::broken : Step::waiting;
   if (greeting.version != kLayoutVersion || greeting.kind != expected_ ||
@@ -46,6 +50,11 @@ Handshake::Step Handshake::advance() {
     send_with_files(socket_, bytes_of(refusal), {});
     return Step::refused;
   }
+  const bool brings_memory = greeting.kind == Kind::offer || greeting.kind == Kind::acceptance;
+  if (has_files && !brings_memory) return Step::broken;
+  std::vector<FileDescriptor> files;
+  if (receive_with_files(socket_, bytes_of(greeting), files) != Arrival::message) return Step::broken;
+  if (!brings_memory) allow_files(socket_, true);  // The other side's next message does.
   last_signature_ = greeting.signature;
   introduction_.address = greeting.from;
   introduction_.incarnation = greeting.incarnation;
@@ -63,6 +72,7 @@ Handshake::Step Handshake::answer(const Greeting& greeting, const std::vector<Fi
     return offer();
   }
   map_peer(files);
+  introduction_.doorbell_token = doorbell_token(self_.key, greeting.incarnation);
   if (self_.may_attach)
     introduction_.peer_memory = PeerMemory::attach(socket_, greeting.incarnation, greeting.incarnation_address);
   return greeting.kind == Kind::offer ? Step::offered : Step::accepted;
@@ -98,7 +108,7 @@ Digest Handshake::signature_of(const Greeting& greeting) const {
 // Our own user counts too, since in a container it may know itself by another number.
 bool Handshake::comes_first_hand(const Greeting& greeting) const {
   const auto sender = other_end(socket_);
-  return sender && (sender->uid == greeting.user || sender->uid == geteuid());
+  return sender && names_one_user(sender->uid) && (sender->uid == greeting.user || sender->uid == geteuid());
 }
 
 Handshake::Step Handshake::say(Kind kind, std::initializer_list<int> files) {

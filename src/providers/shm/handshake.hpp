@@ -12,6 +12,7 @@
 
 #include <cstdint>
 
+#include "providers/shm/doorbell.hpp"
 #include "providers/shm/layout.hpp"
 #include "providers/shm/local_socket.hpp"
 #include "providers/shm/peer_memory.hpp"
@@ -45,6 +46,7 @@ struct Introduction {
 
   Address address;
   Incarnation incarnation{};
+  DoorbellToken doorbell_token{};
   Segment session, lobby, outbox;  ///< The last two are the peer's.
   std::optional<PeerMemory> peer_memory;
   std::size_t ours = 0, theirs = 0;
@@ -62,9 +64,9 @@ class Handshake {
   };
 
   /// Answers a connection.
-  Handshake(const Identity& self, FileDescriptor socket);
+  Handshake(const Identity& self, UntrustedSocket socket);
   /// Calls on a connection to this address.
-  Handshake(const Identity& self, FileDescriptor socket, const Address& callee);
+  Handshake(const Identity& self, UntrustedSocket socket, const Address& callee);
 
   /// Reads and answers the next greeting, if it has come. Throws `Error` if memory cannot be made or mapped.
   Step advance();
@@ -103,7 +105,7 @@ class Handshake {
   void map_peer(const std::vector<FileDescriptor>& files);
 
   const Identity& self_;
-  FileDescriptor socket_;
+  UntrustedSocket socket_;
   Address callee_;
   Kind expected_;
   Digest last_signature_{};

@@ -12,7 +12,7 @@
 namespace sennit::shm {
 
 /// Raised with every change to this file, to the frames of ring.hpp and record.hpp, or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 3;
+inline constexpr std::uint16_t kLayoutVersion = 4;
 
 /// Processors fetch lines in pairs, so words with different writers are kept this far apart.
 inline constexpr std::size_t kApart = 2 * kCacheLine;

@@ -37,7 +37,7 @@ void Link::wake() {
   std::uint64_t sleep = lobby_.sleep.load();
   if (sleep == 0) return;
   // Ring first: if we died between the two steps the other way round, no other peer would ring either.
-  ringer_.ring(memory_.incarnation);
+  ringer_.ring(memory_.incarnation, memory_.doorbell_token);
   lobby_.sleep.compare_exchange_strong(sleep, 0);
 }
 
@@ -49,7 +49,7 @@ void Link::notify() {
 bool Link::probe(Time now) {
   probed_at_ = now;
   notify();
-  return ringer_.ring(memory_.incarnation);
+  return ringer_.ring(memory_.incarnation, memory_.doorbell_token);
 }
 
 std::optional<Time> Link::answered_probe() const {
@@ -62,9 +62,8 @@ void Link::end(Ending ending) {
   wake();
 }
 
-bool Link::holds_blocks() {
-  return writer_.holds_blocks() && theirs_.ending.load() == Ending::none &&
-         ringer_.exists(SocketName::doorbell(memory_.incarnation));
-}
+bool Link::peer_exists() { return ringer_.exists(SocketName::doorbell(memory_.incarnation)); }
+
+bool Link::holds_blocks() { return writer_.holds_blocks() && theirs_.ending.load() == Ending::none && peer_exists(); }
 
 }  // namespace sennit::shm

@@ -49,6 +49,8 @@ class Link {
 
   /// Asks for a sign of liveness, trusting nothing in the lobby. Returns false if the peer is certainly dead.
   bool probe(Time now);
+  /// Whether the peer's endpoint is still there, paused or not. Asking does not wake it.
+  bool peer_exists();
   /// When the last probe was sent, if it has been answered.
   std::optional<Time> answered_probe() const;
 

@@ -1,14 +1,19 @@
 #include "providers/shm/local_socket.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <cerrno>
 #include <cstring>
 
 #include "base/byte_order.hpp"
+#include "providers/shm/background_close.hpp"
 
 namespace sennit::shm {
 namespace {
+
+constexpr int kPassRights = 83;                // SO_PASSRIGHTS, which older headers lack.
+constexpr std::size_t kMostFilesPassed = 253;  // The kernel's limit. It would close any that found no room.
 
 /// One message, with room for its descriptors.
 struct Envelope {
@@ -18,6 +23,34 @@ struct Envelope {
   alignas(cmsghdr) std::byte control[CMSG_SPACE(kMostFilesPassed * sizeof(int))]{};
   msghdr header{.msg_iov = &content, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
 };
+
+bool set_option(const FileDescriptor& socket, int option, int value) {
+  return setsockopt(socket.get(), SOL_SOCKET, option, &value, sizeof value) == 0;
+}
+
+// An empty message reads like the end of the connection, unless it comes with credentials.
+bool has_unread_messages(const FileDescriptor& connection) {
+  if (!set_option(connection, SO_PASSCRED, 1)) return true;
+  msghdr header{};
+  ssize_t size = recvmsg(connection.get(), &header, MSG_PEEK | MSG_DONTWAIT);
+  if (size < 0 && errno == ECONNRESET) size = recvmsg(connection.get(), &header, MSG_PEEK | MSG_DONTWAIT);
+  return size < 0 ? errno != ENOTCONN : (header.msg_flags & MSG_CTRUNC) != 0;
+}
+
+bool is_listener(const FileDescriptor& socket) {
+  int listening = 0;
+  socklen_t size = sizeof listening;
+  return getsockopt(socket.get(), SOL_SOCKET, SO_ACCEPTCONN, &listening, &size) == 0 && listening != 0;
+}
+
+/// Returns whether none is left.
+bool drop_waiting_connections(const FileDescriptor& listener) {
+  while (!background_close_is_backlogged()) {
+    const UntrustedSocket waiting(FileDescriptor(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC)));
+    if (!waiting) return errno == EAGAIN;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -29,8 +62,9 @@ SocketName::SocketName(std::string_view text)
 
 SocketName SocketName::listener(const Address& address) { return SocketName("sennit/at/" + address.to_string()); }
 
-SocketName SocketName::marker(const Address& address, const Secret& key) {
-  return SocketName(fmt::format("sennit/job/{:016x}", key.derive("shm marker", {bytes_of(address)})));
+SocketName SocketName::marker(const Address& address, const Secret& key, bool in_user_namespace) {
+  const std::uint64_t signature = key.derive("shm marker", {bytes_of(address)});
+  return SocketName(fmt::format("sennit/job/{:016x}{}", signature, in_user_namespace ? "/userns" : ""));
 }
 
 SocketName SocketName::doorbell(Incarnation incarnation) {
@@ -44,9 +78,34 @@ FileDescriptor open_local_socket(int type) {
 FileDescriptor bind_local_socket(int type, const SocketName& name) {
   FileDescriptor socket = open_local_socket(type);
   if (!socket) throw_system_error("open a unix socket");
-  if (bind(socket.get(), name.get(), name.size()) == 0) return socket;
+  return name_socket(socket, name) ? std::move(socket) : FileDescriptor();
+}
+
+bool name_socket(const FileDescriptor& socket, const SocketName& name) {
+  if (bind(socket.get(), name.get(), name.size()) == 0) return true;
   if (errno != EADDRINUSE) throw_system_error("name a unix socket");
-  return {};
+  return false;
+}
+
+void allow_files(const FileDescriptor& socket, bool allowed) { set_option(socket, kPassRights, allowed); }
+
+UntrustedSocket::~UntrustedSocket() {
+  if (!*this) return;
+  // Nothing more can arrive after this. It also tells the other end, even if a forked child still holds the socket.
+  shutdown(get(), SHUT_RDWR);
+  const bool empty = is_listener(*this) ? drop_waiting_connections(*this) : !has_unread_messages(*this);
+  if (!empty) close_in_background(std::move(*this));
+}
+
+UntrustedSocket connect_local_socket(const SocketName& name) {
+  if (background_close_is_backlogged()) {
+    errno = EAGAIN;
+    return UntrustedSocket(FileDescriptor());
+  }
+  FileDescriptor socket = open_local_socket(SOCK_SEQPACKET);
+  if (socket) allow_files(socket, false);
+  if (socket && connect(socket.get(), name.get(), name.size()) != 0) socket = {};
+  return UntrustedSocket(std::move(socket));
 }
 
 std::optional<ucred> other_end(const FileDescriptor& socket) {
@@ -68,6 +127,15 @@ bool send_with_files(const FileDescriptor& socket, ConstBytes message, std::span
   return sendmsg(socket.get(), &envelope.header, MSG_NOSIGNAL) >= 0;
 }
 
+Arrival peek_message(const FileDescriptor& socket, Bytes message, bool& has_files) {
+  iovec content{message.data(), message.size()};
+  msghdr header{.msg_iov = &content, .msg_iovlen = 1};
+  const ssize_t size = recvmsg(socket.get(), &header, MSG_PEEK | MSG_TRUNC);
+  if (size < 0) return errno == EAGAIN || errno == EINTR ? Arrival::nothing_yet : Arrival::broken;
+  has_files = (header.msg_flags & MSG_CTRUNC) != 0;
+  return static_cast<std::size_t>(size) == message.size() ? Arrival::message : Arrival::broken;
+}
+
 Arrival receive_with_files(const FileDescriptor& socket, Bytes message, std::vector<FileDescriptor>& files) {
   Envelope envelope(message.data(), message.size());
   const ssize_t size = recvmsg(socket.get(), &envelope.header, MSG_CMSG_CLOEXEC);
@@ -75,7 +143,12 @@ Arrival receive_with_files(const FileDescriptor& socket, Bytes message, std::vec
   const cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
   if (rights != nullptr && rights->cmsg_level == SOL_SOCKET && rights->cmsg_type == SCM_RIGHTS) {
     for (std::size_t at = 0; CMSG_LEN(at) < rights->cmsg_len; at += sizeof(int)) {
-      files.emplace_back(load<int>(CMSG_DATA(rights) + at));
+      FileDescriptor file(load<int>(CMSG_DATA(rights) + at));
+      if (fcntl(file.get(), F_GET_SEALS) >= 0) {
+        files.push_back(std::move(file));
+      } else {
+        close_in_background(std::move(file));
+      }
     }
   }
   const bool cut = (envelope.header.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0;

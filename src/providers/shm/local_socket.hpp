@@ -26,8 +26,8 @@ class SocketName {
   /// Where the endpoint at an address takes calls.
   static SocketName listener(const Address& address);
   /// Exists while an endpoint with this key is at the address. A stranger cannot work it out, and so cannot make a
-  /// remote peer look local.
-  static SocketName marker(const Address& address, const Secret& key);
+  /// remote peer look local. It also tells whether the endpoint is in a user namespace.
+  static SocketName marker(const Address& address, const Secret& key, bool in_user_namespace);
   /// Wakes one incarnation, and exists exactly as long as it.
   static SocketName doorbell(Incarnation incarnation);
 
@@ -46,14 +46,34 @@ FileDescriptor open_local_socket(int type);
 /// Throws `Error`, but returns an empty descriptor if the name is taken.
 FileDescriptor bind_local_socket(int type, const SocketName& name);
 
-inline constexpr std::size_t kMostFilesPassed = 3;
+/// Gives an open socket its name. Throws `Error`, but returns false if the name is taken.
+bool name_socket(const FileDescriptor& socket, const SocketName& name);
+
+/// Whether senders may attach descriptors. A listener passes this on to its connections. Kernels before 6.16 always
+/// allow it, so this only spares work, and nothing may rely on it.
+void allow_files(const FileDescriptor& socket, bool allowed);
+
+/// A connection, or a listener, to which anybody may have sent descriptors. It is closed without ever blocking.
+class UntrustedSocket : public FileDescriptor {
+ public:
+  explicit UntrustedSocket(FileDescriptor socket) : FileDescriptor(std::move(socket)) {}
+  UntrustedSocket(UntrustedSocket&&) = default;
+  ~UntrustedSocket();
+};
+
+/// A non-blocking connection that takes no descriptors. Empty on failure, with `errno` set.
+UntrustedSocket connect_local_socket(const SocketName& name);
 
 /// Sends one message with descriptors. Returns whether it went.
 bool send_with_files(const FileDescriptor& socket, ConstBytes message, std::span<const int> files);
 
 enum class Arrival : std::uint8_t { nothing_yet, message, broken };
 
-/// Takes one message, which must fill `message` exactly, and the descriptors that came with it.
+/// Copies the next message, which must fill `message` exactly, and leaves it queued with its descriptors.
+Arrival peek_message(const FileDescriptor& socket, Bytes message, bool& has_files);
+
+/// Takes one message, which must fill `message` exactly, and the shared memory that came with it. A descriptor of any
+/// other kind is closed in the background.
 Arrival receive_with_files(const FileDescriptor& socket, Bytes message, std::vector<FileDescriptor>& files);
 
 /// The process and user at the other end of a connection, as the kernel knows them.

@@ -7,6 +7,7 @@
 #include "providers/shm/attention.hpp"
 #include "providers/shm/delivery_ack_hold.hpp"
 #include "providers/shm/switchboard.hpp"
+#include "providers/shm/user_namespace.hpp"
 #include "transport/liveness.hpp"
 
 namespace sennit::shm {
@@ -19,9 +20,20 @@ constexpr Duration kListenGap = 250us;
 // Traffic is reported as a proof of liveness no more often than this.
 constexpr Duration kProofGap = 50ms;
 constexpr Duration kRetiredCheckGap = 500ms;
+// Nobody probes a peer that nothing waits for, so this often every session is checked for a peer that is gone.
+constexpr Duration kSweepInterval = 4s;
+constexpr int kSweptAtOnce = 64;
 constexpr std::size_t kCrowd = 32;  // Sessions. See journal/scale.md.
 
 Incarnation draw_incarnation() { return Incarnation{unguessable_number() | 1}; }
+
+/// Empty if the name is taken. The socket takes no datagrams, from the moment that it can be found.
+FileDescriptor make_marker(const SocketName& name) {
+  FileDescriptor socket = open_local_socket(SOCK_DGRAM);
+  if (!socket) throw_system_error("open a unix socket");
+  shutdown(socket.get(), SHUT_RD);
+  return name_socket(socket, name) ? std::move(socket) : FileDescriptor();
+}
 
 class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard::Owner {
  public:
@@ -32,13 +44,12 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
         peers_(peers),
         statistics_(statistics),
         most_unlisted_(settings.unlisted_peers),
-        doorbell_(incarnation),
+        sweep_interval_(std::min(kSweepInterval, settings.peer_timeout / 2)),
+        doorbell_(incarnation, doorbell_token(key, incarnation)),
         self_{self, incarnation, key, settings.attach, doorbell_.lobby_file(), outbox_.file()},
         switchboard_(self_, std::move(listener), doorbell_.socket(), peers, *this),
-        marker_(bind_local_socket(SOCK_DGRAM, SocketName::marker(self, key))),
-        liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {
-    shutdown(marker_.get(), SHUT_RD);
-  }
+        marker_(make_marker(SocketName::marker(self, key, in_user_namespace_))),
+        liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {}
 
   ~ShmTransport() override {
     records_.for_each([](PeerIndex, Record& record) {
@@ -48,11 +59,17 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
 
   Presence locate(PeerIndex peer) override {
     const Address& address = peers_.address_of(peer);
-    if (ringer_.exists(SocketName::marker(address, self_.key))) return Presence::ours;
-    const FileDescriptor socket = open_local_socket(SOCK_SEQPACKET);
-    const SocketName name = SocketName::listener(address);
-    const bool listening = connect(socket.get(), name.get(), name.size()) == 0 || errno == EAGAIN;
-    return listening ? Presence::foreign : Presence::absent;
+    const auto marked = [&](bool in_user_namespace) {
+      return ringer_.exists(SocketName::marker(address, self_.key, in_user_namespace));
+    };
+    if (!in_user_namespace_ && marked(false)) return Presence::ours;
+    const UntrustedSocket socket = connect_local_socket(SocketName::listener(address));
+    if (!socket && errno != EAGAIN) return Presence::absent;
+    if (!marked(true) && !marked(false)) return Presence::foreign;
+    // Across user namespaces the handshake can vouch only for our own user. A full backlog hides who listens.
+    const std::optional<ucred> listener = other_end(socket);
+    const bool other_user = listener && (listener->uid != geteuid() || !names_one_user(listener->uid));
+    return other_user ? Presence::foreign : Presence::ours;
   }
 
   void request_send(PeerIndex peer) override {
@@ -223,6 +240,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     record.link->condemn(record.abort_reason);
     record.link->set_crowded(++links_ > kCrowd);
     ++statistics_.sessions_opened;
+    next_sweep_ = std::min(next_sweep_, now + sweep_interval_);
+    next_chores_ = std::min(next_chores_, next_sweep_);
     liveness_.alive_at(peer, now);
     attention_.heat(*record.link);
     note(peer);
@@ -266,8 +285,31 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     if (switchboard_.in_conversation(now)) next_listen_ = now;
     liveness_.run(now, *this);
     std::erase_if(retired_, [](const auto& link) { return !link->holds_blocks(); });
-    next_chores_ = std::min(
-        {switchboard_.next_deadline(), liveness_.next_deadline(), retired_.empty() ? kNever : now + kRetiredCheckGap});
+    if (now >= next_sweep_) sweep(now);
+    next_chores_ = std::min({switchboard_.next_deadline(), liveness_.next_deadline(), next_sweep_,
+                             retired_.empty() ? kNever : now + kRetiredCheckGap});
+  }
+
+  /// Ends the sessions of peers that have died, a bounded number in each call.
+  void sweep(Time now) {
+    if (unswept_.empty()) {
+      records_.for_each([this](PeerIndex peer, const Record& record) {
+        if (record.link) unswept_.push_back(peer);
+      });
+    }
+    for (int i = 0; i < kSweptAtOnce && !unswept_.empty(); ++i) {
+      const PeerIndex peer = unswept_.back();
+      unswept_.pop_back();
+      if (const auto& link = records_[peer].link; link && !link->peer_exists()) end_with_dead_peer(*link);
+    }
+    if (unswept_.empty()) next_sweep_ = links_ == 0 ? kNever : now + sweep_interval_;
+  }
+
+  void end_with_dead_peer(Link& link) {
+    link.receive();
+    link.receive_rest();
+    link.condemn(locate(link.peer()) == Presence::ours ? Errc::peer_restarted : Errc::peer_unreachable);
+    end_session(link.peer(), link.verdict());
   }
 
   bool needs(PeerIndex peer) const override {
@@ -282,11 +324,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     attention_.heat(*record.link);  // In case the peer's flag was wiped.
     const std::optional<Time> answered = record.link->answered_probe();
     if (answered) liveness_.alive_at(peer, *answered);
-    if (record.link->probe(now)) return;
-    record.link->receive();
-    record.link->receive_rest();
-    record.link->condemn(locate(peer) == Presence::ours ? Errc::peer_restarted : Errc::peer_unreachable);
-    end_session(peer, record.link->verdict());
+    if (!record.link->probe(now)) end_with_dead_peer(*record.link);
   }
 
   void give_up(PeerIndex peer, Time) override { end_session(peer, Errc::peer_unreachable); }
@@ -295,6 +333,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   PeerTable& peers_;
   Statistics& statistics_;
   const std::size_t most_unlisted_;
+  const Duration sweep_interval_;
+  const bool in_user_namespace_ = in_user_namespace();
   Outbox outbox_;
   Doorbell doorbell_;
   Ringer ringer_;
@@ -308,10 +348,12 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   PerPeer<Record> records_;
   std::vector<std::unique_ptr<AttendedLink>> retired_;  ///< Ended, but their peers may be paused in mid-copy.
   std::vector<PeerIndex> noted_;
+  std::vector<PeerIndex> unswept_;
   Attention attention_;
   std::size_t links_ = 0;
   Time next_listen_{};
   Time next_chores_ = kNever;
+  Time next_sweep_ = kNever;
   DeliveryAckHold hold_;
   bool closing_ = false;
 };
@@ -328,7 +370,7 @@ std::unique_ptr<LocalTransport> make_transport(const Address& self, TransportCli
 std::optional<std::string> obstacle() {
   try {
     const Outbox outbox;
-    const Doorbell doorbell(draw_incarnation());
+    const Doorbell doorbell(draw_incarnation(), DoorbellToken{});
     return std::nullopt;
   } catch (const Error& error) {
     return error.what();

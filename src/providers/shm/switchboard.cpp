@@ -6,6 +6,8 @@
 #include <array>
 #include <cerrno>
 
+#include "providers/shm/background_close.hpp"
+
 namespace sennit::shm {
 namespace {
 
@@ -39,6 +41,7 @@ Switchboard::Switchboard(const Identity& self, FileDescriptor listener, const Fi
       events_(own_or_throw(epoll_create1(EPOLL_CLOEXEC), "create an event set")),
       random_(static_cast<std::uint64_t>(self.incarnation)),
       retry_gap_(kShortestRetryGap) {
+  allow_files(listener_, false);
   if (::listen(listener_.get(), SOMAXCONN) != 0 || !set_events(events_, EPOLL_CTL_ADD, listener_, EPOLLIN) ||
       !set_events(events_, EPOLL_CTL_ADD, doorbell, EPOLLIN)) {
     throw_system_error("listen on a unix socket");
@@ -84,17 +87,12 @@ bool Switchboard::resume(Lines& lines, Time now) {
 
 // Returns false if it is worth trying again.
 bool Switchboard::place_call(PeerIndex peer, Time now) {
-  FileDescriptor socket = open_local_socket(SOCK_SEQPACKET);
-  if (!socket) {
-    if (!outgoing_.empty()) return false;
-    fail(peer, Errc::out_of_resources);
-    return true;
-  }
   const Address& address = peers_.address_of(peer);
-  const SocketName name = SocketName::listener(address);
-  if (connect(socket.get(), name.get(), name.size()) != 0) {
-    if (errno != ECONNREFUSED) return false;
-    fail(peer, Errc::no_route);
+  UntrustedSocket socket = connect_local_socket(SocketName::listener(address));
+  if (!socket) {
+    const bool nobody_there = errno == ECONNREFUSED;
+    if (!nobody_there && (errno == EAGAIN || !outgoing_.empty())) return false;
+    fail(peer, nobody_there ? Errc::no_route : Errc::out_of_resources);
     return true;
   }
   if (!set_events(events_, EPOLL_CTL_ADD, socket, EPOLLIN)) return false;
@@ -121,8 +119,9 @@ bool Switchboard::listen(Time now) {
 
 void Switchboard::take_calls(Time now) {
   for (int i = 0; i < kEventsAtOnce; ++i) {
-    const bool has_line = free_incoming_line(now);
-    FileDescriptor socket(has_line ? accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC) : -1);
+    const bool has_line = free_incoming_line(now) && !background_close_is_backlogged();
+    UntrustedSocket socket(
+        FileDescriptor(has_line ? accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC) : -1));
     if (!socket) {
       if (has_line && errno == EAGAIN) return;
       mute_listener(true);
@@ -200,8 +199,7 @@ void Switchboard::connect_through(Line& line, Time now) {
 }
 
 void Switchboard::hang_up(Line& line) {
-  // A forked child may hold the socket too, and then closing it would neither tell the peer nor leave the event set.
-  shutdown(line.handshake.socket().get(), SHUT_RDWR);
+  // A forked child may hold the socket too, and then closing it would not take it out of the event set.
   set_events(events_, EPOLL_CTL_DEL, line.handshake.socket(), 0);
   (line.callee ? outgoing_ : incoming_).erase(by_socket_.extract(line.handshake.socket().get()).mapped());
 }

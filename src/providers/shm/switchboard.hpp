@@ -67,7 +67,7 @@ class Switchboard {
   const Identity& self_;
   PeerTable& peers_;
   Owner& owner_;
-  FileDescriptor listener_;
+  UntrustedSocket listener_;
   FileDescriptor events_;
   Random random_;
   Duration retry_gap_;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <list>
 
 #include "base/clock.hpp"
@@ -7,6 +8,7 @@
 #include "providers/shm/layout.hpp"
 #include "providers/shm/station.hpp"
 #include "support/descriptors.hpp"
+#include "support/process.hpp"
 
 namespace sennit::shm {
 namespace {
@@ -102,6 +104,41 @@ TEST(Session, AnIdlePeerThatAnswersIsNotDead) {
   a.await(b.address());
   const Time end = now() + 3 * kShortTimeout;
   run_until({&a, &b}, [&] { return now() > end; });
+  EXPECT_THAT(a.log(b.address()).endings, IsEmpty());
+}
+
+TEST(Session, ADeadPeerThatNothingWaitsForIsUnmapped) {
+  const auto mappings = [] {
+    std::ifstream maps("/proc/self/maps");
+    int count = 0;
+    for (std::string line; std::getline(maps, line);) count += line.find("/memfd:sennit ") != std::string::npos;
+    return count;
+  };
+  Station hub({.peer_timeout = kShortTimeout});
+  const int before = mappings();
+  const Address address = fresh_address();
+  test::Process client([&](const test::Channel& test) {
+    Station station({.address = address});
+    station.send(hub.address(), 100);
+    run_until({&station}, [] { return false; });
+    test.put();
+  });
+  ASSERT_TRUE(run_until({&hub}, [&] { return hub.log(address).received == 100; }));
+  // Until the watch that began with the session has lapsed.
+  const Time idle = now() + kShortTimeout;
+  run_until({&hub}, [&] { return now() > idle; });
+  EXPECT_GT(mappings(), before);
+  client.kill();
+  ASSERT_TRUE(ends(hub, address));
+  EXPECT_THAT(hub.log(address).endings, ElementsAre(Errc::peer_unreachable));
+  EXPECT_EQ(mappings(), before);
+}
+
+TEST(Session, APausedPeerThatNothingWaitsForKeepsItsSession) {
+  Station a({.peer_timeout = kShortTimeout}), b;
+  ASSERT_TRUE(delivers(a, b, 1));
+  const Time end = now() + 2 * kShortTimeout;
+  run_until({&a}, [&] { return now() > end; });
   EXPECT_THAT(a.log(b.address()).endings, IsEmpty());
 }
 
