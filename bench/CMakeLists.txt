@@ -41,3 +41,10 @@ if(openmpi_FOUND AND libfabric_FOUND)
   target_compile_definitions(pair-rivals PRIVATE OMPI_SKIP_MPICXX)
   target_link_libraries(pair-rivals PRIVATE PkgConfig::openmpi bench_libfabric)
 endif()
+
+# For bench/one-host-sweep.
+if(openmpi_FOUND)
+  add_executable(pair-sweep rivals/pair_sweep.cpp)
+  target_compile_definitions(pair-sweep PRIVATE OMPI_SKIP_MPICXX)
+  target_link_libraries(pair-sweep PRIVATE PkgConfig::openmpi Sennit::sennit)
+endif()

@@ -10,10 +10,13 @@ thread_local bool in_helper = false;
 }  // namespace
 
 HelperThread::HelperThread(std::function<void()> body)
-    : thread_(start_library_thread("sennit-helper", [body = std::move(body)] {
-        in_helper = true;
-        body();
-      }, BesideRealTime::preempt)) {}
+    : thread_(start_library_thread(
+          "sennit-helper",
+          [body = std::move(body)] {
+            in_helper = true;
+            body();
+          },
+          BesideRealTime::preempt)) {}
 
 bool HelperThread::is_current() { return in_helper; }
 
