@@ -43,6 +43,7 @@ class PathChecker {
     }
     check_traffic(false);
     check_traffic(true);
+    check_reclaimed();
     check_old_senders();
     check_old_receivers();
   }
@@ -133,6 +134,20 @@ class PathChecker {
     verdict_.violation(Check::progress, "incarnation {}: no {} to rank {} succeeded for {:.3f} untroubled s from {}",
                        incarnation_text(digest_.incarnation()), accesses ? "access" : "send", rank_,
                        seconds(lull.length()), time_text(lull.begin));
+  }
+
+  // What a dead incarnation has left with us is gone within the deadline, even if nothing waited for it and we were
+  // computing.
+  void check_reclaimed() {
+    const Spans stopped = digest_.noted({Note::Topic::frozen, Note::Topic::starved});
+    for (const Source& source : digest_.sources) {
+      const Instant gone_by = history_.incarnation(source.incarnation).gone_by;
+      if (rank_of(source.incarnation) != rank_ || source.last_sought <= gone_by) continue;
+      if (source.last_sought <= stopped.advance(gone_by, kDeadline) + history_.skew) continue;
+      verdict_.violation(Check::bounded, "incarnation {} still kept a message of {} (dead since {}) at {}",
+                         incarnation_text(digest_.incarnation()), incarnation_text(source.incarnation),
+                         time_text(gone_by), time_text(source.last_sought));
+    }
   }
 
   // A dead incarnation opens no new session, so what comes from it after its rank was given up is of the old one.

@@ -60,7 +60,8 @@ struct Source {
   IncarnationId incarnation = 0;
   Instant earliest_posted = 0;  ///< By the sender's clock.
   Span delivered;
-  Instant given_up = 0;  ///< The last time, before the last delivery, that its rank was reported unreachable.
+  Instant last_sought = 0;  ///< When the last receive or peek was posted that found one of its messages.
+  Instant given_up = 0;     ///< The last time, before the last delivery, that its rank was reported unreachable.
 };
 
 /// Bounds on how many additions were applied.

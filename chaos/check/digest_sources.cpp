@@ -15,6 +15,7 @@ bool is_delivery(const Entry& entry) {
 void note_delivery(const Entry& entry, Source& source) {
   if (source.incarnation == 0) source = {entry.incarnation, entry.ended, {entry.ended, entry.ended}};
   source.delivered = {std::min(source.delivered.begin, entry.ended), std::max(source.delivered.end, entry.ended)};
+  if (entry.kind != Kind::landing) source.last_sought = std::max(source.last_sought, entry.posted);
   if (is_receive(entry.kind) && Instant(entry.value) >= birth_of(entry.incarnation)) {
     source.earliest_posted = std::min<Instant>(source.earliest_posted, entry.value);
   }

@@ -20,7 +20,9 @@ Path::Path(const History& history, const Digest& from, const Neighbour& to)
   // What a closing endpoint leaves unfinished may fail for any reason.
   if (from.totals.facts.closing != 0) vacant_.add({from.totals.facts.closing, kEndOfTime});
   troubled.add(vacant_);
-  find_excuses();
+  for (const auto& [begin, end] : vacant_) after_deaths_.add({begin, troubled.advance(end, kSettling)});
+  find_long_silences(from.noted({Note::Topic::frozen}));
+  find_long_silences(peer_frozen_);
 }
 
 void Path::add_incarnations(const History& history, Rank rank) {
@@ -37,6 +39,7 @@ void Path::add_incarnations(const History& history, Rank rank) {
     peer_computing.add(incarnation.digest->noted({Note::Topic::computing}));
     for (const auto& [begin, end] : incarnation.digest->noted({Note::Topic::frozen})) {
       outages.push_back({{begin, end - history.skew}, "paused"});
+      peer_frozen_.add({begin, end - history.skew});
     }
   }
   vacant_.add({before.well_until - history.skew, kEndOfTime});
@@ -56,14 +59,14 @@ void Path::add_faults(const History& history, Rank own, const Neighbour& to) {
   }
 }
 
-void Path::find_excuses() {
-  for (const auto& [begin, end] : vacant_) after_deaths_.add({begin, troubled.advance(end, kSettling)});
+// Either end may give the session up, but only for a silence that it was awake to see.
+void Path::find_long_silences(const Spans& observer_frozen) {
   Instant silence = 0, last_end = 0;
   for (const auto& [begin, end] : troubled) {
     if (begin - last_end >= kRespite) silence = 0;
-    const Instant harmful_from = begin + std::max<Instant>(0, kHarmless - silence);
+    const Instant harmful_from = silence >= kHarmless ? begin : observer_frozen.advance(begin, kHarmless - silence);
     if (harmful_from <= end) after_silences_.add({harmful_from, troubled.advance(end, kSettling)});
-    silence += end - begin;
+    silence += end - begin - observer_frozen.overlap({begin, end});
     last_end = end;
   }
 }

@@ -29,9 +29,9 @@ class Path {
  private:
   void add_incarnations(const History& history, Rank rank);
   void add_faults(const History& history, Rank own, const Neighbour& to);
-  void find_excuses();
+  void find_long_silences(const Spans& observer_frozen);
 
-  Spans vacant_, after_deaths_, after_silences_;
+  Spans vacant_, peer_frozen_, after_deaths_, after_silences_;
 };
 
 }  // namespace sennit::chaos

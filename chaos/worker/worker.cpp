@@ -19,7 +19,7 @@ struct Options {
   Rank rank = 0;
   std::size_t reach = 4, stride = 1, bystanders = 0;
   std::uint64_t seed = 1;
-  double rate = 0, seconds = 0;
+  double rate = 0, seconds = 0, late_start = 0;
   bool steady = false, huge = false;
 };
 
@@ -62,7 +62,9 @@ class Computations {
 
   void run_if_due(Instant now) {
     if (now < next_) return;
-    const Instant end = now + (prng_.one_in(25) ? 11 * kSecond : prng_.between(kMillisecond, 400 * kMillisecond));
+    run_until(now, now + (prng_.one_in(25) ? 11 * kSecond : prng_.between(kMillisecond, 400 * kMillisecond)));
+  }
+  void run_until(Instant now, Instant end) {
     record_.add(Note{now, end, Note::Topic::computing});
     while (wall_clock() < end && !asked_to_close) std::this_thread::sleep_for(kLongestWait);
     plan();
@@ -105,7 +107,8 @@ void live(const Options& options, const OpenLibrary& open) {
   }
   Prng habits(options.seed + 1, options.rank);
   Computations computations(record, habits);
-  record.facts().ready = wall_clock();
+  const Instant ready = record.facts().ready = wall_clock();
+  if (options.late_start > 0) computations.run_until(ready, ready + static_cast<Instant>(options.late_start * kSecond));
 
   while (!asked_to_close) {
     const Instant now = wall_clock();
@@ -134,6 +137,7 @@ void define_worker(CLI::App& command, const OpenLibrary& open) {
   command.add_option("--seed", options->seed, "Decides the operations");
   command.add_option("--rate", options->rate, "Sends and accesses a second; 0 is as many as can be");
   command.add_option("--seconds", options->seconds, "Close after so long; 0 waits for SIGTERM");
+  command.add_option("--late-start", options->late_start, "Compute for so many seconds before posting anything");
   command.add_flag("--steady", options->steady, "Never leave the library to compute");
   command.add_flag("--huge", options->huge, "Now and then send, write and read up to 8 MiB, not just 512 KiB");
   command.callback([options, open] { live(*options, open); });

@@ -138,6 +138,8 @@ void Messenger::released(std::uint64_t loan) {
   PeerState* peer_state = peer_states.get(peer);
   if (peer_state == nullptr) return peer_states.abort(peer, Errc::out_of_resources);
   RecordInput(*parts_, *peer_state).record_arrived(header, payload_size, first);
+  // What a dead peer has left here must go when its session does, so the peer is watched though nobody waits for it.
+  if (peer_state->keeps_for_peer()) peer_states.watch(*peer_state);
   peer_states.tidy(*peer_state);
 }
 
@@ -155,7 +157,7 @@ void Messenger::landed(PeerIndex peer, std::size_t size) {
 
 bool Messenger::waiting_on(PeerIndex peer) const {
   return parts_->shared.peer_states.inspect(peer, [](const PeerState& peer_state) {
-    return peer_state.requests.any() || TagMatcher::waiting_on(peer_state);
+    return peer_state.keeps_for_peer() || peer_state.requests.any() || TagMatcher::waiting_on(peer_state);
   });
 }
 

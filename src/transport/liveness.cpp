@@ -10,7 +10,6 @@ using std::chrono::milliseconds;
 // So that a wall of due checks cannot keep the caller from its packets.
 constexpr int kChecksPerRun = 64;
 constexpr int kProbesInLastStretch = 43;  // And a third more, by the jitter.
-constexpr std::size_t kPausesKept = 64;
 // Ticks wrap, so a proof from 25 days ago would pass for one from the future. This is well beyond any deadline.
 constexpr Duration kOldestProof = std::chrono::days(7);
 
@@ -43,9 +42,7 @@ Duration Liveness::silence(PeerIndex peer, Time now) const {
 void Liveness::run(Time now, Subject& subject) {
   if (now < checks_.next_deadline()) return;
   now_ = now;
-  // A check this late means that we were the one who stopped, and peers have had no chance to answer.
-  const bool was_paused = now - checks_.next_deadline() > quiet_period() / 2;
-  if (was_paused) note_pause(checks_.next_deadline(), now);
+  clock_.timers_ran(checks_.next_deadline(), now);
   for (int i = 0; i < kChecksPerRun; ++i) {
     const auto peer = checks_.pop_due(now);
     if (!peer) break;
@@ -53,23 +50,8 @@ void Liveness::run(Time now, Subject& subject) {
   }
 }
 
-void Liveness::note_pause(Time began, Time now) {
-  // The checks that are left over from one pause find it again.
-  if (!pauses_.empty() && began <= pauses_.back().ended) {
-    pauses_.back().ended = now;
-    return;
-  }
-  if (pauses_.size() == kPausesKept) pauses_.erase(pauses_.begin());
-  pauses_.push_back({began, now});
-}
-
 bool Liveness::past_deadline(Duration trouble, Time now) const {
-  if (trouble < deadline_) return false;
-  if (pauses_.empty() || now >= pauses_.back().ended + quiet_period()) return true;
-  Duration awake = trouble;
-  for (const Pause& pause : pauses_)
-    awake -= std::max(pause.ended - std::max(pause.began, now - trouble), Duration::zero());
-  return awake >= deadline_;
+  return trouble >= deadline_ && clock_.awake_between(now - trouble, now) >= deadline_;
 }
 
 void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
@@ -84,7 +66,7 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
     proofs_[peer] = kUnwatched;
     subject.give_up(peer, now);
   } else {
-    checks_.schedule(now + gap_after(silence, overloaded), peer);
+    checks_.schedule(now + gap_after(clock_.awake_between(now - silence, now), overloaded), peer);
     subject.probe(peer, now);
   }
 }

@@ -6,10 +6,10 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "base/random.hpp"
 #include "base/timer_heap.hpp"
+#include "transport/awake_clock.hpp"
 #include "transport/peer_table.hpp"
 
 namespace sennit {
@@ -52,28 +52,22 @@ class Liveness {
   /// Probes and gives up as due. Call it after taking in what has arrived.
   void run(Time now, Subject& subject);
   Time next_deadline() const { return checks_.next_deadline(); }
-  /// Whether a trouble that has lasted this long is past the deadline. A process that has just woken from a pause of
-  /// its own blames nobody, unless it has been awake for a whole deadline of that time.
+  /// Whether we have been awake for a whole deadline of a trouble that has lasted this long.
   bool past_deadline(Duration trouble, Time now) const;
 
  private:
   static constexpr std::uint32_t kUnwatched = 0;
 
-  struct Pause {
-    Time began, ended;
-  };
-
-  void note_pause(Time began, Time now);
   void check(PeerIndex peer, Time now, Subject& subject);
   Duration gap_after(Duration silence, Overloaded overloaded);
   Duration quiet_period() const { return deadline_ / 6; }
 
   Duration deadline_;
+  AwakeClock clock_{deadline_ / 32};
   Random random_;
   Time now_{};                     ///< When a watch last began or was checked.
   PerPeer<std::uint32_t> proofs_;  ///< The last proof of liveness in wrapping milliseconds, made odd; or `kUnwatched`.
   TimerHeap<PeerIndex> checks_;    ///< Exactly one entry for each watched peer.
-  std::vector<Pause> pauses_;      ///< Our own latest, oldest first.
 };
 
 }  // namespace sennit

@@ -72,7 +72,7 @@ class TransportClient {
   virtual Landing landing(PeerIndex peer) = 0;
   virtual void landed(PeerIndex peer, std::size_t size) = 0;
 
-  /// Whether any operation depends on this peer staying alive.
+  /// Whether any operation depends on this peer staying alive, or the client keeps anything on its behalf.
   virtual bool waiting_on(PeerIndex peer) const = 0;
   /// `new_incarnation`: we have had a session with another incarnation at this address.
   virtual void session_opened(PeerIndex peer, bool new_incarnation) = 0;

@@ -75,6 +75,18 @@ TEST_F(Trial, RepeatedPausesDoNotPutOffTheVerdict) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+TEST_F(Trial, TwoPeersThatPauseInTurnFailNothing) {
+  const ShellResult result =
+      trial("", "--hosts 2 --per-host 1 --calm --rate 2000 --script 0:pause:6:4.6 1:pause:10.5:4.6");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST_F(Trial, TheMessagesOfADeadPeerGoThoughNobodyWaitsForIt) {
+  const ShellResult result =
+      trial("", "--hosts 2 --per-host 1 --calm --rate 2000 --late-start 14 --script 1:kill:2:14");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 struct Plant {
   std::string bug, check, arguments, variables;
 

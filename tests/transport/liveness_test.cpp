@@ -23,6 +23,8 @@ class Watch : public testing::Test, Liveness::Subject {
     now = end;
   }
 
+  void run_once_after(Duration span) { liveness.run(now += span, *this); }
+
   Liveness liveness{kDeadline, 1};
   const Time start{1h};
   Time now = start;
@@ -89,12 +91,18 @@ TEST_F(Watch, APeerThatNothingWaitsForCostsNoTime) {
   EXPECT_EQ(liveness.next_deadline(), kNever);
 }
 
-TEST_F(Watch, AProcessThatWakesFromItsOwnPauseAsksBeforeItBlames) {
+TEST_F(Watch, OnlyTimeThatWeWereAwakeCountsAgainstAPeer) {
   now += 1min;
-  run_for(1s);
+  run_for(6500ms);
   EXPECT_FALSE(given_up);
   EXPECT_GT(probes, 0);
   run_for(1s);
+  EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, AProcessThatIsBehindWithItsChecksStillGivesUpInTime) {
+  for (std::uint32_t peer = 1; peer < 32'000; ++peer) liveness.watch(PeerIndex{peer}, now);
+  while (!given_up && now < start + 10s) run_once_after(2ms);
   EXPECT_TRUE(given_up);
 }
 

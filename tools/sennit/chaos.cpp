@@ -54,6 +54,7 @@ void define(CLI::App& command) {
   command.add_option("--gap", options->gap_seconds, "Mean seconds between one worker's faults");
   command.add_option("--seconds", options->seconds, "Run for at least so long");
   command.add_option("--loss", options->loss_percent, "Percent of all packets lost");
+  command.add_option("--late-start", options->late_start_seconds, "Worker 0 posts nothing for so many seconds");
   command.add_flag("--calm", options->calm, "No delayed, repeated or damaged packets");
   command.add_option("--rate", options->rate, "Each worker's sends and accesses a second; 0 is as many as can be");
   command.add_option("--bystanders", options->bystanders,

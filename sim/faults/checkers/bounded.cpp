@@ -1,5 +1,6 @@
 // P4. No operation stays pending for 10 s while its peer is dead, paused or cut off. Its owner's own pauses restart
-// the count, since a stopped process can report nothing.
+// the count, since a stopped process can report nothing. Within the same time, whatever a dead peer had left here is
+// gone, so that no later receive meets it.
 #include <algorithm>
 
 #include "faults/checkers/checker.hpp"
@@ -17,6 +18,7 @@ class Bounded final : public Checker {
   void completed(const Report& report) override {
     if (report.op == nullptr || report.op->multi) return;
     const Op& op = *report.op;
+    if (op.seeks() && report.peer != kAnyNode && ledger_.plan.climate.replay == 0) check_reclaimed(report);
     if (op.peer != kAnyNode) return check(op, report.now);
     // A wildcard receive depends on a peer from the match on, which a late packet can bring about.
     if (report.peer == kAnyNode || ledger_.plan.climate.replay > 0) return;
@@ -33,6 +35,30 @@ class Bounded final : public Checker {
   }
 
  private:
+  /// A receive or peek that met a message of a dead incarnation shows that the message was still kept when it was
+  /// posted.
+  void check_reclaimed(const Report& report) const {
+    const Op& op = *report.op;
+    const Incarnation* sender = report.origin != nullptr ? report.origin->owner : nullptr;
+    if (sender == nullptr && op.peer == kAnyNode) {
+      for (const Incarnation& incarnation : ledger_.incarnations)
+        sender = incarnation.node == report.peer ? &incarnation : sender;
+    }
+    if (sender == nullptr || sender->died == kNever || op.posted - counts_from(op, sender->died) <= kBound) return;
+    throw Violation(kBounded, "{} met a message of {}, dead for {:.3f} s", op.name(), sender->name(),
+                    to_seconds(op.posted - sender->died));
+  }
+
+  /// When the operation's owner began to have 10 s of running time to notice something that happened at `begin`.
+  Time counts_from(const Op& op, Time begin) const {
+    for (const Fault& fault : ledger_.plan.faults) {
+      if (fault.kind == Fault::Kind::pause && fault.node == op.owner->node && fault.begin <= begin + kBound) {
+        begin = std::max(begin, fault.end);
+      }
+    }
+    return begin;
+  }
+
   /// A receive that failed does not say which incarnation it had matched. But a later one needs a fault of its own to
   /// fail.
   bool may_be_of_later_incarnation(const Report& report, const Fault& crash) const {
@@ -96,11 +122,7 @@ class Bounded final : public Checker {
     begin = std::max(begin, op.posted);
     end = std::min(end, pending_until);
     if (begin >= end) return;
-    for (const Fault& fault : ledger_.plan.faults) {
-      if (fault.kind == Fault::Kind::pause && fault.node == op.owner->node && fault.begin <= begin + kBound) {
-        begin = std::max(begin, fault.end);
-      }
-    }
+    begin = counts_from(op, begin);
     if (end - begin <= kBound) return;
     throw Violation(kBounded, "{} stayed pending for {:.3f} s without its peer", op.name(), to_seconds(end - begin));
   }

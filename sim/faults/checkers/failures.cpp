@@ -1,6 +1,6 @@
 // A library could keep every promise by failing everything. So each failure needs a cause: the end of the peer's
 // incarnation, or 5 s of pause or cut, that the pair has not got over since. Loss and the rest of the weather are no
-// excuse.
+// excuse. One of the two must have been awake for those 5 s: pauses in turn, or together, do not add up.
 #include <algorithm>
 
 #include "faults/checkers/checker.hpp"
@@ -66,16 +66,27 @@ class Failures final : public Checker {
       return incarnation.node == peer &&
              (incarnation.died != kNever ? incarnation.died >= proved : incarnation.closing);
     });
-    return peer_ended || had_long_outage(at.node, peer, proved, now);
+    return peer_ended || had_long_outage(at.node, peer, proved, now) || had_long_outage(peer, at.node, proved, now);
   }
 
+  Duration awake_between(Node node, Time begin, Time end) const {
+    Duration awake = end - begin;
+    for (const Fault& fault : ledger_.plan.faults) {
+      if (fault.kind != Fault::Kind::pause || fault.node != node) continue;
+      awake -= std::max(std::min(fault.end, end) - std::max(fault.begin, begin), Duration::zero());
+      begin = std::max(begin, fault.end);
+    }
+    return awake;
+  }
+
+  /// As `node` saw it.
   bool had_long_outage(Node node, Node peer, Time proved, Time now) const {
     Time begin{}, end{};
     for (const Fault& fault : ledger_.plan.faults) {
       if (!fault.touches(node, peer) || fault.begin > now) continue;
       if (fault.begin - kRecovery >= end) begin = fault.begin;
       end = std::max(end, fault.end);
-      if (std::min(end, now) - begin >= kHarmless && proved - kRecovery < end) return true;
+      if (awake_between(node, begin, std::min(end, now)) >= kHarmless && proved - kRecovery < end) return true;
     }
     return false;
   }

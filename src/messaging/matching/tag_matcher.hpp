@@ -42,7 +42,7 @@ class TagMatcher {
   void eager_landed(PeerState& peer_state, std::size_t size);
 
   static bool waiting_on(const PeerState& peer_state) {
-    return !peer_state.posted.empty() || !peer_state.deliveries.empty() || ReceiverBackpressure::answer_due(peer_state);
+    return !peer_state.posted.empty() || !peer_state.deliveries.empty();
   }
   void session_ended(PeerState& peer_state, Errc reason);
   void begin_close();

@@ -109,6 +109,11 @@ struct PeerState {
   IncomingRma* incoming = nullptr;  ///< The peer's write or atomic whose bytes are coming.
   IntrusiveList<Reply, &Reply::hook> replies;
 
+  /// Whether we keep something for the peer that only the peer, or the end of its session, is sure to release.
+  bool keeps_for_peer() const {
+    return !unexpected.unclaimed.empty() || !unexpected.claimed.empty() || holding || incoming || !replies.empty() ||
+           arrival.left != 0;
+  }
   bool idle() const {
     return !requests.any() && control_messages.blocks.empty() && posted.empty() && unexpected.unclaimed.empty() &&
            deliveries.empty() && arrival.left == 0 && unexpected.claimed.empty() && replies.empty() && !incoming &&

@@ -89,6 +89,7 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       confirmed(active_sessions_.of(peer, now), now);
       break;
     case Sessions::Verdict::reconfirm:
+      if (session.active != nullptr) session.active->hello_timestamp = hello.timestamp;
       send_in_turn(peer, shared_.sessions.hello_to(peer, hello.timestamp, now), replaces);
       break;
   }

@@ -79,6 +79,11 @@ Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time
   const Session& session = sessions_[peer];
   if (hello.nonce == 0 || hello.packet_bytes < ProviderLimits::least_packet_bytes) return Verdict::ignore;
 
+  // The peer still offers its half of our session, so it has yet to open it. If a pause has made our confirmation too
+  // old for that, one that echoes this hello will do.
+  const bool still_offered = hello.nonce == session.peer_nonce && !hello.holds_open();
+  if (session.state == Session::State::open && still_offered) return Verdict::reconfirm;
+
   const Time challenged = challenged_at(hello, now);
   const bool recent = challenged <= now && now - challenged < options_.settings.peer_timeout;
   if (recent && hello.echo == next_nonce(peer, session)) return Verdict::open;
@@ -86,7 +91,6 @@ Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time
   if (session.state == Session::State::open) {
     const bool this_session = hello.nonce == session.peer_nonce && hello.echo == session.nonce;
     if (this_session && hello.holds_open()) return Verdict::confirmed;
-    if (hello.nonce == session.peer_nonce && !hello.holds_open()) return Verdict::reconfirm;
     // It doubts the session before ours. Answering would replace the one that it is about to hear of.
     if (hello.next_nonce == session.peer_nonce) return Verdict::reconfirm;
   }
