@@ -20,19 +20,19 @@ struct SharedMemory {
     std::array<int, 2> sockets{};
     require(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, sockets.data()) == 0, "a pair of sockets opens");
     for (const std::size_t side : {0, 1}) {
-      Introduction& view = views[side];
+      HandshakeResult& view = views[side];
       view.ours = side;
       view.theirs = 1 - side;
-      view.session = Segment::map(file, sizeof(SessionMemory), Access::read_write);
-      view.outbox = Segment::map(outboxes[1 - side].file(), kOutboxBytes, Access::read_only);
+      view.session_memory = Segment::map(file, sizeof(SessionMemory), Access::read_write);
+      view.bounce_pool = Segment::map(bounce_pools[1 - side].file(), kBouncePoolBytes, Access::read_only);
       view.peer_memory = PeerMemory::attach(FileDescriptor(sockets[side]), incarnation,
                                             reinterpret_cast<std::uintptr_t>(&incarnation));
     }
   }
 
   Incarnation incarnation{1};
-  std::array<Outbox, 2> outboxes;
-  std::array<Introduction, 2> views;
+  std::array<BouncePool, 2> bounce_pools;
+  std::array<HandshakeResult, 2> views;
   FrameDraft draft;
 };
 
@@ -43,19 +43,20 @@ class Party final : TransportNotes {
         ours_(memory.views[side].our_side()),
         theirs_(memory.views[side].their_side()),
         reader_(kPeer, application_, application_.statistics(), memory.views[side]),
-        writer_(kPeer, {application_, application_.statistics(), memory.outboxes[side], memory.draft}, ours_, theirs_) {
+        writer_(kPeer, {application_, application_.statistics(), memory.bounce_pools[side], memory.draft}, ours_,
+                theirs_) {
     application_.attach(*this);
   }
 
   Application& application() { return application_; }
 
   void step() {
-    reader_.receive(verdict_);
-    writer_.send(verdict_);
-    if (verdict_ == Errc::ok || std::exchange(ended_, true)) return;
+    reader_.receive(close_reason_);
+    writer_.send(close_reason_);
+    if (close_reason_ == Errc::ok || std::exchange(ended_, true)) return;
     ours_.ending = Ending::reset;
     writer_.recall_loans();
-    static_cast<TransportClient&>(application_).session_ended(kPeer, verdict_);
+    static_cast<TransportClient&>(application_).session_ended(kPeer, close_reason_);
   }
 
   void scribble(Input& input) {
@@ -63,7 +64,7 @@ class Party final : TransportNotes {
     if (choice == 0) {
       ours_.ending = Ending(input.below(4));
     } else if (choice < 16) {
-      ours_.fetches = choice % 2;
+      ours_.wants_single_copy = choice % 2;
     } else if (choice < 48) {
       ours_.consumed += input.number();
     } else {
@@ -76,14 +77,14 @@ class Party final : TransportNotes {
  private:
   void request_send(PeerIndex) override {}
   void watch(PeerIndex) override {}
-  void abort(PeerIndex, Errc reason) override { verdict_ = reason; }
+  void abort(PeerIndex, Errc reason) override { close_reason_ = reason; }
 
   Application application_;
   Side& ours_;
   const Side& theirs_;
   RecordReader reader_;
   RecordWriter writer_;
-  Errc verdict_ = Errc::ok;
+  Errc close_reason_ = Errc::ok;
   bool ended_ = false;
 };
 

@@ -95,3 +95,11 @@ The rest of the journal keeps the words of its time. These tables translate them
 | rendezvous (in joining); `Seat`, `Roster`, `Enrolment`, `Letter` | bootstrap server; `RankAddress`, `AddressTable`, `Registration`, `TransferResult` |
 | `Outlet` | `TxSocket` |
 | campaign; planted bug; `Dice`; `Weather` in the simulator | seed sweep; mutation; `Prng`; `NetworkFaults` |
+| `Link`, `Outbox` in shm; `Introduction`; `Switchboard`, call, line | `Session`, `BouncePool`; `HandshakeResult`; `ConnectionManager`, connect, connection |
+| `Lobby`; `Ringer`; `Attention`, hot, heat, cool | `DoorbellBitmap`; `Notifier`; `PollSet`, active, activate, deactivate |
+| handover, claiming a line; verdict, `condemn` | prefetch for write; close reason, `abort` |
+| fetch, `FetchGauge`; `shm_bytes_fetched` | single copy (cross-memory attach), `ProtocolSelector`; `shm_single_copy_bytes` |
+| `Lane`, `LaneSet`; doze, dwell; `Watchlist` | `PolledTransport`, `TransportPoller`; park, `spin_on_busiest`; `PollList` |
+| helper; takeover, stand in; driver; `Goal`; `Errand` | progress thread; hand-off, take over; leader; `WaitPredicate`; `SideTask` |
+| favourite, privilege | bias owner, bias |
+| `Hatch`, bell, board; `Witness` | `StatChannel`, request pipe, report file; `EndpointObserver` |

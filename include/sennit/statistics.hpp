@@ -63,7 +63,7 @@ namespace sennit {
   X(dropped_by_adapter, "packets that found no buffer posted in the adapter")                      \
   X(shm_bytes_sent, "bytes sent through shared memory")                                            \
   X(shm_bytes_received, "bytes received through shared memory")                                    \
-  X(shm_bytes_fetched, "of those, bytes read straight from the sender's memory")                   \
+  X(shm_single_copy_bytes, "of those, bytes read straight from the sender's memory")                   \
   X(sessions_opened, "sessions opened")                                                            \
   X(sessions_failed, "sessions, or attempts at one, that failed")
 // clang-format on

@@ -9,13 +9,13 @@
 #include <utility>
 
 #include "base/clock.hpp"
-#include "fabric/helper_thread.hpp"
+#include "fabric/progress_thread.hpp"
 
 namespace sennit::fabric {
 namespace {
 
 // A withdrawal costs a few microseconds, about what this many turns through the mutex cost.
-constexpr std::uint32_t kStreakForPrivilege = 256;
+constexpr std::uint32_t kStreakForBias = 256;
 // A running holder lets others in within microseconds, and a sleep costs tens of them. Yielding instead of sleeping
 // costs far more where cores are short: see journal/progress.md.
 constexpr Duration kSpinBeforeSleeping = std::chrono::microseconds(10);
@@ -46,34 +46,34 @@ void BiasedLock::lock_mutex() {
     if (!comes_soon([this] { return mutex_.try_lock(); })) mutex_.lock();
     --contenders_;
   }
-  if (privileged_.load(std::memory_order_relaxed)) withdraw_privilege();
+  if (biased_.load(std::memory_order_relaxed)) revoke_bias();
   mutex_held_.store(true, std::memory_order_relaxed);
   turns_.store(turns_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   if (std::exchange(stepped_aside_, false)) wake_sleepers(turns_);
   count_streak();
 }
 
-void BiasedLock::withdraw_privilege() {
+void BiasedLock::revoke_bias() {
   ++contenders_;
-  withdrawing_ = true;
-  privileged_ = false;
+  revoking_ = true;
+  biased_ = false;
   syscall(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED, 0, 0);
-  sleep_while(favourite_inside_, 1);
-  withdrawing_ = false;
+  sleep_while(owner_inside_, 1);
+  revoking_ = false;
   --contenders_;
 }
 
-void BiasedLock::wake_withdrawer() {
-  if (withdrawing_) wake_sleepers(favourite_inside_);
+void BiasedLock::wake_revoker() {
+  if (revoking_) wake_sleepers(owner_inside_);
 }
 
 void BiasedLock::count_streak() {
   void* const self = __builtin_thread_pointer();
   streak_ = self == last_holder_ ? streak_ + 1 : 1;
   last_holder_ = self;
-  if (streak_ < kStreakForPrivilege || !can_bias_ || HelperThread::is_current()) return;
-  if (favourite_.load(std::memory_order_relaxed) == nullptr) favourite_ = self;
-  if (favourite_.load(std::memory_order_relaxed) == self) privileged_ = true;
+  if (streak_ < kStreakForBias || !can_bias_ || ProgressThread::is_current()) return;
+  if (bias_owner_.load(std::memory_order_relaxed) == nullptr) bias_owner_ = self;
+  if (bias_owner_.load(std::memory_order_relaxed) == self) biased_ = true;
 }
 
 void BiasedLock::step_aside() {

@@ -17,20 +17,20 @@ class BiasedLock {
   BiasedLock();
 
   void lock() {
-    if (favourite_.load(std::memory_order_relaxed) == __builtin_thread_pointer()) [[likely]] {
-      favourite_inside_.store(1, std::memory_order_relaxed);
+    if (bias_owner_.load(std::memory_order_relaxed) == __builtin_thread_pointer()) [[likely]] {
+      owner_inside_.store(1, std::memory_order_relaxed);
       std::atomic_signal_fence(std::memory_order_seq_cst);
-      if (privileged_.load(std::memory_order_acquire)) [[likely]] {
+      if (biased_.load(std::memory_order_acquire)) [[likely]] {
         return;
       }
-      leave_as_favourite();
+      leave_as_owner();
     }
     lock_mutex();
   }
 
   void unlock() {
     if (!mutex_held_.load(std::memory_order_relaxed)) [[likely]] {
-      leave_as_favourite();
+      leave_as_owner();
     } else {
       mutex_held_.store(false, std::memory_order_relaxed);
       mutex_.unlock();
@@ -39,7 +39,7 @@ class BiasedLock {
 
   /// A hint, for whoever would rather come back later than wait.
   bool seems_held() const {
-    return favourite_inside_.load(std::memory_order_relaxed) != 0 || mutex_held_.load(std::memory_order_relaxed);
+    return owner_inside_.load(std::memory_order_relaxed) != 0 || mutex_held_.load(std::memory_order_relaxed);
   }
 
   /// For a holder that stays long: if somebody waits, lets one in and then takes the lock again.
@@ -50,23 +50,23 @@ class BiasedLock {
   }
 
  private:
-  void leave_as_favourite() {
-    favourite_inside_.store(0, std::memory_order_release);
+  void leave_as_owner() {
+    owner_inside_.store(0, std::memory_order_release);
     std::atomic_signal_fence(std::memory_order_seq_cst);
-    if (!privileged_.load(std::memory_order_relaxed)) [[unlikely]] {
-      wake_withdrawer();
+    if (!biased_.load(std::memory_order_relaxed)) [[unlikely]] {
+      wake_revoker();
     }
   }
-  void wake_withdrawer();
+  void wake_revoker();
   void lock_mutex();
-  void withdraw_privilege();
+  void revoke_bias();
   void count_streak();
   void step_aside();
 
-  std::atomic<void*> favourite_ = nullptr;
-  std::atomic<std::uint32_t> favourite_inside_ = 0;  ///< Also a futex.
-  std::atomic<bool> privileged_ = false;
-  std::atomic<bool> withdrawing_ = false;
+  std::atomic<void*> bias_owner_ = nullptr;
+  std::atomic<std::uint32_t> owner_inside_ = 0;  ///< Also a futex.
+  std::atomic<bool> biased_ = false;
+  std::atomic<bool> revoking_ = false;
   std::atomic<std::uint32_t> contenders_ = 0;
   std::atomic<std::uint32_t> turns_ = 0;  ///< How often the lock was taken through the mutex. Also a futex.
 

@@ -18,7 +18,7 @@ class DomainState {
   const std::shared_ptr<FabricState> fabric;
   messaging::RegionTable regions;
   Inspector inspector;
-  Progress progress{inspector.errand()};
+  Progress progress{inspector.side_task()};
 };
 
 /// A base for the state of whatever belongs to a domain, and keeps it alive.

@@ -33,7 +33,7 @@ struct Standing {
 
 Standing standing_of(Stack& stack, PeerIndex peer, Time now) {
   const Transport* network = stack.datagrams();
-  return {peer, network != nullptr ? network->path_to(peer, now) : PathState{}, stack.witness().history_of(peer)};
+  return {peer, network != nullptr ? network->path_to(peer, now) : PathState{}, stack.observer().history_of(peer)};
 }
 
 std::string trouble_of(const Standing& standing) {
@@ -98,7 +98,7 @@ InspectedOperation describe(Stack& stack, const messaging::Pending& pending, Tim
 }  // namespace
 
 Inspection inspect(Stack& stack) {
-  const Time now = stack.peers().progress().lanes().read_clock();
+  const Time now = stack.peers().progress().poller().read_clock();
   Inspection inspection{.address = stack.port().address(),
                         .providers = stack.port().settings().providers,
                         .statistics = stack.statistics(),
@@ -111,7 +111,7 @@ Inspection inspect(Stack& stack) {
   return inspection;
 }
 
-Progress::Errand Inspector::errand() {
+Progress::SideTask Inspector::side_task() {
   const auto inspect_all = [this](Progress& progress) {
     const std::scoped_lock locked(progress);
     std::vector<Inspection> all;
@@ -119,8 +119,8 @@ Progress::Errand Inspector::errand() {
     for (Stack* stack : stacks_) all.push_back(inspect(*stack));
     return all;
   };
-  return {hatch_.descriptor(),
-          [=, this](Progress& progress) { hatch_.answer([&] { return to_json(inspect_all(progress)); }); }};
+  return {channel_.descriptor(),
+          [=, this](Progress& progress) { channel_.answer([&] { return to_json(inspect_all(progress)); }); }};
 }
 
 }  // namespace sennit::fabric

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "fabric/progress.hpp"
-#include "observe/hatch.hpp"
+#include "observe/stat_channel.hpp"
 #include "sennit/inspection.hpp"
 
 namespace sennit::fabric {
@@ -20,11 +20,11 @@ class Inspector {
   void add(Stack& stack) { stacks_.push_back(&stack); }
   void remove(Stack& stack) { std::erase(stacks_, &stack); }
 
-  Progress::Errand errand();
+  Progress::SideTask side_task();
 
  private:
   std::vector<Stack*> stacks_;
-  observe::Hatch hatch_;
+  observe::StatChannel channel_;
 };
 
 }  // namespace sennit::fabric

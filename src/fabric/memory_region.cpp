@@ -50,11 +50,11 @@ class RegionState : public InDomain {
 
   void tell_transports(void (Transport::*tell)(ConstBytes)) {
     bool broken = false;
-    progress().lanes().for_each([&](Lane& lane) {
+    progress().poller().for_each([&](PolledTransport& polled) {
       try {
-        for (const ConstBytes piece : pieces_) (lane.transport().*tell)(piece);
+        for (const ConstBytes piece : pieces_) (polled.transport().*tell)(piece);
       } catch (const std::bad_alloc&) {
-        lane.break_down();
+        polled.break_down();
         broken = true;
       }
     });

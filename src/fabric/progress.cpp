@@ -15,60 +15,60 @@ constexpr Duration kLongWait = std::chrono::milliseconds(10);
 
 constexpr Duration kLookAgain = std::chrono::milliseconds(1);
 
-constexpr auto kNoGoal = [] { return false; };
+constexpr auto kNeverMet = [] { return false; };
 
 }  // namespace
 
-Progress::Progress(Errand errand) {
-  driver_bell_.descriptor();  // Made now, since waiting must not fail.
-  helper_.emplace([this, errand = std::move(errand)] { run_helper(errand); });
+Progress::Progress(SideTask side_task) {
+  leader_event_.descriptor();  // Made now, since waiting must not fail.
+  progress_thread_.emplace([this, side_task = std::move(side_task)] { run_progress_thread(side_task); });
 }
 
 Progress::~Progress() {
   lock();
   stopping_ = true;
-  takeover_.stand_in(Time{});
+  handoff_.take_over(Time{});
   unlock();
-  helper_.reset();
+  progress_thread_.reset();
 }
 
 void Progress::posted(bool more) {
-  if (more) lanes_.more_follows();
-  const bool holding_back = more || lanes_.transmit_posted();
-  lanes_stirred_ = true;
-  if (driver_ == nullptr) takeover_.posted(lanes_.recent_time(), holding_back);
+  if (more) poller_.more_follows();
+  const bool holding_back = more || poller_.transmit_posted();
+  polled_since_sleep_ = true;
+  if (leader_ == nullptr) handoff_.posted(poller_.recent_time(), holding_back);
 }
 
-void Progress::poll(Goal goal) {
+void Progress::poll(WaitPredicate predicate) {
   for (int passes = 1;; ++passes) {
-    const Time now = lanes_.read_clock();
-    const auto [busy, satisfied] = pass(now, goal);
+    const Time now = poller_.read_clock();
+    const auto [busy, satisfied] = pass(now, predicate);
     if (!satisfied && busy && passes < kMostPassesPerPoll) continue;
     leave(now, satisfied || busy);
-    if (satisfied || busy || driver_ != nullptr) return;
+    if (satisfied || busy || leader_ != nullptr) return;
     // A caller that spins in a loop of its own, as MPI does, is as polite as one that waits, though it never sleeps.
     rest(spin_.polled_in_vain(now));
-    return spin_.poll_ended(lanes_.read_clock());
+    return spin_.poll_ended(poller_.read_clock());
   }
 }
 
-void Progress::poll() { poll(kNoGoal); }
+void Progress::poll() { poll(kNeverMet); }
 
-bool Progress::wait(Goal goal, Duration timeout) {
-  Time now = lanes_.read_clock();
+bool Progress::wait(WaitPredicate predicate, Duration timeout) {
+  Time now = poller_.read_clock();
   const Time deadline = deadline_after(now, timeout);
   const Time long_after = now + kLongWait;
-  for (bool standing_by = false;; now = lanes_.read_clock()) {
-    if (driver_ != nullptr || standing_by) {
-      if (goal.met() || now >= deadline) return goal.met();
-      follow(goal, deadline, standing_by);
+  for (bool standing_by = false;; now = poller_.read_clock()) {
+    if (leader_ != nullptr || standing_by) {
+      if (predicate.met() || now >= deadline) return predicate.met();
+      follow(predicate, deadline, standing_by);
       continue;
     }
-    driver_ = &goal;
+    leader_ = &predicate;
     spin_.wait_began(now);
-    const std::optional<bool> verdict = drive(goal, now, deadline, long_after);
+    const std::optional<bool> verdict = lead(predicate, now, deadline, long_after);
     if (verdict && timeout > Duration::zero()) spin_.wait_ended(now, *verdict);
-    driver_ = nullptr;
+    leader_ = nullptr;
     leave(now, verdict.value_or(false));
     if (verdict) return *verdict;
     standing_by = true;
@@ -77,51 +77,51 @@ bool Progress::wait(Goal goal, Duration timeout) {
 
 void Progress::hand_over() {
   // Doing the helper's last pass for it would not spare its wake-up, since it sleeps on the timer alone.
-  if (takeover_.attended()) takeover_.stand_in(lanes_.read_clock());
+  if (handoff_.caller_in_charge()) handoff_.take_over(poller_.read_clock());
 }
 
 void Progress::recall_watchers() {
   if (watchers_ == 0) return;
-  if (driver_asleep_) driver_bell_.raise();
-  takeover_.stand_in(Time{});
+  if (leader_asleep_) leader_event_.raise();
+  handoff_.take_over(Time{});
   // Yielding would not help a thread of lower priority to run.
   while (watchers_ != 0) std::this_thread::sleep_for(std::chrono::microseconds(20));
 }
 
-Progress::Pass Progress::pass(Time now, Goal goal, bool dwell) {
-  lanes_stirred_ = true;
-  const bool traffic = (dwell && lanes_.dwell(now)) || lanes_.receive(now);
-  const bool satisfied = goal.met();
-  const bool more = lanes_.transmit(now, satisfied ? Moment::returning : Moment::waiting);
-  return {traffic || more, satisfied || goal.met()};
+Progress::Pass Progress::pass(Time now, WaitPredicate predicate, bool idle) {
+  polled_since_sleep_ = true;
+  const bool traffic = (idle && poller_.spin_on_busiest(now)) || poller_.receive(now);
+  const bool satisfied = predicate.met();
+  const bool more = poller_.transmit(now, satisfied ? Moment::returning : Moment::waiting);
+  return {traffic || more, satisfied || predicate.met()};
 }
 
 void Progress::rest(SpinPolicy::Step step) {
   if (step == SpinPolicy::Step::relax) SpinPolicy::relax();
   if (step != SpinPolicy::Step::offer_core) return;
-  if (driver_ == nullptr) rouse_waiters();
+  if (leader_ == nullptr) wake_waiters();
   lock_.unlock();
   const Time offered = now();
   sched_yield();
   lock_.lock();
-  spin_.offered_core(offered, lanes_.read_clock());
+  spin_.offered_core(offered, poller_.read_clock());
 }
 
 void Progress::leave(Time now, bool with_results) {
-  if (driver_ == nullptr) takeover_.served(now, with_results && lanes_.holding_back(now));
+  if (leader_ == nullptr) handoff_.served(now, with_results && poller_.holding_back(now));
 }
 
-std::optional<bool> Progress::drive(Goal goal, Time& now, Time deadline, Time long_after) {
-  for (bool idle = false;; now = lanes_.read_clock()) {
-    if (takeover_.attended()) takeover_.served(now);
-    const auto [busy, satisfied] = pass(now, goal, idle);
+std::optional<bool> Progress::lead(WaitPredicate predicate, Time& now, Time deadline, Time long_after) {
+  for (bool idle = false;; now = poller_.read_clock()) {
+    if (handoff_.caller_in_charge()) handoff_.served(now);
+    const auto [busy, satisfied] = pass(now, predicate, idle);
     if (satisfied || now >= deadline) return satisfied;
     idle = !busy;
-    if (!followers_.empty()) rouse_waiters();
+    if (!followers_.empty()) wake_waiters();
     if (busy) spin_.saw_traffic(now);
     const SpinPolicy::Step step = busy ? SpinPolicy::Step::spin : spin_.next_step(now);
     if (step == SpinPolicy::Step::sleep) {
-      if (sleep_as_driver(now, deadline) && (now = lanes_.read_clock()) > long_after) return std::nullopt;
+      if (sleep_as_leader(now, deadline) && (now = poller_.read_clock()) > long_after) return std::nullopt;
     } else {
       rest(step);
     }
@@ -129,27 +129,27 @@ std::optional<bool> Progress::drive(Goal goal, Time& now, Time deadline, Time lo
   }
 }
 
-bool Progress::sleep_as_driver(Time now, Time deadline) {
-  Watchlist watched(driver_bell_.descriptor());
-  const std::optional<Time> next_pass = lanes_.prepare_to_sleep(now, watched);
-  if (!next_pass || driver_->met()) return false;
-  takeover_.stand_in(kNever);
-  driver_asleep_ = true;
-  lanes_stirred_ = false;
+bool Progress::sleep_as_leader(Time now, Time deadline) {
+  PollList watched(leader_event_.descriptor());
+  const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched);
+  if (!next_pass || leader_->met()) return false;
+  handoff_.take_over(kNever);
+  leader_asleep_ = true;
+  polled_since_sleep_ = false;
   ++watchers_;
   lock_.unlock();
   watched.sleep_until(std::min(*next_pass, deadline));
   --watchers_;
   lock_.lock();
-  driver_asleep_ = false;
-  driver_bell_.lower();
-  return lanes_stirred_;
+  leader_asleep_ = false;
+  leader_event_.lower();
+  return polled_since_sleep_;
 }
 
-void Progress::follow(Goal goal, Time deadline, bool standing_by) {
-  Follower self{goal, standing_by};
-  lanes_stirred_ |= !standing_by;  // So that a driver who has slept long makes way.
-  rouse_waiters();
+void Progress::follow(WaitPredicate predicate, Time deadline, bool standing_by) {
+  Follower self{predicate, standing_by};
+  polled_since_sleep_ |= !standing_by;  // So that a driver who has slept long makes way.
+  wake_waiters();
   followers_.push_back(self);
   if (deadline == kNever) {
     self.turn.wait(lock_);
@@ -159,65 +159,65 @@ void Progress::follow(Goal goal, Time deadline, bool standing_by) {
   followers_.remove(self);
 }
 
-void Progress::rouse_waiters() {
-  if (driver_asleep_ && (lanes_stirred_ || driver_->met())) driver_bell_.raise();
-  bool post_vacant = driver_ == nullptr;
+void Progress::wake_waiters() {
+  if (leader_asleep_ && (polled_since_sleep_ || leader_->met())) leader_event_.raise();
+  bool post_vacant = leader_ == nullptr;
   for (Follower* follower = followers_.front(); follower != nullptr; follower = follower->hook.next) {
-    if (follower->goal.met() || (!follower->standing_by && std::exchange(post_vacant, false)))
+    if (follower->predicate.met() || (!follower->standing_by && std::exchange(post_vacant, false)))
       follower->turn.notify_one();
   }
 }
 
-void Progress::run_helper(const Errand& errand) {
-  Watchlist always(takeover_.descriptor());
-  always.add(errand.descriptor);
-  Watchlist watched = always;
+void Progress::run_progress_thread(const SideTask& side_task) {
+  PollList always(handoff_.descriptor());
+  always.add(side_task.descriptor);
+  PollList watched = always;
   Time next_look = kNever;
-  for (bool standing_in = false;;) {
+  for (bool in_charge = false;;) {
     const bool timer_fired = watched.sleep_until(std::exchange(next_look, kNever));
-    const bool errand_due = std::exchange(watched, always).readable(1);
-    const bool was_standing_in = std::exchange(standing_in, false);
-    if (was_standing_in) --watchers_;
-    if (errand_due) errand.run(*this);
-    if (timer_fired) takeover_.acknowledge();
-    if (takeover_.attended()) {
+    const bool side_task_due = std::exchange(watched, always).readable(1);
+    const bool was_in_charge = std::exchange(in_charge, false);
+    if (was_in_charge) --watchers_;
+    if (side_task_due) side_task.run(*this);
+    if (timer_fired) handoff_.acknowledge();
+    if (handoff_.caller_in_charge()) {
       const Time woke = now();
-      if (woke < takeover_.due()) {  // The caller is about, and need not be disturbed.
-        next_look = takeover_.next_look(woke);
+      if (woke < handoff_.due()) {  // The caller is about, and need not be disturbed.
+        next_look = handoff_.next_look(woke);
         continue;
       }
       if (lock_.seems_held()) {  // It is not away, but has lost its core. Contending would cost it the core again.
         next_look = woke + kLookAgain;
         continue;
       }
-    } else if (!timer_fired && !was_standing_in) {
+    } else if (!timer_fired && !was_in_charge) {
       continue;  // The caller sleeps on the lanes itself, and sets the timer when it leaves.
     }
     const std::scoped_lock locked(*this);
-    standing_in = stand_in(watched);
+    in_charge = take_over(watched);
     if (stopping_) return;
-    if (standing_in) ++watchers_;
-    if (takeover_.attended()) next_look = takeover_.due();
+    if (in_charge) ++watchers_;
+    if (handoff_.caller_in_charge()) next_look = handoff_.due();
   }
 }
 
 // Returns whether the helper is still in charge, and so must watch the lanes.
-bool Progress::stand_in(Watchlist& watched) {
-  if (takeover_.attended()) {
-    const Time now = lanes_.read_clock();
-    if (now < takeover_.due()) return false;
-    takeover_.note_absence(now);
+bool Progress::take_over(PollList& watched) {
+  if (handoff_.caller_in_charge()) {
+    const Time now = poller_.read_clock();
+    if (now < handoff_.due()) return false;
+    handoff_.note_absence(now);
   }
-  takeover_.stand_in(kNever);
-  while (driver_ == nullptr && !takeover_.attended() && !stopping_) {
-    const Time now = lanes_.read_clock();
-    if (!pass(now, kNoGoal).busy) {
-      if (const std::optional<Time> next_pass = lanes_.prepare_to_sleep(now, watched)) {
-        takeover_.stand_in(*next_pass);
+  handoff_.take_over(kNever);
+  while (leader_ == nullptr && !handoff_.caller_in_charge() && !stopping_) {
+    const Time now = poller_.read_clock();
+    if (!pass(now, kNeverMet).busy) {
+      if (const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched)) {
+        handoff_.take_over(*next_pass);
         return true;
       }
     }
-    rouse_waiters();
+    wake_waiters();
     lock_.let_others_in();
   }
   return false;

@@ -12,19 +12,19 @@
 
 #include "base/intrusive_list.hpp"
 #include "fabric/biased_lock.hpp"
-#include "fabric/helper_thread.hpp"
-#include "fabric/lane_set.hpp"
+#include "fabric/handoff_timer.hpp"
+#include "fabric/progress_thread.hpp"
 #include "fabric/ready_flag.hpp"
 #include "fabric/spin_policy.hpp"
-#include "fabric/takeover_timer.hpp"
+#include "fabric/transport_poller.hpp"
 
 namespace sennit::fabric {
 
 /// A borrowed predicate: whether a caller has what it came for. It is asked under the lock, by any thread.
-class Goal {
+class WaitPredicate {
  public:
   template <class Predicate>
-  Goal(const Predicate& predicate)
+  WaitPredicate(const Predicate& predicate)
       : predicate_(&predicate), ask_([](const void* self) { return (*static_cast<const Predicate*>(self))(); }) {}
 
   bool met() const { return ask_(predicate_); }
@@ -38,38 +38,38 @@ class Goal {
 class Progress {
  public:
   /// A side job for the helper, which it runs without the lock whenever the descriptor is readable.
-  struct Errand {
+  struct SideTask {
     int descriptor;
     std::function<void(Progress&)> run;
   };
 
-  explicit Progress(Errand errand);
+  explicit Progress(SideTask side_task);
   ~Progress();
 
   void lock() { lock_.lock(); }
   void unlock() {
-    if (driver_ != nullptr || !followers_.empty()) [[unlikely]] {
-      rouse_waiters();
+    if (leader_ != nullptr || !followers_.empty()) [[unlikely]] {
+      wake_waiters();
     }
     lock_.unlock();
   }
 
-  LaneSet& lanes() { return lanes_; }
+  TransportPoller& poller() { return poller_; }
 
   /// Before a post. The lanes' clock stands still while everyone sleeps, and operations take their ages from it.
   void wind_clock() {
-    if (!takeover_.attended()) [[unlikely]] {
-      lanes_.recent_time();
+    if (!handoff_.caller_in_charge()) [[unlikely]] {
+      poller_.recent_time();
     }
   }
   /// After lanes were left notes. With `more`, they may wait for the next call.
   void posted(bool more = false);
   /// A bounded slice of work. Once the goal is met, what a reply could carry is held back for one.
-  void poll(Goal goal);
+  void poll(WaitPredicate predicate);
   /// The same for a caller that wants nothing in particular.
   void poll();
   /// Makes progress until the goal is met, and returns whether it was in time.
-  bool wait(Goal goal, Duration timeout);
+  bool wait(WaitPredicate predicate, Duration timeout);
   /// The caller is about to sleep elsewhere.
   void hand_over();
   /// Before a lane goes. A thread that sleeps on a socket keeps its port bound, even once it is closed.
@@ -77,7 +77,7 @@ class Progress {
 
  private:
   struct Follower {
-    Goal goal;
+    WaitPredicate predicate;
     bool standing_by;
     std::condition_variable_any turn{};
     ListHook<Follower> hook{};
@@ -87,32 +87,32 @@ class Progress {
     bool satisfied;  ///< The goal is met.
   };
 
-  Pass pass(Time now, Goal goal, bool dwell = false);
+  Pass pass(Time now, WaitPredicate predicate, bool idle = false);
   void rest(SpinPolicy::Step step);
   void leave(Time now, bool with_results);
   /// Returns whether the goal was met in time, or nothing if the driver is in others' way.
-  std::optional<bool> drive(Goal goal, Time& now, Time deadline, Time long_after);
+  std::optional<bool> lead(WaitPredicate predicate, Time& now, Time deadline, Time long_after);
   /// Returns whether another caller came meanwhile.
-  bool sleep_as_driver(Time now, Time deadline);
-  void follow(Goal goal, Time deadline, bool standing_by);
-  void rouse_waiters();
-  void run_helper(const Errand& errand);
-  bool stand_in(Watchlist& watched);
+  bool sleep_as_leader(Time now, Time deadline);
+  void follow(WaitPredicate predicate, Time deadline, bool standing_by);
+  void wake_waiters();
+  void run_progress_thread(const SideTask& side_task);
+  bool take_over(PollList& watched);
 
   BiasedLock lock_;
-  LaneSet lanes_;
-  TakeoverTimer takeover_;
+  TransportPoller poller_;
+  HandoffTimer handoff_;
   SpinPolicy spin_;
 
-  const Goal* driver_ = nullptr;  ///< The driver's goal, while there is a driver.
-  bool driver_asleep_ = false;
-  bool lanes_stirred_ = false;  ///< They were run since the driver prepared its sleep, which may have undone that.
-  ReadyFlag driver_bell_;
+  const WaitPredicate* leader_ = nullptr;  ///< The driver's goal, while there is a driver.
+  bool leader_asleep_ = false;
+  bool polled_since_sleep_ = false;  ///< They were run since the driver prepared its sleep, which may have undone that.
+  ReadyFlag leader_event_;
   IntrusiveList<Follower, &Follower::hook> followers_;
 
   std::atomic<int> watchers_ = 0;  ///< Threads that sleep on the lanes' descriptors.
   bool stopping_ = false;
-  std::optional<HelperThread> helper_;
+  std::optional<ProgressThread> progress_thread_;
 };
 
 }  // namespace sennit::fabric

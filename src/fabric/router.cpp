@@ -14,10 +14,10 @@ Router::Router(TransportClient& client, const PeerTable& peers, const Address& s
       ipv4_(self.is_ipv4()),
       gates_{Gate(*this, Route::shm), Gate(*this, Route::datagram)} {}
 
-void Router::attach(Lane* shm_lane, shm::LocalTransport* locator, Lane* datagram_lane) {
-  shm_lane_ = shm_lane;
+void Router::attach(PolledTransport* polled_shm, shm::LocalTransport* locator, PolledTransport* polled_datagrams) {
+  polled_shm_ = polled_shm;
   locator_ = locator;
-  datagram_lane_ = datagram_lane;
+  polled_datagrams_ = polled_datagrams;
 }
 
 Route Router::route_of(PeerIndex peer) const {
@@ -43,11 +43,11 @@ Route Router::assign(PeerIndex peer) {
 Route Router::choose(PeerIndex peer) const {
   const Route route = route_of(peer);
   if (route != Route::none) return route;
-  return shm_lane_ != nullptr ? Route::shm : Route::datagram;
+  return polled_shm_ != nullptr ? Route::shm : Route::datagram;
 }
 
 bool Router::datagrams_reach(PeerIndex peer) const {
-  return datagram_lane_ != nullptr && peers_.address_of(peer).is_ipv4() == ipv4_;
+  return polled_datagrams_ != nullptr && peers_.address_of(peer).is_ipv4() == ipv4_;
 }
 
 bool Router::is_local(PeerIndex peer) const {
@@ -109,7 +109,7 @@ void Router::report_end(PeerIndex peer, Errc reason) {
 
 void Router::dismiss(PeerIndex peer, Route route) {
   records_[peer].dismissed |= bit(route);
-  lane_of(route).noted().abort(peer, Errc::session_reset);
+  transport_of(route).noted().abort(peer, Errc::session_reset);
 }
 
 void Router::repeat_notes(PeerIndex peer) {

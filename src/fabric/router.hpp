@@ -12,7 +12,7 @@
 
 #include <array>
 
-#include "fabric/lane_set.hpp"
+#include "fabric/transport_poller.hpp"
 #include "providers/shm/shm_transport.hpp"
 #include "transport/observer.hpp"
 
@@ -27,7 +27,7 @@ class Router final : public TransportNotes {
   /// What the transport of a route is to call.
   TransportClient& gate(Route route) { return gates_[route == Route::datagram ? 1 : 0]; }
   /// Either may be null.
-  void attach(Lane* shm_lane, shm::LocalTransport* locator, Lane* datagram_lane);
+  void attach(PolledTransport* polled_shm, shm::LocalTransport* locator, PolledTransport* polled_datagrams);
 
   /// The route in use, or that a session would take now.
   Route route_of(PeerIndex peer) const;
@@ -92,14 +92,14 @@ class Router final : public TransportNotes {
     const Route route_;
   };
 
-  Lane& lane_of(Route route) const { return route == Route::shm ? *shm_lane_ : *datagram_lane_; }
+  PolledTransport& transport_of(Route route) const { return route == Route::shm ? *polled_shm_ : *polled_datagrams_; }
   // The client is in mid-step when it leaves a note, and could not cope with an exception.
   template <class Leave>
   void note(PeerIndex peer, Leave leave) try {
     const Record* record = records_.find(peer);
-    leave(lane_of(record != nullptr && record->route != Route::none ? record->route : assign(peer)).noted());
+    leave(transport_of(record != nullptr && record->route != Route::none ? record->route : assign(peer)).noted());
   } catch (const std::bad_alloc&) {
-    (shm_lane_ != nullptr ? shm_lane_ : datagram_lane_)->break_down();
+    (polled_shm_ != nullptr ? polled_shm_ : polled_datagrams_)->break_down();
   }
   bool has_route(PeerIndex peer) const;
   [[gnu::cold]] Route assign(PeerIndex peer);
@@ -116,8 +116,8 @@ class Router final : public TransportNotes {
   const PeerTable& peers_;
   IncidentObserver& observer_;
   const bool ipv4_;
-  Lane* shm_lane_ = nullptr;
-  Lane* datagram_lane_ = nullptr;
+  PolledTransport* polled_shm_ = nullptr;
+  PolledTransport* polled_datagrams_ = nullptr;
   shm::LocalTransport* locator_ = nullptr;
   PerPeer<Record> records_;
   std::array<Gate, 2> gates_;

@@ -21,15 +21,15 @@ constexpr Duration kLongestLinger = 9700ms;
 Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindings& bindings)
     : port_(port),
       peers_(std::move(peers)),
-      witness_(port.settings()),
+      observer_(port.settings()),
       reporter_(*peers_, bindings),
       messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
-      router_(messenger_, peers_->table(), port.address(), witness_) {
+      router_(messenger_, peers_->table(), port.address(), observer_) {
   messenger_.attach(router_);
-  messenger_.observe(peers_->progress().lanes().clock(), witness_.trace());
+  messenger_.observe(peers_->progress().poller().clock(), observer_.trace());
   if (port.allows_shm()) open_shm();
   if (port.provider() != nullptr) open_datagrams();
-  router_.attach(shm_ ? &*shm_lane_ : nullptr, shm_.get(), datagrams_ ? &*datagram_lane_ : nullptr);
+  router_.attach(shm_ ? &*polled_shm_ : nullptr, shm_.get(), datagrams_ ? &*polled_datagrams_ : nullptr);
   peers_->domain().inspector.add(*this);
 }
 
@@ -53,7 +53,7 @@ std::string Stack::name_of(PeerIndex peer) const {
 void Stack::open_shm() {
   shm_ = shm::make_transport(port_.address(), router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
                              peers_->domain().fabric->key());
-  if (shm_) return join(shm_lane_, *shm_, Lane::Cost::memory);
+  if (shm_) return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
   if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
   throw Error(Errc::system, fmt::format("another process listens in shared memory as {}; choose another port",
                                         port_.address().to_string()));
@@ -64,19 +64,19 @@ void Stack::open_datagrams() {
                                   .job_key = peers_->domain().fabric->key(),
                                   .incarnation_secret = Secret::generate(),
                                   .born = now(),
-                                  .observer = &witness_};
+                                  .observer = &observer_};
   datagrams_ =
       reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics_, options);
-  join(datagram_lane_, *datagrams_, Lane::Cost::system_call);
+  join(polled_datagrams_, *datagrams_, PolledTransport::Cost::system_call);
 }
 
-void Stack::join(std::optional<Lane>& lane, Transport& transport, Lane::Cost cost) {
+void Stack::join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost) {
   peers_->domain().regions.for_each([&](const messaging::Region& region) {
     for (const Bytes piece : region.pieces) {
       if (!piece.empty()) transport.memory_registered(piece);
     }
   });
-  lane.emplace(peers_->progress().lanes(), transport, cost, [this](Errc cause) { stop(cause); });
+  polled.emplace(peers_->progress().poller(), transport, cost, [this](Errc cause) { stop(cause); });
 }
 
 CloseReport Stack::close(Duration linger) {
@@ -92,8 +92,8 @@ CloseReport Stack::close(Duration linger) {
     progress.posted();
     // A send that is never matched must leave time for the goodbyes.
     progress.wait([&] { return stopped() || messenger_.settled(); }, linger * 9 / 10);
-    if (shm_lane_) shm_lane_->noted().begin_close();
-    if (datagram_lane_) datagram_lane_->noted().begin_close();
+    if (polled_shm_) polled_shm_->noted().begin_close();
+    if (polled_datagrams_) polled_datagrams_->noted().begin_close();
     progress.posted();
     progress.wait([&] { return lingering_peers() == 0; }, deadline - now());
   } catch (const std::bad_alloc&) {
@@ -114,15 +114,15 @@ void Stack::stop(Errc cause) {
   peers_->domain().inspector.remove(*this);
   count_drops();
   peers_->progress().recall_watchers();
-  shm_lane_.reset();
-  datagram_lane_.reset();
+  polled_shm_.reset();
+  polled_datagrams_.reset();
   shm_.reset();
   datagrams_.reset();
   port_.release();
   if (cause != Errc::closed) reporter_.blame(cause);
   report_ = messenger_.abandon();
   report_.unconfirmed_peers = unconfirmed;
-  if (const observe::Trace* trace = witness_.trace())
+  if (const observe::Trace* trace = observer_.trace())
     trace->write(port_.address(), [this](PeerIndex peer) { return name_of(peer); });
 }
 

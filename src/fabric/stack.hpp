@@ -7,7 +7,7 @@
 #include "fabric/reporter.hpp"
 #include "fabric/router.hpp"
 #include "messaging/messenger.hpp"
-#include "observe/witness.hpp"
+#include "observe/endpoint_observer.hpp"
 
 namespace sennit::fabric {
 
@@ -23,7 +23,7 @@ class Stack {
   messaging::Messenger& messenger() { return messenger_; }
   const Router& router() const { return router_; }
   const Port& port() const { return port_; }
-  const observe::Witness& witness() const { return witness_; }
+  const observe::EndpointObserver& observer() const { return observer_; }
   /// Null if there is no datagram provider, or no longer.
   const Transport* datagrams() const { return datagrams_.get(); }
   const Statistics& statistics();
@@ -39,7 +39,7 @@ class Stack {
  private:
   void open_shm();
   void open_datagrams();
-  void join(std::optional<Lane>& lane, Transport& transport, Lane::Cost cost);
+  void join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost);
   std::size_t lingering_peers() const;
   void count_drops();
 
@@ -48,13 +48,13 @@ class Stack {
   Errc health_ = Errc::ok;
   bool closing_ = false;
   Statistics statistics_;
-  observe::Witness witness_;
+  observe::EndpointObserver observer_;
   Reporter reporter_;
   messaging::Messenger messenger_;
   Router router_;
   std::unique_ptr<shm::LocalTransport> shm_;
   std::unique_ptr<Transport> datagrams_;
-  std::optional<Lane> shm_lane_, datagram_lane_;
+  std::optional<PolledTransport> polled_shm_, polled_datagrams_;
   CloseReport report_;
 };
 

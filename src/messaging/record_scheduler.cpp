@@ -8,7 +8,7 @@ enum Lane : std::uint8_t { kMessages, kAccesses, kPulledSmall, kReplies, kPulled
 /// A lane keeps its turn for this long. Turns of one record would send one small message for each chunk of bulk.
 constexpr std::size_t kTurnBytes = 32 << 10;
 
-std::size_t message_room(std::size_t room, const OutRecord& record) { return std::max(room, record.fetch_room); }
+std::size_t message_room(std::size_t room, const OutRecord& record) { return std::max(room, record.single_copy_room); }
 
 bool next_in_lane(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
   // clang-format off

@@ -29,7 +29,7 @@ struct OutRecord {
   std::byte* header = nullptr;
   /// Set by a transport whose receiver can fetch a payload from where it lies. One that is not `changing`, and that
   /// will land in `scratch`, may then be this long even if `payload_room` is less.
-  std::size_t fetch_room = 0;
+  std::size_t single_copy_room = 0;
   std::size_t header_size = 0;  ///< At least 1.
   ConstBytes payload;
   /// If not 0, the payload stays valid until the transport passes this to `released`. Needed with any payload.

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "observe/hatch.hpp"
+#include "observe/stat_channel.hpp"
 #include "support/shell.hpp"
 #include "support/team.hpp"
 
@@ -90,7 +90,7 @@ TEST(Stat, RefusesAnotherUser) {
   const Deadlock both("udp");
   Process([&](const Channel&) {
     ASSERT_EQ(setuid(kNobody), 0);
-    EXPECT_THAT([&] { observe::visit_hatches(both.waiter.id(), 1s); },
+    EXPECT_THAT([&] { observe::query_stat_channels(both.waiter.id(), 1s); },
                 testing::ThrowsMessage<Error>(HasSubstr("is another user's")));
   }).join();
 }
@@ -104,10 +104,10 @@ TEST(Stat, AFloodOfRingsStopsNeitherTrafficNorOtherVisitors) {
     parent.get();  // All the work is the helper's.
   });
   const auto address = target.channel().get<Address>();
-  const std::string bell =
+  const std::string request_pipe =
       shell(fmt::format("ls -l /proc/{}/fd | grep -Po 'sennit-stat:\\K[0-9]+' | tr -d '\\n'", target.id())).output;
   Process flooder([&](const Channel& parent) {
-    const int pipe = open(fmt::format("/proc/{}/fd/{}", target.id(), bell).c_str(), O_WRONLY);
+    const int pipe = open(fmt::format("/proc/{}/fd/{}", target.id(), request_pipe).c_str(), O_WRONLY);
     parent.put(pipe >= 0);
     for (const std::string noise(1 << 16, 'x'); write(pipe, noise.data(), noise.size()) > 0;) continue;
   });

@@ -6,7 +6,7 @@
 
 #include "command.hpp"
 #include "observe/fields.hpp"
-#include "observe/hatch.hpp"
+#include "observe/stat_channel.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -47,7 +47,7 @@ void define(CLI::App& command) {
       command.add_flag("--prometheus")->description("Print Prometheus text")->excludes(as_json);
   command.callback([=] {
     std::vector<Inspection> endpoints;
-    for (const std::string& report : observe::visit_hatches(pid->as<pid_t>(), kPatience)) {
+    for (const std::string& report : observe::query_stat_channels(pid->as<pid_t>(), kPatience)) {
       read(json::parse(report), endpoints);
     }
     if (*as_json) return fmt::print("{}", to_json(endpoints));

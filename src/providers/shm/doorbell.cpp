@@ -36,8 +36,8 @@ DoorbellToken doorbell_token(const Secret& key, Incarnation incarnation) {
 }
 
 Doorbell::Doorbell(Incarnation incarnation, DoorbellToken token)
-    : memory_(Segment::create(sizeof(Lobby), Access::read_write, lobby_file_)),
-      lobby_(*memory_.as<Lobby>()),
+    : memory_(Segment::create(sizeof(DoorbellBitmap), Access::read_write, bitmap_file_)),
+      bitmap_(*memory_.as<DoorbellBitmap>()),
       socket_(open_local_socket(SOCK_DGRAM)) {
   if (!socket_) throw_system_error("open a unix socket");
   allow_files(socket_, false);
@@ -49,7 +49,7 @@ Doorbell::Doorbell(Incarnation incarnation, DoorbellToken token)
 void Doorbell::announce_sleep() {
   silence();
   asleep_ = true;
-  lobby_.sleep.store(++sleeps_);
+  bitmap_.sleep.store(++sleeps_);
 }
 
 void Doorbell::silence() {
@@ -57,17 +57,17 @@ void Doorbell::silence() {
   recvmmsg(socket_.get(), rings.data(), rings.size(), 0, nullptr);
 }
 
-void raise_flag(Lobby& lobby, std::uint32_t flag) {
-  const std::uint32_t group = flag % Lobby::kFlags / 64;
-  lobby.flags[group].fetch_or(std::uint64_t{1} << flag % 64);
-  lobby.groups.fetch_or(std::uint64_t{1} << group);
+void raise_flag(DoorbellBitmap& bitmap, std::uint32_t flag) {
+  const std::uint32_t group = flag % DoorbellBitmap::kFlags / 64;
+  bitmap.flags[group].fetch_or(std::uint64_t{1} << flag % 64);
+  bitmap.groups.fetch_or(std::uint64_t{1} << group);
 }
 
-Ringer::Ringer() : socket_(open_local_socket(SOCK_DGRAM)) {
+Notifier::Notifier() : socket_(open_local_socket(SOCK_DGRAM)) {
   if (!socket_) throw_system_error("open a unix socket");
 }
 
-bool Ringer::ring(Incarnation incarnation, DoorbellToken token) {
+bool Notifier::notify(Incarnation incarnation, DoorbellToken token) {
   const SocketName name = SocketName::doorbell(incarnation);
   const auto send = [&] {
     return sendto(socket_.get(), &token, sizeof token, MSG_NOSIGNAL, name.get(), name.size()) >= 0;
@@ -79,6 +79,6 @@ bool Ringer::ring(Incarnation incarnation, DoorbellToken token) {
   return send() || errno != ECONNREFUSED;
 }
 
-bool Ringer::exists(const SocketName& name) { return connect(socket_.get(), name.get(), name.size()) == 0; }
+bool Notifier::exists(const SocketName& name) { return connect(socket_.get(), name.get(), name.size()) == 0; }
 
 }  // namespace sennit::shm

@@ -22,16 +22,16 @@ class Doorbell {
  public:
   Doorbell(Incarnation incarnation, DoorbellToken token);
 
-  const FileDescriptor& lobby_file() const { return lobby_file_; }
+  const FileDescriptor& bitmap_file() const { return bitmap_file_; }
   const FileDescriptor& socket() const { return socket_; }
 
-  bool any_flag() const { return lobby_.groups.load(std::memory_order_relaxed) != 0; }
+  bool any_flag() const { return bitmap_.groups.load(std::memory_order_relaxed) != 0; }
   /// Lowers every raised flag, and calls `visit(flag)` for each.
   template <class Visit>
   void take_flags(Visit visit) {
-    for (std::uint64_t groups = lobby_.groups.exchange(0); groups != 0; groups &= groups - 1) {
+    for (std::uint64_t groups = bitmap_.groups.exchange(0); groups != 0; groups &= groups - 1) {
       const auto group = static_cast<std::uint32_t>(std::countr_zero(groups));
-      for (std::uint64_t flags = lobby_.flags[group].exchange(0); flags != 0; flags &= flags - 1) {
+      for (std::uint64_t flags = bitmap_.flags[group].exchange(0); flags != 0; flags &= flags - 1) {
         visit(group * 64 + static_cast<std::uint32_t>(std::countr_zero(flags)));
       }
     }
@@ -44,7 +44,7 @@ class Doorbell {
     if (!asleep_) [[likely]] {
       return false;
     }
-    lobby_.sleep.store(0, std::memory_order_relaxed);
+    bitmap_.sleep.store(0, std::memory_order_relaxed);
     asleep_ = false;
     return true;
   }
@@ -52,23 +52,23 @@ class Doorbell {
   void silence();
 
  private:
-  FileDescriptor lobby_file_;
+  FileDescriptor bitmap_file_;
   Segment memory_;
-  Lobby& lobby_;
+  DoorbellBitmap& bitmap_;
   FileDescriptor socket_;
   std::uint64_t sleeps_ = 0;
   bool asleep_ = false;
 };
 
-void raise_flag(Lobby& lobby, std::uint32_t flag);
+void raise_flag(DoorbellBitmap& bitmap, std::uint32_t flag);
 
 /// Rings other endpoints' bells.
-class Ringer {
+class Notifier {
  public:
-  Ringer();
+  Notifier();
 
   /// Returns false if that incarnation is over.
-  bool ring(Incarnation incarnation, DoorbellToken token);
+  bool notify(Incarnation incarnation, DoorbellToken token);
   /// Whether a datagram socket has this name. Its holder notices nothing.
   bool exists(const SocketName& name);
 

@@ -27,27 +27,27 @@ struct Identity {
   Incarnation incarnation;
   Secret key;
   bool may_attach;
-  const FileDescriptor& lobby_file;
-  const FileDescriptor& outbox_file;
+  const FileDescriptor& bitmap_file;
+  const FileDescriptor& bounce_pool_file;
 };
 
 /// What a handshake yields. If it is dropped unused, the peer finds the session reset.
-struct Introduction {
-  Introduction() = default;
-  Introduction(Introduction&&) = default;
-  Introduction& operator=(Introduction&&) = default;
-  ~Introduction();
+struct HandshakeResult {
+  HandshakeResult() = default;
+  HandshakeResult(HandshakeResult&&) = default;
+  HandshakeResult& operator=(HandshakeResult&&) = default;
+  ~HandshakeResult();
 
   /// For a session of an endpoint with itself, which reads the very ring that it writes. Throws `Error`.
-  static Introduction to_self(const Identity& self);
+  static HandshakeResult to_self(const Identity& self);
 
-  Side& our_side() const { return (*session.as<SessionMemory>())[ours]; }
-  Side& their_side() const { return (*session.as<SessionMemory>())[theirs]; }
+  Side& our_side() const { return (*session_memory.as<SessionMemory>())[ours]; }
+  Side& their_side() const { return (*session_memory.as<SessionMemory>())[theirs]; }
 
   Address address;
   Incarnation incarnation{};
   DoorbellToken doorbell_token{};
-  Segment session, lobby, outbox;  ///< The last two are the peer's.
+  Segment session_memory, bitmap, bounce_pool;  ///< The last two are the peer's.
   std::optional<PeerMemory> peer_memory;
   std::size_t ours = 0, theirs = 0;
 };
@@ -76,15 +76,15 @@ class Handshake {
   void stop_listening();
 
   /// Whether the other side has shown a valid signature yet.
-  bool credible() const { return expected_ != Kind::hello; }
+  bool authenticated() const { return expected_ != Kind::hello; }
   bool held_up() const { return held_up_; }
   const FileDescriptor& socket() const { return socket_; }
-  Introduction& introduction() { return introduction_; }
+  HandshakeResult& result() { return result_; }
 
  private:
   enum class Kind : std::uint16_t { hello, challenge, offer, acceptance, refusal };
 
-  struct Greeting {
+  struct Message {
     std::uint16_t version = kLayoutVersion;
     Kind kind{};
     Address from;
@@ -97,11 +97,11 @@ class Handshake {
     Digest signature{};
   };
 
-  Digest signature_of(const Greeting& greeting) const;
-  bool comes_first_hand(const Greeting& greeting) const;
-  Step say(Kind kind, std::initializer_list<int> files = {});
+  Digest signature_of(const Message& message) const;
+  bool sender_matches(const Message& message) const;
+  Step send_message(Kind kind, std::initializer_list<int> files = {});
   Step offer();
-  Step answer(const Greeting& greeting, const std::vector<FileDescriptor>& files);
+  Step answer(const Message& message, const std::vector<FileDescriptor>& files);
   void map_peer(const std::vector<FileDescriptor>& files);
 
   const Identity& self_;
@@ -111,7 +111,7 @@ class Handshake {
   Digest last_signature_{};
   bool held_up_ = false;
   FileDescriptor session_file_;  ///< Until the offer has gone.
-  Introduction introduction_;
+  HandshakeResult result_;
 };
 
 }  // namespace sennit::shm

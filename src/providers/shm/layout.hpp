@@ -22,15 +22,15 @@ inline constexpr std::size_t kRingBytes = 15 << 10;
 inline constexpr std::size_t kMaxFrameBytes = 4864;
 inline constexpr std::size_t kBlockBytes = 32 << 10;
 inline constexpr std::size_t kBlocks = 64;
-inline constexpr std::size_t kOutboxBytes = kBlocks * kBlockBytes;
+inline constexpr std::size_t kBouncePoolBytes = kBlocks * kBlockBytes;
 
 enum class Ending : std::uint32_t {
   none,
-  goodbye,  ///< What is in the ring still counts.
-  reset,    ///< It does not.
+  closed,  ///< What is in the ring still counts.
+  reset,   ///< It does not.
 };
 
-constexpr Errc reason_for(Ending ending) { return ending == Ending::goodbye ? Errc::peer_closed : Errc::session_reset; }
+constexpr Errc reason_for(Ending ending) { return ending == Ending::closed ? Errc::peer_closed : Errc::session_reset; }
 
 /// One side's half of a session. Only that side writes it, so its death at any instruction leaves nothing locked.
 struct Side {
@@ -38,11 +38,11 @@ struct Side {
   alignas(kApart) std::atomic<std::uint32_t> notices;  ///< Raised to probe, and after `ending` is set.
   std::atomic<std::uint32_t> echo;                     ///< The other side's `notices`, as last seen.
   std::atomic<Ending> ending;
-  std::atomic<std::uint32_t> polling;     ///< This side looks at the session without being flagged.
-  std::atomic<std::uint32_t> wants_room;  ///< This side must be told when `consumed` moves.
-  std::atomic<std::uint32_t> fetches;     ///< This side can read the other's private memory, and would rather.
-  std::atomic<std::uint32_t> flag;        ///< The session's flag in this side's lobby.
-  std::atomic<std::uint32_t> crowded;     ///< This side has so many sessions that each should lend it few blocks.
+  std::atomic<std::uint32_t> polling;            ///< This side looks at the session without being flagged.
+  std::atomic<std::uint32_t> wants_room;         ///< This side must be told when `consumed` moves.
+  std::atomic<std::uint32_t> wants_single_copy;  ///< This side can read the other's private memory, and would rather.
+  std::atomic<std::uint32_t> flag;               ///< The session's flag in this side's lobby.
+  std::atomic<std::uint32_t> high_fan_in;  ///< This side has so many sessions that each should lend it few blocks.
 
   alignas(kApart) std::atomic<std::uint64_t> consumed;  ///< How far this side has read the other's ring.
 
@@ -60,7 +60,7 @@ using SessionMemory = std::array<Side, 2>;
 
 /// Where all of an endpoint's peers ask for its attention. Any of them can garble it, so it holds only hints, and a
 /// probe repeats whatever was wiped.
-struct Lobby {
+struct DoorbellBitmap {
   static constexpr std::uint32_t kFlags = 64 * 64;
 
   alignas(kApart) std::atomic<std::uint64_t> sleep;   ///< 0 while awake; else it numbers the present sleep.

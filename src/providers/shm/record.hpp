@@ -8,8 +8,8 @@ namespace sennit::shm {
 
 enum class Place : std::uint32_t {
   ring,
-  outbox,  ///< The reference is an offset.
-  sender,  ///< The reference is an address in the sender's private memory.
+  bounce_pool,  ///< The reference is an offset.
+  sender,       ///< The reference is an address in the sender's private memory.
 };
 
 using Reference = std::uint64_t;

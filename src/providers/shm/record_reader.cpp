@@ -26,36 +26,37 @@ T load_once(const std::byte* from) {
 
 }  // namespace
 
-RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics, const Introduction& memory)
+RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics,
+                           const HandshakeResult& memory)
     : peer_(peer),
       client_(client),
       statistics_(statistics),
       memory_(memory),
       ring_(memory.their_side(), memory.our_side()) {
-  update(memory.our_side().fetches, memory.peer_memory.has_value());
+  update(memory.our_side().wants_single_copy, memory.peer_memory.has_value());
 }
 
-void RecordReader::receive(Errc& verdict) {
-  for (std::size_t bytes = 0; bytes < kSliceBytes && verdict == Errc::ok;) {
+void RecordReader::receive(Errc& close_reason) {
+  for (std::size_t bytes = 0; bytes < kSliceBytes && close_reason == Errc::ok;) {
     const std::size_t size = ring_.next_size();
     if (size == 0) return;
     if (size > kMaxFrameBody) {
-      verdict = Errc::protocol_error;
+      close_reason = Errc::protocol_error;
       return;
     }
     for (std::size_t at = kCacheLine; at < size + kFrameWordBytes; at += kCacheLine)
       __builtin_prefetch(ring_.body() + at);
-    bytes += deliver({ring_.body(), size}, verdict);
+    bytes += deliver({ring_.body(), size}, close_reason);
     ring_.consume(size);
   }
 }
 
-std::size_t RecordReader::deliver(ConstBytes frame, Errc& verdict) {
+std::size_t RecordReader::deliver(ConstBytes frame, Errc& close_reason) {
   std::size_t bytes = 0;
-  while (!frame.empty() && verdict == Errc::ok) {
+  while (!frame.empty() && close_reason == Errc::ok) {
     const auto word = frame.size() < sizeof(RecordWord) ? RecordWord() : load_once<RecordWord>(frame.data());
     if (word.header_size() == 0 || word.header_size() > kMaxRecordHeader || word.size() > frame.size()) {
-      verdict = Errc::protocol_error;
+      close_reason = Errc::protocol_error;
       break;
     }
     std::array<std::byte, kMaxRecordHeader> copy;
@@ -69,7 +70,7 @@ std::size_t RecordReader::deliver(ConstBytes frame, Errc& verdict) {
     if (word.place() == Place::ring) [[likely]] {
       client_.record_arrived(peer_, header, size, {rest, size});
     } else {
-      deliver_distant(header, word, load_once<Reference>(rest), verdict);
+      deliver_distant(header, word, load_once<Reference>(rest), close_reason);
     }
     statistics_.shm_bytes_received += header.size() + size;
     bytes += size + kRecordWeight;
@@ -78,32 +79,32 @@ std::size_t RecordReader::deliver(ConstBytes frame, Errc& verdict) {
   return bytes;
 }
 
-void RecordReader::deliver_distant(ConstBytes header, RecordWord word, Reference reference, Errc& verdict) {
+void RecordReader::deliver_distant(ConstBytes header, RecordWord word, Reference reference, Errc& close_reason) {
   const std::size_t size = word.payload_size();
-  const bool gauged = size >= kBlockBytes && memory_.peer_memory;
-  const Time start = gauged ? now() : Time{};
-  if (word.place() == Place::outbox && reference <= kOutboxBytes && size <= kOutboxBytes - reference) {
-    client_.record_arrived(peer_, header, size, {memory_.outbox.as<std::byte>() + reference, size});
+  const bool timed = size >= kBlockBytes && memory_.peer_memory;
+  const Time start = timed ? now() : Time{};
+  if (word.place() == Place::bounce_pool && reference <= kBouncePoolBytes && size <= kBouncePoolBytes - reference) {
+    client_.record_arrived(peer_, header, size, {memory_.bounce_pool.as<std::byte>() + reference, size});
   } else if (word.place() == Place::sender && memory_.peer_memory) {
     client_.record_arrived(peer_, header, size, {});
-    fetch(reference, size, verdict);
+    read_from_sender(reference, size, close_reason);
   } else {
-    verdict = Errc::protocol_error;
+    close_reason = Errc::protocol_error;
   }
-  if (!gauged) return;
-  gauge_.observe(word.place() == Place::sender, size, now() - start);
-  update(memory_.our_side().fetches, gauge_.fetching());
+  if (!timed) return;
+  selector_.observe(word.place() == Place::sender, size, now() - start);
+  update(memory_.our_side().wants_single_copy, selector_.single_copy());
 }
 
-void RecordReader::fetch(Reference address, std::size_t size, Errc& verdict) {
-  statistics_.shm_bytes_fetched += size;
-  while (size != 0 && verdict == Errc::ok) {
+void RecordReader::read_from_sender(Reference address, std::size_t size, Errc& close_reason) {
+  statistics_.shm_single_copy_bytes += size;
+  while (size != 0 && close_reason == Errc::ok) {
     const Landing landing = client_.landing(peer_);
     const bool staged = landing.data != nullptr && !landing.scratch;
     const std::size_t piece = std::min({size, landing.size, staged ? kStagingBytes : size});
     std::array<std::byte, kStagingBytes> staging;
-    if (landing.data != nullptr) verdict = fetch_piece(address, {staged ? staging.data() : landing.data, piece});
-    if (verdict != Errc::ok) return;
+    if (landing.data != nullptr) close_reason = read_piece(address, {staged ? staging.data() : landing.data, piece});
+    if (close_reason != Errc::ok) return;
     if (staged) std::memcpy(landing.data, staging.data(), piece);
     client_.landed(peer_, piece);
     address += piece;
@@ -113,7 +114,7 @@ void RecordReader::fetch(Reference address, std::size_t size, Errc& verdict) {
 
 // We may have been paused for any time in mid-copy. The sender ends the session before it lets go of the buffer, so
 // the bytes are good exactly if the session is still open after the copy.
-Errc RecordReader::fetch_piece(Reference address, Bytes into) const {
+Errc RecordReader::read_piece(Reference address, Bytes into) const {
   const bool read = memory_.peer_memory->read(address, into);
   std::atomic_thread_fence(std::memory_order_acquire);
   const Ending ending = memory_.their_side().ending.load(std::memory_order_relaxed);

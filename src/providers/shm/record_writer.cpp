@@ -18,8 +18,8 @@ constexpr std::size_t kMaxRingPayload = kMaxFrameBody - kFullFrame - sizeof(Reco
 // Then other sessions get their turn.
 constexpr std::size_t kFramesAtOnce = 32;
 // A fetch of this much would keep the reader from its other peers for about 0.1 ms.
-constexpr std::size_t kMaxFetch = 1 << 20;
-static_assert(kMaxFetch <= RecordWord::kMaxPayload);
+constexpr std::size_t kMaxSingleCopy = 1 << 20;
+static_assert(kMaxSingleCopy <= RecordWord::kMaxPayload);
 
 }  // namespace
 
@@ -30,21 +30,22 @@ RecordWriter::RecordWriter(PeerIndex peer, const Shared& shared, Side& ours, con
       draft_(shared.draft),
       theirs_(theirs),
       ring_(ours, theirs),
-      account_(shared.outbox, theirs) {}
+      lease_(shared.bounce_pool, theirs) {}
 
-bool RecordWriter::send(const Errc& verdict) {
+bool RecordWriter::send(const Errc& close_reason) {
   if (stalled()) ring_.look_at_reader();
   blocked_ = false;
   for (std::size_t frames = 0; frames < kFramesAtOnce; ++frames) {
     const bool has_room = ring_.has_room();
     if (loan_count_ != 0) release_loans_before(ring_.known_consumed());
     const std::size_t room = has_room ? payload_room() : 0;
-    const std::size_t fetch_room = room != 0 && theirs_.fetches.load(std::memory_order_relaxed) ? kMaxFetch : 0;
+    const std::size_t single_copy_room =
+        room != 0 && theirs_.wants_single_copy.load(std::memory_order_relaxed) ? kMaxSingleCopy : 0;
     std::size_t size = 0;
     bool full = false;
-    while (has_room && !full && verdict == Errc::ok) {
+    while (has_room && !full && close_reason == Errc::ok) {
       std::byte* at = draft_.body() + size;
-      OutRecord record{.header = at + sizeof(RecordWord), .fetch_room = fetch_room};
+      OutRecord record{.header = at + sizeof(RecordWord), .single_copy_room = single_copy_room};
       if (!client_.next_record(peer_, room, record)) break;
       const RecordWord word = write_record(at, record, room);
       size += word.size();
@@ -61,8 +62,8 @@ bool RecordWriter::send(const Errc& verdict) {
 // Blocks that we hold will come back, and are worth waiting for. If other sessions hold them all, they may not.
 std::size_t RecordWriter::payload_room() {
   if (loan_count_ == kMostLoans) return 0;
-  if (account_.has_room()) return kBlockBytes;
-  return account_.empty() ? kMaxRingPayload : 0;
+  if (lease_.has_room()) return kBlockBytes;
+  return lease_.empty() ? kMaxRingPayload : 0;
 }
 
 RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, std::size_t room) {
@@ -74,8 +75,8 @@ RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, st
     store(rest, Reference{reinterpret_cast<std::uintptr_t>(payload.data())});
     loans_[(first_loan_ + loan_count_++) % kMostLoans] = {ring_.position(), record.loan};
   } else if (payload.size() > kSmallPayload && room == kBlockBytes) {
-    place = Place::outbox;
-    store(rest, Reference{account_.place(payload, ring_.position())});
+    place = Place::bounce_pool;
+    store(rest, Reference{lease_.place(payload, ring_.position())});
   } else if (!payload.empty()) {
     std::memcpy(rest, payload.data(), payload.size());
   }
@@ -98,8 +99,8 @@ void RecordWriter::release_loans_before(std::uint64_t position) {
 void RecordWriter::recall_loans() { release_loans_before(std::numeric_limits<std::uint64_t>::max()); }
 
 bool RecordWriter::holds_blocks() {
-  account_.settle();
-  return !account_.empty();
+  lease_.settle();
+  return !lease_.empty();
 }
 
 }  // namespace sennit::shm

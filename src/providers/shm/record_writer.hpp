@@ -4,7 +4,7 @@
 #include <array>
 #include <cstdint>
 
-#include "providers/shm/outbox.hpp"
+#include "providers/shm/bounce_pool.hpp"
 #include "providers/shm/record.hpp"
 #include "providers/shm/ring.hpp"
 #include "sennit/statistics.hpp"
@@ -18,14 +18,15 @@ class RecordWriter {
   struct Shared {
     TransportClient& client;
     Statistics& statistics;
-    Outbox& outbox;
+    BouncePool& bounce_pool;
     FrameDraft& draft;
   };
 
   RecordWriter(PeerIndex peer, const Shared& shared, Side& ours, const Side& theirs);
 
-  /// Pulls a bounded number of records, and none once `verdict` is set. Returns whether more could be pulled at once.
-  bool send(const Errc& verdict);
+  /// Pulls a bounded number of records, and none once `close_reason` is set. Returns whether more could be pulled at
+  /// once.
+  bool send(const Errc& close_reason);
   /// Whether records wait for room, or payloads to be fetched: whether the reader's progress matters.
   bool stalled() const { return blocked_ || loan_count_ != 0; }
   /// Whether it is worth calling `send` again.
@@ -54,7 +55,7 @@ class RecordWriter {
   FrameDraft& draft_;
   const Side& theirs_;
   RingWriter ring_;
-  Outbox::Account account_;
+  BouncePool::Lease lease_;
   bool blocked_ = false;
   std::size_t first_loan_ = 0, loan_count_ = 0;
   std::array<Loan, kMostLoans> loans_{};

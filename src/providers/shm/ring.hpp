@@ -7,8 +7,8 @@
 #include <atomic>
 #include <cstdint>
 
-#include "providers/shm/handover.hpp"
 #include "providers/shm/layout.hpp"
+#include "providers/shm/write_prefetch.hpp"
 #include "sennit/buffers.hpp"
 
 namespace sennit::shm {
@@ -78,12 +78,12 @@ class RingWriter {
     const RingCursor frame = cursor_;
     cursor_.pass(body_size);
     std::byte* start = frame.body() - kFrameWordBytes;
-    claim_line(start + kClaimedAhead);
+    prefetch_for_write(start + kPrefetchAhead);
     // Old bytes where the next frame will start could pass for its word.
     if (inside_frame_[cursor_.line()]) cursor_.word().store(0, std::memory_order_relaxed);
     inside_frame_[cursor_.line()] = false;
     for (std::size_t at = kCacheLine; at < kFrameWordBytes + body_size; at += kCacheLine) {
-      claim_line(start + at + kClaimedAhead);
+      prefetch_for_write(start + at + kPrefetchAhead);
       std::memcpy(start + at, draft.bytes.data() + at, kCacheLine);
       inside_frame_[frame.line() + at / kCacheLine] = true;
     }
@@ -93,7 +93,7 @@ class RingWriter {
 
  private:
   /// Far enough to leave alone the lines that a waiting reader looks at.
-  static constexpr std::size_t kClaimedAhead = 8 * kCacheLine;
+  static constexpr std::size_t kPrefetchAhead = 8 * kCacheLine;
 
   bool fits() const { return position() - known_consumed_ <= kRingBytes - kMaxFrameBytes; }
 

@@ -4,9 +4,9 @@
 #include <cerrno>
 #include <vector>
 
-#include "providers/shm/attention.hpp"
+#include "providers/shm/connection_manager.hpp"
 #include "providers/shm/delivery_ack_hold.hpp"
-#include "providers/shm/switchboard.hpp"
+#include "providers/shm/poll_set.hpp"
 #include "providers/shm/user_namespace.hpp"
 #include "transport/liveness.hpp"
 
@@ -23,7 +23,7 @@ constexpr Duration kRetiredCheckGap = 500ms;
 // Nobody probes a peer that nothing waits for, so this often every session is checked for a peer that is gone.
 constexpr Duration kSweepInterval = 4s;
 constexpr int kSweptAtOnce = 64;
-constexpr std::size_t kCrowd = 32;  // Sessions. See journal/scale.md.
+constexpr std::size_t kHighFanIn = 32;  // Sessions. See journal/scale.md.
 
 Incarnation draw_incarnation() { return Incarnation{unguessable_number() | 1}; }
 
@@ -35,7 +35,7 @@ FileDescriptor make_marker(const SocketName& name) {
   return name_socket(socket, name) ? std::move(socket) : FileDescriptor();
 }
 
-class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard::Owner {
+class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionManager::Owner {
  public:
   ShmTransport(const Address& self, FileDescriptor listener, TransportClient& client, PeerTable& peers,
                Statistics& statistics, const Settings& settings, const Secret& key,
@@ -46,21 +46,21 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
         most_unlisted_(settings.unlisted_peers),
         sweep_interval_(std::min(kSweepInterval, settings.peer_timeout / 2)),
         doorbell_(incarnation, doorbell_token(key, incarnation)),
-        self_{self, incarnation, key, settings.attach, doorbell_.lobby_file(), outbox_.file()},
-        switchboard_(self_, std::move(listener), doorbell_.socket(), peers, *this),
+        self_{self, incarnation, key, settings.attach, doorbell_.bitmap_file(), bounce_pool_.file()},
+        connections_(self_, std::move(listener), doorbell_.socket(), peers, *this),
         marker_(make_marker(SocketName::marker(self, key, in_user_namespace_))),
         liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {}
 
   ~ShmTransport() override {
     records_.for_each([](PeerIndex, Record& record) {
-      if (record.link) record.link->end(Ending::goodbye);
+      if (record.session) record.session->end(Ending::closed);
     });
   }
 
   Presence locate(PeerIndex peer) override {
     const Address& address = peers_.address_of(peer);
     const auto marked = [&](bool in_user_namespace) {
-      return ringer_.exists(SocketName::marker(address, self_.key, in_user_namespace));
+      return notifier_.exists(SocketName::marker(address, self_.key, in_user_namespace));
     };
     if (!in_user_namespace_ && marked(false)) return Presence::ours;
     const UntrustedSocket socket = connect_local_socket(SocketName::listener(address));
@@ -77,19 +77,19 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   }
   void watch(PeerIndex peer) override {
     const Record* record = records_.find(peer);
-    if (record == nullptr || !record->link || !liveness_.watching(peer)) note(peer);
+    if (record == nullptr || !record->session || !liveness_.watching(peer)) note(peer);
   }
   void abort(PeerIndex peer, Errc reason) override {
     Record& record = records_[peer];
-    if (record.link) record.link->condemn(reason);
+    if (record.session) record.session->abort(reason);
     if (record.abort_reason == Errc::ok) record.abort_reason = reason;
     note(peer);
   }
 
   bool receive(Time now) override {
     const bool slept = doorbell_.end_sleep();
-    if (doorbell_.any_flag()) doorbell_.take_flags([this](std::uint32_t flag) { heat_flagged(flag); });
-    bool any = attention_.poll([&](AttendedLink& link) { take_in(link, now); });
+    if (doorbell_.any_flag()) doorbell_.take_flags([this](std::uint32_t flag) { activate_flagged(flag); });
+    bool any = poll_set_.poll([&](PolledSession& session) { take_in(session, now); });
     if (now >= next_listen_ || (slept && !any)) [[unlikely]] {
       any |= listen(now);
     }
@@ -97,19 +97,19 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   }
 
   bool transmit(Time now, Moment moment) override {
-    if (now >= next_chores_) [[unlikely]] {
-      do_chores(now);
+    if (now >= next_timer_) [[unlikely]] {
+      run_timers(now);
     }
     if (moment == Moment::returning && noted_.size() == 1 && hold_.begin(client_, noted_.front())) return false;
     if (!noted_.empty()) serve_noted(now, moment);
-    if (moment == Moment::waiting) attention_.confirm_announcements();
+    if (moment == Moment::waiting) poll_set_.confirm_announcements();
     return !noted_.empty();
   }
 
-  Time next_deadline() const override { return noted_.empty() ? next_chores_ : Time{}; }
-  int wait_descriptor() const override { return switchboard_.wait_descriptor(); }
+  Time next_deadline() const override { return noted_.empty() ? next_timer_ : Time{}; }
+  int wait_descriptor() const override { return connections_.wait_descriptor(); }
 
-  bool prepare_to_sleep() override { return noted_.empty() && attention_.prepare_to_sleep(doorbell_); }
+  bool prepare_to_sleep() override { return noted_.empty() && poll_set_.prepare_to_sleep(doorbell_); }
 
   // A `changing` payload is copied the moment it is pulled, and there is no device.
   void memory_registered(ConstBytes) override {}
@@ -118,20 +118,22 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   void begin_close() override {
     closing_ = true;
     records_.for_each([this](PeerIndex peer, Record& record) {
-      record.may_call_while_closing = record.noted;
-      if (record.link) note(peer);
+      record.may_connect_while_closing = record.noted;
+      if (record.session) note(peer);
     });
   }
-  std::size_t lingering_peers() const override { return std::max(links_ + switchboard_.calls(), noted_.size()); }
+  std::size_t lingering_peers() const override {
+    return std::max(open_sessions_ + connections_.pending(), noted_.size());
+  }
 
  private:
   struct Record {
-    std::unique_ptr<AttendedLink> link;
+    std::unique_ptr<PolledSession> session;
     Incarnation last_incarnation{};
     Time next_proof{};
     Errc abort_reason = Errc::ok;
     bool noted = false;
-    bool may_call_while_closing = false;
+    bool may_connect_while_closing = false;
   };
 
   // Sending.
@@ -150,39 +152,39 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   void serve(PeerIndex peer, Time now) {
     Record& record = records_[peer];
     if (!record.noted) return;
-    if (!record.link) [[unlikely]] {
-      return serve_without_link(record, peer, now);
+    if (!record.session) [[unlikely]] {
+      return serve_without_session(record, peer, now);
     }
-    AttendedLink& link = *record.link;
+    PolledSession& session = *record.session;
     if (!liveness_.watching(peer)) start_watch(peer, now);
-    const bool more = link.send();
+    const bool more = session.send();
     // The client's notes during `send` were about records that it has since been asked for.
     record.noted = false;
-    attention_.announce(link);
+    poll_set_.announce(session);
     if (more) note(peer);
-    if (link.writer().stalled()) {
-      attention_.heat(link);
+    if (session.writer().stalled()) {
+      poll_set_.activate(session);
     } else if (closing_ && !more) {
-      link.condemn(Errc::closed);
+      session.abort(Errc::closed);
     }
-    if (link.verdict() != Errc::ok) end_session(peer, link.verdict());
+    if (session.close_reason() != Errc::ok) end_session(peer, session.close_reason());
   }
 
-  void serve_without_link(Record& record, PeerIndex peer, Time now) {
+  void serve_without_session(Record& record, PeerIndex peer, Time now) {
     record.noted = false;
     if (record.abort_reason != Errc::ok) return end_session(peer, record.abort_reason);
-    if (switchboard_.calling(peer)) return;
-    if (closing_ && !std::exchange(record.may_call_while_closing, false)) return end_session(peer, Errc::closed);
+    if (connections_.connecting(peer)) return;
+    if (closing_ && !std::exchange(record.may_connect_while_closing, false)) return end_session(peer, Errc::closed);
     start_watch(peer, now);
     liveness_.alive_at(peer, now);  // A watch may be left from the last session, and this attempt gets its full time.
     if (peers_.address_of(peer) == self_.address) return meet_self(peer, now);
-    switchboard_.call(peer);
-    next_chores_ = Time{};
+    connections_.connect(peer);
+    next_timer_ = Time{};
   }
 
   void meet_self(PeerIndex peer, Time now) {
     try {
-      introduced(peer, Introduction::to_self(self_), now);
+      connected(peer, HandshakeResult::to_self(self_), now);
     } catch (const Error& error) {
       end_session(peer, error.code());
     }
@@ -190,30 +192,30 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
 
   // Receiving.
 
-  void take_in(AttendedLink& link, Time now) {
-    link.receive();
-    attention_.announce(link);
-    Record& record = records_[link.peer()];
+  void take_in(PolledSession& session, Time now) {
+    session.receive();
+    poll_set_.announce(session);
+    Record& record = records_[session.peer()];
     if (now >= record.next_proof) [[unlikely]] {
-      liveness_.alive_at(link.peer(), now);
+      liveness_.alive_at(session.peer(), now);
       record.next_proof = now + kProofGap;
-      link.set_crowded(links_ > kCrowd);
+      session.set_high_fan_in(open_sessions_ > kHighFanIn);
     }
-    if (link.writer().stalled() || link.verdict() != Errc::ok) note(link.peer());
+    if (session.writer().stalled() || session.close_reason() != Errc::ok) note(session.peer());
   }
 
-  void heat_flagged(std::uint32_t flag) {
-    for (std::uint32_t index = flag; index < peers_.size(); index += Lobby::kFlags) {
+  void activate_flagged(std::uint32_t flag) {
+    for (std::uint32_t index = flag; index < peers_.size(); index += DoorbellBitmap::kFlags) {
       const Record* record = records_.find(PeerIndex{index});
-      if (record != nullptr && record->link) attention_.heat(*record->link);
+      if (record != nullptr && record->session) poll_set_.activate(*record->session);
     }
   }
 
   bool listen(Time now) {
-    attention_.confirm_announcements();
-    const bool any = switchboard_.listen(now);
-    next_listen_ = switchboard_.in_conversation(now) ? now : now + kListenGap;
-    next_chores_ = std::min(next_chores_, switchboard_.next_deadline());
+    poll_set_.confirm_announcements();
+    const bool any = connections_.listen(now);
+    next_listen_ = connections_.expects_message(now) ? now : now + kListenGap;
+    next_timer_ = std::min(next_timer_, connections_.next_deadline());
     return any;
   }
 
@@ -226,29 +228,29 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
     return admitted;
   }
 
-  void introduced(PeerIndex peer, Introduction introduction, Time now) override {
+  void connected(PeerIndex peer, HandshakeResult result, Time now) override {
     Record& record = records_[peer];
     const bool new_incarnation =
-        record.last_incarnation != Incarnation{} && record.last_incarnation != introduction.incarnation;
-    if (record.link) {
-      record.link->receive();  // Its last words may explain more.
-      record.link->condemn(new_incarnation ? Errc::peer_restarted : Errc::session_reset);
-      end_session(peer, record.link->verdict());
+        record.last_incarnation != Incarnation{} && record.last_incarnation != result.incarnation;
+    if (record.session) {
+      record.session->receive();  // Its last words may explain more.
+      record.session->abort(new_incarnation ? Errc::peer_restarted : Errc::session_reset);
+      end_session(peer, record.session->close_reason());
     }
-    record.last_incarnation = introduction.incarnation;
-    record.link = std::make_unique<AttendedLink>(peer, std::move(introduction), shared_, ringer_);
-    record.link->condemn(record.abort_reason);
-    record.link->set_crowded(++links_ > kCrowd);
+    record.last_incarnation = result.incarnation;
+    record.session = std::make_unique<PolledSession>(peer, std::move(result), shared_, notifier_);
+    record.session->abort(record.abort_reason);
+    record.session->set_high_fan_in(++open_sessions_ > kHighFanIn);
     ++statistics_.sessions_opened;
     next_sweep_ = std::min(next_sweep_, now + sweep_interval_);
-    next_chores_ = std::min(next_chores_, next_sweep_);
+    next_timer_ = std::min(next_timer_, next_sweep_);
     liveness_.alive_at(peer, now);
-    attention_.heat(*record.link);
+    poll_set_.activate(*record.session);
     note(peer);
     client_.session_opened(peer, new_incarnation);
   }
 
-  void call_failed(PeerIndex peer, Errc reason) override {
+  void connect_failed(PeerIndex peer, Errc reason) override {
     const bool was_here = reason == Errc::no_route && records_[peer].last_incarnation != Incarnation{};
     end_session(peer, was_here ? Errc::peer_unreachable : reason);
   }
@@ -256,75 +258,76 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   void end_session(PeerIndex peer, Errc reason) {
     Record& record = records_[peer];
     record.abort_reason = Errc::ok;
-    switchboard_.cancel(peer);
-    if (record.link) retire(std::move(record.link), reason == Errc::closed ? Ending::goodbye : Ending::reset);
+    connections_.cancel(peer);
+    if (record.session) retire(std::move(record.session), reason == Errc::closed ? Ending::closed : Ending::reset);
     if (reason != Errc::closed && reason != Errc::peer_closed) ++statistics_.sessions_failed;
     record.noted = false;  // What was asked of the old session must not open a new one.
     client_.session_ended(peer, reason);
   }
 
-  void retire(std::unique_ptr<AttendedLink> link, Ending ending) {
-    --links_;
-    attention_.forget(*link);
-    link->end(ending);
-    link->writer().recall_loans();
-    if (!link->holds_blocks()) return;
-    retired_.push_back(std::move(link));
-    next_chores_ = Time{};
+  void retire(std::unique_ptr<PolledSession> session, Ending ending) {
+    --open_sessions_;
+    poll_set_.forget(*session);
+    session->end(ending);
+    session->writer().recall_loans();
+    if (!session->holds_blocks()) return;
+    retired_.push_back(std::move(session));
+    next_timer_ = Time{};
   }
 
   // Timers.
 
   void start_watch(PeerIndex peer, Time now) {
     liveness_.watch(peer, now);
-    next_chores_ = std::min(next_chores_, liveness_.next_deadline());
+    next_timer_ = std::min(next_timer_, liveness_.next_deadline());
   }
 
-  void do_chores(Time now) {
-    switchboard_.dial(now);
-    if (switchboard_.in_conversation(now)) next_listen_ = now;
+  void run_timers(Time now) {
+    connections_.retry_due(now);
+    if (connections_.expects_message(now)) next_listen_ = now;
     liveness_.run(now, *this);
-    std::erase_if(retired_, [](const auto& link) { return !link->holds_blocks(); });
+    std::erase_if(retired_, [](const auto& session) { return !session->holds_blocks(); });
     if (now >= next_sweep_) sweep(now);
-    next_chores_ = std::min({switchboard_.next_deadline(), liveness_.next_deadline(), next_sweep_,
-                             retired_.empty() ? kNever : now + kRetiredCheckGap});
+    next_timer_ = std::min({connections_.next_deadline(), liveness_.next_deadline(), next_sweep_,
+                            retired_.empty() ? kNever : now + kRetiredCheckGap});
   }
 
   /// Ends the sessions of peers that have died, a bounded number in each call.
   void sweep(Time now) {
     if (unswept_.empty()) {
       records_.for_each([this](PeerIndex peer, const Record& record) {
-        if (record.link) unswept_.push_back(peer);
+        if (record.session) unswept_.push_back(peer);
       });
     }
     for (int i = 0; i < kSweptAtOnce && !unswept_.empty(); ++i) {
       const PeerIndex peer = unswept_.back();
       unswept_.pop_back();
-      if (const auto& link = records_[peer].link; link && !link->peer_exists()) end_with_dead_peer(*link);
+      if (const auto& session = records_[peer].session; session && !session->peer_exists())
+        end_with_dead_peer(*session);
     }
-    if (unswept_.empty()) next_sweep_ = links_ == 0 ? kNever : now + sweep_interval_;
+    if (unswept_.empty()) next_sweep_ = open_sessions_ == 0 ? kNever : now + sweep_interval_;
   }
 
-  void end_with_dead_peer(Link& link) {
-    link.receive();
-    link.receive_rest();
-    link.condemn(locate(link.peer()) == Presence::ours ? Errc::peer_restarted : Errc::peer_unreachable);
-    end_session(link.peer(), link.verdict());
+  void end_with_dead_peer(Session& session) {
+    session.receive();
+    session.receive_rest();
+    session.abort(locate(session.peer()) == Presence::ours ? Errc::peer_restarted : Errc::peer_unreachable);
+    end_session(session.peer(), session.close_reason());
   }
 
   bool needs(PeerIndex peer) const override {
-    Link* link = records_.find(peer)->link.get();
-    return link ? link->writer().unread() || link->writer().stalled() || client_.waiting_on(peer)
-                : switchboard_.calling(peer);
+    Session* session = records_.find(peer)->session.get();
+    return session ? session->writer().unread() || session->writer().stalled() || client_.waiting_on(peer)
+                   : connections_.connecting(peer);
   }
 
   void probe(PeerIndex peer, Time now) override {
     Record& record = records_[peer];
-    if (!record.link) return;
-    attention_.heat(*record.link);  // In case the peer's flag was wiped.
-    const std::optional<Time> answered = record.link->answered_probe();
+    if (!record.session) return;
+    poll_set_.activate(*record.session);  // In case the peer's flag was wiped.
+    const std::optional<Time> answered = record.session->answered_probe();
     if (answered) liveness_.alive_at(peer, *answered);
-    if (!record.link->probe(now)) end_with_dead_peer(*record.link);
+    if (!record.session->probe(now)) end_with_dead_peer(*record.session);
   }
 
   void give_up(PeerIndex peer, Time) override { end_session(peer, Errc::peer_unreachable); }
@@ -335,24 +338,24 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, Switchboard
   const std::size_t most_unlisted_;
   const Duration sweep_interval_;
   const bool in_user_namespace_ = in_user_namespace();
-  Outbox outbox_;
+  BouncePool bounce_pool_;
   Doorbell doorbell_;
-  Ringer ringer_;
+  Notifier notifier_;
   const Identity self_;
-  Switchboard switchboard_;
+  ConnectionManager connections_;
   FileDescriptor marker_;
   Liveness liveness_;
   FrameDraft draft_;
-  const RecordWriter::Shared shared_{client_, statistics_, outbox_, draft_};
+  const RecordWriter::Shared shared_{client_, statistics_, bounce_pool_, draft_};
 
   PerPeer<Record> records_;
-  std::vector<std::unique_ptr<AttendedLink>> retired_;  ///< Ended, but their peers may be paused in mid-copy.
+  std::vector<std::unique_ptr<PolledSession>> retired_;  ///< Ended, but their peers may be paused in mid-copy.
   std::vector<PeerIndex> noted_;
   std::vector<PeerIndex> unswept_;
-  Attention attention_;
-  std::size_t links_ = 0;
+  PollSet poll_set_;
+  std::size_t open_sessions_ = 0;
   Time next_listen_{};
-  Time next_chores_ = kNever;
+  Time next_timer_ = kNever;
   Time next_sweep_ = kNever;
   DeliveryAckHold hold_;
   bool closing_ = false;
@@ -369,7 +372,7 @@ std::unique_ptr<LocalTransport> make_transport(const Address& self, TransportCli
 
 std::optional<std::string> obstacle() {
   try {
-    const Outbox outbox;
+    const BouncePool bounce_pool;
     const Doorbell doorbell(draw_incarnation(), DoorbellToken{});
     return std::nullopt;
   } catch (const Error& error) {

@@ -109,7 +109,7 @@ TEST(LingeringDescriptor, NeverEntersADoorbellWithoutItsToken) {
   EXPECT_TRUE(send_with_files(stranger, bytes_of(token).first(4), {}));
   EXPECT_TRUE(send_with_files(stranger, {}, {}));
   EXPECT_FALSE(test::is_readable(doorbell.socket().get()));
-  EXPECT_TRUE(Ringer().ring(incarnation, token));
+  EXPECT_TRUE(Notifier().notify(incarnation, token));
   EXPECT_TRUE(test::is_readable(doorbell.socket().get()));
 }
 

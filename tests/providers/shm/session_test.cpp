@@ -42,7 +42,7 @@ TEST(Session, CarriesEverySizeInOrderBothWays) {
 
 TEST(Session, ReachesItself) {
   Station a;
-  EXPECT_TRUE(delivers(a, a, 3 * kOutboxBytes));
+  EXPECT_TRUE(delivers(a, a, 3 * kBouncePoolBytes));
 }
 
 TEST(Session, CrossedCallsOpenOneSessionWhateverTheInterleaving) {
@@ -169,7 +169,7 @@ TEST(Session, AReaderPausedInMidCopyStillFindsItsBytes) {
   ASSERT_TRUE(delivers(a, b, 1));
   b.before_copy = [&] {
     ASSERT_TRUE(ends(a, b.address()));
-    EXPECT_TRUE(delivers(a, c, 4 * kOutboxBytes));
+    EXPECT_TRUE(delivers(a, c, 4 * kBouncePoolBytes));
   };
   a.send(b.address(), kBlockBytes);
   a.step();
@@ -183,9 +183,9 @@ TEST(Session, PausedPeersThatHoldEveryBlockStarveNobody) {
   std::list<Station> paused(12);
   for (Station& peer : paused) {
     ASSERT_TRUE(delivers(a, peer, 1));
-    a.send(peer.address(), kOutboxBytes);
+    a.send(peer.address(), kBouncePoolBytes);
   }
-  EXPECT_TRUE(delivers(a, b, kOutboxBytes));
+  EXPECT_TRUE(delivers(a, b, kBouncePoolBytes));
 }
 
 TEST(Session, ANewIncarnationIsRecognised) {
@@ -203,14 +203,14 @@ TEST(Session, WhatWasSentBeforeAGoodbyeOutlivesTheSender) {
   const Address address = fresh_address();
   {
     Station a({.address = address});
-    a.send(b.address(), 2 * kOutboxBytes);
+    a.send(b.address(), 2 * kBouncePoolBytes);
     a.transport().begin_close();
     ASSERT_TRUE(run_until({&a, &b}, [&] { return a.transport().lingering_peers() == 0; }));
     EXPECT_THAT(a.log(b.address()).endings, ElementsAre(Errc::closed));
   }
   ASSERT_TRUE(ends(b, address));
   EXPECT_THAT(b.log(address).endings, ElementsAre(Errc::peer_closed));
-  EXPECT_EQ(b.log(address).received, 2 * kOutboxBytes);
+  EXPECT_EQ(b.log(address).received, 2 * kBouncePoolBytes);
 }
 
 TEST(Session, AnAbortStopsDeliveryAtOnce) {

@@ -49,7 +49,7 @@ bool Station::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& r
   store(record.header, log.sent);
   record.header_size = sizeof log.sent;
   record.payload =
-      test::stream_bytes(log.sent, std::min(log.to_send.front(), std::max(payload_room, record.fetch_room)));
+      test::stream_bytes(log.sent, std::min(log.to_send.front(), std::max(payload_room, record.single_copy_room)));
   record.loan = 1;
   ++loans_;
   log.sent += record.payload.size();

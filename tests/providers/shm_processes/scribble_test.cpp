@@ -19,7 +19,7 @@ void scribble(Random& random) {
   for (const SharedRange& mapping : shared_mappings(getpid())) {
     if (!mapping.writable || !random.chance(0.3)) continue;
     if (mapping.size < sizeof(SessionMemory)) {
-      std::memset(mapping.start, random.chance(0.5) ? 0 : static_cast<int>(random.next()), sizeof(Lobby));
+      std::memset(mapping.start, random.chance(0.5) ? 0 : static_cast<int>(random.next()), sizeof(DoorbellBitmap));
       continue;
     }
     // Mostly where records begin, and few enough that sessions live to get somewhere.

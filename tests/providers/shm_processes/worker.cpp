@@ -64,7 +64,7 @@ class Worker {
     }
     std::array<Completion, 32> batch;
     for (const Completion& done : std::span(batch).first(queue_.wait(batch, 10ms))) finish(done);
-    row_.fetched_bytes = endpoint_.statistics().shm_bytes_fetched;
+    row_.fetched_bytes = endpoint_.statistics().shm_single_copy_bytes;
   }
 
  private:

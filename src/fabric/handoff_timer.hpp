@@ -11,9 +11,9 @@
 
 namespace sennit::fabric {
 
-class TakeoverTimer {
+class HandoffTimer {
  public:
-  TakeoverTimer();
+  HandoffTimer();
 
   // For callers, who hold the lock.
 
@@ -21,22 +21,22 @@ class TakeoverTimer {
   void served(Time now, bool holding_back = false) {
     served_at_.store(now, std::memory_order_relaxed);
     held_at_.store(holding_back ? now : kNever, std::memory_order_relaxed);
-    if (!attended()) attend();
+    if (!caller_in_charge()) resume_caller();
   }
   /// A caller has posted. That takes nothing in, so however long it goes on, it does not keep the helper away.
   void posted(Time now, bool holding_back) {
-    if (!attended()) return served(now, holding_back);
+    if (!caller_in_charge()) return served(now, holding_back);
     if (holding_back) held_at_.store(now, std::memory_order_relaxed);
   }
   /// Nobody relies on a caller's return any more: the timer is to fire at `when`.
-  void stand_in(Time when);
+  void take_over(Time when);
 
   // For the helper, which need not.
 
   int descriptor() const { return timer_.get(); }
   void acknowledge();
-  /// Whether a caller has been here since the last `stand_in`.
-  bool attended() const { return attended_.load(); }
+  /// Whether a caller has been here since the last `take_over`.
+  bool caller_in_charge() const { return caller_in_charge_.load(); }
   /// When the caller will have been away for too long, unless it comes back.
   Time due() const;
   /// When to look at `due` again.
@@ -45,12 +45,12 @@ class TakeoverTimer {
   void note_absence(Time now);
 
  private:
-  void attend();
+  void resume_caller();
   void set(Time when);
 
   FileDescriptor timer_;
   bool armed_ = false;
-  std::atomic<bool> attended_ = false;
+  std::atomic<bool> caller_in_charge_ = false;
   std::atomic<Time> served_at_{};
   std::atomic<Time> held_at_ = kNever;
   Time wary_until_{};  ///< The helper's own.

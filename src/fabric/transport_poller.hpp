@@ -20,14 +20,14 @@
 
 namespace sennit::fabric {
 
-class LaneSet;
+class TransportPoller;
 
 /// The descriptors of one sleep.
-class Watchlist {
+class PollList {
  public:
   static constexpr std::size_t kCapacity = 32;
 
-  explicit Watchlist(int first) { add(first); }
+  explicit PollList(int first) { add(first); }
   void add(int descriptor) { entries_[size_++] = {descriptor, POLLIN, 0}; }
   /// Returns whether the first is readable.
   bool sleep_until(Time deadline);
@@ -39,17 +39,17 @@ class Watchlist {
   std::size_t size_ = 0;
 };
 
-/// A transport's membership in a `LaneSet`.
-class Lane {
+/// A transport's membership in a `TransportPoller`.
+class PolledTransport {
  public:
   enum class Cost : std::uint8_t { memory, system_call };
   /// Called when the transport or its client has thrown. It must destroy the lane.
   using OnFailure = std::function<void(Errc)>;
 
-  Lane(LaneSet& set, Transport& transport, Cost cost, OnFailure on_failure);
-  Lane(const Lane&) = delete;
-  Lane& operator=(const Lane&) = delete;
-  ~Lane();
+  PolledTransport(TransportPoller& set, Transport& transport, Cost cost, OnFailure on_failure);
+  PolledTransport(const PolledTransport&) = delete;
+  PolledTransport& operator=(const PolledTransport&) = delete;
+  ~PolledTransport();
 
   Transport& transport() const { return transport_; }
   /// The transport, for whoever leaves it something to do: it is run at the next opportunity.
@@ -61,9 +61,9 @@ class Lane {
   }
 
  private:
-  friend LaneSet;
+  friend TransportPoller;
 
-  LaneSet& set_;
+  TransportPoller& set_;
   Transport& transport_;
   const OnFailure on_failure_;
   const int descriptor_;
@@ -77,15 +77,15 @@ class Lane {
   Time alarm_ = kNever;  ///< Its earliest entry among the set's alarms.
 };
 
-class LaneSet {
+class TransportPoller {
  public:
-  LaneSet();
+  TransportPoller();
 
   /// Takes in what has arrived, and returns whether there was anything.
   bool receive(Time now);
   /// For a caller with nothing to do. If only cheap lanes are busy, it polls the last that had traffic many times over,
   /// which notices a message sooner than whole passes would. Returns whether one came.
-  bool dwell(Time now);
+  bool spin_on_busiest(Time now);
   /// Runs the lanes that the last `receive` polled and those with notes. Returns whether more could be sent at once.
   bool transmit(Time now, Moment moment);
   /// Runs only the lanes with notes. Returns whether anything is left for later.
@@ -99,12 +99,12 @@ class LaneSet {
 
   /// Adds the descriptors to sleep on, and returns when the next pass is due if they stay silent. Returns nothing if
   /// it is due now.
-  std::optional<Time> prepare_to_sleep(Time now, Watchlist& watched);
+  std::optional<Time> prepare_to_sleep(Time now, PollList& watched);
 
   /// Calls `visit(lane)` for every lane, dozing or not.
   template <class Visit>
   void for_each(Visit visit) const {
-    for (const auto& [descriptor, lane] : by_descriptor_) visit(*lane);
+    for (const auto& [descriptor, polled] : by_descriptor_) visit(*polled);
   }
 
   /// A fresh reading of the clock.
@@ -115,30 +115,30 @@ class LaneSet {
   const Time& clock() const { return clock_; }
 
  private:
-  friend Lane;
+  friend PolledTransport;
 
   static constexpr unsigned kMostPostsWaiting = 16;
   static constexpr unsigned kPostsWorthASystemCall = 2 * kMostPostsWaiting;  ///< Once in a run.
 
   void transmit_early();
-  void wake(Lane& lane);
-  void wake_the_called(Time now);
-  void let_doze(Time now, Duration quiet_for);
+  void wake(PolledTransport& polled);
+  void unpark_ready(Time now);
+  void park_quiet(Time now, Duration quiet_for);
   template <class Visit>
   void for_each_awake(Visit visit);
 
   FileDescriptor epoll_;
-  std::unordered_map<int, Lane*> by_descriptor_;
-  std::vector<Lane*> awake_;  ///< With room for all, so that waking never allocates.
-  TimerHeap<int> alarms_;     ///< The descriptors of dozing lanes, by deadline.
+  std::unordered_map<int, PolledTransport*> by_descriptor_;
+  std::vector<PolledTransport*> awake_;  ///< With room for all, so that waking never allocates.
+  TimerHeap<int> alarms_;                ///< The descriptors of dozing lanes, by deadline.
   Time clock_{};
   Time busy_until_{};  ///< Until then, some lane counts as busy.
   Time next_full_pass_{};
-  Lane* last_busy_ = nullptr;
+  PolledTransport* last_busy_ = nullptr;
   unsigned posts_waiting_ = 0;
 };
 
-Transport& Lane::noted() {
+Transport& PolledTransport::noted() {
   noted_ = true;
   if (!awake_) [[unlikely]] {
     set_.wake(*this);

@@ -1,4 +1,4 @@
-#include "providers/shm/switchboard.hpp"
+#include "providers/shm/connection_manager.hpp"
 
 #include <sys/epoll.h>
 
@@ -14,11 +14,11 @@ namespace {
 using namespace std::chrono_literals;
 
 // In each direction. Together they stay well within an open-file limit of 1,024.
-constexpr std::size_t kMostLines = 96;
+constexpr std::size_t kMostConnections = 96;
 // Connections that have shown no signature. A stranger can make us hold no more than this.
-constexpr std::ptrdiff_t kMostStrangers = 16;
+constexpr std::ptrdiff_t kMostUnauthenticated = 16;
 // When lines are short, one that has taken this long gives way, so that paused peers cannot hold them all.
-constexpr Duration kPatience = 1s;
+constexpr Duration kEvictableAfter = 1s;
 // The gap doubles while greetings are held up, or a thousand processes would spend their cores on trying.
 constexpr Duration kShortestRetryGap = 4ms, kLongestRetryGap = 128ms;
 // A peer that is running answers within this time.
@@ -32,8 +32,8 @@ bool set_events(const FileDescriptor& events, int operation, const FileDescripto
 
 }  // namespace
 
-Switchboard::Switchboard(const Identity& self, FileDescriptor listener, const FileDescriptor& doorbell,
-                         PeerTable& peers, Owner& owner)
+ConnectionManager::ConnectionManager(const Identity& self, FileDescriptor listener, const FileDescriptor& doorbell,
+                                     PeerTable& peers, Owner& owner)
     : self_(self),
       peers_(peers),
       owner_(owner),
@@ -48,45 +48,45 @@ Switchboard::Switchboard(const Identity& self, FileDescriptor listener, const Fi
   }
 }
 
-void Switchboard::call(PeerIndex peer) {
+void ConnectionManager::connect(PeerIndex peer) {
   if (!wanted_.emplace(peer, nullptr).second) return;
   queue_.push_back(peer);
   next_round_ = Time{};
 }
 
-void Switchboard::cancel(PeerIndex peer) {
-  if (const auto call = wanted_.extract(peer); call && call.mapped() != nullptr) hang_up(*call.mapped());
+void ConnectionManager::cancel(PeerIndex peer) {
+  if (const auto call = wanted_.extract(peer); call && call.mapped() != nullptr) close(*call.mapped());
 }
 
-void Switchboard::dial(Time now) {
+void ConnectionManager::retry_due(Time now) {
   if (now < next_round_) return;
   next_round_ = kNever;
   if (muted_) mute_listener(false);
   const bool held_up = !resume(incoming_, now) || !resume(outgoing_, now);
   retry_gap_ = held_up ? std::min(2 * retry_gap_, kLongestRetryGap) : kShortestRetryGap;
-  if (!queue_.empty() && outgoing_.size() == kMostLines && now - outgoing_.front().since > kPatience) {
+  if (!queue_.empty() && outgoing_.size() == kMostConnections && now - outgoing_.front().since > kEvictableAfter) {
     outgoing_.front().handshake.stop_listening();  // It now reads as broken, unless it was accepted just in time.
   }
-  for (std::size_t turns = queue_.size(); turns > 0 && outgoing_.size() < kMostLines; --turns) {
+  for (std::size_t turns = queue_.size(); turns > 0 && outgoing_.size() < kMostConnections; --turns) {
     const PeerIndex peer = queue_.front();
     queue_.pop_front();
     const auto call = wanted_.find(peer);
-    if (call != wanted_.end() && call->second == nullptr && !place_call(peer, now)) queue_.push_back(peer);
+    if (call != wanted_.end() && call->second == nullptr && !try_connect(peer, now)) queue_.push_back(peer);
   }
   if (!queue_.empty()) schedule_round(now);
 }
 
 // Returns false if a line is still held up.
-bool Switchboard::resume(Lines& lines, Time now) {
-  for (auto line = lines.begin(); line != lines.end();) {
-    Line& current = *line++;
+bool ConnectionManager::resume(Connections& connections, Time now) {
+  for (auto connection = connections.begin(); connection != connections.end();) {
+    Connection& current = *connection++;
     if (current.handshake.held_up() && !advance(current, now)) return false;
   }
   return true;
 }
 
 // Returns false if it is worth trying again.
-bool Switchboard::place_call(PeerIndex peer, Time now) {
+bool ConnectionManager::try_connect(PeerIndex peer, Time now) {
   const Address& address = peers_.address_of(peer);
   UntrustedSocket socket = connect_local_socket(SocketName::listener(address));
   if (!socket) {
@@ -96,83 +96,84 @@ bool Switchboard::place_call(PeerIndex peer, Time now) {
     return true;
   }
   if (!set_events(events_, EPOLL_CTL_ADD, socket, EPOLLIN)) return false;
-  add_line(outgoing_, {Handshake(self_, std::move(socket), address), now, peer}, now);
+  add_connection(outgoing_, {Handshake(self_, std::move(socket), address), now, peer}, now);
   wanted_[peer] = &outgoing_.back();
   return true;
 }
 
-bool Switchboard::listen(Time now) {
+bool ConnectionManager::listen(Time now) {
   std::array<epoll_event, kEventsAtOnce> ready;
   const int count = epoll_wait(events_.get(), ready.data(), kEventsAtOnce, 0);
   bool any = false;
   for (const epoll_event& event : std::span(ready).first(static_cast<std::size_t>(std::max(count, 0)))) {
     if (event.data.fd == listener_.get()) {
-      take_calls(now);
+      accept_connections(now);
       any = true;
-    } else if (const auto line = by_socket_.find(event.data.fd); line != by_socket_.end()) {
-      advance(*line->second, now);
+    } else if (const auto connection = by_socket_.find(event.data.fd); connection != by_socket_.end()) {
+      advance(*connection->second, now);
       any = true;
     }
   }
   return any;
 }
 
-void Switchboard::take_calls(Time now) {
+void ConnectionManager::accept_connections(Time now) {
   for (int i = 0; i < kEventsAtOnce; ++i) {
-    const bool has_line = free_incoming_line(now) && !background_close_is_backlogged();
+    const bool has_room = make_room_for_incoming(now) && !background_close_is_backlogged();
     UntrustedSocket socket(
-        FileDescriptor(has_line ? accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC) : -1));
+        FileDescriptor(has_room ? accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC) : -1));
     if (!socket) {
-      if (has_line && errno == EAGAIN) return;
+      if (has_room && errno == EAGAIN) return;
       mute_listener(true);
       return schedule_round(now);
     }
     if (!set_events(events_, EPOLL_CTL_ADD, socket, EPOLLIN)) continue;
-    add_line(incoming_, {Handshake(self_, std::move(socket)), now, std::nullopt}, now);
+    add_connection(incoming_, {Handshake(self_, std::move(socket)), now, std::nullopt}, now);
     advance(incoming_.back(), now);
   }
 }
 
-bool Switchboard::free_incoming_line(Time now) {
-  const auto strange = [](const Line& line) { return !line.handshake.credible(); };
-  if (std::ranges::count_if(incoming_, strange) >= kMostStrangers) hang_up(*std::ranges::find_if(incoming_, strange));
-  if (incoming_.size() == kMostLines && now - incoming_.front().since > kPatience) hang_up(incoming_.front());
-  return incoming_.size() < kMostLines;
+bool ConnectionManager::make_room_for_incoming(Time now) {
+  const auto unauthenticated = [](const Connection& connection) { return !connection.handshake.authenticated(); };
+  if (std::ranges::count_if(incoming_, unauthenticated) >= kMostUnauthenticated)
+    close(*std::ranges::find_if(incoming_, unauthenticated));
+  if (incoming_.size() == kMostConnections && now - incoming_.front().since > kEvictableAfter) close(incoming_.front());
+  return incoming_.size() < kMostConnections;
 }
 
 // Callers wait in the listener's backlog meanwhile.
-void Switchboard::mute_listener(bool muted) {
+void ConnectionManager::mute_listener(bool muted) {
   muted_ = muted;
   set_events(events_, EPOLL_CTL_MOD, listener_, muted ? 0 : std::uint32_t{EPOLLIN});
 }
 
-void Switchboard::add_line(Lines& lines, Line line, Time now) {
-  const int socket = line.handshake.socket().get();
-  by_socket_[socket] = lines.insert(lines.end(), std::move(line));
+void ConnectionManager::add_connection(Connections& connections, Connection connection, Time now) {
+  const int socket = connection.handshake.socket().get();
+  by_socket_[socket] = connections.insert(connections.end(), std::move(connection));
   expecting_until_ = now + kPromptAnswer;
 }
 
 // Returns false if the line is held up.
-bool Switchboard::advance(Line& line, Time now) {
-  const std::optional<PeerIndex> callee = line.callee;
+bool ConnectionManager::advance(Connection& connection, Time now) {
+  const std::optional<PeerIndex> callee = connection.callee;
   Handshake::Step step = Handshake::Step::refused;
   Errc reason = Errc::peer_refused;
   try {
-    step = line.handshake.advance();
+    step = connection.handshake.advance();
   } catch (const Error& error) {
     reason = error.code();
   }
-  if (step == Handshake::Step::offered) step = consider_offer(line, now);
+  if (step == Handshake::Step::offered) step = consider_offer(connection, now);
   if (step == Handshake::Step::waiting) {
     expecting_until_ = now + kPromptAnswer;
   } else if (step == Handshake::Step::held_up) {
     schedule_round(now);
   } else if (step == Handshake::Step::accepted) {
-    connect_through(line, now);
+    finish_handshake(connection, now);
   } else if (!callee) {
-    hang_up(line);
+    close(connection);
   } else if (step == Handshake::Step::broken) {
-    call_again(*callee, now);
+    reconnect_later(*callee, now);
   } else {
     fail(*callee, reason);
   }
@@ -181,43 +182,43 @@ bool Switchboard::advance(Line& line, Time now) {
 
 // When two endpoints call each other at once, the call from the lower address wins. The other hangs up its own call
 // before it accepts, so an offer that it had already made can no longer be accepted.
-Handshake::Step Switchboard::consider_offer(Line& line, Time now) {
-  const Address caller = line.handshake.introduction().address;
+Handshake::Step ConnectionManager::consider_offer(Connection& connection, Time now) {
+  const Address caller = connection.handshake.result().address;
   const std::optional<PeerIndex> known = peers_.find(caller);
-  const bool crossed = known && calling(*known);
+  const bool crossed = known && connecting(*known);
   const bool welcome = crossed ? caller < self_.address : caller != self_.address && owner_.admits(caller);
-  if (welcome && crossed) call_again(*known, now);
-  return welcome ? line.handshake.accept() : Handshake::Step::broken;
+  if (welcome && crossed) reconnect_later(*known, now);
+  return welcome ? connection.handshake.accept() : Handshake::Step::broken;
 }
 
-void Switchboard::connect_through(Line& line, Time now) {
-  Introduction introduction = std::move(line.handshake.introduction());
-  const PeerIndex peer = line.callee ? *line.callee : peers_.intern(introduction.address);
-  if (!line.callee) hang_up(line);
+void ConnectionManager::finish_handshake(Connection& connection, Time now) {
+  HandshakeResult result = std::move(connection.handshake.result());
+  const PeerIndex peer = connection.callee ? *connection.callee : peers_.intern(result.address);
+  if (!connection.callee) close(connection);
   cancel(peer);
-  owner_.introduced(peer, std::move(introduction), now);
+  owner_.connected(peer, std::move(result), now);
 }
 
-void Switchboard::hang_up(Line& line) {
+void ConnectionManager::close(Connection& connection) {
   // A forked child may hold the socket too, and then closing it would not take it out of the event set.
-  set_events(events_, EPOLL_CTL_DEL, line.handshake.socket(), 0);
-  (line.callee ? outgoing_ : incoming_).erase(by_socket_.extract(line.handshake.socket().get()).mapped());
+  set_events(events_, EPOLL_CTL_DEL, connection.handshake.socket(), 0);
+  (connection.callee ? outgoing_ : incoming_).erase(by_socket_.extract(connection.handshake.socket().get()).mapped());
 }
 
-void Switchboard::call_again(PeerIndex peer, Time now) {
-  Line* line = std::exchange(wanted_[peer], nullptr);
-  if (line == nullptr) return;
-  hang_up(*line);
+void ConnectionManager::reconnect_later(PeerIndex peer, Time now) {
+  Connection* connection = std::exchange(wanted_[peer], nullptr);
+  if (connection == nullptr) return;
+  close(*connection);
   queue_.push_back(peer);
   schedule_round(now);
 }
 
-void Switchboard::fail(PeerIndex peer, Errc reason) {
+void ConnectionManager::fail(PeerIndex peer, Errc reason) {
   cancel(peer);
-  owner_.call_failed(peer, reason);
+  owner_.connect_failed(peer, reason);
 }
 
-void Switchboard::schedule_round(Time now) {
+void ConnectionManager::schedule_round(Time now) {
   next_round_ = std::min(next_round_, now + random_.between(retry_gap_ / 2, retry_gap_));
 }
 

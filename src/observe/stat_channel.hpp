@@ -15,24 +15,24 @@
 
 namespace sennit::observe {
 
-class Hatch {
+class StatChannel {
  public:
   /// If the system refuses, the hatch stays shut: the process runs, and cannot be looked into.
-  Hatch();
+  StatChannel();
 
   /// Readable when somebody has rung. -1 if shut.
-  int descriptor() const { return bell_.get(); }
+  int descriptor() const { return request_pipe_.get(); }
   /// Publishes `report()`, unless the last one is so recent that answering would take over a twentieth of the time.
   void answer(const std::function<std::string()>& report);
 
  private:
-  FileDescriptor bell_, bell_pull_;  ///< Without a writer, a pipe would always be readable.
-  FileDescriptor board_;
+  FileDescriptor request_pipe_, request_pipe_writer_;  ///< Without a writer, a pipe would always be readable.
+  FileDescriptor report_file_;
   std::uint64_t answers_ = 0;
   Time rest_until_{};
 };
 
 /// A fresh report from each hatch of a process. Throws `Error` with the cause if there is none, or one stays silent.
-std::vector<std::string> visit_hatches(pid_t process, Duration timeout);
+std::vector<std::string> query_stat_channels(pid_t process, Duration timeout);
 
 }  // namespace sennit::observe

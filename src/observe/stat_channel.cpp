@@ -1,4 +1,4 @@
-#include "observe/hatch.hpp"
+#include "observe/stat_channel.hpp"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -21,25 +21,25 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 // The board's name ends with the bell's descriptor. It holds a serial number, a newline, the report and a zero byte.
-constexpr std::string_view kBoardName = "sennit-stat:";
-constexpr int kBellBytes = 4096;  // Pipes count against a limit for each user, by their size.
+constexpr std::string_view kReportName = "sennit-stat:";
+constexpr int kPipeBytes = 4096;  // Pipes count against a limit for each user, by their size.
 constexpr Duration kLeastRest = 10ms;
 constexpr int kRestPerWork = 20;
 
 std::string contents_of(const fs::path& path) { return (std::ostringstream() << std::ifstream(path).rdbuf()).str(); }
 
-std::string visit(const fs::path& board, const fs::path& bell_path, Time deadline) {
+std::string visit(const fs::path& report_file, const fs::path& request_path, Time deadline) {
   // With the reading end too, a process that dies meanwhile sends us no SIGPIPE.
-  const FileDescriptor bell =
-      own_or_throw(open(bell_path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "open " + bell_path.string());
+  const FileDescriptor request_pipe =
+      own_or_throw(open(request_path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "open " + request_path.string());
   const auto serial_of = [](const std::string& text) { return std::strtoull(text.c_str(), nullptr, 10); };
-  const std::uint64_t stale = serial_of(contents_of(board));
+  const std::uint64_t stale = serial_of(contents_of(report_file));
   for (; now() < deadline; std::this_thread::sleep_for(kLeastRest)) {
-    const std::string text = contents_of(board);
-    if (text.ends_with('\0') && serial_of(text) != stale && text == contents_of(board)) {
+    const std::string text = contents_of(report_file);
+    if (text.ends_with('\0') && serial_of(text) != stale && text == contents_of(report_file)) {
       return text.c_str() + text.find('\n') + 1;
     }
-    if (write(bell.get(), "?", 1) < 0 && errno != EAGAIN) throw_system_error("ring " + bell_path.string());
+    if (write(request_pipe.get(), "?", 1) < 0 && errno != EAGAIN) throw_system_error("ring " + request_path.string());
   }
   throw Error(Errc::timed_out,
               "the process does not answer: it has ended, or is stopped (see `ps -o stat`), or is a "
@@ -48,31 +48,33 @@ std::string visit(const fs::path& board, const fs::path& bell_path, Time deadlin
 
 }  // namespace
 
-Hatch::Hatch() {
+StatChannel::StatChannel() {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) != 0) return;
-  bell_ = FileDescriptor(ends[0]);
-  bell_pull_ = FileDescriptor(ends[1]);
-  fcntl(bell_.get(), F_SETPIPE_SZ, kBellBytes);
-  board_ = FileDescriptor(memfd_create(fmt::format("{}{}", kBoardName, bell_.get()).c_str(), MFD_CLOEXEC));
-  fchmod(board_.get(), S_IRUSR);
+  request_pipe_ = FileDescriptor(ends[0]);
+  request_pipe_writer_ = FileDescriptor(ends[1]);
+  fcntl(request_pipe_.get(), F_SETPIPE_SZ, kPipeBytes);
+  report_file_ =
+      FileDescriptor(memfd_create(fmt::format("{}{}", kReportName, request_pipe_.get()).c_str(), MFD_CLOEXEC));
+  fchmod(report_file_.get(), S_IRUSR);
 }
 
-void Hatch::answer(const std::function<std::string()>& report) try {
-  std::array<char, kBellBytes> rings;
+void StatChannel::answer(const std::function<std::string()>& report) try {
+  std::array<char, kPipeBytes> rings;
   const Time start = now();
-  if (read(bell_.get(), rings.data(), rings.size()) <= 0 || start < rest_until_) return;
+  if (read(request_pipe_.get(), rings.data(), rings.size()) <= 0 || start < rest_until_) return;
   const std::string text = fmt::format("{}\n{}", ++answers_, report());
-  if (ftruncate(board_.get(), 0) != 0 || pwrite(board_.get(), text.c_str(), text.size() + 1, 0) < 0) --answers_;
+  if (ftruncate(report_file_.get(), 0) != 0 || pwrite(report_file_.get(), text.c_str(), text.size() + 1, 0) < 0)
+    --answers_;
   const Time end = now();
   rest_until_ = end + std::max(kLeastRest, kRestPerWork * (end - start));
 } catch (const std::bad_alloc&) {
   // The visitor rings again.
 }
 
-std::vector<std::string> visit_hatches(pid_t process, Duration timeout) {
+std::vector<std::string> query_stat_channels(pid_t process, Duration timeout) {
   const fs::path folder = fmt::format("/proc/{}/fd", process);
-  const std::string prefix = fmt::format("/memfd:{}", kBoardName);
+  const std::string prefix = fmt::format("/memfd:{}", kReportName);
   const Time deadline = deadline_after(now(), timeout);
   std::vector<std::string> reports;
   std::error_code error;

@@ -10,7 +10,7 @@
 namespace sennit::shm {
 
 /// Harmless at any address.
-[[gnu::always_inline]] inline void claim_line(const std::byte* line) {
+[[gnu::always_inline]] inline void prefetch_for_write(const std::byte* line) {
 #ifdef __x86_64__
   asm volatile("prefetchw (%0)" : : "r"(line));  // The built-in asks only to read, unless the target is raised.
 #else
@@ -19,11 +19,11 @@ namespace sennit::shm {
 }
 
 /// Also claims the lines that follow the copy, for the next one.
-inline void copy_claiming(std::byte* to, ConstBytes from) {
+inline void copy_with_prefetch(std::byte* to, ConstBytes from) {
   constexpr std::size_t kAhead = 1024;
   std::size_t at = 0;
   for (; at + kCacheLine <= from.size(); at += kCacheLine) {
-    claim_line(to + at + kAhead);
+    prefetch_for_write(to + at + kAhead);
     std::memcpy(to + at, from.data() + at, kCacheLine);
   }
   if (at < from.size()) std::memcpy(to + at, from.data() + at, from.size() - at);

@@ -6,10 +6,10 @@
 namespace sennit::fabric {
 
 /// A domain's helper, which the lock must be able to tell from the application's threads. The destructor joins it.
-class HelperThread {
+class ProgressThread {
  public:
   /// Throws `Error` if no thread can be made.
-  explicit HelperThread(std::function<void()> body);
+  explicit ProgressThread(std::function<void()> body);
 
   static bool is_current();
 

@@ -4,8 +4,8 @@
 #include <sys/resource.h>
 
 #include "base/clock.hpp"
+#include "providers/shm/bounce_pool.hpp"
 #include "providers/shm/local_socket.hpp"
-#include "providers/shm/outbox.hpp"
 #include "providers/shm/station.hpp"
 #include "support/descriptors.hpp"
 #include "support/process.hpp"
@@ -22,7 +22,7 @@ FileDescriptor connect_to(const Address& address) {
   return socket;
 }
 
-TEST(Stranger, SilentConnectionsHoldFewDescriptorsAndKeepNobodyOut) {
+TEST(Unauthenticated, SilentConnectionsHoldFewDescriptorsAndKeepNobodyOut) {
   Station a, b;
   const std::ptrdiff_t before = open_descriptors();
   std::vector<FileDescriptor> connections(100);
@@ -32,7 +32,7 @@ TEST(Stranger, SilentConnectionsHoldFewDescriptorsAndKeepNobodyOut) {
 }
 
 // The stranger takes a call at the address of an endpoint that is not up yet, and plays it to that endpoint later.
-TEST(Stranger, ARecordedGreetingEarnsNoMemory) {
+TEST(Unauthenticated, ARecordedGreetingEarnsNoMemory) {
   Station a;
   const Address address = fresh_address();
   std::array<std::byte, 512> buffer;
@@ -58,16 +58,16 @@ TEST(Stranger, ARecordedGreetingEarnsNoMemory) {
   EXPECT_EQ(b.known_peers(), 0U);
 }
 
-TEST(Stranger, MemoryThatCouldShrinkIsNotMapped) {
+TEST(Unauthenticated, MemoryThatCouldShrinkIsNotMapped) {
   const FileDescriptor file(memfd_create("unsealed", MFD_CLOEXEC));
-  ASSERT_EQ(ftruncate(file.get(), sizeof(Lobby)), 0);
-  EXPECT_THROW(Segment::map(file, sizeof(Lobby), Access::read_write), Error);
+  ASSERT_EQ(ftruncate(file.get(), sizeof(DoorbellBitmap)), 0);
+  EXPECT_THROW(Segment::map(file, sizeof(DoorbellBitmap), Access::read_write), Error);
 }
 
-TEST(Stranger, NoPeerCanWriteToAnOutbox) {
-  const Outbox outbox;
-  EXPECT_THROW(Segment::map(outbox.file(), kOutboxBytes, Access::read_write), Error);
-  EXPECT_LT(write(outbox.file().get(), "x", 1), 0);
+TEST(Unauthenticated, NoPeerCanWriteToAnOutbox) {
+  const BouncePool bounce_pool;
+  EXPECT_THROW(Segment::map(bounce_pool.file(), kBouncePoolBytes, Access::read_write), Error);
+  EXPECT_LT(write(bounce_pool.file().get(), "x", 1), 0);
 }
 
 // The kernel counts the descriptors that a user has under way in sockets against the open-file limit, except for root.

@@ -1,4 +1,4 @@
-#include "observe/witness.hpp"
+#include "observe/endpoint_observer.hpp"
 
 #include <limits>
 
@@ -12,7 +12,7 @@ void count_up(Count& count) {
 
 }  // namespace
 
-void Witness::noticed(Incident incident, PeerIndex peer, std::uint64_t detail) noexcept try {
+void EndpointObserver::noticed(Incident incident, PeerIndex peer, std::uint64_t detail) noexcept try {
   if (trace_) trace_->noticed(incident, peer, detail);
   const auto reason = Errc(detail);
   if (incident == Incident::retransmission) {

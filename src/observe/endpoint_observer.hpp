@@ -17,9 +17,9 @@ struct History {
 
 /// An endpoint's observer. It keeps each peer's history, at no cost in memory while all is well, and the trace if the
 /// settings ask for one.
-class Witness final : public IncidentObserver {
+class EndpointObserver final : public IncidentObserver {
  public:
-  explicit Witness(const Settings& settings) {
+  explicit EndpointObserver(const Settings& settings) {
     if (!settings.trace.empty()) trace_.emplace(settings.trace);
   }
 

@@ -16,17 +16,17 @@
 
 namespace sennit::shm {
 
-class Outbox {
+class BouncePool {
  public:
-  class Account;
+  class Lease;
 
-  Outbox();
+  BouncePool();
   const FileDescriptor& file() const { return file_; }
 
  private:
   struct Block {
     ListHook<Block> hook;
-    Account* holder = nullptr;
+    Lease* holder = nullptr;
     std::uint64_t last_frame = 0;  ///< The position in the holder's ring of the last frame that names this block.
   };
   using BlockList = IntrusiveList<Block, &Block::hook>;
@@ -39,11 +39,11 @@ class Outbox {
 };
 
 /// What one session has borrowed. Destroy it only once the session's reader will read no more.
-class Outbox::Account {
+class BouncePool::Lease {
  public:
-  Account(Outbox& outbox, const Side& reader) : outbox_(outbox), reader_(reader) {}
-  Account(const Account&) = delete;
-  ~Account();
+  Lease(BouncePool& bounce_pool, const Side& reader) : bounce_pool_(bounce_pool), reader_(reader) {}
+  Lease(const Lease&) = delete;
+  ~Lease();
 
   /// Whether `place` can take up to `kBlockBytes`.
   bool has_room() { return may_borrow() || make_room(); }
@@ -57,17 +57,17 @@ class Outbox::Account {
   /// Enough to keep both sides copying at once (journal/shm-large-payloads.md).
   static constexpr std::size_t kMostHeld = 16;
   /// Every block that a reader has touched stays resident in it, and in a crowd other senders keep it busy.
-  static constexpr std::size_t kMostHeldInCrowd = 2;
+  static constexpr std::size_t kMostHeldAtHighFanIn = 2;
 
   std::size_t most_held() const {
-    return reader_.crowded.load(std::memory_order_relaxed) ? kMostHeldInCrowd : kMostHeld;
+    return reader_.high_fan_in.load(std::memory_order_relaxed) ? kMostHeldAtHighFanIn : kMostHeld;
   }
-  bool may_borrow() const { return count_ < most_held() && count_ < outbox_.free_count_; }
+  bool may_borrow() const { return count_ < most_held() && count_ < bounce_pool_.free_count_; }
   bool make_room();
   void borrow();
   void return_oldest();
 
-  Outbox& outbox_;
+  BouncePool& bounce_pool_;
   const Side& reader_;
   BlockList held_;
   std::size_t count_ = 0;

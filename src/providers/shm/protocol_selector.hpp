@@ -11,22 +11,22 @@
 
 namespace sennit::shm {
 
-class FetchGauge {
+class ProtocolSelector {
  public:
   static constexpr std::int64_t kTrialBytes = 4 << 20;
   static constexpr std::int64_t kStintBytes = 192 << 20;
 
-  bool fetching() const { return fetching_; }
+  bool single_copy() const { return single_copy_; }
 
   /// So many bytes have come, in one way or the other, and kept the reader for so long.
-  void observe(bool fetched, std::size_t bytes, Duration took) {
-    if (fetched != fetching_) return;
+  void observe(bool by_single_copy, std::size_t bytes, Duration took) {
+    if (by_single_copy != single_copy_) return;
     left_ -= static_cast<std::int64_t>(bytes);
     if (left_ >= kTrialBytes / 2) return;  // The caches are still warming up.
-    Sample& sample = fetched ? fetch_ : copy_;
+    Sample& sample = by_single_copy ? single_copy_sample_ : two_copy_sample_;
     sample.bytes += static_cast<double>(bytes);
     sample.nanoseconds += static_cast<double>(took.count());
-    if (left_ <= 0) change_ways();
+    if (left_ <= 0) switch_protocol();
   }
 
  private:
@@ -37,16 +37,17 @@ class FetchGauge {
     double bytes = 0, nanoseconds = 0;
   };
 
-  void change_ways() {
-    const bool fetch_wins = fetch_.nanoseconds * copy_.bytes <= copy_.nanoseconds * fetch_.bytes * kCopyHandicap;
-    fetching_ = !fetching_;
-    left_ = fetching_ == fetch_wins ? kStintBytes : kTrialBytes;
-    (fetching_ ? fetch_ : copy_) = {};
+  void switch_protocol() {
+    const bool single_copy_wins = single_copy_sample_.nanoseconds * two_copy_sample_.bytes <=
+                                  two_copy_sample_.nanoseconds * single_copy_sample_.bytes * kCopyHandicap;
+    single_copy_ = !single_copy_;
+    left_ = single_copy_ == single_copy_wins ? kStintBytes : kTrialBytes;
+    (single_copy_ ? single_copy_sample_ : two_copy_sample_) = {};
   }
 
-  bool fetching_ = true;
+  bool single_copy_ = true;
   std::int64_t left_ = 2 * kTrialBytes;
-  Sample fetch_, copy_;
+  Sample single_copy_sample_, two_copy_sample_;
 };
 
 }  // namespace sennit::shm

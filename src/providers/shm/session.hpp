@@ -9,9 +9,9 @@
 
 namespace sennit::shm {
 
-class Link {
+class Session {
  public:
-  Link(PeerIndex peer, Introduction introduction, const RecordWriter::Shared& shared, Ringer& ringer);
+  Session(PeerIndex peer, HandshakeResult result, const RecordWriter::Shared& shared, Notifier& notifier);
 
   PeerIndex peer() const { return peer_; }
 
@@ -19,24 +19,24 @@ class Link {
 
   RecordWriter& writer() { return writer_; }
   /// Returns whether more could be sent at once.
-  bool send() { return writer_.send(verdict_); }
+  bool send() { return writer_.send(close_reason_); }
   bool has_news() const { return reader_.has_frame() || has_notice(); }
   /// Gives the client a bounded number of records, and answers probes.
   void receive() {
     if (has_notice()) [[unlikely]] {
       take_notice();
     }
-    reader_.receive(verdict_);
+    reader_.receive(close_reason_);
   }
-  void set_crowded(bool crowded) { update(ours_.crowded, crowded); }
+  void set_high_fan_in(bool high_fan_in) { update(ours_.high_fan_in, high_fan_in); }
   /// Gives the client all that a peer who will write no more has left.
   void receive_rest();
 
   // Attention. A signal is sure to arrive only if a full fence lies between it and the write that it announces.
 
   /// Whether the peer seems to be polling this session.
-  bool peer_attentive() const {
-    return theirs_.polling.load(std::memory_order_relaxed) != 0 && lobby_.sleep.load(std::memory_order_relaxed) == 0;
+  bool peer_polling() const {
+    return theirs_.polling.load(std::memory_order_relaxed) != 0 && bitmap_.sleep.load(std::memory_order_relaxed) == 0;
   }
   bool peer_wants_room() const { return theirs_.wants_room.load(std::memory_order_relaxed) != 0; }
   /// Flags and wakes the peer as needed, if it has anything to do.
@@ -55,9 +55,9 @@ class Link {
   std::optional<Time> answered_probe() const;
 
   /// Why the session must end, or `ok`. Once it is set no record moves.
-  Errc verdict() const { return verdict_; }
-  void condemn(Errc reason) {
-    if (verdict_ == Errc::ok) verdict_ = reason;
+  Errc close_reason() const { return close_reason_; }
+  void abort(Errc reason) {
+    if (close_reason_ == Errc::ok) close_reason_ = reason;
   }
   /// Tells the peer that the session is over.
   void end(Ending ending);
@@ -67,18 +67,18 @@ class Link {
  private:
   bool has_notice() const { return theirs_.notices.load(std::memory_order_acquire) != notices_seen_; }
   void take_notice();
-  void notify();
+  void post_notice();
   void wake();
 
   const PeerIndex peer_;
-  Introduction memory_;
-  Ringer& ringer_;
+  HandshakeResult memory_;
+  Notifier& notifier_;
   Side& ours_;
   Side& theirs_;
-  Lobby& lobby_;
+  DoorbellBitmap& bitmap_;
   std::uint32_t notices_seen_ = 0;
   std::uint32_t notices_sent_ = 0;
-  Errc verdict_ = Errc::ok;
+  Errc close_reason_ = Errc::ok;
   RecordReader reader_;
   RecordWriter writer_;
   Time probed_at_{};

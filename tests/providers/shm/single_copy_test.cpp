@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "providers/shm/fetch_gauge.hpp"
+#include "providers/shm/protocol_selector.hpp"
 #include "providers/shm/station.hpp"
 
 namespace sennit::shm {
@@ -14,23 +14,23 @@ using testing::ElementsAre;
 
 constexpr std::size_t kLarge = 20 << 20;
 
-TEST(Fetch, LargePayloadsArriveAndTheirLoansComeBack) {
+TEST(SingleCopy, LargePayloadsArriveAndTheirLoansComeBack) {
   for (const bool scratch : {true, false}) {
     Station a({.attach = true}), b({.attach = true});
     b.scratch = scratch;
     ASSERT_TRUE(delivers(a, b, kLarge));
-    EXPECT_GT(b.statistics().shm_bytes_fetched, FetchGauge::kTrialBytes);
+    EXPECT_GT(b.statistics().shm_single_copy_bytes, ProtocolSelector::kTrialBytes);
     EXPECT_TRUE(run_until({&a}, [&] { return a.loans() == 0; }));
   }
 }
 
-TEST(Fetch, EitherSideCanForbidIt) {
+TEST(SingleCopy, EitherSideCanForbidIt) {
   Station a({.attach = true}), b({.attach = false});
   ASSERT_TRUE(delivers(a, b, kLarge) && delivers(b, a, kLarge));
-  EXPECT_EQ(a.statistics().shm_bytes_fetched + b.statistics().shm_bytes_fetched, 0U);
+  EXPECT_EQ(a.statistics().shm_single_copy_bytes + b.statistics().shm_single_copy_bytes, 0U);
 }
 
-TEST(Fetch, NothingLandsOnceTheSenderHasGivenUpItsBuffer) {
+TEST(SingleCopy, NothingLandsOnceTheSenderHasGivenUpItsBuffer) {
   Station a({.peer_timeout = 600ms, .attach = true}), b({.attach = true});
   ASSERT_TRUE(delivers(a, b, 1));
   b.scratch = false;
@@ -46,7 +46,7 @@ TEST(Fetch, NothingLandsOnceTheSenderHasGivenUpItsBuffer) {
   EXPECT_TRUE(std::ranges::all_of(b.landing_place(), [](std::byte byte) { return byte == std::byte{0}; }));
 }
 
-TEST(Fetch, AGoodbyeWaitsUntilAllIsFetched) {
+TEST(SingleCopy, AGoodbyeWaitsUntilAllIsFetched) {
   Station a({.attach = true}), b({.attach = true});
   a.send(b.address(), kLarge);
   a.transport().begin_close();

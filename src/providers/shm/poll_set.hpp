@@ -10,64 +10,64 @@
 #include <algorithm>
 #include <vector>
 
-#include "providers/shm/link.hpp"
+#include "providers/shm/session.hpp"
 
 namespace sennit::shm {
 
 /// A link that can be attended to.
-class AttendedLink : public Link {
+class PolledSession : public Session {
  public:
-  using Link::Link;
+  using Session::Session;
 
  private:
-  friend class Attention;
+  friend class PollSet;
   std::uint32_t idle_polls_ = 0;
-  bool hot_ = false;
+  bool active_ = false;
   bool unconfirmed_ = false;
 };
 
-class Attention {
+class PollSet {
  public:
-  void heat(AttendedLink& link) {
-    link.set_polling(true);
-    link.idle_polls_ = 0;
-    if (link.hot_) return;
-    hot_.push_back(&link);
-    link.hot_ = true;
+  void activate(PolledSession& session) {
+    session.set_polling(true);
+    session.idle_polls_ = 0;
+    if (session.active_) return;
+    active_.push_back(&session);
+    session.active_ = true;
   }
   /// Before a link goes. Not from within `poll`.
-  void forget(AttendedLink& link) {
-    if (link.hot_) std::erase(hot_, &link);
-    if (link.unconfirmed_) std::erase(unconfirmed_, &link);
+  void forget(PolledSession& session) {
+    if (session.active_) std::erase(active_, &session);
+    if (session.unconfirmed_) std::erase(unconfirmed_, &session);
   }
 
   /// Calls `serve(link)` for each hot link that has news or can resume sending, and returns whether any had.
   template <class Serve>
   bool poll(Serve serve) {
     bool any = false;
-    for (std::size_t i = 0; i < hot_.size(); ++i) {
-      AttendedLink& link = *hot_[i];
-      if (has_work(link)) {
-        link.idle_polls_ = 0;
-        link.want_room(false);
-        serve(link);
+    for (std::size_t i = 0; i < active_.size(); ++i) {
+      PolledSession& session = *active_[i];
+      if (has_work(session)) {
+        session.idle_polls_ = 0;
+        session.want_room(false);
+        serve(session);
         any = true;
-      } else if (++link.idle_polls_ * hot_.size() > kIdlePolls && cool(link)) [[unlikely]] {
-        hot_[i--] = hot_.back();
-        hot_.pop_back();
+      } else if (++session.idle_polls_ * active_.size() > kIdlePolls && deactivate(session)) [[unlikely]] {
+        active_[i--] = active_.back();
+        active_.pop_back();
       }
     }
     return any;
   }
 
   /// After a write to the link, or a read that the peer may be waiting for.
-  void announce(AttendedLink& link) {
-    if (!link.peer_attentive()) {
+  void announce(PolledSession& session) {
+    if (!session.peer_polling()) {
       std::atomic_thread_fence(std::memory_order_seq_cst);
-      link.signal_if_owed();
-    } else if (!link.unconfirmed_) {
-      unconfirmed_.push_back(&link);
-      link.unconfirmed_ = true;
+      session.signal_if_owed();
+    } else if (!session.unconfirmed_) {
+      unconfirmed_.push_back(&session);
+      session.unconfirmed_ = true;
     }
   }
   void confirm_announcements();
@@ -79,10 +79,10 @@ class Attention {
   /// Idle links are polled this many times in all before they cool: the more there are, the sooner.
   static constexpr std::size_t kIdlePolls = 16384;
 
-  static bool has_work(AttendedLink& link) { return link.has_news() || link.writer().resumable(); }
-  static bool cool(AttendedLink& link);
+  static bool has_work(PolledSession& session) { return session.has_news() || session.writer().resumable(); }
+  static bool deactivate(PolledSession& session);
 
-  std::vector<AttendedLink*> hot_, unconfirmed_;
+  std::vector<PolledSession*> active_, unconfirmed_;
 };
 
 }  // namespace sennit::shm

@@ -1,4 +1,4 @@
-#include "fabric/takeover_timer.hpp"
+#include "fabric/handoff_timer.hpp"
 
 #include <sys/timerfd.h>
 
@@ -17,39 +17,39 @@ constexpr Duration kWaryFor = std::chrono::milliseconds(5);
 
 }  // namespace
 
-TakeoverTimer::TakeoverTimer()
+HandoffTimer::HandoffTimer()
     : timer_(own_or_throw(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "make a timer")) {}
 
-void TakeoverTimer::stand_in(Time when) {
-  attended_ = false;
+void HandoffTimer::take_over(Time when) {
+  caller_in_charge_ = false;
   set(when);
 }
 
-void TakeoverTimer::attend() {
-  attended_ = true;
+void HandoffTimer::resume_caller() {
+  caller_in_charge_ = true;
   set(due());
 }
 
-void TakeoverTimer::acknowledge() {
+void HandoffTimer::acknowledge() {
   std::uint64_t firings = 0;
   std::ignore = read(timer_.get(), &firings, sizeof firings);
 }
 
-Time TakeoverTimer::due() const {
+Time HandoffTimer::due() const {
   const Time held_at = held_at_.load(std::memory_order_relaxed);
   return std::min(served_at_.load(std::memory_order_relaxed) + kAbsence,
                   held_at == kNever ? kNever : held_at + kAbsenceWhileHolding);
 }
 
-Time TakeoverTimer::next_look(Time now) const {
+Time HandoffTimer::next_look(Time now) const {
   return std::min(due(), now < wary_until_ ? now + kAbsenceWhileHolding : kNever);
 }
 
-void TakeoverTimer::note_absence(Time now) {
+void HandoffTimer::note_absence(Time now) {
   if (held_at_.load(std::memory_order_relaxed) != kNever) wary_until_ = now + kWaryFor;
 }
 
-void TakeoverTimer::set(Time when) {
+void HandoffTimer::set(Time when) {
   if (!std::exchange(armed_, when != kNever) && when == kNever) return;
   itimerspec setting{};  // All zero stops it.
   if (when != kNever) setting.it_value = to_timespec(std::max(when.time_since_epoch(), Duration(1)));

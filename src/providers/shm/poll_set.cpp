@@ -1,0 +1,33 @@
+#include "providers/shm/poll_set.hpp"
+
+namespace sennit::shm {
+
+bool PollSet::deactivate(PolledSession& session) {
+  session.want_room(session.writer().stalled());
+  session.set_polling(false);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  session.active_ = has_work(session);
+  session.set_polling(session.active_);
+  return !session.active_;
+}
+
+void PollSet::confirm_announcements() {
+  if (unconfirmed_.empty()) return;
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  for (PolledSession* session : unconfirmed_) {
+    session->unconfirmed_ = false;
+    if (!session->peer_polling()) session->signal_if_owed();
+  }
+  unconfirmed_.clear();
+}
+
+bool PollSet::prepare_to_sleep(Doorbell& doorbell) {
+  confirm_announcements();
+  for (PolledSession* session : active_) session->want_room(session->writer().stalled());
+  doorbell.announce_sleep();
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  return !doorbell.any_flag() &&
+         std::ranges::none_of(active_, [](PolledSession* session) { return has_work(*session); });
+}
+
+}  // namespace sennit::shm

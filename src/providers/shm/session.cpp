@@ -1,0 +1,71 @@
+#include "providers/shm/session.hpp"
+
+namespace sennit::shm {
+
+Session::Session(PeerIndex peer, HandshakeResult result, const RecordWriter::Shared& shared, Notifier& notifier)
+    : peer_(peer),
+      memory_(std::move(result)),
+      notifier_(notifier),
+      ours_(memory_.our_side()),
+      theirs_(memory_.their_side()),
+      bitmap_(*memory_.bitmap.as<DoorbellBitmap>()),
+      reader_(peer, shared.client, shared.statistics, memory_),
+      writer_(peer, shared, ours_, theirs_) {
+  ours_.flag.store(number(peer) % DoorbellBitmap::kFlags);
+}
+
+void Session::take_notice() {
+  notices_seen_ = theirs_.notices.load(std::memory_order_acquire);
+  ours_.echo.store(notices_seen_, std::memory_order_relaxed);
+  const Ending ending = theirs_.ending.load(std::memory_order_acquire);
+  if (ending == Ending::closed) receive_rest();
+  if (ending != Ending::none) abort(reason_for(ending));
+}
+
+void Session::receive_rest() {
+  for (std::size_t round = 0; round < kRingBytes / kCacheLine && reader_.has_frame(); ++round)
+    reader_.receive(close_reason_);
+}
+
+void Session::signal_if_owed() {
+  if (!writer_.unread() && !peer_wants_room()) return;
+  if (theirs_.polling.load() == 0) raise_flag(bitmap_, theirs_.flag.load());
+  wake();
+}
+
+void Session::wake() {
+  std::uint64_t sleep = bitmap_.sleep.load();
+  if (sleep == 0) return;
+  // Ring first: if we died between the two steps the other way round, no other peer would ring either.
+  notifier_.notify(memory_.incarnation, memory_.doorbell_token);
+  bitmap_.sleep.compare_exchange_strong(sleep, 0);
+}
+
+void Session::post_notice() {
+  ours_.notices.store(++notices_sent_);
+  raise_flag(bitmap_, theirs_.flag.load());
+}
+
+bool Session::probe(Time now) {
+  probed_at_ = now;
+  post_notice();
+  return notifier_.notify(memory_.incarnation, memory_.doorbell_token);
+}
+
+std::optional<Time> Session::answered_probe() const {
+  return theirs_.echo.load(std::memory_order_relaxed) == notices_sent_ ? std::optional(probed_at_) : std::nullopt;
+}
+
+void Session::end(Ending ending) {
+  ours_.ending.store(ending);
+  post_notice();
+  wake();
+}
+
+bool Session::peer_exists() { return notifier_.exists(SocketName::doorbell(memory_.incarnation)); }
+
+bool Session::holds_blocks() {
+  return writer_.holds_blocks() && theirs_.ending.load() == Ending::none && peer_exists();
+}
+
+}  // namespace sennit::shm
