@@ -71,9 +71,15 @@ int AddressVector::insert_all(std::span<const std::optional<Address>> addresses,
 
 fi_addr_t AddressVector::insert_one(const std::optional<Address>& address) {
   if (!address || is_wildcard(*address)) return FI_ADDR_NOTAVAIL;
-  const std::lock_guard lock(mutex_);
-  if (const std::optional<Peer> listed = native_.find(*address)) ++repeats_[*listed];
-  return to_fi_addr(native_.insert(*address));
+  std::unique_lock lock(mutex_);
+  const std::optional<Peer> listed = native_.find(*address);
+  if (listed) ++repeats_[*listed];
+  const bool inserted_before = listed || removed_.erase(*address) != 0;
+  const Peer peer = native_.insert(*address);
+  lock.unlock();
+  // Inserting an address again is libfabric's only way to say that a peer is back.
+  if (inserted_before) native_.restarted(peer, *address).check();
+  return to_fi_addr(peer);
 }
 
 int AddressVector::remove(fi_addr_t* numbers, std::size_t count, std::uint64_t /*flags*/) {
@@ -81,6 +87,7 @@ int AddressVector::remove(fi_addr_t* numbers, std::size_t count, std::uint64_t /
   for (const fi_addr_t number : std::span(numbers, count)) {
     const auto repeated = repeats_.find(to_peer(number));
     if (repeated == repeats_.end()) {
+      if (const auto address = native_.address_of(to_peer(number))) removed_.insert(*address);
       native_.remove(to_peer(number)).check();
     } else if (--repeated->second == 0) {
       repeats_.erase(repeated);

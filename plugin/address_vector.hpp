@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -47,6 +48,7 @@ class AddressVector : public Object<AddressVector, fid_av, FI_CLASS_AV> {
   std::mutex mutex_;
   /// An address that was inserted several times stays until it was removed as often.
   std::unordered_map<Peer, std::size_t> repeats_;
+  std::set<Address> removed_;
 };
 
 }  // namespace sennit::plugin

@@ -23,9 +23,14 @@ class SENNIT_API AddressVector {
 
   /// Gives the address the lowest free number. An address that is listed already keeps the number it has.
   Peer insert(const Address& address);
-  /// Points a number at another address, as when a rank restarts elsewhere. What is pending stays with the old one.
+  /// Points a number at another address. What is pending stays with the old one.
   /// Refused if the address is listed under another number.
   Status replace(Peer peer, const Address& address);
+  /// Says that the peer has restarted at this address, which may be its old one. Once this returns, nothing from its
+  /// old incarnation is delivered, and what is posted reaches the new one. What was pending with the old one fails. If
+  /// there is a session with the address, this waits until whoever is there answers: a round trip, or up to the peer
+  /// timeout if nobody does. Nothing fails if the peer has not restarted after all.
+  Status restarted(Peer peer, const Address& address);
   /// Frees the number. What is pending goes on, and completes with `kUnlistedPeer`.
   Status remove(Peer peer);
 

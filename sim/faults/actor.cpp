@@ -1,6 +1,7 @@
 #include "faults/actor.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace sennit::sim {
 
@@ -32,8 +33,15 @@ Time Actor::run(Time now) {
     incarnation_.closed = true;
     ledger_.current[incarnation_.node] = nullptr;
   }
+  if (telling() && !incarnation_.closing && !process_.messenger().pinging()) {
+    for (const Incarnation* restarted : std::exchange(told_of_, {})) {
+      world_.trace.say("{} knows of {}", incarnation_.name(), restarted->name());
+      for (const auto& checker : checkers_) checker->told(incarnation_, *restarted);
+    }
+  }
   while (!incarnation_.closing && !tasks_.empty() && tasks_.begin()->first <= now)
     tasks_.extract(tasks_.begin()).mapped()();
+  if (telling() && !incarnation_.closing && !process_.messenger().pinging()) return now;
   return incarnation_.closing || tasks_.empty() ? kNever : tasks_.begin()->first;
 }
 
@@ -101,6 +109,13 @@ void Actor::cancel(Op& receive) {
   // The completion may come from within the call.
   receive.canceled = true;
   receive.canceled = process_.messenger().cancel(&receive);
+  process_.posted();
+}
+
+void Actor::tell_of(const Incarnation& restarted) {
+  world_.trace.say("{} is told of {}", incarnation_.name(), restarted.name());
+  told_of_.push_back(&restarted);
+  process_.messenger().ping(process_.peer(restarted.node)).check();
   process_.posted();
 }
 
@@ -187,6 +202,14 @@ void Actor::peer_changed(PeerEvent& event, PeerIndex peer) {
   if (restarted) return;
   ++incarnation_.of[node].session;
   incarnation_.of[node].known = nullptr;
+}
+
+void Actor::operations_moved(PeerIndex peer) {
+  const Node node = process_.node_of(peer);
+  const std::uint32_t session = incarnation_.of[node].session;
+  for (Op& op : ledger_.ops) {
+    if (op.owner == &incarnation_ && op.peer == node && !op.done() && op.session + 1 == session) op.session = session;
+  }
 }
 
 }  // namespace sennit::sim

@@ -31,12 +31,16 @@ class Actor final : public Program {
   /// Returns false, and strikes the operation out, if the library says to try again.
   bool post(Op& op, RemoteAddress remote = {});
   void cancel(Op& receive);
+  /// As `AddressVector::restarted`. The call counts as having returned once `telling` is false.
+  void tell_of(const Incarnation& restarted);
+  bool telling() const { return !told_of_.empty(); }
   void close(Duration linger);
 
  private:
   Time run(Time now) override;
   void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
+  void operations_moved(PeerIndex peer) override;
 
   /// A device sends from registered memory without a copy.
   void perhaps_register(Op& op);
@@ -53,6 +57,7 @@ class Actor final : public Program {
   Incarnation& incarnation_;
   std::multimap<Time, std::function<void()>> tasks_;
   std::map<const Op*, Claim> claims_;  ///< By peek.
+  std::vector<const Incarnation*> told_of_;
   Process process_;
 };
 

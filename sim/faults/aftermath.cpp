@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 // Enough for the largest workload on the slowest link in the worst weather.
 constexpr Duration kPatience = 60s;
+constexpr Duration kLongAfter = 10s;
 constexpr Tag kGreeting = 1 << 20;
 // So many messages are sought one by one, and then all the rest at once.
 constexpr int kDeepestSought = 3;
@@ -46,11 +47,17 @@ class Aftermath {
     }
   }
 
-  /// Everyone can reach everyone again. One message may be spent on finding out that an idle session is gone.
+  /// Long after the faults, everyone reaches everyone at the first try, once told who has restarted.
   void greet_everyone() {
+    world_.scheduler.run_for(kLongAfter);
     for (const auto& from : actors_) {
       for (const auto& to : actors_) {
-        if (!from || !to || from == to || greet(*from, *to) || greet(*from, *to)) continue;
+        if (!from || !to || from == to) continue;
+        if (to->incarnation().number >= actors_.size()) {
+          perform(*from, [&] { from->tell_of(to->incarnation()); });
+          demand([&] { return from->telling() ? from->incarnation().name() + " is stuck in a ping" : ""; });
+        }
+        if (greet(*from, *to)) continue;
         throw Violation(kProgress, "{} cannot reach {}", from->incarnation().name(), to->incarnation().name());
       }
     }

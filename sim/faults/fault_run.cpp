@@ -21,7 +21,8 @@ class FaultRun {
         world_(plan_.topology, ~seed, plan_.start, trace),
         ledger_(plan_),
         actors_(plan_.topology.nodes()),
-        workload_(world_, ledger_, actors_) {
+        workload_(world_, ledger_, actors_),
+        gossip_(seed + 1) {
     if (trace != nullptr) fmt::print(trace, "seed {}\n{}", seed, plan_.describe());
     for (auto make :
          {check_completions, check_fresh, check_delivered, check_ordered, check_once, check_bounded, check_failures}) {
@@ -54,7 +55,7 @@ class FaultRun {
     for (const Fault& fault : plan_.faults) {
       script.emplace(fault.begin, [this, &fault] { strike(fault); });
       if (fault.ends_incarnation() && fault.end != kNever)
-        script.emplace(fault.end, [this, &fault] { start(fault.node); });
+        script.emplace(fault.end, [this, &fault] { restart(fault.node); });
     }
     for (const Flurry& flurry : plan_.flurries) {
       script.emplace(flurry.at, [this, &flurry] {
@@ -97,6 +98,17 @@ class FaultRun {
     actors_[node] = std::make_unique<Actor>(world_, ledger_, checkers_, node);
     for (const Fault& fault : plan_.faults) {
       if (fault.kind == Fault::Kind::pause && fault.node == node && fault.begin < world_.now()) strike(fault);
+    }
+  }
+
+  /// Some of the others hear of the new incarnation by their own means, sooner or later.
+  void restart(Node node) {
+    start(node);
+    const Incarnation* incarnation = &actors_[node]->incarnation();
+    for (const auto& other : actors_) {
+      if (!other || other->node() == node || gossip_.chance(0.7)) continue;
+      other->at(world_.now() + any_magnitude(gossip_, 3s),
+                [actor = other.get(), incarnation] { actor->tell_of(*incarnation); });
     }
   }
 
@@ -150,6 +162,7 @@ class FaultRun {
   Checkers checkers_;
   Actors actors_;
   Workload workload_;
+  Random gossip_;
   Marks marks_;
 };
 

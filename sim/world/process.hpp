@@ -71,6 +71,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) override;
   void accessed(messaging::RemoteAccess access, Counter* counter) override { program_.accessed(access, counter); }
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
+  void operations_moved(PeerIndex peer) override { program_.operations_moved(peer); }
 
   World& world_;
   Node node_;

@@ -151,8 +151,7 @@ std::vector<int> Job::refresh() {
   std::vector<int> ranks;
   for (const Member& member : rejoined.members) {
     RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);
-    if (rank_address.address != member.rank_address.address)
-      job.peers.replace(Peer(member.rank), member.rank_address.address).check();
+    job.peers.restarted(Peer(member.rank), member.rank_address.address).check();
     rank_address = member.rank_address;
     ranks.push_back(static_cast<int>(member.rank));
   }

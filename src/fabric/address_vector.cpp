@@ -1,7 +1,10 @@
 #include "sennit/address_vector.hpp"
 
+#include <algorithm>
+
 #include "fabric/access.hpp"
 #include "fabric/address_vector_state.hpp"
+#include "fabric/stack.hpp"
 
 namespace sennit::fabric {
 
@@ -30,6 +33,22 @@ Status AddressVectorState::replace(Peer peer, const Address& address) try {
   indexes_[peer].value = index;
   return {};
 } catch (const std::exception&) {
+  return Errc::out_of_resources;
+}
+
+Status AddressVectorState::restarted(Peer peer, const Address& address) try {
+  const std::optional<PeerIndex> was_at = index_of(peer);
+  if (!was_at) return Errc::unknown_peer;
+  if (const Status moved = replace(peer, address); !moved.ok()) return moved;
+  const std::vector<Stack*>& stacks = domain().inspector.stacks();
+  for (Stack* stack : stacks) {
+    if (&stack->peers() == this) stack->fence_old_incarnation(*was_at, table_.intern(address));
+  }
+  progress().posted();
+  progress().poll();
+  progress().wait([&] { return std::ranges::none_of(stacks, &Stack::fencing); }, kForever);
+  return {};
+} catch (const std::bad_alloc&) {
   return Errc::out_of_resources;
 }
 
@@ -62,6 +81,11 @@ Peer AddressVector::insert(const Address& address) {
 Status AddressVector::replace(Peer peer, const Address& address) {
   const auto locked = state_->lock();
   return state_->replace(peer, address);
+}
+
+Status AddressVector::restarted(Peer peer, const Address& address) {
+  const auto locked = state_->lock();
+  return state_->restarted(peer, address);
 }
 
 Status AddressVector::remove(Peer peer) {

@@ -21,6 +21,7 @@ class AddressVectorState : public InDomain {
 
   Peer insert(const Address& address);
   Status replace(Peer peer, const Address& address);
+  Status restarted(Peer peer, const Address& address);
   Status remove(Peer peer);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
 

@@ -19,6 +19,7 @@ class Inspector {
   // These need the domain's lock.
   void add(Stack& stack) { stacks_.push_back(&stack); }
   void remove(Stack& stack) { std::erase(stacks_, &stack); }
+  const std::vector<Stack*>& stacks() const { return stacks_; }
 
   Progress::SideTask side_task();
 

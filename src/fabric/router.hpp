@@ -45,6 +45,15 @@ class Router final : public TransportNotes {
     note(peer, [&](Transport& transport) { transport.watch(peer); });
   }
   void abort(PeerIndex peer, Errc reason) override;
+  /// Whether there is a session with the peer, or an attempt at one.
+  bool in_contact(PeerIndex peer) const {
+    const Record* record = records_.find(peer);
+    return record != nullptr && record->route != Route::none;
+  }
+  /// For a peer that we are not in contact with: a handshake that it began before now will open no session.
+  void void_handshakes(PeerIndex peer) {
+    if (datagram_lane_ != nullptr) dismiss(peer, Route::datagram);
+  }
 
  private:
   struct Record {
@@ -76,6 +85,7 @@ class Router final : public TransportNotes {
       if (serves(peer)) client_.landed(peer, size);
     }
     bool waiting_on(PeerIndex peer) const override { return serves(peer) && client_.waiting_on(peer); }
+    bool session_lapsed(PeerIndex peer) override { return serves(peer) && client_.session_lapsed(peer); }
     void session_opened(PeerIndex peer, bool new_incarnation) override {
       router_.opened(peer, route_, new_incarnation);
     }

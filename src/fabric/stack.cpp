@@ -79,6 +79,15 @@ void Stack::join(std::optional<PolledTransport>& polled, Transport& transport, P
   polled.emplace(peers_->progress().poller(), transport, cost, [this](Errc cause) { stop(cause); });
 }
 
+// The session at `now_at` cannot simply be ended: the new incarnation may have opened it, and sent messages in it.
+void Stack::fence_old_incarnation(PeerIndex was_at, PeerIndex now_at) {
+  if (was_at != now_at) router_.abort(was_at, Errc::peer_restarted);
+  for (const PeerIndex peer : {was_at, now_at}) {
+    if (!router_.in_contact(peer)) router_.void_handshakes(peer);
+  }
+  if (router_.in_contact(now_at) && messenger_.ping(now_at) == Errc::out_of_resources) throw std::bad_alloc();
+}
+
 CloseReport Stack::close(Duration linger) {
   Progress& progress = peers_->progress();
   const auto stopped = [this] { return health_ != Errc::ok; };

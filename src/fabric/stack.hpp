@@ -29,6 +29,11 @@ class Stack {
   const Statistics& statistics();
   std::string name_of(PeerIndex peer) const;
 
+  /// The application says that a peer has restarted at `now_at`, having been at `was_at`. The old incarnation is
+  /// fenced off once `fencing` is false.
+  void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at);
+  bool fencing() const { return health_ == Errc::ok && messenger_.pinging(); }
+
   /// Ok while the transports run, and afterwards why they do not.
   Errc health() const { return health_; }
   /// Ends the transports, and with them every pending operation.

@@ -12,8 +12,17 @@ struct Messenger::Parts : Mechanisms {
   /// Fails and forgets all that there was with a peer. Returns how many injects were lost.
   std::uint64_t end_session(PeerState& peer_state, Errc reason) {
     sender.session_ended(peer_state);
-    requests.fail_all(peer_state, reason);
+    const bool was_pinged = requests.fail_all(peer_state, reason) != 0;
+    const PeerIndex peer = peer_state.peer;
     matcher.session_ended(peer_state, reason);
+    const std::uint64_t lost_injects = forget_session(peer_state);
+    // The next session may be with an incarnation that has died too, if its handshake was delayed.
+    if (was_pinged && (reason == Errc::peer_restarted || reason == Errc::session_reset)) (void)initiator.ping(peer);
+    return lost_injects;
+  }
+
+  /// What is left to do once our own operations have failed or moved on. The peer state may be gone afterwards.
+  std::uint64_t forget_session(PeerState& peer_state) {
     responder.session_ended(peer_state);
     shared.control_messages.drop_all(peer_state);
     peer_state.arrival = {};
@@ -71,6 +80,10 @@ Status Messenger::write(PeerIndex to, RemoteAddress target, const ConstIoVec& da
                                           const SendOptions& options, Posting posting) {
   return parts_->initiator.atomic(to, target, atomic, options, posting == Posting::inject);
 }
+
+Status Messenger::ping(PeerIndex peer) { return parts_->initiator.ping(peer); }
+
+bool Messenger::pinging() const { return parts_->requests.pings() != 0; }
 
 bool Messenger::take_transmit_due() { return parts_->shared.peer_states.take_transmit_due(); }
 
@@ -159,6 +172,17 @@ bool Messenger::waiting_on(PeerIndex peer) const {
   return parts_->shared.peer_states.inspect(peer, [](const PeerState& peer_state) {
     return peer_state.keeps_for_peer() || peer_state.requests.any() || TagMatcher::waiting_on(peer_state);
   });
+}
+
+bool Messenger::session_lapsed(PeerIndex peer) {
+  PeerState* peer_state = parts_->shared.peer_states.find(peer);
+  if (peer_state == nullptr || peer_state->aborted || !Requests::all_unsent(*peer_state)) return false;
+  parts_->sender.session_ended(*peer_state);
+  parts_->matcher.session_lapsed(*peer_state);
+  PeerEvent event{.reason = Errc::session_reset, .lost_injects = parts_->forget_session(*peer_state)};
+  parts_->shared.sink.peer_changed(event, peer);
+  parts_->shared.sink.operations_moved(peer);
+  return true;
 }
 
 void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {

@@ -58,6 +58,11 @@ class Messenger final : public TransportClient {
   Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options,
                 Posting posting = Posting::normal);
 
+  /// Finds out whether the session with a peer is with its present incarnation (P5). Once `pinging` is false, either
+  /// it is, or the session has ended and all that came from it is gone. There is no completion.
+  Status ping(PeerIndex peer);
+  bool pinging() const;
+
   /// Whether the transport was left a note since the last call of this. Posting a receive mostly leaves none.
   bool take_transmit_due();
 
@@ -99,6 +104,7 @@ class Messenger final : public TransportClient {
   Landing landing(PeerIndex peer) override;
   void landed(PeerIndex peer, std::size_t size) override;
   bool waiting_on(PeerIndex peer) const override;
+  bool session_lapsed(PeerIndex peer) override;
   void session_opened(PeerIndex peer, bool new_incarnation) override;
   /// Reports a `failed` or `closed` event, unless the reason is `closed`, which fails operations as `canceled`.
   void session_ended(PeerIndex peer, Errc reason) override;

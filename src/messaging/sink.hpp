@@ -29,6 +29,8 @@ class Sink {
   /// `event` is complete but for `peer` and `address`. It follows the completions of what failed with the session,
   /// except those whose buffers the transport still holds.
   virtual void peer_changed(PeerEvent& event, PeerIndex peer) = 0;
+  /// Follows the event of a lapsed session: all that is pending with the peer belongs to the next one.
+  virtual void operations_moved(PeerIndex /*peer*/) {}
   /// Whether so many completions lie unread that peers must cause no more than the application has posted.
   virtual bool completions_piled_up() const { return false; }
 };

@@ -74,6 +74,10 @@ class TransportClient {
 
   /// Whether any operation depends on this peer staying alive, or the client keeps anything on its behalf.
   virtual bool waiting_on(PeerIndex peer) const = 0;
+  /// The peer has given up a session that had nothing of ours under way, and a new one with the same incarnation opens
+  /// next. Returns true if the client has dropped what came from the old session and kept its own operations for the
+  /// new. Otherwise `session_ended` follows.
+  virtual bool session_lapsed(PeerIndex /*peer*/) { return false; }
   /// `new_incarnation`: we have had a session with another incarnation at this address.
   virtual void session_opened(PeerIndex peer, bool new_incarnation) = 0;
   /// The session, or the attempt to open one, is over, and nothing more of it will arrive. The client drops all that

@@ -90,5 +90,68 @@ TEST_P(Restart, TheNewIncarnationIsReachableAndNothingOfTheOldIsDelivered) {
   new_incarnation.join();
 }
 
+TEST_P(Restart, OnceTheApplicationIsToldNothingOfTheOldIsDeliveredAndTheFirstSendSucceeds) {
+  const Incarnations& incarnations = GetParam();
+  Settings settings = private_settings(incarnations.survivor);
+  Process survivor([&](const Channel& test) {
+    Node node(settings);
+    meet(test, node);
+    node.await_message(kOther, kOld);
+    test.put();
+    node.peers.restarted(kOther, test.get<Address>()).check();
+    if (!incarnations.new_incarnation_speaks_first) node.finish(node.endpoint.send(kOther, kNew, {}));
+    EXPECT_EQ(node.finish(node.endpoint.receive(kAnyPeer, 0, {}, {.ignore = kAnyTag})).tag, kNew);
+    if (incarnations.new_incarnation_speaks_first) node.finish(node.endpoint.send(kOther, kNew, {}));
+  });
+  settings.providers = incarnations.old_incarnation;
+  Process old_incarnation([&](const Channel& test) {
+    Node node(settings);
+    meet(test, node);
+    node.endpoint.send(kOther, kOld, {}).check();
+    test.get();
+  });
+  const std::pair<Card, Card> cards = introduce(survivor, old_incarnation);
+  survivor.channel().get();
+  old_incarnation.kill();
+  settings.providers = incarnations.new_incarnation;
+  Process new_incarnation([&](const Channel& test) {
+    live_again(test, settings, cards.second.address, cards.first.address, incarnations.new_incarnation_speaks_first);
+  });
+  new_incarnation.channel().get();
+  survivor.channel().put(cards.second.address);
+  survivor.join();
+  new_incarnation.channel().put();
+  new_incarnation.join();
+}
+
+TEST(Told, OfARestartThatNeverHappenedNothingFails) {
+  for (const char* providers : {"shm", "udp"}) {
+    const Settings settings = private_settings(providers);
+    Node a(settings), b(settings);
+    a.peers.insert(b.endpoint.address());
+    b.peers.insert(a.endpoint.address());
+    a.endpoint.send(kOther, kOld, {}).check();
+    a.endpoint.send(kOther, kNew, {}, {.fence = true}).check();
+    b.endpoint.send(kOther, kOld, {}).check();
+    a.await_message(kOther, kOld);
+    a.peers.restarted(kOther, b.endpoint.address()).check();
+    a.endpoint.receive(kOther, kOld, {}).check();
+    for (const Tag tag : {kOld, kNew}) b.endpoint.receive(kOther, tag, {}).check();
+    a.finish(3);
+    b.finish(3);
+    EXPECT_FALSE(a.endpoint.next_event());
+  }
+}
+
+TEST(Told, OfARestartElsewhereTheOldAddressDeliversNothing) {
+  const Settings settings = private_settings("udp");
+  Node survivor(settings), old_incarnation(settings), new_incarnation(settings);
+  survivor.peers.insert(old_incarnation.endpoint.address());
+  old_incarnation.endpoint.send(old_incarnation.peers.insert(survivor.endpoint.address()), kOld, {}).check();
+  survivor.await_message(kOther, kOld);
+  survivor.peers.restarted(kOther, new_incarnation.endpoint.address()).check();
+  EXPECT_EQ(survivor.outcome(survivor.endpoint.peek(kAnyPeer, kOld)), Errc::no_message);
+}
+
 }  // namespace
 }  // namespace sennit::test

@@ -27,6 +27,8 @@ class Checker {
   /// These two come before the ledger has taken the news in.
   virtual void completed(const Report&) {}
   virtual void peer_changed(const Incarnation& /*at*/, Node /*peer*/, const PeerEvent&, Time /*now*/) {}
+  /// The application has told the library that this incarnation has started, and that call has returned.
+  virtual void told(const Incarnation& /*at*/, const Incarnation& /*of*/) {}
   /// The faults are over.
   virtual void healed(Time /*now*/) {}
   /// Every process is gone.

@@ -1,6 +1,6 @@
 // P5. What was meant for one incarnation never reaches the next; and once a process has given a dead incarnation up, or
-// has heard from a later one, nothing more of the old one is delivered or applied. Nor is any message of a session that
-// it has failed, though that incarnation goes on.
+// has heard from or been told of a later one, nothing more of the old one is delivered or applied. Nor is any message
+// of a session that it has failed, though that incarnation goes on.
 #include <algorithm>
 #include <map>
 #include <set>
@@ -42,6 +42,8 @@ class Fresh final : public Checker {
       fence_incarnations(at, peer, known->died);
     }
   }
+
+  void told(const Incarnation& at, const Incarnation& of) override { fence_incarnations(at, of.node, of.born); }
 
  private:
   /// How many of a sender's sessions, by its own count, an incarnation has heard from and has failed.

@@ -61,6 +61,12 @@ Status Initiator::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomi
   });
 }
 
+Status Initiator::ping(PeerIndex peer) {
+  const SendOptions options;
+  return requests_.post({.operation = Operation::read, .peer = peer, .pieces = {}, .options = options, .ping = true},
+                        [](Request& request) { aim(request, {.key = RegionKey{0}, .offset = UINT64_MAX}); });
+}
+
 Request* Initiator::sendable(const PeerState& peer_state) {
   Request* request = peer_state.requests[Stage::access].front();
   return request && (request->handed || peer_state.window_used + cost_of(*request) <= kRmaWindow) ? request : nullptr;

@@ -18,6 +18,9 @@ class Initiator {
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options, bool injected);
   Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options, bool injected);
+  /// An empty read beyond the end of any region. The peer's library refuses it without the application's knowledge,
+  /// which proves that the session is with an incarnation that was alive after this call.
+  Status ping(PeerIndex peer);
 
   /// The size of the next access to be sent, if that is a read.
   static std::uint32_t next_read_bytes(const PeerState& peer_state);

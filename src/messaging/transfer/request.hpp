@@ -37,7 +37,8 @@ struct Request {
   bool fence = false;
   bool has_data = false;
   bool untagged = false;
-  Status status;  ///< Once answered.
+  bool ping = false;  ///< The library's own: see `Initiator::ping`.
+  Status status;      ///< Once answered.
   PeerIndex peer{};
   Tag tag = 0;  ///< For an access, the region's key.
   void* context = nullptr;

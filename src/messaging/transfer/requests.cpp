@@ -33,7 +33,8 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
 
   const std::size_t cost = BufferPool::cost(copy_size);
   PeerState::Requests::Usage& usage = peer_state.requests.usage[draft.operation != Operation::send];
-  if (!places_.admits(usage.count, 1) || (cost != 0 && !copies_.admits(usage.copied_bytes, cost))) {
+  const bool has_room = places_.admits(usage.count, 1) && (cost == 0 || copies_.admits(usage.copied_bytes, cost));
+  if (!has_room && !draft.ping) {
     ++shared_.statistics.posts_backpressured;
     return Errc::try_again;
   }
@@ -55,6 +56,8 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   request->operation = draft.operation;
   request->handed = request->answered = request->untagged = false;
   request->injected = draft.injected;
+  request->ping = draft.ping;
+  pings_ += draft.ping ? 1 : 0;
   request->quiet = options.quiet;
   request->fence = options.fence;
   request->has_data = options.data.has_value();
@@ -73,7 +76,8 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
 
 void Requests::start_or_fence(PeerState& peer_state, Request& request) {
   RequestList& fenced = peer_state.requests[Stage::fenced];
-  if (fenced.empty() && !(request.fence && peer_state.requests.started != 0)) return start(peer_state, request);
+  if (request.ping || (fenced.empty() && !(request.fence && peer_state.requests.started != 0)))
+    return start(peer_state, request);
   ++shared_.statistics.posts_fenced;
   request.stage = Stage::fenced;
   fenced.push_back(request);
@@ -114,7 +118,16 @@ void Requests::answer(PeerState& peer_state, Request& request, Status status) {
   if (peer_state.requests.started == 0) lift_fence(peer_state);
 }
 
-void Requests::fail_all(PeerState& peer_state, Errc reason) {
+bool Requests::all_unsent(const PeerState& peer_state) {
+  for (const Stage stage : {Stage::awaiting, Stage::pulled_large, Stage::pulled_small, Stage::announced, Stage::held}) {
+    if (!peer_state.requests[stage].empty()) return false;
+  }
+  const Request* access = peer_state.requests[Stage::access].front();
+  return access == nullptr || !access->handed;
+}
+
+std::size_t Requests::fail_all(PeerState& peer_state, Errc reason) {
+  const std::size_t pings_before = pings_;
   for (RequestList& list : peer_state.requests.lists) {
     while (Request* request = list.front()) {
       if (!std::exchange(request->answered, true)) {
@@ -126,6 +139,7 @@ void Requests::fail_all(PeerState& peer_state, Errc reason) {
     }
   }
   peer_state.requests.queued_bytes = peer_state.requests.rma_bytes = 0;
+  return pings_before - pings_;
 }
 
 void Requests::abandon() {
@@ -143,7 +157,10 @@ inline void Requests::leave(PeerState& peer_state, Request& request) {
 
 void Requests::complete(Request& request) {
   if (request.injected) injects_.ended(request.flush_epoch, request.status);
-  if (!request.injected || request.counter || shared_.observer) {
+  if (request.ping) [[unlikely]] {
+    --pings_;
+    shared_.note_end({false, slot_of(request.id)}, {.operation = request.operation}, request.peer);
+  } else if (!request.injected || request.counter || shared_.observer) {
     Completion completion{.context = request.context,
                           .tag = request.is_rma() ? 0 : request.tag,
                           .size = request.status.ok() ? request.size() : 0,

@@ -22,6 +22,7 @@ class Requests {
     const SendOptions& options;
     bool copy = false;
     bool injected = false;
+    bool ping = false;  ///< It passes fences and full queues, and has no completion.
   };
 
   Requests(SharedState& shared, const Settings& settings);
@@ -76,11 +77,15 @@ class Requests {
 
   void released(std::uint32_t id);
   void answer(PeerState& peer_state, Request& request, Status status);
-  /// Fails all that have no answer yet, and cuts the rest loose from the peer state.
-  void fail_all(PeerState& peer_state, Errc reason);
+  /// Fails all that have no answer yet, and cuts the rest loose from the peer state. Returns how many pings were among
+  /// them.
+  std::size_t fail_all(PeerState& peer_state, Errc reason);
+  /// Whether the transport has had no part of any of the peer state's requests.
+  static bool all_unsent(const PeerState& peer_state);
   /// Completes those that wait for loans which will never come back.
   void abandon();
 
+  std::size_t pings() const { return pings_; }
   const Slab<Request>& all() const { return slab_; }
   InjectLedger& injects() { return injects_; }
 
@@ -97,6 +102,7 @@ class Requests {
   Quota places_;
   Quota copies_;
   InjectLedger injects_;
+  std::size_t pings_ = 0;
 };
 
 }  // namespace sennit::messaging

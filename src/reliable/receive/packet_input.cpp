@@ -173,6 +173,8 @@ void PacketInput::finish() {
   reader_.finish();
   if (packets_ == 0 || !active_.session->usable()) return;
   active_.last_packet_at = now_;
+  active_.heard = true;
+  active_.out.set_withheld(false);
   if (active_.fins_left == 0) active_.handshake_timer = {};
 
   judge_congestion();

@@ -24,13 +24,14 @@ SendState::SendState(wire::Offset start, const NetworkEstimates& network, Time n
       rtt_(network.typical_rtt.as_guess()) {}
 
 std::uint64_t SendState::credit(std::uint64_t backlog, std::size_t packet_payload) const {
+  if (withheld_) return 0;
   const std::uint64_t granted = limit_ >= stream.end() + kLeastUsefulGrant ? limit_ - stream.end() : 0;
   const bool fits_one_packet = stream.end() - stream.acknowledged() + backlog <= packet_payload;
   return fits_one_packet ? std::max(granted, backlog + kLeastUsefulGrant) : granted;
 }
 
 bool SendState::may_overdraw(std::size_t packet_payload) const {
-  return stream.end() < std::max(limit_, stream.acknowledged()) + packet_payload;
+  return !withheld_ && stream.end() < std::max(limit_, stream.acknowledged()) + packet_payload;
 }
 
 // If the oldest bytes are lost again and again, our other retransmissions may be what crowds them out: they then go

@@ -31,6 +31,8 @@ class SendState {
   bool must_retransmit() const;
   bool must_probe() const { return must_probe_; }
   void request_immediate_ack() { must_probe_ = true; }
+  /// While the peer may have given the session up, the stream takes nothing, and a request for a grant goes first.
+  void set_withheld(bool withheld) { withheld_ = withheld; }
   /// Whether the ACK frame just described carries a request for a grant.
   bool requesting() const { return request_timestamp_ == timestamp_; }
 
@@ -90,6 +92,7 @@ class SendState {
   Backoff probe_;
   int failed_retransmissions_ = 0;
   bool must_probe_ = false;
+  bool withheld_ = false;
 };
 
 }  // namespace sennit::reliable

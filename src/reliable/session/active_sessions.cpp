@@ -12,6 +12,11 @@ constexpr int kLagsInStep = 8;  // Where answers lag, so do steps.
 constexpr Duration kLingerAmongMany = milliseconds(2);
 constexpr std::size_t kActiveWhenBusy = 256;
 
+// They wrap after 497 days.
+using Ticks = std::chrono::duration<std::uint32_t, std::centi>;
+
+std::uint32_t ticks_of(Time time) { return std::chrono::duration_cast<Ticks>(time.time_since_epoch()).count(); }
+
 }  // namespace
 
 ActiveSession& ActiveSessions::of(PeerIndex peer, Time now) {
@@ -32,8 +37,16 @@ ActiveSession& ActiveSessions::of(PeerIndex peer, Time now) {
   session.active = &active;
   shared_.network.busy = pool_.lent() > kActiveWhenBusy;
   rewind(active, now);
+  active.out.set_withheld(dormant(peer, now) && !shared_.network.fixed_policy);
   arm(active, now);
   return active;
+}
+
+bool ActiveSessions::dormant(PeerIndex peer, Time now) const {
+  const Session& session = shared_.sessions[peer];
+  if (session.state != Session::State::open || (session.active != nullptr && session.active->heard)) return false;
+  const std::uint32_t* heard = last_heard_.find(peer);
+  return heard != nullptr && Ticks(ticks_of(now) - *heard) > shared_.options.settings.peer_timeout / 2;
 }
 
 void ActiveSessions::rewind(ActiveSession& active, Time now) {
@@ -54,6 +67,7 @@ Time ActiveSessions::reclaim_at(const ActiveSession& active) const {
 
 bool ActiveSessions::reclaim(ActiveSession& active, Time now) {
   if (now < reclaim_at(active) || !idle(active)) return false;
+  if (active.heard) last_heard_[active.peer] = ticks_of(active.last_packet_at);
   active.session->sent = active.out.sent();
   active.session->received = active.in.reassembly.in_order();
   if (shared_.cipher) shared_.sessions.replay_floor(active.peer) = active.replay_window.next();
@@ -109,14 +123,20 @@ std::optional<PeerIndex> ActiveSessions::next_aborted() {
   return std::nullopt;
 }
 
+void ActiveSessions::drop_unused_session(PeerIndex peer) {
+  if (ActiveSession* active = shared_.sessions[peer].active) give_back(*active);
+  shared_.sessions.close(peer);
+}
+
 void ActiveSessions::end_session(PeerIndex peer, Errc reason) {
   SendStream stream;
   if (ActiveSession* active = shared_.sessions[peer].active) {
     stream = active->out.stream;
     give_back(*active);
   }
+  const bool existed = shared_.sessions[peer].state != Session::State::closed;
   shared_.sessions.close(peer);
-  if (reason != Errc::closed && reason != Errc::peer_closed) ++shared_.statistics.sessions_failed;
+  if (existed && reason != Errc::closed && reason != Errc::peer_closed) ++shared_.statistics.sessions_failed;
   shared_.client.session_ended(peer, reason);
   stream.acknowledge(stream.end(), shared_.records,
                      [&](const SentRecord& record) { shared_.device_buffers.retire(record); });

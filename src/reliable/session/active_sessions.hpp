@@ -26,6 +26,9 @@ class ActiveSessions {
     return pool_.lent() <= shared_.options.most_waiters * 9 / 8 || shared_.sessions[peer].active != nullptr ||
            beyond_limit_.allows(now);
   }
+  /// Whether the peer has been silent in an open session for so long that it may have given the session up during a
+  /// partition. Such a session carries nothing new until the peer answers in it (journal/restarts.md).
+  bool dormant(PeerIndex peer, Time now) const;
   /// Sets the active session's streams to where its session stands.
   void rewind(ActiveSession& active, Time now);
   /// Whether the active session has nothing unfinished.
@@ -43,6 +46,8 @@ class ActiveSessions {
   std::optional<PeerIndex> next_aborted();
   /// Ends the session or the attempt at one, and tells the client.
   void end_session(PeerIndex peer, Errc reason);
+  /// Ends a session that has nothing under way, and does not tell the client.
+  void drop_unused_session(PeerIndex peer);
 
   /// Calls `visit(active)` for each active session that is lent.
   template <class Visit>
@@ -60,6 +65,8 @@ class ActiveSessions {
   Pool<ActiveSession> pool_;
   TimerHeap<PeerIndex> timers_;
   std::vector<PeerIndex> aborted_;
+  PerPeer<std::uint32_t>
+      last_heard_;  ///< In wrapping hundredths of a second. Written when an active session is taken back.
   RateLimit beyond_limit_{std::chrono::microseconds(50), 64};
 };
 

@@ -104,7 +104,13 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   const bool carries_on = session.state == Session::State::open && !first_session && hello.first_session &&
                           hello.nonce != session.peer_nonce && session.active != nullptr;
   const bool was_connecting = session.state == Session::State::connecting;
-  if (session.state == Session::State::open && !carries_on) {
+  // The peer gave up a dormant session, which has carried nothing of what waits now. So that need not fail.
+  const bool lapsed = !first_session && !carries_on && active_sessions_.dormant(peer, now) &&
+                      (session.active == nullptr || session.active->out.idle()) && shared_.client.session_lapsed(peer);
+  if (lapsed) {
+    ++shared_.statistics.sessions_replaced;
+    active_sessions_.drop_unused_session(peer);
+  } else if (session.state == Session::State::open && !carries_on) {
     ++shared_.statistics.sessions_replaced;
     active_sessions_.end_session(peer, new_incarnation ? Errc::peer_restarted : Errc::session_reset);
     if (closing_) return;
@@ -113,6 +119,8 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   waiting_.withdraw(peer);
   ActiveSession& active = active_sessions_.of(peer, now);
   if (!carries_on) active_sessions_.rewind(active, now);
+  active.heard = true;
+  active.out.set_withheld(false);
   active.first_session = first_session;
   active.hello_timestamp = hello.timestamp;
   active.handshake_timer.answered();

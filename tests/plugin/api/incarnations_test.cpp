@@ -104,6 +104,21 @@ TEST_P(Incarnations, ARestartedPeerGetsNothingMeantForItsOldIncarnation) {
   client.next();
 }
 
+TEST_P(Incarnations, AfterARestartedPeerIsInsertedAgainTheFirstSendReachesIt) {
+  for (const bool removed_first : {false, true}) {
+    OtherProcess other(take_one_message_and_idle);
+    const Client client;
+    fi_addr_t peer = client.insert(other.name());
+    greet(client, peer);
+    other.kill();
+
+    const Client successor({.port = ntohs(other.name().sin_port)});
+    must(fi_recv(successor.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+    if (removed_first) must(fi_av_remove(client.peers.get(), &peer, 1, 0));
+    greet(client, client.insert(other.name()));
+  }
+}
+
 TEST_P(Incarnations, APeerThatExitsWithoutClosingStillDeliversAndAcknowledges) {
   constexpr int kReplies = 100;
   setenv("SENNIT_INJECT_LOSS", "10", 1);

@@ -1,0 +1,43 @@
+# Being told of a restart, and sessions that lapse
+
+## The problem
+
+An idle session is not probed, so an endpoint finds out that it has ended only by using it. Three outside reports had
+that one cause. After `refresh()` had named a restarted rank, a receive got an unexpected message of the old incarnation,
+and a send failed. A libfabric client inserted a peer again, and its first operations failed. And a send long after a
+partition had healed failed, because the peer had given the session up meanwhile. The simulator had excused the last two
+in so many words: "one message may be spent on finding out that an idle session is gone".
+
+## Being told
+
+| option | verdict |
+|---|---|
+| End the session when told. | Wrong. The new incarnation may have opened it already, and its sends would fail. A second `fi_av_insert` need not mean a restart either. |
+| Put incarnations in the roster, and compare. | Serves `refresh` only: a libfabric address has no room for one. |
+| Hide the peer's unexpected messages and hold new operations until the peer answers. | Never blocks, but touches matching, backpressure and every operation's failure, for a rare event. |
+| **Ping, and return when it has ended.** | Chosen. It needs no state in matching and no change on the wire, and works alike on every transport. |
+
+The ping is an empty read beyond the end of any region. If it is refused, the session is with an incarnation that was alive
+after the call. If the session is replaced, messaging has dropped the old one's messages as it always did, and pings again,
+since the replacement may itself be a delayed handshake of a dead incarnation. With no session there is nothing to ask,
+and moving the peer's epoch on voids any handshake in flight; so 7,999 ranks that never spoke to the restarted one send it nothing.
+
+The cost is that `AddressVector::restarted` waits: for a round trip, or for the peer timeout if nobody is there.
+
+## Sessions that lapse
+
+Nobody tells the application that its peer has given a session up. So a session whose peer has been silent for half of the
+timeout is *dormant*: the first send asks for a grant before any record enters the stream. If the peer answers with a new
+session of the same incarnation, the operations have not been touched, and move into it. A receive asks nothing, and moves
+likewise. This costs one round trip after 4.25 s of silence, and 4 bytes for each peer.
+
+Sending at once, and repeating in the new session what the peer says that it never took, would save that round trip. It
+needs the peer to remember where each session ended, and messaging to take records back. It was not built.
+
+Operations do not move to a new *incarnation* unless the application was told: they were meant for the old one.
+
+## The checks
+
+In the simulator, some processes are told of each restart, and `P5-fresh` fences the old incarnation from then on. Ten
+seconds after the last fault, every first send must succeed. The planted bugs `ignores_news_of_restart` and
+`trusts_dormant_session` each put the old behaviour back, and are caught.
