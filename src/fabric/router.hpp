@@ -52,7 +52,7 @@ class Router final : public TransportNotes {
   }
   /// For a peer that we are not in contact with: a handshake that it began before now will open no session.
   void void_handshakes(PeerIndex peer) {
-    if (datagram_lane_ != nullptr) dismiss(peer, Route::datagram);
+    if (polled_datagrams_ != nullptr) dismiss(peer, Route::datagram);
   }
 
  private:
