@@ -30,6 +30,7 @@ struct ProviderLimits {
   std::size_t send_depth = 64;           ///< The most bursts that may be accepted and not yet finished.
   std::size_t receive_bytes = 64 << 10;  ///< How much can arrive between two calls of `receive` without a drop.
   bool needs_registration = false;       ///< Every piece sent must lie in registered memory and carry its key.
+  std::size_t flows = 1;                 ///< How many values of `Burst::flow` the network can tell apart.
 };
 
 /// Arriving packets that a provider has had no room for, since it was opened.
@@ -51,6 +52,9 @@ struct Burst {
   Address to;
   std::span<const BurstPiece> pieces;
   std::size_t packet_bytes = 0;
+  /// Flow 0 leaves from `address()`. Each other one leaves from a source port of its own, so that a network that
+  /// hashes flows onto links may take it another way. Nothing is ever sent to those ports.
+  std::uint8_t flow = 0;
 };
 
 /// Packets from one source, back to back, cut in the same way.

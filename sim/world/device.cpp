@@ -25,7 +25,8 @@ std::size_t Device::send(std::span<const Burst> bursts) {
   for (const Burst& burst : bursts.first(accepted)) {
     check_limits(burst);
     for (const BurstPiece& piece : burst.pieces) check_registered(piece);
-    ring_.push_back({burst.to, {burst.pieces.begin(), burst.pieces.end()}, burst.packet_bytes, joined(burst.pieces)});
+    ring_.push_back(
+        {burst.to, {burst.pieces.begin(), burst.pieces.end()}, burst.packet_bytes, burst.flow, joined(burst.pieces)});
     if (ring_.size() == 1) schedule_next();
   }
   return accepted;
@@ -43,14 +44,14 @@ void Device::fire() {
     throw Violation("device-memory", "bytes changed while the device of {} held them", address().to_string());
   }
   for (const BurstPiece& piece : oldest.pieces) check_registered(piece);
-  if (!sent_early_) emit({oldest.to, oldest.pieces, oldest.packet_bytes});
+  if (!sent_early_) emit({oldest.to, oldest.pieces, oldest.packet_bytes, oldest.flow});
   ring_.pop_front();
   schedule_next();
 }
 
 void Device::schedule_next() {
   sent_early_ = !ring_.empty() && world_.random.chance(kChanceOfLateReport);
-  if (sent_early_) emit({ring_.front().to, ring_.front().pieces, ring_.front().packet_bytes});
+  if (sent_early_) emit({ring_.front().to, ring_.front().pieces, ring_.front().packet_bytes, ring_.front().flow});
   world_.scheduler.schedule(*this, ring_.empty() ? kNever : world_.now() + world_.random.between({}, options_.latency));
 }
 

@@ -31,6 +31,7 @@ class Device final : public Socket, private Event {
     Address to;
     std::vector<BurstPiece> pieces;
     std::size_t packet_bytes;
+    std::uint8_t flow;
     std::vector<std::byte> bytes_when_accepted;
   };
 

@@ -44,6 +44,7 @@ Network::Network(Scheduler& scheduler, Trace& trace, const Topology& topology, s
       trace_(trace),
       topology_(topology),
       network_faults_(seed),
+      broken_paths_(topology.path_faults, scheduler.now()),
       adapters_(topology.hosts, Link(topology.link_gbit)),
       ports_(adapters_),
       trunk_{Link(topology.trunk_gbit), Link(topology.trunk_gbit)},
@@ -52,11 +53,12 @@ Network::Network(Scheduler& scheduler, Trace& trace, const Topology& topology, s
       exports_(topology.shards),
       sealed_exports_(exports_) {}
 
-Packet& Network::new_packet(Node from, Node to) {
+Packet& Network::new_packet(Node from, Node to, std::uint8_t flow) {
   Packet& packet = packets_.take();
   packet.network = this;
   packet.from = from;
   packet.to = to;
+  packet.flow = flow;
   packet.bytes.clear();
   return packet;
 }
@@ -71,6 +73,11 @@ void Network::send(Packet& packet) {
   }
   const Time now = scheduler_.now();
   const Time sent = tunnels_.empty() ? adapters_[host].carry(packet.bytes.size(), now) : tunnels_[host].carry_out(now);
+  const std::uint64_t flow = (std::uint64_t{packet.from} << 24 | packet.to) << 8 | packet.flow;
+  if (broken_paths_.drops(host, topology_.host_of(packet.to), flow, now)) {
+    return drop(packet, traffic_.lost, "the path is broken");
+  }
+  broken_paths_.use(host, topology_.host_of(packet.to), now);
   const Time at_switch = sent + topology_.hop();
   if (const std::uint32_t shard = topology_.shard_of(packet.to); shard != topology_.shard_of(packet.from)) {
     first_export_ = std::min(first_export_, at_switch);
@@ -116,7 +123,7 @@ void Network::enter_port(Packet& packet) {
   const Time due = std::max(through, path_opens(packet)) + topology_.hop();
   const NetworkFaults::Fate fate = network_faults_.draw_fate(topology_.host_of(packet.from), host, now);
   if (fate.copy_delay != kForever) {
-    Packet& copy = new_packet(packet.from, packet.to);
+    Packet& copy = new_packet(packet.from, packet.to, packet.flow);
     copy.bytes = packet.bytes;
     forward(copy, Packet::Stop::socket, due + fate.copy_delay);
   }
@@ -138,8 +145,8 @@ void Network::enter_socket(Packet& packet) {
 }
 
 Time Network::path_opens(const Packet& packet) {
-  if (topology_.path_setup == Duration::zero()) return Time{};
   const std::pair hosts(topology_.host_of(packet.from), topology_.host_of(packet.to));
+  if (topology_.path_setup == Duration::zero()) return broken_paths_.use(hosts.second, hosts.first, scheduler_.now());
   return paths_.try_emplace(hosts, scheduler_.now() + topology_.path_setup).first->second;
 }
 

@@ -26,6 +26,7 @@ struct Packet final : Event {
   void fire() override;
 
   Stop next_stop = Stop::port;
+  std::uint8_t flow = 0;
   Node from = 0, to = 0;
   Network* network = nullptr;
   Time arrived;
@@ -66,7 +67,7 @@ class Network {
     return tunnels_.empty() ? adapters_[host].queued_bytes(now) : tunnels_[host].outgoing_bytes(now);
   }
   /// An empty packet, to fill and `send`.
-  Packet& new_packet(Node from, Node to);
+  Packet& new_packet(Node from, Node to, std::uint8_t flow = 0);
   void send(Packet& packet);
   void recycle(Packet& packet) { packets_.give_back(packet); }
   /// Sets aside what was sent to other shards since the last call, and returns when the first of it is due. No shard
@@ -91,6 +92,7 @@ class Network {
   Trace& trace_;
   Topology topology_;
   NetworkFaults network_faults_;
+  BrokenPaths broken_paths_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, Time> paths_;  ///< When each opens, by its two hosts.
   Traffic traffic_;
   Pool<Packet> packets_;

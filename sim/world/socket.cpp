@@ -29,18 +29,19 @@ void Socket::check_limits(const Burst& burst) const {
   for (const BurstPiece& piece : burst.pieces) total += piece.bytes.size();
   const ProviderLimits& limits = options_.limits;
   if (total == 0 || burst.packet_bytes > limits.packet_bytes || burst.pieces.size() > limits.burst_pieces ||
-      total > burst.packet_bytes * limits.burst_packets) {
+      total > burst.packet_bytes * limits.burst_packets || burst.flow >= limits.flows) {
     throw Violation("provider-limits", "n{} sent a burst of {} B in {} pieces, to be cut every {} B", node_, total,
                     burst.pieces.size(), burst.packet_bytes);
   }
 }
 
 void Socket::emit(const Burst& burst) {
+  if (!world_.topology().has_node_at(burst.to)) return;
   const Node to = world_.topology().node_at(burst.to);
   Packet* packet = nullptr;
   for (const BurstPiece& piece : burst.pieces) {
     for (ConstBytes rest = piece.bytes; !rest.empty();) {
-      if (packet == nullptr) packet = &world_.network.new_packet(node_, to);
+      if (packet == nullptr) packet = &world_.network.new_packet(node_, to, burst.flow);
       const ConstBytes part = rest.first(std::min(rest.size(), burst.packet_bytes - packet->bytes.size()));
       packet->bytes.insert(packet->bytes.end(), part.begin(), part.end());
       rest = rest.subspan(part.size());
@@ -70,11 +71,12 @@ Arrival Socket::next_arrival() {
   Packet& first = take();
   const std::size_t packet_bytes = first.bytes.size();
   const auto continues = [&](const Packet& next) {
-    return next.from == first.from && !next.bytes.empty() && next.bytes.size() <= packet_bytes &&
-           packets_[taken_ - 1]->bytes.size() == packet_bytes && taken_ - start < options_.limits.burst_packets;
+    return next.from == first.from && next.flow == first.flow && !next.bytes.empty() &&
+           next.bytes.size() <= packet_bytes && packets_[taken_ - 1]->bytes.size() == packet_bytes &&
+           taken_ - start < options_.limits.burst_packets;
   };
   while (options_.merges && has_waiting() && continues(*packets_[taken_])) take();
-  return {.from = world_.topology().address_of(first.from),
+  return {.from = world_.topology().address_of(first.from, first.flow),
           .bytes = taken_ - start == 1 ? first.bytes : merge(std::span(packets_).subspan(start, taken_ - start)),
           .packet_bytes = packet_bytes,
           .at = options_.stamps ? std::optional(options_.clock.read(first.arrived)) : std::nullopt};

@@ -7,6 +7,7 @@
 
 #include "sennit/address.hpp"
 #include "sennit/time.hpp"
+#include "world/broken_paths.hpp"
 
 namespace sennit::sim {
 
@@ -24,6 +25,7 @@ struct Topology {
   std::size_t queue_bytes = 128 << 10;                  ///< In front of each switch port, and of the trunk.
   /// Packets from one host to another are held until so long after the first, as when a tunnel is set up on demand.
   Duration path_setup{};
+  PathFaults path_faults{};
   /// If not 0, each host has a `Tunnel` that takes so long for a packet, in place of its link.
   Duration tunnel_time{};
   /// If not 0, the first so many hosts reach the others through a trunk of `trunk_gbit` each way.
@@ -38,8 +40,13 @@ struct Topology {
   /// From an adapter to the switch, and from there to a socket.
   Duration hop() const { return round_trip / 4; }
 
-  Address address_of(Node node) const {
-    return Address::ipv4(kFirstHost + host_of(node), static_cast<std::uint16_t>(kFirstPort + node % nodes_per_host));
+  /// Each further flow has a port after those of all the host's nodes.
+  Address address_of(Node node, std::uint8_t flow = 0) const {
+    const std::uint32_t port = kFirstPort + flow * nodes_per_host + node % nodes_per_host;
+    return Address::ipv4(kFirstHost + host_of(node), static_cast<std::uint16_t>(port));
+  }
+  bool has_node_at(const Address& address) const {
+    return node_at(address) < nodes() && address_of(node_at(address)) == address;
   }
   Node node_at(const Address& address) const {
     const std::uint32_t host = address.ip[13] << 16 | address.ip[14] << 8 | address.ip[15];

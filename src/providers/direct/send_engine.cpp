@@ -20,6 +20,7 @@ bool SendEngine::post(const Burst& burst) {
   descriptor.to = burst.to;
   descriptor.pieces.assign(burst.pieces.begin(), burst.pieces.end());
   descriptor.packet_bytes = burst.packet_bytes;
+  descriptor.flow = burst.flow;
   descriptors_.publish();
   return true;
 }
@@ -39,7 +40,7 @@ bool SendEngine::run() try {
   for (std::size_t bytes = 0; bytes < kTurnBytes; bytes += size_bytes(batch_.back())) {
     const SendDescriptor* next = descriptors_.peek(batch_.size());
     if (next == nullptr || (verdict = check(*next)) != Verdict::ok) break;
-    batch_.push_back({next->to, next->pieces, next->packet_bytes});
+    batch_.push_back({next->to, next->pieces, next->packet_bytes, next->flow});
   }
   const std::size_t sent = sender_.send(batch_);
   for (std::size_t i = 0; i < sent; ++i) complete(Verdict::ok);

@@ -53,7 +53,8 @@ class LossyProvider final : public DatagramProvider {
       });
     }
     if (survivors_.empty()) return true;
-    const Burst thinned{burst.to, survivors_, burst.packet_bytes};
+    Burst thinned = burst;
+    thinned.pieces = survivors_;
     if (inner_->send({&thinned, 1}) == 0) return false;
     passed_on_.push_back(accepted_);
     return true;

@@ -29,7 +29,7 @@ int send_one(int descriptor, const msghdr& message) {
 
 }  // namespace
 
-BurstSender::BurstSender(const Socket& socket) : tx_socket_(socket), segments_(socket.segments()) {
+BurstSender::BurstSender(const Socket& socket) : tx_socket_(socket), flows_(socket), segments_(socket.segments()) {
   messages_.reserve(kBatchMessages);
   envelopes_.reserve(kBatchMessages);
   pieces_.reserve(kBatchPieces + kBatchMessages);
@@ -43,8 +43,9 @@ std::size_t BurstSender::send(std::span<const Burst> bursts) {
     const std::size_t done = first.pieces.size() > kBatchPieces ? 1
                              : needs_cutting(first)             ? send_cut(first)
                                                                 : send_whole(bursts.subspan(accepted));
-    if (done == 0) break;
-    accepted += done;
+    if (done == 0 && first.flow == 0) break;
+    // Another flow's full buffer loses the burst, since waiting for it would hold up all that follow.
+    accepted += std::max<std::size_t>(done, 1);
   }
   if (accepted < bursts.size()) tx_socket_.filled();
   return accepted;
@@ -57,12 +58,12 @@ bool BurstSender::needs_cutting(const Burst& burst) const {
 std::size_t BurstSender::send_whole(std::span<const Burst> bursts) {
   for (const Burst& burst : bursts) {
     const bool full = messages_.size() == kBatchMessages || pieces_.size() + burst.pieces.size() > kBatchPieces;
-    if (full || needs_cutting(burst)) break;
+    if (full || needs_cutting(burst) || burst.flow != bursts.front().flow) break;
     msghdr& message = begin_message(burst.to);
     for (const BurstPiece& piece : burst.pieces) add_piece(message, piece.bytes);
     if (size_bytes(burst) > burst.packet_bytes) ask_to_segment(message, burst.packet_bytes);
   }
-  const int sent = flush();
+  const int sent = flush(bursts.front().flow);
   return sent > 0 ? sent : recover(bursts.front());
 }
 
@@ -81,7 +82,7 @@ std::size_t BurstSender::send_cut(const Burst& burst) {
     cutter.next_packet([&](const BurstPiece& part) { add_piece(message, part.bytes); });
   }
   const int packets = static_cast<int>(messages_.size());
-  const int sent = flush();
+  const int sent = flush(burst.flow);
   cut_burst_went_whole_ = sent == packets;
   // Once a part has left, the rest counts as lost: offered again, the burst would repeat that part.
   return sent < 0 && errno == EAGAIN ? 0 : 1;
@@ -111,10 +112,10 @@ void BurstSender::ask_to_segment(msghdr& message, std::size_t packet_bytes) {
   store(CMSG_DATA(header), static_cast<std::uint16_t>(packet_bytes));
 }
 
-int BurstSender::flush() {
-  const int sent = messages_.size() == 1
-                       ? send_one(tx_socket_.descriptor(), messages_.front().msg_hdr)
-                       : ::syscall(SYS_sendmmsg, tx_socket_.descriptor(), messages_.data(), messages_.size(), 0);
+int BurstSender::flush(std::uint8_t flow) {
+  const int descriptor = flow == 0 ? tx_socket_.descriptor() : flows_.descriptor(flow);
+  const int sent = messages_.size() == 1 ? send_one(descriptor, messages_.front().msg_hdr)
+                                         : ::syscall(SYS_sendmmsg, descriptor, messages_.data(), messages_.size(), 0);
   messages_.clear();
   envelopes_.clear();
   pieces_.clear();

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "providers/udp/flow_sockets.hpp"
 #include "providers/udp/socket_address.hpp"
 #include "providers/udp/tx_socket.hpp"
 
@@ -35,9 +36,10 @@ class BurstSender {
   msghdr& begin_message(const Address& to);
   void add_piece(msghdr& message, ConstBytes bytes);
   void ask_to_segment(msghdr& message, std::size_t packet_bytes);
-  int flush();
+  int flush(std::uint8_t flow);
 
   TxSocket tx_socket_;
+  FlowSockets flows_;
   bool segments_;
   bool cut_burst_went_whole_ = false;
   // Reserved once and never outgrown, since messages point into them.

@@ -67,6 +67,7 @@ Socket::Socket(const Settings& settings)
   limits_.packet_bytes = choose_packet_bytes(interface_, settings.mtu);
   limits_.burst_packets = std::min(ProviderLimits::most_burst_bytes / limits_.packet_bytes, kLargestBurstPackets);
   limits_.burst_pieces = kLargestBurstPieces;
+  limits_.flows = kFlows;
   limits_.receive_bytes = payload_that_fits(size_buffers(settings.socket_bytes), limits_.packet_bytes);
   segments_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_SEGMENT, 0);
   merges_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
@@ -119,6 +120,17 @@ FileDescriptor Socket::open_twin() const {
   // The kernel reports twice the size that was set.
   set_option(twin.get(), SOL_SOCKET, SO_SNDBUF, read_option(descriptor(), SOL_SOCKET, SO_SNDBUF) / 2);
   return opened && forbid_fragments(twin.get(), address_) ? std::move(twin) : FileDescriptor();
+}
+
+FileDescriptor Socket::open_flow() const {
+  FileDescriptor flow(open_socket(address_));
+  const SocketAddress local = SocketAddress::from({address_.ip, 0});
+  const SocketAddress nobody = SocketAddress::from({address_.ip, kDiscardPort});
+  // Being connected keeps arrivals out. It does not limit where the socket sends.
+  const bool opened = ::bind(flow.get(), &local.generic, local.size()) == 0 &&
+                      ::connect(flow.get(), &nobody.generic, nobody.size()) == 0;
+  set_option(flow.get(), SOL_SOCKET, SO_SNDBUF, read_option(descriptor(), SOL_SOCKET, SO_SNDBUF) / 2);
+  return opened && forbid_fragments(flow.get(), address_) ? std::move(flow) : FileDescriptor();
 }
 
 std::optional<std::size_t> Socket::path_packet_bytes(const Address& to) const {

@@ -11,6 +11,9 @@ namespace sennit::udp {
 /// The most that one read returns, once the kernel has merged packets.
 inline constexpr std::size_t kLargestArrival = 64 << 10;
 
+/// With 30% of all flows broken, all of these fail towards one peer in 15,000.
+inline constexpr std::size_t kFlows = 8;
+
 /// What IP and UDP take of the MTU.
 inline std::size_t header_bytes(const Address& address) { return address.is_ipv4() ? 28 : 48; }
 
@@ -36,6 +39,9 @@ class Socket {
   /// Opens another socket that sends from the same address, with a buffer of its own, and receives nothing. Empty if
   /// the kernel refuses.
   FileDescriptor open_twin() const;
+  /// Opens a socket that sends from another port of the same interface, and receives nothing. Empty if the kernel
+  /// refuses.
+  FileDescriptor open_flow() const;
 
  private:
   void bind(std::uint16_t port);

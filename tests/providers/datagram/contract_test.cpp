@@ -1,6 +1,8 @@
 // What datagram_provider.hpp asks of every provider.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "providers/datagram/packets.hpp"
 #include "providers/direct/direct_provider.hpp"
 #include "providers/udp/udp_provider.hpp"
@@ -64,6 +66,24 @@ TEST_P(Contract, APacketWakesTheReceiverAndNamesItsSender) {
   EXPECT_GE(arrival.at.value_or(before), before);
   EXPECT_LE(arrival.at.value_or(before), now());
   EXPECT_EQ(receiver->receive({&arrival, 1}), 0u);
+}
+
+TEST_P(Contract, EachFlowKeepsASourcePortOfItsOwn) {
+  const std::string text = random_text(100);
+  const ConstBytes bytes = std::as_bytes(std::span(text));
+  const BurstPiece piece{bytes, sender->register_memory(bytes).value()};
+  std::set<Address> sources;
+  for (std::size_t i = 0; i < 2 * limits.flows; ++i) {
+    const Burst burst{receiver->address(), {&piece, 1}, limits.packet_bytes, std::uint8_t(i % limits.flows)};
+    while (sender->send({&burst, 1}) == 0) continue;
+    Arrival arrival;
+    while (receiver->receive({&arrival, 1}) == 0) {
+      ASSERT_TRUE(!receiver->prepare_to_sleep() || becomes_readable(receiver->wait_descriptor(), kPacketPatience));
+    }
+    EXPECT_EQ(arrival.from == sender->address(), burst.flow == 0);
+    sources.insert(arrival.from);
+  }
+  EXPECT_EQ(sources.size(), limits.flows);
 }
 
 TEST_P(Contract, TheLargestBurstIsCutWhereverItsPiecesEnd) {

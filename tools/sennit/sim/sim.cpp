@@ -59,6 +59,23 @@ void run_and_print(const Scenario& scenario, const sim::ScenarioOptions& options
   if (!figures.all_right()) throw CLI::RuntimeError(1);
 }
 
+void add_share(CLI::App& command, const char* name, double& share, const char* help) {
+  command.add_option_function<double>(
+             name, [&share](double percent) { share = percent / 100; }, help)
+      ->check(CLI::Range(0.0, 100.0));
+}
+
+void add_path_faults(CLI::App& command, sim::PathFaults& faults) {
+  add_share(command, "--blackhole", faults.broken_flows, "Percent of flows that lose every packet");
+  add_share(command, "--cut-pairs", faults.cut_pairs, "Percent of pairs of hosts that cannot reach each other");
+  command.add_flag("--one-way", faults.one_way, "Those pairs are cut in one direction only");
+  add_duration<std::milli>(command, "--break-after-ms", faults.after,
+                           "When flows and pairs break; at the start by default");
+  add_duration<std::milli>(command, "--open-within-ms", faults.longest_opening,
+                           "A path between two hosts opens at a random time up to so long after its first use");
+  add_duration<std::milli>(command, "--close-idle-ms", faults.idle_close, "And closes when unused for so long");
+}
+
 /// Adds the flags that all scenarios have, and runs this one with them.
 sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes_per_host, Scenario scenario) {
   struct Arguments {
@@ -83,10 +100,12 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
                            "Delay of first packets between two hosts");
   add_duration<std::micro>(command, "--tunnel-us", options.topology.tunnel_time,
                            "A host's time for any packet, in or out");
+  add_path_faults(command, options.topology.path_faults);
   command.add_option("--network-seed", options.seed, "Decides losses and jitter");
   command.add_flag("--json", arguments->json, "Print JSON");
   command.callback([arguments, scenario] {
     arguments->options.settings = Settings::from_environment();
+    arguments->options.topology.path_faults.seed = arguments->options.seed;
     arguments->options.loss = arguments->loss_percent / 100;
     arguments->options.topology.round_trip = Duration(std::llround(arguments->rtt_us * 1000));
     run_and_print(scenario, arguments->options, arguments->json);
