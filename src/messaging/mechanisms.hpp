@@ -9,7 +9,8 @@
 
 namespace sennit::messaging {
 
-/// The parts of one messenger. intake.hpp hands them the records that arrive; scheduler.hpp takes the ones they make.
+/// The parts of one messenger. record_input.hpp hands them the records that arrive; record_scheduler.hpp takes the ones
+/// they make.
 struct Mechanisms {
   Mechanisms(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink,
              std::size_t most_expanded_peers)

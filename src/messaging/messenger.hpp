@@ -1,4 +1,4 @@
-// The messaging layer's front door: all that `Endpoint` promises, above any `Transport`, with no I/O, clock or thread.
+// The messaging layer's facade: all that `Endpoint` promises, above any `Transport`, with no I/O, clock or thread.
 // docs/messaging.md explains the protocol.
 #pragma once
 

@@ -14,14 +14,14 @@ std::string_view waits_for(const Request& request) {
     case Stage::fenced:
       return "a fence: earlier operations to the peer have not completed";
     case Stage::queued:
-    case Stage::access:
+    case Stage::rma:
       return "its turn to be sent";
     case Stage::announced:
       return "no matching receive";
     case Stage::held:
       return "no matching receive, and the peer has no room for more unexpected messages";
-    case Stage::pulled_small:
-    case Stage::pulled_large:
+    case Stage::rendezvous_small:
+    case Stage::rendezvous_large:
       return "matched; its bytes are being sent";
     default:
       return "the peer's answer";

@@ -77,9 +77,10 @@ void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, const Con
       return take_message(first_byte, header, payload);
     case RecordKind::eager:
       return payload.settle(header) && pour(Into::eager, 0, payload);
-    case RecordKind::pulled: {
+    case RecordKind::rendezvous_data: {
       const auto id = header.take<std::uint32_t>();
-      return payload.settle(header) && mechanisms_.matcher.deliveries().find_pulled(peer_state_, id, payload.size) &&
+      return payload.settle(header) &&
+             mechanisms_.matcher.deliveries().find_rendezvous(peer_state_, id, payload.size) &&
              pour(Into::delivery, id, payload);
     }
     case RecordKind::no_candidate:
@@ -136,7 +137,7 @@ bool RecordInput::take_rma_operation(std::uint8_t first_byte, HeaderReader& head
   return sensible && payload.size <= Responder::expected(peer_state_) && pour(Into::access, 0, payload);
 }
 
-// So that the cache misses of a run of delivery ACKs overlap.
+// Prefetches the requests that a run of delivery ACKs names, so that their cache misses overlap.
 void RecordInput::prefetch_acknowledged(HeaderReader header) const {
   const Slab<Request>& requests = mechanisms_.requests.all();
   const auto for_each_delivery_ack = [header](auto visit) {
@@ -151,7 +152,6 @@ void RecordInput::prefetch_acknowledged(HeaderReader header) const {
 }
 
 [[gnu::always_inline]] inline bool RecordInput::take_control_message(HeaderReader& header) {
-  // clang-format off
   switch (header.take<ControlMessageKind>()) {
     case ControlMessageKind::done: {
       const auto control_message = header.take<Done>();
@@ -159,23 +159,31 @@ void RecordInput::prefetch_acknowledged(HeaderReader header) const {
     }
     case ControlMessageKind::failed: {
       const auto control_message = header.take<Failed>();
-      return header.ok() && plausible(control_message) && take_answer(control_message.id, {control_message.code, control_message.outcome});
+      return header.ok() && plausible(control_message) &&
+             take_answer(control_message.id, {control_message.code, control_message.outcome});
     }
     case ControlMessageKind::fetched: {
       const auto control_message = header.take<Fetched>();
       const ConstBytes result = header.take_bytes(control_message.size);
       return header.ok() && mechanisms_.initiator.fetched(peer_state_, control_message.id, result);
     }
-    case ControlMessageKind::clear_to_send:    return pass_to_sender<ClearToSend>(header);
-    case ControlMessageKind::advice:  return pass_to_sender<EagerAdvice>(header);
-    case ControlMessageKind::hold:    return pass_to_sender<HoldMessages>(header);
-    case ControlMessageKind::kept:    return pass_to_sender<Kept>(header);
-    case ControlMessageKind::round:   return pass_to_sender<MatchRound>(header);
-    case ControlMessageKind::want:    return pass_to_sender<MatchRequest>(header);
-    case ControlMessageKind::refill:  return pass_to_sender<ResendHeaders>(header);
-    case ControlMessageKind::release: return pass_to_sender<Release>(header);
+    case ControlMessageKind::clear_to_send:
+      return pass_to_sender<ClearToSend>(header);
+    case ControlMessageKind::advice:
+      return pass_to_sender<EagerAdvice>(header);
+    case ControlMessageKind::hold:
+      return pass_to_sender<HoldMessages>(header);
+    case ControlMessageKind::kept:
+      return pass_to_sender<Kept>(header);
+    case ControlMessageKind::round:
+      return pass_to_sender<MatchRound>(header);
+    case ControlMessageKind::match_request:
+      return pass_to_sender<MatchRequest>(header);
+    case ControlMessageKind::request_headers:
+      return pass_to_sender<ResendHeaders>(header);
+    case ControlMessageKind::release:
+      return pass_to_sender<Release>(header);
   }
-  // clang-format on
   return false;
 }
 
@@ -192,7 +200,8 @@ bool RecordInput::pass_to_sender(HeaderReader& header) {
                            : mechanisms_.sender.answer(peer_state_, *request, status);
 }
 
-// What came with the header goes the same way as what follows it. Always true, to end a chain of checks.
+// Places the part of the payload that came with the header, just as the rest will be. It always returns true, so that
+// it can end a chain of checks.
 bool RecordInput::pour(Into into, std::uint32_t id, const Payload& payload) {
   peer_state_.arrival = {static_cast<std::uint32_t>(payload.size), id, into};
   for (ConstBytes rest = payload.first; !rest.empty();) {
@@ -209,14 +218,20 @@ Landing RecordInput::landing() {
   const PeerState::Arrival& arrival = peer_state_.arrival;
   if (peer_state_.aborted || arrival.left == 0) return {nullptr, kMaxRecordPayload};
   Bytes place;
-  // clang-format off
   switch (arrival.into) {
-    case Into::eager:    place = TagMatcher::eager_landing(peer_state_); break;
-    case Into::delivery: place = RendezvousReceiver::landing(mechanisms_.matcher.deliveries().get(arrival.id)); break;
-    case Into::access:   place = mechanisms_.responder.landing(peer_state_); break;
-    case Into::reply:    place = Initiator::landing(mechanisms_.requests.get(arrival.id)); break;
+    case Into::eager:
+      place = TagMatcher::eager_landing(peer_state_);
+      break;
+    case Into::delivery:
+      place = RendezvousReceiver::landing(mechanisms_.matcher.deliveries().get(arrival.id));
+      break;
+    case Into::access:
+      place = mechanisms_.responder.landing(peer_state_);
+      break;
+    case Into::reply:
+      place = Initiator::landing(mechanisms_.requests.get(arrival.id));
+      break;
   }
-  // clang-format on
   if (place.empty()) return {nullptr, arrival.left};
   return {place.data(), std::min<std::size_t>(place.size(), arrival.left), arrival.into != Into::access};
 }
@@ -226,14 +241,16 @@ void RecordInput::landed(std::size_t size) {
   if (peer_state_.aborted || arrival.left == 0) return;
   arrival.left -= size;
   RendezvousReceiver& deliveries = mechanisms_.matcher.deliveries();
-  // clang-format off
   switch (arrival.into) {
-    case Into::eager:    return mechanisms_.matcher.eager_landed(peer_state_, size);
-    case Into::delivery: return deliveries.landed(peer_state_, deliveries.get(arrival.id), size);
-    case Into::access:   return mechanisms_.responder.landed(peer_state_, size);
-    case Into::reply:    return mechanisms_.initiator.landed(peer_state_, mechanisms_.requests.get(arrival.id), size);
+    case Into::eager:
+      return mechanisms_.matcher.eager_landed(peer_state_, size);
+    case Into::delivery:
+      return deliveries.landed(peer_state_, deliveries.get(arrival.id), size);
+    case Into::access:
+      return mechanisms_.responder.landed(peer_state_, size);
+    case Into::reply:
+      return mechanisms_.initiator.landed(peer_state_, mechanisms_.requests.get(arrival.id), size);
   }
-  // clang-format on
 }
 
 }  // namespace sennit::messaging

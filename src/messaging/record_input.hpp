@@ -9,7 +9,7 @@ class RecordInput {
  public:
   RecordInput(Mechanisms& mechanisms, PeerState& peer_state) : mechanisms_(mechanisms), peer_state_(peer_state) {}
 
-  /// Nonsense aborts the session.
+  /// A malformed record aborts the session.
   void record_arrived(ConstBytes header, std::size_t payload_size, ConstBytes first);
   Landing landing();
   void landed(std::size_t size);

@@ -3,7 +3,7 @@
 namespace sennit::messaging {
 namespace {
 
-enum Lane : std::uint8_t { kMessages, kAccesses, kPulledSmall, kReplies, kPulledLarge, kLanes };
+enum Lane : std::uint8_t { kMessages, kRma, kRendezvousSmall, kReplies, kRendezvousLarge, kLanes };
 
 /// A lane keeps its turn for this long. Turns of one record would send one small message for each chunk of bulk.
 constexpr std::size_t kTurnBytes = 32 << 10;
@@ -11,15 +11,17 @@ constexpr std::size_t kTurnBytes = 32 << 10;
 std::size_t message_room(std::size_t room, const OutRecord& record) { return std::max(room, record.single_copy_room); }
 
 bool next_in_lane(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
-  // clang-format off
   switch (peer_state.lane) {
-    case kMessages:    return mechanisms.sender.next_message(peer_state, message_room(room, record), record);
-    case kAccesses:    return Initiator::next_record(peer_state, room, record);
-    case kPulledSmall: return RendezvousSender::next_pulled(peer_state, Stage::pulled_small, message_room(room, record), record);
-    case kReplies:     return mechanisms.responder.replies().next_record(peer_state, room, record);
-    default:           return RendezvousSender::next_pulled(peer_state, Stage::pulled_large, message_room(room, record), record);
+    case kMessages:
+      return mechanisms.sender.next_message(peer_state, message_room(room, record), record);
+    case kRma:
+      return Initiator::next_record(peer_state, room, record);
+    case kReplies:
+      return mechanisms.responder.replies().next_record(peer_state, room, record);
+    default:
+      const Stage lane = peer_state.lane == kRendezvousSmall ? Stage::rendezvous_small : Stage::rendezvous_large;
+      return RendezvousSender::next_rendezvous_data(peer_state, lane, message_room(room, record), record);
   }
-  // clang-format on
 }
 
 void pass_turn(PeerState& peer_state) {

@@ -1,6 +1,6 @@
 // Decides which of a peer's records goes next. Control messages and candidates go first. The rest are in lanes that
-// take turns, so that accesses and pulled data never wait behind a flood of messages, nor small things behind a huge
-// transfer.
+// take turns, so that RMA operations and rendezvous data never wait behind a flood of messages, nor small things behind
+// a huge transfer.
 #pragma once
 
 #include "messaging/mechanisms.hpp"

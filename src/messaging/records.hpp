@@ -25,17 +25,17 @@ inline constexpr std::uint32_t kRmaWindow = 1024;
 /// A long result counts for more, because the target has to keep it.
 constexpr std::uint32_t window_cost(std::size_t fetched_bytes) { return 1 + fetched_bytes / 64; }
 
-/// The most wants in one round, and the most messages in one refill.
-inline constexpr std::uint32_t kRoundWants = 64;
-inline constexpr std::uint32_t kRefillMessages = 1024;
+/// The most match requests in one round, and the most messages in one `ResendHeaders`.
+inline constexpr std::uint32_t kMatchRequestsInRound = 64;
+inline constexpr std::uint32_t kMostHeadersResent = 1024;
 
 enum class RecordKind : std::uint8_t {
   control_messages,  ///< Any number of control messages, each a `ControlMessageKind` and its fields.
   message,           ///< `MessageFields`, [data]. The payload is the whole message.
   message_head,      ///< `MessageFields`, [data], `HeadFields`. The payload is its start.
   eager,             ///< More of the last message's eager part.
-  pulled,            ///< The id from a `ClearToSend`. More of that message.
-  no_candidate,      ///< No held message matches the want.
+  rendezvous_data,   ///< The id from a `ClearToSend`. More of that message.
+  no_candidate,      ///< No held message matches the match request.
   read,              ///< `RmaFields`, a 64-bit size.
   write,             ///< `RmaFields`, a 64-bit size, [data]. The payload is the start of the bytes.
   atomic,            ///< `RmaFields`, `AtomicFields`. The payload is the start of the operands, then compare values.
@@ -44,9 +44,10 @@ enum class RecordKind : std::uint8_t {
 };
 
 inline constexpr std::uint8_t kKindMask = 0x0f;
-inline constexpr std::uint8_t kHasData = 0x10;     ///< Messages and writes: [data] is there, 64 bits.
-inline constexpr std::uint8_t kUntagged = 0x20;    ///< Messages.
-inline constexpr std::uint8_t kCandidate = 0x40;   ///< Messages: a held one, in answer to a want or refill.
+inline constexpr std::uint8_t kHasData = 0x10;   ///< Messages and writes: [data] is there, 64 bits.
+inline constexpr std::uint8_t kUntagged = 0x20;  ///< Messages.
+inline constexpr std::uint8_t kCandidate =
+    0x40;  ///< Messages: a held one, in answer to a match request or `ResendHeaders`.
 inline constexpr std::uint8_t kHeaderOnly = 0x80;  ///< Messages: without an eager part, as the receiver advised.
 
 enum class ControlMessageKind : std::uint8_t {
@@ -58,8 +59,8 @@ enum class ControlMessageKind : std::uint8_t {
   hold,
   kept,
   round,
-  want,
-  refill,
+  match_request,
+  request_headers,
   release
 };
 
@@ -88,7 +89,7 @@ struct AtomicFields {
   std::uint16_t count;
 };
 
-/// The message is in its receive's buffer; or the access has taken effect.
+/// The message is in its receive's buffer; or the RMA operation has taken effect.
 struct Done {
   static constexpr ControlMessageKind kKind = ControlMessageKind::done;
   std::uint32_t id;
@@ -123,40 +124,40 @@ struct EagerAdvice {
   std::uint8_t header_only;
 };
 
-/// I have forgotten this message, and will forget each later one unless I answer it. Hold them.
+/// The receiver has forgotten this message, and will forget each later one to which it does not respond.
 struct HoldMessages {
   static constexpr ControlMessageKind kKind = ControlMessageKind::hold;
   std::uint32_t id;
 };
 
-/// I remember this held message now.
+/// The receiver has now kept this held message.
 struct Kept {
   static constexpr ControlMessageKind kKind = ControlMessageKind::kept;
   std::uint32_t id;
 };
 
-/// Wants follow. What you offered before and I did not answer is free to be offered again.
+/// Match requests follow. Candidates that were proposed before and not accepted may be proposed again.
 struct MatchRound {
   static constexpr ControlMessageKind kKind = ControlMessageKind::round;
-  std::uint8_t wants;
+  std::uint8_t match_requests;
 };
 
-/// Propose the earliest held message that matches, and that no earlier want of this round took.
+/// Propose the earliest held message that matches, and that no earlier match request of this round took.
 struct MatchRequest {
-  static constexpr ControlMessageKind kKind = ControlMessageKind::want;
+  static constexpr ControlMessageKind kKind = ControlMessageKind::match_request;
   Tag tag;
   Tag ignore;
   std::uint8_t untagged;
-  std::uint8_t look;  ///< This want takes nothing.
+  std::uint8_t look;  ///< This match request takes nothing.
 };
 
 /// Propose the earliest `count` held messages.
 struct ResendHeaders {
-  static constexpr ControlMessageKind kKind = ControlMessageKind::refill;
+  static constexpr ControlMessageKind kKind = ControlMessageKind::request_headers;
   std::uint16_t count;
 };
 
-/// I have forgotten nothing that you hold. Carry on as before `HoldMessages`.
+/// The receiver knows of every held message, so the sender carries on as before `HoldMessages`.
 struct Release {
   static constexpr ControlMessageKind kKind = ControlMessageKind::release;
   std::uint8_t unused = 0;
@@ -207,7 +208,7 @@ class HeaderReader {
   bool ok_ = true;
 };
 
-/// Whose payload the transport has borrowed. A loan is this above the lender's id.
+/// Whose payload the transport has borrowed. A loan has this in its upper half, and the lender's id in its lower.
 enum class Lender : std::uint32_t { request = 1, reply };
 
 constexpr std::uint64_t make_loan(Lender lender, std::uint32_t id) {

@@ -24,7 +24,7 @@ class Sink {
   /// An operation ended. `completion` is complete but for `peer` and `address`, which the sink may fill in in place.
   /// `counter`, if set, counts it. `enqueue` is false for the success of a quiet operation.
   virtual void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) = 0;
-  /// A peer's access succeeded. `region_counter` is the region's write counter, if it has one and was written.
+  /// A peer's RMA operation succeeded. `region_counter` is the region's write counter, if it has one and was written.
   virtual void accessed(RemoteAccess access, Counter* region_counter) = 0;
   /// `event` is complete but for `peer` and `address`. It follows the completions of what failed with the session,
   /// except those whose buffers the transport still holds.

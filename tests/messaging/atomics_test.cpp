@@ -23,7 +23,7 @@ using Types = testing::Types<std::int8_t, std::uint8_t, std::int16_t, std::uint1
                              std::int64_t, std::uint64_t, float, double>;
 TYPED_TEST_SUITE(Atomics, Types);
 
-TYPED_TEST(Atomics, MeanWhatTheHeaderSays) {
+TYPED_TEST(Atomics, ComputeTheDocumentedResults) {
   using enum AtomicOp;
   using T = TypeParam;
   struct Case {
@@ -70,7 +70,7 @@ TYPED_TEST(Atomics, MeanWhatTheHeaderSays) {
   }
 }
 
-TEST(AtomicChecks, RefuseWhatMakesNoSense) {
+TEST(AtomicChecks, RefuseInvalidOperationsAndTypes) {
   EXPECT_EQ(check_atomic(AtomicOp::bit_or, AtomicType::f32, 1, false), Errc::unsupported);
   EXPECT_EQ(check_atomic(AtomicOp::read, AtomicType::u8, 1, false), Errc::invalid_argument);
   EXPECT_EQ(check_atomic(AtomicOp::sum, AtomicType::u8, 0, false), Errc::invalid_argument);

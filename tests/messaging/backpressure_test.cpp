@@ -74,11 +74,11 @@ TEST_F(Backpressure, AfterTheFloodMessagesAreEagerAgain) {
     ASSERT_EQ(outcome(a(), 1).tag, tag);
   }
   EXPECT_GT(a().statistics.held_headers_resent, count / 2);
-  const std::uint64_t pulled = a().statistics.messages_pulled;
+  const std::uint64_t rendezvous_data = a().statistics.messages_pulled;
   ASSERT_OK(b()->send(kA, 1, payload, {}));
   ASSERT_OK(a()->receive(kB, 1, got, {.context = context(1)}));
   ASSERT_OK(outcome(a(), 1).status);
-  EXPECT_EQ(a().statistics.messages_pulled, pulled);
+  EXPECT_EQ(a().statistics.messages_pulled, rendezvous_data);
 }
 
 TEST_F(Backpressure, OnePeerCannotUseUpTheUnexpectedBudgets) {
@@ -90,7 +90,7 @@ TEST_F(Backpressure, OnePeerCannotUseUpTheUnexpectedBudgets) {
   EXPECT_EQ(a().statistics.unexpected_with_payload, kept + 1);
 }
 
-TEST_F(Backpressure, AFullQueueBlocksNeitherOtherPeersNorAccesses) {
+TEST_F(Backpressure, AFullSendQueueBlocksNeitherOtherPeersNorRma) {
   ASSERT_OK(a().regions.open(RegionKey{1}, got, {}));
   while (b()->send(kA, 1, payload, {}, Posting::inject).ok()) {
   }

@@ -53,7 +53,7 @@ TEST(ManyPeers, APeerThatOnlyAReceiveNamesCostsLittleBeyondThatReceive) {
   EXPECT_LT((ScarceMemory::requested_bytes - before) / kPeers, 128U + 128U);
 }
 
-TEST(ManyPeers, EveryReceiveEndsOnceEvenWithoutMemoryToUnfold) {
+TEST(ManyPeers, EveryReceiveEndsOnceEvenWithoutMemoryToExpandPeerStates) {
   Node node({}, kPeers);
   receive_from_each(node, 1);
   ASSERT_TRUE(node->receive(kAnySource, 1, {}, {}).ok());

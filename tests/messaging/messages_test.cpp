@@ -39,7 +39,7 @@ TEST_F(Messages, AnEightByteMessageAndItsDeliveryAckAreSmall) {
   EXPECT_EQ(world().wire_bytes, 21U + 6U);
 }
 
-TEST_F(Messages, ThePullLeavesBeforeTheEagerPartIsIn) {
+TEST_F(Messages, ClearToSendLeavesBeforeTheEagerPartIsIn) {
   const Data sent = pattern(1 << 20, 1);
   Data got(sent.size());
   ASSERT_OK(b()->receive(kA, 1, got, {}));
@@ -75,7 +75,7 @@ TEST_F(Messages, SizesPassFourGibibytes) {
   EXPECT_EQ(got, start);
 }
 
-TEST_F(Messages, ASendWaitsForItsLoansEvenWhenItFails) {
+TEST_F(Messages, EvenAFailedSendWaitsForTheTransportToReleaseItsBuffer) {
   const Data sent = pattern(1000, 1);
   Data got(1000);
   world().hold_loans = true;
@@ -90,7 +90,7 @@ TEST_F(Messages, ASendWaitsForItsLoansEvenWhenItFails) {
   EXPECT_STATUS(outcome(a(), 2).status, peer_closed, may_have_happened);
 }
 
-TEST_F(Messages, QuietOnesReportOnlyFailureButAreCounted) {
+TEST_F(Messages, QuietOperationsReportOnlyFailureButAreCounted) {
   const Data sent = pattern(8, 1);
   Data got(8);
   for (const std::size_t room : {8, 4}) {
@@ -149,7 +149,7 @@ TEST_F(Messages, BadCallsAreRefused) {
   EXPECT_TRUE(a()->settled());
 }
 
-TEST_F(Messages, SmallOnesPassAHugeOne) {
+TEST_F(Messages, SmallMessagesPassAHugeOne) {
   const Data huge(32 << 20), small = pattern(2000, 1);
   Data got_huge(huge.size()), got_small(small.size());
   ASSERT_OK(b()->receive(kA, 1, got_huge, {}));

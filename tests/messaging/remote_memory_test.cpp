@@ -49,7 +49,7 @@ TEST_F(RemoteMemory, ImmediateDataFollowsTheLastByte) {
             std::tuple(Operation::remote_write, 9U, source.size(), kA));
 }
 
-TEST_F(RemoteMemory, BadAccessesGetErrorsAndTouchNothing) {
+TEST_F(RemoteMemory, BadRmaOperationsGetErrorsAndTouchNothing) {
   ASSERT_OK(b().regions.open(kKey, Bytes(memory).first(4096), {.base = 64}));
   ASSERT_OK(b().regions.open(RegionKey{2}, memory, {.rights = Rights::read}));
   ASSERT_OK(b().regions.open(RegionKey{3}, memory, {.rights = Rights::write}));
@@ -79,7 +79,7 @@ TEST_F(RemoteMemory, BadAccessesGetErrorsAndTouchNothing) {
   EXPECT_EQ(b().remote_reads + b().remote_writes, 0U);
 }
 
-TEST_F(RemoteMemory, ClosingARegionStopsAccessesMidwayEvenIfItsKeyIsReused) {
+TEST_F(RemoteMemory, ClosingARegionStopsRmaMidwayEvenIfItsKeyIsReused) {
   Data local(memory.size());
   for (const bool write : {true, false}) {
     ASSERT_OK(b().regions.open(kKey, memory, {}));

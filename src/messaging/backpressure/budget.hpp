@@ -6,8 +6,9 @@
 
 namespace sennit::messaging {
 
-/// For what peers make us keep. A peer may hold at most seven times what is still free, as in a switch's shared
-/// buffer: one alone gets seven eighths, many get equal shares, and some is always left for a newcomer.
+/// Limits what peers make us keep. A peer may hold at most seven times what is still free, as with the dynamic
+/// thresholds of a switch's shared buffer (Choudhury and Hahne, 1998): one alone gets seven eighths, many get equal
+/// shares, and some is always left for a newcomer.
 class FairBudget {
  public:
   explicit FairBudget(std::uint64_t total)
@@ -29,7 +30,7 @@ class FairBudget {
   std::int64_t free_;
 };
 
-/// For what the application posts. One peer may fill the whole limit; beyond it lies a reserve, which is only for
+/// Limits what the application posts. One peer may fill the whole limit; beyond it lies a reserve, which is only for
 /// peers that hold little.
 class Quota {
  public:

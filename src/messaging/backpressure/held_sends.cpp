@@ -24,13 +24,14 @@ bool HeldSends::take(PeerState& peer_state, const Kept& control_message) {
 }
 
 bool HeldSends::take(PeerState& peer_state, const MatchRound& control_message) {
-  if (!peer_state.held || peer_state.held->answers_due() != 0 || control_message.wants > kRoundWants) return false;
+  if (!peer_state.held || peer_state.held->answers_due() != 0 || control_message.match_requests > kMatchRequestsInRound)
+    return false;
   HeldState& state = *peer_state.held;
-  state.wants.clear();
+  state.match_requests.clear();
   state.answered = state.round_size = 0;
-  if (++state.round == 0) state.round = 1;  // 0 is for messages that were never offered.
-  if (try_allocating([&] { state.wants.reserve(control_message.wants); })) {
-    state.round_size = control_message.wants;
+  if (++state.round == 0) state.round = 1;  // 0 is for messages that were never proposed.
+  if (try_allocating([&] { state.match_requests.reserve(control_message.match_requests); })) {
+    state.round_size = control_message.match_requests;
   } else {
     shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
   }
@@ -38,16 +39,17 @@ bool HeldSends::take(PeerState& peer_state, const MatchRound& control_message) {
 }
 
 bool HeldSends::take(PeerState& peer_state, const MatchRequest& control_message) {
-  if (!peer_state.held || peer_state.held->wants.size() >= peer_state.held->round_size) return false;
-  peer_state.held->wants.push_back(control_message);
+  if (!peer_state.held || peer_state.held->match_requests.size() >= peer_state.held->round_size) return false;
+  peer_state.held->match_requests.push_back(control_message);
   shared_.peer_states.request_send(peer_state);
   return true;
 }
 
 bool HeldSends::take(PeerState& peer_state, const ResendHeaders& control_message) {
-  if (!peer_state.held || peer_state.held->answers_due() != 0 || control_message.count > kRefillMessages) return false;
-  peer_state.held->refill_left = control_message.count;
-  peer_state.held->next_refill = peer_state.requests[Stage::held].front();
+  if (!peer_state.held || peer_state.held->answers_due() != 0 || control_message.count > kMostHeadersResent)
+    return false;
+  peer_state.held->headers_to_resend = control_message.count;
+  peer_state.held->next_to_resend = peer_state.requests[Stage::held].front();
   shared_.peer_states.request_send(peer_state);
   return true;
 }
@@ -59,29 +61,30 @@ bool HeldSends::take(PeerState& peer_state, const Release&) {
 }
 
 void HeldSends::add(PeerState& peer_state, Request& request) {
-  request.offered_in = 0;
+  request.proposed_in = 0;
   Requests::move(peer_state, request, Stage::held);
 }
 
 void HeldSends::remove(PeerState& peer_state, Request& request) {
-  if (peer_state.held->next_refill == &request) peer_state.held->next_refill = RequestList::next(request);
+  if (peer_state.held->next_to_resend == &request) peer_state.held->next_to_resend = RequestList::next(request);
   index_.remove(request);
   Requests::move(peer_state, request, Stage::announced);
 }
 
 Request* HeldSends::next_candidate(PeerState& peer_state) {
   HeldState& state = *peer_state.held;
-  if (state.refill_left != 0) {
-    --state.refill_left;
-    Request* request = state.next_refill;
-    if (request) state.next_refill = RequestList::next(*request);
+  if (state.headers_to_resend != 0) {
+    --state.headers_to_resend;
+    Request* request = state.next_to_resend;
+    if (request) state.next_to_resend = RequestList::next(*request);
     return request;
   }
-  const MatchRequest want = state.wants[state.answered++];
-  Request* request = index_.earliest(peer_state.requests[Stage::held],
-                                     Pattern::of(peer_state.peer, want.tag, want.ignore, want.untagged != 0),
-                                     [&](const Request& candidate) { return candidate.offered_in != state.round; });
-  if (request && want.look == 0) request->offered_in = state.round;
+  const MatchRequest match_request = state.match_requests[state.answered++];
+  Request* request = index_.earliest(
+      peer_state.requests[Stage::held],
+      Pattern::of(peer_state.peer, match_request.tag, match_request.ignore, match_request.untagged != 0),
+      [&](const Request& candidate) { return candidate.proposed_in != state.round; });
+  if (request && match_request.look == 0) request->proposed_in = state.round;
   return request;
 }
 

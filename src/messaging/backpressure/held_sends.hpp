@@ -8,22 +8,25 @@
 
 namespace sennit::messaging {
 
-/// What a peer that makes us hold messages has asked about them.
+/// The requests of a peer that has told us to hold messages.
 struct HeldState {
-  std::vector<MatchRequest> wants;  ///< Of this round.
-  std::uint32_t answered = 0;       ///< How many of them.
-  std::uint32_t round_size = 0;     ///< How many there will be.
+  std::vector<MatchRequest> match_requests;  ///< Of this round.
+  std::uint32_t answered = 0;                ///< How many of them.
+  std::uint32_t round_size = 0;              ///< How many there will be.
   std::uint32_t round = 0;
-  std::uint32_t refill_left = 0;
-  Request* next_refill = nullptr;
+  std::uint32_t headers_to_resend = 0;
+  Request* next_to_resend = nullptr;
   std::uint32_t id = 0;
   bool lent = false;
 
-  std::uint32_t answers_due() const { return refill_left + static_cast<std::uint32_t>(wants.size()) - answered; }
+  std::uint32_t answers_due() const {
+    return headers_to_resend + static_cast<std::uint32_t>(match_requests.size()) - answered;
+  }
 };
 
 /// The sender's half of backpressure: it stands in for a receiver that has no room for our messages' headers, by
-/// matching that receiver's wants against them. The other half, and the reasoning, are in arbiter.hpp.
+/// matching that receiver's match requests against them. The other half, and the reasoning, are in
+/// receiver_backpressure.hpp.
 ///
 /// Methods that take a control message return false if it is malformed.
 class HeldSends {

@@ -3,11 +3,12 @@
 namespace sennit::messaging {
 
 void ReceiverBackpressure::hold(PeerState& peer_state, std::uint32_t message_id) {
-  BackpressureState* holding = slab_.take();
-  if (holding == nullptr) return shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
-  *holding = {.cleared = receives_.posted().next_order(), .peer = peer_state.peer, .id = holding->id, .lent = true};
-  peer_state.holding = holding;
-  resting_.push_back(*holding);
+  BackpressureState* backpressure = slab_.take();
+  if (backpressure == nullptr) return shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
+  *backpressure = {
+      .watermark = receives_.posted().next_order(), .peer = peer_state.peer, .id = backpressure->id, .lent = true};
+  peer_state.backpressure = backpressure;
+  between_rounds_.push_back(*backpressure);
   announced(peer_state, false);
   shared_.control_messages.urgent(peer_state, HoldMessages{message_id});
 }
@@ -15,119 +16,124 @@ void ReceiverBackpressure::hold(PeerState& peer_state, std::uint32_t message_id)
 void ReceiverBackpressure::announced(PeerState& peer_state, bool matched) {
   if (matched) {
     ++shared_.statistics.held_bypassed;
-    peer_state.holding->bypassed = true;
+    peer_state.backpressure->bypassed = true;
   } else {
     ++shared_.statistics.unexpected_held;
-    ++peer_state.holding->forgotten;
+    ++peer_state.backpressure->forgotten;
   }
 }
 
 std::uint32_t ReceiverBackpressure::holders(PeerIndex source) const {
   if (source == kAnySource) return slab_.lent();
   const PeerState* peer_state = shared_.peer_states.find(source);
-  return peer_state && peer_state->holding;
+  return peer_state && peer_state->backpressure;
 }
 
 void ReceiverBackpressure::wake_for(PeerIndex source) {
   if (source == kAnySource) {
-    // Those that go back to rest join behind the last.
-    for (const BackpressureState* last = resting_.back(); last != nullptr;) {
-      BackpressureState& holding = *resting_.front();
-      if (&holding == last) last = nullptr;
-      wake(holding);
+    // Those that are still between rounds afterwards join the end of the list.
+    for (const BackpressureState* last = between_rounds_.back(); last != nullptr;) {
+      BackpressureState& backpressure = *between_rounds_.front();
+      if (&backpressure == last) last = nullptr;
+      wake(backpressure);
     }
-  } else if (BackpressureState* holding = shared_.peer_states.find(source)->holding;
-             holding && holding->hook.linked()) {
-    wake(*holding);
+  } else if (BackpressureState* backpressure = shared_.peer_states.find(source)->backpressure;
+             backpressure && backpressure->hook.linked()) {
+    wake(*backpressure);
   }
 }
 
-// The peer whose message went, and one other in turn: constant work, yet nobody is passed over for long.
+// The room goes to the peer whose message has left, and to one other peer in turn. That is constant work, and yet no
+// peer is passed over for long.
 void ReceiverBackpressure::share_room(PeerState& peer_state) {
-  if (peer_state.holding && peer_state.holding->hook.linked() && refill_size(*peer_state.holding) != 0)
-    wake(*peer_state.holding);
-  if (BackpressureState* other = resting_.pop_front(); other && !refill(*other)) resting_.push_back(*other);
+  if (peer_state.backpressure && peer_state.backpressure->hook.linked() &&
+      headers_to_request(*peer_state.backpressure) != 0)
+    wake(*peer_state.backpressure);
+  if (BackpressureState* other = between_rounds_.pop_front(); other && !request_headers(*other))
+    between_rounds_.push_back(*other);
 }
 
-void ReceiverBackpressure::wake(BackpressureState& holding) {
-  resting_.remove(holding);
-  next_round(holding);
+void ReceiverBackpressure::wake(BackpressureState& backpressure) {
+  between_rounds_.remove(backpressure);
+  next_round(backpressure);
 }
 
 Receive* ReceiverBackpressure::still_posted(const BackpressureState::Asked& asked) {
   return asked.receive->hook.linked() && asked.receive->order == asked.order ? asked.receive : nullptr;
 }
 
-Receive* ReceiverBackpressure::wanting(const PeerState& peer_state) {
-  const BackpressureState& holding = *peer_state.holding;
-  return holding.voided || holding.bypassed ? nullptr : still_posted(next_asked(holding));
+Receive* ReceiverBackpressure::receive_for_candidate(const PeerState& peer_state) {
+  const BackpressureState& backpressure = *peer_state.backpressure;
+  return backpressure.voided || backpressure.bypassed ? nullptr : still_posted(next_asked(backpressure));
 }
 
-// The mark need not pass the receive: it is gone now, or is a multi-receive that wants more.
+// The watermark need not pass the receive: it is gone now, or is a multi-receive that wants more.
 void ReceiverBackpressure::candidate_accepted(PeerState& peer_state, bool taken) {
   ++shared_.statistics.candidates_accepted;
-  peer_state.holding->forgotten -= taken;
-  answered(*peer_state.holding);
+  peer_state.backpressure->forgotten -= taken;
+  answered(*peer_state.backpressure);
 }
 
 void ReceiverBackpressure::candidate_declined(PeerState& peer_state) {
   ++shared_.statistics.candidates_declined;
-  peer_state.holding->voided = true;
-  answered(*peer_state.holding);
+  peer_state.backpressure->voided = true;
+  answered(*peer_state.backpressure);
 }
 
-void ReceiverBackpressure::nothing_offered(PeerState& peer_state) {
-  BackpressureState& holding = *peer_state.holding;
-  if (!holding.voided) {
-    holding.cleared = next_asked(holding).order + 1;
-    if (Receive* receive = still_posted(next_asked(holding))) not_held_here(*receive);
+void ReceiverBackpressure::no_candidate(PeerState& peer_state) {
+  BackpressureState& backpressure = *peer_state.backpressure;
+  if (!backpressure.voided) {
+    backpressure.watermark = next_asked(backpressure).order + 1;
+    if (Receive* receive = still_posted(next_asked(backpressure))) not_held_here(*receive);
   }
-  answered(holding);
+  answered(backpressure);
 }
 
-void ReceiverBackpressure::refilled(PeerState& peer_state) {
+void ReceiverBackpressure::header_resent(PeerState& peer_state) {
   ++shared_.statistics.held_headers_resent;
   unexpected_.release_headers(peer_state, 1);
-  --peer_state.holding->forgotten;
-  answered(*peer_state.holding);
+  --peer_state.backpressure->forgotten;
+  answered(*peer_state.backpressure);
 }
 
 void ReceiverBackpressure::not_held_here(Receive& receive) {
   if (receive.is_peek() && --receive.outstanding == 0) receives_.fail(receive, Errc::no_message);
 }
 
-void ReceiverBackpressure::answered(BackpressureState& holding) {
-  if (--holding.answers_due == 0) next_round(holding);
+void ReceiverBackpressure::answered(BackpressureState& backpressure) {
+  if (--backpressure.answers_due == 0) next_round(backpressure);
 }
 
-// The two kinds take turns, so that neither can starve the other.
-void ReceiverBackpressure::next_round(BackpressureState& holding) {
-  if (holding.forgotten == 0) {
-    PeerState& peer_state = state_of(holding);
+// Rounds of match requests and of resent headers take turns, so that neither can starve the other.
+void ReceiverBackpressure::next_round(BackpressureState& backpressure) {
+  if (backpressure.forgotten == 0) {
+    PeerState& peer_state = state_of(backpressure);
     shared_.control_messages.urgent(peer_state, Release{});
     return end(peer_state);
   }
-  const bool begun = holding.refilling ? ask(holding) || refill(holding) : refill(holding) || ask(holding);
-  if (!begun) resting_.push_back(holding);
+  const bool begun = backpressure.resending ? ask(backpressure) || request_headers(backpressure)
+                                            : request_headers(backpressure) || ask(backpressure);
+  if (!begun) between_rounds_.push_back(backpressure);
 }
 
-bool ReceiverBackpressure::ask(BackpressureState& holding) {
-  PeerState& peer_state = state_of(holding);
-  std::vector<BackpressureState::Asked>& asked = holding.asked;
+bool ReceiverBackpressure::ask(BackpressureState& backpressure) {
+  PeerState& peer_state = state_of(backpressure);
+  std::vector<BackpressureState::Asked>& asked = backpressure.asked;
   asked.clear();
   const auto add = [&](Receive& receive) {
     // A multi-receive comes before later receives for as long as it lasts, so it has the rest of the round.
-    asked.resize(receive.role == Role::multi_receive ? kRoundWants : asked.size() + 1, {&receive, receive.order});
-    return asked.size() < kRoundWants;
+    asked.resize(receive.role == Role::multi_receive ? kMatchRequestsInRound : asked.size() + 1,
+                 {&receive, receive.order});
+    return asked.size() < kMatchRequestsInRound;
   };
-  if (!try_allocating([&] { receives_.posted().for_each_from(peer_state, holding.cleared, add); })) {
+  if (!try_allocating([&] { receives_.posted().for_each_from(peer_state, backpressure.watermark, add); })) {
     shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
     return false;
   }
   if (asked.empty()) return false;
 
-  holding.answers_due = asked.size();
-  holding.refilling = holding.bypassed = holding.voided = false;
+  backpressure.answers_due = asked.size();
+  backpressure.resending = backpressure.bypassed = backpressure.voided = false;
   shared_.statistics.match_requests_sent += asked.size();
   shared_.control_messages.urgent(peer_state, MatchRound{static_cast<std::uint8_t>(asked.size())});
   for (const auto& [receive, order] : asked) {
@@ -138,37 +144,37 @@ bool ReceiverBackpressure::ask(BackpressureState& holding) {
   return true;
 }
 
-bool ReceiverBackpressure::refill(BackpressureState& holding) {
-  const std::uint32_t count = refill_size(holding);
+bool ReceiverBackpressure::request_headers(BackpressureState& backpressure) {
+  const std::uint32_t count = headers_to_request(backpressure);
   if (count == 0) return false;
-  unexpected_.reserve_headers(state_of(holding), count);
-  holding.answers_due = count;
-  holding.refilling = true;
-  shared_.control_messages.urgent(state_of(holding), ResendHeaders{static_cast<std::uint16_t>(count)});
+  unexpected_.reserve_headers(state_of(backpressure), count);
+  backpressure.answers_due = count;
+  backpressure.resending = true;
+  shared_.control_messages.urgent(state_of(backpressure), ResendHeaders{static_cast<std::uint16_t>(count)});
   return true;
 }
 
 // Waits until there is room for a batch that is worth a round trip. A closing endpoint refuses them all, so needs none.
-std::uint32_t ReceiverBackpressure::refill_size(const BackpressureState& holding) const {
-  const std::uint64_t most = std::min<std::uint64_t>(holding.forgotten, kRefillMessages);
+std::uint32_t ReceiverBackpressure::headers_to_request(const BackpressureState& backpressure) const {
+  const std::uint64_t most = std::min<std::uint64_t>(backpressure.forgotten, kMostHeadersResent);
   if (shared_.closing) return most;
-  const std::uint64_t room = unexpected_.header_allowance(state_of(holding));
-  const std::uint64_t worthwhile = std::min<std::uint64_t>(most, state_of(holding).unexpected.headers / 4);
+  const std::uint64_t room = unexpected_.header_allowance(state_of(backpressure));
+  const std::uint64_t worthwhile = std::min<std::uint64_t>(most, state_of(backpressure).unexpected.headers / 4);
   return room >= worthwhile ? std::min(most, room) : 0;
 }
 
 void ReceiverBackpressure::end(PeerState& peer_state) {
-  BackpressureState* holding = std::exchange(peer_state.holding, nullptr);
-  if (holding == nullptr) return;
-  if (holding->hook.linked()) resting_.remove(*holding);
-  if (holding->refilling) unexpected_.release_headers(peer_state, holding->answers_due);
+  BackpressureState* backpressure = std::exchange(peer_state.backpressure, nullptr);
+  if (backpressure == nullptr) return;
+  if (backpressure->hook.linked()) between_rounds_.remove(*backpressure);
+  if (backpressure->resending) unexpected_.release_headers(peer_state, backpressure->answers_due);
   if (receives_.any_peek_posted()) {
-    receives_.posted().for_each_from(peer_state, holding->cleared, [this](Receive& receive) {
+    receives_.posted().for_each_from(peer_state, backpressure->watermark, [this](Receive& receive) {
       not_held_here(receive);
       return true;
     });
   }
-  slab_.give_back(*holding);
+  slab_.give_back(*backpressure);
 }
 
 }  // namespace sennit::messaging

@@ -1,18 +1,23 @@
-// The receiver's half of backpressure, for when there is no room even for a message's header.
+// The receiver's half of backpressure, for when there is no room even for the header of an unexpected message.
 //
-// We forget the message and tell its sender to hold it, along with each later one that we do not answer. The sender
-// still announces every new message once, so nothing is stuck behind the held ones. Order (P2) rests on one invariant:
+// Stopping the sender altogether could hold back the very message that a posted receive waits for (libfabric issue
+// 9046). So matching moves to the sender instead, much as with Ultra Ethernet's deferrable sends. The receiver forgets
+// the message and tells the sender to hold it, along with each later message that gets no response. The sender still
+// sends the header of every new message once, so nothing is stuck behind the held ones. Order (P2) rests on this
+// invariant, for which each held peer has a watermark in the posting order of our receives:
 //
-//   No receive that was posted before the peer's mark, `cleared`, matches any message of that peer that we forgot.
+//   No receive that was posted before the watermark matches any message of that peer that we have forgotten.
 //
-// So a new message may go to a receive before the mark; any other we forget too. To move the mark, we send the receives
-// after it as wants, in order, a round at a time. The sender answers each with its earliest match or with none. An
-// candidate is accepted unless its receive has gone meanwhile, or a message that we took meanwhile may be the very one
-// offered. Then the rest of the round is void, since it assumed otherwise, and we ask again. Each void round is paid
-// for by an older receive being matched or canceled, so every receive is reached.
+// So a new message may go to a receive before the watermark, and any other is forgotten too. To advance the watermark
+// we send the patterns of the receives after it as match requests, in order, a round at a time. For each, the sender
+// proposes its earliest held match as a candidate, or says that it has none. A candidate is accepted unless its receive
+// has gone meanwhile, or a message that we took meanwhile may be that very one. Then the rest of the round is void,
+// since it assumed otherwise, and we ask again. A round is void only when an older receive was matched or canceled, so
+// every receive is reached in the end.
 //
-// When there is room again, a refill has the earliest held messages announced anew, to be treated as any others. It
-// is only for speed: wants alone would deliver everything. Once nothing is forgotten, the sender is released.
+// When there is room again, `ResendHeaders` asks for the headers of the earliest held messages, which are then treated
+// like new ones. That is only for speed: match requests alone would deliver everything. Once nothing is forgotten any
+// more, the sender is released.
 #pragma once
 
 #include <cstdint>
@@ -32,14 +37,14 @@ struct BackpressureState {
   };
 
   ListHook<BackpressureState> hook;  ///< Linked while no round is under way.
-  std::uint64_t cleared = 0;
+  std::uint64_t watermark = 0;
   std::uint64_t forgotten = 0;
   std::vector<Asked> asked;
   PeerIndex peer{};
   std::uint32_t answers_due = 0;
   std::uint32_t id = 0;
   bool lent = false;
-  bool refilling = false;  ///< The kind of this round, or of the last.
+  bool resending = false;  ///< The kind of this round, or of the last.
   bool bypassed = false;   ///< During this round, a new message went straight to a receive.
   bool voided = false;
 };
@@ -57,50 +62,52 @@ class ReceiverBackpressure {
   /// How many peers may hold a message from this source.
   std::uint32_t holders(PeerIndex source) const;
   void receive_posted(PeerIndex source) {
-    if (!resting_.empty()) wake_for(source);
+    if (!between_rounds_.empty()) wake_for(source);
   }
   /// One of this peer's unexpected messages has made room.
   void header_freed(PeerState& peer_state) {
-    if (!resting_.empty()) share_room(peer_state);
+    if (!between_rounds_.empty()) share_room(peer_state);
   }
 
   // Answers. Each must be due.
 
   static bool answer_due(const PeerState& peer_state) {
-    return peer_state.holding && peer_state.holding->answers_due != 0;
+    return peer_state.backpressure && peer_state.backpressure->answers_due != 0;
   }
-  /// The receive that a candidate for the next want goes to, or null if the candidate must be declined.
-  static Receive* wanting(const PeerState& peer_state);
+  /// The receive that a candidate for the next match request goes to, or null if the candidate must be declined.
+  static Receive* receive_for_candidate(const PeerState& peer_state);
   void candidate_accepted(PeerState& peer_state, bool taken);
   void candidate_declined(PeerState& peer_state);
-  void nothing_offered(PeerState& peer_state);
-  void refilled(PeerState& peer_state);
+  void no_candidate(PeerState& peer_state);
+  void header_resent(PeerState& peer_state);
 
   /// Stops holding the peer, if we do, without telling it.
   void end(PeerState& peer_state);
 
  private:
-  static const BackpressureState::Asked& next_asked(const BackpressureState& holding) {
-    return holding.asked[holding.asked.size() - holding.answers_due];
+  static const BackpressureState::Asked& next_asked(const BackpressureState& backpressure) {
+    return backpressure.asked[backpressure.asked.size() - backpressure.answers_due];
   }
   static Receive* still_posted(const BackpressureState::Asked& asked);
 
-  PeerState& state_of(const BackpressureState& holding) const { return *shared_.peer_states.find(holding.peer); }
+  PeerState& state_of(const BackpressureState& backpressure) const {
+    return *shared_.peer_states.find(backpressure.peer);
+  }
   void wake_for(PeerIndex source);
   void share_room(PeerState& peer_state);
-  void wake(BackpressureState& holding);
-  void answered(BackpressureState& holding);
-  void next_round(BackpressureState& holding);
-  bool ask(BackpressureState& holding);
-  bool refill(BackpressureState& holding);
-  std::uint32_t refill_size(const BackpressureState& holding) const;
+  void wake(BackpressureState& backpressure);
+  void answered(BackpressureState& backpressure);
+  void next_round(BackpressureState& backpressure);
+  bool ask(BackpressureState& backpressure);
+  bool request_headers(BackpressureState& backpressure);
+  std::uint32_t headers_to_request(const BackpressureState& backpressure) const;
   void not_held_here(Receive& receive);
 
   SharedState& shared_;
   Receives& receives_;
   UnexpectedMessages& unexpected_;
   Slab<BackpressureState> slab_;
-  IntrusiveList<BackpressureState, &BackpressureState::hook> resting_;
+  IntrusiveList<BackpressureState, &BackpressureState::hook> between_rounds_;
 };
 
 }  // namespace sennit::messaging

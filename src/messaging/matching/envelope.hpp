@@ -21,7 +21,7 @@ struct MessageHeader {
   std::uint64_t size = 0;
   std::uint64_t data = 0;
   std::uint32_t id = 0;     ///< The sender's.
-  std::uint32_t eager = 0;  ///< How many bytes come without being pulled.
+  std::uint32_t eager = 0;  ///< How many bytes come without a clear-to-send.
   bool has_data = false;
   bool candidate = false;
   bool header_only = false;

@@ -26,13 +26,13 @@ class PostedReceives {
     list_of(source).remove(receive);
   }
 
-  /// The earliest that matches a message from this peer state's peer.
+  /// The earliest that matches a message from this peer.
   Receive* earliest(const PeerState& peer_state, const Envelope& envelope) {
     Receive* oldest = earlier(peer_state.posted.front(), any_source_.front());
     return oldest == nullptr || oldest->pattern.matches(envelope) ? oldest : search(peer_state, envelope);
   }
 
-  /// The earliest that names this peer state's peer or nobody, whatever its tag.
+  /// The earliest that names this peer or nobody, whatever its tag.
   Receive* oldest(const PeerState& peer_state) const { return earlier(peer_state.posted.front(), any_source_.front()); }
 
   std::uint64_t next_order() const { return next_order_; }

@@ -1,4 +1,5 @@
-// What the receiving side keeps: receives, the messages on their way into them, and messages that came early.
+// What the receiving side keeps: receives, the messages on their way into them, and messages that came before their
+// receives.
 #pragma once
 
 #include <array>

@@ -7,7 +7,7 @@
 
 namespace sennit::messaging {
 
-/// The course of our receives, peeks and discards: admission, posting, sharing out a buffer, and completion.
+/// The life cycle of our receives, peeks and discards: admission, posting, sharing out a buffer, and completion.
 /// A receive is gone once it accepts no more messages and none is on its way into it.
 class Receives {
  public:
@@ -30,7 +30,7 @@ class Receives {
   Share assign(Receive& receive, const MessageHeader& message);
   /// Reports one message, of which `placed` is in the buffer.
   void conclude(Receive& receive, const MessageHeader& message, Share placed, Status status, Claim claim = {});
-  /// Both at once, for the commonest case: a plain receive has all of a message from this peer state's peer.
+  /// Does `assign` and `conclude` at once, for the commonest case: a plain receive has all of a message from this peer.
   void succeed(PeerState& peer_state, Receive& receive, const MessageHeader& message);
   /// Ends a receive that is still accepting.
   void fail(Receive& receive, Errc reason);

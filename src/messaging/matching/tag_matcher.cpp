@@ -79,7 +79,7 @@ void TagMatcher::give_unexpected(Receive& receive, UnexpectedMessage& unexpected
 
 bool TagMatcher::message_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
   if (peer_state.eager_delivery || peer_state.unexpected.arriving) return false;
-  if (peer_state.holding) [[unlikely]] {
+  if (peer_state.backpressure) [[unlikely]] {
     return held_message_arrived(peer_state, message, first);
   }
   if (message.candidate) return false;
@@ -105,20 +105,20 @@ bool TagMatcher::held_message_arrived(PeerState& peer_state, MessageHeader messa
   }
   if (message.candidate)
     return ReceiverBackpressure::answer_due(peer_state) && candidate_arrived(peer_state, message, first);
-  backpressure_.announced(peer_state, match(peer_state, message, first, peer_state.holding->cleared));
+  backpressure_.announced(peer_state, match(peer_state, message, first, peer_state.backpressure->watermark));
   return true;
 }
 
 bool TagMatcher::candidate_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
-  if (peer_state.holding->refilling) {
+  if (peer_state.backpressure->resending) {
     if (shared_.closing) {
       refuse(peer_state, message);
     } else if (!match(peer_state, message, first, kEveryReceive)) {
       keep(peer_state, message, first);
     }
-    backpressure_.refilled(peer_state);
-  } else if (Receive* receive = ReceiverBackpressure::wanting(peer_state)) {
-    if (peer_state.holding->forgotten == 0 || !receive->pattern.matches(message.envelope)) return false;
+    backpressure_.header_resent(peer_state);
+  } else if (Receive* receive = ReceiverBackpressure::receive_for_candidate(peer_state)) {
+    if (peer_state.backpressure->forgotten == 0 || !receive->pattern.matches(message.envelope)) return false;
     backpressure_.candidate_accepted(peer_state, give(peer_state, *receive, message, first));
   } else {
     backpressure_.candidate_declined(peer_state);
@@ -127,8 +127,8 @@ bool TagMatcher::candidate_arrived(PeerState& peer_state, const MessageHeader& m
 }
 
 bool TagMatcher::no_candidate_arrived(PeerState& peer_state) {
-  if (!ReceiverBackpressure::answer_due(peer_state) || peer_state.holding->refilling) return false;
-  backpressure_.nothing_offered(peer_state);
+  if (!ReceiverBackpressure::answer_due(peer_state) || peer_state.backpressure->resending) return false;
+  backpressure_.no_candidate(peer_state);
   return true;
 }
 
@@ -163,7 +163,7 @@ UnexpectedMessage* TagMatcher::keep(PeerState& peer_state, const MessageHeader& 
   UnexpectedMessage* unexpected = unexpected_.keep(peer_state, message, first);
   if (unexpected == nullptr) {
     shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
-  } else if (peer_state.holding) {
+  } else if (peer_state.backpressure) {
     shared_.control_messages.urgent(peer_state, Kept{message.id});
   }
   return unexpected;

@@ -9,8 +9,9 @@
 
 namespace sennit::messaging {
 
-/// Matches. A message goes to the earliest posted receive that fits it, and a receive takes the earliest message that
-/// fits it; whichever comes first waits for the other.
+/// The tag-matching engine, with MPI's two queues and its ordering rule. A message goes to the earliest posted receive
+/// that fits it, and a new receive takes the earliest unexpected message that fits it. So no posted receive ever
+/// matches an unclaimed unexpected message, and messages from one peer match in the order in which they were sent (P2).
 ///
 /// Methods that take a record return false if it is malformed.
 class TagMatcher {
@@ -24,9 +25,10 @@ class TagMatcher {
 
   /// `first` is what has come of the message's eager part.
   bool message_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
-  /// A shortcut for a message that has come whole. Returns false, having done nothing, unless the case is the plainest.
+  /// A shortcut for a message that has come whole. It applies only if the oldest receive matches, is a plain one and
+  /// has room; otherwise it does nothing and returns false.
   bool place_expected(PeerState& peer_state, const MessageHeader& message, const std::byte* payload) {
-    if (peer_state.eager_delivery || peer_state.unexpected.arriving || peer_state.holding) return false;
+    if (peer_state.eager_delivery || peer_state.unexpected.arriving || peer_state.backpressure) return false;
     Receive* receive = receives_.posted().oldest(peer_state);
     if (receive == nullptr || !receive->pattern.matches(message.envelope) || receive->role != Role::receive ||
         receive->buffer.pieces != 0 || receive->buffer.size < message.size) {

@@ -8,9 +8,9 @@
 
 namespace sennit::messaging {
 
-/// Keeps messages that came before their receives, within two budgets. While the one for bytes lasts, a message is kept
-/// with its eager part; after that only its header is, and the sender is advised to send no more than that. What
-/// happens when the one for headers is spent is in arbiter.hpp.
+/// The unexpected queue: messages that came before their receives, kept within two budgets. While the budget for bytes
+/// lasts, a message is kept with its eager part. After that only its header is kept, and the sender is advised to send
+/// only headers. receiver_backpressure.hpp says what happens when the budget for headers is spent too.
 class UnexpectedMessages {
  public:
   UnexpectedMessages(SharedState& shared, const Settings& settings);
@@ -24,7 +24,7 @@ class UnexpectedMessages {
 
   /// Keeps the header whatever its allowance. `first` is what has come of the eager part. Null without memory.
   UnexpectedMessage* keep(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
-  /// For a lean message that has arrived: lets the peer send eager parts again if they would not go to waste.
+  /// For a header-only message that has arrived: lets the peer send eager parts again if they would not go to waste.
   void reconsider_advice(PeerState& peer_state, const MessageHeader& message, bool matched);
 
   static Bytes landing(const UnexpectedMessage& unexpected) {

@@ -14,7 +14,7 @@ namespace sennit::messaging {
 inline constexpr std::uint32_t kSlots = 1 << 24;
 constexpr std::uint32_t slot_of(std::uint32_t id) { return id % kSlots; }
 
-/// Lends objects that never move, and that a peer can name by their member `id`. It never throws.
+/// A pool of objects that never move, and that a peer can name by their member `id`. It never throws.
 /// The member `lent` is the slab's too. Otherwise an object comes back as it was returned.
 template <class T>
 class Slab {

@@ -7,7 +7,7 @@
 
 namespace sennit::messaging {
 
-/// A peer state put away in little space. Of a crowd, most peers only wait with a receive, a send or an unexpected
+/// A peer state put away in little space. In a large job most peers only wait with a receive, a send or an unexpected
 /// message, so that a few of their peer state's words are not zero. Only those are kept. Nothing points at a peer
 /// state, so it may move.
 class CompactedPeerState {

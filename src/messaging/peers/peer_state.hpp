@@ -20,7 +20,7 @@ struct ControlMessageBlock {
   std::size_t size = 0;
   std::uint32_t id = 0;
   bool lent = false;
-  std::uint8_t answers = 0;  ///< How many of them answer accesses.
+  std::uint8_t answers = 0;  ///< How many of them answer RMA operations.
   std::array<std::byte, kMaxRecordHeader> header;
 };
 
@@ -40,7 +40,7 @@ struct Reply {
 
 struct PeerState {
   struct Requests {
-    /// What the quotas count, apart for messages and accesses so that a flood of one does not shut out the other.
+    /// What the quotas count, apart for messages and RMA operations so that a flood of one does not shut out the other.
     struct Usage {
       std::uint32_t count = 0;
       std::uint32_t copied_bytes = 0;
@@ -49,7 +49,7 @@ struct PeerState {
     std::array<RequestList, static_cast<std::size_t>(Stage::orphaned)> lists;
     std::array<Usage, 2> usage;      ///< By `is_rma`.
     std::uint64_t queued_bytes = 0;  ///< What the `queued` would put on the wire unasked.
-    std::uint64_t rma_bytes = 0;     ///< The same for those in `access`.
+    std::uint64_t rma_bytes = 0;     ///< The same for those in `Stage::rma`.
     std::uint32_t started = 0;       ///< Not fenced, and not complete.
     std::uint32_t lost_injects = 0;  ///< For the event at the session's end.
 
@@ -71,7 +71,7 @@ struct PeerState {
     PeerUnexpectedList claimed;
     UnexpectedMessage* arriving = nullptr;  ///< Takes the eager bytes that come next.
     std::uint64_t bytes = 0;
-    std::uint64_t headers = 0;  ///< Unclaimed, and set aside for a refill.
+    std::uint64_t headers = 0;  ///< Unclaimed, and set aside for a `ResendHeaders`.
   };
 
   /// The record whose payload is coming in.
@@ -90,10 +90,10 @@ struct PeerState {
   bool header_only = false;       ///< The peer has advised us to leave out eager parts.
   std::uint8_t lane = 0;          ///< Whose turn it is to send,
   std::uint32_t lane_bytes = 0;   ///< and what it has sent in this turn.
-  std::uint16_t window_used = 0;  ///< By our accesses.
+  std::uint16_t window_used = 0;  ///< By our RMA operations.
   std::uint16_t reply_cost = 0;   ///< What `replies` use of the peer's window.
   Arrival arrival;
-  std::uint64_t owed_bytes = 0;  ///< Unsent bytes of `streaming`, of pulled messages and of replies.
+  std::uint64_t owed_bytes = 0;  ///< Unsent bytes of `streaming`, of rendezvous messages and of replies.
   ControlMessages control_messages;
 
   Requests requests;
@@ -104,20 +104,20 @@ struct PeerState {
   IntrusiveList<Delivery, &Delivery::hook> deliveries;
   Delivery* eager_delivery = nullptr;  ///< Takes the eager bytes that come next.
   UnexpectedMessages unexpected;
-  BackpressureState* holding = nullptr;  ///< Set while we make the peer hold messages.
+  BackpressureState* backpressure = nullptr;  ///< Set while we make the peer hold messages.
 
   IncomingRma* incoming = nullptr;  ///< The peer's write or atomic whose bytes are coming.
   IntrusiveList<Reply, &Reply::hook> replies;
 
   /// Whether we keep something for the peer that only the peer, or the end of its session, is sure to release.
   bool keeps_for_peer() const {
-    return !unexpected.unclaimed.empty() || !unexpected.claimed.empty() || holding || incoming || !replies.empty() ||
-           arrival.left != 0;
+    return !unexpected.unclaimed.empty() || !unexpected.claimed.empty() || backpressure || incoming ||
+           !replies.empty() || arrival.left != 0;
   }
   bool idle() const {
     return !requests.any() && control_messages.blocks.empty() && posted.empty() && unexpected.unclaimed.empty() &&
            deliveries.empty() && arrival.left == 0 && unexpected.claimed.empty() && replies.empty() && !incoming &&
-           !holding && !held && requests.lost_injects == 0 && !aborted;
+           !backpressure && !held && requests.lost_injects == 0 && !aborted;
   }
 };
 

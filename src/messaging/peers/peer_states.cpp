@@ -45,10 +45,10 @@ void PeerStates::expand_into(PeerState& peer_state) {
   if (--compacted_count_ == 0) compacted_ = {};
 }
 
-// Without memory, peer states stay open.
+// Without memory, peer states stay expanded.
 void PeerStates::compact_down() {
   try_allocating([this] {
-    while (peer_states_.lent() > most_open_) {
+    while (peer_states_.lent() > most_expanded_) {
       if (++next_to_compact_ >= peer_states_.slots_in_use()) next_to_compact_ = 0;
       if (PeerState* peer_state = peer_states_.find_in_slot(next_to_compact_)) compact(*peer_state);
     }

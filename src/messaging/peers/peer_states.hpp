@@ -9,11 +9,11 @@
 
 namespace sennit::messaging {
 
-/// Lends each busy peer a peer state, and leaves the transport its notes. Peer states beyond `most_open` are compacted
-/// until they are next needed (journal/crowds.md).
+/// Lends each busy peer a `PeerState` from a pool, and tells the transport which peers need its attention. Peer states
+/// beyond `most_expanded` are compacted until they are next needed (journal/crowds.md).
 class PeerStates {
  public:
-  explicit PeerStates(std::size_t most_open) : most_open_(most_open) {}
+  explicit PeerStates(std::size_t most_expanded) : most_expanded_(most_expanded) {}
 
   void attach(TransportNotes& transport) { transport_ = &transport; }
   /// Leaves no more notes.
@@ -21,23 +21,23 @@ class PeerStates {
 
   /// Throws `std::bad_alloc` if the peer state is compacted, none is spare, and memory has run out.
   PeerState* find(PeerIndex peer) {
-    PeerState* peer_state = find_open(peer);
+    PeerState* peer_state = find_expanded(peer);
     return peer_state || compacted_count_ == 0 ? peer_state : find_compacted(peer);
   }
   /// Returns `look(peer_state)`, or an empty result if the peer has no peer state. One that is compacted stays so.
   template <class Look, class Result = std::invoke_result_t<Look, const PeerState&>>
   Result inspect(PeerIndex peer, Look look) const {
-    if (const PeerState* peer_state = find_open(peer)) return look(*peer_state);
+    if (const PeerState* peer_state = find_expanded(peer)) return look(*peer_state);
     return compacted_count_ == 0 ? Result{} : inspect_compacted(peer, look);
   }
   /// Null if memory has run out. Only for outermost calls, as any other peer state may be compacted afterwards.
   PeerState* get(PeerIndex peer) {
-    PeerState* peer_state = find_open(peer);
+    PeerState* peer_state = find_expanded(peer);
     return peer_state ? peer_state : lend(peer);
   }
   /// Only for outermost calls.
   void compact_surplus() {
-    if (peer_states_.lent() > most_open_) [[unlikely]] {
+    if (peer_states_.lent() > most_expanded_) [[unlikely]] {
       compact_down();
     }
   }
@@ -69,7 +69,7 @@ class PeerStates {
   bool take_transmit_due() { return std::exchange(transmit_due_, false); }
 
  private:
-  PeerState* find_open(PeerIndex peer) const {
+  PeerState* find_expanded(PeerIndex peer) const {
     PeerState* const* peer_state = by_peer_.find(peer);
     return peer_state ? *peer_state : nullptr;
   }
@@ -91,7 +91,7 @@ class PeerStates {
 
   PerPeer<PeerState*> by_peer_;
   Slab<PeerState> peer_states_;
-  std::size_t most_open_;
+  std::size_t most_expanded_;
   std::size_t compacted_count_ = 0;
   PerPeer<CompactedPeerState> compacted_;
   std::uint32_t next_to_compact_ = 0;  ///< A slot. They take turns.

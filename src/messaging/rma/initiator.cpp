@@ -68,7 +68,7 @@ Status Initiator::ping(PeerIndex peer) {
 }
 
 Request* Initiator::sendable(const PeerState& peer_state) {
-  Request* request = peer_state.requests[Stage::access].front();
+  Request* request = peer_state.requests[Stage::rma].front();
   return request && (request->handed || peer_state.window_used + cost_of(*request) <= kRmaWindow) ? request : nullptr;
 }
 

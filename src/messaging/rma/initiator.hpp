@@ -7,10 +7,10 @@
 
 namespace sennit::messaging {
 
-/// Our reads, writes and atomics. Those to one peer go out strictly in order, which is all that it takes for them to
-/// take effect in order, and within a window, which bounds what that peer has to keep for us.
+/// The initiator of RMA operations: reads, writes and atomics. Those to one peer go out strictly in order, which is all
+/// that it takes for them to take effect in order, and within a window, which bounds what that peer has to keep for us.
 ///
-/// Methods that take a peer's word return false, or null, if it is malformed.
+/// Methods that take a peer's response return false, or null, if it is malformed.
 class Initiator {
  public:
   Initiator(SharedState& shared, Requests& requests) : shared_(shared), requests_(requests) {}
@@ -22,7 +22,7 @@ class Initiator {
   /// which proves that the session is with an incarnation that was alive after this call.
   Status ping(PeerIndex peer);
 
-  /// The size of the next access to be sent, if that is a read.
+  /// The size of the next RMA operation to be sent, if that is a read.
   static std::uint32_t next_read_bytes(const PeerState& peer_state);
   static std::uint64_t backlog(const PeerState& peer_state) {
     return sendable(peer_state) ? peer_state.requests.rma_bytes : 0;

@@ -15,7 +15,8 @@ struct Region {
   std::vector<Bytes> pieces;
   std::uint64_t base = 0;
   std::uint64_t size = 0;
-  /// Differs between two regions that had the same key, so that an access under way never moves on to the second.
+  /// Differs between two regions that had the same key, so that an RMA operation under way never moves on to the
+  /// second.
   std::uint64_t serial = 0;
   Counter* write_counter = nullptr;
   Rights rights = Rights::none;
@@ -31,8 +32,8 @@ class RegionTable {
  public:
   /// `options.key` is not looked at. Returns `invalid_argument` if the key is in use or the range passes 2^64.
   Status open(RegionKey key, IoVec memory, const RegionOptions& options);
-  /// Messengers look a region up anew for every piece of an access, so none touches the memory after this. What they
-  /// have lent out is called back by `Transport::memory_deregistered`, which is the caller's to call.
+  /// Messengers look a region up anew for every piece of an RMA operation, so none touches the memory after this. What
+  /// they have lent out is called back by `Transport::memory_deregistered`, which is the caller's to call.
   void close(RegionKey key);
   void set_write_counter(RegionKey key, Counter* counter);
 

@@ -23,8 +23,9 @@ struct IncomingRma {
   bool lent = false;
 };
 
-/// Serves peers' reads, writes and atomics, each as it arrives. Nothing that a peer says is trusted, and since a region
-/// may close at any time, it is looked up afresh whenever it is touched.
+/// The target of RMA operations. It serves each as it arrives, and since the transport delivers each record exactly
+/// once, an atomic is applied exactly once (P3). Nothing that a peer says is trusted, and since a region may close at
+/// any time, it is looked up afresh whenever it is touched.
 ///
 /// Methods that take a record return false if it is malformed. A bad key, range or right is not: it gets an error.
 class Responder {

@@ -1,8 +1,11 @@
 #include "messaging/transfer/control_messages.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::messaging {
 
 void ControlMessages::next_record(PeerState& peer_state, OutRecord& record) {
+  SENNIT_ASSERT(!peer_state.control_messages.blocks.empty());
   ControlMessageBlock& block = *peer_state.control_messages.blocks.pop_front();
   begin_header(record, RecordKind::control_messages);
   std::memcpy(record.header, block.header.data(), block.size);

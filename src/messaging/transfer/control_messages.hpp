@@ -7,8 +7,8 @@
 
 namespace sennit::messaging {
 
-/// The small things that we have to tell each peer. They go before all else, many to a record, and in the order in
-/// which they were queued, which the protocol for held messages relies on.
+/// Each peer's queue of control messages: delivery ACKs, clear-to-sends, RMA responses and backpressure. They go before
+/// all other records, many to a record, and in the order in which they were queued, which backpressure relies on.
 ///
 /// Queueing cannot fail: if there is no memory for a control message, the session is aborted instead.
 class ControlMessages {
@@ -32,7 +32,7 @@ class ControlMessages {
     if (queue(peer_state, control_message, {})) peer_state.control_messages.urgent = true;
   }
 
-  /// The end of a peer's access, which counts against that peer's window until it has left.
+  /// The end of a peer's RMA operation, which counts against that peer's window until it has left.
   template <class ControlMessage>
   void answer(PeerState& peer_state, const ControlMessage& control_message, ConstBytes tail = {}) {
     if (ControlMessageBlock* block = queue(peer_state, control_message, tail)) {
@@ -42,7 +42,7 @@ class ControlMessages {
     }
   }
 
-  /// At most one is queued at a time; a flood repeats the occasion.
+  /// At most one piece of advice is queued at a time. If it turns out wrong, the next message causes another.
   void advise(PeerState& peer_state, bool header_only) {
     if (!std::exchange(peer_state.control_messages.advised, true)) urgent(peer_state, EagerAdvice{header_only});
   }
@@ -51,7 +51,7 @@ class ControlMessages {
     const ControlMessageBlock* last = peer_state.control_messages.blocks.back();
     return last ? (peer_state.control_messages.block_count - 1) * kMaxRecordHeader + last->size : 0;
   }
-  /// There must be some.
+  /// The peer's queue must not be empty.
   void next_record(PeerState& peer_state, OutRecord& record);
   void drop_all(PeerState& peer_state);
 

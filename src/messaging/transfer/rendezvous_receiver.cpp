@@ -1,5 +1,7 @@
 #include "messaging/transfer/rendezvous_receiver.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::messaging {
 
 void RendezvousReceiver::begin_in_steps(PeerState& peer_state, Receive& receive, const MessageHeader& message,
@@ -25,7 +27,7 @@ void RendezvousReceiver::begin_in_steps(PeerState& peer_state, Receive& receive,
   }
 }
 
-Delivery* RendezvousReceiver::find_pulled(const PeerState& peer_state, std::uint32_t id, std::size_t size) const {
+Delivery* RendezvousReceiver::find_rendezvous(const PeerState& peer_state, std::uint32_t id, std::size_t size) const {
   Delivery* delivery = slab_.find(id);
   if (delivery == nullptr || delivery->message.envelope.peer != peer_state.peer) return nullptr;
   return delivery != peer_state.eager_delivery && size <= delivery->wanted - delivery->filled ? delivery : nullptr;
@@ -40,6 +42,7 @@ Bytes RendezvousReceiver::landing(const Delivery& delivery) {
 
 void RendezvousReceiver::landed(PeerState& peer_state, Delivery& delivery, std::size_t size) {
   delivery.filled += size;
+  SENNIT_ASSERT(delivery.filled <= delivery.wanted);
   if (delivery.filled == delivery.wanted) {
     finish(peer_state, *delivery.receive, delivery.message, {delivery.start, delivery.wanted});
     remove(peer_state, delivery);

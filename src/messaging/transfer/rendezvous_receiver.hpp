@@ -6,8 +6,9 @@
 
 namespace sennit::messaging {
 
-/// Gets matched messages into their receives' buffers: takes the eager part, pulls the rest, and only then completes
-/// the receive and sends the delivery ACK that lets the send complete (P1).
+/// The receiving half of the eager and rendezvous protocols. It places a matched message's eager part in the receive's
+/// buffer, and sends a clear-to-send for the rest. Only when the last byte is in place does it complete the receive and
+/// queue the delivery ACK that lets the send complete (P1, which libfabric calls `FI_DELIVERY_COMPLETE`).
 class RendezvousReceiver {
  public:
   RendezvousReceiver(SharedState& shared, Receives& receives) : shared_(shared), receives_(receives) {}
@@ -27,8 +28,8 @@ class RendezvousReceiver {
     receives_.succeed(peer_state, receive, message);
   }
 
-  /// The delivery that a `pulled` record names, if it is the peer's and lacks at least `size` pulled bytes.
-  Delivery* find_pulled(const PeerState& peer_state, std::uint32_t id, std::size_t size) const;
+  /// The delivery that a `rendezvous_data` record names, if it is the peer's and lacks at least `size` bytes.
+  Delivery* find_rendezvous(const PeerState& peer_state, std::uint32_t id, std::size_t size) const;
   Delivery& get(std::uint32_t id) const { return slab_.in_slot(slot_of(id)); }
 
   static Bytes landing(const Delivery& delivery);

@@ -91,11 +91,11 @@ bool RendezvousSender::next_any_message(PeerState& peer_state, std::size_t room,
   Requests::attach(request, size, record);
 }
 
-bool RendezvousSender::next_pulled(PeerState& peer_state, Stage lane, std::size_t room, OutRecord& record) {
+bool RendezvousSender::next_rendezvous_data(PeerState& peer_state, Stage lane, std::size_t room, OutRecord& record) {
   Request* request = peer_state.requests[lane].front();
   if (request == nullptr || request == peer_state.streaming) return false;
   const std::size_t size = Requests::next_size(*request, request->until, room);
-  begin_header(record, RecordKind::pulled);
+  begin_header(record, RecordKind::rendezvous_data);
   append(record, request->delivery);
   Requests::attach(*request, size, record);
   peer_state.owed_bytes -= size;
@@ -104,7 +104,7 @@ bool RendezvousSender::next_pulled(PeerState& peer_state, Stage lane, std::size_
 }
 
 bool RendezvousSender::answer(PeerState& peer_state, Request& request, Status status) {
-  if (request.stage == Stage::pulled_small || request.stage == Stage::pulled_large) return false;
+  if (request.stage == Stage::rendezvous_small || request.stage == Stage::rendezvous_large) return false;
   if (request.stage == Stage::held) held_.remove(peer_state, request);
   if (&request == peer_state.streaming) cut_eager_part(peer_state);
   requests_.answer(peer_state, request, status);
@@ -125,7 +125,7 @@ bool RendezvousSender::take(PeerState& peer_state, const ClearToSend& control_me
   const std::uint64_t size = control_message.until - control_message.from;
   request->until = control_message.until;
   request->delivery = control_message.delivery;
-  Requests::move(peer_state, *request, size <= kChunkBytes ? Stage::pulled_small : Stage::pulled_large);
+  Requests::move(peer_state, *request, size <= kChunkBytes ? Stage::rendezvous_small : Stage::rendezvous_large);
   peer_state.owed_bytes += size;
   shared_.peer_states.request_send(peer_state);
   return true;
@@ -142,7 +142,7 @@ bool RendezvousSender::take(PeerState& peer_state, const EagerAdvice& control_me
   return true;
 }
 
-// Only ever when the peer has shown that it is skipping those bytes.
+// Called only when the peer has shown that it is skipping the rest of the eager part.
 void RendezvousSender::cut_eager_part(PeerState& peer_state) {
   Request& request = *std::exchange(peer_state.streaming, nullptr);
   peer_state.owed_bytes -= request.until - request.moved;

@@ -7,8 +7,10 @@
 
 namespace sennit::messaging {
 
-/// Sends messages. Each is announced in order, with its eager part unless the peer has advised against that; the rest
-/// follows when the peer pulls it; and the peer's delivery ACK ends it.
+/// The sending half of the eager and rendezvous protocols. Each message's header goes out in posting order, followed by
+/// up to `eager_bytes` of its payload unless the peer has advised against that. For a longer message the header is also
+/// the request to send (RTS), and the rest follows the peer's clear-to-send (CTS), whose round trip the eager part
+/// hides, as in the EFA provider's long-CTS protocol. The peer's delivery ACK ends the send.
 ///
 /// Methods that take a control message return false if it is malformed. Those that make a record return false if there
 /// is none.
@@ -23,7 +25,7 @@ class RendezvousSender {
   static std::uint64_t backlog(const PeerState& peer_state);
   bool next_candidate(PeerState& peer_state, OutRecord& record);
   bool next_message(PeerState& peer_state, std::size_t room, OutRecord& record);
-  static bool next_pulled(PeerState& peer_state, Stage lane, std::size_t room, OutRecord& record);
+  static bool next_rendezvous_data(PeerState& peer_state, Stage lane, std::size_t room, OutRecord& record);
 
   bool answer(PeerState& peer_state, Request& request, Status status);
   bool take(PeerState& peer_state, const ClearToSend& control_message);

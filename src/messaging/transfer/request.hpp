@@ -9,15 +9,15 @@
 
 namespace sennit::messaging {
 
-/// Where a request is. Each stage but the last is a list in the peer's peer state.
+/// Where a request is. Each stage but the last is a list in the peer's state.
 enum class Stage : std::uint8_t {
-  awaiting,      ///< All sent: it waits for its answer, or for the transport to return its buffer.
-  pulled_large,  ///< A matched message with bytes to send. Two lanes, so that small ones pass large ones.
-  pulled_small,
+  awaiting,          ///< All sent: it waits for its answer, or for the transport to return its buffer.
+  rendezvous_large,  ///< A matched message with bytes to send. Two lanes, so that small ones pass large ones.
+  rendezvous_small,
   announced,  ///< A message that the peer has been told of, and has not answered.
   held,       ///< The same, but the peer may have forgotten it.
   queued,     ///< A message that the peer has not been told of.
-  access,     ///< A read, write or atomic that is not yet wholly sent.
+  rma,        ///< A read, write or atomic that is not yet wholly sent.
   fenced,     ///< It waits for earlier requests to complete.
   orphaned,   ///< Its session has ended, and the transport still has its buffer.
 };
@@ -40,7 +40,7 @@ struct Request {
   bool ping = false;  ///< The library's own: see `Initiator::ping`.
   Status status;      ///< Once answered.
   PeerIndex peer{};
-  Tag tag = 0;  ///< For an access, the region's key.
+  Tag tag = 0;  ///< For an RMA operation, the region's key.
   void* context = nullptr;
   Counter* counter = nullptr;
   Buffer buffer;            ///< For an atomic, its operands and then its compare values.
@@ -49,8 +49,8 @@ struct Request {
   std::uint32_t label = 0;
   std::uint32_t posted_at = 0;
   std::uint32_t flush_epoch = 0;
-  std::uint32_t delivery = 0;    ///< Pulled messages: the receiver's id.
-  std::uint32_t offered_in = 0;  ///< Held messages: the last round in which a want took it.
+  std::uint32_t delivery = 0;     ///< Rendezvous messages: the receiver's id.
+  std::uint32_t proposed_in = 0;  ///< Held messages: the last round in which a match request took it.
   AtomicOp op = AtomicOp::sum;
   AtomicType type = AtomicType::u64;
   std::uint16_t count = 0;

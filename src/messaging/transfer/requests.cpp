@@ -1,11 +1,12 @@
 #include "messaging/transfer/requests.hpp"
 
+#include "base/assert.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::messaging {
 namespace {
 
-// With the default queue: when it is full, 8,192 more are taken, up to 64 messages and 64 accesses for each peer.
+// With the default queue: when it is full, 8,192 more are taken, up to 64 messages and 64 RMA operations for each peer.
 Quota place_quota(std::size_t send_queue) {
   const std::uint64_t limit = std::min<std::uint64_t>(send_queue, kSlots / 2);
   return {limit, std::max<std::uint64_t>(limit / 4, 64), std::clamp<std::uint64_t>(limit / 512, 1, 64)};
@@ -84,7 +85,7 @@ void Requests::start_or_fence(PeerState& peer_state, Request& request) {
 }
 
 inline void Requests::start(PeerState& peer_state, Request& request) {
-  request.stage = request.is_rma() ? Stage::access : Stage::queued;
+  request.stage = request.is_rma() ? Stage::rma : Stage::queued;
   peer_state.requests[request.stage].push_back(request);
   (request.is_rma() ? peer_state.requests.rma_bytes : peer_state.requests.queued_bytes) +=
       kTypicalHeader + request.until;
@@ -111,7 +112,7 @@ void Requests::answer(PeerState& peer_state, Request& request, Status status) {
   request.answered = true;
   request.status = status;
   if (request.loans != 0) return move(peer_state, request, Stage::awaiting);
-  // A closing peer refuses messages before it says goodbye; they belong in the event all the same.
+  // A closing peer refuses messages before it sends its FIN; they belong in the event all the same.
   if (request.injected && status == Errc::peer_closed) ++peer_state.requests.lost_injects;
   leave(peer_state, request);
   complete(request);
@@ -119,10 +120,11 @@ void Requests::answer(PeerState& peer_state, Request& request, Status status) {
 }
 
 bool Requests::all_unsent(const PeerState& peer_state) {
-  for (const Stage stage : {Stage::awaiting, Stage::pulled_large, Stage::pulled_small, Stage::announced, Stage::held}) {
+  for (const Stage stage :
+       {Stage::awaiting, Stage::rendezvous_large, Stage::rendezvous_small, Stage::announced, Stage::held}) {
     if (!peer_state.requests[stage].empty()) return false;
   }
-  const Request* access = peer_state.requests[Stage::access].front();
+  const Request* access = peer_state.requests[Stage::rma].front();
   return access == nullptr || !access->handed;
 }
 
@@ -156,6 +158,7 @@ inline void Requests::leave(PeerState& peer_state, Request& request) {
 }
 
 void Requests::complete(Request& request) {
+  SENNIT_ASSERT(request.lent && request.answered && request.stage == Stage::orphaned);
   if (request.injected) injects_.ended(request.flush_epoch, request.status);
   if (request.ping) [[unlikely]] {
     --pings_;

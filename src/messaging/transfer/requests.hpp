@@ -10,8 +10,11 @@
 
 namespace sennit::messaging {
 
-/// The course of our sends, reads, writes and atomics, apart from what they say on the wire: admission, fences, loans
-/// of their buffers, and completion. A request completes when it has its answer and every loan is back.
+/// The life cycle of our sends, reads, writes and atomics, apart from what they put on the wire: admission, fences and
+/// completion. The transport borrows a request's buffer for each record, so that it can retransmit without a copy.
+///
+/// Invariant: a request completes exactly once, and only when it has its response and the transport has returned every
+/// borrowed part of its buffer.
 class Requests {
  public:
   /// What all kinds of request are posted with.
