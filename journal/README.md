@@ -43,6 +43,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 
 ## Around the library
 
+- [vocabulary.md](vocabulary.md): the field's words in place of our own, and a table from old names to new.
 - [joining.md](joining.md): how 8,000 ranks learn each other's addresses.
 - [libfabric.md](libfabric.md): a plug-in too thin to break a promise.
 - [python.md](python.md): one queue under many threads and event loops.

@@ -13,6 +13,8 @@ progress could be carried across it. The script knew code from comments, and rep
 Comments were then rewritten by hand. Replacing words in prose by script was a mistake in places: "lives" is also a verb, and so is
 "repair".
 
+`sennit sim faults --seed 1 --runs 20000` gave the trace hash 6e7bff0b268039fc both before the rename (b9554e6) and after it (d346fe6).
+
 Two names were harder than the rest. The working state of a session is TCP's transmission control block, but nobody can read
 "TCB", and `Connection` would have been a second word for a session, so it is `ActiveSession`. What the parts of a layer share would
 be `Context` in most libraries, but here, as in libfabric, a context is the application's pointer on an operation, so it is
