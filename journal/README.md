@@ -58,3 +58,4 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [memory-creep.md](memory-creep.md): what grows in a long soak, site by site.
 - [scale.md](scale.md): four faults that only real processes showed.
 - [security.md](security.md): a review, attacks and fuzzing.
+- [encryption.md](encryption.md): AES-GCM in place of the copy and the checksum.

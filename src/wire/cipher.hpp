@@ -1,4 +1,4 @@
-// AES-256-GCM for session packets. The header stays readable and is authenticated; the rest is encrypted in place,
+// AES-256-GCM for session packets. The header stays readable and is authenticated; the rest is encrypted,
 // and a trailer carries the packet number, which is the nonce, and the tag. Each direction of each session has a key
 // of its own.
 //
@@ -6,13 +6,13 @@
 // needs, yet an idle session keeps no counter: it resumes at `first_unused_number()`, which no session has reached.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
 
 #include "base/secret.hpp"
-
-struct evp_cipher_ctx_st;
+#include "wire/aes_gcm/aes_gcm.hpp"
 
 namespace sennit::wire {
 
@@ -33,24 +33,23 @@ class Cipher {
   explicit Cipher(const Secret& job_key);
 
   std::uint64_t first_unused_number() const { return first_unused_number_; }
-  /// The packet ends with room for the trailer.
-  void encrypt(const KeyName& name, std::uint64_t number, Bytes packet);
+  /// The packet ends with room for the trailer. What lies between that and the header is encrypted in place, or, if
+  /// `body` is given, on its way from there.
+  void encrypt(const KeyName& name, std::uint64_t number, Bytes packet, const std::byte* body = nullptr);
   /// Returns the packet's number if it is authentic, and otherwise leaves garbage.
   std::optional<std::uint64_t> decrypt(const KeyName& name, Bytes packet);
 
  private:
-  /// Keys are derived when the peer changes, not kept: a schedule for each of 8,000 peers would be megabytes.
-  struct Engine {
-    std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context;
-    KeyName loaded;
+  /// Expanded keys for 8,000 peers would take megabytes, so they are cached, and derived again after a miss.
+  struct CachedKey {
+    std::optional<KeyName> name;
+    std::unique_ptr<AesGcm> gcm;
   };
 
-  static Engine make_engine(bool encrypting);
-  void transform(Engine& engine, const KeyName& name, Bytes packet);
+  AesGcm& keyed(const KeyName& name);
 
   Secret job_key_;
-  Engine encryptor_;
-  Engine decryptor_;
+  std::array<CachedKey, 64> cache_;
   std::uint64_t first_unused_number_ = 0;
 };
 

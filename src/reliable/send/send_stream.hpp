@@ -45,6 +45,7 @@ class SendStream {
   /// Calls `take(bytes, key)` for each piece of the range, in order.
   template <class Take>
   void read(wire::Range range, Take take) {
+    if (range.size() == 0) return;
     if (cursor_ == nullptr) cursor_ = records_.front();
     while (range.begin < cursor_->begin) cursor_ = cursor_->hook.previous;
     while (range.size() != 0) {

@@ -133,19 +133,27 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
                       .has_ack = with_ack,
                       .retransmission = carries == Carries::retransmission});
   if (with_ack) add_ack(range.begin);
-  if (range.size() != 0) {
-    out_.stream.read(range, [&](ConstBytes bytes, std::optional<MemoryKey> key) {
-      shared_.cipher ? packet_builder.add_plain(bytes) : packet_builder.add(bytes, key);
-    });
-  }
   if (shared_.cipher) {
-    packet_builder.extend(wire::Cipher::kTrailerBytes);
-    shared_.cipher->encrypt(shared_.sessions.outgoing_key(*active_.session), active_.next_packet_number++,
-                            packet_builder.end_plain_packet());
+    end_encrypted(range, with_ack);
   } else {
+    out_.stream.read(range, [&](ConstBytes bytes, std::optional<MemoryKey> key) { packet_builder.add(bytes, key); });
     packet_builder.end_packet();
   }
   return true;
+}
+
+void Transmission::end_encrypted(wire::Range range, bool with_ack) {
+  PacketBuilder& packet_builder = shared_.packet_builder;
+  // Nearly every packet of a large message is one piece of it and nothing else. The cipher then does the copying.
+  const std::byte* body = nullptr;
+  out_.stream.read(range, [&](ConstBytes bytes, std::optional<MemoryKey>) {
+    if (with_ack || bytes.size() != range.size()) return packet_builder.add_plain(bytes);
+    body = bytes.data();
+    packet_builder.extend(bytes.size());
+  });
+  packet_builder.extend(wire::Cipher::kTrailerBytes);
+  shared_.cipher->encrypt(shared_.sessions.outgoing_key(*active_.session), active_.next_packet_number++,
+                          packet_builder.end_plain_packet(), body);
 }
 
 void Transmission::add_ack(wire::Offset offset) {

@@ -27,6 +27,8 @@ class Transmission {
   void send_lone_ack();
   /// False if the packet builder is full.
   bool send_packet(wire::Range range, Carries carries, bool with_ack);
+  /// Adds the stream bytes to the packet, and encrypts it.
+  void end_encrypted(wire::Range range, bool with_ack);
   void add_ack(wire::Offset offset);
 
   SharedState& shared_;

@@ -1,0 +1,66 @@
+#include "wire/aes_gcm/aes_gcm.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/random.hpp"
+
+namespace sennit::wire {
+namespace {
+
+using Data = std::vector<std::byte>;
+
+class AesGcmImplementation : public testing::TestWithParam<AesGcm::Implementation> {
+ protected:
+  void draw(Bytes bytes) {
+    for (std::byte& byte : bytes) byte = std::byte(random.next());
+  }
+  void draw_key_and_header() {
+    AesGcm::Key key;
+    draw(key);
+    draw(header);
+    tested->set_key(key);
+    reference->set_key(key);
+  }
+
+  Random random{1};
+  std::array<std::byte, 24> header{};
+  const std::unique_ptr<AesGcm> tested = AesGcm::make(GetParam());
+  const std::unique_ptr<AesGcm> reference = AesGcm::make(AesGcm::Implementation::openssl);
+};
+
+TEST_P(AesGcmImplementation, AgreesWithOpenSslAtEverySizeAndWritesNothingBeyond) {
+  for (std::size_t size = 0; size <= 65'507; size += size < 2000 ? 1 : 997) {
+    draw_key_and_header();
+    const std::uint64_t number = random.next();
+    Data room(size + 64);
+    draw(room);
+    const ConstBytes plain = ConstBytes(room).first(size);
+    Data expected = room, copied = room, in_place = room;
+    const AesGcm::Tag tag = reference->encrypt(number, header, plain, expected.data());
+    ASSERT_EQ(tested->encrypt(number, header, plain, copied.data()), tag) << size;
+    ASSERT_EQ(tested->encrypt(number, header, {in_place.data(), size}, in_place.data()), tag) << size;
+    ASSERT_TRUE(copied == expected && in_place == expected) << size;
+    ASSERT_TRUE(tested->decrypt(number, header, {expected.data(), size}, tag)) << size;
+    ASSERT_EQ(expected, room) << size;
+  }
+}
+
+TEST_P(AesGcmImplementation, RefusesAnyFlippedBitInTheHeaderTextTagOrNonce) {
+  draw_key_and_header();
+  Data text(300);
+  std::uint64_t number = 7;
+  AesGcm::Tag tag = tested->encrypt(number, header, text, text.data());
+  for (const Bytes part : {Bytes(header), Bytes(text), Bytes(tag), Bytes(bytes_of(number))}) {
+    for (std::size_t bit = 0; bit < 8 * part.size(); ++bit) {
+      part[bit / 8] ^= std::byte{1} << bit % 8;
+      Data scratch = text;
+      ASSERT_FALSE(tested->decrypt(number, header, scratch, tag));
+      part[bit / 8] ^= std::byte{1} << bit % 8;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Available, AesGcmImplementation, testing::ValuesIn(AesGcm::available()));
+
+}  // namespace
+}  // namespace sennit::wire
