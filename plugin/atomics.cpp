@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <span>
+#include <vector>
 
 #include "plugin/endpoint.hpp"
 #include "plugin/offer.hpp"
@@ -16,7 +17,7 @@ enum class Family : std::uint64_t { update = 0, fetch = FI_FETCH_ATOMIC, compare
 using Elements = std::span<const fi_ioc>;
 
 // Indexed by fi_op.
-constexpr std::array<AtomicOp, FI_ATOMIC_OP_LAST> kOps = {
+constexpr std::array<AtomicOp, FI_MSWAP + 1> kOps = {
     AtomicOp::min,
     AtomicOp::max,
     AtomicOp::sum,
@@ -43,7 +44,7 @@ static_assert(AtomicType{FI_INT8} == AtomicType::i8 && AtomicType{FI_UINT64} == 
               AtomicType{FI_DOUBLE} == AtomicType::f64);
 
 bool is_supported(Family family, fi_datatype type, fi_op op) {
-  if (type > FI_DOUBLE || op >= FI_ATOMIC_OP_LAST) return false;
+  if (type > FI_DOUBLE || op > FI_MSWAP) return false;
   if (type >= FI_FLOAT && (op == FI_BOR || op == FI_BAND || op == FI_BXOR || op == FI_MSWAP)) return false;
   if (family == Family::compare) return op >= FI_CSWAP;
   return op < FI_CSWAP && (op != FI_ATOMIC_READ || family == Family::fetch);
@@ -97,15 +98,25 @@ ssize_t post(Endpoint& endpoint, Family family, const Request& request, SendOpti
   const auto type = static_cast<AtomicType>(request.type);
   const std::size_t count = count_of_elements(reads_only ? request.result : request.operand);
   require(count <= Limits::atomic_bytes / size_of(type), FI_EMSGSIZE, "too many elements: see fi_query_atomic");
-  require(family == Family::update || (request.result.size() == 1 && request.result[0].count >= count), FI_EINVAL,
-          "an atomic's results need one buffer with room for them all");
+  require(family == Family::update || (!request.result.empty() && count_of_elements(request.result) >= count), FI_EINVAL,
+          "an atomic's result buffers need room for every element");
+  require(request.result.size() <= Limits::pieces, FI_EINVAL, "more pieces than iov_limit");
 
   const Joined operand(reads_only ? Elements() : request.operand, count, size_of(type));
   const Joined compare(request.compare, count, size_of(type));
-  void* const result = family == Family::update ? nullptr : request.result[0].addr;
+  Atomic atomic{kOps[request.op], type, count, operand.data(), compare.data()};
+  std::vector<Bytes> result_pieces;
+  if (request.result.size() == 1) {
+    atomic.result = request.result[0].addr;
+  } else {
+    for (const fi_ioc& piece : request.result) {
+      result_pieces.emplace_back(static_cast<std::byte*>(piece.addr), piece.count * size_of(type));
+    }
+    atomic.result_pieces = result_pieces;
+  }
   options.copy = false;  // Operands are always copied.
   return posted(endpoint.native().atomic(to_peer(request.peer), {RegionKey{request.key}, request.offset},
-                                         {kOps[request.op], type, count, operand.data(), compare.data(), result},
+                                         atomic,
                                          options));
 }
 

@@ -11,6 +11,7 @@ class Counter : public Object<Counter, fid_cntr, FI_CLASS_CNTR> {
   Counter(Domain& domain, const fi_cntr_attr& attributes, void* context);
 
   int control(int command, void* argument);
+  const Domain& domain() const { return *domain_.get(); }
   sennit::Counter& native() { return native_; }
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "plugin/deprecated.hpp"
 #include "plugin/fabric.hpp"
 
 namespace sennit::plugin {
@@ -17,9 +18,9 @@ class Domain : public Object<Domain, fid_domain, FI_CLASS_DOMAIN> {
   /// FI_SOCKADDR_IN or FI_SOCKADDR_IN6.
   std::uint32_t address_format() const { return address_format_; }
   /// Peers name a region's bytes by their virtual addresses, not by offsets.
-  bool virtual_addresses() const { return mr_mode_ == FI_MR_BASIC || (mr_mode_ & FI_MR_VIRT_ADDR) != 0; }
+  bool virtual_addresses() const { return mr_mode_ == kBasicRegistration || (mr_mode_ & FI_MR_VIRT_ADDR) != 0; }
   /// Sennit draws the regions' keys; the client does not choose them.
-  bool provider_keys() const { return mr_mode_ == FI_MR_BASIC || (mr_mode_ & FI_MR_PROV_KEY) != 0; }
+  bool provider_keys() const { return mr_mode_ == kBasicRegistration || (mr_mode_ & FI_MR_PROV_KEY) != 0; }
 
  private:
   Use<Fabric> fabric_;

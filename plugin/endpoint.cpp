@@ -108,7 +108,8 @@ void Endpoint::finish(Duration linger) {
 }
 
 int Endpoint::bind(::fid* other, std::uint64_t flags) {
-  require(!enabled_, FI_EOPBADSTATE, "nothing can be bound to an endpoint once it is enabled");
+  require(!enabled_ || other->fclass == FI_CLASS_CNTR, FI_EOPBADSTATE,
+          "only counters can be bound to an endpoint once it is enabled");
   if (other->fclass == FI_CLASS_CQ) {
     bind_queue(CompletionQueue::from(other), flags);
   } else if (other->fclass == FI_CLASS_CNTR) {
@@ -128,15 +129,19 @@ void Endpoint::bind_queue(CompletionQueue& queue, std::uint64_t flags) {
   }
 }
 
+// OpenSHMEM binds its counters after `fi_enable`. They count the operations that are posted from then on.
 void Endpoint::bind_counter(Counter& counter, std::uint64_t flags) {
-  for (const auto& [flag, bound] : {std::pair{FI_SEND, &sends_},
-                                    {FI_RECV, &receives_},
-                                    {FI_READ, &reads_},
-                                    {FI_WRITE, &writes_},
-                                    {FI_REMOTE_READ, &remote_reads_},
-                                    {FI_REMOTE_WRITE, &remote_writes_}}) {
+  const std::pair<std::uint64_t, Use<Counter>*> slots[] = {{FI_SEND, &sends_}, {FI_RECV, &receives_}, {FI_READ, &reads_},
+      {FI_WRITE, &writes_}, {FI_REMOTE_READ, &remote_reads_}, {FI_REMOTE_WRITE, &remote_writes_}};
+  require(&counter.domain() == domain_.get(), FI_EDOMAIN, "the counter belongs to another domain");
+  for (const auto& [flag, bound] : slots) {
+    require(!enabled_ || (flags & flag) == 0 || bound->get() == nullptr || bound->get() == &counter, FI_EINVAL,
+            "a counter of an enabled endpoint cannot be replaced: pending operations still use it");
+  }
+  for (const auto& [flag, bound] : slots) {
     if ((flags & flag) != 0) *bound = counter;
   }
+  if (enabled_) native_.count_remote_accesses(native_of(remote_reads_), native_of(remote_writes_));
 }
 
 int Endpoint::control(int command, void* argument) {

@@ -14,6 +14,8 @@ Rights to_rights(std::uint64_t access) {
 sennit::MemoryRegion register_natively(Domain& domain, const fi_mr_attr& attributes) {
   const ScatterVector memory(attributes.mr_iov, attributes.iov_count);
   RegionOptions options{.rights = to_rights(attributes.access)};
+  // MPICH and OpenSHMEM register the whole address space this way, and then name memory by its address.
+  options.sparse = attributes.iov_count == 1 && attributes.mr_iov[0].iov_base == nullptr;
   if (domain.virtual_addresses() && attributes.iov_count > 0) {
     options.base = reinterpret_cast<std::uintptr_t>(attributes.mr_iov[0].iov_base);
   }

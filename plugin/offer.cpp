@@ -5,12 +5,16 @@
 #include <cstring>
 #include <limits>
 
+#include "plugin/deprecated.hpp"
 #include "plugin/errors.hpp"
 #include "plugin/provider.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::plugin {
 namespace {
+
+/// Our `fi_ep_attr::protocol`. It is far above libfabric's own numbers, and positive as an `int`, in which Mercury keeps it.
+constexpr std::uint32_t kProtocol = 0x534e0001;
 
 constexpr std::uint64_t kMessageCaps = FI_MSG | FI_TAGGED;
 constexpr std::uint64_t kMessageDirections = FI_SEND | FI_RECV;
@@ -77,7 +81,7 @@ void narrow_queue(Attributes& offered, const Attributes& wanted) {
   expect_among(wanted.caps, kAcceptedCaps, FI_TYPE_CAPS);
   expect_among(wanted.op_flags, ~kUnsupportedFlags, FI_TYPE_OP_FLAGS);
   expect_among(wanted.msg_order, offered.msg_order, FI_TYPE_MSG_ORDER);
-  expect(wanted.comp_order == FI_ORDER_NONE, "ordered completions");
+  expect(wanted.comp_order == 0, "ordered completions");
   expect_at_most(wanted.size, offered.size, "a queue's size (see SENNIT_SEND_QUEUE and SENNIT_RECEIVE_QUEUE)");
   expect_at_most(wanted.iov_limit, offered.iov_limit, "iov_limit");
   offered.op_flags = wanted.op_flags;
@@ -114,7 +118,7 @@ void narrow(fi_domain_attr& offered, const fi_domain_attr& wanted) {
   adopt_if_set(offered.control_progress, wanted.control_progress);
   adopt_if_set(offered.data_progress, wanted.data_progress);
   adopt_if_set(offered.av_type, wanted.av_type);
-  if (wanted.mr_mode == FI_MR_BASIC || wanted.mr_mode == FI_MR_SCALABLE) {
+  if (wanted.mr_mode == kBasicRegistration || wanted.mr_mode == kScalableRegistration) {
     offered.mr_mode = wanted.mr_mode;
   } else if ((wanted.mr_mode & FI_MR_PROV_KEY) != 0 && !is_on(kClientKeys)) {
     // The bits say what the client could put up with. This one makes keys unguessable: see journal/libfabric.md.
@@ -134,7 +138,7 @@ Offer::Offer(std::uint32_t api_version, const Settings& settings)
                .rma_iov_limit = 1},
       receive{.caps = kReceiveCaps, .msg_order = kOrder, .size = settings.receive_queue, .iov_limit = Limits::pieces},
       endpoint{.type = FI_EP_RDM,
-               .protocol = FI_PROV_SPECIFIC,
+               .protocol = kProtocol,
                .protocol_version = 1,
                .max_msg_size = kAnySize,
                .max_order_raw_size = kAnySize,
@@ -148,7 +152,7 @@ Offer::Offer(std::uint32_t api_version, const Settings& settings)
              .data_progress = FI_PROGRESS_AUTO,
              .resource_mgmt = FI_RM_ENABLED,
              .av_type = FI_AV_UNSPEC,
-             .mr_mode = api_version < FI_VERSION(1, 5) ? FI_MR_SCALABLE : FI_MR_UNSPEC,
+             .mr_mode = api_version < FI_VERSION(1, 5) ? kScalableRegistration : 0,
              .mr_key_size = sizeof(std::uint64_t),
              .cq_data_size = sizeof(std::uint64_t),
              .cq_cnt = kObjects,

@@ -30,9 +30,10 @@ struct SENNIT_API Address {
 /// An entry of an address vector. Entries are numbered from 0 as inserted, so in a job `Peer(r)` is rank r.
 enum class Peer : std::uint32_t {};
 
-/// As the source of a receive: any sender.
-inline constexpr Peer kAnyPeer{0xffffffff};
+/// As the source of a receive: any sender. Both special values are far from any number that arithmetic on ranks gives,
+/// so `Peer(rank - 1)` at rank 0 is refused as `unknown_peer`.
+inline constexpr Peer kAnyPeer{0x80000001};
 /// In a completion or event: a peer that is not in the address vector. Its address is given beside it.
-inline constexpr Peer kUnlistedPeer{0xfffffffe};
+inline constexpr Peer kUnlistedPeer{0x80000000};
 
 }  // namespace sennit

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <type_traits>
 
 namespace sennit {
@@ -54,6 +55,8 @@ struct Atomic {
   const void* operand = nullptr;
   const void* compare = nullptr;  ///< For the comparing operations and `masked_swap`.
   void* result = nullptr;         ///< If set, receives the values from before the operation.
+  /// In place of `result`: up to `Limits::pieces` ranges that receive those values in turn. The list is copied.
+  std::span<const std::span<std::byte>> result_pieces{};
 };
 
 }  // namespace sennit

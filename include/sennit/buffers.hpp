@@ -10,8 +10,19 @@ namespace sennit {
 using Bytes = std::span<std::byte>;
 using ConstBytes = std::span<const std::byte>;
 
+/// A contiguous range of values that can be sent as bytes.
+template <class Range>
+concept PlainRange =
+    std::ranges::contiguous_range<Range> && std::is_trivially_copyable_v<std::ranges::range_value_t<Range>>;
+
+/// A temporary whose values are destroyed with it, at the end of the statement that posts the operation.
+template <class Range>
+concept OwningTemporary = PlainRange<Range> && !std::ranges::borrowed_range<Range> &&
+                          !std::ranges::borrowed_range<std::ranges::range_value_t<Range>>;
+
 /// A view of the memory of one operation: one range of plain values, or a list of byte ranges (scatter-gather).
-/// The memory must last until the operation completes; the list itself only until the call returns.
+/// The memory must last until the operation completes; the list itself only until the call returns. So a temporary that
+/// owns its values, such as `std::vector<int>(n)`, is refused at compile time, while a temporary span or list is fine.
 template <class Byte>
 class BufferList {
  public:
@@ -22,18 +33,20 @@ class BufferList {
   BufferList(Pointer data, std::size_t size_bytes) : only_(piece_of(data, size_bytes)) {}
 
   /// From a vector, array, span or string: of plain values, or of `Piece`s.
-  template <std::ranges::contiguous_range Range>
-    requires std::is_trivially_copyable_v<std::ranges::range_value_t<Range>>
+  template <PlainRange Range>
   BufferList(Range&& range) {
     using Value = std::ranges::range_value_t<Range>;
     if constexpr (std::is_same_v<Value, Piece>) {
       list_ = range;
     } else {
-      static_assert(!std::is_same_v<Value, Bytes> && !std::is_same_v<Value, ConstBytes>,
-                    "gather from a list of ConstBytes, and scatter to a list of Bytes");
+      static_assert(!std::ranges::borrowed_range<Value>,
+                    "this would send pointers: gather from a list of ConstBytes, and scatter to a list of Bytes");
       only_ = piece_of(std::ranges::data(range), std::ranges::size(range) * sizeof(Value));
     }
   }
+
+  template <OwningTemporary Range>
+  BufferList(Range&&) = delete;  // It would be gone before the operation ends: name it, or set `.copy = true`.
 
   /// Never empty, though a piece may be.
   std::span<const Piece> pieces() const { return list_.empty() ? std::span<const Piece>(&only_, 1) : list_; }
@@ -64,5 +77,8 @@ auto bytes_of(T& value) {
     return Bytes(std::as_writable_bytes(std::span(&value, 1)));
   }
 }
+
+template <class T>
+void bytes_of(const T&&) = delete;  // The bytes of a temporary would be gone before the operation ends.
 
 }  // namespace sennit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <memory>
 #include <optional>
 #include <string>
@@ -59,11 +60,21 @@ class SENNIT_API Endpoint {
   ~Endpoint();
 
   Address address() const;
+  /// Replaces the two counters of `Bindings` on an enabled endpoint. Throws `Error` if one is of another domain.
+  void count_remote_accesses(Counter* reads, Counter* writes);
 
   Status send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options = {});
+  template <OwningTemporary Range>
+  Status send(Peer to, Tag tag, Range&& data, const CopyingOptions& options) {
+    return send(to, tag, ConstIoVec(data), std::bit_cast<SendOptions>(options));
+  }
   /// Copies the data and reports no completion, so it claims nothing. Every failure shows in `flush`. One that
   /// comes of the peer's failing or closing is also counted in that event; `truncated` is not, and raises none.
   Status inject(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options = {});
+  template <OwningTemporary Range>
+  Status inject(Peer to, Tag tag, Range&& data, const SendOptions& options = {}) {
+    return inject(to, tag, ConstIoVec(data), options);
+  }
   /// Waits until everything injected so far is delivered. Returns the first failure since the last flush, if any;
   /// threads that flush at the same time each get it.
   Status flush(Duration timeout = kForever);
@@ -78,6 +89,10 @@ class SENNIT_API Endpoint {
 
   Status read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options = {});
   Status write(Peer to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options = {});
+  template <OwningTemporary Range>
+  Status write(Peer to, RemoteAddress target, Range&& data, const CopyingOptions& options) {
+    return write(to, target, ConstIoVec(data), std::bit_cast<SendOptions>(options));
+  }
   Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options = {});
 
   template <class T>

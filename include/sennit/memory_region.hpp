@@ -21,21 +21,27 @@ struct RegionOptions {
   std::uint64_t base = 0;            ///< The offset by which peers name the first byte; say, its virtual address.
   std::optional<RegionKey> key{};    ///< A key of your choosing. By default it is random, and so unguessable.
   Counter* write_counter = nullptr;  ///< Counts the remote writes and atomics that land in it.
+  /// The range, which must be one piece, need not be mapped: `{nullptr, SIZE_MAX}` is the whole address space. An
+  /// access to a page that is unmapped or protected fails with `out_of_bounds`. Each access costs a system call, and
+  /// reads a copy. A page must stay mapped while an access to it is pending at its initiator.
+  bool sparse = false;
 };
 
 /// Memory that peers with its key may access through any endpoint of the domain. Local buffers need not be
 /// registered, but a provider that needs registration sends from those that are without a copy.
 class SENNIT_API MemoryRegion {
  public:
-  MemoryRegion(Domain& domain, IoVec memory, const RegionOptions& options = {});
+  [[nodiscard]] MemoryRegion(Domain& domain, IoVec memory, const RegionOptions& options = {});
   MemoryRegion(MemoryRegion&&) noexcept;
   MemoryRegion& operator=(MemoryRegion&&) noexcept;
   /// A fence: once it returns, no remote operation touches the memory, and those under way fail with `bad_key`.
   ~MemoryRegion();
 
-  RegionKey key() const;
+  RegionKey key() const&;
   /// The region's first byte, as peers name it.
-  RemoteAddress remote() const;
+  RemoteAddress remote() const&;
+  RegionKey key() const&& = delete;  // A temporary region is closed before any peer could use its key.
+  RemoteAddress remote() const&& = delete;
   /// As `RegionOptions::write_counter`. Throws `Error` if the counter is of another domain.
   void set_write_counter(Counter* counter);
 

@@ -25,18 +25,32 @@ struct RemoteAddress {
 /// A message that a peek has reserved.
 enum class Claim : std::uint64_t {};
 
-/// For sends, reads, writes and atomics.
-struct SendOptions {
+/// The options of sends, reads, writes and atomics. Write `SendOptions`, or just the fields: `{.context = &x}`.
+template <class CopyFlag>
+struct BasicSendOptions {
   void* context = nullptr;              ///< Comes back in the completion.
   std::optional<std::uint64_t> data{};  ///< Immediate data for the peer's completion (sends and writes).
   Counter* counter = nullptr;           ///< Counts the operation when it ends.
   std::uint32_t label = 0;              ///< Comes back in the completion too.
   bool untagged = false;                ///< A send for the peer's untagged receives; the tag is ignored.
   bool quiet = false;                   ///< No entry in the queue on success. A failure always gets one.
-  bool copy = false;   ///< Copy the buffer now (at most `Limits::inject_bytes`), yet complete as usual.
+  CopyFlag copy{};   ///< Copy the buffer now (at most `Limits::inject_bytes`), yet complete as usual.
   bool fence = false;  ///< This and later operations to the peer start once all earlier ones to it have completed.
   bool more = false;   ///< More posts follow at once: this one may wait for them, to share a packet.
 };
+
+using SendOptions = BasicSendOptions<bool>;
+
+/// A flag that compiles only as the constant `true`.
+struct MustCopyATemporary {
+  consteval MustCopyATemporary(bool copy) : value(copy) {
+    if (!copy) throw "a temporary buffer needs .copy = true";
+  }
+  bool value;
+};
+
+/// The options for sending a temporary, which must spell out `.copy = true`.
+using CopyingOptions = BasicSendOptions<MustCopyATemporary>;
 
 struct ReceiveOptions {
   void* context = nullptr;

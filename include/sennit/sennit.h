@@ -94,8 +94,8 @@ enum sennit_op {
   SENNIT_MASKED_SWAP
 };
 
-#define SENNIT_ANY_PEER (-1)
-#define SENNIT_UNLISTED_PEER (-2)
+#define SENNIT_ANY_PEER (INT32_MIN + 1)
+#define SENNIT_UNLISTED_PEER INT32_MIN
 #define SENNIT_FOREVER (-1.0)
 
 typedef struct sennit_job sennit_job;

@@ -10,7 +10,7 @@ from .errors import error_for
 from .memory import Region, RemoteAddress
 from .request import Request, seconds
 
-ANY_PEER = -1
+ANY_PEER = -2**31 + 1
 
 
 def join(timeout=120.0, **settings):

@@ -26,6 +26,8 @@ Endpoint::~Endpoint() = default;
 
 Address Endpoint::address() const { return state_->address(); }
 
+void Endpoint::count_remote_accesses(Counter* reads, Counter* writes) { state_->count_remote_accesses(reads, writes); }
+
 Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
   return state_->post_to(
       to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.send(peer, tag, data, options); });

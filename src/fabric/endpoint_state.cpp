@@ -17,6 +17,12 @@ void EndpointState::enable(std::shared_ptr<AddressVectorState> peers, const Bind
   progress().posted();
 }
 
+void EndpointState::count_remote_accesses(const Counter* reads, const Counter* writes) {
+  const auto locked = lock();
+  if (!stack_) throw Error(Errc::invalid_argument, "the endpoint is not enabled: give the counters to `enable`");
+  stack_->reporter().count_remote_accesses(reads, writes);
+}
+
 Status EndpointState::flush(Duration timeout) {
   const auto locked = lock();
   if (health() != Errc::ok) return health();

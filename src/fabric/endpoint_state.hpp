@@ -18,6 +18,7 @@ class EndpointState : public InDomain {
   ~EndpointState();
 
   void enable(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
+  void count_remote_accesses(const Counter* reads, const Counter* writes);
   const Address& address() const { return port_.address(); }
 
   /// Runs `call(messenger)`, which returns a `Status`, and then sends what that has queued.

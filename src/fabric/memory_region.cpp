@@ -5,6 +5,7 @@
 #include "fabric/access.hpp"
 #include "fabric/counter_state.hpp"
 #include "fabric/domain_state.hpp"
+#include "fabric/page_probe.hpp"
 #include "sennit/counter.hpp"
 
 namespace sennit::fabric {
@@ -14,13 +15,16 @@ class RegionState : public InDomain {
   RegionState(std::shared_ptr<DomainState> owner, IoVec memory, const RegionOptions& options)
       : InDomain(std::move(owner)), start_{options.key ? *options.key : RegionKey{unguessable_number()}, options.base} {
     require_own(options.write_counter);
+    if (options.sparse && memory.pieces().size() != 1) {
+      throw Error(Errc::invalid_argument, "a sparse region must be one range of addresses");
+    }
     for (const Bytes piece : memory.pieces()) {
-      if (piece.empty()) continue;
+      if (piece.empty() || options.sparse) continue;
       if (piece.data() == nullptr) throw Error(Errc::invalid_argument, "cannot register memory at a null pointer");
       pieces_.push_back(piece);
     }
     const auto locked = lock();
-    if (!domain().regions.open(start_.key, memory, options).ok()) {
+    if (!domain().regions.open(start_.key, memory, options, &is_accessible).ok()) {
       throw Error(Errc::invalid_argument,
                   fmt::format("cannot register memory: key {:#x} is in use, or base + size passes 2^64",
                               static_cast<std::uint64_t>(start_.key)));
@@ -75,9 +79,9 @@ MemoryRegion::MemoryRegion(MemoryRegion&&) noexcept = default;
 MemoryRegion& MemoryRegion::operator=(MemoryRegion&&) noexcept = default;
 MemoryRegion::~MemoryRegion() = default;
 
-RegionKey MemoryRegion::key() const { return state_->start().key; }
+RegionKey MemoryRegion::key() const& { return state_->start().key; }
 
-RemoteAddress MemoryRegion::remote() const { return state_->start(); }
+RemoteAddress MemoryRegion::remote() const& { return state_->start(); }
 
 void MemoryRegion::set_write_counter(Counter* counter) { state_->set_write_counter(counter); }
 

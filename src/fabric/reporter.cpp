@@ -1,5 +1,7 @@
 #include "fabric/reporter.hpp"
 
+#include <tuple>
+
 #include "fabric/access.hpp"
 #include "sennit/counter.hpp"
 
@@ -31,6 +33,10 @@ Reporter::Reporter(AddressVectorState& peers, const Bindings& bindings)
       receive_queue_(bound(bindings.receive_queue, peers)),
       remote_reads_(bound(bindings.remote_reads, peers)),
       remote_writes_(bound(bindings.remote_writes, peers)) {}
+
+void Reporter::count_remote_accesses(const Counter* reads, const Counter* writes) {
+  std::tie(remote_reads_, remote_writes_) = std::pair(bound(reads, peers_), bound(writes, peers_));
+}
 
 void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
   if (completion.status == Errc::canceled) completion.status = {cancel_cause_, completion.status.outcome()};

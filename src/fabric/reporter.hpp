@@ -26,13 +26,16 @@ class Reporter final : public messaging::Sink {
   /// From now on, what would end as `canceled` ends with this.
   void blame(Errc cause) { cancel_cause_ = cause; }
 
+  /// Throws as the constructor does.
+  void count_remote_accesses(const Counter* reads, const Counter* writes);
+
   bool has_event() const { return !events_.empty(); }
   std::optional<PeerEvent> take_event();
 
  private:
   AddressVectorState& peers_;
   const std::shared_ptr<QueueState> send_queue_, receive_queue_;
-  const std::shared_ptr<CounterState> remote_reads_, remote_writes_;
+  std::shared_ptr<CounterState> remote_reads_, remote_writes_;
   std::deque<PeerEvent> events_;
   Errc cancel_cause_ = Errc::canceled;
 };

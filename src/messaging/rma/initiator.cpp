@@ -21,6 +21,17 @@ std::uint64_t reply_size(const Request& request) {
   return request.operation == Operation::read || fetches(request) ? request.size() : 0;
 }
 
+/// Where a fetching atomic's results go, from `offset` to the end of that piece. The list of a scattered result lies,
+/// unaligned, behind the operands in the request's buffer.
+Bytes result_at(const Request& request, std::uint64_t offset) {
+  const std::size_t list_bytes = request.buffer.size - request.until;
+  if (list_bytes == 0) return Bytes(request.result, request.size()).subspan(offset);
+  std::array<Bytes, Limits::pieces> pieces;
+  std::memcpy(static_cast<void*>(pieces.data()), request.result, list_bytes);
+  const Bytes piece = piece_at(pieces, offset);
+  return piece.first(std::min<std::uint64_t>(piece.size(), request.size() - offset));
+}
+
 std::uint32_t cost_of(const Request& request) { return window_cost(fetches(request) ? request.size() : 0); }
 
 }  // namespace
@@ -41,23 +52,30 @@ Status Initiator::write(PeerIndex to, RemoteAddress target, const ConstIoVec& da
 
 Status Initiator::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options,
                          bool injected) {
-  const bool fetch = atomic.result != nullptr;
+  const std::span<const Bytes> scattered = atomic.result_pieces;
+  const bool fetch = atomic.result != nullptr || !scattered.empty();
   if (const Errc flaw = check_atomic(atomic.op, atomic.type, atomic.count, fetch); flaw != Errc::ok) return flaw;
   if ((takes_operand(atomic.op) && !atomic.operand) || (takes_compare(atomic.op) && !atomic.compare) ||
       (injected && fetch)) {
+    return Errc::invalid_argument;
+  }
+  if (scattered.size() > Limits::pieces) return Errc::too_large;
+  if (!scattered.empty() && (atomic.result != nullptr || has_null_piece(scattered) ||
+                             IoVec(scattered).size_bytes() < atomic.count * size_of(atomic.type))) {
     return Errc::invalid_argument;
   }
   const auto values = [&](const void* first, bool taken) {
     return ConstBytes(static_cast<const std::byte*>(first), taken ? atomic.count * size_of(atomic.type) : 0);
   };
   const std::array pieces{values(atomic.operand, takes_operand(atomic.op)),
-                          values(atomic.compare, takes_compare(atomic.op))};
+                          values(atomic.compare, takes_compare(atomic.op)), ConstBytes(std::as_bytes(scattered))};
   return requests_.post({Operation::atomic, to, pieces, options, true, injected}, [&](Request& request) {
     aim(request, target);
     request.op = atomic.op;
     request.type = atomic.type;
     request.count = static_cast<std::uint16_t>(atomic.count);
-    request.result = static_cast<std::byte*>(atomic.result);
+    request.until -= scattered.size_bytes();
+    request.result = scattered.empty() ? static_cast<std::byte*>(atomic.result) : request.buffer.data + request.until;
   });
 }
 
@@ -122,7 +140,11 @@ bool Initiator::answer(PeerState& peer_state, Request& request, Status status) {
 bool Initiator::fetched(PeerState& peer_state, std::uint32_t id, ConstBytes result) {
   Request* request = find_replied(peer_state, id, result.size());
   if (request == nullptr || !fetches(*request) || result.size() != request->size()) return false;
-  copy_bytes(request->result, result);
+  for (std::size_t done = 0; done < result.size();) {
+    const Bytes piece = result_at(*request, done);
+    copy_bytes(piece.data(), result.subspan(done, piece.size()));
+    done += piece.size();
+  }
   finish(peer_state, *request, {});
   return true;
 }
@@ -135,7 +157,7 @@ Request* Initiator::find_replied(const PeerState& peer_state, std::uint32_t id, 
 
 Bytes Initiator::landing(const Request& request) {
   if (request.operation == Operation::read) return request.buffer.at(request.moved);
-  return Bytes(request.result, request.size()).subspan(request.moved);
+  return result_at(request, request.moved);
 }
 
 void Initiator::landed(PeerState& peer_state, Request& request, std::size_t size) {

@@ -9,18 +9,31 @@ namespace sennit::messaging {
 Errc Region::check(std::uint64_t offset, std::uint64_t length, Rights needed) const {
   if ((static_cast<unsigned>(needed) & ~static_cast<unsigned>(rights)) != 0) return Errc::access_denied;
   if (offset < base || offset - base > size || length > size - (offset - base)) return Errc::out_of_bounds;
-  return Errc::ok;
+  if (probe == nullptr) return Errc::ok;
+  const bool for_writing = (static_cast<unsigned>(needed) & static_cast<unsigned>(Rights::write)) != 0;
+  return probe(at(offset).first(length), for_writing) ? Errc::ok : Errc::out_of_bounds;
 }
 
-Bytes Region::at(std::uint64_t offset) const { return piece_at(pieces, offset - base); }
+Bytes Region::at(std::uint64_t offset) const {
+  offset -= base;
+  if (probe == nullptr) return piece_at(pieces, offset);
+  return {reinterpret_cast<std::byte*>(sparse_start + offset), size - offset};  // NOLINT(performance-no-int-to-ptr)
+}
 
-Status RegionTable::open(RegionKey key, IoVec memory, const RegionOptions& options) {
+Status RegionTable::open(RegionKey key, IoVec memory, const RegionOptions& options, PageProbe probe) {
   Region region{.pieces = {memory.pieces().begin(), memory.pieces().end()},
                 .base = options.base,
                 .size = memory.size_bytes(),
                 .serial = ++opened_,
                 .write_counter = options.write_counter,
                 .rights = options.rights};
+  if (options.sparse) {
+    region.probe = probe;
+    region.sparse_start = reinterpret_cast<std::uintptr_t>(region.pieces.front().data());
+    region.pieces.clear();
+    if (region.sparse_start + region.size < region.sparse_start) return Errc::invalid_argument;
+    region.size = std::min<std::uint64_t>(region.size, PTRDIFF_MAX);  // No object is larger, and no span may be.
+  }
   if (region.base + region.size < region.base) return Errc::invalid_argument;
   return regions_.try_emplace(key, std::move(region)).second ? Errc::ok : Errc::invalid_argument;
 }

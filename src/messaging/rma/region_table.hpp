@@ -10,6 +10,9 @@
 
 namespace sennit::messaging {
 
+/// Whether a range of this process's addresses can be read, or written, without a fault.
+using PageProbe = bool (*)(Bytes range, bool for_writing);
+
 /// Memory that peers may access: one or more pieces, which they name as one range that starts at `base`.
 struct Region {
   std::vector<Bytes> pieces;
@@ -20,6 +23,9 @@ struct Region {
   std::uint64_t serial = 0;
   Counter* write_counter = nullptr;
   Rights rights = Rights::none;
+  /// Set for a sparse region, which has no `pieces` but `size` addresses from `sparse_start`, mapped or not.
+  PageProbe probe = nullptr;
+  std::uintptr_t sparse_start = 0;
 
   /// `out_of_bounds`, `access_denied` or ok.
   Errc check(std::uint64_t offset, std::uint64_t length, Rights needed) const;
@@ -31,7 +37,8 @@ struct Region {
 class RegionTable {
  public:
   /// `options.key` is not looked at. Returns `invalid_argument` if the key is in use or the range passes 2^64.
-  Status open(RegionKey key, IoVec memory, const RegionOptions& options);
+  /// A sparse region needs `probe`.
+  Status open(RegionKey key, IoVec memory, const RegionOptions& options, PageProbe probe = nullptr);
   /// Messengers look a region up anew for every piece of an RMA operation, so none touches the memory after this. What
   /// they have lent out is called back by `Transport::memory_deregistered`, which is the caller's to call.
   void close(RegionKey key);

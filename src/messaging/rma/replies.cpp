@@ -36,17 +36,18 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
   if (reply == nullptr) return false;
   const bool is_read = reply->result.size == 0;
   const Region* region = is_read ? regions_.find(reply->key, reply->serial) : nullptr;
-  if (is_read && region == nullptr) {
-    ++shared_.statistics.rma_cut_short;
-    shared_.control_messages.answer(peer_state, Failed{reply->request, Errc::bad_key, Outcome::may_have_happened});
-    unlist(peer_state, *reply);
-    if (peer_state.control_messages.blocks.empty()) return false;
-    shared_.control_messages.next_record(peer_state, record);
-    return true;
-  }
+  if (is_read && region == nullptr) return cut_short(peer_state, *reply, Errc::bad_key, record);
 
   ConstBytes bytes = is_read ? region->at(reply->offset) : reply->result.at(reply->offset);
   bytes = bytes.first(std::min({bytes.size(), reply->left, room, kChunkBytes}));
+  Reply* lender = reply;
+  if (is_read && region->probe != nullptr) [[unlikely]] {
+    const Errc flaw = region->check(reply->offset, bytes.size(), Rights::read);
+    if (flaw != Errc::ok) return cut_short(peer_state, *reply, flaw, record);
+    if (bytes.size() > kInlineBytes && (lender = snapshot(bytes)) == nullptr) {
+      return cut_short(peer_state, *reply, Errc::out_of_resources, record);
+    }
+  }
   begin_header(record, RecordKind::reply);
   append(record, reply->request);
   if (bytes.size() <= kInlineBytes) {
@@ -54,15 +55,38 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
     record.header_size += bytes.size();
   } else {
     record.payload = bytes;
-    record.loan = make_loan(Lender::reply, reply->id);
-    record.changing = is_read;
-    ++reply->loans;
+    record.loan = make_loan(Lender::reply, lender->id);
+    record.changing = is_read && lender == reply;
+    ++lender->loans;
   }
   reply->offset += bytes.size();
   reply->left -= bytes.size();
   peer_state.owed_bytes -= bytes.size();
   if (reply->left == 0) unlist(peer_state, *reply);
   return true;
+}
+
+bool Replies::cut_short(PeerState& peer_state, Reply& read, Errc reason, OutRecord& record) {
+  ++shared_.statistics.rma_cut_short;
+  shared_.control_messages.answer(peer_state, Failed{read.request, reason, Outcome::may_have_happened});
+  unlist(peer_state, read);
+  if (peer_state.control_messages.blocks.empty()) return false;
+  shared_.control_messages.next_record(peer_state, record);
+  return true;
+}
+
+// The pages of a sparse region may be unmapped, without control message, once the initiator has its data. A
+// retransmission could come later still, so it must read a copy.
+Reply* Replies::snapshot(ConstBytes& bytes) {
+  Reply* holder = slab_.take();
+  if (holder == nullptr) return nullptr;
+  *holder = {.id = holder->id, .lent = true};
+  if (!shared_.buffers.copy(holder->result, {&bytes, 1}, bytes.size())) {
+    slab_.give_back(*holder);
+    return nullptr;
+  }
+  bytes = holder->result.at(0);
+  return holder;
 }
 
 void Replies::released(std::uint32_t id) {

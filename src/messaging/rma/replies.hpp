@@ -24,6 +24,9 @@ class Replies {
 
  private:
   Reply* add(PeerState& peer_state, std::uint32_t request, std::uint64_t size, const Buffer& result);
+  bool cut_short(PeerState& peer_state, Reply& read, Errc reason, OutRecord& record);
+  /// Copies the bytes into an unlisted reply, which lives until the transport returns them. Null if memory has run out.
+  Reply* snapshot(ConstBytes& bytes);
   void unlist(PeerState& peer_state, Reply& reply);
   void retire_if_done(Reply& reply);
 

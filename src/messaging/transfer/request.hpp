@@ -43,7 +43,7 @@ struct Request {
   Tag tag = 0;  ///< For an RMA operation, the region's key.
   void* context = nullptr;
   Counter* counter = nullptr;
-  Buffer buffer;            ///< For an atomic, its operands and then its compare values.
+  Buffer buffer;            ///< For an atomic, its operands, its compare values, and any list of result pieces.
   std::uint64_t moved = 0;  ///< Bytes sent; or, once a read or atomic is awaiting, bytes received.
   std::uint64_t until = 0;  ///< How far sending may go for now.
   std::uint32_t label = 0;

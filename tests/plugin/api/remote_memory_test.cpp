@@ -1,4 +1,7 @@
+#include <sys/mman.h>
+
 #include <array>
+#include <numeric>
 
 #include "plugin/api/client.hpp"
 
@@ -92,6 +95,73 @@ TEST_P(RemoteMemory, AtomicsUpdateFetchAndCompare) {
                          0, kKey, FI_INT32, FI_CSWAP, nullptr));
   pair.a.next();
   EXPECT_EQ(pair.b.settled(memory), (std::array{12, 2}));
+}
+
+TEST_P(RemoteMemory, TheWholeAddressSpaceCanBeRegisteredAndAnUnmappedAddressFailsAtTheInitiator) {
+  const Pair pair;
+  const Owned<fid_mr> region = pair.b.expose(nullptr, SIZE_MAX, kKey);
+  constexpr std::size_t kPart = 1 << 20;  // The mapping's parts are writable, read-only and inaccessible.
+  auto* memory = static_cast<char*>(mmap(nullptr, 3 * kPart, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  must(mprotect(memory + kPart, kPart, PROT_READ));
+  must(mprotect(memory + 2 * kPart, kPart, PROT_NONE));
+  const auto start = reinterpret_cast<std::uintptr_t>(memory);
+
+  std::vector<char> sent(kPart), got(2 * kPart);
+  std::iota(sent.begin(), sent.end(), 1);
+  must(fi_write(pair.a.ep(), sent.data(), kPart, nullptr, 0, start, kKey, nullptr));
+  must(fi_read(pair.a.ep(), got.data(), got.size(), nullptr, 0, start, kKey, nullptr));
+  pair.a.next(), pair.a.next();
+  EXPECT_TRUE(std::equal(sent.begin(), sent.end(), got.begin()));
+
+  std::uint64_t one = 1, before = 0;
+  for (const std::uint64_t bad : {0UL, start + 2 * kPart - 4, start + 2 * kPart, 1UL << 62, 1UL << 63, ~0UL - 7}) {
+    must(fi_read(pair.a.ep(), got.data(), 8, nullptr, 0, bad, kKey, nullptr));
+    EXPECT_EQ(pair.a.next_failure().err, FI_EACCES) << bad;
+  }
+  for (const std::uint64_t bad : {0UL, start + kPart, start + 2 * kPart, 1UL << 62}) {
+    must(fi_write(pair.a.ep(), sent.data(), 8, nullptr, 0, bad, kKey, nullptr));
+    must(fi_fetch_atomic(pair.a.ep(), &one, 1, nullptr, &before, nullptr, 0, bad, kKey, FI_UINT64, FI_SUM, nullptr));
+    EXPECT_EQ(pair.a.next_failure().err, FI_EACCES) << bad;
+    EXPECT_EQ(pair.a.next_failure().err, FI_EACCES) << bad;
+  }
+  must(fi_write(pair.a.ep(), sent.data(), kPart, nullptr, 0, start + 1, kKey, nullptr));
+  EXPECT_EQ(pair.a.next_failure().err, FI_EACCES);
+  must(fi_fetch_atomic(pair.a.ep(), &one, 1, nullptr, &before, nullptr, 0, start, kKey, FI_UINT64, FI_SUM, nullptr));
+  pair.a.next();
+  EXPECT_EQ(std::memcmp(&before, sent.data(), sizeof(before)), 0);
+  munmap(memory, 3 * kPart);
+}
+
+TEST_P(RemoteMemory, CountersCanBeBoundAfterTheEndpointIsEnabled) {
+  const Pair pair;
+  char memory = 0;
+  const Owned<fid_mr> region = pair.b.expose(&memory, 1, kKey);
+  must(fi_ep_bind(pair.a.ep(), &pair.a.counter->fid, FI_WRITE));
+  must(fi_ep_bind(pair.b.ep(), &pair.b.counter->fid, FI_REMOTE_WRITE));
+  must(fi_inject_write(pair.a.ep(), "x", 1, 0, 0, kKey));
+  EXPECT_EQ(fi_cntr_wait(pair.a.counter.get(), 1, kPatienceMs), 0);
+  EXPECT_EQ(fi_cntr_wait(pair.b.counter.get(), 1, kPatienceMs), 0);
+  EXPECT_EQ(fi_ep_bind(pair.a.ep(), &pair.b.counter->fid, FI_READ), -FI_EDOMAIN);
+}
+
+TEST_P(RemoteMemory, AFetchingAtomicScattersItsResultsOverSixteenPieces) {
+  const Pair pair;
+  for (const std::size_t piece_count : {1, 255}) {  // The first fits a control message, and the second does not.
+    std::vector<std::uint8_t> memory(16 * piece_count), ones(memory.size(), 1), before(memory.size());
+    std::iota(memory.begin(), memory.end(), 1);
+    const std::vector<std::uint8_t> original = memory;
+    const Owned<fid_mr> region = pair.b.expose(memory.data(), memory.size(), kKey);
+    const fi_ioc operand{ones.data(), ones.size()};
+    std::array<fi_ioc, 16> backwards{};
+    for (std::size_t i = 0; i < 16; ++i) backwards[i] = {&before[(15 - i) * piece_count], piece_count};
+    must(fi_fetch_atomicv(pair.a.ep(), &operand, nullptr, 1, backwards.data(), nullptr, 16, 0, 0, kKey, FI_UINT8,
+                          FI_SUM, nullptr));
+    pair.a.next();
+    for (std::size_t i = 0; i < original.size(); ++i) {
+      ASSERT_EQ(before[(15 - i / piece_count) * piece_count + i % piece_count], original[i]);
+      ASSERT_EQ(pair.b.settled(memory)[i], std::uint8_t(original[i] + 1));
+    }
+  }
 }
 
 TEST_P(RemoteMemory, EveryAtomicThatIsAdvertisedWorksAndNoOtherIsAccepted) {
