@@ -12,6 +12,7 @@
 #include "sennit/inspection.hpp"
 #include "sennit/limits.hpp"
 #include "sennit/operation.hpp"
+#include "sennit/request.hpp"
 #include "sennit/statistics.hpp"
 
 namespace sennit {
@@ -60,6 +61,8 @@ class SENNIT_API Endpoint {
   ~Endpoint();
 
   Address address() const;
+  /// Whether it has been enabled and not closed.
+  bool is_open() const;
   /// Replaces the two counters of `Bindings` on an enabled endpoint. Throws `Error` if one is of another domain.
   void count_remote_accesses(Counter* reads, Counter* writes);
 
@@ -101,9 +104,33 @@ class SENNIT_API Endpoint {
     return atomic(to, target, {.type = atomic_type_of<T>(), .operand = &addend, .result = &before}, options);
   }
 
+  // The same operations, each with a `Request` in place of an entry in the queue. A refusal is the request's status.
+  // They throw `Error` only if there is no memory for the request. A multi-receive cannot have one.
+
+  [[nodiscard]] Request async_send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options = {});
+  [[nodiscard]] Request async_receive(Peer from, Tag tag, const IoVec& buffer, const ReceiveOptions& options = {});
+  [[nodiscard]] Request async_peek(Peer from, Tag tag, PeekAction action = PeekAction::look,
+                                   const ReceiveOptions& options = {});
+  [[nodiscard]] Request async_receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options = {});
+  [[nodiscard]] Request async_discard(Claim claim, const ReceiveOptions& options = {});
+  [[nodiscard]] Request async_read(Peer from, RemoteAddress source, const IoVec& buffer,
+                                   const SendOptions& options = {});
+  [[nodiscard]] Request async_write(Peer to, RemoteAddress target, const ConstIoVec& data,
+                                    const SendOptions& options = {});
+  [[nodiscard]] Request async_atomic(Peer to, RemoteAddress target, const Atomic& update,
+                                     const SendOptions& options = {});
+
+  template <class T>
+  [[nodiscard]] Request async_fetch_add(Peer to, RemoteAddress target, std::type_identity_t<T> addend, T& before,
+                                        const SendOptions& options = {}) {
+    return async_atomic(to, target, {.type = atomic_type_of<T>(), .operand = &addend, .result = &before}, options);
+  }
+
   /// The oldest unread change in a peer's incarnation. Makes progress, and waits for one up to `timeout`. The latest
   /// 131,072 are kept.
   std::optional<PeerEvent> next_event(Duration timeout = Duration::zero());
+  /// For epoll: readable while there is an unread event. Do not read it; call `next_event`.
+  int event_descriptor();
   /// The name of the provider that reaches the peer, or nothing if no allowed one does.
   std::optional<std::string> route(Peer peer);
   Statistics statistics() const;

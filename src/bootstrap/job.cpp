@@ -87,14 +87,14 @@ void Job::State::find_root(const Launch& launch, Pmix* pmix, Time deadline) {
 void Job::State::register_rank(Time deadline) {
   control.emplace(domain, Address{address.ip});
   collectives.emplace(*control, rank);
-  Registration arrival(*control, root, self(), Request::Kind::arrive);
+  Registration arrival(*control, root, self(), bootstrap::Request::Kind::arrive);
   if (!is_this_machine(root)) arrival.use_relay(domain);
   address_table = arrival.run(deadline);
 
   const bool restarted = address_table.rank_addresses[rank] != self().rank_address;
   if (restarted) {
     take_back(address_table.rank_addresses[rank].address);
-    address_table = Registration(*control, root, self(), Request::Kind::rejoin).run(deadline);
+    address_table = Registration(*control, root, self(), bootstrap::Request::Kind::rejoin).run(deadline);
   }
   collectives->reset(address_table, restarted ? std::optional(rank) : std::nullopt);
 }

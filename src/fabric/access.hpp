@@ -14,6 +14,10 @@ struct Access {
   static const auto& state(const Handle& handle) {
     return handle.state_;
   }
+  template <class Handle>
+  static auto& state_to_set(Handle& handle) {
+    return handle.state_;
+  }
 };
 
 /// Runs a step of set-up, which throws `Error` and nothing else.

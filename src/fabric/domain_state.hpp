@@ -17,6 +17,7 @@ class DomainState {
 
   const std::shared_ptr<FabricState> fabric;
   messaging::RegionTable regions;
+  std::uint64_t requests_finished = 0;
   Inspector inspector;
   Progress progress{inspector.side_task()};
 };
@@ -27,6 +28,7 @@ class InDomain {
   explicit InDomain(std::shared_ptr<DomainState> domain) : domain_(std::move(domain)) {}
 
   DomainState& domain() const { return *domain_; }
+  const std::shared_ptr<DomainState>& shared_domain() const { return domain_; }
   /// Whether a handle, if there is one, belongs to this domain too. Only then does our lock cover it.
   template <class Handle>
   bool shares_domain_with(const Handle* handle) const {

@@ -60,12 +60,7 @@ Status Endpoint::discard(Claim claim, const ReceiveOptions& options) {
   return state_->post(options, [&](Messenger& messenger) { return messenger.discard(claim, options); });
 }
 
-bool Endpoint::cancel(void* context) {
-  const auto call = [&](Messenger& messenger) -> Status {
-    return messenger.cancel(context) ? Errc::ok : Errc::no_message;
-  };
-  return state_->post(ReceiveOptions{}, call).ok();
-}
+bool Endpoint::cancel(void* context) { return state_->cancel(context); }
 
 Status Endpoint::read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
   return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
@@ -85,6 +80,10 @@ Status Endpoint::atomic(Peer to, RemoteAddress target, const Atomic& atomic, con
 }
 
 std::optional<PeerEvent> Endpoint::next_event(Duration timeout) { return state_->next_event(timeout); }
+
+int Endpoint::event_descriptor() { return state_->event_descriptor(); }
+
+bool Endpoint::is_open() const { return state_->is_open(); }
 
 std::optional<std::string> Endpoint::route(Peer peer) { return state_->route(peer); }
 

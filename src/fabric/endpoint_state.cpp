@@ -41,6 +41,17 @@ std::optional<PeerEvent> EndpointState::next_event(Duration timeout) {
   return stack_->reporter().take_event();
 }
 
+int EndpointState::event_descriptor() {
+  const auto locked = lock();
+  if (!stack_) throw Error(Errc::invalid_argument, "the endpoint is not enabled");
+  return stack_->reporter().event_descriptor();
+}
+
+bool EndpointState::is_open() const {
+  const auto locked = lock();
+  return health() == Errc::ok;
+}
+
 std::optional<std::string> EndpointState::route(Peer peer) {
   const auto locked = lock();
   const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().index_of(peer) : std::nullopt;

@@ -6,6 +6,7 @@
 #include "fabric/access.hpp"
 #include "fabric/counter_state.hpp"
 #include "fabric/port.hpp"
+#include "fabric/request_state.hpp"
 #include "fabric/stack.hpp"
 #include "sennit/counter.hpp"
 
@@ -52,8 +53,17 @@ class EndpointState : public InDomain {
     });
   }
 
+  bool cancel(void* context) {
+    const auto call = [&](messaging::Messenger& messenger) -> Status {
+      return messenger.cancel(context) ? Errc::ok : Errc::no_message;
+    };
+    return post(ReceiveOptions{}, call).ok();
+  }
+
   Status flush(Duration timeout);
   std::optional<PeerEvent> next_event(Duration timeout);
+  int event_descriptor();
+  bool is_open() const;
   std::optional<std::string> route(Peer peer);
   Statistics statistics();
   Inspection inspect();
@@ -68,7 +78,9 @@ class EndpointState : public InDomain {
     return closed_unused_ ? Errc::closed : Errc::invalid_argument;
   }
   Errc refusal_of(const Counter* counter) const {
-    return shares_domain_with(counter) ? health() : Errc::invalid_argument;
+    return counter == nullptr || counter == RequestState::marker() || shares_domain_with(counter)
+               ? health()
+               : Errc::invalid_argument;
   }
 
   Port port_;

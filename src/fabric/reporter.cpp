@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "fabric/access.hpp"
+#include "fabric/request_state.hpp"
 #include "sennit/counter.hpp"
 
 namespace sennit::fabric {
@@ -40,15 +41,27 @@ void Reporter::count_remote_accesses(const Counter* reads, const Counter* writes
 
 void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
   if (completion.status == Errc::canceled) completion.status = {cancel_cause_, completion.status.outcome()};
-  if (counter != nullptr) Access::state(*counter)->count(completion.status);
+  if (counter != nullptr) {
+    if (counter == RequestState::marker()) return finish_request(completion, peer);
+    Access::state(*counter)->count(completion.status);
+  }
   QueueState* queue = is_outgoing(completion.operation) ? send_queue_.get() : receive_queue_.get();
   if (!enqueue || queue == nullptr) return;
-  if (peer != messaging::kAnySource) {
-    completion.peer = peers_.number_of(peer);
-    if (completion.peer == kUnlistedPeer || !completion.status.ok())
-      completion.address = peers_.table().address_of(peer);
-  }
+  name_peer(completion, peer);
   queue->push(completion);
+}
+
+inline void Reporter::name_peer(Completion& completion, PeerIndex peer) const {
+  if (peer == messaging::kAnySource) return;
+  completion.peer = peers_.number_of(peer);
+  if (completion.peer == kUnlistedPeer || !completion.status.ok()) completion.address = peers_.table().address_of(peer);
+}
+
+void Reporter::finish_request(Completion& completion, PeerIndex peer) const {
+  auto& request = *static_cast<RequestState*>(completion.context);
+  if (request.counter != nullptr) Access::state(*request.counter)->count(completion.status);
+  name_peer(completion, peer);
+  request.finish(completion);
 }
 
 void Reporter::accessed(messaging::RemoteAccess access, Counter* region_counter) {
@@ -62,6 +75,7 @@ void Reporter::peer_changed(PeerEvent& event, PeerIndex peer) try {
   event.address = peers_.table().address_of(peer);
   if (events_.size() == kMostEvents) events_.pop_front();
   events_.push_back(event);
+  event_ready_.raise();
 } catch (const std::bad_alloc&) {
   // The operations that failed with the peer have told the same story.
 }
@@ -74,6 +88,7 @@ std::optional<PeerEvent> Reporter::take_event() {
   if (events_.empty()) return std::nullopt;
   const PeerEvent event = events_.front();
   events_.pop_front();
+  if (events_.empty()) event_ready_.lower();
   return event;
 }
 

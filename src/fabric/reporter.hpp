@@ -31,12 +31,17 @@ class Reporter final : public messaging::Sink {
 
   bool has_event() const { return !events_.empty(); }
   std::optional<PeerEvent> take_event();
+  int event_descriptor() { return event_ready_.descriptor(); }
 
  private:
+  void name_peer(Completion& completion, PeerIndex peer) const;
+  void finish_request(Completion& completion, PeerIndex peer) const;
+
   AddressVectorState& peers_;
   const std::shared_ptr<QueueState> send_queue_, receive_queue_;
   std::shared_ptr<CounterState> remote_reads_, remote_writes_;
   std::deque<PeerEvent> events_;
+  ReadyFlag event_ready_;
   Errc cancel_cause_ = Errc::canceled;
 };
 
