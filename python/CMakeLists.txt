@@ -14,7 +14,7 @@ target_include_directories(sennit_python SYSTEM PRIVATE ${PYBIND11_INCLUDE_DIR})
 target_compile_definitions(sennit_python PRIVATE SENNIT_VERSION="${PROJECT_VERSION}")
 target_link_libraries(sennit_python PRIVATE Sennit::sennit)
 
-file(GLOB modules CONFIGURE_DEPENDS sennit/*.py)
+file(GLOB modules CONFIGURE_DEPENDS sennit/*.py sennit/*.pyi sennit/py.typed)
 file(MAKE_DIRECTORY ${package})
 foreach(module ${modules})
   configure_file(${module} ${package}/ COPYONLY)

@@ -1,17 +1,24 @@
 """Reliable messages, remote memory and atomics for clusters, on NumPy arrays and other buffers, without copies.
 
-    job = sennit.join()
-    job.send(1, tag, array).wait()      # or: await job.send(1, tag, array)
+    job = sennit.join()                             # a rank of a parallel job
+    job.send(1, tag, array).wait()                  # or: await job.send(1, tag, array)
+
+    server = sennit.Endpoint("10.0.0.1:7000")       # a service, whose clients come and go
+    done = await server.receive(sennit.ANY_PEER, tag, array)
+    await server.send(done.peer, tag, array)
 """
 
-from ._core import Completion, Op
+from ._core import ANY_PEER, Completion, Op, PeerEvent
 from ._core import version as __version__
+from .counter import Counter
+from .endpoint import Endpoint
 from .errors import (Canceled, Closed, Error, InvalidArgument, PeerFailed, RemoteAccessError, TimedOut, Truncated,
                      TryAgain)
-from .job import ANY_PEER, Job, join
+from .job import Job, join
 from .memory import Region, RemoteAddress
+from .peers import Peers
 from .request import Request
 
-__all__ = ["ANY_PEER", "Canceled", "Closed", "Completion", "Error", "InvalidArgument", "Job", "Op", "PeerFailed",
-           "Region", "RemoteAccessError", "RemoteAddress", "Request", "TimedOut", "Truncated", "TryAgain", "join",
-           "__version__"]
+__all__ = ["ANY_PEER", "Canceled", "Closed", "Completion", "Counter", "Endpoint", "Error", "InvalidArgument", "Job", "Op",
+           "PeerEvent", "PeerFailed", "Peers", "Region", "RemoteAccessError", "RemoteAddress", "Request", "TimedOut",
+           "Truncated", "TryAgain", "join", "__version__"]

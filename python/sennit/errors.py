@@ -1,12 +1,16 @@
 """One exception for each kind of failure that a program might handle differently."""
 
+from __future__ import annotations
+
+from ._core import Completion
+
 
 class Error(Exception):
     """`code` is the name of the C++ `Errc`. If an operation failed, `completion` has its `peer` and `outcome`."""
 
-    codes = ()
-    code = None
-    completion = None
+    codes: tuple[str, ...] = ()
+    code: str | None = None
+    completion: Completion | None = None
 
 
 class PeerFailed(Error, ConnectionError):
@@ -47,13 +51,13 @@ class TryAgain(Error):
 
 
 class Canceled(Error):
-    """By `Request.cancel`, or by closing the job."""
+    """By `Request.cancel`, or by closing the endpoint."""
 
     codes = ("canceled",)
 
 
 class Closed(Error):
-    """The job has been closed."""
+    """The endpoint has been closed."""
 
     codes = ("closed",)
 
@@ -61,7 +65,7 @@ class Closed(Error):
 _KINDS = {code: kind for kind in Error.__subclasses__() for code in kind.codes}
 
 
-def error_for(code, message, completion=None):
+def error_for(code: str, message: str, completion: Completion | None = None) -> Error:
     error = _KINDS.get(code, Error)(message)
     error.code, error.completion = code, completion
     return error

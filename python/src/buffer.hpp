@@ -1,12 +1,9 @@
 #pragma once
 
-#include <pybind11/pybind11.h>
-
+#include "gil.hpp"
 #include "sennit/buffers.hpp"
 
 namespace sennit::python {
-
-namespace py = pybind11;
 
 /// A loan of a Python object's memory, which can be neither freed nor resized while this exists. Needs the GIL.
 class Buffer {
@@ -22,7 +19,7 @@ class Buffer {
     throw py::type_error("an array of Python objects holds pointers, which mean nothing to a peer");
   }
   Buffer(const Buffer&) = delete;
-  ~Buffer() { PyBuffer_Release(&view_); }
+  ~Buffer() { call_or_park([this] { PyBuffer_Release(&view_); }); }
 
   Bytes bytes() const { return {static_cast<std::byte*>(view_.buf), static_cast<std::size_t>(view_.len)}; }
 

@@ -22,7 +22,8 @@ inline int fork_depth() {
 template <class T>
 class ProcessBound {
  public:
-  explicit ProcessBound(T object) : object_(new T(std::move(object))) {}
+  template <class... Arguments>
+  explicit ProcessBound(Arguments&&... arguments) : object_(new T(std::forward<Arguments>(arguments)...)) {}
   ProcessBound(const ProcessBound&) = delete;
   ~ProcessBound() {
     if (!inherited()) delete object_;
@@ -30,9 +31,10 @@ class ProcessBound {
 
   bool inherited() const { return fork_depth() != made_at_depth_; }
   T* operator->() const {
-    if (inherited()) throw Error(Errc::closed, "a forked child cannot use its parent's job");
+    if (inherited()) throw Error(Errc::closed, "a forked child cannot use its parent's endpoint");
     return object_;
   }
+  T& operator*() const { return *operator->(); }
 
  private:
   T* object_;

@@ -1,66 +1,88 @@
-#include "requests.hpp"
-
+// Waiting for operations and finishing them. receiving.cpp has the rest of `Requests`.
 #include <array>
+
+#include "bindings.hpp"
+#include "interruptible.hpp"
 
 namespace sennit::python {
 namespace {
 
-using Clock = std::chrono::steady_clock;
 using Batch = std::array<Completion, 16>;
-
-constexpr Duration kSignalCheckPeriod = std::chrono::milliseconds(100);
 
 }  // namespace
 
-bool Requests::wait(CompletionQueue& queue, const Request& request, Duration timeout) {
-  const Time start = Clock::now();
-  for (Duration left = timeout; !request.completion;) {
-    const Duration slice = std::min(left, kSignalCheckPeriod);
-    has_leader_ ? follow(slice) : lead(queue, slice);
-    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-    left = timeout - (Clock::now() - start);
-    if (left <= Duration::zero()) break;
-  }
-  return request.completion.has_value();
+Requests::Handle Requests::make(py::handle memory, Buffer::Access access, py::handle counter) {
+  auto operation = std::make_shared<PendingOperation>();
+  if (memory) operation->buffer.emplace(memory, access);
+  operation->counter = py::reinterpret_borrow<py::object>(counter);
+  operation->order = ++posted_;
+  return operation;
 }
 
-void Requests::drain(CompletionQueue& queue) {
+bool Requests::wait(const PendingOperation& operation, Duration timeout) {
+  return operation.completion || interruptibly(timeout, [&](Duration slice) {
+           has_leader_ ? follow(slice) : lead(slice);
+           return operation.completion.has_value();
+         });
+}
+
+void Requests::drain() {
+  CompletionQueue& queue = owner_.queue();
   Batch batch;
   do {
-    const std::size_t count = (py::gil_scoped_release(), queue.poll(batch));
+    const std::size_t count = (GilReleased(), queue.poll(batch));
     finish({batch.data(), count});
     if (count > 0 && has_leader_) queue.interrupt();  // One of these may have been the leader's.
-  } while (!(py::gil_scoped_release(), queue.prepare_to_sleep()));
+  } while (!(GilReleased(), queue.prepare_to_sleep()));
 }
 
-void Requests::lead(CompletionQueue& queue, Duration timeout) {
+void Requests::lead(Duration timeout) {
+  CompletionQueue& queue = owner_.queue();
   Batch batch;
   has_leader_ = true;
-  const std::size_t count = (py::gil_scoped_release(), queue.wait(batch, timeout));
+  const std::size_t count = (GilReleased(), queue.wait(batch, timeout));
   has_leader_ = false;
   finish({batch.data(), count});
 }
 
 void Requests::follow(Duration timeout) {
   const std::uint64_t seen = turn_;
-  const py::gil_scoped_release released;
+  const GilReleased released;
   std::unique_lock lock(turn_mutex_);
   turn_changed_.wait_for(lock, timeout, [&] { return turn_ != seen; });
 }
 
-void Requests::finish(std::span<const Completion> completions) {
-  for (const Completion& completion : completions) {
-    const auto entry = pending_.extract(completion.context);
-    if (!entry) continue;  // A C++ peer's write with immediate data: nothing was posted for it.
-    Request& request = *entry.mapped();
-    request.completion = completion;
-    request.buffer.reset();
-    // A copy: a callback may release the GIL, and the task that it wakes then takes it off the list.
-    for (const py::handle callback : py::tuple(request.callbacks)) {
-      const auto result = py::reinterpret_steal<py::object>(PyObject_CallNoArgs(callback.ptr()));
-      if (!result) PyErr_WriteUnraisable(callback.ptr());
+void Requests::finish(std::span<Completion> completions) {
+  for (Completion& completion : completions) {
+    if (completion.address == Address{} && completion.peer != kAnyPeer) {
+      completion.address = owner_.peers().address_of(completion.peer).value_or(Address{});
+    }
+    if (completion.operation == Operation::remote_write) {
+      writes_.push_back(completion);
+      match_writes();
+    } else if (const auto entry = pending_.extract(completion.context)) {
+      PendingOperation& operation = *entry.mapped();
+      const auto message = std::exchange(operation.replacement, std::nullopt);
+      finish(operation, message ? message->deliver_to(operation.buffer->bytes()) : completion);
     }
   }
+  wake_waiters();
+}
+
+void Requests::finish(PendingOperation& operation, const Completion& completion) {
+  operation.completion = completion;
+  operation.buffer.reset();
+  // A copy: a callback may release the GIL, and the task that it wakes then takes it off the list.
+  for (const py::handle callback : py::tuple(operation.callbacks)) {
+    call_or_park([&] {
+      PyObject* result = PyObject_CallNoArgs(callback.ptr());
+      if (result == nullptr) PyErr_WriteUnraisable(callback.ptr());
+      Py_XDECREF(result);
+    });
+  }
+}
+
+void Requests::wake_waiters() {
   const std::lock_guard lock(turn_mutex_);
   ++turn_;
   turn_changed_.notify_all();

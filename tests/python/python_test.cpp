@@ -34,6 +34,27 @@ TEST(Python, AForkedChildLeavesItsParentsJobAlone) {
   }
 }
 
+TEST(Python, EndpointsWithoutAJob) {
+  for (const std::string providers : {"shm", "udp"}) {
+    const ShellResult result = python("-n 1 --providers " + providers, "tests/python/endpoints.py");
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
+TEST(Python, CancellingAReceiveLosesNoMessage) {
+  for (const std::string providers : {"shm", "udp"}) {
+    const ShellResult result = python("-n 1 --providers " + providers, "tests/python/cancellation.py");
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
+TEST(Python, ExitsCleanlyWhileDaemonThreadsAreInTheLibrary) {
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    const ShellResult result = python("-n 1", "tests/python/daemon_threads.py");
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
 TEST(Python, TwoRanksOverUdp) {
   const ShellResult result = python("-n 2 --providers udp", "tests/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;

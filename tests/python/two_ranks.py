@@ -111,11 +111,11 @@ class Waiting(InStep):
             request.wait()
         request.cancel()
 
-    def test_an_operation_outlives_an_await_that_timed_out(self):
+    def test_a_shielded_receive_outlives_an_await_that_timed_out(self):
         async def main():
             request = job.receive(other, 7, bytearray(1))
             with self.assertRaises(asyncio.TimeoutError):
-                await asyncio.wait_for(request, 0.02)
+                await asyncio.wait_for(asyncio.shield(request), 0.02)
             await asyncio.to_thread(job.barrier)
             await job.send(other, 7, b"x")
             self.assertEqual((await request).size, 1)

@@ -1,0 +1,43 @@
+"""Counting operations and remote accesses."""
+
+from __future__ import annotations
+
+from . import _core
+from ._loop import change_of, seconds
+from .errors import TimedOut
+
+
+class Counter:
+    """From `Endpoint.counter`. Give it to operations as `counter=`, or to `Endpoint.register`."""
+
+    def __init__(self, core: _core.Counter):
+        self._core = core
+
+    @property
+    def value(self) -> int:
+        """Successes so far."""
+        return self._core.value()
+
+    @property
+    def errors(self) -> int:
+        return self._core.errors()
+
+    def add(self, count: int) -> None:
+        self._core.add(count)
+
+    def wait(self, threshold: int, timeout: float | None = None) -> None:
+        """Blocks until `value >= threshold`. Raises `TimedOut`, or the error of an operation that was counted."""
+        self._core.wait(threshold, seconds(timeout))
+
+    async def reached(self, threshold: int) -> None:
+        """As `wait`, in an event loop."""
+        while True:
+            try:
+                return self.wait(threshold, 0)
+            except TimedOut:
+                pass
+            await change_of(self._core.descriptor())
+
+
+def core_of(counter: Counter | None) -> _core.Counter | None:
+    return None if counter is None else counter._core

@@ -1,0 +1,174 @@
+"""An endpoint and its operations."""
+
+from __future__ import annotations
+
+import weakref
+from typing import Any, AsyncIterator, TypeVar
+
+import numpy as np
+
+from . import _core
+from ._core import Completion, Op, PeerEvent
+from ._loop import change_of, seconds
+from .counter import Counter, core_of
+from .errors import Closed, error_for
+from .memory import Region, RemoteAddress
+from .peers import Peer, Peers, resolve
+from .request import ClaimingPeek, Receive, Request
+
+Buffer = Any
+"""Any C-contiguous object with the buffer protocol, such as a NumPy array, `bytes` or a `bytearray`."""
+
+_Self = TypeVar("_Self", bound="Endpoint")
+
+
+def setting_texts(settings: dict[str, object]) -> dict[str, str]:
+    return {name: str(int(value) if isinstance(value, bool) else value) for name, value in settings.items()}
+
+
+class Endpoint:
+    """Reaches any other endpoint that holds the same key, with no launcher and no connections to manage.
+
+    `address` is where to listen, such as "10.0.0.1:7000"; by default it is a free port. `providers="udp"` is as
+    SENNIT_PROVIDERS=udp. Data is not copied: leave it alone until its request ends.
+
+    In the operations, `counter` counts the end, `immediate` is 64 bits for the peer's completion, and `fence` makes the
+    operation start only after all earlier ones to that peer have ended.
+    """
+
+    def __init__(self, address: str | None = None, **settings: object):
+        self._adopt(_core.Endpoint(setting_texts(settings), None if address is None else resolve(address)))
+
+    def _adopt(self, core: _core.Endpoint) -> None:
+        self._core = core
+        self._close = weakref.finalize(self, core.close)  # also runs at exit
+        self.peers = Peers(core)
+
+    def _number(self, peer: Peer) -> int:
+        return self.peers.insert(peer) if isinstance(peer, str) else peer
+
+    @property
+    def address(self) -> str:
+        return self._core.address()
+
+    def send(self, to: Peer, tag: int, data: Buffer, *, immediate: int | None = None, counter: Counter | None = None,
+             fence: bool = False) -> Request[Completion]:
+        """Ends only once the data is in the matching receive's buffer, so post receives before waiting on sends."""
+        return Request(self._core, self._core.send(self._number(to), tag, data, immediate, core_of(counter), fence))
+
+    def inject(self, to: Peer, tag: int, data: Buffer) -> None:
+        """The buffered send: copies up to 16 KiB and returns. A failure shows in `flush`."""
+        self._core.inject(self._number(to), tag, data)
+
+    def flush(self, timeout: float | None = None) -> None:
+        """Blocks until all that was injected is delivered."""
+        self._core.flush(seconds(timeout))
+
+    def receive(self, source: Peer, tag: int, buffer: Buffer, ignore: int = 0, *,
+                counter: Counter | None = None) -> Request[Completion]:
+        """`source` may be ANY_PEER. Tag bits that are set in `ignore` need not match. Cancelling a task that awaits
+        the request, as `asyncio.wait_for` does, loses no message."""
+        core, number = self._core, self._number(source)
+
+        def post() -> _core.Request:
+            return core.receive(number, tag, ignore, buffer, core_of(counter))
+
+        return Receive(core, post(), post, buffer)
+
+    def peek(self, source: Peer, tag: int, ignore: int = 0, *, claim: bool = False) -> Request[Completion | None]:
+        """Gives the message that such a receive would get now, with its `message_size`, or None. With `claim`, the
+        message is reserved for `receive_claimed` or `discard`."""
+        core, number = self._core, self._number(source)
+
+        def post() -> _core.Request:
+            return core.peek(number, tag, ignore, claim)
+
+        return ClaimingPeek(core, post(), post) if claim else Request(core, post())
+
+    def receive_claimed(self, claimed: Completion, buffer: Buffer) -> Request[Completion]:
+        return Receive(self._core, self._core.receive_claimed(claimed, buffer),
+                       lambda: self._core.receive(self._number(claimed.peer), claimed.tag, 0, buffer, None), buffer)
+
+    def discard(self, claimed: Completion) -> Request[Completion]:
+        """Drops a claimed message. Its send succeeds."""
+        return Request(self._core, self._core.discard(claimed))
+
+    def register(self, array: Buffer, readable: bool = True, writable: bool = True, *, key: int | None = None,
+                 counter: Counter | None = None) -> Region:
+        """Opens the array to peers that have the region's `remote`. Its key is random unless you choose one. `counter`
+        counts the writes and atomics that land in it."""
+        return Region(_core.Region(self._core, array, readable, writable, key, core_of(counter)))
+
+    def read(self, source: Peer, remote: RemoteAddress, buffer: Buffer, *, counter: Counter | None = None,
+             fence: bool = False) -> Request[Completion]:
+        place = remote.key, remote.offset
+        return Request(self._core, self._core.read(self._number(source), place, buffer, core_of(counter), fence))
+
+    def write(self, to: Peer, remote: RemoteAddress, data: Buffer, *, immediate: int | None = None,
+              counter: Counter | None = None, fence: bool = False) -> Request[Completion]:
+        """With `immediate`, the target learns of the write from `next_write`."""
+        place = remote.key, remote.offset
+        return Request(self._core, self._core.write(self._number(to), place, data, immediate, core_of(counter), fence))
+
+    def next_write(self) -> Request[Completion]:
+        """Ends when a peer's write with `immediate` has landed here. Those that nobody has asked for yet are kept."""
+        return Receive(self._core, self._core.expect_write(), self._core.expect_write)
+
+    def atomic(self, to: Peer, remote: RemoteAddress, op: Op, operand: Any, compare: Any = None, fetch: bool = True, *,
+               counter: Counter | None = None, fence: bool = False) -> Request[Any]:
+        """On a NumPy scalar or up to 4 KiB of array, whose dtype must be the target's. Gives the old values."""
+        operand = np.asarray(operand, order="C")
+        element = getattr(_core.Type, f"{operand.dtype.kind}{8 * operand.itemsize}", None)
+        if element is None or not operand.dtype.isnative:
+            raise error_for("unsupported", f"there are no atomics on {operand.dtype}")
+        compared = b"" if compare is None else np.full_like(operand, compare)
+        fetched = np.empty_like(operand) if fetch else None
+        core = self._core.atomic(self._number(to), (remote.key, remote.offset), op, element, operand, compared,
+                                 fetched if fetch else bytearray(), core_of(counter), fence)
+        return Request(self._core, core, fetched)
+
+    def fetch_add(self, to: Peer, remote: RemoteAddress, addend: Any, dtype: Any = np.int64) -> Request[Any]:
+        """`dtype` is the target's."""
+        if np.asarray(addend).dtype.kind == "f" and np.dtype(dtype).kind != "f":
+            raise error_for("invalid_argument", f"{addend} is no {np.dtype(dtype)}: give the target's dtype")
+        return self.atomic(to, remote, Op.sum, np.asarray(addend, dtype))
+
+    def counter(self) -> Counter:
+        return Counter(_core.Counter(self._core))
+
+    def count_remote_accesses(self, reads: Counter | None = None, writes: Counter | None = None) -> None:
+        """From now on, these count peers' reads and fetching atomics, and their writes and other atomics."""
+        self._core.count_remote_accesses(core_of(reads), core_of(writes))
+
+    def next_event(self, timeout: float | None = 0) -> PeerEvent | None:
+        """The oldest unread failure, restart or closing of a peer, or None if there is none within the timeout."""
+        return self._core.next_event(seconds(timeout))
+
+    async def events(self) -> AsyncIterator[PeerEvent]:
+        """`async for event in endpoint.events()` goes on until the endpoint is closed."""
+        while True:
+            try:
+                event = self.next_event()
+            except Closed:
+                return
+            if event is None:
+                await change_of(self._core.event_descriptor())
+            else:
+                yield event
+
+    def route(self, peer: Peer) -> str | None:
+        """The name of the provider that reaches the peer."""
+        return self._core.route(self._number(peer))
+
+    def statistics(self) -> dict[str, int]:
+        return self._core.statistics()
+
+    def close(self) -> None:
+        """Cancels unmatched receives, and gives everything else up to 10 s to finish."""
+        self._close()
+
+    def __enter__(self: _Self) -> _Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,84 @@
+// Opening and closing an endpoint, its address vector, and its events.
+#include "bindings.hpp"
+#include "interruptible.hpp"
+
+namespace sennit::python {
+namespace {
+
+std::unique_ptr<EndpointHandle> open(const SettingTexts& settings, const std::optional<std::string>& address) {
+  EndpointOptions options;
+  if (address) options.address = address_from(*address);
+  return std::make_unique<EndpointHandle>(settings_from(settings), options);
+}
+
+std::optional<PeerEvent> next_event(EndpointHandle& self, double timeout) {
+  std::optional<PeerEvent> event;
+  interruptibly(timeout_from_seconds(timeout), [&](Duration slice) {
+    event = (GilReleased(), self.endpoint().next_event(slice));
+    if (!event && !self.endpoint().is_open()) Status(Errc::closed).check();
+    return event.has_value();
+  });
+  return event;
+}
+
+std::map<std::string, std::uint64_t> statistics(EndpointHandle& self) {
+  std::map<std::string, std::uint64_t> values;
+  self.endpoint().statistics().for_each([&](const char* name, const char*, auto value) { values[name] = value; });
+  return values;
+}
+
+void close(EndpointHandle& self) {
+  if (self.inherited()) return;
+  (GilReleased(), self.endpoint().close());
+  self.requests.drain();
+  self.requests.cancel_expected_writes();
+}
+
+}  // namespace
+
+Settings settings_from(const SettingTexts& texts) {
+  Settings settings = Settings::from_environment();
+  for (const auto& [name, value] : texts) settings.set(name, value);
+  return settings;
+}
+
+Address address_from(const std::string& text) {
+  if (const std::optional<Address> address = Address::parse(text)) return *address;
+  throw Error(Errc::invalid_argument, "'" + text + "' is no address: write it as 192.0.2.7:4000 or [2001:db8::7]:4000");
+}
+
+void define_endpoint(py::class_<EndpointHandle>& endpoint) {
+  using Self = EndpointHandle;
+  endpoint.def(py::init(&open))
+      .def("address", [](Self& self) { return self.endpoint().address().to_string(); })
+      .def("insert", [](Self& self, const std::string& at) { return int(self.peers().insert(address_from(at))); })
+      .def("replace",
+           [](Self& self, int peer, const std::string& at) { self.peers().replace(Peer(peer), address_from(at)).check(); })
+      .def("remove", [](Self& self, int peer) { self.peers().remove(Peer(peer)).check(); })
+      .def("address_of",
+           [](Self& self, int peer) {
+             const std::optional<Address> address = self.peers().address_of(Peer(peer));
+             return address ? std::optional(address->to_string()) : std::nullopt;
+           })
+      .def("find",
+           [](Self& self, const std::string& at) {
+             const std::optional<Peer> peer = self.peers().find(address_from(at));
+             return peer ? std::optional(int(*peer)) : std::nullopt;
+           })
+      .def("peer_count", [](Self& self) { return self.peers().size(); })
+      .def("route", [](Self& self, int peer) { return self.endpoint().route(Peer(peer)); })
+      .def("count_remote_accesses",
+           [](Self& self, py::handle reads, py::handle writes) {
+             self.endpoint().count_remote_accesses(counter_from(reads), counter_from(writes));
+           })
+      .def("next_event", &next_event)
+      .def("event_descriptor", [](Self& self) { return self.endpoint().event_descriptor(); })
+      .def("wait", [](Self& self, const PendingOperation& operation,
+                      double timeout) { return self.requests.wait(operation, timeout_from_seconds(timeout)); })
+      .def("drain", [](Self& self) { self.requests.drain(); })
+      .def("descriptor", [](Self& self) { return self.queue().descriptor(); })
+      .def("statistics", &statistics)
+      .def("close", &close);
+}
+
+}  // namespace sennit::python

@@ -1,0 +1,46 @@
+// Releasing the GIL, safely at exit too. Once the interpreter is shutting down, CPython ends any other thread that asks
+// for the GIL with `pthread_exit`. That unwinds the stack: it aborts the process at a `noexcept` frame, and elsewhere
+// runs destructors without the GIL. So such a thread is parked for good, as CPython itself does from 3.14 on.
+#pragma once
+
+#include <pybind11/pybind11.h>
+#include <unistd.h>
+
+namespace sennit::python {
+
+namespace py = pybind11;
+
+/// Runs a call of the C API that may give up the GIL and take it again. The call must not throw.
+template <class Call>
+[[gnu::noinline]] void call_or_park(Call call) {
+  struct ParkIfUnwound {
+    ~ParkIfUnwound() {
+      while (!returned) pause();
+    }
+    volatile bool returned = false;
+  } guard;
+  call();
+  guard.returned = true;
+}
+
+/// In place of `py::gil_scoped_release`.
+class GilReleased {
+ public:
+  GilReleased() : thread_(PyEval_SaveThread()) {}
+  GilReleased(const GilReleased&) = delete;
+  ~GilReleased() {
+    call_or_park([this] { PyEval_RestoreThread(thread_); });
+  }
+
+ private:
+  PyThreadState* thread_;
+};
+
+using WithoutGil = py::call_guard<GilReleased>;
+
+/// Runs Python's signal handlers, and throws what they raise, such as Ctrl-C's `KeyboardInterrupt`.
+inline void check_signals() {
+  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+}
+
+}  // namespace sennit::python

@@ -1,0 +1,28 @@
+// What only the endpoint of a job can do.
+#include "bindings.hpp"
+
+namespace sennit::python {
+namespace {
+
+std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeout) {
+  const JoinOptions options{.settings = settings_from(settings), .timeout = timeout_from_seconds(timeout)};
+  return std::make_unique<EndpointHandle>((GilReleased(), Job::join(options)));
+}
+
+py::bytes all_gather(EndpointHandle& self, py::handle mine) {
+  const Buffer buffer(mine, Buffer::read);
+  const auto all = (GilReleased(), self.job().all_gather_bytes(buffer.bytes()));
+  return {reinterpret_cast<const char*>(all.data()), all.size()};
+}
+
+}  // namespace
+
+void define_job(py::class_<EndpointHandle>& endpoint) {
+  endpoint.def_static("join", &join)
+      .def_property_readonly("rank", [](EndpointHandle& self) { return self.job().rank(); })
+      .def_property_readonly("size", [](EndpointHandle& self) { return self.job().size(); })
+      .def("all_gather", &all_gather)
+      .def("refresh", [](EndpointHandle& self) { return self.job().refresh(); }, WithoutGil());
+}
+
+}  // namespace sennit::python

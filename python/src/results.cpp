@@ -1,0 +1,71 @@
+// The values that operations take and give: atomic operations and types, completions and peer events.
+#include "bindings.hpp"
+
+namespace sennit::python {
+namespace {
+
+/// A peer's number, or its address if it has none. Every call takes either.
+template <class Result>
+py::object peer_of(const Result& result) {
+  if (result.peer == kUnlistedPeer) return py::str(result.address.to_string());
+  return py::int_(static_cast<int>(result.peer));
+}
+
+template <class Result>
+std::optional<std::string> address_of(const Result& result) {
+  return result.address == Address{} ? std::nullopt : std::optional(result.address.to_string());
+}
+
+const char* kind_of(const PeerEvent& event) {
+  using enum PeerEvent::Kind;
+  return event.kind == failed ? "failed" : event.kind == restarted ? "restarted" : event.kind == closed ? "closed" : "rerouted";
+}
+
+void define_atomics(py::module_& module) {
+#define SENNIT_VALUE(name) value(#name, name)
+  using enum AtomicOp;
+  // clang-format off
+  py::enum_<AtomicOp>(module, "Op", "What an atomic does: see sennit/atomic.hpp.")
+      .SENNIT_VALUE(sum).SENNIT_VALUE(product).SENNIT_VALUE(min).SENNIT_VALUE(max)
+      .SENNIT_VALUE(logical_or).SENNIT_VALUE(logical_and).SENNIT_VALUE(logical_xor)
+      .SENNIT_VALUE(bit_or).SENNIT_VALUE(bit_and).SENNIT_VALUE(bit_xor)
+      .SENNIT_VALUE(read).SENNIT_VALUE(write).SENNIT_VALUE(swap).SENNIT_VALUE(masked_swap)
+      .SENNIT_VALUE(compare_swap).SENNIT_VALUE(compare_swap_ne).SENNIT_VALUE(compare_swap_le)
+      .SENNIT_VALUE(compare_swap_lt).SENNIT_VALUE(compare_swap_ge).SENNIT_VALUE(compare_swap_gt);
+  using enum AtomicType;
+  py::enum_<AtomicType>(module, "Type")
+      .SENNIT_VALUE(i8).SENNIT_VALUE(u8).SENNIT_VALUE(i16).SENNIT_VALUE(u16).SENNIT_VALUE(i32).SENNIT_VALUE(u32)
+      .SENNIT_VALUE(i64).SENNIT_VALUE(u64).SENNIT_VALUE(f32).SENNIT_VALUE(f64);
+  // clang-format on
+#undef SENNIT_VALUE
+}
+
+}  // namespace
+
+void define_results(py::module_& module) {
+  define_atomics(module);
+  py::class_<Completion>(module, "Completion", "How an operation ended.")
+      .def_property_readonly("peer", &peer_of<Completion>, "The peer's number, or its address if it has none.")
+      .def_property_readonly("address", &address_of<Completion>)
+      .def_readonly("tag", &Completion::tag)
+      .def_readonly("size", &Completion::size, "Bytes moved.")
+      .def_readonly("message_size", &Completion::message_size, "Of a receive or peek: the size that was sent.")
+      .def_property_readonly(
+          "immediate", [](const Completion& self) { return self.has_data ? std::optional(self.data) : std::nullopt; })
+      .def_property_readonly("ok", [](const Completion& self) { return self.status.ok(); })
+      .def_property_readonly("code", [](const Completion& self) { return name(self.status.code()); })
+      .def_property_readonly("outcome", [](const Completion& self) { return explain(self.status.outcome()); })
+      .def("__repr__", &Completion::describe);
+  py::class_<PeerEvent>(module, "PeerEvent", "A peer failed, restarted or closed its endpoint.")
+      .def_property_readonly("kind", &kind_of)
+      .def_property_readonly("reason", [](const PeerEvent& self) { return name(self.reason); })
+      .def_property_readonly("peer", &peer_of<PeerEvent>, "The peer's number, or its address if it has none.")
+      .def_property_readonly("address", &address_of<PeerEvent>)
+      .def_readonly("lost_injects", &PeerEvent::lost_injects)
+      .def("__repr__", &PeerEvent::describe);
+  py::class_<PendingOperation, std::shared_ptr<PendingOperation>>(module, "Request")
+      .def_property_readonly("completion", [](const PendingOperation& self) { return self.completion; })
+      .def_readonly("callbacks", &PendingOperation::callbacks);
+}
+
+}  // namespace sennit::python

@@ -1,0 +1,74 @@
+"""The interface for services: endpoints that know each other only by address."""
+
+import asyncio
+import unittest
+
+import numpy as np
+
+import sennit
+from sennit import ANY_PEER
+
+
+class Endpoints(unittest.IsolatedAsyncioTestCase):
+    def setUp(self):
+        self.server, self.client = self.enterContext(sennit.Endpoint()), self.enterContext(sennit.Endpoint())
+
+    async def test_a_server_answers_a_client_that_it_has_never_heard_of(self):
+        answer = self.client.receive(self.server.address, 2, bytearray(2))
+        self.client.send(self.server.address, 1, b"hi", immediate=7)
+        done = await self.server.receive(ANY_PEER, 1, bytearray(2))
+        self.assertEqual((done.peer, done.address, done.immediate), (self.client.address, self.client.address, 7))
+        await self.server.send(done.peer, 2, b"ho")
+        self.assertEqual(((await answer).peer, (await answer).address), (0, self.server.address))
+
+    def test_the_address_vector_numbers_addresses(self):
+        peers = self.client.peers
+        self.assertEqual([peers.insert("localhost:9"), peers.insert("127.0.0.1:9"), len(peers)], [0, 0, 1])
+        peers.replace(0, "[::1]:10")
+        self.assertEqual([peers.address_of(0), peers.find("127.0.0.1:9")], ["[::1]:10", None])
+        peers.remove(0)
+        self.assertRaises(sennit.InvalidArgument, peers.insert, "no port")
+        self.assertRaises(sennit.InvalidArgument, self.client.receive, -1, 1, bytearray())
+
+    async def test_peek_claims_a_message_of_unknown_size(self):
+        self.assertIsNone(await self.server.peek(ANY_PEER, 1))
+        sends = [self.client.send(self.server.address, 1, data) for data in (b"dropped", bytes(300_000))]
+        for take in (self.server.discard, lambda seen: self.server.receive_claimed(seen, bytearray(seen.message_size))):
+            while (claimed := await self.server.peek(ANY_PEER, 1, claim=True)) is None:
+                await asyncio.sleep(0.001)
+            done = await take(claimed)
+        self.assertEqual(done.size, 300_000)
+        await asyncio.gather(*sends)
+
+    async def test_counters_count_operations_and_remote_accesses(self):
+        landed, read, written = self.server.counter(), self.server.counter(), self.client.counter()
+        self.server.count_remote_accesses(reads=read)
+        memory, place = np.zeros(2), sennit.RemoteAddress(key=42)
+        with self.server.register(memory, key=42, counter=landed):
+            waiting = asyncio.gather(landed.reached(2), self.server.next_write())
+            await asyncio.sleep(0)
+            self.client.write(self.server.address, place, np.ones(1), counter=written)
+            self.client.write(self.server.address, place + 8, np.ones(1), counter=written, immediate=5)
+            self.assertEqual((await waiting)[1].immediate, 5)
+            written.wait(2)
+            await self.client.read(self.server.address, place, np.empty(2))
+            await read.reached(1)
+        self.assertEqual(list(memory), [1, 1])
+        self.assertRaises(sennit.TimedOut, landed.wait, 3, 0.01)
+        self.client.write(self.server.address, place, np.ones(1), counter=written)
+        with self.assertRaises(sennit.RemoteAccessError):
+            await written.reached(3)
+        self.assertEqual((written.value, written.errors), (2, 1))
+
+    async def test_events_name_a_client_that_leaves_and_end_with_the_endpoint(self):
+        self.client.send(self.server.address, 1, b"")
+        await self.server.receive(ANY_PEER, 1, bytearray())
+        self.assertIsNone(self.server.next_event())
+        address = self.client.address
+        asyncio.get_running_loop().call_later(0.01, self.client.close)
+        async for event in self.server.events():
+            self.assertEqual((event.kind, event.address), ("closed", address))
+            self.server.close()
+
+
+unittest.main(failfast=True)
