@@ -98,8 +98,8 @@ ssize_t post(Endpoint& endpoint, Family family, const Request& request, SendOpti
   const auto type = static_cast<AtomicType>(request.type);
   const std::size_t count = count_of_elements(reads_only ? request.result : request.operand);
   require(count <= Limits::atomic_bytes / size_of(type), FI_EMSGSIZE, "too many elements: see fi_query_atomic");
-  require(family == Family::update || (!request.result.empty() && count_of_elements(request.result) >= count), FI_EINVAL,
-          "an atomic's result buffers need room for every element");
+  require(family == Family::update || (!request.result.empty() && count_of_elements(request.result) >= count),
+          FI_EINVAL, "an atomic's result buffers need room for every element");
   require(request.result.size() <= Limits::pieces, FI_EINVAL, "more pieces than iov_limit");
 
   const Joined operand(reads_only ? Elements() : request.operand, count, size_of(type));
@@ -115,9 +115,8 @@ ssize_t post(Endpoint& endpoint, Family family, const Request& request, SendOpti
     atomic.result_pieces = result_pieces;
   }
   options.copy = false;  // Operands are always copied.
-  return posted(endpoint.native().atomic(to_peer(request.peer), {RegionKey{request.key}, request.offset},
-                                         atomic,
-                                         options));
+  return posted(
+      endpoint.native().atomic(to_peer(request.peer), {RegionKey{request.key}, request.offset}, atomic, options));
 }
 
 ssize_t post_with_default_flags(Endpoint& endpoint, Family family, const Request& request, void* context) {

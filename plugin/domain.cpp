@@ -61,7 +61,8 @@ Domain::Domain(Fabric& fabric, const fi_info& info, void* context)
 
 int Domain::bind(::fid* other, std::uint64_t flags) {
   EventQueue::from(other);  // Accepted, though a domain has no events of its own.
-  require((flags & kAsynchronousRegistration) == 0, FI_EBADFLAGS, "registration is always synchronous: leave out FI_REG_MR");
+  require((flags & kAsynchronousRegistration) == 0, FI_EBADFLAGS,
+          "registration is always synchronous: leave out FI_REG_MR");
   return 0;
 }
 

@@ -131,8 +131,12 @@ void Endpoint::bind_queue(CompletionQueue& queue, std::uint64_t flags) {
 
 // OpenSHMEM binds its counters after `fi_enable`. They count the operations that are posted from then on.
 void Endpoint::bind_counter(Counter& counter, std::uint64_t flags) {
-  const std::pair<std::uint64_t, Use<Counter>*> slots[] = {{FI_SEND, &sends_}, {FI_RECV, &receives_}, {FI_READ, &reads_},
-      {FI_WRITE, &writes_}, {FI_REMOTE_READ, &remote_reads_}, {FI_REMOTE_WRITE, &remote_writes_}};
+  const std::pair<std::uint64_t, Use<Counter>*> slots[] = {{FI_SEND, &sends_},
+                                                           {FI_RECV, &receives_},
+                                                           {FI_READ, &reads_},
+                                                           {FI_WRITE, &writes_},
+                                                           {FI_REMOTE_READ, &remote_reads_},
+                                                           {FI_REMOTE_WRITE, &remote_writes_}};
   require(&counter.domain() == domain_.get(), FI_EDOMAIN, "the counter belongs to another domain");
   for (const auto& [flag, bound] : slots) {
     require(!enabled_ || (flags & flag) == 0 || bound->get() == nullptr || bound->get() == &counter, FI_EINVAL,

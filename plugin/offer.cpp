@@ -13,7 +13,8 @@
 namespace sennit::plugin {
 namespace {
 
-/// Our `fi_ep_attr::protocol`. It is far above libfabric's own numbers, and positive as an `int`, in which Mercury keeps it.
+/// Our `fi_ep_attr::protocol`. It is far above libfabric's own numbers, and positive as an `int`, in which Mercury
+/// keeps it.
 constexpr std::uint32_t kProtocol = 0x534e0001;
 
 constexpr std::uint64_t kMessageCaps = FI_MSG | FI_TAGGED;

@@ -34,7 +34,7 @@ struct BasicSendOptions {
   std::uint32_t label = 0;              ///< Comes back in the completion too.
   bool untagged = false;                ///< A send for the peer's untagged receives; the tag is ignored.
   bool quiet = false;                   ///< No entry in the queue on success. A failure always gets one.
-  CopyFlag copy{};   ///< Copy the buffer now (at most `Limits::inject_bytes`), yet complete as usual.
+  CopyFlag copy{};     ///< Copy the buffer now (at most `Limits::inject_bytes`), yet complete as usual.
   bool fence = false;  ///< This and later operations to the peer start once all earlier ones to it have completed.
   bool more = false;   ///< More posts follow at once: this one may wait for them, to share a packet.
 };

@@ -1,5 +1,6 @@
 // Requests: a handle for each operation, as in MPI. They are an alternative to the completion queue, and one endpoint
-// may use both. An operation that was posted with a request never shows in a queue, and the others pay nothing for this.
+// may use both. An operation that was posted with a request never shows in a queue, and the others pay nothing for
+// this.
 #pragma once
 
 #include <coroutine>

@@ -5,4 +5,4 @@
 #include "sennit/endpoint.hpp"       // IWYU pragma: export
 #include "sennit/job.hpp"            // IWYU pragma: export
 #include "sennit/memory_region.hpp"  // IWYU pragma: export
-#include "sennit/task.hpp"  // IWYU pragma: export
+#include "sennit/task.hpp"           // IWYU pragma: export

@@ -19,7 +19,9 @@ class Buffer {
     throw py::type_error("an array of Python objects holds pointers, which mean nothing to a peer");
   }
   Buffer(const Buffer&) = delete;
-  ~Buffer() { call_or_park([this] { PyBuffer_Release(&view_); }); }
+  ~Buffer() {
+    call_or_park([this] { PyBuffer_Release(&view_); });
+  }
 
   Bytes bytes() const { return {static_cast<std::byte*>(view_.buf), static_cast<std::size_t>(view_.len)}; }
 

@@ -52,8 +52,8 @@ void define_endpoint(py::class_<EndpointHandle>& endpoint) {
   endpoint.def(py::init(&open))
       .def("address", [](Self& self) { return self.endpoint().address().to_string(); })
       .def("insert", [](Self& self, const std::string& at) { return int(self.peers().insert(address_from(at))); })
-      .def("replace",
-           [](Self& self, int peer, const std::string& at) { self.peers().replace(Peer(peer), address_from(at)).check(); })
+      .def("replace", [](Self& self, int peer,
+                         const std::string& at) { self.peers().replace(Peer(peer), address_from(at)).check(); })
       .def("remove", [](Self& self, int peer) { self.peers().remove(Peer(peer)).check(); })
       .def("address_of",
            [](Self& self, int peer) {

@@ -51,8 +51,10 @@ void define_memory(py::module_& module) {
       });
   py::class_<CounterHandle>(module, "Counter")
       .def(py::init([](EndpointHandle& owner) { return std::make_unique<CounterHandle>(owner.domain()); }))
-      .def("value", [](CounterHandle& self) { return self->value(); }, WithoutGil())
-      .def("errors", [](CounterHandle& self) { return self->errors(); }, WithoutGil())
+      .def(
+          "value", [](CounterHandle& self) { return self->value(); }, WithoutGil())
+      .def(
+          "errors", [](CounterHandle& self) { return self->errors(); }, WithoutGil())
       .def("add", [](CounterHandle& self, std::uint64_t count) { self->add(count); })
       .def("wait", &wait_for)
       .def("descriptor", [](CounterHandle& self) { return self->descriptor(); });

@@ -70,13 +70,16 @@ void define_operations(py::class_<EndpointHandle>& endpoint) {
   endpoint.def("send", &send)
       .def("inject", &inject)
       .def("flush", &flush)
-      .def("receive", [](Self& self, int from, Tag tag, Tag ignore, py::handle buffer,
-                         py::handle counter) { return self.requests.receive({Peer(from), tag, ignore}, buffer, counter); })
+      .def("receive",
+           [](Self& self, int from, Tag tag, Tag ignore, py::handle buffer, py::handle counter) {
+             return self.requests.receive({Peer(from), tag, ignore}, buffer, counter);
+           })
       .def("peek", [](Self& self, int from, Tag tag, Tag ignore,
                       bool claim) { return self.requests.peek({Peer(from), tag, ignore}, claim); })
       .def("receive_claimed", [](Self& self, const Completion& claimed,
                                  py::handle buffer) { return self.requests.take_claimed(claimed, buffer); })
-      .def("discard", [](Self& self, const Completion& claimed) { return self.requests.take_claimed(claimed, py::none()); })
+      .def("discard",
+           [](Self& self, const Completion& claimed) { return self.requests.take_claimed(claimed, py::none()); })
       .def("expect_write", [](Self& self) { return self.requests.expect_write(); })
       .def("cancel", [](Self& self, PendingOperation& operation) { return self.requests.cancel(operation); })
       .def("put_back", [](Self& self, const PendingOperation& operation,

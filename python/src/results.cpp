@@ -18,7 +18,10 @@ std::optional<std::string> address_of(const Result& result) {
 
 const char* kind_of(const PeerEvent& event) {
   using enum PeerEvent::Kind;
-  return event.kind == failed ? "failed" : event.kind == restarted ? "restarted" : event.kind == closed ? "closed" : "rerouted";
+  return event.kind == failed      ? "failed"
+         : event.kind == restarted ? "restarted"
+         : event.kind == closed    ? "closed"
+                                   : "rerouted";
 }
 
 void define_atomics(py::module_& module) {

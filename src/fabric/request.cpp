@@ -54,7 +54,8 @@ Completion Request::wait(Duration timeout) {
   if (!state_) return {};
   if (state_->advance) {
     const Time deadline = deadline_after(now(), timeout);
-    for (bool in_time = true; in_time && !state_->ended(); in_time = now() < deadline) state_->advance(time_until(deadline));
+    for (bool in_time = true; in_time && !state_->ended(); in_time = now() < deadline)
+      state_->advance(time_until(deadline));
     timeout = Duration::zero();
   }
   if (state_->ended()) return state_->completion;
@@ -119,7 +120,10 @@ std::optional<std::size_t> wait_any(std::span<Request> requests, Duration timeou
   }
 }
 
-RequestPromise::RequestPromise(Domain& domain, std::function<void(Duration)> advance) : state_(fabric::make_state<RequestState>(Access::state(domain))) { state_->advance = std::move(advance); }
+RequestPromise::RequestPromise(Domain& domain, std::function<void(Duration)> advance)
+    : state_(fabric::make_state<RequestState>(Access::state(domain))) {
+  state_->advance = std::move(advance);
+}
 
 RequestPromise::~RequestPromise() {
   if (state_) complete({.status = {Errc::canceled, Outcome::may_have_happened}});

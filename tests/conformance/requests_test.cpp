@@ -29,7 +29,8 @@ TEST_P(Conformance, RequestsBypassTheQueueAndKeepTheirContextAndCounter) {
 TEST_P(Conformance, WaitAnyReturnsEachRequestOnceInTheOrderTheyEnd) {
   run(2, [](Rank& self) {
     std::vector<Request> requests;
-    for (Tag tag = 0; tag < 3 && self.id == 0; ++tag) requests.push_back(self.endpoint.async_receive(kAnyPeer, tag, {}));
+    for (Tag tag = 0; tag < 3 && self.id == 0; ++tag)
+      requests.push_back(self.endpoint.async_receive(kAnyPeer, tag, {}));
     EXPECT_FALSE(wait_any(requests, 1ms));
     for (const std::size_t tag : {2, 0, 1}) {
       self.barrier();
@@ -66,7 +67,9 @@ TEST_P(Conformance, DestroyingARequestCancelsAReceiveAndWaitsForASend) {
       },
       [](Rank& self) {
         std::vector<int> got(1 << 18);
-        { const Request dropped = self.endpoint.async_receive(self.other(), 1, {}); }
+        {
+          const Request dropped = self.endpoint.async_receive(self.other(), 1, {});
+        }
         self.barrier();
         std::this_thread::sleep_for(20ms);
         self.endpoint.async_receive(self.other(), 1, got).wait().check();
@@ -94,7 +97,9 @@ Task<> receive_once(Rank& self, Peer from) { (co_await self.endpoint.async_recei
 
 TEST_P(Conformance, CoroutinesAwaitRequestsConcurrently) {
   run(2, [](Rank& self) {
-    { const Task<> abandoned = receive_once(self, kAnyPeer); }
+    {
+      const Task<> abandoned = receive_once(self, kAnyPeer);
+    }
     EXPECT_EQ(resume_coroutines(), 0U);
     EXPECT_EQ(exchange_many(self).get(), 5050);
     EXPECT_THROW(receive_once(self, Peer(9)).get(), Error);

@@ -101,7 +101,8 @@ TEST_P(RemoteMemory, TheWholeAddressSpaceCanBeRegisteredAndAnUnmappedAddressFail
   const Pair pair;
   const Owned<fid_mr> region = pair.b.expose(nullptr, SIZE_MAX, kKey);
   constexpr std::size_t kPart = 1 << 20;  // The mapping's parts are writable, read-only and inaccessible.
-  auto* memory = static_cast<char*>(mmap(nullptr, 3 * kPart, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  auto* memory =
+      static_cast<char*>(mmap(nullptr, 3 * kPart, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   must(mprotect(memory + kPart, kPart, PROT_READ));
   must(mprotect(memory + 2 * kPart, kPart, PROT_NONE));
   const auto start = reinterpret_cast<std::uintptr_t>(memory);
