@@ -28,10 +28,14 @@ class Batch {
   };
 };
 
+bool is_inject(const Completion& completion) {
+  return (completion.label & label::kInjected) != 0 || completion.buffered;
+}
+
 /// An inject claims nothing, so it need not report what its receiver chose to do. No other provider can report that,
 /// and clients written for them crash on an error entry without a context.
 bool is_receivers_affair(const Completion& completion) {
-  return (completion.label & label::kInjected) != 0 && completion.operation == Operation::send &&
+  return is_inject(completion) && completion.operation == Operation::send &&
          (completion.status == Errc::truncated || completion.status == Errc::peer_closed);
 }
 
@@ -199,7 +203,7 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flag
   if (held_.empty() || held_.front().status.ok()) return -FI_EAGAIN;
   const Completion failure = held_.front();
   drop_oldest_held();
-  if ((failure.label & label::kInjected) != 0) {
+  if (is_inject(failure)) {
     show_once(failure.describe());  // Few clients expect this entry, and so explain it.
     if (open_mpi_is_client()) return -to_fi_errno(failure.status.code());  // It ends the job in good order for this.
   }

@@ -81,7 +81,8 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
       native_(domain.native(), options_for(info.src_addr, info.src_addrlen, domain)),
       label_(next_label()),
       multi_min_free_(kDefaultMultiMinFree),
-      directed_receives_((info.caps & FI_DIRECTED_RECV) != 0) {
+      directed_receives_((info.caps & FI_DIRECTED_RECV) != 0),
+      buffers_sends_(buffers_sends()) {
   check_flags(transmit_flags() | receive_flags());
   ops = &table;
   cm = &naming_table;

@@ -43,13 +43,15 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
             .quiet = transmit_.is_quiet(flags),
             .copy = (flags & FI_INJECT) != 0,
             .fence = (flags & FI_FENCE) != 0,
-            .more = (flags & FI_MORE) != 0};
+            .more = (flags & FI_MORE) != 0,
+            .buffered = buffers_sends_ && ((flags | transmit_.default_flags) & kStrongerThanInject) == 0};
   }
 
   /// For the `fi_inject` calls. Unlike `sennit::Endpoint::inject`, they owe the queue an entry if they fail.
   SendOptions inject_options(std::uint32_t kind, std::uint64_t flags = 0, std::uint64_t data = 0) const {
     SendOptions options = send_options(kind | label::kInjected, nullptr, flags | FI_INJECT, data);
     options.quiet = true;
+    options.buffered = false;
     return options;
   }
 
@@ -71,6 +73,9 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   }
 
  private:
+  static constexpr std::uint64_t kStrongerThanInject =
+      FI_TRANSMIT_COMPLETE | FI_DELIVERY_COMPLETE | FI_MATCH_COMPLETE | FI_COMMIT_COMPLETE;
+
   /// Transmitting or receiving.
   struct Side {
     Use<CompletionQueue> queue;
@@ -107,6 +112,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   std::uint32_t label_;
   std::size_t multi_min_free_;
   bool directed_receives_;
+  bool buffers_sends_;
   bool enabled_ = false;
   std::atomic_flag finished_;
 };

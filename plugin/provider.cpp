@@ -55,6 +55,18 @@ bool is_on(const Switch& which) {
   return on != 0;
 }
 
+bool buffers_sends() {
+  char* value = nullptr;
+  fi_param_get(&provider, kCompletion.name, static_cast<void*>(&value));
+  const std::string_view level = value != nullptr && *value != 0 ? value : "delivery";
+  if (level != "delivery" && level != "inject") {
+    constexpr char kRemedy[] = "FI_SENNIT_COMPLETION must be 'delivery' or 'inject'";
+    show_once(kRemedy);
+    refuse(FI_EINVAL, kRemedy);
+  }
+  return level == "inject";
+}
+
 }  // namespace sennit::plugin
 
 extern "C" SENNIT_API fi_provider* fi_prov_ini() {
@@ -62,5 +74,6 @@ extern "C" SENNIT_API fi_provider* fi_prov_ini() {
   provider.fi_version = fi_version();  // Clients that ask for a newer API than a provider declares do not see it.
   for (const Switch& each : {kReport, kClientKeys})
     fi_param_define(&provider, each.name, FI_PARAM_BOOL, "%s", each.help);
+  fi_param_define(&provider, kCompletion.name, FI_PARAM_STRING, "%s", kCompletion.help);
   return &provider;
 }

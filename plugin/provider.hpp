@@ -29,4 +29,12 @@ inline constexpr Switch kClientKeys{"client_keys",
 
 bool is_on(const Switch& which);
 
+inline constexpr Switch kCompletion{"completion",
+                                    "When a send completes: 'delivery', once it is in the receiver's matched buffer "
+                                    "(the default), or 'inject', once it "
+                                    "is copied, if it has at most 64 KiB and asks for no stronger level"};
+
+/// Whether `kCompletion` is 'inject'. Refuses a value that is neither.
+bool buffers_sends();
+
 }  // namespace sennit::plugin

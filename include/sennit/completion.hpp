@@ -39,6 +39,8 @@ struct SENNIT_API Completion {
   bool untagged = false;
   bool has_data = false;
   bool buffer_released = false;  ///< Multi-receives: this is the buffer's last completion.
+  bool buffered =
+      false;  ///< A send that was buffered: success says nothing of delivery, and a failure follows a success.
 
   /// One line for people: the operation, the peer, why it failed and whether it may have happened.
   std::string describe() const;

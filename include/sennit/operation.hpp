@@ -37,6 +37,11 @@ struct BasicSendOptions {
   CopyFlag copy{};     ///< Copy the buffer now (at most `Limits::inject_bytes`), yet complete as usual.
   bool fence = false;  ///< This and later operations to the peer start once all earlier ones to it have completed.
   bool more = false;   ///< More posts follow at once: this one may wait for them, to share a packet.
+  /// Lets a send of at most `Limits::buffered_bytes` succeed as soon as it is copied, as MPI's ordinary send may.
+  /// **This gives up the promise that success means delivery.** If it fails later, it gets a second completion, without
+  /// its context; `flush` waits for it as for an inject. If it is longer, has `fence`, or finds no room for the copy,
+  /// it is an ordinary send.
+  bool buffered = false;
 };
 
 using SendOptions = BasicSendOptions<bool>;

@@ -87,14 +87,19 @@ bool Messenger::pinging() const { return parts_->requests.pings() != 0; }
 
 bool Messenger::take_transmit_due() { return parts_->shared.peer_states.take_transmit_due(); }
 
-FlushMark Messenger::flush_mark() { return parts_->requests.injects().mark(); }
+FlushMark Messenger::flush_mark() {
+  parts_->requests.await_all();
+  return parts_->requests.injects().mark();
+}
 
 bool Messenger::flushed(const FlushMark& mark) const { return parts_->requests.injects().flushed(mark); }
 
 Status Messenger::flush_result(const FlushMark& mark) { return parts_->requests.injects().report(mark); }
 
 void Messenger::begin_close() {
-  if (!std::exchange(parts_->shared.closing, true)) parts_->matcher.begin_close();
+  if (std::exchange(parts_->shared.closing, true)) return;
+  parts_->requests.await_all();
+  parts_->matcher.begin_close();
 }
 
 bool Messenger::settled() const {

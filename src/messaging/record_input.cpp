@@ -5,6 +5,12 @@ namespace {
 
 RecordKind kind_of(std::uint8_t first_byte) { return static_cast<RecordKind>(first_byte & kKindMask); }
 
+bool is_whole_message(RecordKind kind) { return kind == RecordKind::message || kind == RecordKind::unawaited_message; }
+
+Awaited awaited_of(std::uint8_t first_byte) {
+  return kind_of(first_byte) >= RecordKind::unawaited_message ? Awaited::no : Awaited::yes;
+}
+
 /// Whether a peer may end one of our requests with this.
 bool plausible(const Failed& control_message) {
   switch (control_message.code) {
@@ -37,7 +43,7 @@ bool RecordInput::Payload::settle(const HeaderReader& header) {
   const auto first_byte = static_cast<std::uint8_t>(header.empty() ? std::byte{} : header[0]);
   const bool has_data = (first_byte & kHasData) != 0;
   const std::size_t fields_end = 1 + sizeof(MessageFields) + (has_data ? sizeof(std::uint64_t) : 0);
-  if ((first_byte & ~kHasData) != static_cast<std::uint8_t>(RecordKind::message) || header.size() < fields_end ||
+  if (!is_whole_message(static_cast<RecordKind>(first_byte & ~kHasData)) || header.size() < fields_end ||
       first.size() != payload_size || (payload_size != 0 && header.size() != fields_end)) {
     return false;
   }
@@ -46,7 +52,8 @@ bool RecordInput::Payload::settle(const HeaderReader& header) {
   const ConstBytes payload = payload_size != 0 ? first : header.subspan(fields_end);
   const std::uint64_t data = has_data ? load<std::uint64_t>(&header[1 + sizeof(MessageFields)]) : 0;
   return mechanisms_.matcher.place_expected(
-      peer_state_, {{tag, peer_state_.peer}, payload.size(), data, id, 0, has_data}, payload.data());
+      peer_state_, {{tag, peer_state_.peer}, payload.size(), data, id, 0, has_data, awaited_of(first_byte)},
+      payload.data());
 }
 
 void RecordInput::record_arrived(ConstBytes bytes, std::size_t payload_size, ConstBytes first) {
@@ -74,6 +81,8 @@ void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, const Con
       return header.ok() && payload.size == 0;
     case RecordKind::message:
     case RecordKind::message_head:
+    case RecordKind::unawaited_message:
+    case RecordKind::unawaited_message_head:
       return take_message(first_byte, header, payload);
     case RecordKind::eager:
       return payload.settle(header) && pour(Into::eager, 0, payload);
@@ -107,10 +116,11 @@ bool RecordInput::take_message(std::uint8_t first_byte, HeaderReader& header, Pa
   MessageHeader message{.envelope = {untagged ? 0 : fields.tag, peer_state_.peer, untagged},
                         .id = fields.id,
                         .has_data = (first_byte & kHasData) != 0,
+                        .awaited = awaited_of(first_byte),
                         .candidate = (first_byte & kCandidate) != 0,
                         .header_only = (first_byte & kHeaderOnly) != 0};
   if (message.has_data) message.data = header.take<std::uint64_t>();
-  const bool whole = kind_of(first_byte) == RecordKind::message;
+  const bool whole = is_whole_message(kind_of(first_byte));
   const auto head = whole ? HeadFields{} : header.take<HeadFields>();
   if (!payload.settle(header)) return false;
   message.size = whole ? payload.size : head.size;
@@ -183,6 +193,10 @@ void RecordInput::prefetch_acknowledged(HeaderReader header) const {
       return pass_to_sender<ResendHeaders>(header);
     case ControlMessageKind::release:
       return pass_to_sender<Release>(header);
+    case ControlMessageKind::flush:
+      header.take<Flush>();
+      mechanisms_.matcher.flush_arrived(peer_state_);
+      return header.ok();
   }
   return false;
 }

@@ -48,8 +48,11 @@ Backlog backlog_of(const PeerState& peer_state) {
   const std::uint64_t control_messages = ControlMessages::backlog(peer_state);
   const std::uint64_t rest =
       peer_state.owed_bytes + RendezvousSender::backlog(peer_state) + Initiator::backlog(peer_state);
-  return {control_messages + rest, control_messages != 0 && rest == 0 && !peer_state.control_messages.urgent,
-          Initiator::next_read_bytes(peer_state)};
+  const Urgency urgency = control_messages != 0 && rest == 0 ? peer_state.control_messages.urgency : Urgency::urgent;
+  return {.bytes = control_messages + rest,
+          .only_delivery_acks = urgency != Urgency::urgent,
+          .reply_bytes = Initiator::next_read_bytes(peer_state),
+          .deferrable = urgency == Urgency::deferrable};
 }
 
 bool schedule_record(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {

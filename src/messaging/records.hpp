@@ -41,6 +41,9 @@ enum class RecordKind : std::uint8_t {
   atomic,            ///< `RmaFields`, `AtomicFields`. The payload is the start of the operands, then compare values.
   rma_more,          ///< More of the last write or atomic.
   reply,             ///< The id of a read or fetching atomic. More of what it asked for.
+  // As `message` and `message_head`, but the sender is not waiting for the delivery ACK, which may be deferred.
+  unawaited_message,
+  unawaited_message_head,
 };
 
 inline constexpr std::uint8_t kKindMask = 0x0f;
@@ -61,7 +64,8 @@ enum class ControlMessageKind : std::uint8_t {
   round,
   match_request,
   request_headers,
-  release
+  release,
+  flush
 };
 
 #pragma pack(push, 1)
@@ -160,6 +164,12 @@ struct ResendHeaders {
 /// The receiver knows of every held message, so the sender carries on as before `HoldMessages`.
 struct Release {
   static constexpr ControlMessageKind kKind = ControlMessageKind::release;
+  std::uint8_t unused = 0;
+};
+
+/// The sender now waits for the delivery ACKs of all messages that it has sent before this.
+struct Flush {
+  static constexpr ControlMessageKind kKind = ControlMessageKind::flush;
   std::uint8_t unused = 0;
 };
 

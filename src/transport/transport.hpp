@@ -43,6 +43,9 @@ struct Backlog {
   std::uint64_t bytes = 0;          ///< Headers and payloads, roughly; 0 exactly when there is nothing.
   bool only_delivery_acks = false;  ///< Nothing but word that messages were placed, which may ride on a prompt reply.
   std::uint32_t reply_bytes = 0;    ///< What the peer will send back as soon as it has this, if known: a read's size.
+  /// Nobody is waiting for any of it: it is the delivery ACKs of injects. It should go with the next record, or else
+  /// within a millisecond or two. The client calls `request_send` again when this stops being true.
+  bool deferrable = false;
 };
 
 /// Where the next bytes of a payload go. Good until control returns to the client.

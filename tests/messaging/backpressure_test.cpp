@@ -98,7 +98,7 @@ TEST_F(Backpressure, AFullSendQueueBlocksNeitherOtherPeersNorRma) {
   ASSERT_OK(b()->send(kC, 1, payload, {}, Posting::inject));
   ASSERT_OK(b()->write(kA, {RegionKey{1}}, payload, {.context = context(1), .copy = true}));
   while (b().reports.empty()) {
-    ASSERT_TRUE(world().deliver(kB, kA) || world().clear_to_send(kB, kA, 1400));
+    ASSERT_TRUE(world().deliver(kB, kA) || world().pull_record(kB, kA, 1400));
     world().drain(kA, kB);
   }
   EXPECT_LT(world().wire_records, 1000U);

@@ -25,7 +25,7 @@ TEST_F(Hostile, CannotAnswerForAnotherPeer) {
 TEST_F(Hostile, CannotCompleteAReadWithoutItsBytes) {
   Data got(8);
   ASSERT_OK(a()->read(kB, {}, got, {.context = context(1)}));
-  ASSERT_TRUE(world().clear_to_send(kA, kB, 0));
+  ASSERT_TRUE(world().pull_record(kA, kB, 0));
   world().forge(kB, kA, record_of(RecordKind::control_messages, ControlMessageKind::done, Done{0}));
   world().deliver(kB, kA);
   EXPECT_STATUS(outcome(a(), 1).status, protocol_error, may_have_happened);

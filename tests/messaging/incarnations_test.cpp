@@ -14,7 +14,7 @@ TEST_F(Incarnations, TheOutcomeSaysWhetherAnythingHadLeft) {
   ASSERT_OK(a()->send(kB, 1, payload, {.context = context(1)}));
   ASSERT_OK(a()->send(kB, 1, payload, {.context = context(2)}));
   ASSERT_OK(a()->read(kB, {}, got, {.context = context(3), .fence = true}));
-  ASSERT_TRUE(world().clear_to_send(kA, kB, 100));
+  ASSERT_TRUE(world().pull_record(kA, kB, 100));
   world().cut(kA, kB);
   EXPECT_STATUS(outcome(a(), 1).status, peer_unreachable, may_have_happened);
   EXPECT_STATUS(outcome(a(), 2).status, peer_unreachable, did_not_happen);
@@ -27,7 +27,7 @@ TEST_F(Incarnations, ReceivesThatDependOnThePeerFailAndOthersStay) {
   ASSERT_OK(b()->receive(kAnySource, 2, got, {.context = context(2)}));
   ASSERT_OK(b()->receive(kAnySource, 3, got, {.context = context(3)}));
   ASSERT_OK(a()->send(kB, 2, payload, {}));
-  ASSERT_TRUE(world().clear_to_send(kA, kB, 100) && world().deliver(kA, kB));
+  ASSERT_TRUE(world().pull_record(kA, kB, 100) && world().deliver(kA, kB));
   world().cut(kA, kB);
   EXPECT_STATUS(outcome(b(), 1).status, peer_unreachable, did_not_happen);
   EXPECT_STATUS(outcome(b(), 2).status, peer_unreachable, may_have_happened);

@@ -44,8 +44,8 @@ TEST_F(Messages, ClearToSendLeavesBeforeTheEagerPartIsIn) {
   Data got(sent.size());
   ASSERT_OK(b()->receive(kA, 1, got, {}));
   ASSERT_OK(a()->send(kB, 1, sent, {}));
-  ASSERT_TRUE(world().clear_to_send(kA, kB, 1000) && world().deliver(kA, kB));
-  EXPECT_TRUE(world().clear_to_send(kB, kA, 0));
+  ASSERT_TRUE(world().pull_record(kA, kB, 1000) && world().deliver(kA, kB));
+  EXPECT_TRUE(world().pull_record(kB, kA, 0));
   world().settle();
   EXPECT_EQ(got, sent);
   EXPECT_LT(world().wire_bytes, sent.size() + 4096) << "something travelled twice";
@@ -162,7 +162,7 @@ TEST_F(Messages, SmallMessagesPassAHugeOne) {
     ASSERT_OK(a()->send(kB, 2, small, {}));
   }
   while (b().reports.size() < 10)
-    ASSERT_TRUE(world().deliver(kA, kB) || world().clear_to_send(kA, kB, kMaxRecordPayload));
+    ASSERT_TRUE(world().deliver(kA, kB) || world().pull_record(kA, kB, kMaxRecordPayload));
   EXPECT_LT(world().wire_bytes - before, 2 * kChunkBytes);
 }
 

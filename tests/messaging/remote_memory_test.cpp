@@ -85,10 +85,10 @@ TEST_F(RemoteMemory, ClosingARegionStopsRmaMidwayEvenIfItsKeyIsReused) {
     ASSERT_OK(b().regions.open(kKey, memory, {}));
     ASSERT_OK(write ? a()->write(kB, kStart, local, {.context = context(1)})
                     : a()->read(kB, kStart, local, {.context = context(1)}));
-    world().clear_to_send(kA, kB, 1000);
+    world().pull_record(kA, kB, 1000);
     while (world().deliver(kA, kB)) {
     }
-    world().clear_to_send(kB, kA, 1000);
+    world().pull_record(kB, kA, 1000);
     b().regions.close(kKey);
     const Data before = memory;
     ASSERT_OK(b().regions.open(kKey, memory, {}));
@@ -104,7 +104,7 @@ TEST_F(RemoteMemory, FetchAddsBeyondTheWindowApplyOnceAndInOrder) {
   ASSERT_OK(b().regions.open(kKey, bytes_of(counter), {}));
   std::vector<std::uint64_t> fetched(3 * kRmaWindow), expected(fetched.size());
   for (std::uint64_t& result : fetched) ASSERT_OK(a()->atomic(kB, kStart, {.operand = &one, .result = &result}, {}));
-  while (world().clear_to_send(kA, kB, 0)) {
+  while (world().pull_record(kA, kB, 0)) {
   }
   EXPECT_EQ(world().wire_records, kRmaWindow);
   world().settle();

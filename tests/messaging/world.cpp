@@ -68,7 +68,7 @@ void World::check_notes(PeerIndex from, PeerIndex to) {
   }
 }
 
-bool World::clear_to_send(PeerIndex from, PeerIndex to, std::size_t room) {
+bool World::pull_record(PeerIndex from, PeerIndex to, std::size_t room) {
   if (carry_out_abort(from, to)) return true;
   check_notes(from, to);
   Node& node = (*this)[from];
@@ -154,14 +154,14 @@ void World::cut(PeerIndex one, PeerIndex other, Errc reason) {
 }
 
 void World::drain(PeerIndex from, PeerIndex to) {
-  while (clear_to_send(from, to, 1 + any_room()) || deliver(from, to) || release_one()) {
+  while (pull_record(from, to, 1 + any_room()) || deliver(from, to) || release_one()) {
   }
 }
 
 void World::step() {
   const PeerIndex from = any_node(), to = any_node();
   for (std::uint64_t action = random_.below(5), times = 1 + random_.below(4); times > 0; --times) {
-    action < 2 ? clear_to_send(from, to, any_room()) : action < 4 ? deliver(from, to) : release_one();
+    action < 2 ? pull_record(from, to, any_room()) : action < 4 ? deliver(from, to) : release_one();
   }
 }
 
@@ -170,7 +170,7 @@ void World::settle() {
     moved = false;
     for (std::size_t pair = 0; pair < wires_.size(); ++pair) {
       const auto from = PeerIndex(pair / nodes_.size()), to = PeerIndex(pair % nodes_.size());
-      for (std::uint64_t times = 1 + random_.below(32); times > 0 && clear_to_send(from, to, 1 + any_room()); --times) {
+      for (std::uint64_t times = 1 + random_.below(32); times > 0 && pull_record(from, to, 1 + any_room()); --times) {
         moved = true;
       }
       for (std::uint64_t times = 1 + random_.below(64); times > 0 && deliver(from, to); --times) moved = true;

@@ -1,4 +1,4 @@
-// Messengers joined by an in-memory transport that is as awkward as the seam allows: it candidates any room, cuts
+// Messengers joined by an in-memory transport that is as awkward as the seam allows: it offers any room, cuts
 // payloads anywhere, reads them late, and returns loans in any order. One seed decides it all.
 #pragma once
 
@@ -17,7 +17,7 @@ namespace sennit::messaging::test {
 using Data = std::vector<std::byte>;
 using sennit::test::pattern;
 
-/// How many seeds each fuzz tries. FUZZ_RUNS=100000 makes a longer campaign of it.
+/// How many seeds each fuzz tries. FUZZ_RUNS=100000 makes a longer run of it.
 std::uint64_t fuzz_runs();
 inline void* context(std::uintptr_t number) { return reinterpret_cast<void*>(number); }
 constexpr PeerIndex kA{0}, kB{1}, kC{2};
@@ -65,7 +65,7 @@ class World {
   PeerIndex any_node() { return PeerIndex(random_.below(nodes_.size())); }
 
   /// Takes one record from `from` onto the wire, if it has one.
-  bool clear_to_send(PeerIndex from, PeerIndex to, std::size_t room);
+  bool pull_record(PeerIndex from, PeerIndex to, std::size_t room);
   /// Delivers the start of the next record, or some more of the current one.
   bool deliver(PeerIndex from, PeerIndex to);
   /// Everything that `from` has for `to`, and nothing in return.

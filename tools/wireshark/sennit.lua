@@ -27,6 +27,8 @@ local RECORDS = {
   { "atomic", "id:4 key:8 offset:8 op:1 type:1 fetch:1 count:2" },
   { "access more", "" },
   { "reply", "id:4" },
+  { "unawaited message", "id:4 tag:8 data:8?" },
+  { "unawaited message head", "id:4 tag:8 data:8? size:8 eager:4" },
 }
 local NOTICES = {
   [0] = { "done", "id:4" },
@@ -40,6 +42,7 @@ local NOTICES = {
   { "want", "tag:8 ignore:8 untagged:1 look:1" },
   { "refill", "count:2" },
   { "release", "unused:1" },
+  { "flush", "unused:1" },
 }
 local IN_HEX = { tag = true, ignore = true, key = true, data = true, next = true, incarnation = true }
 

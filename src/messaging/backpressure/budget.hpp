@@ -40,6 +40,7 @@ class Quota {
   bool admits(std::uint64_t held_by_peer, std::uint64_t amount) const {
     return used_ + amount <= limit_ || (held_by_peer + amount <= little_ && used_ + amount <= limit_ + reserve_);
   }
+  bool half_free() const { return 2 * used_ <= limit_; }
   void take(std::uint64_t amount) { used_ += amount; }
   void give_back(std::uint64_t amount) { used_ -= amount; }
 

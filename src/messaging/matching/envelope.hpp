@@ -15,6 +15,13 @@ struct Envelope {
   bool untagged = false;
 };
 
+/// Whether the sender of a message is waiting for its delivery ACK.
+enum class Awaited : std::uint8_t {
+  yes,
+  no,
+  by_flush,  ///< So are all earlier messages of that sender.
+};
+
 /// All that a message says about itself.
 struct MessageHeader {
   Envelope envelope;
@@ -23,6 +30,7 @@ struct MessageHeader {
   std::uint32_t id = 0;     ///< The sender's.
   std::uint32_t eager = 0;  ///< How many bytes come without a clear-to-send.
   bool has_data = false;
+  Awaited awaited = Awaited::yes;
   bool candidate = false;
   bool header_only = false;
 };

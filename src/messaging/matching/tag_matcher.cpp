@@ -132,6 +132,22 @@ bool TagMatcher::no_candidate_arrived(PeerState& peer_state) {
   return true;
 }
 
+void TagMatcher::flush_arrived(PeerState& peer_state) {
+  shared_.control_messages.expedite(peer_state);
+  // This walk goes back only as far as the previous flush, so that flushing often costs no more than flushing once.
+  const PeerUnexpectedList& unclaimed = peer_state.unexpected.unclaimed;
+  for (UnexpectedMessage* unexpected = unclaimed.back(); unexpected; unexpected = unclaimed.previous(*unexpected)) {
+    if (std::exchange(unexpected->message.awaited, Awaited::by_flush) == Awaited::by_flush) break;
+  }
+  // These two are in the order of matching, not of arrival.
+  for (UnexpectedMessage* claimed = peer_state.unexpected.claimed.front(); claimed; claimed = claimed->peer_hook.next) {
+    claimed->message.awaited = Awaited::by_flush;
+  }
+  for (Delivery* delivery = peer_state.deliveries.front(); delivery; delivery = delivery->hook.next) {
+    delivery->message.awaited = Awaited::by_flush;
+  }
+}
+
 // Returns whether the message was taken.
 inline bool TagMatcher::match(PeerState& peer_state, const MessageHeader& message, ConstBytes first,
                               std::uint64_t posted_before) {

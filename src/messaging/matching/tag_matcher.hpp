@@ -38,6 +38,8 @@ class TagMatcher {
     return true;
   }
   bool no_candidate_arrived(PeerState& peer_state);
+  /// The peer now waits for the delivery ACK of every message that it has sent.
+  void flush_arrived(PeerState& peer_state);
 
   /// Where the eager bytes that come next belong; empty if they are not wanted.
   static Bytes eager_landing(const PeerState& peer_state);

@@ -14,6 +14,13 @@ struct HeldState;
 struct BackpressureState;
 struct IncomingRma;
 
+/// How soon a control message has to leave.
+enum class Urgency : std::uint8_t {
+  deferrable,  ///< A delivery ACK for which nobody waits.
+  awaited,     ///< A delivery ACK for which the sender waits.
+  urgent,      ///< Anything else.
+};
+
 /// One record's worth of control messages.
 struct ControlMessageBlock {
   ListHook<ControlMessageBlock> hook;
@@ -62,8 +69,8 @@ struct PeerState {
     IntrusiveList<ControlMessageBlock, &ControlMessageBlock::hook> blocks;
     std::uint32_t block_count = 0;
     std::uint16_t answers = 0;
-    bool urgent = false;   ///< There is more than delivery ACKs.
-    bool advised = false;  ///< There is advice.
+    Urgency urgency = Urgency::deferrable;  ///< The greatest among them.
+    std::uint8_t singles = 0;               ///< The bits of `ControlMessages::once`.
   };
 
   struct UnexpectedMessages {

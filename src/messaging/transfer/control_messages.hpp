@@ -16,36 +16,45 @@ class ControlMessages {
   ControlMessages(PeerStates& peer_states, std::size_t max_blocks_per_peer)
       : peer_states_(peer_states), max_blocks_(max_blocks_per_peer) {}
 
-  /// Word that a message was placed. It may wait for a prompt reply to ride on.
-  void delivery_ack(PeerState& peer_state, std::uint32_t id) {
-    // One that joins other control messages needs no note of its own: the transport will come for them.
-    if (ControlMessageBlock* last = peer_state.control_messages.blocks.back();
-        last && last->size + 1 + sizeof(Done) <= kMaxRecordHeader) {
-      append_to(*last, Done{id}, {});
-    } else {
-      queue(peer_state, Done{id}, {});
+  /// Says that a message is in its receive's buffer.
+  void delivery_ack(PeerState& peer_state, const MessageHeader& message) {
+    const Urgency urgency = message.awaited == Awaited::no ? Urgency::deferrable : Urgency::awaited;
+    PeerState::ControlMessages& queued = peer_state.control_messages;
+    // The transport has been asked to come for the others, so it need not be asked again unless this is more urgent.
+    if (ControlMessageBlock* last = queued.blocks.back();
+        last && last->size + 1 + sizeof(Done) <= kMaxRecordHeader && urgency <= queued.urgency) {
+      append_to(*last, Done{message.id}, {});
+    } else if (queue(peer_state, Done{message.id}, {})) {
+      queued.urgency = std::max(queued.urgency, urgency);
     }
+  }
+
+  /// The peer has begun to wait for the delivery ACKs that are queued.
+  void expedite(PeerState& peer_state) {
+    if (peer_state.control_messages.blocks.empty()) return;
+    peer_state.control_messages.urgency = Urgency::urgent;
+    peer_states_.request_send(peer_state);
   }
 
   template <class ControlMessage>
   void urgent(PeerState& peer_state, const ControlMessage& control_message) {
-    if (queue(peer_state, control_message, {})) peer_state.control_messages.urgent = true;
+    if (queue(peer_state, control_message, {})) peer_state.control_messages.urgency = Urgency::urgent;
   }
 
   /// The end of a peer's RMA operation, which counts against that peer's window until it has left.
   template <class ControlMessage>
   void answer(PeerState& peer_state, const ControlMessage& control_message, ConstBytes tail = {}) {
     if (ControlMessageBlock* block = queue(peer_state, control_message, tail)) {
-      peer_state.control_messages.urgent = true;
+      peer_state.control_messages.urgency = Urgency::urgent;
       ++peer_state.control_messages.answers;
       ++block->answers;
     }
   }
 
   /// At most one piece of advice is queued at a time. If it turns out wrong, the next message causes another.
-  void advise(PeerState& peer_state, bool header_only) {
-    if (!std::exchange(peer_state.control_messages.advised, true)) urgent(peer_state, EagerAdvice{header_only});
-  }
+  void advise(PeerState& peer_state, bool header_only) { once(peer_state, kAdvice, EagerAdvice{header_only}); }
+  /// One `Flush` that has yet to leave covers every message that has left.
+  void flush(PeerState& peer_state) { once(peer_state, kFlush, Flush{}); }
 
   static std::uint64_t backlog(const PeerState& peer_state) {
     const ControlMessageBlock* last = peer_state.control_messages.blocks.back();
@@ -56,6 +65,15 @@ class ControlMessages {
   void drop_all(PeerState& peer_state);
 
  private:
+  static constexpr std::uint8_t kAdvice = 1, kFlush = 2;
+
+  /// Queues the control message unless one of its kind has been queued since the queue was last empty.
+  template <class ControlMessage>
+  void once(PeerState& peer_state, std::uint8_t bit, const ControlMessage& control_message) {
+    std::uint8_t& singles = peer_state.control_messages.singles;
+    if ((std::exchange(singles, singles | bit) & bit) == 0) urgent(peer_state, control_message);
+  }
+
   template <class ControlMessage>
   ControlMessageBlock* queue(PeerState& peer_state, const ControlMessage& control_message, ConstBytes tail) {
     const std::size_t size = 1 + sizeof control_message + tail.size();

@@ -69,7 +69,7 @@ void RendezvousReceiver::finish(PeerState& peer_state, Receive& receive, const M
     return receives_.conclude(receive, message, share, {Errc::truncated, Outcome::happened});
   }
   shared_.statistics.messages_received += keeps;
-  shared_.control_messages.delivery_ack(peer_state, message.id);
+  shared_.control_messages.delivery_ack(peer_state, message);
   receives_.conclude(receive, message, share, {});
 }
 

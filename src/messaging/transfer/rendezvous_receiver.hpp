@@ -24,7 +24,7 @@ class RendezvousReceiver {
   void deliver_whole(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes bytes) {
     receive.buffer.write(0, bytes);
     ++shared_.statistics.messages_received;
-    shared_.control_messages.delivery_ack(peer_state, message.id);
+    shared_.control_messages.delivery_ack(peer_state, message);
     receives_.succeed(peer_state, receive, message);
   }
 

@@ -1,16 +1,62 @@
 #include "messaging/transfer/rendezvous_sender.hpp"
 
+#include "sennit/limits.hpp"
+
 namespace sennit::messaging {
+namespace {
+
+RecordKind kind_for(const Request& request, bool whole) {
+  if (request.awaited) return whole ? RecordKind::message : RecordKind::message_head;
+  return whole ? RecordKind::unawaited_message : RecordKind::unawaited_message_head;
+}
+
+}  // namespace
 
 Status RendezvousSender::send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options,
                               bool injected) {
-  return requests_.post({Operation::send, to, data.pieces(), options, injected || options.copy, injected},
-                        [&](Request& request) {
-                          request.untagged = options.untagged;
-                          request.tag = options.untagged ? 0 : tag;
-                          request.until = eager_size(request);
-                          ++shared_.statistics.messages_sent;
-                        });
+  if (options.buffered && !injected) [[unlikely]] {
+    if (const std::optional<Status> status = send_buffered(to, tag, data, options)) return *status;
+  }
+  return post({Operation::send, to, data.pieces(), options, injected || options.copy, injected}, tag);
+}
+
+inline Status RendezvousSender::post(const Requests::Draft& draft, Tag tag) {
+  return requests_.post(draft, [&](Request& request) {
+    request.untagged = draft.options.untagged;
+    request.tag = draft.options.untagged ? 0 : tag;
+    request.until = eager_size(request);
+    ++shared_.statistics.messages_sent;
+  });
+}
+
+// A buffered send is an inject and an immediate completion. Where there is no room for the copy it is an ordinary send,
+// since `try_again` would make a nonblocking MPI send wait for its receiver.
+std::optional<Status> RendezvousSender::send_buffered(PeerIndex to, Tag tag, const ConstIoVec& data,
+                                                      const SendOptions& options) {
+  std::size_t size = 0;
+  for (const ConstBytes& piece : data.pieces()) size += piece.size();
+  if (size > Limits::buffered_bytes || options.fence || !requests_.has_room_for_copy(to, size)) return std::nullopt;
+
+  SendOptions detached = options;
+  detached.context = nullptr;
+  detached.counter = nullptr;
+  const Status status = post({.operation = Operation::send,
+                              .peer = to,
+                              .pieces = data.pieces(),
+                              .options = detached,
+                              .copy = true,
+                              .injected = true,
+                              .buffered = true},
+                             tag);
+  if (!status.ok()) return status;
+  Completion completion{.context = options.context,
+                        .tag = options.untagged ? 0 : tag,
+                        .size = size,
+                        .label = options.label,
+                        .untagged = options.untagged,
+                        .buffered = true};
+  shared_.report(completion, to, options.counter, options.quiet);
+  return status;
 }
 
 std::uint64_t RendezvousSender::backlog(const PeerState& peer_state) {
@@ -44,7 +90,7 @@ bool RendezvousSender::next_message(PeerState& peer_state, std::size_t room, Out
   Requests::move(peer_state, *request, Stage::announced);
   request->moved = payload.size();
   request->handed = true;
-  begin_header(record, RecordKind::message, request->has_data ? kHasData : 0);
+  begin_header(record, kind_for(*request, true), request->has_data ? kHasData : 0);
   append(record, request->id);
   append(record, request->tag);
   if (request->has_data) append(record, request->data);
@@ -84,7 +130,7 @@ bool RendezvousSender::next_any_message(PeerState& peer_state, std::size_t room,
   const std::size_t size = Requests::next_size(request, request.until, room);
   const bool whole = size == request.buffer.size;
   flags |= (request.has_data ? kHasData : 0) | (request.untagged ? kUntagged : 0);
-  begin_header(record, whole ? RecordKind::message : RecordKind::message_head, flags);
+  begin_header(record, kind_for(request, whole), flags);
   append(record, MessageFields{request.id, request.tag});
   if (request.has_data) append(record, request.data);
   if (!whole) append(record, HeadFields{request.buffer.size, static_cast<std::uint32_t>(request.until)});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "messaging/backpressure/held_sends.hpp"
 #include "messaging/transfer/requests.hpp"
@@ -39,6 +40,9 @@ class RendezvousSender {
   void session_ended(PeerState& peer_state);
 
  private:
+  Status post(const Requests::Draft& draft, Tag tag);
+  /// Returns nothing if the send cannot be buffered.
+  std::optional<Status> send_buffered(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options);
   std::uint64_t eager_size(const Request& request) const {
     return request.buffer.size <= kInlineBytes ? request.buffer.size
                                                : std::min(request.buffer.size, shared_.eager_bytes);

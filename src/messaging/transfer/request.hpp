@@ -33,6 +33,8 @@ struct Request {
   bool handed = false;  ///< The transport has had some of it.
   bool answered = false;
   bool injected = false;
+  bool buffered = false;  ///< An injected send that has reported success already, and still reports a failure.
+  bool awaited = true;    ///< Its delivery ACK is wanted at once: see `UnawaitedSends`.
   bool quiet = false;
   bool fence = false;
   bool has_data = false;

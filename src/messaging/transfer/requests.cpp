@@ -29,7 +29,8 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   if (draft.copy) {
     for (const ConstBytes& piece : draft.pieces) copy_size += piece.size();
   }
-  if (draft.pieces.size() > Limits::pieces || copy_size > Limits::inject_bytes) return Errc::too_large;
+  if (draft.pieces.size() > Limits::pieces || (copy_size > Limits::inject_bytes && !draft.buffered))
+    return Errc::too_large;
   if (has_null_piece(draft.pieces)) return Errc::invalid_argument;
 
   const std::size_t cost = BufferPool::cost(copy_size);
@@ -57,6 +58,8 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   request->operation = draft.operation;
   request->handed = request->answered = request->untagged = false;
   request->injected = draft.injected;
+  request->buffered = draft.buffered;
+  request->awaited = true;
   request->ping = draft.ping;
   pings_ += draft.ping ? 1 : 0;
   request->quiet = options.quiet;
@@ -71,6 +74,12 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   request->posted_at = shared_.stamp();
   shared_.note_beginning({false, slot_of(request->id)});
   if (draft.injected) request->flush_epoch = injects_.began();
+  // Once half of a limit is used, the application will soon be waiting for room.
+  const bool unobserved = (draft.injected || options.quiet) && options.counter == nullptr;
+  if (draft.operation == Operation::send && unobserved && places_.half_free() && copies_.half_free() &&
+      !options.fence && peer_state.requests[Stage::fenced].empty()) {
+    unawaited_.add(*request);
+  }
   admitted = request;
   return Errc::ok;
 }
@@ -82,6 +91,22 @@ void Requests::start_or_fence(PeerState& peer_state, Request& request) {
   ++shared_.statistics.posts_fenced;
   request.stage = Stage::fenced;
   fenced.push_back(request);
+  await_all();
+}
+
+bool Requests::has_room_for_copy(PeerIndex peer, std::size_t size) const {
+  const auto copied = [](const PeerState& peer_state) { return peer_state.requests.usage[0].copied_bytes; };
+  return size == 0 || copies_.admits(shared_.peer_states.inspect(peer, copied), BufferPool::cost(size));
+}
+
+// If the peer state cannot be had for lack of memory, the ACKs still come, a little later.
+void Requests::await_all() {
+  try_allocating([this] {
+    unawaited_.await_all([this](const Request& request) {
+      PeerState& peer_state = *shared_.peer_states.find(request.peer);
+      shared_.control_messages.flush(peer_state);
+    });
+  });
 }
 
 inline void Requests::start(PeerState& peer_state, Request& request) {
@@ -163,17 +188,18 @@ void Requests::complete(Request& request) {
   if (request.ping) [[unlikely]] {
     --pings_;
     shared_.note_end({false, slot_of(request.id)}, {.operation = request.operation}, request.peer);
-  } else if (!request.injected || request.counter || shared_.observer) {
+  } else if (!request.injected || request.counter || shared_.observer || (request.buffered && !request.status.ok())) {
     Completion completion{.context = request.context,
                           .tag = request.is_rma() ? 0 : request.tag,
                           .size = request.status.ok() ? request.size() : 0,
                           .label = request.label,
                           .status = request.status,
                           .operation = request.operation,
-                          .untagged = request.untagged};
+                          .untagged = request.untagged,
+                          .buffered = request.buffered};
     shared_.note_end({false, slot_of(request.id)}, completion, request.peer);
     if (request.injected) {
-      shared_.sink.completed(completion, request.peer, request.counter, false);
+      shared_.sink.completed(completion, request.peer, request.counter, request.buffered && !request.status.ok());
     } else {
       shared_.report(completion, request.peer, request.counter, request.quiet);
     }

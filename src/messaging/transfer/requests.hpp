@@ -7,6 +7,7 @@
 #include "messaging/shared_state.hpp"
 #include "messaging/transfer/inject_ledger.hpp"
 #include "messaging/transfer/request.hpp"
+#include "messaging/transfer/unawaited_sends.hpp"
 
 namespace sennit::messaging {
 
@@ -26,6 +27,7 @@ class Requests {
     bool copy = false;
     bool injected = false;
     bool ping = false;  ///< It passes fences and full queues, and has no completion.
+    bool buffered = false;
   };
 
   Requests(SharedState& shared, const Settings& settings);
@@ -78,6 +80,11 @@ class Requests {
     request.handed = true;
   }
 
+  /// Whether a copy of this size fits the limits now.
+  bool has_room_for_copy(PeerIndex peer, std::size_t size) const;
+  /// Somebody begins to wait for all that has been posted: asks peers for the delivery ACKs that they may be deferring.
+  void await_all();
+
   void released(std::uint32_t id);
   void answer(PeerState& peer_state, Request& request, Status status);
   /// Fails all that have no answer yet, and cuts the rest loose from the peer state. Returns how many pings were among
@@ -105,6 +112,7 @@ class Requests {
   Quota places_;
   Quota copies_;
   InjectLedger injects_;
+  UnawaitedSends unawaited_{slab_};
   std::size_t pings_ = 0;
 };
 

@@ -80,7 +80,12 @@ void TxScheduler::issue_grants(Time now) {
 
 void TxScheduler::serve_quick(ActiveSession& active, Time now, Moment moment) {
   if (!active.session->usable()) return;
-  const Backlog backlog = shared_.client.backlog(active.peer);
+  Backlog backlog = shared_.client.backlog(active.peer);
+  if (backlog.deferrable) {  // It leaves with the next packet, which is the delayed ACK at the latest.
+    active.in.schedule_ack(AckUrgency::delayed, now);
+    active_sessions_.arm(active, now);
+    backlog = {};
+  }
   const bool urgent = active.is_urgent();
   if (!urgent && backlog.bytes == 0 && active.in.urgency() != AckUrgency::soon) return;
 

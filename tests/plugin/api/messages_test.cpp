@@ -59,6 +59,36 @@ TEST_P(Messages, ASendWaitsForItsMatchAtEveryCompletionLevel) {
   }
 }
 
+TEST_P(Messages, WithCompletionAtInjectOnlyASendThatAsksForMoreWaitsForItsMatch) {
+  setenv("FI_SENNIT_COMPLETION", "inject", 1);
+  const Pair pair;
+  unsetenv("FI_SENNIT_COMPLETION");
+  for (const std::uint64_t level : {0ULL, FI_INJECT_COMPLETE, FI_TRANSMIT_COMPLETE, FI_DELIVERY_COMPLETE}) {
+    const bool buffered = level == 0 || level == FI_INJECT_COMPLETE;
+    std::vector<char> sent(64 << 10, 'x'), got(sent.size());
+    const iovec piece{sent.data(), sent.size()};
+    const fi_msg message{.msg_iov = &piece, .iov_count = 1, .context = &sent};
+    must(fi_sendmsg(pair.a.ep(), &message, level));
+    if (buffered) {
+      EXPECT_EQ(pair.a.next().op_context, &sent);
+      sent.back() = 'y';
+    }
+    EXPECT_TRUE(pair.a.stays_quiet());
+    must(fi_recv(pair.b.ep(), got.data(), got.size(), nullptr, 0, nullptr));
+    if (!buffered) {
+      EXPECT_EQ(pair.a.next().op_context, &sent);
+    }
+    EXPECT_EQ(pair.b.next().len, got.size());
+    EXPECT_EQ(got.back(), 'x');
+  }
+}
+
+TEST(Completion, AnUnknownLevelIsRefused) {
+  setenv("FI_SENNIT_COMPLETION", "never", 1);
+  EXPECT_THROW(Client(), std::runtime_error);
+  unsetenv("FI_SENNIT_COMPLETION");
+}
+
 TEST_P(Messages, InjectsKeepTheirOrderAndAreCountedButNotReported) {
   constexpr int kCount = 200;
   const Pair pair({.counter_flags = FI_SEND});
