@@ -5,6 +5,8 @@ target_link_libraries(sennit_objects PUBLIC fmt::fmt OpenSSL::Crypto PkgConfig::
 # Only its header: libpmix is loaded at run time, under the launchers that have it.
 pkg_check_modules(pmix REQUIRED pmix)
 target_include_directories(sennit_objects SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})
+# The loops that combine arrays are vectorised by a pragma. It needs no OpenMP library.
+set_source_files_properties(collectives/combine.cpp PROPERTIES COMPILE_OPTIONS -fopenmp-simd)
 include(${PROJECT_SOURCE_DIR}/cmake/WholeProgram.cmake)
 
 # The library with its insides showing, for the simulator, the tools and the unit tests.

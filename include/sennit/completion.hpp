@@ -20,6 +20,7 @@ enum class Operation : std::uint8_t {
   write,
   atomic,
   remote_write,  ///< A peer's write with immediate data has landed here. Nothing was posted for it.
+  collective,    ///< Only in the request of a `Group`.
 };
 
 /// The end of one operation. From here on the library never touches that operation's buffers.

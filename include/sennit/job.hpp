@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sennit/endpoint.hpp"
+#include "sennit/group.hpp"
 
 namespace sennit {
 
@@ -35,8 +36,11 @@ class SENNIT_API Job {
   CompletionQueue& queue();
   AddressVector& peers();
 
-  /// Collectives for set-up. They leave the queue and the tags of the application alone. They throw `Error`, naming
-  /// the rank, if one fails, and go on throwing until `refresh` finds it back. One thread at a time may call these.
+  /// All ranks of the job, for collectives. Once a rank has failed they throw, until `refresh` finds it back.
+  Group& world();
+
+  /// These are collectives of `world` that also wait until this rank's last messages are delivered. That takes a
+  /// round trip longer, and then the process may exit in any way, even without destroying the job.
   void barrier();
   /// Every rank gives the same number of bytes, and gets them all in rank order.
   std::vector<std::byte> all_gather_bytes(ConstBytes mine);

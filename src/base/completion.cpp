@@ -7,6 +7,11 @@
 namespace sennit {
 
 std::string Completion::describe() const {
+  if (operation == Operation::collective) {
+    if (status.ok()) return "collective: done";
+    return fmt::format("a collective failed: {} ({}); the group's `check` says more", name(status.code()),
+                       explain(status.code()));
+  }
   std::string text = fmt::format("{} {}", phrase_of(operation), name_of(peer, address));
   if (operation <= Operation::discard && !untagged) text += fmt::format(", tag {:#x}", tag);
   if (status.ok()) return fmt::format("{}: {} bytes", text, operation == Operation::peek ? message_size : size);

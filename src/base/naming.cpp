@@ -20,6 +20,8 @@ std::string_view phrase_of(Operation operation) {
       return "write to";
     case Operation::atomic:
       return "atomic on";
+    case Operation::collective:
+      return "collective with";
     case Operation::remote_write:
       return "write by";
   }

@@ -24,13 +24,13 @@ BootstrapServer::~BootstrapServer() {
 void BootstrapServer::serve() {
   for (int i = 0; i < kPostedReceives; ++i) mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
   while (!stopping_) {
-    const auto transfer = mailbox_.next(Channel::server, kNever);
+    const auto transfer = mailbox_.next(kNever);
     if (!transfer || !transfer->received(kRequestTag)) continue;
     mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
     if (const auto request = decode_request(*transfer->message)) send(registry_.handle(*request));
   }
   send(registry_.abandon());
-  mailbox_.finish_sending(Channel::server, now() + kLastWordsPatience);
+  mailbox_.finish_sending(now() + kLastWordsPatience);
 }
 
 void BootstrapServer::send(const std::vector<Registry::Reply>& replies) {

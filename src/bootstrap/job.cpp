@@ -4,17 +4,20 @@
 #include "sennit/job.hpp"
 
 #include "bootstrap/bootstrap_server.hpp"
-#include "bootstrap/collectives.hpp"
 #include "bootstrap/hosts.hpp"
 #include "bootstrap/launch.hpp"
 #include "bootstrap/pmix.hpp"
 #include "bootstrap/registration.hpp"
+#include "collectives/runtime.hpp"
 
 namespace sennit {
 
 using namespace bootstrap;
 
 namespace {
+
+// A rank that rejoins tells the ranks that may still wait in so many earlier epochs.
+constexpr std::uint32_t kEpochsToAbort = 4;
 
 /// Replaces what the variables said by what PMIx says. Null if there is no libpmix, and the variables will do.
 Pmix* ask_pmix(Launch& launch) {
@@ -48,10 +51,16 @@ Settings settings_under_launcher(const Settings& settings) try {
 struct Job::State {
   State(Settings settings, const Launch& launch)
       : rank(launch.rank), size(launch.size), fabric(std::move(settings)), domain(fabric) {}
+  ~State() {
+    if (collectives) collectives->close();
+  }
 
   void find_root(const Launch& launch, Pmix* pmix, Time deadline);
   void register_rank(Time deadline);
   void take_back(const Address& address);
+  void start_collectives();
+  Group world_of(std::uint32_t epoch) const;
+  void abort_world(Group& old_world, Rank restarted) const;
   Member self() const { return {rank, size, {address, control->address().port}}; }
 
   Rank rank;
@@ -59,9 +68,11 @@ struct Job::State {
   Fabric fabric;
   Domain domain;
   std::optional<BootstrapServer> server;
-  std::optional<Mailbox>
-      control;  ///< This and the rest of the machinery are absent in a job without a bootstrap server.
-  std::optional<Collectives> collectives;
+  std::optional<Mailbox> control;    ///< For joining. Then the collectives take over its endpoint.
+  std::optional<Mailbox> inquiries;  ///< For `refresh`, if that is ever called.
+  std::shared_ptr<collectives::Runtime> collectives;
+  std::optional<Group> world;
+  bool rejoined = false;
   AddressVector peers{domain};
   CompletionQueue queue{domain};
   /// Enabled before its address is given out: a faster rank may post to it while this one still awaits the address
@@ -85,18 +96,39 @@ void Job::State::find_root(const Launch& launch, Pmix* pmix, Time deadline) {
 }
 
 void Job::State::register_rank(Time deadline) {
-  control.emplace(domain, Address{address.ip});
-  collectives.emplace(*control, rank);
   Registration arrival(*control, root, self(), bootstrap::Request::Kind::arrive);
   if (!is_this_machine(root)) arrival.use_relay(domain);
   address_table = arrival.run(deadline);
 
-  const bool restarted = address_table.rank_addresses[rank] != self().rank_address;
-  if (restarted) {
+  rejoined = address_table.rank_addresses[rank] != self().rank_address;
+  if (rejoined) {
     take_back(address_table.rank_addresses[rank].address);
     address_table = Registration(*control, root, self(), bootstrap::Request::Kind::rejoin).run(deadline);
   }
-  collectives->reset(address_table, restarted ? std::optional(rank) : std::nullopt);
+}
+
+void Job::State::start_collectives() {
+  collectives = std::make_shared<collectives::Runtime>(
+      collectives::Runtime::Resources{domain, control->endpoint(), control->peers(), control->queue(),
+                                      [this](const Completion& completion) { control->complete(completion); }});
+  world = world_of(address_table.epoch);
+  for (std::uint32_t age = 1; rejoined && age <= std::min(address_table.epoch, kEpochsToAbort); ++age) {
+    Group old_world = world_of(address_table.epoch - age);
+    abort_world(old_world, rank);
+  }
+}
+
+/// Each epoch has a context of its own, so that nothing sent before a restart matches anything sent after it.
+Group Job::State::world_of(std::uint32_t epoch) const {
+  std::vector<Address> members;
+  for (const RankAddress& member : address_table.rank_addresses) members.push_back(member.control());
+  return collectives->make_group(collectives::derive_context({}, epoch), std::move(members), rank);
+}
+
+/// Ranks that are still in the old epoch would otherwise wait for those that have left it.
+void Job::State::abort_world(Group& old_world, Rank restarted) const {
+  collectives->fail(old_world.state_->communicator,
+                    {.culprit = restarted, .code = Errc::peer_restarted, .cause = collectives::Failure::Cause::peer});
 }
 
 /// At its old address a restarted rank is reachable at once, and nobody needs to be told.
@@ -115,6 +147,7 @@ Job Job::join(const JoinOptions& options) {
   Launch launch = read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
   auto state = std::make_unique<State>(completed(options.settings, launch, deadline), launch);
+  state->control.emplace(state->domain, Address{state->address.ip});
   if (launch.size > 1) {
     state->find_root(launch, pmix, deadline);
     state->register_rank(deadline);
@@ -123,6 +156,7 @@ Job Job::join(const JoinOptions& options) {
   if (state->peers.size() != launch.size) {
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
   }
+  state->start_collectives();
   return Job(std::move(state));
 }
 
@@ -138,16 +172,22 @@ Endpoint& Job::endpoint() { return state_->endpoint; }
 CompletionQueue& Job::queue() { return state_->queue; }
 AddressVector& Job::peers() { return state_->peers; }
 
-void Job::barrier() { all_gather_bytes({}); }
+Group& Job::world() { return *state_->world; }
+
+void Job::barrier() { world().state_->run({}, {.confirmed = true}); }
 
 std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine) {
-  return state_->collectives ? state_->collectives->all_gather(mine) : Message(mine.begin(), mine.end());
+  std::vector<std::byte> all(mine.size() * size());
+  world().state_->run({Collective::Kind::all_gather, mine, all}, {.confirmed = true});
+  return all;
 }
 
 std::vector<int> Job::refresh() {
   State& job = *state_;
-  if (!job.control) return {};
-  const Rejoined rejoined = ask_who_rejoined(*job.control, job.root, job.self(), job.address_table.epoch);
+  if (job.size == 1) return {};
+  if (!job.inquiries) job.inquiries.emplace(job.domain, Address{job.address.ip});
+  const Member asker{job.rank, job.size, {job.address, job.inquiries->address().port}};
+  const Rejoined rejoined = ask_who_rejoined(*job.inquiries, job.root, asker, job.address_table.epoch);
   std::vector<int> ranks;
   for (const Member& member : rejoined.members) {
     RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);
@@ -156,7 +196,10 @@ std::vector<int> Job::refresh() {
     ranks.push_back(static_cast<int>(member.rank));
   }
   job.address_table.epoch = rejoined.epoch;
-  if (!ranks.empty()) job.collectives->reset(job.address_table, ranks.back());
+  if (!ranks.empty()) {
+    job.abort_world(*job.world, ranks.back());
+    *job.world = job.world_of(rejoined.epoch);
+  }
   return ranks;
 }
 

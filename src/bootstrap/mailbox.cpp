@@ -29,12 +29,11 @@ void Mailbox::expect(std::optional<Address> from, Tag tag, std::size_t max_bytes
   post_waiting();
 }
 
-std::optional<TransferResult> Mailbox::next(Channel channel, Time deadline) {
-  const auto on_channel = [&](const TransferResult& transfer) { return Channel(transfer.tag >> 32) == channel; };
+std::optional<TransferResult> Mailbox::next(Time deadline) {
   while (true) {
-    if (const auto found = std::ranges::find_if(ended_, on_channel); found != ended_.end()) {
-      TransferResult transfer = std::move(*found);
-      ended_.erase(found);
+    if (!ended_.empty()) {
+      TransferResult transfer = std::move(ended_.front());
+      ended_.pop_front();
       return transfer;
     }
     const auto completion = queue_.next(deadline == kNever ? kForever : std::max(deadline - now(), Duration::zero()));
@@ -44,8 +43,8 @@ std::optional<TransferResult> Mailbox::next(Channel channel, Time deadline) {
   }
 }
 
-void Mailbox::finish_sending(Channel channel, Time deadline) {
-  while (sending() && now() < deadline) next(channel, deadline);
+void Mailbox::finish_sending(Time deadline) {
+  while (sending() && now() < deadline) next(deadline);
 }
 
 void Mailbox::post_waiting() {

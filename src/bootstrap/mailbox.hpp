@@ -10,14 +10,9 @@
 
 namespace sennit::bootstrap {
 
-/// The top half of a tag. One mailbox serves both users, and each sees only its own letters.
-enum class Channel : std::uint32_t { server, collectives };
-
-constexpr Tag tag_on(Channel channel, std::uint32_t number) { return static_cast<Tag>(channel) << 32 | number; }
-
-inline constexpr Tag kRequestTag = tag_on(Channel::server, 0);
-inline constexpr Tag kAnswerTag = tag_on(Channel::server, 1);
-inline constexpr Tag kConfirmationTag = tag_on(Channel::server, 2);
+inline constexpr Tag kRequestTag = 0;
+inline constexpr Tag kAnswerTag = 1;
+inline constexpr Tag kConfirmationTag = 2;
 
 /// How one send or receive ended.
 struct TransferResult {
@@ -46,16 +41,21 @@ class Mailbox {
   /// Posts a receive. If it names a sender, it fails when that one does.
   void expect(std::optional<Address> from, Tag tag, std::size_t max_bytes);
   /// Nothing at the deadline, or after `interrupt`.
-  std::optional<TransferResult> next(Channel channel, Time deadline);
-  /// Drops the channel's letters until every send has ended.
-  void finish_sending(Channel channel, Time deadline);
+  std::optional<TransferResult> next(Time deadline);
+  /// Drops results until every send has ended.
+  void finish_sending(Time deadline);
   /// May be called from any thread.
   void interrupt() { queue_.interrupt(); }
+
+  /// For another user of the endpoint, who then reads the queue and hands the mailbox's completions to `complete`.
+  Endpoint& endpoint() { return endpoint_; }
+  AddressVector& peers() { return peers_; }
+  CompletionQueue& queue() { return queue_; }
+  void complete(const Completion& completion);
 
  private:
   void post_waiting();
   Status post(TransferResult& transfer, std::uint32_t label);
-  void complete(const Completion& completion);
   bool sending() const;
 
   std::deque<TransferResult> waiting_;  ///< For room in the endpoint's queue.

@@ -6,7 +6,7 @@
 
 namespace sennit::bootstrap {
 
-/// The tree, rooted at rank 0, along which the address table and the collectives travel. The lowest rank of each
+/// The tree, rooted at rank 0, along which the address table travels. The lowest rank of each
 /// machine leads it, and only leaders have edges between machines: M machines use M - 1 pairs, however ranks are
 /// placed.
 class RankTree {

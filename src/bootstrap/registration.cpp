@@ -59,7 +59,7 @@ std::optional<AddressTable> Registration::work_until(Time deadline) {
     report();
     const bool must_look_again = relay_ || (in_flight_ == 0 && !unreported_.empty());
     const auto transfer =
-        mailbox_.next(Channel::server, must_look_again ? std::min(deadline, now() + kRelayPeriod) : deadline);
+        mailbox_.next(must_look_again ? std::min(deadline, now() + kRelayPeriod) : deadline);
     if (!transfer) continue;
     if (transfer->received(kAnswerTag)) {
       if (transfer->status.ok()) return accept(*transfer);
@@ -121,7 +121,7 @@ void Registration::pass_on(const AddressTable& address_table, const std::shared_
     deadline = now() + kPeerPatience;
   };
   for (serve_children_of(self_.rank); !unserved.empty() && now() < deadline;) {
-    const auto transfer = mailbox_.next(Channel::server, deadline);
+    const auto transfer = mailbox_.next(deadline);
     if (!transfer || !transfer->sent(kAnswerTag)) continue;
     const auto child = unserved.extract(*transfer->peer);
     if (!child || transfer->status.ok()) continue;
@@ -142,7 +142,7 @@ Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const Member& s
   mailbox.expect(root, kAnswerTag, max_answer_bytes(self.job_size));
   mailbox.send(root, kRequestTag, encode(Request{Request::Kind::refresh, epoch, {self}}));
   while (true) {
-    const auto transfer = mailbox.next(Channel::server, kNever);
+    const auto transfer = mailbox.next(kNever);
     if (!transfer || !transfer->received(kAnswerTag)) continue;
     if (transfer->status.ok()) return open_answer<Rejoined>(*transfer);
     throw Error(transfer->status.code(), fmt::format("cannot ask the bootstrap server at {}: {}", root.to_string(),

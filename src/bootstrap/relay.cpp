@@ -23,7 +23,7 @@ Relay::Relay(Domain& domain, const Address& address) : mailbox_(domain, address)
 
 std::vector<Member> Relay::collect() {
   std::vector<Member> members;
-  while (const auto transfer = mailbox_.next(Channel::server, now())) {
+  while (const auto transfer = mailbox_.next(now())) {
     if (!transfer->received(kRequestTag)) continue;
     mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
     const auto request = decode_request(*transfer->message);

@@ -5,9 +5,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/clock.hpp"
+#include "base/random.hpp"
 #include "command.hpp"
 #include "night/process/arguments.hpp"
 #include "scenarios/all_to_all.hpp"
+#include "scenarios/collectives.hpp"
 #include "scenarios/flood.hpp"
 #include "scenarios/incast.hpp"
 #include "scenarios/night.hpp"
@@ -133,6 +135,35 @@ void define_all_to_all(CLI::App& command) {
   add_threads(command, define_scenario(command, 8, run));
 }
 
+void define_collectives(CLI::App& command) {
+  struct Arguments {
+    sim::CollectivesOptions options;
+    std::size_t array_bytes = 1 << 20, block_bytes = 8;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  add_count(command, "--ranks", arguments->options.ranks, "How many processes");
+  add_size(command, "--size", arguments->array_bytes, "Of a large broadcast, reduce and all-reduce");
+  add_size(command, "--block", arguments->block_bytes, "Of a small one, and of each rank's block in the others");
+  command.add_flag("--uneven", arguments->options.uneven_machines, "Uneven machines, and random roots, counts and operations");
+  const Scenario run = [arguments](const sim::ScenarioOptions& scenario) {
+    using Kind = Collective::Kind;
+    sim::CollectivesOptions& options = arguments->options;
+    const auto add = [&](Kind kind, std::size_t bytes) {
+      const std::uint64_t seed = mix(scenario.seed) + options.plans.size();
+      options.plans.push_back(options.uneven_machines ? sim::CollectivePlan::draw(kind, bytes, options.ranks, seed)
+                                                      : sim::CollectivePlan{.kind = kind, .bytes = bytes, .seed = seed});
+    };
+    add(Kind::all_gather, 0);  // It opens the sessions.
+    add(Kind::barrier, 0);
+    for (int kind = 1; kind <= static_cast<int>(Kind::all_to_all); ++kind) {
+      add(static_cast<Kind>(kind), arguments->block_bytes);
+      if (static_cast<Kind>(kind) <= Kind::all_reduce) add(static_cast<Kind>(kind), arguments->array_bytes);
+    }
+    return sim::run_collectives(scenario, options);
+  };
+  add_threads(command, define_scenario(command, 8, run));
+}
+
 void define_incast(CLI::App& command) {
   const auto options = std::make_shared<sim::IncastOptions>();
   add_count(command, "--senders", options->senders, "How many");
@@ -166,6 +197,7 @@ const Command kSim("sim", "Run the shipped protocol code on a simulated cluster"
   define_sim_faults(*sim.add_subcommand("faults", "Check the promises under seeded faults"));
   define_peers(*sim.add_subcommand("peers", "What thousands of peers cost one process"));
   define_all_to_all(*sim.add_subcommand("all-to-all", "Every process sends to every other"));
+  define_collectives(*sim.add_subcommand("collectives", "Every collective, with every byte checked"));
   define_incast(*sim.add_subcommand("incast", "Many senders hit one machine in the same instant"));
   define_flood(*sim.add_subcommand("flood", "Messages come long before their receives"));
   define_night(*sim.add_subcommand("night", "A slice of the imaging night"));

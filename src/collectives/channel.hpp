@@ -1,0 +1,51 @@
+// All that the collectives need of the layers below: tagged messages between addresses. A real job supplies an
+// endpoint, and the simulator supplies a simulated process.
+#pragma once
+
+#include "sennit/address.hpp"
+#include "sennit/buffers.hpp"
+#include "sennit/completion.hpp"
+
+namespace sennit::collectives {
+
+/// Whoever posted a transfer. It is the `context` of the transfer's completion.
+class Listener {
+ public:
+  virtual void completed(const Completion& completion) = 0;
+
+ protected:
+  ~Listener() = default;
+};
+
+struct Transfer {
+  enum class Kind : std::uint8_t {
+    send,
+    inject,  ///< A send that is copied at once, and has no completion.
+    receive,
+  };
+
+  Kind kind = Kind::send;
+  const Address* peer = nullptr;  ///< Null receives from anyone.
+  Tag tag = 0;
+  Tag ignore = 0;
+  Bytes bytes{};           ///< A send only reads them.
+  std::uint64_t data = 0;  ///< A send's immediate data.
+  Listener* listener = nullptr;
+  std::uint32_t label = 0;
+  bool background = false;  ///< No caller is waiting for the completion, so it must wake the driver.
+};
+
+/// Both calls mean what they mean on `Endpoint`. Neither delivers a completion before it returns.
+class Channel {
+ public:
+  virtual Status post(const Transfer& transfer) = 0;
+  virtual bool cancel(Listener& listener) = 0;
+
+ protected:
+  ~Channel() = default;
+};
+
+/// For `Transfer::bytes`.
+inline Bytes to_send(ConstBytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
+
+}  // namespace sennit::collectives

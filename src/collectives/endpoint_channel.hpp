@@ -1,0 +1,27 @@
+#pragma once
+
+#include "collectives/channel.hpp"
+#include "sennit/counter.hpp"
+#include "sennit/endpoint.hpp"
+
+namespace sennit::collectives {
+
+/// The channel of a real job. Members enter the address vector when they are first used, so a large group costs
+/// little there. Background transfers are counted by `background`, whose descriptor wakes the driver.
+class EndpointChannel final : public Channel {
+ public:
+  EndpointChannel(Endpoint& endpoint, AddressVector& peers, Counter& background)
+      : endpoint_(&endpoint), peers_(peers), background_(background) {}
+
+  Status post(const Transfer& transfer) override;
+  bool cancel(Listener& listener) override { return endpoint_ != nullptr && endpoint_->cancel(&listener); }
+  /// From here on the endpoint is never touched, and posts get `closed`.
+  void detach() { endpoint_ = nullptr; }
+
+ private:
+  Endpoint* endpoint_;
+  AddressVector& peers_;
+  Counter& background_;
+};
+
+}  // namespace sennit::collectives

@@ -1,0 +1,63 @@
+#include "collectives/engine.hpp"
+
+namespace sennit::collectives {
+
+Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> layout, Rank rank) {
+  if (layout->size() > Layout::kMostRanks) throw Error(Errc::too_large, "a group may have at most 1,048,576 ranks");
+  const auto [entry, added] = groups_.try_emplace(context, *this, context, std::move(layout), rank);
+  if (!added) throw Error(Errc::out_of_resources, "two groups drew the same context; split again");
+  if (std::optional<Failure> failure = notices_.heard_about(context)) {
+    failure->sequence = 0;  // The messages of earlier calls have been refused meanwhile.
+    if (std::max(failure->culprit, failure->witness) >= entry->second.layout().size()) failure = {.culprit = rank};
+    fail(entry->second, *failure);
+  }
+  return entry->second;
+}
+
+void Engine::remove_group(Communicator& group) {
+  removed_.push_back(group.context());
+  tidy();
+}
+
+Communicator* Engine::find(Context context) {
+  const auto found = groups_.find(context);
+  return found != groups_.end() ? &found->second : nullptr;
+}
+
+std::shared_ptr<Call> Engine::start(Communicator& group, const Collective& collective, CallOptions options) {
+  std::shared_ptr<Call> call = group.start(collective, std::move(options));
+  tidy();
+  return call;
+}
+
+void Engine::abort(Communicator& group) { fail(group, {.sequence = group.oldest_sequence(), .culprit = group.rank()}); }
+
+void Engine::fail(Communicator& group, const Failure& failure) {
+  group.fail(failure);
+  tidy();
+}
+
+void Engine::completed(const Completion& completion) {
+  static_cast<Listener*>(completion.context)->completed(completion);
+  tidy();
+}
+
+bool Engine::busy() const { return notices_.in_flight() || !std::ranges::all_of(groups_, [](const auto& entry) { return entry.second.idle(); }); }
+
+void Engine::retry_notices() {
+  notices_.retry();
+  tidy();
+}
+
+void Engine::tidy() {
+  posts_.advance();
+  if (removed_.empty()) return;
+  std::erase_if(removed_, [&](Context context) {
+    if (!groups_.at(context).idle()) return false;
+    notices_.refuse_messages(context);
+    return groups_.erase(context) != 0;
+  });
+  posts_.advance();
+}
+
+}  // namespace sennit::collectives

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <string>
+
+#include "collectives/signature.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit::collectives {
+
+/// Why a group's calls fail. It is plain bytes, and travels to every member.
+struct Failure {
+  enum class Cause : std::uint8_t {
+    peer,           ///< A transfer with `culprit` failed.
+    disagreement,   ///< `culprit` and `witness` made different calls.
+    uneven_counts,  ///< In an all-to-all, some rank expects another size than it is sent.
+    local,          ///< `culprit` could not do its part: its arguments were wrong, or its operation threw.
+    aborted,        ///< `culprit` aborted the group, or closed its endpoint.
+  };
+
+  Sequence sequence = 0;  ///< The first call that fails. Earlier ones may still succeed.
+  Signature culprit_call{}, witness_call{};
+  Rank culprit = 0, witness = 0;
+  Errc code = Errc::canceled;
+  Cause cause = Cause::aborted;
+  std::array<std::uint8_t, 6> padding{};
+
+  /// `number_of` gives the number by which people know a member.
+  std::string describe(const std::function<int(Rank)>& number_of) const;
+};
+
+}  // namespace sennit::collectives

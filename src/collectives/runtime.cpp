@@ -1,0 +1,181 @@
+#include "collectives/runtime.hpp"
+
+#include <poll.h>
+
+#include "base/clock.hpp"
+#include "base/library_thread.hpp"
+#include "base/try_allocating.hpp"
+
+namespace sennit::collectives {
+namespace {
+
+using std::chrono::milliseconds;
+
+// While a caller drives, the background thread looks this often whether it has left.
+constexpr milliseconds kStandBy{1};
+// After a failure some transfers may never end, so closing waits only this long for them.
+constexpr Duration kLingerAfterFailure = milliseconds(500);
+
+}  // namespace
+
+Runtime::Runtime(Resources resources)
+    : resources_(std::move(resources)),
+      background_counter_(resources_.domain),
+      channel_(resources_.endpoint, resources_.peers, background_counter_),
+      stop_(resources_.domain) {
+  try {
+    background_counter_.descriptor();
+    stop_.descriptor();
+    background_ = start_library_thread("sennit-groups", [this] { run_background(); });
+  } catch (...) {
+    resources_.endpoint.close(Duration::zero());  // The engine has receives posted.
+    throw;
+  }
+}
+
+Runtime::~Runtime() { close(); }
+
+Group Runtime::make_group(Context context, std::vector<Address> members, Rank rank, std::vector<int> job_ranks) {
+  auto layout = std::make_shared<const Layout>(std::move(members));
+  const Lock lock(mutex_);
+  Communicator& group = engine_.add_group(context, std::move(layout), rank);
+  return Group(std::make_unique<GroupState>(shared_from_this(), group, std::move(job_ranks)));
+}
+
+void Runtime::close() {
+  Lock lock(mutex_);
+  if (std::exchange(closed_, true)) return;
+  lock.unlock();
+  stop_.add(1);
+  background_.join();
+  lock.lock();
+  // A peer must hear why the group failed before it hears that we have closed, or it would blame us.
+  const Time deadline = now() + kLingerAfterFailure;
+  while (engine_.sending_notices() && now() < deadline) advance(lock, std::max(deadline - now(), Duration::zero()));
+
+  channel_.detach();
+  engine_.busy() ? resources_.endpoint.close(kLingerAfterFailure) : resources_.endpoint.close();
+  while (driving_) {
+    resources_.queue.interrupt();
+    advance(lock, kForever);
+  }
+  drain_queue();
+  wake_waiters();
+}
+
+std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collective, CallOptions options) {
+  Lock lock(mutex_);
+  std::shared_ptr<Call> call = engine_.start(group, collective, options);
+  while (!call->done()) advance(lock, kForever);
+  if (call->failure()) wake_waiters();
+  return call;
+}
+
+Request Runtime::start(Communicator& group, const Collective& collective) {
+  const Lock lock(mutex_);
+  if (closed_) throw Error(Errc::closed, "the group's job has ended");
+  const auto call = std::make_shared<std::weak_ptr<Call>>();
+  const auto promise = std::make_shared<RequestPromise>(resources_.domain, [self = shared_from_this(), call](Duration timeout) {
+    Lock waiting(self->mutex_);
+    if (const auto pending = call->lock(); pending && !pending->done()) self->advance(waiting, timeout);
+  });
+  Request request = promise->request();
+  std::function<void(const Call&)> complete = [promise](const Call& done) {
+    const Status status = done.failure() ? Status(done.failure()->code, Outcome::may_have_happened) : Status();
+    promise->complete({.status = status, .operation = Operation::collective});
+  };
+  try {
+    *call = engine_.start(group, collective, {.background = true, .on_done = std::move(complete)});
+  } catch (...) {
+    request.detach();
+    throw;
+  }
+  if (group.failure()) wake_waiters();
+  return request;
+}
+
+void Runtime::abort(Communicator& group) {
+  const Lock lock(mutex_);
+  engine_.abort(group);
+  wake_waiters();
+}
+
+void Runtime::fail(Communicator& group, const Failure& failure) {
+  const Lock lock(mutex_);
+  engine_.fail(group, failure);
+  wake_waiters();
+}
+
+std::pair<std::optional<Failure>, std::exception_ptr> Runtime::failure_of(const Communicator& group) {
+  const Lock lock(mutex_);
+  return {group.failure(), group.exception()};
+}
+
+void Runtime::remove(Communicator& group) {
+  const Lock lock(mutex_);
+  try_allocating([&] { engine_.remove_group(group); });
+}
+
+void Runtime::advance(Lock& lock, Duration timeout) {
+  if (driving_) {
+    ++followers_;
+    timeout == kForever ? driver_left_.wait(lock) : void(driver_left_.wait_for(lock, timeout));
+    --followers_;
+    return;
+  }
+  driving_ = true;
+  lock.unlock();
+  const std::size_t count = timeout == Duration::zero() ? resources_.queue.poll(completions_)
+                                                        : resources_.queue.wait(completions_, timeout);
+  lock.lock();
+  driving_ = false;
+  if (followers_ != 0) driver_left_.notify_all();
+  dispatch({completions_.data(), count});
+}
+
+// The engine allocates only to spread a failure, or within a call, which catches what it throws. If the former finds no
+// memory, closing the endpoint is the one way left to keep anybody from waiting for ever.
+void Runtime::dispatch(std::span<const Completion> completions) {
+  for (const Completion& completion : completions) {
+    if (!is_collective(completion.tag)) {
+      if (resources_.other_completions) resources_.other_completions(completion);
+    } else if (!try_allocating([&] { engine_.completed(completion); })) {
+      resources_.endpoint.close(Duration::zero());
+    }
+  }
+}
+
+void Runtime::drain_queue() {
+  while (const std::size_t count = resources_.queue.poll(completions_)) dispatch({completions_.data(), count});
+}
+
+// A call that another thread waits for may have ended without a completion.
+void Runtime::wake_waiters() {
+  if (driving_) resources_.queue.interrupt();
+  driver_left_.notify_all();
+}
+
+void Runtime::run_background() {
+  std::array<pollfd, 2> watched{{{stop_.descriptor(), POLLIN, 0}, {background_counter_.descriptor(), POLLIN, 0}}};
+  Time next_retry = kNever;
+  for (bool standing_by = false;;) {
+    const auto retry_period = std::chrono::duration_cast<milliseconds>(Engine::kNoticeRetryPeriod);
+    const milliseconds timeout = standing_by ? kStandBy : next_retry == kNever ? milliseconds(-1) : retry_period;
+    ::poll(watched.data(), standing_by ? 1 : 2, static_cast<int>(timeout.count()));
+    const Lock lock(mutex_);
+    if (closed_) return;
+    if (now() >= next_retry) {
+      next_retry = kNever;
+      try_allocating([&] { engine_.retry_notices(); });
+    }
+    standing_by = driving_;
+    if (!standing_by) {
+      background_counter_.value();  // Makes its descriptor unreadable again.
+      drain_queue();
+      resources_.queue.prepare_to_sleep();
+    }
+    if (next_retry == kNever && engine_.has_undelivered_notices()) next_retry = now() + Engine::kNoticeRetryPeriod;
+  }
+}
+
+}  // namespace sennit::collectives

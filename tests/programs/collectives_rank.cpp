@@ -1,0 +1,223 @@
+// One rank of a job that tests the collectives. Its first argument names what the job does; it prints "ok RANK of SIZE"
+// if that worked. MACHINES lists a machine for each rank, such as "0 0 1": ranks then use several loopback addresses.
+#include <fmt/core.h>
+
+#include <cmath>
+#include <csignal>
+#include <deque>
+#include <map>
+#include <numeric>
+#include <sennit/sennit.hpp>
+#include <sstream>
+#include <thread>
+
+#include "base/random.hpp"
+#include "scenarios/checked_collective.hpp"
+
+using namespace sennit;
+using namespace std::chrono_literals;
+using sim::CheckedCollective;
+using sim::CollectivePlan;
+using Kind = Collective::Kind;
+using Words = std::vector<std::string>;
+
+namespace {
+
+constexpr int kKinds = static_cast<int>(Kind::all_to_all) + 1;
+
+void require(bool holds, const std::string& what) {
+  if (!holds) throw std::runtime_error("wrong: " + what);
+}
+
+/// `bytes` is about the size of a rank's largest array.
+CollectivePlan plan_for(const Group& group, int number, std::size_t bytes) {
+  const auto kind = static_cast<Kind>(number % kKinds);
+  const bool whole = kind <= Kind::all_reduce || bytes < 1000;
+  return CollectivePlan::draw(kind, whole ? bytes : bytes / group.size(), group.size(), mix(bytes) + number);
+}
+
+void run_every_kind(Group& group, std::size_t bytes) {
+  for (int kind = 0; kind < kKinds; ++kind) {
+    const CollectivePlan plan = plan_for(group, kind, bytes);
+    const CheckedCollective call(plan, group.rank(), group.size());
+    group.run(call.collective());
+    require(call.right(), plan.describe());
+  }
+}
+
+void reference(Job& job, const Words& sizes) {
+  for (const std::string& bytes : sizes) run_every_kind(job.world(), std::stoull(bytes));
+}
+
+/// More requests than run at once, on two groups, which odd and even ranks start and await in opposite orders.
+void requests(Job& job, const Words& /*words*/) {
+  Group copy = job.world().split(0);
+  std::array groups{&job.world(), &copy};
+  if (job.rank() % 2 != 0) std::swap(groups[0], groups[1]);
+  std::deque<CheckedCollective> calls;
+  std::vector<Request> pending;
+  for (Group* group : groups) {
+    for (int i = 0; i < 300; ++i) {
+      calls.emplace_back(plan_for(*group, i, i % 7 == 0 ? 100'000 : 24), group->rank(), group->size());
+      pending.push_back(group->start(calls.back().collective()));
+    }
+  }
+  if (job.rank() % 2 != 0) std::ranges::reverse(pending);
+  while (const auto index = job.rank() == 0 ? wait_any(pending) : std::nullopt) pending[*index].wait().check();
+  wait_all(pending).check();
+  require(std::ranges::all_of(calls, &CheckedCollective::right), "a request's result");
+}
+
+/// Rank 0, which every message of the call passes, waits on the application's endpoint until the last rank is done.
+void background(Job& job, const Words& /*words*/) {
+  const CheckedCollective call({.kind = Kind::all_reduce, .bytes = 4 << 20}, job.rank(), job.size());
+  Request request = job.world().start(call.collective());
+  if (job.rank() == 0) job.endpoint().async_receive(Peer(job.size() - 1), 0, {}).wait().check();
+  request.wait().check();
+  if (job.rank() == job.size() - 1) job.endpoint().async_send(Peer(0), 0, {}).wait().check();
+  require(call.right(), "the result");
+}
+
+void split(Job& job, const Words& /*words*/) {
+  Group third = job.world().split(job.rank() % 3, -job.rank());
+  const std::vector<int> members = third.all_gather(job.rank());
+  for (int member = 0; member < third.size(); ++member) {
+    require(members[member] == third.job_rank(member) && members[member] % 3 == job.rank() % 3, "the members");
+  }
+  require(std::ranges::is_sorted(members, std::greater{}) && members[third.rank()] == job.rank(), "the order");
+  Group machine = third.split_by_machine();
+  for (const Address& address : machine.all_gather(job.endpoint().address())) {
+    require(address.ip == job.endpoint().address().ip, "the machine");
+  }
+  std::vector<std::jthread> threads;
+  for (Group* group : {&job.world(), &third, &machine}) {
+    threads.emplace_back([group] {
+      for (const std::size_t bytes : {8, 200'000, 100}) run_every_kind(*group, bytes);
+    });
+  }
+}
+
+/// Prints a hash of sums whose rounding depends on their order, after random delays.
+void floating_point(Job& job, const Words& /*words*/) {
+  std::uint64_t hash = 0;
+  for (const std::size_t count : {1, 700, 300'000}) {
+    Random random(job.rank());
+    std::vector<float> values(count);
+    for (float& value : values) value = std::ldexp(static_cast<float>(random.fraction() - 0.5), random.below(20));
+    std::this_thread::sleep_for(Random(getpid()).between({}, 20ms));
+    job.world().all_reduce(values, values);
+    for (const float value : values) hash = mix(hash + std::bit_cast<std::uint32_t>(value));
+  }
+  fmt::print("hash {:016x}\n", hash);
+}
+
+/// Prints the error, and checks that the group stays failed and that the world does not.
+template <class Calls>
+void expect_failure(Job& job, Calls calls) {
+  Group group = job.world().split(0);
+  require(group.all_reduce(1) == job.size(), "the call before");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    try {
+      attempt == 0 ? calls(group) : group.barrier();
+    } catch (const std::exception& error) {
+      if (attempt == 0) fmt::print("failed: {}\n", error.what());
+      continue;
+    }
+    require(false, "a call succeeded");
+  }
+  run_every_kind(job.world(), 100);
+}
+
+/// The rank in the first word does what the second says, while the others reduce as many elements as the third.
+void disagree(Job& job, const Words& words) {
+  const std::string how = job.rank() == std::stoi(words.at(0)) ? words.at(1) : "";
+  const std::size_t count = std::stoull(words.at(2));
+  std::vector<double> in(how == "small" ? 2 : how == "large" ? 1 << 20 : count), out(in.size());
+  std::vector<std::int64_t> integers(count);
+  expect_failure(job, [&](Group& group) {
+    if (how == "call") return group.barrier();
+    if (how == "type") return group.reduce(integers, integers, 0);
+    if (how == "arguments") return group.all_reduce(in, {out.data(), count + 1});
+    if (how == "abort") group.abort();
+    Request request = group.async_reduce(in, out, how == "root" ? 1 : 0, how == "operation" ? ReduceOp::max : ReduceOp::sum);
+    if (!request.wait().status.ok()) group.check();
+  });
+}
+
+void disagree_on_counts(Job& job, const Words& words) {
+  std::vector<std::size_t> send(job.size(), std::stoull(words.at(0))), receive = send;
+  if (job.rank() == 1) receive[0] = std::stoull(words.at(1));
+  std::vector<char> in(std::reduce(send.begin(), send.end())), out(std::reduce(receive.begin(), receive.end()));
+  expect_failure(job, [&](Group& group) { group.all_to_all(in, out, send, receive); });
+}
+
+void throwing_operation(Job& job, const Words& /*words*/) {
+  std::vector<int> values(1 << 20);
+  const auto fussy = [&](int a, int b) { return job.rank() == 0 ? throw std::runtime_error("no sums today") : a + b; };
+  expect_failure(job, [&](Group& group) { group.all_reduce(values, values, Reduction::of<int>(fussy)); });
+}
+
+/// The rank in the first word dies while all are busy with every kind of call.
+void die(Job& job, const Words& words) {
+  job.barrier();
+  std::jthread killer;
+  if (job.rank() == std::stoi(words.at(0))) {
+    killer = std::jthread([] {
+      std::this_thread::sleep_for(Random(getpid()).between({}, 100ms));
+      std::raise(SIGKILL);
+    });
+  }
+  try {
+    while (true) run_every_kind(job.world(), 2'000'000);
+  } catch (const Error& error) {
+    fmt::print("failed: {}\n", error.what());
+  }
+}
+
+/// Another thread destroys the job under a call that the last rank never makes.
+void outlive_job(Job& job, const Words& /*words*/) {
+  Group group = job.world().split(0);
+  const bool absent = job.rank() == job.size() - 1;
+  std::jthread closer([&] {
+    std::this_thread::sleep_for(100ms);
+    const Job gone = std::move(job);
+  });
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    if (absent && closer.joinable()) closer.join();
+    try {
+      run_every_kind(group, 100);
+    } catch (const Error&) {
+      if (closer.joinable()) closer.join();
+      continue;
+    }
+    require(false, "a call succeeded");
+  }
+}
+
+Settings settings_for_machine() {
+  Settings settings = Settings::from_environment();
+  if (const char* list = std::getenv("MACHINES")) {
+    std::istringstream machines(list);
+    int machine = 0;
+    for (int rank = std::atoi(std::getenv("SENNIT_JOB_RANK")); rank >= 0; --rank) machines >> machine;
+    settings.interface = fmt::format("127.0.0.{}", 1 + machine);
+  }
+  return settings;
+}
+
+}  // namespace
+
+int main(int count, char** arguments) try {
+  const std::map<std::string, void (*)(Job&, const Words&)> scenarios{
+      {"reference", reference}, {"requests", requests},       {"background", background},
+      {"split", split},         {"floats", floating_point},   {"disagree", disagree},
+      {"die", die},             {"counts", disagree_on_counts}, {"throw", throwing_operation},
+      {"outlive", outlive_job}};
+  Job job = Job::join({.settings = settings_for_machine()});
+  const int rank = job.rank(), size = job.size();
+  scenarios.at(arguments[1])(job, Words(arguments + 2, arguments + count));
+  fmt::print("ok {} of {}\n", rank, size);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "error: {}\n", error.what());
+  return 3;
+}
