@@ -48,3 +48,10 @@ if(openmpi_FOUND)
   target_compile_definitions(pair-sweep PRIVATE OMPI_SKIP_MPICXX)
   target_link_libraries(pair-sweep PRIVATE PkgConfig::openmpi Sennit::sennit)
 endif()
+
+# For bench/collectives.
+if(openmpi_FOUND)
+  add_executable(collectives-race rivals/collectives_race.cpp)
+  target_compile_definitions(collectives-race PRIVATE OMPI_SKIP_MPICXX)
+  target_link_libraries(collectives-race PRIVATE fmt::fmt CLI11::CLI11 PkgConfig::openmpi Sennit::sennit)
+endif()

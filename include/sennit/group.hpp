@@ -57,7 +57,9 @@ class SENNIT_API Group {
 
   /// Combines all ranks' `in`, element by element, into the root's `out`. The two may be the same array. Other ranks'
   /// `out` is not looked at.
-  void reduce(ConstValues in, Values out, int root, const Reduction& op = {}) { run({Kind::reduce, in, out, op, root}); }
+  void reduce(ConstValues in, Values out, int root, const Reduction& op = {}) {
+    run({Kind::reduce, in, out, op, root});
+  }
   Request async_reduce(ConstValues in, Values out, int root, const Reduction& op = {}) {
     return start({Kind::reduce, in, out, op, root});
   }
@@ -70,7 +72,9 @@ class SENNIT_API Group {
 
   /// Puts every rank's `in` into the root's `out`, in rank order. `in` may be the rank's own block of `out`. Here and
   /// below, blocks are the same size unless there are `counts`, which every rank then gives.
-  void gather(ConstValues in, Values out, int root, Counts counts = {}) { run({Kind::gather, in, out, {}, root, counts}); }
+  void gather(ConstValues in, Values out, int root, Counts counts = {}) {
+    run({Kind::gather, in, out, {}, root, counts});
+  }
   Request async_gather(ConstValues in, Values out, int root, Counts counts = {}) {
     return start({Kind::gather, in, out, {}, root, counts});
   }

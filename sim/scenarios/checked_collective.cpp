@@ -28,7 +28,9 @@ constexpr std::byte kUnwritten{0xa5};
 
 CollectivePlan CollectivePlan::draw(Kind kind, std::size_t bytes, int ranks, std::uint64_t seed) {
   Random random(seed);
-  return {kind, bytes, static_cast<int>(random.below(ranks)), random.chance(0.5), random.chance(0.5), random.chance(0.5), seed};
+  return {
+      kind, bytes, static_cast<int>(random.below(ranks)), random.chance(0.5), random.chance(0.5), random.chance(0.5),
+      seed};
 }
 
 std::string CollectivePlan::describe() const {
@@ -118,7 +120,8 @@ std::vector<std::byte> CheckedCollective::reduced(int first, int last, std::size
 
 std::vector<std::byte> CheckedCollective::input() const {
   const Kind kind = plan_.kind;
-  if (reduces()) return reduced(rank_, rank_ + 1, 0, kind == Kind::reduce_scatter ? bytes_before(ranks_) : block_bytes(0));
+  if (reduces())
+    return reduced(rank_, rank_ + 1, 0, kind == Kind::reduce_scatter ? bytes_before(ranks_) : block_bytes(0));
   std::vector<std::byte> array;
   if (kind == Kind::gather || kind == Kind::all_gather) append_block(array, rank_, 0, block_bytes(rank_));
   for (int to = 0; to < ranks_; ++to) {

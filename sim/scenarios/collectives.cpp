@@ -69,7 +69,8 @@ Figures run_collectives(const ScenarioOptions& scenario, const CollectivesOption
     finished = cluster.finish(std::chrono::minutes(10));
     const auto is_wrong = [](const SimulatedRank& rank) { return rank.call->failure() || !rank.arrays->right(); };
     const auto wrong_now = std::ranges::count_if(ranks, is_wrong);
-    if (!finished || wrong_now != 0) fmt::print(stderr, "{}: {}\n", finished ? "wrong" : "unfinished", plan->describe());
+    if (!finished || wrong_now != 0)
+      fmt::print(stderr, "{}: {}\n", finished ? "wrong" : "unfinished", plan->describe());
     wrong += wrong_now;
     figures.add(fmt::format("{}_{}", collectives::name_of(plan->kind), plan->bytes), cluster.now() - start);
   }

@@ -31,13 +31,4 @@ std::vector<Rank> RankTree::children(Rank rank) const {
   return children;
 }
 
-std::vector<Rank> RankTree::subtree(Rank rank) const {
-  std::vector<Rank> ranks{rank};
-  for (const Rank child : children(rank)) {
-    const std::vector<Rank> below = subtree(child);
-    ranks.insert(ranks.end(), below.begin(), below.end());
-  }
-  return ranks;
-}
-
 }  // namespace sennit::bootstrap

@@ -19,8 +19,6 @@ class RankTree {
   std::optional<Rank> parent(Rank rank) const { return rank == 0 ? std::nullopt : std::optional(parents_[rank]); }
   /// Those on other machines first, for they have the longer way to go.
   std::vector<Rank> children(Rank rank) const;
-  /// The rank, then each child's subtree in turn.
-  std::vector<Rank> subtree(Rank rank) const;
 
  private:
   static constexpr Rank kNone = ~0U;

@@ -58,8 +58,7 @@ std::optional<AddressTable> Registration::work_until(Time deadline) {
     if (relay_) std::ranges::copy(relay_->collect(), std::back_inserter(unreported_));
     report();
     const bool must_look_again = relay_ || (in_flight_ == 0 && !unreported_.empty());
-    const auto transfer =
-        mailbox_.next(must_look_again ? std::min(deadline, now() + kRelayPeriod) : deadline);
+    const auto transfer = mailbox_.next(must_look_again ? std::min(deadline, now() + kRelayPeriod) : deadline);
     if (!transfer) continue;
     if (transfer->received(kAnswerTag)) {
       if (transfer->status.ok()) return accept(*transfer);

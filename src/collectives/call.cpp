@@ -24,7 +24,10 @@ Errc code_of(const std::exception_ptr& exception) try {
 }  // namespace
 
 Call::Call(Communicator& communicator, Sequence sequence, Arguments arguments, CallOptions options)
-    : communicator_(communicator), sequence_(sequence), arguments_(std::move(arguments)), options_(std::move(options)) {}
+    : communicator_(communicator),
+      sequence_(sequence),
+      arguments_(std::move(arguments)),
+      options_(std::move(options)) {}
 
 const Layout& Call::layout() const { return communicator_.layout(); }
 Rank Call::rank() const { return communicator_.rank(); }

@@ -19,7 +19,8 @@ std::shared_ptr<Call> Communicator::start(const Collective& collective, CallOpti
   } catch (...) {
     fault = std::current_exception();
   }
-  auto call = calls_.emplace_back(std::make_shared<Call>(*this, next_sequence_, std::move(arguments), std::move(options)));
+  auto call =
+      calls_.emplace_back(std::make_shared<Call>(*this, next_sequence_, std::move(arguments), std::move(options)));
   ++next_sequence_;
   if (fault) call->fail_with(fault);
   if (failure_ && failure_->sequence <= call->sequence()) call->abort(*failure_);

@@ -42,7 +42,9 @@ void Engine::completed(const Completion& completion) {
   tidy();
 }
 
-bool Engine::busy() const { return notices_.in_flight() || !std::ranges::all_of(groups_, [](const auto& entry) { return entry.second.idle(); }); }
+bool Engine::busy() const {
+  return notices_.in_flight() || !std::ranges::all_of(groups_, [](const auto& entry) { return entry.second.idle(); });
+}
 
 void Engine::retry_notices() {
   notices_.retry();

@@ -18,8 +18,8 @@ class Engine {
   /// Posts a few receives. The channel must have ended all transfers, or never run again, when the engine is destroyed.
   explicit Engine(Channel& channel) : posts_(channel), notices_(*this, posts_) {}
 
-  /// Every member gives the same context and layout, and its own rank. Nothing is sent. Throws `Error` if the context is
-  /// in use.
+  /// Every member gives the same context and layout, and its own rank. Nothing is sent. Throws `Error` if the context
+  /// is in use.
   Communicator& add_group(Context context, std::shared_ptr<const Layout> layout, Rank rank);
   /// Calls that are under way go on.
   void remove_group(Communicator& group);

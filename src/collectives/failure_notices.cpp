@@ -85,8 +85,8 @@ std::optional<Failure> FailureNotices::heard_about(Context context) {
 }
 
 FailureNotices::FailedGroup* FailureNotices::find(Context context) {
-  const auto found =
-      std::ranges::find_if(groups_, [&](const FailedGroup& each) { return each.context == context && !each.forgotten; });
+  const auto found = std::ranges::find_if(
+      groups_, [&](const FailedGroup& each) { return each.context == context && !each.forgotten; });
   return found != groups_.end() ? &*found : nullptr;
 }
 

@@ -75,10 +75,11 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
   const Lock lock(mutex_);
   if (closed_) throw Error(Errc::closed, "the group's job has ended");
   const auto call = std::make_shared<std::weak_ptr<Call>>();
-  const auto promise = std::make_shared<RequestPromise>(resources_.domain, [self = shared_from_this(), call](Duration timeout) {
-    Lock waiting(self->mutex_);
-    if (const auto pending = call->lock(); pending && !pending->done()) self->advance(waiting, timeout);
-  });
+  const auto promise =
+      std::make_shared<RequestPromise>(resources_.domain, [self = shared_from_this(), call](Duration timeout) {
+        Lock waiting(self->mutex_);
+        if (const auto pending = call->lock(); pending && !pending->done()) self->advance(waiting, timeout);
+      });
   Request request = promise->request();
   std::function<void(const Call&)> complete = [promise](const Call& done) {
     const Status status = done.failure() ? Status(done.failure()->code, Outcome::may_have_happened) : Status();
@@ -125,8 +126,8 @@ void Runtime::advance(Lock& lock, Duration timeout) {
   }
   driving_ = true;
   lock.unlock();
-  const std::size_t count = timeout == Duration::zero() ? resources_.queue.poll(completions_)
-                                                        : resources_.queue.wait(completions_, timeout);
+  const std::size_t count =
+      timeout == Duration::zero() ? resources_.queue.poll(completions_) : resources_.queue.wait(completions_, timeout);
   lock.lock();
   driving_ = false;
   if (followers_ != 0) driver_left_.notify_all();

@@ -13,7 +13,8 @@ namespace {
 
 void expect_shape(const std::vector<RankAddress>& rank_addresses, std::size_t machines, std::size_t max_depth) {
   const RankTree tree(rank_addresses);
-  const std::vector<Rank> all = tree.subtree(0);
+  std::vector<Rank> all{0};
+  for (std::size_t i = 0; i < all.size(); ++i) std::ranges::copy(tree.children(all[i]), std::back_inserter(all));
   EXPECT_EQ(all.size(), rank_addresses.size());
   EXPECT_EQ(std::set(all.begin(), all.end()).size(), rank_addresses.size());
   std::size_t crossings = 0;

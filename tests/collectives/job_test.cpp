@@ -7,7 +7,8 @@ namespace {
 constexpr int kRanks = 7;
 
 ShellResult run_job(const std::string& scenario, const std::string& launcher = "", const std::string& variables = "") {
-  return shell(fmt::format("{} MACHINES='0 0 1 2 1 0 0' sennit run -n {} {} -- collectives_rank {}", variables, kRanks, launcher, scenario));
+  return shell(fmt::format("{} MACHINES='0 0 1 2 1 0 0' sennit run -n {} {} -- collectives_rank {}", variables, kRanks,
+                           launcher, scenario));
 }
 
 void expect_every_rank_to_fail(const std::string& scenario, const std::string& text, int ranks_with_text = kRanks) {
@@ -19,7 +20,9 @@ void expect_every_rank_to_fail(const std::string& scenario, const std::string& t
 
 TEST(Groups, EveryCollectiveIsRightInAJobOfOne) { expect_all_ok(shell("collectives_rank reference 0 8 100000"), 1); }
 
-TEST(Groups, EveryCollectiveIsRightThroughSharedMemory) { expect_all_ok(run_job("reference 0 1 8 999 20000 3000000"), kRanks); }
+TEST(Groups, EveryCollectiveIsRightThroughSharedMemory) {
+  expect_all_ok(run_job("reference 0 1 8 999 20000 3000000"), kRanks);
+}
 
 TEST(Groups, EveryCollectiveIsRightAtFivePercentLoss) {
   expect_all_ok(run_job("reference 0 8 20000 1000000", "--providers udp", "SENNIT_INJECT_LOSS=5"), kRanks);
@@ -59,7 +62,8 @@ TEST_P(Disagreement, WrongArgumentsOnOneRankFailTheOthersToo) {
   expect_every_rank_to_fail(scenario("arguments"), "could not do its part", kRanks - 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Groups, Disagreement, testing::Values(std::tuple(0, 1), std::tuple(6, 1), std::tuple(3, 200'000)));
+INSTANTIATE_TEST_SUITE_P(Groups, Disagreement,
+                         testing::Values(std::tuple(0, 1), std::tuple(6, 1), std::tuple(3, 200'000)));
 
 TEST(Groups, AllToAllCountsThatDoNotMatchFailEveryRank) {
   for (const char* counts : {"counts 10 9", "counts 10 11", "counts 0 5", "counts 400000 0"}) {
@@ -67,7 +71,9 @@ TEST(Groups, AllToAllCountsThatDoNotMatchFailEveryRank) {
   }
 }
 
-TEST(Groups, AnOperationThatThrowsFailsEveryRankAndReachesItsCaller) { expect_every_rank_to_fail("throw", "no sums today", 1); }
+TEST(Groups, AnOperationThatThrowsFailsEveryRankAndReachesItsCaller) {
+  expect_every_rank_to_fail("throw", "no sums today", 1);
+}
 
 TEST(Groups, AbortEndsTheCallsOfAllMembers) { expect_every_rank_to_fail("disagree 4 abort 200000", "rank 4 aborted"); }
 

@@ -14,7 +14,8 @@ CollectivesOptions every_kind(std::uint32_t ranks, std::initializer_list<std::si
   for (const std::size_t bytes : sizes) {
     for (int kind = 0; kind <= static_cast<int>(Kind::all_to_all); ++kind) {
       const std::size_t share = static_cast<Kind>(kind) <= Kind::all_reduce || bytes < 1000 ? bytes : bytes / ranks;
-      options.plans.push_back(CollectivePlan::draw(static_cast<Kind>(kind), share, ranks, mix(seed) + options.plans.size()));
+      options.plans.push_back(
+          CollectivePlan::draw(static_cast<Kind>(kind), share, ranks, mix(seed) + options.plans.size()));
     }
   }
   return options;
@@ -29,7 +30,8 @@ class RankCount : public testing::TestWithParam<std::uint32_t> {};
 TEST_P(RankCount, EveryCollectiveIsRightOnUnevenMachinesAtFivePercentLoss) {
   for (std::uint32_t ranks = GetParam(); ranks <= 65; ranks += 8) {
     const std::uint32_t per_host = std::array{1, 3, 8, 16, 48}[ranks % 5];
-    EXPECT_TRUE(run_collectives(lossy(per_host, ranks), every_kind(ranks, {0, 9, 300, 70'001}, ranks)).all_right()) << ranks;
+    EXPECT_TRUE(run_collectives(lossy(per_host, ranks), every_kind(ranks, {0, 9, 300, 70'001}, ranks)).all_right())
+        << ranks;
   }
 }
 

@@ -2,6 +2,7 @@
 // if that worked. MACHINES lists a machine for each rank, such as "0 0 1": ranks then use several loopback addresses.
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
 #include <csignal>
 #include <deque>
@@ -139,7 +140,8 @@ void disagree(Job& job, const Words& words) {
     if (how == "type") return group.reduce(integers, integers, 0);
     if (how == "arguments") return group.all_reduce(in, {out.data(), count + 1});
     if (how == "abort") group.abort();
-    Request request = group.async_reduce(in, out, how == "root" ? 1 : 0, how == "operation" ? ReduceOp::max : ReduceOp::sum);
+    Request request =
+        group.async_reduce(in, out, how == "root" ? 1 : 0, how == "operation" ? ReduceOp::max : ReduceOp::sum);
     if (!request.wait().status.ok()) group.check();
   });
 }
@@ -208,11 +210,16 @@ Settings settings_for_machine() {
 }  // namespace
 
 int main(int count, char** arguments) try {
-  const std::map<std::string, void (*)(Job&, const Words&)> scenarios{
-      {"reference", reference}, {"requests", requests},       {"background", background},
-      {"split", split},         {"floats", floating_point},   {"disagree", disagree},
-      {"die", die},             {"counts", disagree_on_counts}, {"throw", throwing_operation},
-      {"outlive", outlive_job}};
+  const std::map<std::string, void (*)(Job&, const Words&)> scenarios{{"reference", reference},
+                                                                      {"requests", requests},
+                                                                      {"background", background},
+                                                                      {"split", split},
+                                                                      {"floats", floating_point},
+                                                                      {"disagree", disagree},
+                                                                      {"die", die},
+                                                                      {"counts", disagree_on_counts},
+                                                                      {"throw", throwing_operation},
+                                                                      {"outlive", outlive_job}};
   Job job = Job::join({.settings = settings_for_machine()});
   const int rank = job.rank(), size = job.size();
   scenarios.at(arguments[1])(job, Words(arguments + 2, arguments + count));

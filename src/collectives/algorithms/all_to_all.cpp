@@ -79,7 +79,8 @@ void for_each_block(const Call& call, const std::optional<Scratch>& bundles, Vis
   }
   for (ConstBytes rest = bundles ? bundles->bytes() : Bytes(); !rest.empty();) {
     const auto header = rest.size() >= sizeof(BlockHeader) ? load<BlockHeader>(rest.data()) : BlockHeader{tree.size()};
-    if (std::max(header.source, header.destination) >= tree.size() || header.size_bytes > rest.size() - sizeof(header)) {
+    if (std::max(header.source, header.destination) >= tree.size() ||
+        header.size_bytes > rest.size() - sizeof(header)) {
       throw Error(Errc::protocol_error, "all_to_all: a peer sent a malformed bundle");
     }
     visit(header, rest.subspan(sizeof(header), header.size_bytes));
@@ -101,7 +102,8 @@ Task run_stage(Call& call, const Stage& stage, std::optional<Scratch>& held) {
 
   for_each_block(call, held, [&](const BlockHeader& header, ConstBytes block) {
     const std::size_t partner = stage.partner_for(header.destination);
-    if (partner >= partners) throw Error(Errc::protocol_error, "all_to_all: a peer forwarded a block to the wrong rank");
+    if (partner >= partners)
+      throw Error(Errc::protocol_error, "all_to_all: a peer forwarded a block to the wrong rank");
     sizes_out[partner] += sizeof(header) + block.size();
   });
   const Blocks outgoing = Blocks::uneven(sizes_out.size(), [&](std::size_t i) { return sizes_out[i]; });
@@ -168,7 +170,9 @@ Task all_to_all_forwarded(Call& call) {
 // Each rank adds a hash for every block that it sends, and subtracts one for every block that it expects.
 Task compare_all_to_all_counts(Call& call) {
   const Arguments& arguments = call.arguments();
-  const auto hash = [](std::uint64_t from, std::uint64_t to, std::uint64_t size) { return mix(mix(from << 32 | to) + size); };
+  const auto hash = [](std::uint64_t from, std::uint64_t to, std::uint64_t size) {
+    return mix(mix(from << 32 | to) + size);
+  };
   const Scratch scratch(call, sizeof(std::uint64_t));
   std::uint64_t balance = 0;
   for (Rank peer = 0; peer < call.layout().size(); ++peer) {

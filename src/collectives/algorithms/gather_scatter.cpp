@@ -34,7 +34,8 @@ Task gather_blocks(Call& call, Rank root, const Blocks& blocks, ConstBytes own, 
   const Bytes held = share.at_root() ? all : scratch.bytes();
   Batch batch(call, kFirstDataLane);
   if (!share.at_leaf()) {
-    share.view.for_each_child(share.top, [&](NodeId node, Rank child) { batch.receive(child, share.part(held, node)); });
+    share.view.for_each_child(share.top,
+                              [&](NodeId node, Rank child) { batch.receive(child, share.part(held, node)); });
     copy_bytes(own, share.part(held, call.rank()));
     co_await batch;
   }

@@ -7,7 +7,8 @@ namespace {
 constexpr std::size_t kLeastSegmentBytes = 16 << 10, kMostSegmentBytes = 256 << 10;
 constexpr std::size_t kLanes = 32;
 
-Task run_lane(Call& /*call*/, std::size_t first, std::size_t count, const std::function<Task(Lane, std::size_t)>& step) {
+Task run_lane(Call& /*call*/, std::size_t first, std::size_t count,
+              const std::function<Task(Lane, std::size_t)>& step) {
   for (std::size_t i = first; i < count; i += kLanes) co_await step(static_cast<Lane>(kFirstDataLane + first), i);
 }
 

@@ -29,7 +29,8 @@ Task reduce_segment(Call& call, Lane lane, TreeView view, ConstBytes in, std::si
     return std::pair(begin, std::clamp(owners.offset(owner + 1), offset, offset + in.size()) - begin);
   };
   const auto [own_begin, own_size] = part_of(call.rank());
-  const Bytes own = own_size == 0 ? Bytes() : call.arguments().out.subspan(own_begin - owners.offset(call.rank()), own_size);
+  const Bytes own =
+      own_size == 0 ? Bytes() : call.arguments().out.subspan(own_begin - owners.offset(call.rank()), own_size);
   const NodeId top = view.top();
   const bool is_leaf = view.tree.is_leaf(top);
   const Scratch partial(call, is_leaf ? 0 : in.size());

@@ -39,7 +39,8 @@ class Operands {
  public:
   std::size_t size() const { return count_; }
   void add(ConstBytes operand) { operands_[count_++] = operand.data(); }
-  /// `running` holds the results on the way. It may be the first or second operand, or `result` if that is no later one.
+  /// `running` holds the results on the way. It may be the first or second operand, or `result` if that is no later
+  /// one.
   void combine(const Reduction& reduction, Bytes running, Bytes result) const;
 
  private:

@@ -144,14 +144,16 @@ void define_collectives(CLI::App& command) {
   add_count(command, "--ranks", arguments->options.ranks, "How many processes");
   add_size(command, "--size", arguments->array_bytes, "Of a large broadcast, reduce and all-reduce");
   add_size(command, "--block", arguments->block_bytes, "Of a small one, and of each rank's block in the others");
-  command.add_flag("--uneven", arguments->options.uneven_machines, "Uneven machines, and random roots, counts and operations");
+  command.add_flag("--uneven", arguments->options.uneven_machines,
+                   "Uneven machines, and random roots, counts and operations");
   const Scenario run = [arguments](const sim::ScenarioOptions& scenario) {
     using Kind = Collective::Kind;
     sim::CollectivesOptions& options = arguments->options;
     const auto add = [&](Kind kind, std::size_t bytes) {
       const std::uint64_t seed = mix(scenario.seed) + options.plans.size();
-      options.plans.push_back(options.uneven_machines ? sim::CollectivePlan::draw(kind, bytes, options.ranks, seed)
-                                                      : sim::CollectivePlan{.kind = kind, .bytes = bytes, .seed = seed});
+      options.plans.push_back(options.uneven_machines
+                                  ? sim::CollectivePlan::draw(kind, bytes, options.ranks, seed)
+                                  : sim::CollectivePlan{.kind = kind, .bytes = bytes, .seed = seed});
     };
     add(Kind::all_gather, 0);  // It opens the sessions.
     add(Kind::barrier, 0);
