@@ -26,6 +26,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 
 - [lives.md](lives.md): the handshake, incarnations, and when a deadline starts.
 - [restarts.md](restarts.md): being told of a restart, and sessions that lapse while idle.
+- [crashes.md](crashes.md): reporting a crashed process at once, on evidence that a stranger cannot forge.
 - [tail-loss.md](tail-loss.md): finding a lost last packet without pestering a busy peer.
 - [congestion.md](congestion.md): one budget at the receiver, cut only by loss that looks like a queue.
 - [incast.md](incast.md): what thousands of simulated senders changed in grants and congestion.

@@ -62,6 +62,7 @@ int to_fi_errno(Errc code) {
     case Errc::unsupported:      return FI_EOPNOTSUPP;
     case Errc::no_route:         return FI_ENETUNREACH;
     case Errc::peer_unreachable:
+    case Errc::peer_exited:
     case Errc::path_drops_data:  return FI_EHOSTUNREACH;
     case Errc::peer_restarted:
     case Errc::session_reset:    return FI_ECONNRESET;

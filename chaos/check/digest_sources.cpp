@@ -30,7 +30,7 @@ void digest_sources(const Record& record, Digest& digest) {
   for (const Entry& entry : record.entries()) {
     if (is_delivery(entry)) note_delivery(entry, sources[entry.incarnation]);
     // A failure that we came back to may be much older than it looks. An inject's is not in the queue's order.
-    if (entry.code == Errc::peer_unreachable && entry.kind != Kind::inject &&
+    if ((entry.code == Errc::peer_unreachable || entry.code == Errc::peer_exited) && entry.kind != Kind::inject &&
         away.overlap({entry.ended - kSecond, entry.ended}) == 0) {
       given_up[entry.rank].insert(entry.ended);
     }

@@ -64,6 +64,9 @@ struct Arrival {
   std::size_t packet_bytes = 0;
   /// When they reached this machine, on the monotonic clock, if known. It tells a slow network from a busy receiver.
   std::optional<Time> at;
+  /// These bytes are the start of one of our own packets, which the machine of `from` has returned because no process
+  /// has that address. Optional: a provider that says so has crashed peers reported at once.
+  bool bounced = false;
 };
 
 class SENNIT_API DatagramProvider {

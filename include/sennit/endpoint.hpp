@@ -23,6 +23,9 @@ class EndpointState;
 
 struct EndpointOptions {
   std::optional<Address> address{};  ///< Bind here, not where the settings say. Port 0 is any free one.
+  /// Every address that is used was bound before it was inserted. So if nothing listens there, the peer has exited, and
+  /// operations fail at once. Otherwise a peer that was never met has the peer timeout in which to start.
+  bool peers_have_started = false;
 };
 
 /// Where an endpoint reports. Completions for a null queue are dropped; counters still count them.

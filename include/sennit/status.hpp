@@ -25,9 +25,10 @@ enum class Errc : std::uint8_t {
   misaligned,        ///< An atomic's target is not aligned to its type.
   unsupported,       ///< For example, a bitwise atomic on floating point.
   no_route,          ///< No allowed provider reaches the peer.
-  peer_unreachable,  ///< The peer stayed silent for the deadline: dead, paused or cut off.
+  peer_unreachable,  ///< The peer stayed silent for the deadline: it is paused or cut off, or its machine is down.
   peer_restarted,    ///< The peer's address now belongs to a new incarnation.
   peer_closed,       ///< The peer closed its endpoint.
+  peer_exited,       ///< The peer's machine is up, and the process is gone: it crashed, was killed or has exited.
   peer_refused,      ///< The peer holds another job key, or disagrees about encryption.
   session_reset,     ///< The peer is alive but had given us up, as after a long pause or cut.
   path_drops_data,   ///< The peer answers small packets, but data never arrives: a black-holed MTU.

@@ -16,7 +16,7 @@ class Error(Exception):
 class PeerFailed(Error, ConnectionError):
     """The peer died, left, restarted, refused us or cannot be reached."""
 
-    codes = ("no_route", "peer_unreachable", "peer_restarted", "peer_closed", "peer_refused", "session_reset",
+    codes = ("no_route", "peer_unreachable", "peer_restarted", "peer_closed", "peer_exited", "peer_refused", "session_reset",
              "path_drops_data")
 
 

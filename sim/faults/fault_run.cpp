@@ -50,6 +50,7 @@ class FaultRun {
  private:
   void suffer_faults() {
     world_.network.network_faults().set_climate(plan_.climate);
+    if (gossip_.chance(0.5)) world_.network.enable_bounces();  // Otherwise a crash is that of a whole machine.
     std::multimap<Time, std::function<void()>> script;
     for (Node node = 0; node < actors_.size(); ++node) start(node);
     for (const Fault& fault : plan_.faults) {

@@ -8,6 +8,7 @@
 namespace sennit::sim {
 namespace {
 
+constexpr std::size_t kQuotedBytes = 520;  // By an ICMP error, as Linux makes it.
 constexpr Duration kSameHostDelay = std::chrono::microseconds(1);
 
 /// Enough of a packet to tell it from any other: the header, with its checksum, and the end.
@@ -59,6 +60,7 @@ Packet& Network::new_packet(Node from, Node to, std::uint8_t flow) {
   packet.from = from;
   packet.to = to;
   packet.flow = flow;
+  packet.bounced = false;
   packet.bytes.clear();
   return packet;
 }
@@ -125,6 +127,7 @@ void Network::enter_port(Packet& packet) {
   if (fate.copy_delay != kForever) {
     Packet& copy = new_packet(packet.from, packet.to, packet.flow);
     copy.bytes = packet.bytes;
+    copy.bounced = packet.bounced;
     forward(copy, Packet::Stop::socket, due + fate.copy_delay);
   }
   if (fate.lost) return drop(packet, traffic_.lost, "lost");
@@ -140,6 +143,12 @@ void Network::enter_socket(Packet& packet) {
     return drop(packet, traffic_.lost, "cut");
   }
   Listener* listener = listeners_[packet.to];
+  if (listener == nullptr && bounces_ && !packet.bounced && packet.flow == 0) {
+    std::swap(packet.from, packet.to);
+    packet.bounced = true;
+    packet.bytes.resize(std::min(packet.bytes.size(), kQuotedBytes));
+    return send(packet);
+  }
   if (listener == nullptr) return drop(packet, traffic_.lost, "nobody is there");
   if (!listener->offer(packet)) drop(packet, traffic_.socket_drops, "the socket buffer is full");
 }

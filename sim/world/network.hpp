@@ -28,6 +28,7 @@ struct Packet final : Event {
   Stop next_stop = Stop::port;
   std::uint8_t flow = 0;
   Node from = 0, to = 0;
+  bool bounced = false;  ///< It is on its way back from a port where nobody listens.
   Network* network = nullptr;
   Time arrived;
   std::vector<std::byte> bytes;
@@ -59,6 +60,8 @@ class Network {
   /// Since the last call.
   Traffic take_traffic() { return std::exchange(traffic_, {}); }
 
+  /// From now on, hosts return packets for which nobody listens, as ICMP does. Only with one shard.
+  void enable_bounces() { bounces_ = true; }
   /// Null: nobody is there.
   void listen(Node node, Listener* listener) { listeners_[node] = listener; }
   std::size_t adapter_backlog_bytes(Node node) const {
@@ -94,6 +97,7 @@ class Network {
   NetworkFaults network_faults_;
   BrokenPaths broken_paths_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, Time> paths_;  ///< When each opens, by its two hosts.
+  bool bounces_ = false;
   Traffic traffic_;
   Pool<Packet> packets_;
   std::vector<Link> adapters_, ports_;  ///< For each host: towards the switch, and back.

@@ -31,6 +31,7 @@ Texts texts_of(Errc code) {
                 "UDP passes both ways");
     SENNIT_CASE(peer_restarted, "the peer restarted; new operations reach its new incarnation");
     SENNIT_CASE(peer_closed, "the peer closed its endpoint");
+    SENNIT_CASE(peer_exited, "the peer's process has crashed, been killed or exited; its machine is still up");
     SENNIT_CASE(peer_refused,
                 "the peer holds another job key or disagrees about encryption; give every process the same SENNIT_KEY "
                 "and settings");

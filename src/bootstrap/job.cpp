@@ -77,7 +77,7 @@ struct Job::State {
   CompletionQueue queue{domain};
   /// Enabled before its address is given out: a faster rank may post to it while this one still awaits the address
   /// table.
-  Endpoint endpoint{domain, peers, queue};
+  Endpoint endpoint{domain, peers, queue, {.peers_have_started = true}};
   Address address = endpoint.address();
   Address root;
   AddressTable address_table{.rank_addresses = {RankAddress{address}}};
@@ -135,7 +135,7 @@ void Job::State::abort_world(Group& old_world, Rank restarted) const {
 void Job::State::take_back(const Address& old_address) {
   if (old_address == address || old_address.ip != address.ip) return;
   try {
-    endpoint = Endpoint(domain, peers, queue, {.address = old_address});
+    endpoint = Endpoint(domain, peers, queue, {.address = old_address, .peers_have_started = true});
     address = old_address;
   } catch (const Error&) {
     return;  // The port has been taken since. The others learn the new one from `refresh`.

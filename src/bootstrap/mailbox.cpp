@@ -11,7 +11,9 @@ constexpr Duration kLingerAfterFailure = std::chrono::milliseconds(500);
 }  // namespace
 
 Mailbox::Mailbox(Domain& domain, const Address& address)
-    : peers_(domain), queue_(domain), endpoint_(domain, peers_, queue_, {.address = address}) {}
+    : peers_(domain),
+      queue_(domain),
+      endpoint_(domain, peers_, queue_, {.address = address, .peers_have_started = true}) {}
 
 Mailbox::~Mailbox() {
   while (const auto completion = queue_.next(Duration::zero())) complete(*completion);

@@ -5,7 +5,7 @@
 namespace sennit::fabric {
 
 Port::Port(const FabricState& fabric, const EndpointOptions& options)
-    : selection_(fabric.select()), settings_(fabric.settings()) {
+    : selection_(fabric.select()), peers_have_started_(options.peers_have_started), settings_(fabric.settings()) {
   if (options.address) {
     settings_.interface = udp::host_text(*options.address);
     settings_.port = options.address->port;

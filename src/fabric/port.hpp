@@ -19,6 +19,7 @@ class Port {
   const Address& address() const { return address_; }
   /// The fabric's, with the endpoint's own options applied.
   const Settings& settings() const { return settings_; }
+  bool peers_have_started() const { return peers_have_started_; }
   bool allows_shm() const { return selection_.shm; }
   DatagramProvider* provider() const { return provider_.get(); }
   const std::string& provider_name() const { return selection_.datagrams->name; }
@@ -28,6 +29,7 @@ class Port {
 
  private:
   const Selection selection_;
+  const bool peers_have_started_;
   Settings settings_;
   std::unique_ptr<DatagramProvider> provider_;
   std::optional<udp::Socket> placeholder_;  ///< Without a provider, this keeps the address unique. It is never read.

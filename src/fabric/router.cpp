@@ -7,11 +7,13 @@ constexpr std::uint8_t bit(Route route) { return static_cast<std::uint8_t>(route
 
 }  // namespace
 
-Router::Router(TransportClient& client, const PeerTable& peers, const Address& self, IncidentObserver& observer)
+Router::Router(TransportClient& client, const PeerTable& peers, const Address& self, bool peers_have_started,
+               IncidentObserver& observer)
     : client_(client),
       peers_(peers),
       observer_(observer),
       ipv4_(self.is_ipv4()),
+      peers_have_started_(peers_have_started),
       gates_{Gate(*this, Route::shm), Gate(*this, Route::datagram)} {}
 
 void Router::attach(PolledTransport* polled_shm, shm::LocalTransport* locator, PolledTransport* polled_datagrams) {
@@ -32,6 +34,11 @@ bool Router::has_route(PeerIndex peer) const try {
   return route_of(peer) != Route::none;
 } catch (const std::bad_alloc&) {
   return true;  // The operation's note will ask again, and can report the shortage.
+}
+
+bool Router::has_started(PeerIndex peer) const {
+  const Record* record = records_.find(peer);
+  return peers_have_started_ || (record != nullptr && record->last_opened != Route::none);
 }
 
 Route Router::assign(PeerIndex peer) {
@@ -99,7 +106,7 @@ void Router::ended(PeerIndex peer, Route route, Errc reason) {
   record.open = 0;
   // With a network to hand, shared memory was chosen only because the peer was there a moment ago.
   const bool vanished = route == Route::shm && reason == Errc::no_route && datagrams_reach(peer);
-  report_end(peer, vanished ? Errc::peer_unreachable : reason);
+  report_end(peer, vanished ? Errc::peer_exited : reason);
 }
 
 void Router::report_end(PeerIndex peer, Errc reason) {

@@ -24,7 +24,7 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
       observer_(port.settings()),
       reporter_(*peers_, bindings),
       messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
-      router_(messenger_, peers_->table(), port.address(), observer_) {
+      router_(messenger_, peers_->table(), port.address(), port.peers_have_started(), observer_) {
   messenger_.attach(router_);
   messenger_.observe(peers_->progress().poller().clock(), observer_.trace());
   if (port.allows_shm()) open_shm();

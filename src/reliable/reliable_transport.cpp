@@ -122,6 +122,9 @@ class ReliableTransport final : public Transport {
   }
 
   void take(const Arrival& arrival, Time now) {
+    if (arrival.bounced) [[unlikely]] {
+      return handshake_.take_bounce(arrival.from, arrival.bytes);
+    }
     const Time arrived = std::min(arrival.at.value_or(now), now);
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
     shared_.statistics.bytes_received += arrival.bytes.size();

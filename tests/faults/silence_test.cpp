@@ -80,15 +80,15 @@ std::size_t get_under_way(Node& node, RemoteAddress remote, Bytes endless) {
   return std::size(posts);
 }
 
-void expect_failures_in_time(Node& node, std::size_t count, Time fault) {
+void expect_failures_in_time(Node& node, std::size_t count, Time fault, Errc reason) {
   std::set<Operation> kinds;
   for (std::size_t i = 0; i < count; ++i) {
     const Completion ended = node.next();
-    EXPECT_EQ(ended.status, Errc::peer_unreachable) << ended.describe();
+    EXPECT_EQ(ended.status, reason) << ended.describe();
     EXPECT_EQ(ended.peer, kOther);
     kinds.insert(ended.operation);
   }
-  EXPECT_EQ(node.endpoint.flush(kPatience), Errc::peer_unreachable);
+  EXPECT_EQ(node.endpoint.flush(kPatience), reason);
   const Duration taken = Clock::now() - fault;
   std::printf("the last operation failed %.3f s after the fault\n", std::chrono::duration<double>(taken).count());
   EXPECT_LT(taken, kPromisedBound);
@@ -120,7 +120,8 @@ TEST_P(Gone, EveryKindOfPendingOperationFailsWithinTenSeconds) {
     std::uint64_t before = 0;
     node.endpoint.fetch_add(kOther, remote, 1, before).check();
     node.endpoint.inject(kOther, kNeverMatched, {}).check();
-    expect_failures_in_time(node, pending + 1, fault);
+    expect_failures_in_time(node, pending + 1, fault,
+                            GetParam().fault == Fault::kill ? Errc::peer_exited : Errc::peer_unreachable);
     test.put();
     if (test.get<bool>()) node.finish(node.endpoint.send(kOther, 3, {}));
   });

@@ -19,7 +19,7 @@ void require(bool holds, const char* what) {
   if (!holds) throw std::runtime_error(fmt::format("not so: {}; the last error was \"{}\"", what, sennit_last_error()));
 }
 
-bool is_peer_failure(int error) { return error == SENNIT_PEER_UNREACHABLE || error == SENNIT_PEER_RESTARTED; }
+bool is_peer_failure(int error) { return error == SENNIT_PEER_EXITED || error == SENNIT_PEER_RESTARTED; }
 
 void expect_message(sennit_job* job, Tag tag, int content) {
   int got = 0;

@@ -135,8 +135,9 @@ class Mutation final : public Library {
       return post(kept.mapped()), false;
     }
     if (bug_ == "hides-a-restart" && is_peer_failure(done.status.code())) return false;
-    if (bug_ == "reports-death-late" && done.status == Errc::peer_unreachable) {
-      return delayed_.emplace_back(wall_clock() + 5 * kSecond, done), false;
+    if (bug_ == "reports-death-late" && is_peer_failure(done.status.code())) {
+      const Instant delay = (done.status == Errc::peer_exited ? 11 : 5) * kSecond;
+      return delayed_.emplace_back(wall_clock() + delay, done), false;
     }
     if (!done.status.ok()) return true;
     if (strikes("completes-twice")) ready_.push_back(done);

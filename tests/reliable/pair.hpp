@@ -52,7 +52,10 @@ class Side final : public DatagramProvider, public TransportClient {
     if (incoming.empty()) return 0;
     current_ = std::move(incoming.front());
     incoming.pop_front();
-    arrivals[0] = {source, current_, current_.size()};
+    arrivals[0] = {.from = source,
+                   .bytes = current_,
+                   .packet_bytes = current_.size(),
+                   .bounced = std::exchange(next_bounced, false)};
     return 1;
   }
 
@@ -91,6 +94,7 @@ class Side final : public DatagramProvider, public TransportClient {
   std::vector<Errc> endings;
   std::uint32_t reply_bytes = 0;  ///< What it says that its bytes will draw.
   bool waiting = false;
+  bool next_bounced = false;  ///< The next packet that comes in is one of ours, returned by ICMP.
   bool device_stalled = false;
   bool met_new_incarnation = false;
 

@@ -32,6 +32,7 @@ void speak_for_the_dead(const Address& dead, const Address& mourner, const Chann
     wire::add_checksum(fin);
     send(fin);
   }
+  test.get();  // Once it leaves the port, the machine truthfully reports that nobody is there.
 }
 
 TEST(Squatter, CannotTakeOverTheSessionOfTheDead) {
@@ -59,6 +60,7 @@ TEST(Squatter, CannotTakeOverTheSessionOfTheDead) {
   squatter.channel().get();
   mourner.channel().put();
   mourner.join();
+  squatter.channel().put();
   squatter.join();
 }
 

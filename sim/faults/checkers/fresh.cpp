@@ -34,7 +34,7 @@ class Fresh final : public Checker {
 
   void peer_changed(const Incarnation& at, Node peer, const PeerEvent& event, Time now) override {
     if (event.kind == PeerEvent::Kind::failed) fence_sessions(at, peer);
-    if (event.reason == Errc::peer_unreachable) fence_incarnations(at, peer, now);
+    if (event.reason == Errc::peer_unreachable || event.reason == Errc::peer_exited) fence_incarnations(at, peer, now);
     const Incarnation* known = at.of[peer].known;
     // A reset is the start of a new session with the same incarnation, whose packets may be here already.
     if (event.kind == PeerEvent::Kind::failed && event.reason != Errc::session_reset && known != nullptr &&

@@ -1,5 +1,7 @@
 #include "providers/direct/receive_engine.hpp"
 
+#include <cerrno>
+
 namespace sennit::direct {
 namespace {
 
@@ -10,6 +12,7 @@ std::size_t units_for(std::size_t bytes, std::size_t unit) { return bytes == 0 ?
 
 ReceiveEngine::ReceiveEngine(const udp::Socket& port, const KeyTable& keys, std::size_t depth)
     : port_(port.descriptor()),
+      bounces_(port.bounces()),
       keys_(keys),
       descriptors_(depth),
       completions_(depth * kCompletionsPerDescriptor),
@@ -42,7 +45,10 @@ ReceiveEngine::Outcome ReceiveEngine::fill(const ReceiveDescriptor& descriptor) 
 
 ReceiveEngine::Outcome ReceiveEngine::drop() {
   // Look again once a packet is known to wait: the host may have made room for it just before it came.
-  if (::recv(port_, nullptr, 0, MSG_PEEK) < 0) return Outcome::idle;
+  if (::recv(port_, nullptr, 0, MSG_PEEK) < 0) {
+    if (errno != EAGAIN) bounces_.suspect();
+    if (!bounces_.suspected()) return Outcome::idle;
+  }
   if (has_room()) return run();
   Arrival arrival;
   if (reader_.read({bin_.get(), udp::kLargestArrival}, {&arrival, 1}) == 0) return Outcome::idle;

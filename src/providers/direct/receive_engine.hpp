@@ -38,6 +38,7 @@ class ReceiveEngine {
   void complete(const ReceiveCompletion& completion);
 
   int port_;
+  udp::Bounces& bounces_;
   const KeyTable& keys_;
   Ring<ReceiveDescriptor> descriptors_;
   Ring<ReceiveCompletion> completions_;

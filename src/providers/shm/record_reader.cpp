@@ -1,5 +1,6 @@
 #include "providers/shm/record_reader.hpp"
 
+#include <cerrno>
 #include <cstring>
 
 #include "base/byte_order.hpp"
@@ -119,7 +120,8 @@ Errc RecordReader::read_piece(Reference address, Bytes into) const {
   std::atomic_thread_fence(std::memory_order_acquire);
   const Ending ending = memory_.their_side().ending.load(std::memory_order_relaxed);
   if (ending != Ending::none) return reason_for(ending);
-  return read ? Errc::ok : Errc::peer_unreachable;
+  if (read) return Errc::ok;
+  return errno == ESRCH ? Errc::peer_exited : Errc::peer_unreachable;
 }
 
 }  // namespace sennit::shm

@@ -252,7 +252,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   void connect_failed(PeerIndex peer, Errc reason) override {
     const bool was_here = reason == Errc::no_route && records_[peer].last_incarnation != Incarnation{};
-    end_session(peer, was_here ? Errc::peer_unreachable : reason);
+    end_session(peer, was_here ? Errc::peer_exited : reason);
   }
 
   void end_session(PeerIndex peer, Errc reason) {
@@ -311,7 +311,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   void end_with_dead_peer(Session& session) {
     session.receive();
     session.receive_rest();
-    session.abort(locate(session.peer()) == Presence::ours ? Errc::peer_restarted : Errc::peer_unreachable);
+    session.abort(locate(session.peer()) == Presence::ours ? Errc::peer_restarted : Errc::peer_exited);
     end_session(session.peer(), session.close_reason());
   }
 

@@ -15,7 +15,7 @@ namespace sennit::shm {
 
 /// Who listens at an address, on this machine and in this network namespace.
 enum class Presence : std::uint8_t {
-  absent,   ///< Nobody. A session ends at once: `no_route`, or `peer_unreachable` if we have met the peer before.
+  absent,   ///< Nobody. A session ends at once: `no_route`, or `peer_exited` if we have met the peer before.
   ours,     ///< An endpoint that holds our key, and whose user we can tell.
   foreign,  ///< Somebody else. A session ends with `peer_refused`; prefer any other route, as it may be a squatter.
 };

@@ -4,19 +4,31 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/clock.hpp"
 
 namespace sennit::udp {
 
-ArrivalReader::ArrivalReader(const Socket& socket) : descriptor_(socket.descriptor()) {
+ArrivalReader::ArrivalReader(const Socket& socket) : descriptor_(socket.descriptor()), bounces_(socket.bounces()) {
   for (std::size_t i = 0; i < kBatch; ++i) reset(i);
 }
 
 std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
   const std::size_t slots = std::min({space.size() / kLargestArrival, arrivals.size(), kBatch});
   for (std::size_t i = 0; i < slots; ++i) envelopes_[i].slot = {&space[i * kLargestArrival], kLargestArrival};
-  const std::size_t count = fill(slots);
+  long filled = fill(slots);
+  if (filled < 0 && errno != EAGAIN) [[unlikely]] {
+    bounces_.suspect();
+    filled = fill(slots);
+  }
+  const std::size_t count = std::max(filled, 0L);
+  // Only once the socket is empty: a peer's last packets come before the news of its death.
+  if (count == 0 && slots != 0 && bounces_.suspected()) [[unlikely]] {
+    const std::optional<Arrival> bounce = bounces_.next(descriptor_, space.first(kLargestArrival));
+    if (bounce) arrivals[0] = *bounce;
+    return bounce ? 1 : 0;
+  }
 
   // Setting the time moves the coarse wall clock at once, so while that stands still there is nothing new to learn.
   if (const Duration tick = count > 0 ? coarse_wall_time() : wall_tick_; tick != wall_tick_) {
@@ -31,11 +43,11 @@ std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
   return count;
 }
 
-std::size_t ArrivalReader::fill(std::size_t slots) {
-  if (slots != 1) return std::max<long>(::syscall(SYS_recvmmsg, descriptor_, messages_.data(), slots, 0, nullptr), 0);
+long ArrivalReader::fill(std::size_t slots) {
+  if (slots != 1) return ::syscall(SYS_recvmmsg, descriptor_, messages_.data(), slots, 0, nullptr);
   const ssize_t size = ::syscall(SYS_recvmsg, descriptor_, &messages_[0].msg_hdr, 0);
   messages_[0].msg_len = size;
-  return size < 0 ? 0 : 1;
+  return size < 0 ? -1 : 1;
 }
 
 Arrival ArrivalReader::describe(std::size_t index) {

@@ -30,11 +30,13 @@ class ArrivalReader {
     alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
   };
 
-  std::size_t fill(std::size_t slots);
+  /// As `recvmmsg`.
+  long fill(std::size_t slots);
   Arrival describe(std::size_t index);
   void reset(std::size_t index);
 
   int descriptor_;
+  Bounces& bounces_;
   ArrivalClock clock_{wall_clock_offset()};
   Duration wall_tick_{};  ///< When the offset was last looked at.
   std::array<mmsghdr, kBatch> messages_{};

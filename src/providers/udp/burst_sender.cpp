@@ -29,7 +29,8 @@ int send_one(int descriptor, const msghdr& message) {
 
 }  // namespace
 
-BurstSender::BurstSender(const Socket& socket) : tx_socket_(socket), flows_(socket), segments_(socket.segments()) {
+BurstSender::BurstSender(const Socket& socket)
+    : tx_socket_(socket), flows_(socket), bounces_(socket.bounces()), segments_(socket.segments()) {
   messages_.reserve(kBatchMessages);
   envelopes_.reserve(kBatchMessages);
   pieces_.reserve(kBatchPieces + kBatchMessages);
@@ -114,8 +115,16 @@ void BurstSender::ask_to_segment(msghdr& message, std::size_t packet_bytes) {
 
 int BurstSender::flush(std::uint8_t flow) {
   const int descriptor = flow == 0 ? tx_socket_.descriptor() : flows_.descriptor(flow);
-  const int sent = messages_.size() == 1 ? send_one(descriptor, messages_.front().msg_hdr)
-                                         : ::syscall(SYS_sendmmsg, descriptor, messages_.data(), messages_.size(), 0);
+  const auto send_all = [&]() -> int {
+    return messages_.size() == 1 ? send_one(descriptor, messages_.front().msg_hdr)
+                                 : ::syscall(SYS_sendmmsg, descriptor, messages_.data(), messages_.size(), 0);
+  };
+  int sent = send_all();
+  if (sent != std::ssize(messages_)) [[unlikely]] {
+    bounces_.suspect();
+    // The error may be about an earlier packet, for another peer.
+    if (sent < 0 && errno != EAGAIN && errno != ENOBUFS) sent = send_all();
+  }
   messages_.clear();
   envelopes_.clear();
   pieces_.clear();

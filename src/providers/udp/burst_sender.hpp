@@ -40,6 +40,7 @@ class BurstSender {
 
   TxSocket tx_socket_;
   FlowSockets flows_;
+  Bounces& bounces_;
   bool segments_;
   bool cut_burst_went_whole_ = false;
   // Reserved once and never outgrown, since messages point into them.

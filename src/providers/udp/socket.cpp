@@ -72,6 +72,7 @@ Socket::Socket(const Settings& settings)
   segments_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_SEGMENT, 0);
   merges_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
   set_option(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (settings.trust_icmp && !settings.encrypt) Bounces::enable(descriptor(), interface_.address);
   if (!forbid_fragments(descriptor(), interface_.address)) throw_system_error("forbid IP fragments");
   bind(settings.port);
 }

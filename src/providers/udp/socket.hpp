@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/file_descriptor.hpp"
+#include "providers/udp/bounces.hpp"
 #include "providers/udp/interface.hpp"
 #include "sennit/datagram_provider.hpp"
 
@@ -34,6 +35,7 @@ class Socket {
   bool merges() const { return merges_; }
   /// As `DatagramProvider::path_packet_bytes`.
   std::optional<std::size_t> path_packet_bytes(const Address& to) const;
+  Bounces& bounces() const { return bounces_; }
   /// How often the kernel has dropped what arrived, nearly always for lack of room.
   std::uint64_t drops() const;
   /// Opens another socket that sends from the same address, with a buffer of its own, and receives nothing. Empty if
@@ -53,6 +55,7 @@ class Socket {
   ProviderLimits limits_;
   bool segments_ = false;
   bool merges_ = false;
+  mutable Bounces bounces_;
 };
 
 }  // namespace sennit::udp

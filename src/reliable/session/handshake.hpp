@@ -17,6 +17,9 @@ class Handshake {
   /// Sends the active session's first hello or confirmation, and sets the timer that repeats it.
   [[gnu::noinline]] void repeat(ActiveSession& active, Time now);
   [[gnu::noinline]] void take(const Address& from, ConstBytes packet, Time now);
+  /// The machine of `to` has returned a packet of ours, because nothing listens there. That ends the session, or the
+  /// attempt, whose secret id it quotes. Under encryption it ends nothing, since strangers may then read ids.
+  [[gnu::noinline]] void take_bounce(const Address& to, ConstBytes quoted);
   /// Sends some of the hellos that wait, and begins a new slice of those that need not.
   void run(Time now) {
     sent_in_slice_ = 0;

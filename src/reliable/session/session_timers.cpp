@@ -129,7 +129,8 @@ void SessionTimers::give_up(PeerIndex peer, Time /*now*/) { active_sessions_.abo
 void SessionTimers::end(PeerIndex peer, Time now) {
   const Session& session = shared_.sessions[peer];
   const Errc reason = session.close_reason;
-  const bool peer_knows = reason == Errc::closed || reason == Errc::peer_closed || reason == Errc::session_reset;
+  const bool peer_knows = reason == Errc::closed || reason == Errc::peer_closed || reason == Errc::peer_exited ||
+                          reason == Errc::session_reset;
   // If it can hear us, it need not wait for its own deadline.
   if (session.state == Session::State::open && !peer_knows) {
     Transmission(shared_, active_sessions_.of(peer, now), now).send_last(wire::AckRequest::reset);

@@ -130,7 +130,7 @@ TEST(Session, ADeadPeerThatNothingWaitsForIsUnmapped) {
   EXPECT_GT(mappings(), before);
   client.kill();
   ASSERT_TRUE(ends(hub, address));
-  EXPECT_THAT(hub.log(address).endings, ElementsAre(Errc::peer_unreachable));
+  EXPECT_THAT(hub.log(address).endings, ElementsAre(Errc::peer_exited));
   EXPECT_EQ(mappings(), before);
 }
 

@@ -1,0 +1,63 @@
+#include "providers/udp/bounces.hpp"
+
+#include <netinet/icmp6.h>
+#include <netinet/ip_icmp.h>
+
+#include <ctime>
+// After <ctime>, since it uses `timespec` without declaring it.
+#include <linux/errqueue.h>
+
+#include "providers/udp/socket_address.hpp"
+
+namespace sennit::udp {
+namespace {
+
+// So that a flood of other errors cannot keep the caller from its packets.
+constexpr int kMostErrorsInCall = 64;
+
+struct ErrorReport {
+  sock_extended_err error;
+  SocketAddress offender;
+};
+
+// A router that rejects the packet gives its own address, and says nothing about the process.
+bool says_port_is_closed(const cmsghdr& note, const Address& destination) {
+  const bool is_error = (note.cmsg_level == IPPROTO_IP && note.cmsg_type == IP_RECVERR) ||
+                        (note.cmsg_level == IPPROTO_IPV6 && note.cmsg_type == IPV6_RECVERR);
+  if (!is_error) return false;
+  const auto [error, offender] = load<ErrorReport>(CMSG_DATA(&note));
+  const bool closed = error.ee_origin == SO_EE_ORIGIN_ICMP
+                          ? error.ee_type == ICMP_DEST_UNREACH && error.ee_code == ICMP_PORT_UNREACH
+                          : error.ee_origin == SO_EE_ORIGIN_ICMP6 && error.ee_type == ICMP6_DST_UNREACH &&
+                                error.ee_code == ICMP6_DST_UNREACH_NOPORT;
+  return closed && to_address(offender.generic).ip == destination.ip;
+}
+
+}  // namespace
+
+void Bounces::enable(int descriptor, const Address& local) {
+  const int on = 1;
+  ::setsockopt(descriptor, local.is_ipv4() ? IPPROTO_IP : IPPROTO_IPV6, local.is_ipv4() ? IP_RECVERR : IPV6_RECVERR,
+               &on, sizeof on);
+}
+
+std::optional<Arrival> Bounces::next(int descriptor, Bytes space) {
+  for (int i = 0; i < kMostErrorsInCall; ++i) {
+    SocketAddress destination{};
+    iovec quoted{space.data(), space.size()};
+    alignas(cmsghdr) std::byte control[4 * CMSG_SPACE(sizeof(ErrorReport))]{};
+    msghdr message{&destination, sizeof destination, &quoted, 1, control, sizeof control, 0};
+    suspected_.store(false, std::memory_order_relaxed);  // Before looking, or another thread's suspicion could be lost.
+    const ssize_t size = ::recvmsg(descriptor, &message, MSG_ERRQUEUE);
+    if (size < 0) break;
+    suspect();
+    const Address to = to_address(destination.generic);
+    for (cmsghdr* note = CMSG_FIRSTHDR(&message); note != nullptr; note = CMSG_NXTHDR(&message, note)) {
+      if (size == 0 || !says_port_is_closed(*note, to)) continue;
+      return Arrival{.from = to, .bytes = space.first(size), .packet_bytes = std::size_t(size), .bounced = true};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace sennit::udp

@@ -1,0 +1,83 @@
+// A process that is gone from a machine that is still up is reported as such.
+#include "faults/scene.hpp"
+
+namespace sennit::test {
+namespace {
+
+class Crash : public testing::TestWithParam<const char*> {
+ protected:
+  // So that only the evidence can end an operation while the test waits.
+  Settings settings_ = [] {
+    Settings settings = private_settings(GetParam());
+    settings.peer_timeout = 2 * kPatience;
+    return settings;
+  }();
+};
+INSTANTIATE_TEST_SUITE_P(Over, Crash, testing::Values("udp", "direct", "shm", "shm,udp"), [](const auto& info) {
+  return std::string(info.param) == "shm,udp" ? "both" : std::string(info.param);
+});
+
+TEST_P(Crash, AKilledPeerFailsPendingAndLaterOperationsAsExited) {
+  settings_.peer_timeout = Settings().peer_timeout;
+  Process victim([&](const Channel& test) {
+    Node node(settings_);
+    meet(test, node);
+    node.endpoint.receive(kOther, 1, {}).check();
+    test.get();
+  });
+  Process survivor([&](const Channel& test) {
+    Node node(settings_);
+    meet(test, node);
+    node.finish(node.endpoint.send(kOther, 1, {}));
+    node.endpoint.receive(kOther, 2, {}).check();
+    test.put();
+    const auto killed = test.get<Time>();
+    EXPECT_EQ(node.next().status, Errc::peer_exited);
+    std::printf("the receive failed %.3f s after the kill\n",
+                std::chrono::duration<double>(Clock::now() - killed).count());
+    EXPECT_EQ(node.endpoint.next_event().value().reason, Errc::peer_exited);
+    const Status later = node.outcome(node.endpoint.send(kOther, 1, {}));
+    EXPECT_EQ(later, Errc::peer_exited);
+    EXPECT_EQ(later.outcome(), Outcome::did_not_happen);
+  });
+  introduce(survivor, victim);
+  survivor.channel().get();
+  const Time killed = Clock::now();
+  victim.kill();
+  survivor.channel().put(killed);
+  survivor.join();
+}
+
+class DatagramCrash : public Crash {};
+INSTANTIATE_TEST_SUITE_P(Over, DatagramCrash, testing::Values("udp", "direct"),
+                         [](const auto& info) { return std::string(info.param); });
+
+TEST_P(DatagramCrash, APeerThatWasNeverMetMayStillStartUnlessAllAreKnownToHave) {
+  const Address absent = Node(settings_).endpoint.address();
+  Node in_job(settings_, {.peers_have_started = true}), patient(settings_);
+  EXPECT_EQ(in_job.outcome(in_job.endpoint.send(in_job.peers.insert(absent), 1, {})), Errc::peer_exited);
+
+  patient.endpoint.send(patient.peers.insert(absent), 1, {}).check();
+  EXPECT_FALSE(patient.queue.next(100ms));
+  Node late(settings_, {absent});
+  late.finish(late.endpoint.receive(kAnyPeer, 1, {}));
+  patient.finish(1);
+}
+
+TEST_P(DatagramCrash, BouncesFromOnePeerCostOthersNothing) {
+  const Address absent = Node(settings_).endpoint.address();
+  Node node(settings_, {.peers_have_started = true}), other(settings_);
+  const Peer live = node.peers.insert(other.endpoint.address()), dead = node.peers.insert(absent);
+  for (int i = 0; i < 200; ++i) {
+    other.endpoint.receive(kAnyPeer, 1, {}).check();
+    node.endpoint.send(dead, 1, {}).check();
+    node.endpoint.send(live, 1, {}).check();
+    other.finish(1);
+    for (const Completion& done : {node.next(), node.next()}) {
+      EXPECT_EQ(done.status, done.peer == dead ? Errc::peer_exited : Errc::ok);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sennit::test
