@@ -57,7 +57,6 @@ namespace sennit {
   X(unlisted_turned_away, "calls from new addresses beyond SENNIT_UNLISTED_PEERS")                 \
   X(dropped_no_session, "packets for no open session, as from an old incarnation")                        \
   X(dropped_duplicate, "packets whose data had arrived before")                                    \
-  X(dropped_too_late, "packets whose data came long after that of later ones")                     \
   X(dropped_no_room, "packets ahead of a loss for which there was no room")                        \
   X(dropped_by_kernel, "packets, or merged runs of them, that found the socket's buffer full")     \
   X(dropped_by_adapter, "packets that found no buffer posted in the adapter")                      \

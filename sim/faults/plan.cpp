@@ -62,7 +62,7 @@ ProcessOptions draw_process(Random& random, std::size_t packet_bytes) {
   const double crowding = random.fraction();  // Each limit alone, and both together.
   if (crowding < 0.2) options.library.most_waiters = 1;
   if (crowding >= 0.1 && crowding < 0.3) options.most_expanded_peers = 0;
-  if (crowding >= 0.97) options.library.crowd_peers = 0;  // Its peers learn that from its hellos.
+  if (crowding >= 0.97) options.library.job_size = 8000;
   options.wake_delay = pick<Duration>(random, {1us, 1us, 20us, 500us});
   options.socket.merges = random.chance(0.5);
   options.socket.stamps = random.chance(0.7);

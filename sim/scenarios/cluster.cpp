@@ -78,15 +78,16 @@ void Member::completed(Completion& completion, PeerIndex peer, Counter*, bool) {
 void Member::peer_changed(PeerEvent&, PeerIndex) { ++cluster_.failures_; }
 
 Cluster::Cluster(const ScenarioOptions& options, Node nodes)
-    : Shards(with_room_for(options.topology, nodes), options.seed) {
+    : Shards(with_room_for(options.topology, nodes), options.seed), hosts_(topology().hosts) {
   set_climate({.loss = options.loss});
   ProcessOptions process = process_options(options);
   // The ranks of a real job hold everybody's address. Here they learn one when they need it, to save memory.
-  if (nodes > process.library.crowd_peers) process.library.crowd_peers = 0;
+  process.library.job_size = nodes;
   for (Node node = 0; node < nodes; ++node) {
     Random host(options.seed + topology().host_of(node));
     process.socket.clock = {now(), host.between({}, std::chrono::hours(1000)),
                             (2 * host.fraction() - 1) * Clock::kMostDrift};
+    process.library.open_shared_liveness = [this, host = topology().host_of(node)] { return hosts_[host].open(); };
     members_.push_back(std::make_unique<Member>(*this, world_of(node), node, process));
   }
 }

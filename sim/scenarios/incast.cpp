@@ -33,7 +33,9 @@ class Incast {
     for (std::uint32_t i = 0; i < options_.warm_up; ++i) pass_round_ring();
     cluster_.take_traffic();
     const std::uint64_t packets_before = cluster_.total(&Statistics::packets_sent, first_sender_);
+    const std::uint64_t received_before = cluster_[0].process().statistics().packets_received;
     exchange(options_.message_bytes, {});
+    first_receivers_packets_ = cluster_[0].process().statistics().packets_received - received_before;
     return report(cluster_.total(&Statistics::packets_sent, first_sender_) - packets_before);
   }
 
@@ -106,6 +108,15 @@ class Incast {
     figures.add("times_ideal", 1.0 * last / ideal);
     figures.add("goodput_percent", 100.0 * transfer_time(times_.size()) / last);
     figures.add("senders_packets", packets);
+    figures.add("packets_at_receiver_per_sender",
+                1.0 * first_receivers_packets_ * options_.receivers / options_.senders);
+    for (const auto& [name, counter] : {std::pair("hellos_repeated", &Statistics::hellos_repeated),
+                                        {"probes", &Statistics::probes},
+                                        {"keepalives", &Statistics::keepalives},
+                                        {"grants_repeated", &Statistics::grants_repeated},
+                                        {"retransmissions", &Statistics::retransmissions}}) {
+      figures.add(name, cluster_.total(counter));
+    }
     figures.add("dropped_percent", 100.0 * (traffic.queue_drops + traffic.socket_drops) / packets);
     return figures;
   }
@@ -117,6 +128,7 @@ class Incast {
   Cluster cluster_;
   std::vector<std::byte> source_, sink_;  ///< Shared by all, or 8 GB would not be enough.
   std::vector<Duration> times_;           ///< Of the sends that succeeded, in order.
+  std::uint64_t first_receivers_packets_ = 0;
   bool finished_ = false;
 };
 

@@ -23,11 +23,10 @@ std::unique_ptr<Socket> open_socket(World& world, Node node, const ProcessOption
   return std::make_unique<Socket>(world, node, options.socket);
 }
 
-reliable::Options for_new_incarnation(reliable::Options options, Time born, Random& random) {
+reliable::Options for_new_incarnation(reliable::Options options, Random& random) {
   Digest incarnation;
   for (std::byte& byte : incarnation) byte = std::byte(random.next());
   options.incarnation_secret = Secret(incarnation);
-  options.born = born;
   options.job_key = Secret::from_text("the simulated job");
   return options;
 }
@@ -43,9 +42,8 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       clock_(options.socket.clock),
       messenger_(options.library.settings, statistics_, regions_, *this, options.most_expanded_peers),
       socket_(open_socket(world, node, options)),
-      transport_(
-          reliable::make_transport(*socket_, messenger_, peers_, statistics_,
-                                   for_new_incarnation(options.library, clock_.read(world.now()), world.random))) {
+      transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
+                                          for_new_incarnation(options.library, world.random))) {
   socket_->set_owner(*this);
   messenger_.attach(*transport_);
 }

@@ -63,7 +63,6 @@ void Stack::open_datagrams() {
   const reliable::Options options{.settings = port_.settings(),
                                   .job_key = peers_->domain().fabric->key(),
                                   .incarnation_secret = Secret::generate(),
-                                  .born = now(),
                                   .observer = &observer_};
   datagrams_ =
       reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics_, options);

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "base/secret.hpp"
 #include "sennit/settings.hpp"
 #include "transport/observer.hpp"
+#include "transport/shared_liveness.hpp"
 
 namespace sennit::reliable {
 
@@ -21,14 +23,15 @@ struct Options {
   Secret job_key;
   /// Fresh for each incarnation. The incarnation, the session ids and all jitter follow from it.
   Secret incarnation_secret;
-  Time born{};
   /// Where each session's stream starts counting. The simulator starts near the end, to see the wrap.
   std::uint64_t first_offset = 0;
   /// Bounds the working state, whatever the number of peers: so many senders may wait here for a grant, and a quarter
   /// as many active sessions are lent to start sending. The others wait their turn without one.
   std::size_t most_waiters = 8192;
-  /// With more peers than this, an endpoint is in a crowd, and tells them so: see `NetworkEstimates::crowd_explains`.
-  std::uint32_t crowd_peers = 1024;
+  /// For the rate contract, if the job has more processes than this endpoint knows the addresses of.
+  std::uint32_t job_size = 0;
+  /// Opens what the processes of this machine share about their peers. It is called at most once, and may return null.
+  std::function<SharedLiveness*()> open_shared_liveness{};
   std::optional<FixedPolicy> fixed_policy{};
   IncidentObserver* observer = nullptr;
 };

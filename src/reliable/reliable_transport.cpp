@@ -69,7 +69,7 @@ class ReliableTransport final : public Transport {
     timers_.reap_aborted(now);
     take_up_deferred(now);
     if (!wanted_.empty()) take_up_wanted(now);
-    handshake_.run(now);
+    if (handshake_.has_unsent()) handshake_.send_unsent();
     return tx_scheduler_.run(now, moment, arrivals_flowing) || !wanted_.empty() || can_send_hellos();
   }
 
@@ -113,7 +113,7 @@ class ReliableTransport final : public Transport {
   }
 
  private:
-  bool can_send_hellos() const { return handshake_.has_waiting() && !tx_scheduler_.jammed(); }
+  bool can_send_hellos() const { return handshake_.has_unsent() && !tx_scheduler_.jammed(); }
 
   std::size_t read_some(Time now) {
     const std::size_t count = shared_.provider.receive(arrivals_);
@@ -202,7 +202,7 @@ class ReliableTransport final : public Transport {
   SessionTimers timers_{shared_, active_sessions_, handshake_};
 
   std::deque<PeerIndex> wanted_;
-  /// Waiting for an active session. If dead peers hold them all, the keepalive lends one within a quiet period.
+  /// Waiting for an active session. If dead peers hold them all, the keepalive lends one soon.
   std::deque<PeerIndex> deferred_;
   std::array<Arrival, kArrivalsInSlice> arrivals_;
   std::vector<wire::Range> range_storage_;

@@ -8,6 +8,10 @@ std::size_t most_in_flight(const ProviderLimits& limits) {
   return std::min<std::size_t>(limits.receive_bytes * 3 / 4, kMaxWindow);
 }
 
+std::uint64_t incarnation_in(const Session& session) {
+  return session.state == Session::State::open ? session.peer_incarnation : SharedLiveness::kAnyIncarnation;
+}
+
 }  // namespace
 
 SharedState::SharedState(DatagramProvider& provider, TransportClient& client, PeerTable& peers, Statistics& statistics,
@@ -22,7 +26,11 @@ SharedState::SharedState(DatagramProvider& provider, TransportClient& client, Pe
       packet_builder(provider, statistics),
       device_buffers(provider, packet_builder, client),
       sessions(options, provider.address(), packet_builder.limits().packet_bytes, peers),
-      liveness(options.settings.peer_timeout, network.random.next()),
+      liveness(options.settings.peer_timeout, network.random.next(),
+               {.peers = &peers,
+                .job_size = options.job_size,
+                .incarnation_of = [this](PeerIndex peer) { return incarnation_in(sessions[peer]); },
+                .open_shared = options.open_shared_liveness}),
       cwnd(packet_builder.limits().packet_bytes, most_in_flight(packet_builder.limits())),
       grants(cwnd, payload_in(packet_builder.limits().packet_bytes)),
       pages(options.settings.reorder_bytes) {

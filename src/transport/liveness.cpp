@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
+
 namespace sennit {
 namespace {
 
@@ -9,7 +11,6 @@ using std::chrono::milliseconds;
 
 // So that a wall of due checks cannot keep the caller from its packets.
 constexpr int kChecksPerRun = 64;
-constexpr int kProbesInLastStretch = 43;  // And a third more, by the jitter.
 // Ticks wrap, so a proof from 25 days ago would pass for one from the future. This is well beyond any deadline.
 constexpr Duration kOldestProof = std::chrono::days(7);
 
@@ -21,18 +22,33 @@ Duration between(std::uint32_t earlier, std::uint32_t later) {
   return milliseconds(static_cast<std::int32_t>(later - earlier));
 }
 
+/// The start of the two milliseconds that the ticks stand for.
+Time time_of(std::uint32_t then, Time now) {
+  using Pairs = std::chrono::duration<std::int64_t, std::ratio<2, 1000>>;
+  return Time(std::chrono::floor<Pairs>(now.time_since_epoch())) - between(then, ticks(now));
+}
+
 }  // namespace
 
 void Liveness::watch(PeerIndex peer, Time now) {
   if (watching(peer)) return;
   now_ = now;
   proofs_[peer] = ticks(now);
-  checks_.schedule(now + random_.between(quiet_period() * 3 / 4, quiet_period()), peer);
+  checks_.schedule(jittered(now + contract_.least_keepalive_interval(), now), {peer, ticks(now)});
+  ++watched_;
 }
 
-void Liveness::alive_at(PeerIndex peer, Time then) {
-  if (!watching(peer) || then < now_ - kOldestProof) return;
-  if (between(proofs_[peer], ticks(then)) > Duration::zero()) proofs_[peer] = ticks(then);
+void Liveness::unwatch(PeerIndex peer) {
+  SENNIT_ASSERT(watching(peer) && watched_ != 0);
+  proofs_[peer] = kUnwatched;
+  --watched_;
+}
+
+bool Liveness::alive_at(PeerIndex peer, Time then) {
+  if (!watching(peer) || then < now_ - kOldestProof) return false;
+  if (between(proofs_[peer], ticks(then)) <= Duration::zero()) return false;
+  proofs_[peer] = ticks(then);
+  return true;
 }
 
 Duration Liveness::silence(PeerIndex peer, Time now) const {
@@ -44,47 +60,31 @@ void Liveness::run(Time now, Subject& subject) {
   now_ = now;
   clock_.timers_ran(checks_.next_deadline(), now);
   for (int i = 0; i < kChecksPerRun; ++i) {
-    const auto peer = checks_.pop_due(now);
-    if (!peer) break;
-    check(*peer, now, subject);
+    const auto due = checks_.pop_due(now);
+    if (!due) break;
+    check(*due, now, subject);
   }
 }
 
-bool Liveness::past_deadline(Duration trouble, Time now) const {
-  return trouble >= deadline_ && clock_.awake_between(now - trouble, now) >= deadline_;
-}
-
-void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
-  const Duration silence = between(proofs_[peer], ticks(now));
-  const Overloaded overloaded = subject.overloaded(peer, now);
-  const Duration quiet = overloaded == Overloaded::yes ? deadline_ / 4 : quiet_period();
-  if (!subject.needs(peer)) {
-    proofs_[peer] = kUnwatched;
-  } else if (silence < quiet * 3 / 4) {
-    checks_.schedule(now - silence + random_.between(quiet * 3 / 4, quiet) + milliseconds(2), peer);
-  } else if (past_deadline(silence, now)) {
-    proofs_[peer] = kUnwatched;
-    subject.give_up(peer, now);
-  } else {
-    checks_.schedule(now + gap_after(clock_.awake_between(now - silence, now), overloaded), peer);
-    subject.probe(peer, now);
+void Liveness::check(const Check& check, Time now, Subject& subject) {
+  const PeerIndex peer = check.peer;
+  if (!subject.needs(peer)) return unwatch(peer);
+  const Time own_proof = time_of(proofs_[peer], now);
+  const Time proof = std::max({own_proof, time_of(check.proof, now), contract_.vouched_until(peer, own_proof, now)});
+  if (past_deadline(proof, now)) {
+    unwatch(peer);
+    return subject.give_up(peer, now);
   }
-}
-
-// At 30% loss half of all probes go unanswered, so a last stretch before the deadline holds about 50.
-//
-// Two cuts of under 5 s can use up the deadline only if the lull between them ends after 3.5 s of silence. So even a
-// overloaded peer is probed just before then, and from then on so often that no lull of a second is missed.
-Duration Liveness::gap_after(Duration silence, Overloaded overloaded) {
-  const auto up_to = [&](Duration gap) { return random_.between(gap / 2, gap); };
-  const Duration last_stretch = deadline_ / (overloaded == Overloaded::yes ? 6 : 3);
-  const Duration until_last_stretch = deadline_ - last_stretch - silence;
-  if (until_last_stretch <= Duration::zero()) return up_to(last_stretch / kProbesInLastStretch);
-  const Duration usual = up_to(deadline_ / 32);
-  if (overloaded == Overloaded::no) return usual;
-  if (overloaded == Overloaded::perhaps) return std::max(deadline_ * 3 / 10 - silence, usual);
-  const Duration sparing = std::max(deadline_ * 2 / 5 - silence - usual / 2, deadline_ / 9);
-  return std::max(std::min(sparing, until_last_stretch), usual);
+  const RateContract::Evidence evidence{own_proof, proof, clock_.awake_between(proof, now)};
+  Time due = contract_.keepalive_due(peer, evidence, watched_, now);
+  const bool probes = due <= now;
+  if (probes) {
+    contract_.sent_keepalive(peer, evidence, now);
+    due = contract_.keepalive_due(peer, evidence, watched_, now);
+  }
+  const Time verdict = now + deadline_ - evidence.silence;
+  checks_.schedule(std::min(jittered(std::max(due, now + milliseconds(1)), now), verdict), {peer, ticks(proof)});
+  if (probes) subject.probe(peer, now);
 }
 
 }  // namespace sennit

@@ -1,8 +1,13 @@
-// When a silent peer counts as dead (P4). Every transport keeps one of these, and supplies only the probes.
+// The failure detector: when a silent peer counts as dead (P4). Every transport keeps one, and supplies the probes.
 //
-// A watched peer is left alone while it has proved that it is alive within a quiet period. After that it is probed,
-// more often as the deadline nears, so that heavy loss never looks like death. A peer that nothing waits for drops out
-// of the watch at its next check, and then costs no time at all.
+// A peer is watched for as long as something depends on it. Only an answer to something that we sent proves that it is
+// alive, and only as of when we sent that, so a path that fails in one direction is found too. The `RateContract` says
+// when a keepalive is due. The peer is given up once we have been awake for a whole deadline since the last proof.
+// This is a timeout detector, as TCP's keepalive and QUIC's idle timeout are. It does not ask third machines to vouch,
+// as SWIM does, because that would hide a partition between one pair of machines.
+//
+// Invariant: each watched peer has exactly one entry among the checks. A peer that nothing depends on drops out at its
+// next check, and then costs no time at all.
 #pragma once
 
 #include <cstdint>
@@ -11,31 +16,27 @@
 #include "base/timer_heap.hpp"
 #include "transport/awake_clock.hpp"
 #include "transport/peer_table.hpp"
+#include "transport/rate_contract.hpp"
 
 namespace sennit {
 
 class Liveness {
  public:
-  /// Whether a peer has thousands to answer, whose probes together would bury it (journal/gathers.md).
-  enum class Overloaded {
-    no,
-    perhaps,  ///< Only its silence says so, which a cut would too. It is spared while no lull could matter yet.
-    yes,      ///< It is probed at most once a second until the last stretch before the deadline.
-  };
-
   class Subject {
    public:
     virtual ~Subject() = default;
     /// Whether anything depends on the peer.
     virtual bool needs(PeerIndex peer) const = 0;
-    /// Ask the peer for a sign of liveness.
+    /// Send the peer a keepalive.
     virtual void probe(PeerIndex peer, Time now) = 0;
-    virtual Overloaded overloaded(PeerIndex, Time) const { return Overloaded::no; }
     /// The deadline has passed. The peer is no longer watched.
     virtual void give_up(PeerIndex peer, Time now) = 0;
   };
 
-  Liveness(Duration deadline, std::uint64_t seed) : deadline_(deadline), random_(seed) {}
+  Liveness(Duration deadline, std::uint64_t seed, RateContract::Setting setting = {})
+      : deadline_(deadline), contract_(deadline, std::move(setting)), random_(seed) {}
+
+  RateContract& contract() { return contract_; }
 
   bool watching(PeerIndex peer) const {
     const std::uint32_t* proof = proofs_.find(peer);
@@ -43,31 +44,41 @@ class Liveness {
   }
   /// Starts the peer's clock, unless it is running.
   void watch(PeerIndex peer, Time now);
-  /// The peer was alive at `then`: it has answered something that we sent at that time, however long ago.
-  void alive_at(PeerIndex peer, Time then);
-  /// How long ago a watched peer last proved that it is alive.
+  /// Counts the peer's silence from `then`, unless it counts from later already. Returns whether that moved it.
+  bool alive_at(PeerIndex peer, Time then);
+  /// The peer has answered something that we sent `then`, however long ago. Neighbours on this machine may learn of it.
+  void answered(PeerIndex peer, Time then, Time now) {
+    if (alive_at(peer, then)) contract_.proved_alive(peer, then, now);
+  }
+  /// How long ago a watched peer last proved to this process that it is alive.
   Duration silence(PeerIndex peer, Time now) const;
-  /// Whether the peer has been silent for three quarters of a quiet period, when its first probe may go.
-  bool probe_due(PeerIndex peer, Time now) const { return silence(peer, now) > deadline_ / 8; }
   /// Probes and gives up as due. Call it after taking in what has arrived.
   void run(Time now, Subject& subject);
   Time next_deadline() const { return checks_.next_deadline(); }
-  /// Whether we have been awake for a whole deadline of a trouble that has lasted this long.
-  bool past_deadline(Duration trouble, Time now) const;
+  /// Whether we have been awake for a whole deadline since `then`.
+  bool past_deadline(Time then, Time now) const { return clock_.awake_between(then, now) >= deadline_; }
 
  private:
   static constexpr std::uint32_t kUnwatched = 0;
 
-  void check(PeerIndex peer, Time now, Subject& subject);
-  Duration gap_after(Duration silence, Overloaded overloaded);
-  Duration quiet_period() const { return deadline_ / 6; }
+  struct Check {
+    PeerIndex peer;
+    std::uint32_t proof;  ///< The latest that was known when this was scheduled, perhaps a neighbour's.
+  };
+
+  void check(const Check& check, Time now, Subject& subject);
+  void unwatch(PeerIndex peer);
+  /// Up to a quarter later than `due`, so that processes which began to wait together do not probe together.
+  Time jittered(Time due, Time now) { return due + random_.between({}, (due - now) / 4); }
 
   Duration deadline_;
   AwakeClock clock_{deadline_ / 32};
+  RateContract contract_;
   Random random_;
   Time now_{};                     ///< When a watch last began or was checked.
-  PerPeer<std::uint32_t> proofs_;  ///< The last proof of liveness in wrapping milliseconds, made odd; or `kUnwatched`.
-  TimerHeap<PeerIndex> checks_;    ///< Exactly one entry for each watched peer.
+  PerPeer<std::uint32_t> proofs_;  ///< Our own last proof, in wrapping milliseconds made odd; or `kUnwatched`.
+  TimerHeap<Check> checks_;
+  std::size_t watched_ = 0;
 };
 
 }  // namespace sennit

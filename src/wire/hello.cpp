@@ -11,7 +11,7 @@ constexpr std::size_t kSignatureBytes = 16;
 constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kFirstMeeting = 0x20;
-constexpr unsigned kCrowd = 0x40;
+constexpr unsigned kPadded = 0x40;
 
 // The version is part of what is signed, so two versions refuse each other as two keys do.
 Digest signature_of(ConstBytes packet, const Secret& job_key) {
@@ -20,12 +20,12 @@ Digest signature_of(ConstBytes packet, const Secret& job_key) {
 
 }  // namespace
 
-std::array<std::byte, Hello::kBytes> sign(const Hello& hello, const Secret& job_key) {
-  std::array<std::byte, Hello::kBytes> packet{};
+std::vector<std::byte> sign(const Hello& hello, const Secret& job_key) {
+  std::vector<std::byte> packet(hello.padded ? Hello::kPaddedBytes : Hello::kBytes);
   Writer(&packet[kChecksumBytes])
       .put<8>(hello.nonce)
       .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.first_session ? kFirstMeeting : 0) |
-              (hello.crowd ? kCrowd : 0))
+              (hello.padded ? kPadded : 0))
       .put<8>(hello.echo)
       .put<8>(hello.next_nonce)
       .put<8>(hello.incarnation)
@@ -33,17 +33,17 @@ std::array<std::byte, Hello::kBytes> sign(const Hello& hello, const Secret& job_
       .put<kTimestampBytes>(hello.echo_timestamp)
       .put(hello.from)
       .put(hello.to)
-      .put<2>(hello.packet_bytes)
-      .put_clamped<2>(hello.age.count());
+      .put<2>(hello.packet_bytes);
   std::copy_n(signature_of(packet, job_key).begin(), kSignatureBytes, &packet[kSignedEnd]);
   add_checksum(packet);
   return packet;
 }
 
 std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
-  if (packet.size() != Hello::kBytes) return std::nullopt;
+  if (packet.size() != Hello::kBytes && packet.size() != Hello::kPaddedBytes) return std::nullopt;
   const Digest expected = signature_of(packet, job_key);
-  if (!same_signature(packet.subspan(kSignedEnd), std::span(expected).first(kSignatureBytes))) return std::nullopt;
+  if (!same_signature(packet.subspan(kSignedEnd, kSignatureBytes), std::span(expected).first(kSignatureBytes)))
+    return std::nullopt;
 
   Reader reader(&packet[kChecksumBytes]);
   Hello hello;
@@ -51,7 +51,8 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   const auto flags = reader.get<1>();
   hello.encrypted = (flags & kEncrypted) != 0;
   hello.first_session = (flags & kFirstMeeting) != 0;
-  hello.crowd = (flags & kCrowd) != 0;
+  hello.padded = (flags & kPadded) != 0;
+  if (hello.padded != (packet.size() == Hello::kPaddedBytes)) return std::nullopt;
   hello.echo = reader.get<8>();
   hello.next_nonce = reader.get<8>();
   hello.incarnation = reader.get<8>();
@@ -60,7 +61,6 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.from = reader.get_address();
   hello.to = reader.get_address();
   hello.packet_bytes = static_cast<std::uint16_t>(reader.get<2>());
-  hello.age = std::chrono::milliseconds(reader.get<2>());
   return hello;
 }
 

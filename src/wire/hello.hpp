@@ -1,9 +1,9 @@
 // The one packet of the handshake, signed with the job's key. reliable/session/sessions.hpp says how it is used.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/secret.hpp"
 #include "sennit/address.hpp"
@@ -12,7 +12,9 @@
 namespace sennit::wire {
 
 struct Hello {
-  static constexpr std::size_t kBytes = 103;
+  static constexpr std::size_t kBytes = 101;
+  /// With zeros after it, up to the least size in which data can travel.
+  static constexpr std::size_t kPaddedBytes = 512;
 
   std::uint64_t nonce = 0;       ///< The sender's half of the session.
   std::uint64_t echo = 0;        ///< The receiver's half, or 0 in a first greeting.
@@ -22,16 +24,15 @@ struct Hello {
   Timestamp echo_timestamp = 0;  ///< The timestamp that came with `echo`.
   Address from;
   Address to;
-  std::uint16_t packet_bytes = 0;   ///< The largest that the sender can take.
-  std::chrono::milliseconds age{};  ///< Of the sender's incarnation, up to about a minute.
+  std::uint16_t packet_bytes = 0;  ///< The largest that the sender can take.
   bool encrypted = false;
   bool first_session = false;  ///< The sender has held no other session with the incarnation that it is answering.
-  bool crowd = false;          ///< The sender knows so many peers that thousands may be waiting for it at once.
+  bool padded = false;
 
   bool holds_open() const { return next_nonce != 0; }
 };
 
-std::array<std::byte, Hello::kBytes> sign(const Hello& hello, const Secret& job_key);
+std::vector<std::byte> sign(const Hello& hello, const Secret& job_key);
 /// Nothing, unless the packet is a hello of this version signed with this key. Its timestamps stay short.
 std::optional<Hello> verify(ConstBytes packet, const Secret& job_key);
 

@@ -1,5 +1,7 @@
 #include "wire/session_packet.hpp"
 
+#include <algorithm>
+
 #include "wire/cursor.hpp"
 
 namespace sennit::wire {
@@ -13,9 +15,11 @@ constexpr unsigned kRetransmission = 0x20;
 constexpr unsigned kAckRequestMask = 0x07;
 constexpr unsigned kHasEcho = 0x08;
 constexpr unsigned kMoreSackBlocks = 0x10;
-constexpr unsigned kBusy = 0x20;
+constexpr unsigned kPaddedProbe = 0x20;
+constexpr unsigned kPaddedAnswer = 0x40;
 
 constexpr std::uint64_t kAckDelayTooLong = kMostIn<3>;
+constexpr Duration kLongestProbeGap = std::chrono::minutes(1);
 
 bool parse_sack_blocks(Reader& reader, std::size_t count, Offset received, std::vector<Range>& ranges) {
   ranges.clear();
@@ -38,7 +42,8 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
 
   AckFrame& ack = out.ack;
   ack.ack_request = AckRequest(flags & kAckRequestMask);
-  ack.busy = (flags & kBusy) != 0;
+  ack.padded_probe = (flags & kPaddedProbe) != 0;
+  ack.padded_answer = (flags & kPaddedAnswer) != 0;
   ack.more_sack_blocks = (flags & kMoreSackBlocks) != 0;
   ack.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
   ack.limit = ack.cumulative_ack + reader.get<3>();
@@ -49,9 +54,10 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.reordering = std::chrono::microseconds(reader.get<2>());
   ack.sent = out.header.offset + reader.get<3>();
   ack.backlog = reader.get<4>();
+  ack.probe_gap = std::min<Duration>(std::chrono::milliseconds(reader.get<2>()), kLongestProbeGap);
   if (!parse_sack_blocks(reader, range_count, ack.cumulative_ack, storage)) return false;
   ack.sack_blocks = storage;
-  out.data = out.data.subspan(ack.size_bytes());
+  out.data = ack.padded_probe || ack.padded_answer ? ConstBytes{} : out.data.subspan(ack.size_bytes());
   return true;
 }
 
@@ -69,7 +75,7 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
   Writer writer(to);
   writer
       .put<1>(unsigned(ack.ack_request) | (ack.echo ? kHasEcho : 0) | (ack.more_sack_blocks ? kMoreSackBlocks : 0) |
-              (ack.busy ? kBusy : 0))
+              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0))
       .put<1>(ack.sack_blocks.size())
       .put<kOffsetBytes>(ack.cumulative_ack)
       .put_clamped<3>(ack.limit > ack.cumulative_ack ? ack.limit - ack.cumulative_ack : 0)
@@ -77,7 +83,8 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
       .put_clamped<3>(ack.ack_delay ? *ack.ack_delay / kTick : kAckDelayTooLong)
       .put_clamped<2>(std::chrono::ceil<std::chrono::microseconds>(ack.reordering).count())
       .put_clamped<3>(ack.sent - offset)
-      .put_clamped<4>(ack.backlog);
+      .put_clamped<4>(ack.backlog)
+      .put_clamped<2>(ack.probe_gap / std::chrono::milliseconds(1));
   for (const Range& range : ack.sack_blocks) writer.put<3>(range.begin - ack.cumulative_ack).put<3>(range.size());
 }
 

@@ -47,11 +47,14 @@ enum class AckRequest : std::uint8_t {
 inline constexpr Duration kMaxAckDelay = std::chrono::milliseconds(2);
 
 struct AckFrame {
-  static constexpr std::size_t kFixedBytes = 28;
+  static constexpr std::size_t kFixedBytes = 30;
   static constexpr std::size_t kBytesPerSackBlock = 6;
 
   AckRequest ack_request = AckRequest::nothing;
-  bool busy = false;  ///< The writer is dealing with hundreds of peers at this moment.
+  // With either of these, the rest of the packet is padding, up to the least size in which data can travel.
+  bool padded_probe = false;   ///< It asks for a padded answer.
+  bool padded_answer = false;  ///< The writer has had a padded probe.
+  Duration probe_gap{};        ///< The writer's rate contract. It travels in whole milliseconds, up to a minute.
 
   // About the reader's stream.
   Offset cumulative_ack = 0;           ///< All before this has arrived.

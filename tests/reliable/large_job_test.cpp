@@ -53,8 +53,7 @@ TEST(LargeJob, NorWhereTheyLagMore) {
   for (const Duration lull : {1000ms, 1100ms, 1500ms}) EXPECT_EQ(failures(100ms, {lull, 10s}), 0) << lull / 1ms;
 }
 
-// It still fails, and more often after a shorter first cut: docs/promises.md, "Where P4 is known to fail".
-TEST(LargeJob, DISABLED_NorWhereTheyLagMost) { EXPECT_EQ(failures(300ms, {1s, 10s}), 0); }
+TEST(LargeJob, NorWhereTheyLagMost) { EXPECT_EQ(failures(300ms, {1s, 10s}), 0); }
 
 }  // namespace
 }  // namespace sennit::reliable::testing

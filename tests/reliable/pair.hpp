@@ -21,13 +21,12 @@ using Packet = std::vector<std::byte>;
 class Side final : public DatagramProvider, public TransportClient {
  public:
   Side(std::uint16_t port, std::string_view incarnation, std::string_view key = "key", bool encrypt = false,
-       Time born = {})
+       Time /*born*/ = {})
       : address_(Address::ipv4(0x7f000001, port)) {
     transport = make_transport(*this, *this, peers, statistics,
                                {.settings = {.encrypt = encrypt},
                                 .job_key = Secret::from_text(key),
                                 .incarnation_secret = Secret::from_text(incarnation),
-                                .born = born,
                                 .first_offset = (std::uint64_t{1} << 48) - 5000});
   }
 

@@ -28,7 +28,7 @@ TEST(SendState, StopsProbingOnceAnyCopyOfItsRequestIsAnswered) {
   request();
 
   ASSERT_TRUE(out.take(answer, true, now, now, network));
-  EXPECT_GE(out.next_deadline() - now, Backoff::kLongest);
+  EXPECT_EQ(out.next_deadline(), kNever);
 }
 
 // In a lock-step job both sides speak at once, so each echoes a timestamp from the step before.

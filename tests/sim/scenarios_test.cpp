@@ -77,8 +77,8 @@ TEST(Incast, TheRootOfEightThousandThatHaveJustStartedStaysAlive) {
   EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(30), 0).all_right());
 }
 
-// That such a root should be as slow as the real one. It still fails: docs/promises.md, "Where P4 is known to fail".
-TEST(Incast, DISABLED_TheRootOfEightThousandThatHaveJustStartedMayBeAsSlow) {
+// That such a root should be as slow as the real one.
+TEST(Incast, TheRootOfEightThousandThatHaveJustStartedMayBeAsSlow) {
   EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(50), 0).all_right());
 }
 

@@ -29,7 +29,6 @@ class Watch : public testing::Test, Liveness::Subject {
   const Time start{1h};
   Time now = start;
   bool needed = true, answers = false;
-  Liveness::Overloaded load = Liveness::Overloaded::no;
   int probes = 0;
   std::optional<Time> given_up;
 
@@ -39,7 +38,6 @@ class Watch : public testing::Test, Liveness::Subject {
     ++probes;
     if (answers) liveness.alive_at(peer, when);
   }
-  Liveness::Overloaded overloaded(PeerIndex, Time) const override { return load; }
   void give_up(PeerIndex, Time when) override { given_up = when; }
 };
 
@@ -50,17 +48,17 @@ TEST_F(Watch, ASilentPeerIsProbedOftenAndGivenUpAtTheDeadline) {
   EXPECT_FALSE(liveness.watching(kPeer));
 }
 
-TEST_F(Watch, AnOverloadedPeerIsHardlyProbedUntilTheLastStretchWhichStillOutlastsHeavyLoss) {
-  load = Liveness::Overloaded::yes;
+TEST_F(Watch, APeerThatAdvertisesALongGapIsProbedOnlyAsOftenAsTheDeadlineNeeds) {
+  liveness.contract().take_advertised(kPeer, 20s);
   run_for(7s);
-  EXPECT_LE(probes, 5);
+  EXPECT_LE(probes, 9);
   run_for(1min);
-  EXPECT_GT(probes, 50);
+  EXPECT_GT(probes, 20);
   EXPECT_NEAR((given_up.value() - start) / 1ms, kDeadline / 1ms, 100);
 }
 
 TEST_F(Watch, AnOverloadedPeerSurvivesACutOfFiveSecondsAtAnyMoment) {
-  load = Liveness::Overloaded::yes;
+  liveness.contract().take_advertised(kPeer, 20s);
   for (int i = 0; i < 200; ++i) {
     answers = true;
     run_for(4s + i * 13ms);
@@ -74,7 +72,7 @@ TEST_F(Watch, APeerThatAnswersIsSeldomProbedAndNeverGivenUp) {
   answers = true;
   run_for(1min);
   EXPECT_FALSE(given_up);
-  EXPECT_LT(probes, 60);
+  EXPECT_LT(probes, 120);
 }
 
 TEST_F(Watch, AnOldProofTakesNothingFromANewerOne) {
@@ -93,7 +91,7 @@ TEST_F(Watch, APeerThatNothingWaitsForCostsNoTime) {
 
 TEST_F(Watch, OnlyTimeThatWeWereAwakeCountsAgainstAPeer) {
   now += 1min;
-  run_for(6500ms);
+  run_for(7s);
   EXPECT_FALSE(given_up);
   EXPECT_GT(probes, 0);
   run_for(1s);

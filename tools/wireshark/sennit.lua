@@ -3,7 +3,8 @@
 
 local sennit = Proto("sennit", "Sennit")
 
-local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 28, 103, 24
+local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 30, 101, 24
+local PADDED_BYTES, SIGNATURE_BYTES = 512, 16
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
 local SESSION, HELLO = 0, 1
 
@@ -12,9 +13,9 @@ local ASKS = { [0] = "nothing", "acknowledge soon", "acknowledge now", "FIN", "r
 
 -- A layout lists fields as name:bytes. One with a question mark is there only with immediate data.
 local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 from:16 from_port:2 to:16 to_port:2 "
-  .. "packet_bytes:2 age_ms:2"
+  .. "packet_bytes:2"
 local HEADER_LAYOUT = "offset:6 timestamp:5"
-local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 ahead:3 backlog:4"
+local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 ahead:3 backlog:4 probe_gap_ms:2"
 local RECORDS = {
   [0] = { "notices", "" },
   { "message", "id:4 tag:8 data:8?" },
@@ -95,9 +96,9 @@ compile_kinds("record.", RECORDS, 0x0f)
 compile_kinds("notice.", NOTICES)
 local hello_steps, header_steps = compile("hello.", HELLO_LAYOUT), compile("", HEADER_LAYOUT)
 local control_steps, range_steps = compile("control.", CONTROL_LAYOUT), compile("range.", "distance:3 size:3")
-local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "first_meeting", "crowd" })
+local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "first_meeting", "padded" })
 local session_flags = compile_flags("", { first = 0x10, "has_control", "retransmission" })
-local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "busy" })
+local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "padded_probe", "padded_answer" })
 local record_flags = compile_flags("record.", { first = 0x10, "has_data", "untagged", "offer", "lean" })
 sennit.fields = fields
 
@@ -236,6 +237,7 @@ local function add_session(tree, packet, pinfo, summary, sealed)
   if sealed then return tree:add(fields.sealed, packet(at)) end
   if has(flags:uint(), 0x10) then at = add_control(tree, packet, summary) end
   if not at or at == packet:len() then return at end
+  if has(flags:uint(), 0x10) and has(packet(HEADER_BYTES, 1):uint(), 0x60) then return at end -- The rest is padding.
 
   local data, offset, name = packet(at), header.offset:tonumber(), tostring(pinfo.src) .. packet:raw(4, 8)
   summary[1] = summary[1] .. "+" .. data:len()
@@ -246,9 +248,9 @@ local function add_session(tree, packet, pinfo, summary, sealed)
 end
 
 local function add_hello(tree, packet)
-  if packet:len() ~= HELLO_BYTES then return false end
+  if packet:len() ~= HELLO_BYTES and packet:len() ~= PADDED_BYTES then return false end
   add_flags(tree, hello_flags, packet(PREFIX_BYTES - 1, 1))
-  return tree:add(fields["hello.signature"], packet((add_fields(tree, hello_steps, packet, PREFIX_BYTES))))
+  return tree:add(fields["hello.signature"], packet((add_fields(tree, hello_steps, packet, PREFIX_BYTES)), SIGNATURE_BYTES))
 end
 
 -- `state` is "good", "bad" or "sealed". Returns a summary.

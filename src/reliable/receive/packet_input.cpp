@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "reliable/session/keepalive.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -9,9 +11,6 @@ namespace {
 constexpr Duration kTimestampLead = std::chrono::milliseconds(100);
 // Until its first round trip a gauge shows no queue. In a crowd that would pass overflow off as random loss.
 constexpr Duration kDelayInIncast = std::chrono::milliseconds(1);
-// Data that was overtaken by more than this part of the deadline has been sent again since. Taking it would pass for
-// progress on a path that has stopped carrying data, and so put off the verdict (journal/lives.md).
-constexpr int kLatenessesInDeadline = 16;
 
 }  // namespace
 
@@ -53,11 +52,6 @@ void PacketInput::take(Bytes packet) {
 }
 
 void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp) {
-  if (active_.in.age_behind_newest(timestamp) * kLatenessesInDeadline > shared_.options.settings.peer_timeout)
-      [[unlikely]] {
-    ++shared_.statistics.dropped_too_late;
-    return;
-  }
   Reassembly& reassembly = active_.in.reassembly;
   const wire::Offset offset = packet.header.offset;
   const wire::Offset highest = reassembly.highest();
@@ -99,17 +93,23 @@ void PacketInput::note_gap(std::uint64_t bytes) {
 void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp) {
   reader_.finish();
   const bool newest = active_.in.is_newest_ack(timestamp);
-  const Duration stuck = active_.out.stuck_for(now_);
+  const bool proves_life = ack.padded_answer || !in_doubt(shared_, active_, now_);
   if (!active_.out.take(ack, newest, arrived_, now_, shared_.network)) {
     ++shared_.statistics.dropped_malformed;
     return;
   }
   active_.out.stream.acknowledge(ack.cumulative_ack, shared_.records,
                                  [&](const SentRecord& record) { shared_.device_buffers.retire(record); });
+  if (newest) shared_.liveness.contract().take_advertised(active_.peer, ack.probe_gap);
   // An echo from the future proves nothing.
-  if (ack.echo && wire::time_of(*ack.echo) <= now_ + kTimestampLead) {
-    active_.end_outage(shared_.liveness.silence(active_.peer, now_), stuck, now_);
-    shared_.liveness.alive_at(active_.peer, std::min(wire::time_of(*ack.echo), now_));
+  if (proves_life && ack.echo && wire::time_of(*ack.echo) <= now_ + kTimestampLead) {
+    shared_.liveness.answered(active_.peer, std::min(wire::time_of(*ack.echo), now_), now_);
+  }
+  if (ack.padded_probe) {
+    active_.owes_padded_answer = true;
+    schedule_ack(AckUrgency::soon);
+    // If we need a proof too, our probe rides on the answer: a packet less, and one more try under heavy loss.
+    active_.owes_padded_probe |= !ack.padded_answer && long_silent(shared_, active_.peer, now_);
   }
   if (newest) {
     active_.in.take(ack);
@@ -132,8 +132,6 @@ void PacketInput::obey(wire::AckRequest ack_request) {
       break;
     case wire::AckRequest::ack_now:
       schedule_ack(AckUrgency::soon);  // A gap that the probe shows makes it urgent.
-      // If our own probe is due, it rides on the answer: a packet less, and one more try under heavy loss.
-      if (shared_.liveness.probe_due(active_.peer, now_)) active_.out.request_immediate_ack();
       if (shared_.network.lossy()) active_.out.probe_tail(shared_.lone_payload(active_), arrived_);
       break;
     case wire::AckRequest::fin:

@@ -127,7 +127,7 @@ void ReceiveState::expect(bool afresh, Duration pto, Time now, NetworkEstimates&
     grant_timer_.start(now,
                        2 * (pto + network.ack_latency.allowance()) +
                            (network.lossy() ? Duration::zero() : NetworkEstimates::kDelayedAckWait),
-                       network);
+                       network.random);
   }
 }
 
@@ -138,7 +138,7 @@ bool ReceiveState::run_timers(Time now, GrantScheduler& grants, NetworkEstimates
   }
   // The unluckiest of a thousand senders ends an incast, so in a storm only one wait in four is made longer.
   const bool steady = network.high_random_loss && credit.stalled && network.random.chance(0.75);
-  if (!grant_timer_.expire(now, steady ? Backoff::Growth::steady : Backoff::Growth::gentle)) return false;
+  if (!grant_timer_.expire(now, !steady)) return false;
   ++network.statistics.grants_repeated;
   if (grant_timer_.level() >= kLevelOfStall && !credit.stalled) {
     credit.stalled = true;

@@ -3,8 +3,8 @@
 #include "reliable/congestion/receiver_credit.hpp"
 #include "reliable/receive/reassembly.hpp"
 #include "reliable/receive/record_reader.hpp"
-#include "reliable/recovery/backoff.hpp"
 #include "reliable/recovery/network_estimates.hpp"
+#include "reliable/recovery/probe_timeout.hpp"
 
 namespace sennit::reliable {
 
@@ -67,7 +67,13 @@ class ReceiveState {
   bool run_timers(Time now, GrantScheduler& grants, NetworkEstimates& network);
   Time next_deadline() const { return std::min(ack_due_, grant_timer_.deadline()); }
 
+  ProbeTimeout& grant_timeout() { return grant_timer_; }
+
   bool idle() const;
+  /// Whether the peer owes us bytes that it is free to send.
+  bool expects_bytes() const {
+    return !reassembly.ranges().empty() || !position.between_records() || credit.expected() != 0;
+  }
 
  private:
   std::span<const wire::Range> blocks_to_report() const;
@@ -80,7 +86,7 @@ class ReceiveState {
   Time stuck_since_ = kNever;
   Duration reordering_{};
   Time ack_due_ = kNever;
-  Backoff grant_timer_;
+  ProbeTimeout grant_timer_;
   AckUrgency urgency_ = AckUrgency::none;
 };
 

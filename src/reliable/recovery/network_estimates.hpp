@@ -14,8 +14,8 @@ namespace sennit::reliable {
 
 /// What all of an endpoint's active sessions know together about the network.
 ///
-/// While nothing is being lost, acknowledgements be piggybacked and timers are slack, which saves packets. For a
-/// while after any loss the end of every transmission is acknowledged promptly and probed early, which saves time.
+/// While nothing is being lost, acknowledgements wait to be piggybacked and timers are slack, which saves packets. For
+/// a while after any loss the end of every transmission is acknowledged promptly and probed early, which saves time.
 class NetworkEstimates {
  public:
   /// How much longer an answer may take that was not asked for promptly.
@@ -26,10 +26,6 @@ class NetworkEstimates {
 
   void saw_loss() { lossy_until_packet_ = packets() + kPacketsOfRecentLoss; }
   bool lossy() const { return packets() < lossy_until_packet_; }
-  /// Whether the last loss is so recent that loss is a likelier cause of silence than a busy peer.
-  bool very_recent_loss() const {
-    return packets() + kPacketsOfRecentLoss < lossy_until_packet_ + kPacketsOfVeryRecentLoss;
-  }
 
   /// A peer that was asked for a prompt answer took this long to get round to it.
   void saw_answer_held(Duration held) {
@@ -37,46 +33,24 @@ class NetworkEstimates {
   }
   /// Probing a peer that is merely busy makes it busier, so timers allow this much beyond the round trip.
   Duration time_to_answer() const { return std::max(typical_hold_ * 3 / 2, ack_latency.allowance()); }
-  /// Whether so many tries in a row going unanswered, the last for `wait`, are the sign of a peer that thousands wait
-  /// for, so that every further try only adds to what it has to read. A fast peer gets through thousands in a few
-  /// milliseconds, and until then it is likelier that a switch has dropped ours.
-  bool crowd_explains(int tries, Duration wait) const {
-    if (!in_crowd || very_recent_loss()) return false;
-    const bool slow = wait >= kLongWait || (min_rtt != kForever && min_rtt >= kSlowRtt);
-    return slow && (!lossy() || tries >= kTriesBeyondChance);
-  }
-  void saw_overloaded_peer(Time now) { slow_until_ = now + kSlowFor; }
-  /// Whether answers have shown that machines here are slow enough for a crowd to swamp one.
-  bool machines_slow(Time now) const { return now < slow_until_ || ack_latency.allowance() >= kLagOfSlowMachines; }
 
   Statistics& statistics;
   Random random;
   RttEstimator typical_rtt;
   Duration min_rtt = kForever;
   AckLatency ack_latency;
-  bool busy = false;              ///< We have hundreds of active sessions lent.
-  bool in_crowd = false;          ///< We, or a peer that has greeted us, know of very many peers.
   bool high_random_loss = false;  ///< So much is lost at random that a dozen losses in a row are to be expected.
   std::optional<FixedPolicy> fixed_policy;
 
  private:
-  static constexpr std::uint64_t kPacketsOfRecentLoss = 32768;     // journal/tail-loss.md
-  static constexpr std::uint64_t kPacketsOfVeryRecentLoss = 1024;  // journal/gathers.md
+  static constexpr std::uint64_t kPacketsOfRecentLoss = 32768;  // journal/tail-loss.md
 
   static constexpr Duration kHoldStep = std::chrono::microseconds(100);  // One long pause says little.
-
-  // journal/gathers.md
-  static constexpr Duration kLongWait = std::chrono::milliseconds(20);
-  static constexpr Duration kSlowRtt = std::chrono::microseconds(400);
-  static constexpr Duration kLagOfSlowMachines = std::chrono::milliseconds(10);
-  static constexpr Duration kSlowFor = std::chrono::seconds(30);
-  static constexpr int kTriesBeyondChance = 4;
 
   std::uint64_t packets() const { return statistics.packets_sent + statistics.packets_received; }
 
   std::uint64_t lossy_until_packet_ = 0;
   Duration typical_hold_{};
-  Time slow_until_{};
 };
 
 }  // namespace sennit::reliable

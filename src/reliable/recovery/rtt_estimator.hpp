@@ -30,7 +30,10 @@ class RttEstimator {
   }
 
   /// The peer took this long to answer a first hello. Until the first sample, no answer is expected sooner.
-  void handshake_took(Duration wait) { srtt_ = std::max(srtt_, std::min(wait, kMostForHandshake)); }
+  void handshake_took(Duration wait) {
+    srtt_ = std::max(srtt_, wait);
+    rttvar_ = std::max(rttvar_, wait / 2);
+  }
 
   Duration srtt() const { return srtt_; }
   Duration if_measured() const { return measured_ ? srtt_ : Duration::zero(); }
@@ -39,7 +42,6 @@ class RttEstimator {
 
  private:
   static constexpr Duration kMostAtFirst = std::chrono::milliseconds(16);
-  static constexpr Duration kMostForHandshake = std::chrono::milliseconds(200);
   static constexpr Duration kTurnaround = std::chrono::microseconds(30);
 
   Duration srtt_ = std::chrono::microseconds(500);

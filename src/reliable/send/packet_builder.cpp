@@ -144,10 +144,11 @@ Bytes PacketBuilder::end_plain_packet() {
   return {packet_, packet_size_};
 }
 
-void PacketBuilder::send_or_drop(const Address& to, ConstBytes packet) {
-  if (!begin_packet(to, limits_.packet_bytes)) return;
+bool PacketBuilder::send_or_drop(const Address& to, ConstBytes packet) {
+  if (!begin_packet(to, limits_.packet_bytes)) return false;
   add_plain(packet);
   end_plain_packet();
+  return true;
 }
 
 bool PacketBuilder::flush() {

@@ -45,8 +45,8 @@ class PacketBuilder {
   void end_packet();
   /// Ends a packet of plain bytes, and returns it for the caller to seal.
   Bytes end_plain_packet();
-  /// Sends a finished packet, or drops it if there is no room.
-  void send_or_drop(const Address& to, ConstBytes packet);
+  /// Sends a finished packet, or returns false if there is no room.
+  bool send_or_drop(const Address& to, ConstBytes packet);
 
   /// Offers the provider what waits. Returns whether it took everything, and there is room for more.
   bool flush();

@@ -7,10 +7,6 @@ namespace {
 
 // At 30% loss, a lull of two seconds between outages must still hold so many retransmissions that one gets through.
 constexpr Duration kMostRetransmissionDelay = std::chrono::milliseconds(40);
-// A retransmission takes two round trips, and both must fit in a lull between two cuts. So even in a crowd, data that
-// has long been stuck is probed for more often than incarnation is (journal/gathers.md).
-constexpr Duration kStuckBeforeLullsMatter = std::chrono::milliseconds(2600);
-constexpr Duration kGapForRetransmissionInLull = std::chrono::milliseconds(600);
 
 }  // namespace
 
@@ -37,9 +33,8 @@ bool SendState::may_overdraw(std::size_t packet_payload) const {
 // If the oldest bytes are lost again and again, our other retransmissions may be what crowds them out: they then go
 // alone.
 bool SendState::must_retransmit() const {
-  constexpr int kFewFailedRetransmissions = 3;
-  return loss_detector.has_losses() && (failed_retransmissions_ <= kFewFailedRetransmissions ||
-                                        loss_detector.first_loss().begin == stream.acknowledged());
+  return loss_detector.has_losses() &&
+         (!retransmissions_keep_failing() || loss_detector.first_loss().begin == stream.acknowledged());
 }
 
 wire::Timestamp SendState::next_timestamp(Time now) {
@@ -58,7 +53,6 @@ void SendState::sent_retransmission(std::size_t bytes, wire::Timestamp timestamp
 }
 
 void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, bool stopping, const NetworkEstimates& network) {
-  ack.busy = network.busy;
   ack.sent = sent_;
   ack.backlog = stream.end() - sent_ + backlog;
   const wire::Offset demand = ack.sent + ack.backlog;
@@ -77,12 +71,6 @@ void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, bool stoppi
   must_probe_ = false;
 }
 
-void SendState::handshake_took(Duration wait, const NetworkEstimates& network, Time now) {
-  rtt_.handshake_took(wait);
-  if (wait > AckLatency::kLongest && network.crowd_explains(1, wait) && network.machines_slow(now))
-    overloaded_wait_ = wait;
-}
-
 void SendState::arm_pto(bool prompt, Time gone, NetworkEstimates& network) {
   prompt_timestamp_ = prompt ? timestamp_ : 0;
   restart_timer(gone, network);
@@ -95,21 +83,15 @@ void SendState::restart_timer(Time now, NetworkEstimates& network) {
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
     const Duration retransmission_delay =
         failed_retransmissions_ > 2 ? std::min(stuck_for(now) / 8, kMostRetransmissionDelay) : Duration::zero();
-    // A first packet that goes unanswered on a calm network is likelier one of a crowd than lost by chance.
+    // A first packet that goes unanswered on a calm network is likelier one of an incast than lost by chance.
     const bool wants_prompt_ack = prompt_timestamp_ != 0 && (network.lossy() || (echoed_ == 0 && probe_.level() > 0));
-    const Duration to_answer = overloaded() ? 2 * overloaded_wait_ : network.time_to_answer();
     probe_.start(now,
-                 rtt_.pto() + to_answer + retransmission_delay +
+                 rtt_.pto() + network.time_to_answer() + retransmission_delay +
                      (wants_prompt_ack ? Duration::zero() : NetworkEstimates::kDelayedAckWait),
-                 network);
-    if (network.in_crowd && !loss_detector.empty()) {
-      const Time latest = std::max(progressed_at_ + kStuckBeforeLullsMatter, now) + kGapForRetransmissionInLull;
-      probe_.start_exactly(std::min(probe_.deadline(), latest));
-    }
-  } else if (!must_request()) {
-    // The peer knows what we want, and repeats a grant that is lost. This is only in case it has forgotten.
-    probe_.start_about(now, overloaded() ? Backoff::kLongestInCrowd : Backoff::kLongest, network.random);
+                 network.random);
   } else {
+    // A peer that has our request repeats a grant that is lost. In case it has forgotten us, keepalives repeat the
+    // request.
     probe_.stop();
   }
 }
@@ -130,9 +112,6 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
     if (answers_request || loss_detector.awaited_since(echoed_)) {
       const Duration wait = arrived - wire::time_of(echoed_);
       network.ack_latency.answered_after(wait, network.lossy());
-      overloaded_wait_ =
-          ack.busy && network.in_crowd && !network.high_random_loss && wait > AckLatency::kLongest ? wait : Duration{};
-      if (overloaded()) network.saw_overloaded_peer(now);
     }
     if (answers_request) request_timestamp_ = 0;
     if (ack.ack_delay) {
@@ -171,7 +150,7 @@ void SendState::probe_tail(std::size_t packet_payload, Time probe_arrived) {
 
 bool SendState::run_timers(Time now, std::size_t packet_payload, NetworkEstimates& network) {
   if (now >= loss_time_) detect_lost(now, network);
-  if (!probe_.expire(now, probe_.or_steep(Backoff::Growth::gentle))) return false;
+  if (!probe_.expire(now)) return false;
   must_probe_ = true;
   ++network.statistics.probes;
   if (network.fixed_policy) loss_detector.declare_tail_lost(kMaxRecordPayload, now);

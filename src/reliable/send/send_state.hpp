@@ -3,9 +3,9 @@
 #include <optional>
 #include <utility>
 
-#include "reliable/recovery/backoff.hpp"
 #include "reliable/recovery/loss_detector.hpp"
 #include "reliable/recovery/network_estimates.hpp"
+#include "reliable/recovery/probe_timeout.hpp"
 #include "reliable/send/send_stream.hpp"
 
 namespace sennit::reliable {
@@ -53,26 +53,24 @@ class SendState {
 
   /// Returns whether an answer has become overdue, so that a probe must go.
   bool run_timers(Time now, std::size_t packet_payload, NetworkEstimates& network);
-  /// Whether the peer's answer is missing in a way that a crowd explains.
-  bool behind_crowd() const { return probe_.behind_crowd(); }
-  /// Whether a crowd has made its last answer later than any `AckLatency`. The next will be as late.
-  bool overloaded() const { return overloaded_wait_ != Duration::zero(); }
+  ProbeTimeout& probe_timeout() { return probe_; }
   Time next_deadline() const { return std::min(probe_.deadline(), loss_time_); }
 
   /// How long the oldest unacknowledged byte has been so.
   Duration stuck_for(Time now) const { return loss_detector.empty() ? Duration::zero() : now - progressed_at_; }
   /// How often it has been retransmitted meanwhile, each time because the peer said that it was missing.
   int failed_retransmissions() const { return failed_retransmissions_; }
-  void forget_failed_retransmissions() { failed_retransmissions_ = 0; }
-
-  /// When the last of our packets left that the peer has answered.
-  Time last_answered() const { return wire::time_of(echoed_); }
+  bool retransmissions_keep_failing() const { return failed_retransmissions_ > kFewFailedRetransmissions; }
 
   bool idle() const { return stream.acknowledged() == stream.end(); }
+  /// Whether, beyond being idle, it waits for no answer and no grant.
+  bool finished() const { return idle() && next_deadline() == kNever && must_request(); }
   const RttEstimator& rtt() const { return rtt_; }
-  void handshake_took(Duration wait, const NetworkEstimates& network, Time now);
+  void handshake_took(Duration wait) { rtt_.handshake_took(wait); }
 
  private:
+  static constexpr int kFewFailedRetransmissions = 3;
+
   void detect_lost(Time now, NetworkEstimates& network);
   void restart_timer(Time now, NetworkEstimates& network);
 
@@ -86,10 +84,9 @@ class SendState {
   Time progressed_at_{};
   Time loss_time_ = kNever;
   Duration reordering_{};
-  Duration overloaded_wait_{};  ///< For the peer's last answer, if it was overloaded; else 0.
   RttEstimator rtt_;
   std::optional<Duration> sample_;
-  Backoff probe_;
+  ProbeTimeout probe_;
   int failed_retransmissions_ = 0;
   bool must_probe_ = false;
   bool withheld_ = false;

@@ -27,6 +27,9 @@ bool Transmission::run(std::size_t most_packets) {
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.request_immediate_ack();
   send_retransmissions();
   send_new_data();
+  if (active_.owes_padded_probe || active_.owes_padded_answer) [[unlikely]] {
+    send_padded_ack();
+  }
   const bool requests = backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull();
   if (!sent_ack_ && (sent_new_data_ || requests || out_.must_probe() || active_.in.urgency() >= AckUrgency::soon)) {
     send_lone_ack();
@@ -109,9 +112,14 @@ void Transmission::send_lone_ack() {
   send_packet({out_.sent(), out_.sent()}, Carries::new_data, true);
 }
 
+void Transmission::send_padded_ack() {
+  timestamp_ = 0;
+  send_packet({out_.sent(), out_.sent()}, Carries::padding, true);
+}
+
 bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack) {
   PacketBuilder& packet_builder = shared_.packet_builder;
-  if (range.size() == 0 && packets_ != 0) {
+  if (range.size() == 0 && packets_ != 0 && carries != Carries::padding) {
     packet_builder.begin_trailing_packet(address_, active_.packet_bytes);
   } else if (jammed_ || !packet_builder.begin_packet(address_, active_.packet_bytes)) {
     jammed_ = true;
@@ -132,7 +140,7 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
                       .timestamp = timestamp_,
                       .has_ack = with_ack,
                       .retransmission = carries == Carries::retransmission});
-  if (with_ack) add_ack(range.begin);
+  if (with_ack) add_ack(range.begin, carries == Carries::padding);
   if (shared_.cipher) {
     end_encrypted(range, with_ack);
   } else {
@@ -156,8 +164,11 @@ void Transmission::end_encrypted(wire::Range range, bool with_ack) {
                           packet_builder.end_plain_packet(), body);
 }
 
-void Transmission::add_ack(wire::Offset offset) {
+void Transmission::add_ack(wire::Offset offset, bool padded) {
   wire::AckFrame ack;
+  ack.probe_gap = shared_.liveness.contract().advertised_gap();
+  ack.padded_probe = padded && std::exchange(active_.owes_padded_probe, false);
+  ack.padded_answer = padded && std::exchange(active_.owes_padded_answer, false);
   active_.in.describe(ack, shared_.grants, now_);
   out_.describe(ack, backlog_, !can_go_on(), shared_.network);
   // A bare acknowledgement asks for none, or two idle peers would go on for ever.
@@ -165,6 +176,10 @@ void Transmission::add_ack(wire::Offset offset) {
       packets_ == 1 && offset == out_.sent() && ack.ack_request == wire::AckRequest::ack_soon && !out_.requesting();
   ack_request_ = ack.ack_request = std::max(ack_request_, bare ? wire::AckRequest::nothing : ack.ack_request);
   wire::write_ack(shared_.packet_builder.extend(ack_bytes_), ack, offset);
+  if (padded) {
+    const std::size_t padding = shared_.payload_in(ProviderLimits::least_packet_bytes) - ack_bytes_;
+    std::memset(shared_.packet_builder.extend(padding), 0, padding);
+  }
   sent_ack_ = true;
 }
 

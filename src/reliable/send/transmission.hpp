@@ -16,7 +16,7 @@ class Transmission {
   void send_last(wire::AckRequest last_request);
 
  private:
-  enum class Carries : std::uint8_t { new_data, retransmission };
+  enum class Carries : std::uint8_t { new_data, retransmission, padding };
 
   /// Pulls records from the client until the stream holds `room` unsent bytes, or may take no more.
   void fill_stream(std::size_t room);
@@ -25,11 +25,12 @@ class Transmission {
   void send_retransmissions();
   void send_new_data();
   void send_lone_ack();
+  void send_padded_ack();
   /// False if the packet builder is full.
   bool send_packet(wire::Range range, Carries carries, bool with_ack);
   /// Adds the stream bytes to the packet, and encrypts it.
   void end_encrypted(wire::Range range, bool with_ack);
-  void add_ack(wire::Offset offset);
+  void add_ack(wire::Offset offset, bool padded);
 
   SharedState& shared_;
   ActiveSession& active_;

@@ -3,7 +3,6 @@
 #include "reliable/receive/receive_state.hpp"
 #include "reliable/send/coalescing.hpp"
 #include "reliable/send/send_state.hpp"
-#include "reliable/session/last_outage.hpp"
 #include "reliable/session/sessions.hpp"
 #include "wire/replay_window.hpp"
 
@@ -27,11 +26,16 @@ struct ActiveSession {
   SendState out;
   ReceiveState in;
   Coalescing coalescing;
-  LastOutage out_outage, in_outage;
+
+  // See session/keepalive.hpp.
+  bool owes_padded_probe = false;
+  bool owes_padded_answer = false;
+  int failures_at_last_shrink = 0;  ///< Of `out.failed_retransmissions()`, those that larger packets account for.
 
   /// Repeats the first hello, the confirmation or the FIN. It runs for as long as one is unanswered.
-  Backoff handshake_timer;
+  ProbeTimeout handshake_timer;
   bool first_session = false;           ///< For our confirmation to say.
+  bool hello_padded = false;            ///< The peer's was, so our confirmation is.
   wire::Timestamp hello_timestamp = 0;  ///< The peer's, for our confirmation to echo.
 
   Time turn_at{};          ///< When it last sent.
@@ -43,15 +47,14 @@ struct ActiveSession {
 
   /// Whether our first hello or confirmation is unanswered, so that the peer may not hold the session.
   bool shaking_hands() const { return handshake_timer.running() && fins_left == 0; }
-  /// The peer has answered. `out_stuck` is how long our data had been stuck before that answer.
-  void end_outage(Duration length, Duration out_stuck, Time now) {
-    out_outage.ended(length, out_stuck, out.sent(), now);
-    in_outage.ended(length, in.stuck_for(now), in.reassembly.highest(), now);
-    out_outage.arrived(out.stream.acknowledged());
-    in_outage.arrived(in.reassembly.in_order());
+  void echo_in_hellos(const wire::Hello& hello) {
+    hello_timestamp = hello.timestamp;
+    hello_padded = hello.padded;
   }
   /// Whether it has something to send that somebody is blocked on.
-  bool is_urgent() const { return in.urgency() == AckUrgency::now || out.must_probe() || out.must_retransmit(); }
+  bool is_urgent() const {
+    return in.urgency() == AckUrgency::now || out.must_probe() || out.must_retransmit() || owes_padded_probe;
+  }
 };
 
 }  // namespace sennit::reliable

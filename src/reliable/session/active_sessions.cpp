@@ -10,7 +10,6 @@ using std::chrono::milliseconds;
 constexpr Duration kLinger = milliseconds(50);
 constexpr int kLagsInStep = 8;  // Where answers lag, so do steps.
 constexpr Duration kLingerAmongMany = milliseconds(2);
-constexpr std::size_t kActiveWhenBusy = 256;
 
 // They wrap after 497 days.
 using Ticks = std::chrono::duration<std::uint32_t, std::centi>;
@@ -35,7 +34,6 @@ ActiveSession& ActiveSessions::of(PeerIndex peer, Time now) {
     active.replay_window = wire::ReplayWindow(shared_.sessions.replay_floor(peer));
   }
   session.active = &active;
-  shared_.network.busy = pool_.lent() > kActiveWhenBusy;
   rewind(active, now);
   active.out.set_withheld(dormant(peer, now) && !shared_.network.fixed_policy);
   arm(active, now);
@@ -56,8 +54,7 @@ void ActiveSessions::rewind(ActiveSession& active, Time now) {
 }
 
 bool ActiveSessions::idle(const ActiveSession& active) {
-  return active.out.idle() && active.out.next_deadline() == kNever && active.in.idle() &&
-         !active.handshake_timer.running() && !ReadyList::lists(active);
+  return active.out.finished() && active.in.idle() && !active.handshake_timer.running() && !ReadyList::lists(active);
 }
 
 Time ActiveSessions::reclaim_at(const ActiveSession& active) const {
@@ -83,15 +80,14 @@ void ActiveSessions::give_back(ActiveSession& active) {
   active.session->active = nullptr;
   active = {};
   pool_.give_back(active);
-  shared_.network.busy = pool_.lent() > kActiveWhenBusy;
 }
 
 void ActiveSessions::arm(ActiveSession& active, Time now) {
   const Time reclaim = reclaim_at(active);
-  // Never further than `kLinger` ahead, since an entry that an earlier one overtakes stays in the heap until its time.
-  // The deadline for stuck data has no timer of its own, and relies on that too.
+  // An entry that an earlier one overtakes stays in the heap until its time, so a busy session's are never far ahead.
+  const Time latest = now + std::clamp(now - active.last_packet_at, kLinger, 20 * kLinger);
   const Time due = std::min({active.out.next_deadline(), active.in.next_deadline(), active.handshake_timer.deadline(),
-                             reclaim > now ? reclaim : kNever, now + kLinger});
+                             reclaim > now ? reclaim : kNever, latest});
   if (due >= active.timer_at) return;
   timers_.schedule(due, active.peer);
   active.timer_at = due;
@@ -136,6 +132,7 @@ void ActiveSessions::end_session(PeerIndex peer, Errc reason) {
   }
   const bool existed = shared_.sessions[peer].state != Session::State::closed;
   shared_.sessions.close(peer);
+  shared_.liveness.contract().forget(peer);
   if (existed && reason != Errc::closed && reason != Errc::peer_closed) ++shared_.statistics.sessions_failed;
   shared_.client.session_ended(peer, reason);
   stream.acknowledge(stream.end(), shared_.records,

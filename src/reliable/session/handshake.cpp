@@ -1,12 +1,13 @@
 #include "reliable/session/handshake.hpp"
 
+#include "reliable/session/keepalive.hpp"
+
 namespace sennit::reliable {
 namespace {
 
 using wire::Kind;
-using enum HelloQueue::Precedence;
 
-constexpr int kHellosInSlice = 48;
+constexpr std::size_t kMostUnsent = 16384;  // Beyond that, a hello is lost like any other.
 
 // A hello is answered by the peer's thread and not by its network, and that may be asleep.
 constexpr Duration kAnswerTime = std::chrono::microseconds(500);
@@ -20,14 +21,20 @@ void Handshake::begin_attempt(PeerIndex peer, Time now) {
   shared_.liveness.alive_at(peer, now);
 }
 
+void Handshake::send_hello(PeerIndex peer, Time now) {
+  const ActiveSession* active = shared_.sessions[peer].active;
+  const wire::Timestamp echo = active != nullptr ? active->hello_timestamp : 0;
+  send(peer, shared_.sessions.hello_to(peer, echo, now), active != nullptr && active->hello_padded, now);
+}
+
 void Handshake::repeat(ActiveSession& active, Time now) {
-  send_in_turn(active.peer, shared_.sessions.hello_to(active.peer, active.hello_timestamp, now), yields);
+  send_hello(active.peer, now);
   time_repeat(active, now);
 }
 
 void Handshake::time_repeat(ActiveSession& active, Time now) {
   active.handshake_timer.start(now, active.out.rtt().pto() + shared_.network.ack_latency.allowance() + kAnswerTime,
-                               shared_.network);
+                               shared_.network.random);
   active_sessions_.arm(active, now);
 }
 
@@ -74,13 +81,13 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
   if (session.close_reason != Errc::ok) active_sessions_.end_session(peer, session.close_reason);
   if (closing_ && session.state == Session::State::closed) return;
 
-  shared_.network.in_crowd |= hello.crowd;
+  shared_.liveness.contract().meet(peer);
   switch (shared_.sessions.judge(peer, hello, now)) {
     case Sessions::Verdict::ignore:
       ++shared_.statistics.dropped_stale_hello;
       break;
     case Sessions::Verdict::answer:
-      send_in_turn(peer, shared_.sessions.answer_to(peer, hello, now), replaces);
+      send(peer, shared_.sessions.answer_to(peer, hello, now), hello.padded, now);
       break;
     case Sessions::Verdict::open:
       open(peer, hello, now);
@@ -89,8 +96,8 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       confirmed(active_sessions_.of(peer, now), now);
       break;
     case Sessions::Verdict::reconfirm:
-      if (session.active != nullptr) session.active->hello_timestamp = hello.timestamp;
-      send_in_turn(peer, shared_.sessions.hello_to(peer, hello.timestamp, now), replaces);
+      if (session.active != nullptr) session.active->echo_in_hellos(hello);
+      send(peer, shared_.sessions.hello_to(peer, hello.timestamp, now), hello.padded, now);
       break;
   }
 }
@@ -103,7 +110,6 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   // has taken nothing from it, so the streams carry on in the new session and nothing need fail.
   const bool carries_on = session.state == Session::State::open && !first_session && hello.first_session &&
                           hello.nonce != session.peer_nonce && session.active != nullptr;
-  const bool was_connecting = session.state == Session::State::connecting;
   // The peer gave up a dormant session, which has carried nothing of what waits now. So that need not fail.
   const bool lapsed = !first_session && !carries_on && active_sessions_.dormant(peer, now) &&
                       (session.active == nullptr || session.active->out.idle()) && shared_.client.session_lapsed(peer);
@@ -116,28 +122,25 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
     if (closing_) return;
   }
   shared_.sessions.open(peer, hello);
-  waiting_.withdraw(peer);
+  shared_.liveness.contract().meet(peer);
   ActiveSession& active = active_sessions_.of(peer, now);
   if (!carries_on) active_sessions_.rewind(active, now);
   active.heard = true;
   active.out.set_withheld(false);
   active.first_session = first_session;
-  active.hello_timestamp = hello.timestamp;
+  active.echo_in_hellos(hello);
   active.handshake_timer.answered();
-  // The silence of an earlier incarnation or session is not this one's to answer for.
-  if (was_connecting) active.end_outage(std::min<Duration>(shared_.liveness.silence(peer, now), hello.age), {}, now);
   // The answer may have been on its way for seconds, and its sender dead for as long.
   const Time challenged = Sessions::challenged_at(hello, now);
-  shared_.liveness.alive_at(peer, challenged);
+  shared_.liveness.answered(peer, challenged, now);
   const Duration rtt = now - challenged;
-  // In a crowd's first contact, only hellos may ever meet an empty queue.
+  // When thousands make contact at once, only hellos may ever meet an empty queue.
   shared_.network.min_rtt = std::min(shared_.network.min_rtt, rtt);
   if (hello.holds_open()) {
     confirmed(active, now);
   } else {
-    active.out.handshake_took(rtt, shared_.network, now);
-    send(shared_.sessions.hello_to(peer, hello.timestamp, now));  // Out of turn, since data follows it.
-    time_repeat(active, now);
+    active.out.handshake_took(rtt);
+    repeat(active, now);
   }
   shared_.ready_list.mark_ready(active);
   ++(carries_on ? shared_.statistics.sessions_carried_on : shared_.statistics.sessions_opened);
@@ -182,24 +185,19 @@ void Handshake::take_stateless_reset(const Address& from, std::uint64_t session_
   }
 }
 
-void Handshake::send_in_turn(PeerIndex peer, const wire::Hello& hello, HelloQueue::Precedence precedence) {
-  if (has_waiting() || (hello.crowd && sent_in_slice_ >= kHellosInSlice)) return waiting_.add(peer, hello, precedence);
-  ++sent_in_slice_;
-  send(hello);
+// A hello that echoes a padded one is padded too, so that its echo of any time in doubt is a full proof of life.
+void Handshake::send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now) {
+  hello.padded = echoes_padded || long_silent(shared_, peer, now);
+  if (unsent_.size() < kMostUnsent) unsent_.push_back(hello);
+  send_unsent();
 }
 
-void Handshake::send_waiting(Time now) {
-  for (int i = 0; i < kHellosInSlice && !shared_.packet_builder.full(); ++i) {
-    std::optional<wire::Hello> hello = waiting_.next();
-    if (!hello) return;
-    hello->timestamp = wire::timestamp_of(now);  // Its echo will prove the peer alive as of now.
-    send(*hello);
+void Handshake::send_unsent() {
+  PacketBuilder& packets = shared_.packet_builder;
+  while (!unsent_.empty() && !packets.full()) {
+    if (!packets.send_or_drop(unsent_.front().to, wire::sign(unsent_.front(), shared_.options.job_key))) return;
+    unsent_.pop_front();
   }
-}
-
-void Handshake::send(const wire::Hello& hello) {
-  shared_.network.in_crowd |= hello.crowd;
-  shared_.packet_builder.send_or_drop(hello.to, wire::sign(hello, shared_.options.job_key));
 }
 
 void Handshake::reject(const Address& to, Kind kind, std::uint64_t id, Time now) {

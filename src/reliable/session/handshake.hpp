@@ -1,7 +1,8 @@
 #pragma once
 
+#include <deque>
+
 #include "reliable/session/active_sessions.hpp"
-#include "reliable/session/hello_queue.hpp"
 
 namespace sennit::reliable {
 
@@ -12,7 +13,7 @@ class Handshake {
   Handshake(SharedState& shared, ActiveSessions& active_sessions)
       : shared_(shared), active_sessions_(active_sessions) {}
 
-  /// Starts the deadline of an attempt at a session. Its first first hello is for `repeat`, at the latest as a probe.
+  /// Starts the deadline of an attempt at a session. Its first hello is for `repeat`, or else for a keepalive.
   [[gnu::noinline]] void begin_attempt(PeerIndex peer, Time now);
   /// Sends the active session's first hello or confirmation, and sets the timer that repeats it.
   [[gnu::noinline]] void repeat(ActiveSession& active, Time now);
@@ -20,13 +21,11 @@ class Handshake {
   /// The machine of `to` has returned a packet of ours, because nothing listens there. That ends the session, or the
   /// attempt, whose secret id it quotes. Under encryption it ends nothing, since strangers may then read ids.
   [[gnu::noinline]] void take_bounce(const Address& to, ConstBytes quoted);
-  /// Sends some of the hellos that wait, and begins a new slice of those that need not.
-  void run(Time now) {
-    sent_in_slice_ = 0;
-    if (has_waiting()) [[unlikely]]
-      send_waiting(now);
-  }
-  bool has_waiting() const { return !waiting_.empty(); }
+  /// Sends a first hello, or in an open session the confirmation, once.
+  void send_hello(PeerIndex peer, Time now);
+  /// Hellos for which the provider had no room wait in order, since nothing else would remember to answer them.
+  bool has_unsent() const { return !unsent_.empty(); }
+  [[gnu::noinline]] void send_unsent();
   /// From now on, opens only the sessions that we are asking for.
   void turn_away_newcomers() { closing_ = true; }
 
@@ -37,15 +36,12 @@ class Handshake {
   void open(PeerIndex peer, const wire::Hello& hello, Time now);
   void confirmed(ActiveSession& active, Time now);
   void time_repeat(ActiveSession& active, Time now);
-  void send_in_turn(PeerIndex peer, const wire::Hello& hello, HelloQueue::Precedence precedence);
-  [[gnu::noinline]] void send_waiting(Time now);
-  void send(const wire::Hello& hello);
+  void send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now);
   void reject(const Address& to, wire::Kind kind, std::uint64_t id, Time now);
 
   SharedState& shared_;
   ActiveSessions& active_sessions_;
-  HelloQueue waiting_;
-  int sent_in_slice_ = 0;
+  std::deque<wire::Hello> unsent_;
   RateLimit rejections_to_peers_{std::chrono::microseconds(500), 64};
   /// One to a forged address on our own subnet holds room in the socket until ARP gives up (journal/security.md).
   RateLimit rejections_to_unknown_{std::chrono::milliseconds(50), 64};

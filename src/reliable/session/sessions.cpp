@@ -139,10 +139,8 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
           .from = own_address_,
           .to = peers_.address_of(peer),
           .packet_bytes = static_cast<std::uint16_t>(packet_bytes_),
-          .age = std::chrono::floor<std::chrono::milliseconds>(now - options_.born),
           .encrypted = options_.settings.encrypt,
-          .first_session = open && session.active != nullptr && session.active->first_session,
-          .crowd = peers_.size() > options_.crowd_peers};
+          .first_session = open && session.active != nullptr && session.active->first_session};
 }
 
 wire::Hello Sessions::answer_to(PeerIndex peer, const wire::Hello& hello, Time now) {

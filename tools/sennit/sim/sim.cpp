@@ -11,6 +11,7 @@
 #include "scenarios/all_to_all.hpp"
 #include "scenarios/collectives.hpp"
 #include "scenarios/flood.hpp"
+#include "scenarios/hub.hpp"
 #include "scenarios/incast.hpp"
 #include "scenarios/night.hpp"
 #include "scenarios/peers.hpp"
@@ -177,6 +178,17 @@ void define_incast(CLI::App& command) {
   define_scenario(command, 1, [options](const auto& scenario) { return sim::run_incast(scenario, *options); });
 }
 
+void define_hub(CLI::App& command) {
+  using enum sim::HubOptions::Fault;
+  const auto options = std::make_shared<sim::HubOptions>();
+  add_count(command, "--waiters", options->waiters, "How many");
+  const std::map<std::string, sim::HubOptions::Fault> faults{{"pause", pause}, {"cut", cut}, {"kill", kill}};
+  command.add_option("--fault", options->fault, "What happens to the hub")->transform(CLI::CheckedTransformer(faults));
+  add_duration<std::milli>(command, "--fault-ms", options->length, "For how long; 4900 by default");
+  command.add_flag("--sending", options->sending, "They wait in sends that the hub has not matched, not in receives");
+  define_scenario(command, 8, [options](const auto& scenario) { return sim::run_hub(scenario, *options); });
+}
+
 void define_flood(CLI::App& command) {
   const auto options = std::make_shared<sim::FloodOptions>();
   add_count(command, "--senders", options->senders, "How many");
@@ -201,6 +213,7 @@ const Command kSim("sim", "Run the shipped protocol code on a simulated cluster"
   define_all_to_all(*sim.add_subcommand("all-to-all", "Every process sends to every other"));
   define_collectives(*sim.add_subcommand("collectives", "Every collective, with every byte checked"));
   define_incast(*sim.add_subcommand("incast", "Many senders hit one machine in the same instant"));
+  define_hub(*sim.add_subcommand("hub", "Thousands wait for one process, which is paused, cut off or killed"));
   define_flood(*sim.add_subcommand("flood", "Messages come long before their receives"));
   define_night(*sim.add_subcommand("night", "A slice of the imaging night"));
 });

@@ -1,0 +1,59 @@
+// The timer that notices a missing answer, after the probe timeout of RFC 9002, section 6.2. On expiry its owner sends
+// one small probe, never a window of data, and the answer shows what was lost.
+//
+// It departs from the RFC in backing off by a factor of 1.41 and only up to 50 ms. At 30% loss half of all tries fail,
+// so doubling would make the mean wait grow without bound. Protecting a busy peer is not this timer's task: every probe
+// needs the consent of the `RateContract`, and one that is refused is postponed. The jitter keeps a thousand senders
+// that lost a packet in the same instant from trying again in the same instant.
+#pragma once
+
+#include <algorithm>
+
+#include "base/random.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::reliable {
+
+class ProbeTimeout {
+ public:
+  /// Waits for `first_wait`, backed off by the expiries since the last answer, and up to half as long again.
+  void start(Time now, Duration first_wait, Random& random) {
+    if (level_ == 0) since_ = now;
+    const Duration backed_off = first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2;
+    const Duration wait = std::max(first_wait, std::min(backed_off, kLongest));
+    deadline_ = now + random.between(wait, wait + wait / 2);
+  }
+  void start_exactly(Time deadline) { deadline_ = deadline; }
+  void stop() { deadline_ = kNever; }
+  void answered() { level_ = 0; }
+
+  /// If the deadline has passed, stops the timer and returns true. The next wait is longer if `backs_off`.
+  bool expire(Time now, bool backs_off = true) {
+    if (now < deadline_) return false;
+    stop();
+    if (backs_off) level_ = std::min(level_ + 1, kHighestLevel);
+    return true;
+  }
+  /// For a timer that is due, and may not probe yet.
+  void postpone(Time now, Random& random) {
+    const Duration most = std::min((now - since_) / 2, 10 * kLongest);
+    deadline_ = now + random.between(most / 2, most);
+  }
+
+  bool running() const { return deadline_ != kNever; }
+  Time deadline() const { return deadline_; }
+  /// When the first packet left that is still unanswered.
+  Time since() const { return since_; }
+  /// How often it has expired since the last answer.
+  int level() const { return level_; }
+
+ private:
+  static constexpr Duration kLongest = std::chrono::milliseconds(50);
+  static constexpr int kHighestLevel = 28;
+
+  Time deadline_ = kNever;
+  Time since_{};
+  int level_ = 0;
+};
+
+}  // namespace sennit::reliable

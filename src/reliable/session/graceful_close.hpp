@@ -1,0 +1,42 @@
+// Closing an endpoint in good order.
+//
+// Each session waits until the peer has all of our stream, and then sends a FIN, which carries our last
+// acknowledgement. The peer ends the session and answers with a stateless reset. That answer can be lost after the
+// peer has gone, so FINs are counted, not timed: there is no state like TCP's TIME-WAIT.
+//
+// Invariant: the first FIN leaves only once all of our stream is acknowledged.
+#pragma once
+
+#include <vector>
+
+#include "reliable/session/active_sessions.hpp"
+#include "reliable/session/keepalive.hpp"
+
+namespace sennit::reliable {
+
+class GracefulClose {
+ public:
+  GracefulClose(SharedState& shared, ActiveSessions& active_sessions, Keepalive& keepalive)
+      : shared_(shared), active_sessions_(active_sessions), keepalive_(keepalive) {}
+
+  void begin();
+  bool begun() const { return begun_; }
+  std::size_t lingering_peers() const;
+
+  /// Sends FINs to some of the peers that have everything by now.
+  void run(Time now);
+  Time next_deadline() const { return begun_ && lingering_peers() != 0 ? next_drain_ : kNever; }
+  /// Sends a FIN, and sets the timer that repeats it.
+  void send_fin(ActiveSession& active, Time now);
+
+ private:
+  SharedState& shared_;
+  ActiveSessions& active_sessions_;
+  Keepalive& keepalive_;
+  bool begun_ = false;
+  std::vector<PeerIndex> to_close_;  ///< Peers that have not been sent a FIN yet.
+  Time next_drain_{};
+  Duration drain_gap_{};
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,153 @@
+#include "transport/rate_contract.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/assert.hpp"
+
+namespace sennit {
+namespace {
+
+using std::chrono::milliseconds;
+using Ticks = std::chrono::duration<std::int64_t, std::ratio<16, 1'000'000>>;
+
+// A gap of this length makes probes back off by doubling.
+constexpr Duration kGapOfDoubling = std::chrono::seconds(4);
+
+// Even a fast peer needs this part of its gap to read one packet from everybody. Where nothing is being lost, an
+// answer is not missed any sooner.
+constexpr int kSpeedOfFastPeer = 1000;
+
+// How many tries must fit in the part of the deadline that a harmless outage leaves: 5 without loss, and more with it,
+// so that all of them fail about once in a hundred million.
+constexpr double kLeastTries = 5, kTriesPerLoss = 120, kMostTries = 28;
+constexpr float kLossGain = 1.0F / 32;
+
+// A process spreads its own keepalives so that it sends at most one in this time.
+constexpr Duration kTimePerKeepalive = std::chrono::microseconds(100);
+
+// Proofs are kept in whole milliseconds.
+constexpr Duration kProofResolution = milliseconds(2);
+
+std::uint32_t ticks_of(Time time) {
+  return static_cast<std::uint32_t>(std::chrono::floor<Ticks>(time.time_since_epoch()).count());
+}
+
+Duration scaled(Duration span, double factor) { return std::chrono::duration_cast<Duration>(span * factor); }
+
+/// When (t - own) / gap + (t - machine) / interval reaches 1.
+Time turn_at(Time own, Duration gap, Time machine, Duration interval) {
+  return own + scaled(machine + interval - own, 1.0 * gap / (gap + interval));
+}
+
+}  // namespace
+
+void RateContract::meet(PeerIndex peer) {
+  Record& record = records_[peer];
+  peers_met_ += record.met ? 0 : 1;
+  record.met = true;
+}
+
+void RateContract::forget(PeerIndex peer) {
+  SENNIT_ASSERT(!records_[peer].met || peers_met_ != 0);
+  peers_met_ -= std::exchange(records_[peer], {}).met ? 1 : 0;
+}
+
+Duration RateContract::peers_gap(PeerIndex peer) {
+  if (const std::uint16_t advertised = records_[peer].gap_ms) return milliseconds(advertised);
+  return kGapPerPeer * std::max(setting_.job_size, setting_.peers != nullptr ? setting_.peers->size() : 0);
+}
+
+Duration RateContract::retry_interval() const {
+  return scaled(deadline_ * 2 / 5, 1 / std::min(kLeastTries + kTriesPerLoss * loss(), kMostTries));
+}
+
+bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now) {
+  SharedLiveness* shared = shared_for(peer);
+  const Time own = std::max(last_asked(peer, now), since);
+  const Time machine = machine_last_asked(peer, shared, now);
+  const Time answered = shared != nullptr ? shared->last_proof(setting_.peers->address_of(peer), 0, now) : since;
+  // Waiting for a fixed share of the time that has already passed is a geometric back-off.
+  const Duration advertised = gap(peer);
+  const double share = std::min(1.0 * advertised / (advertised + kGapOfDoubling), 0.75) / (lossy ? 2 : 1);
+  const bool overdue = lossy || now - since >= advertised / kSpeedOfFastPeer;
+  const bool backed_off = overdue && now - machine >= scaled(now - std::max(since, answered), share);
+  // A neighbour's later packet has been answered, so ours is lost, and only we can make up for it.
+  const bool overtaken = answered > own && now - own >= proof_interval();
+  if (!backed_off && !overtaken && now < turn_at(own, advertised, std::max(machine, own), retry_interval()))
+    return false;
+  note_asked(peer, shared, now);
+  return true;
+}
+
+Time RateContract::keepalive_due(PeerIndex peer, const Evidence& evidence, std::size_t watched, Time now) {
+  const Time own = std::max(last_asked(peer, now), evidence.own_proof);
+  const Time machine = std::max(machine_last_asked(peer, shared_for(peer, evidence), now), evidence.proof);
+  const Duration affordable = std::min(kTimePerKeepalive * static_cast<Duration::rep>(watched), proof_interval());
+  if (machine <= evidence.proof + kProofResolution) {
+    const Duration least = std::max(least_keepalive_interval(), affordable);
+    return std::max(turn_at(own, gap(peer), machine, proof_interval()), own + least);
+  }
+  const Time soonest = machine + std::max(deadline_ / 128, affordable);
+  const Time usual = turn_at(own, gap(peer), machine, retry_interval());
+  // Loss that has only just begun is not in the estimate. A machine that has not got through by the last eighth of the
+  // deadline has either met that, or has nothing more to lose.
+  const Time last_resort = now + deadline_ * 7 / 8 - evidence.silence;
+  return std::max(soonest, std::min(usual, last_resort));
+}
+
+void RateContract::sent_keepalive(PeerIndex peer, const Evidence& evidence, Time now) {
+  SharedLiveness* shared = shared_for(peer, evidence);
+  const bool retry = machine_last_asked(peer, shared, now) > evidence.proof + kProofResolution;
+  note_asked(peer, shared, now);
+  records_[peer].keepalive_unanswered = true;
+  records_[peer].keepalive_was_retry = retry;
+}
+
+void RateContract::proved_alive(PeerIndex peer, Time then, Time now) {
+  if (SharedLiveness* shared = shared_for(peer)) {
+    shared->note_proof(setting_.peers->address_of(peer), setting_.incarnation_of(peer), then);
+  }
+  Record& record = records_[peer];
+  if (!record.keepalive_unanswered || then + Ticks(1) < last_asked(peer, now)) return;
+  record.keepalive_unanswered = false;
+  // A slow answer draws retries although nothing is lost. A silence of any length counts as one loss.
+  if (now - then > deadline_ / 128) return;
+  own_loss_ = loss() + kLossGain * ((record.keepalive_was_retry ? 1.0F : 0.0F) - loss());
+  if (shared_ != nullptr) shared_->set_loss(own_loss_);
+}
+
+Time RateContract::vouching_ends(PeerIndex peer, Time own_proof) {
+  return own_proof + 2 * (gap(peer) - proof_interval());
+}
+
+Time RateContract::vouched_until(PeerIndex peer, Time own_proof, Time now) {
+  const SharedLiveness* shared = shared_for(peer);
+  if (shared == nullptr) return SharedLiveness::kUnknown;
+  return std::min(shared->last_proof(setting_.peers->address_of(peer), setting_.incarnation_of(peer), now),
+                  vouching_ends(peer, own_proof));
+}
+
+SharedLiveness* RateContract::shared_for(PeerIndex peer) {
+  if (gap(peer) <= proof_interval()) return nullptr;
+  if (setting_.open_shared) shared_ = std::exchange(setting_.open_shared, nullptr)();
+  return shared_;
+}
+
+SharedLiveness* RateContract::shared_for(PeerIndex peer, const Evidence& evidence) {
+  return evidence.proof + kProofResolution < vouching_ends(peer, evidence.own_proof) ? shared_for(peer) : nullptr;
+}
+
+Time RateContract::last_asked(PeerIndex peer, Time now) { return now - Ticks(ticks_of(now) - records_[peer].asked); }
+
+Time RateContract::machine_last_asked(PeerIndex peer, const SharedLiveness* shared, Time now) {
+  const Time own = last_asked(peer, now);
+  return shared != nullptr ? std::max(own, shared->last_probe(setting_.peers->address_of(peer), now)) : own;
+}
+
+void RateContract::note_asked(PeerIndex peer, SharedLiveness* shared, Time now) {
+  records_[peer].asked = ticks_of(now);
+  if (shared != nullptr) shared->note_probe(setting_.peers->address_of(peer), now);
+}
+
+}  // namespace sennit

@@ -1,0 +1,116 @@
+// Decides when a peer is next asked for anything: a repeated hello, a probe timeout, a repeated grant or a keepalive.
+//
+// Silence cannot tell a partition from a peer that is buried under questions, so no sender can choose its own pace. The
+// receiver chooses it. In every ACK frame it advertises a *gap* that grows with the number of its peers, so that all of
+// them together, each asking once in a gap, send it a few hundred packets a second. RTCP scales its report interval
+// with the size of the group for the same reason (RFC 3550, section 6.2). Until a peer has advertised a gap, we assume
+// the one that it would advertise if the whole job were talking to it.
+//
+// Two things may come sooner than the gap, and each is bounded whatever the size of the job.
+//
+// - A packet that has just gone unanswered was probably lost. Its probes back off geometrically towards the gap, and
+//   the more steeply the longer the gap is.
+// - P4 needs a proof of life every second or two, and a few tries for it on either side of a partition, more of them
+//   the more is lost. That need belongs to the machine and not to each process. So a keepalive is due when
+//
+//       (time since this process asked) / gap  +  (time since this machine asked) / (what P4 needs)  reaches 1.
+//
+//   With a short gap, the first term makes every process ask for itself. With a long one, the processes of a machine
+//   take turns, the one that has waited longest first, and each accepts the others' proofs (see `SharedLiveness`).
+//
+// journal/rate-contract.md derives the constants.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "transport/peer_table.hpp"
+#include "transport/shared_liveness.hpp"
+
+namespace sennit {
+
+class RateContract {
+ public:
+  /// What is known of the job. The default, for a transport that needs no contract, leaves every gap at zero.
+  struct Setting {
+    const PeerTable* peers = nullptr;
+    std::uint32_t job_size = 0;  ///< If the job has more processes than `peers` holds.
+    /// That of the peer's open session, or `kAnyIncarnation`.
+    std::function<std::uint64_t(PeerIndex)> incarnation_of;
+    /// Called once, when a gap is first long enough for sharing to matter. It may return null.
+    std::function<SharedLiveness*()> open_shared;
+  };
+
+  /// What is known of a watched peer's life.
+  struct Evidence {
+    Time own_proof;    ///< From an answer to this process.
+    Time proof;        ///< The latest of that and of what neighbours have vouched.
+    Duration silence;  ///< How long we have been awake since `proof`.
+  };
+
+  RateContract(Duration deadline, Setting setting) : deadline_(deadline), setting_(std::move(setting)) {}
+
+  // As a receiver.
+
+  /// The peer has shown that it holds the job's key, and may ask us things until `forget`.
+  void meet(PeerIndex peer);
+  void forget(PeerIndex peer);
+  Duration advertised_gap() const { return kGapPerPeer * peers_met_; }
+
+  // As a sender.
+
+  void take_advertised(PeerIndex peer, Duration gap) {
+    records_[peer].gap_ms = static_cast<std::uint16_t>(gap / std::chrono::milliseconds(1) + 1);
+  }
+  /// Whether a timer may probe now for what has been unanswered `since` then. If so, the probe is counted as sent.
+  /// `lossy`: packets have lately been lost, so loss is a likelier cause than overload.
+  bool admit_probe(PeerIndex peer, Time since, bool lossy, Time now);
+  /// `watched` is how many peers this process sends keepalives to.
+  Time keepalive_due(PeerIndex peer, const Evidence& evidence, std::size_t watched, Time now);
+  void sent_keepalive(PeerIndex peer, const Evidence& evidence, Time now);
+  /// The peer has answered what we sent `then`.
+  void proved_alive(PeerIndex peer, Time then, Time now);
+  /// The latest proof by a neighbour that may stand in for our own. A path can fail for one port alone, so that is
+  /// never much more than two gaps after `own_proof`.
+  Time vouched_until(PeerIndex peer, Time own_proof, Time now);
+
+  /// No peer that answers is sent keepalives more often than this.
+  Duration least_keepalive_interval() const { return deadline_ / 16; }
+
+ private:
+  static constexpr Duration kGapPerPeer = std::chrono::microseconds(2500);
+
+  struct Record {
+    std::uint32_t asked = 0;   ///< When this process last did, in wrapping ticks.
+    std::uint16_t gap_ms = 0;  ///< What the peer has advertised, rounded up; 0 if it has not.
+    bool met : 1 = false;
+    bool keepalive_unanswered : 1 = false;
+    bool keepalive_was_retry : 1 = false;
+  };
+
+  Duration peers_gap(PeerIndex peer);
+  Duration gap(PeerIndex peer) { return std::max(peers_gap(peer), advertised_gap()); }
+  Time vouching_ends(PeerIndex peer, Time own_proof);
+  /// Null unless the peer's gap is too long for each process to ask for itself.
+  SharedLiveness* shared_for(PeerIndex peer);
+  /// Null also once neighbours' proofs no longer count for this process, which then neither waits for them nor makes
+  /// them wait.
+  SharedLiveness* shared_for(PeerIndex peer, const Evidence& evidence);
+  Time last_asked(PeerIndex peer, Time now);
+  Time machine_last_asked(PeerIndex peer, const SharedLiveness* shared, Time now);
+  void note_asked(PeerIndex peer, SharedLiveness* shared, Time now);
+  float loss() const { return shared_ != nullptr ? shared_->loss() : own_loss_; }
+
+  /// What P4 needs of a machine: while its keepalives are answered, and when one is not.
+  Duration proof_interval() const { return deadline_ / 6; }
+  Duration retry_interval() const;
+
+  Duration deadline_;
+  Setting setting_;
+  SharedLiveness* shared_ = nullptr;
+  PerPeer<Record> records_;
+  std::uint32_t peers_met_ = 0;
+  float own_loss_ = 0;
+};
+
+}  // namespace sennit

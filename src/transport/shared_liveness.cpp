@@ -1,0 +1,68 @@
+#include "transport/shared_liveness.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/byte_order.hpp"
+#include "base/random.hpp"
+
+namespace sennit {
+namespace {
+
+using std::chrono::microseconds;
+
+// A note's low bits are the top of its key. The others are its time in microseconds, which wraps after 12 days.
+constexpr int kTagBits = 24;
+constexpr std::uint64_t kTagMask = (std::uint64_t{1} << kTagBits) - 1;
+
+std::uint64_t note_of(std::uint64_t key, Time time) {
+  const auto count = std::chrono::floor<microseconds>(time.time_since_epoch()).count();
+  return static_cast<std::uint64_t>(count) << kTagBits | key >> (64 - kTagBits) | 1;
+}
+
+bool same_topic(std::uint64_t a, std::uint64_t b) { return ((a ^ b) & kTagMask) == 0; }
+
+Duration between(std::uint64_t earlier, std::uint64_t later) {
+  return microseconds(static_cast<std::int64_t>(later - earlier) >> kTagBits);
+}
+
+// A neighbour may have read the clock after we did. A note from much further ahead is one that has wrapped.
+bool has_wrapped(Duration age) { return age < -std::chrono::minutes(1); }
+
+}  // namespace
+
+std::uint64_t SharedLiveness::key_of(const Address& peer, std::uint64_t topic) {
+  const auto high = load<std::uint64_t>(reinterpret_cast<const std::byte*>(peer.ip.data()));
+  const auto low = load<std::uint64_t>(reinterpret_cast<const std::byte*>(peer.ip.data()) + sizeof high);
+  return mix(mix(mix(mix(high) + low) + peer.port) + topic);
+}
+
+std::atomic_ref<std::uint64_t> SharedLiveness::word_of(std::uint64_t key) const {
+  return std::atomic_ref(words_[1 + key % (words_.size() - 1)]);
+}
+
+void SharedLiveness::write(std::uint64_t key, Time time) {
+  const std::uint64_t old = word_of(key).load(std::memory_order_relaxed);
+  const std::uint64_t note = note_of(key, time);
+  if (same_topic(old, note) && between(old, note) <= Duration::zero() && !has_wrapped(between(old, note))) return;
+  word_of(key).store(note, std::memory_order_relaxed);
+}
+
+Time SharedLiveness::read(std::uint64_t key, Time now) const {
+  const std::uint64_t note = word_of(key).load(std::memory_order_relaxed);
+  const std::uint64_t present = note_of(key, now);
+  if (!same_topic(note, present) || has_wrapped(between(note, present))) return kUnknown;
+  return now - std::max(between(note, present), Duration::zero());
+}
+
+float SharedLiveness::loss() const {
+  const auto word = static_cast<std::uint32_t>(std::atomic_ref(words_[0]).load(std::memory_order_relaxed));
+  const auto share = std::bit_cast<float>(word);
+  return share >= 0 && share <= 1 ? share : 0;
+}
+
+void SharedLiveness::set_loss(float share) {
+  std::atomic_ref(words_[0]).store(std::bit_cast<std::uint32_t>(share), std::memory_order_relaxed);
+}
+
+}  // namespace sennit
