@@ -1,5 +1,6 @@
-/* The C interface, for C99 and, through ISO_C_BINDING, Fortran. It is the C++ `Job` with its endpoint and queue, and
- * keeps the same promises: see sennit/endpoint.hpp.
+/* The C interface, for C99 and, through ISO_C_BINDING, Fortran. A `sennit_endpoint` is a C++ `Endpoint` with a domain,
+ * an address vector and a completion queue of its own, and keeps the same promises: see sennit/endpoint.hpp. Open one
+ * with `sennit_open` for a service or its client, or with `sennit_join` for a rank of a parallel job.
  *
  * A function that can fail returns SENNIT_OK or an error code, and `sennit_last_error` then says more. A posting call
  * that returns SENNIT_OK ends in exactly one completion, and its buffer must last until then. A send completes only
@@ -51,7 +52,9 @@ enum sennit_outcome { SENNIT_HAPPENED, SENNIT_DID_NOT_HAPPEN, SENNIT_MAY_HAVE_HA
 enum sennit_operation {
   SENNIT_SEND,
   SENNIT_RECEIVE,
-  SENNIT_READ = 4,
+  SENNIT_PEEK,
+  SENNIT_DISCARD,
+  SENNIT_READ,
   SENNIT_WRITE,
   SENNIT_ATOMIC,
   SENNIT_REMOTE_WRITE
@@ -99,8 +102,40 @@ enum sennit_op {
 #define SENNIT_UNLISTED_PEER INT32_MIN
 #define SENNIT_FOREVER (-1.0)
 
-typedef struct sennit_job sennit_job;
+/* As `PeekAction` in sennit/operation.hpp. */
+enum sennit_peek_action { SENNIT_LOOK, SENNIT_CLAIM, SENNIT_DROP };
+
+/* As `PeerEvent::Kind` in sennit/completion.hpp. */
+enum sennit_event_kind { SENNIT_EVENT_FAILED, SENNIT_EVENT_RESTARTED, SENNIT_EVENT_CLOSED };
+
+/* Bits of `sennit_options::flags` and `sennit_completion::flags`. sennit/operation.hpp explains each. */
+enum sennit_flag {
+  SENNIT_UNTAGGED = 1,
+  SENNIT_HAS_DATA = 2, /* `data` is set. */
+  SENNIT_QUIET = 4,
+  SENNIT_COPY = 8,
+  SENNIT_FENCE = 16,
+  SENNIT_MORE = 32,
+  SENNIT_MULTI_RECEIVE = 64,
+  SENNIT_PIECES = 128,          /* The buffer is an array of `sennit_piece`, and its size is their count. */
+  SENNIT_BUFFER_RELEASED = 256 /* In the last completion of a multi-receive. */
+};
+
+typedef struct sennit_endpoint sennit_endpoint;
+/* An endpoint from `sennit_join`. Its peers are the job's ranks. */
+typedef sennit_endpoint sennit_job;
 typedef struct sennit_region sennit_region;
+typedef struct sennit_counter sennit_counter;
+typedef struct sennit_request sennit_request;
+
+/* Where an endpoint listens. Plain bytes: copy it to a peer by any means, and compare it with memcmp. */
+typedef struct sennit_address {
+  uint8_t ip[16]; /* IPv6, or IPv4 mapped into it. */
+  uint16_t port;
+} sennit_address;
+
+/* Room for the text of any address, with its terminator. */
+#define SENNIT_ADDRESS_TEXT_SIZE 56
 
 /* A place in a peer's registered memory. Plain bytes: send it to whoever should have access. */
 typedef struct sennit_remote {
@@ -108,23 +143,87 @@ typedef struct sennit_remote {
   uint64_t offset;
 } sennit_remote;
 
+typedef struct sennit_piece {
+  void* data;
+  size_t size;
+} sennit_piece;
+
+/* For the posting calls that take options. Zero what you do not use; a null pointer means all zero. */
+typedef struct sennit_options {
+  void* context;            /* Comes back in the completion. */
+  sennit_counter* counter;  /* Counts the operation when it ends. */
+  sennit_request** request; /* If set, it is given a request, and the completion goes there and not to the queue. */
+  uint64_t data;            /* Sends and writes with SENNIT_HAS_DATA: immediate data for the peer's completion. */
+  uint64_t ignore;          /* Receives and peeks: tag bits that need not match. */
+  size_t multi_min_free;    /* With SENNIT_MULTI_RECEIVE: the buffer is released once less than this is left. */
+  unsigned flags;           /* enum sennit_flag */
+} sennit_options;
+
 typedef struct sennit_completion {
   void* context;
   uint64_t tag;
   size_t size;         /* Bytes moved. */
-  size_t message_size; /* Receives: the size that was sent. */
-  int peer;
-  int error;     /* enum sennit_error */
-  int outcome;   /* enum sennit_outcome */
-  int operation; /* enum sennit_operation */
+  size_t message_size; /* Receives and peeks: the size that was sent. */
+  int peer;            /* SENNIT_UNLISTED_PEER if it has no number yet: `sennit_insert` its address to answer it. */
+  int error;           /* enum sennit_error */
+  int outcome;         /* enum sennit_outcome */
+  int operation;       /* enum sennit_operation */
+  void* buffer;        /* Receives: where the message starts. */
+  uint64_t data;       /* With SENNIT_HAS_DATA. */
+  uint64_t claim;      /* Of a peek with SENNIT_CLAIM. */
+  unsigned flags;      /* enum sennit_flag */
+  sennit_address address; /* The peer's. Set only if the operation failed or the peer is unlisted. */
 } sennit_completion;
+
+typedef struct sennit_event {
+  int kind;   /* enum sennit_event_kind */
+  int reason; /* enum sennit_error */
+  int peer;
+  sennit_address address;
+  uint64_t lost_injects;
+} sennit_event;
 
 /* The calling thread's latest failure, of a call or in a completion that it took: cause, peer and remedy. */
 const char* sennit_last_error(void);
+/* The name of an error code, such as "peer_unreachable". */
+const char* sennit_error_name(int error);
+
+/* ---- Endpoints */
+
+/* Opens an endpoint that belongs to no job, at an address such as "10.0.0.1:7000", or at a free port if that is null.
+ * `settings` is null, or a null-terminated list such as {"providers=udp", NULL} that overrides SENNIT_* variables. */
+int sennit_open(sennit_endpoint** endpoint, const char* address, const char* const* settings);
+/* Lets pending operations finish, as `Endpoint::close`, and frees the endpoint. */
+void sennit_close(sennit_endpoint* endpoint);
+sennit_address sennit_own_address(sennit_endpoint* endpoint);
+/* Takes the oldest unread failure, restart or closing of a peer. Returns SENNIT_TIMED_OUT if there is none in time. */
+int sennit_next_event(sennit_endpoint* endpoint, sennit_event* event, double timeout);
+/* For epoll: readable while there is an unread event. Returns -1 on failure. */
+int sennit_event_descriptor(sennit_endpoint* endpoint);
+/* One of the counters that `sennit stat` shows, by its name. */
+int sennit_statistic(sennit_endpoint* endpoint, const char* name, uint64_t* value);
+
+/* ---- Addresses, and their numbers */
+
+/* Reads "192.0.2.7:4000" or "[2001:db8::7]:4000". */
+int sennit_parse_address(const char* text, sennit_address* address);
+/* Returns `text`. */
+char* sennit_format_address(const sennit_address* address, char text[SENNIT_ADDRESS_TEXT_SIZE]);
+/* Gives the address the lowest free number, or the one that it has already. It sends nothing. */
+int sennit_insert(sennit_endpoint* endpoint, const sennit_address* address, int* peer);
+int sennit_replace(sennit_endpoint* endpoint, int peer, const sennit_address* address);
+/* As `AddressVector::restarted`: from now on, nothing from the peer's old incarnation is delivered. */
+int sennit_restarted(sennit_endpoint* endpoint, int peer, const sennit_address* address);
+int sennit_remove(sennit_endpoint* endpoint, int peer);
+int sennit_address_of(sennit_endpoint* endpoint, int peer, sennit_address* address);
+/* Returns the address's number, or SENNIT_UNLISTED_PEER. */
+int sennit_find(sennit_endpoint* endpoint, const sennit_address* address);
+
+/* ---- Jobs. Given an endpoint from `sennit_open`, these fail with SENNIT_INVALID_ARGUMENT or return -1. */
 
 /* Joins the job that a launcher started, with the settings of the SENNIT_* variables. */
 int sennit_join(sennit_job** job, double timeout);
-/* Lets pending operations finish, as `Endpoint::close`, and frees the job. */
+/* The same as `sennit_close`. */
 void sennit_leave(sennit_job* job);
 int sennit_rank(const sennit_job* job);
 int sennit_size(const sennit_job* job);
@@ -134,30 +233,78 @@ int sennit_all_gather(sennit_job* job, const void* mine, size_t size, void* all)
 /* As `Job::refresh`. `ranks` has room for the job's size. */
 int sennit_refresh(sennit_job* job, int* ranks, int* count);
 
-int sennit_send(sennit_job* job, int to, uint64_t tag, const void* data, size_t size, void* context);
-int sennit_inject(sennit_job* job, int to, uint64_t tag, const void* data, size_t size);
-int sennit_flush(sennit_job* job, double timeout);
+/* ---- Messages */
+
+int sennit_send(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data, size_t size, void* context);
+int sennit_send_with(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data, size_t size, const sennit_options* options);
+int sennit_inject(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data, size_t size);
+int sennit_flush(sennit_endpoint* endpoint, double timeout);
 /* Tag bits that are set in `ignore` need not match. */
-int sennit_receive(sennit_job* job, int from, uint64_t tag, uint64_t ignore, void* buffer, size_t size, void* context);
+int sennit_receive(sennit_endpoint* endpoint, int from, uint64_t tag, uint64_t ignore, void* buffer, size_t size, void* context);
+int sennit_receive_with(sennit_endpoint* endpoint, int from, uint64_t tag, void* buffer, size_t size, const sennit_options* options);
 /* Returns 1 if it found an unmatched receive with this context, which then completes with SENNIT_CANCELED. */
-int sennit_cancel(sennit_job* job, void* context);
+int sennit_cancel(sennit_endpoint* endpoint, void* context);
+/* Completes with the message that such a receive would get now, or with SENNIT_NO_MESSAGE. */
+int sennit_peek(sennit_endpoint* endpoint, int from, uint64_t tag, enum sennit_peek_action action, const sennit_options* options);
+int sennit_receive_claimed(sennit_endpoint* endpoint, uint64_t claim, void* buffer, size_t size, const sennit_options* options);
+int sennit_discard(sennit_endpoint* endpoint, uint64_t claim, const sennit_options* options);
+
+/* ---- Remote memory */
 
 /* `rights` is a sum of enum sennit_rights. */
-int sennit_register(sennit_job* job, void* memory, size_t size, int rights, sennit_region** region);
+int sennit_register(sennit_endpoint* endpoint, void* memory, size_t size, int rights, sennit_region** region);
+/* With a key of your choosing unless `key` is null, and a counter of the writes that land unless that is null. */
+int sennit_register_with(sennit_endpoint* endpoint, void* memory, size_t size, int rights, const uint64_t* key, sennit_counter* writes, sennit_region** region);
 sennit_remote sennit_region_remote(const sennit_region* region);
 /* Once it returns, no peer touches the memory. */
 void sennit_deregister(sennit_region* region);
 
-int sennit_read(sennit_job* job, int from, sennit_remote source, void* buffer, size_t size, void* context);
-int sennit_write(sennit_job* job, int to, sennit_remote target, const void* data, size_t size, void* context);
+int sennit_read(sennit_endpoint* endpoint, int from, sennit_remote source, void* buffer, size_t size, void* context);
+int sennit_read_with(sennit_endpoint* endpoint, int from, sennit_remote source, void* buffer, size_t size, const sennit_options* options);
+int sennit_write(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size, void* context);
+int sennit_write_with(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size, const sennit_options* options);
 /* On `count` elements. `operand` and `compare` are copied; `result`, unless null, gets the values from before. */
-int sennit_atomic(sennit_job* job, int to, sennit_remote target, enum sennit_op op, enum sennit_type type, size_t count,
+int sennit_atomic(sennit_endpoint* endpoint, int to, sennit_remote target, enum sennit_op op, enum sennit_type type, size_t count,
                   const void* operand, const void* compare, void* result, void* context);
+int sennit_atomic_with(sennit_endpoint* endpoint, int to, sennit_remote target, enum sennit_op op, enum sennit_type type, size_t count,
+                  const void* operand, const void* compare, void* result, const sennit_options* options);
+
+/* ---- The completion queue */
 
 /* Waits for completions, and returns how many it wrote: 0 on timeout. With a timeout of 0 it only polls. */
-int sennit_wait(sennit_job* job, sennit_completion* completions, int room, double timeout);
+int sennit_wait(sennit_endpoint* endpoint, sennit_completion* completions, int room, double timeout);
 /* Waits for one completion and returns its error, or SENNIT_TIMED_OUT. `completion` may be null. */
-int sennit_next(sennit_job* job, sennit_completion* completion, double timeout);
+int sennit_next(sennit_endpoint* endpoint, sennit_completion* completion, double timeout);
+/* Ends the waits in progress in other threads, or else the next one. */
+void sennit_interrupt(sennit_endpoint* endpoint);
+/* For epoll: readable while the queue is not empty. Returns -1 on failure. */
+int sennit_descriptor(sennit_endpoint* endpoint);
+
+/* ---- Requests, from `sennit_options::request`. A call that finds one ended frees it and sets its pointer to null.
+ * A null request counts as a success, and `completion` may be null. */
+
+/* Returns the operation's error, or SENNIT_TIMED_OUT while it goes on. With a timeout of 0 it only tests. */
+int sennit_request_wait(sennit_request** request, sennit_completion* completion, double timeout);
+/* Waits for all, even after a failure, and returns the first error in the list. `completions` has room for each. */
+int sennit_request_wait_all(sennit_request** requests, int count, sennit_completion* completions, double timeout);
+/* Sets `index` to a request that has ended and returns its error. Sets it to -1 on timeout, or if all are null. */
+int sennit_request_wait_any(sennit_request** requests, int count, int* index, sennit_completion* completion, double timeout);
+/* Returns 1 if it was an unmatched receive, which then ends with SENNIT_CANCELED. It must still be waited for. */
+int sennit_request_cancel(sennit_request* request);
+
+/* ---- Counters, as in sennit/counter.hpp. Close one only when no operation or region uses it. */
+
+int sennit_counter_open(sennit_endpoint* endpoint, sennit_counter** counter);
+void sennit_counter_close(sennit_counter* counter);
+uint64_t sennit_counter_value(sennit_counter* counter);
+uint64_t sennit_counter_errors(sennit_counter* counter);
+void sennit_counter_add(sennit_counter* counter, uint64_t count);
+/* Waits until the value reaches `threshold`. Returns SENNIT_TIMED_OUT, or the error of a counted operation. */
+int sennit_counter_wait(sennit_counter* counter, uint64_t threshold, double timeout);
+/* For epoll: readable from a change until the counter is next read. Returns -1 on failure. */
+int sennit_counter_descriptor(sennit_counter* counter);
+/* From now on these count peers' reads and fetching atomics, and their writes and other atomics. Either may be null. */
+int sennit_count_remote_accesses(sennit_endpoint* endpoint, sennit_counter* reads, sennit_counter* writes);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

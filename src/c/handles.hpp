@@ -1,0 +1,80 @@
+// What lies behind the opaque types of sennit.h, and how errors and values cross into C.
+#pragma once
+
+#include <bit>
+#include <optional>
+
+#include "sennit/sennit.h"
+#include "sennit/sennit.hpp"
+
+struct sennit_endpoint {
+  /// The objects of an endpoint that belongs to no job.
+  struct Alone {
+    Alone(const sennit::Settings& settings, const sennit::EndpointOptions& options)
+        : fabric(settings), endpoint(domain, peers, queue, options) {}
+
+    sennit::Fabric fabric;
+    sennit::Domain domain{fabric};
+    sennit::AddressVector peers{domain};
+    sennit::CompletionQueue queue{domain};
+    sennit::Endpoint endpoint;
+  };
+
+  sennit::Domain& domain() { return job ? job->domain() : alone->domain; }
+  sennit::AddressVector& peers() { return job ? job->peers() : alone->peers; }
+  sennit::CompletionQueue& queue() { return job ? job->queue() : alone->queue; }
+  sennit::Endpoint& endpoint() { return job ? job->endpoint() : alone->endpoint; }
+  /// Throws `Error` if it is no job's.
+  sennit::Job& joined();
+
+  std::optional<sennit::Job> job;
+  std::unique_ptr<Alone> alone;
+};
+
+struct sennit_region {
+  sennit::MemoryRegion region;
+};
+
+struct sennit_counter {
+  sennit::Counter counter;
+};
+
+struct sennit_request {
+  sennit::Request request;
+};
+
+namespace sennit::c {
+
+/// Sets the thread's last error, and returns the code.
+int fail(Errc code, std::string_view text);
+
+inline int code_of(Status status) { return status.ok() ? SENNIT_OK : fail(status.code(), explain(status.code())); }
+
+/// Keeps exceptions out of C.
+template <class Call>
+int guarded(Call call) try {
+  call();
+  return SENNIT_OK;
+} catch (const Error& error) {
+  return fail(error.code(), error.what());
+} catch (const std::bad_alloc&) {
+  return code_of(Errc::out_of_resources);
+} catch (const std::exception& error) {
+  return fail(Errc::system, error.what());
+}
+
+/// The descriptor that `open()` returns, or -1 if it throws.
+template <class Open>
+int descriptor_or_failure(Open open) {
+  int descriptor = -1;
+  guarded([&] { descriptor = open(); });
+  return descriptor;
+}
+
+inline Address from_c(const sennit_address& address) { return std::bit_cast<Address>(address); }
+inline sennit_address to_c(const Address& address) { return std::bit_cast<sennit_address>(address); }
+inline Counter* from_c(sennit_counter* counter) { return counter != nullptr ? &counter->counter : nullptr; }
+/// Also sets the thread's last error, if the operation failed.
+sennit_completion to_c(const Completion& completion);
+
+}  // namespace sennit::c

@@ -1,0 +1,104 @@
+// The C interface without a job: a server and a client that know each other only by address.
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include "sennit/sennit.h"
+#include "support/node.hpp"
+
+namespace sennit::test {
+namespace {
+
+constexpr double kPatienceSeconds = to_seconds(kPatience);
+
+#define ASSERT_OK(call) ASSERT_EQ(call, SENNIT_OK) << sennit_last_error()
+
+class CEndpoints : public testing::TestWithParam<std::string> {
+ protected:
+  void SetUp() override {
+    const Settings own = private_settings(GetParam());
+    const std::string providers = "providers=" + own.providers, key = "key=" + own.key, at = own.interface + ":0";
+    const char* const settings[] = {providers.c_str(), key.c_str(), nullptr};
+    ASSERT_OK(sennit_open(&server, at.c_str(), settings));
+    ASSERT_OK(sennit_open(&client, at.c_str(), settings));
+    sennit_address address = sennit_own_address(server);
+    char text[SENNIT_ADDRESS_TEXT_SIZE];
+    ASSERT_OK(sennit_parse_address(sennit_format_address(&address, text), &address));
+    ASSERT_OK(sennit_insert(client, &address, &to_server));
+  }
+  void TearDown() override { sennit_close(client), sennit_close(server); }
+
+  sennit_endpoint* server = nullptr;
+  sennit_endpoint* client = nullptr;
+  int to_server = -1;
+  sennit_completion done{};
+};
+
+TEST_P(CEndpoints, AServerClaimsAMessageAnswersItsUnlistedSenderAndHearsItLeave) {
+  char first[] = "hel", second[] = "lo", got[8] = "", answer[8] = "";
+  const sennit_piece pieces[] = {{first, 3}, {second, 3}};
+  sennit_request* requests[2] = {};
+  const sennit_options sending{.request = &requests[0], .data = 7, .flags = SENNIT_PIECES | SENNIT_HAS_DATA};
+  const sennit_options receiving{.context = answer, .request = &requests[1]};
+  ASSERT_OK(sennit_send_with(client, to_server, 1, pieces, 2, &sending));
+  ASSERT_OK(sennit_receive_with(client, to_server, 2, answer, sizeof answer, &receiving));
+  EXPECT_EQ(sennit_request_wait_all(requests, 2, nullptr, 0), SENNIT_TIMED_OUT);
+
+  do ASSERT_OK(sennit_peek(server, SENNIT_ANY_PEER, 1, SENNIT_CLAIM, nullptr));
+  while (sennit_next(server, &done, kPatienceSeconds) == SENNIT_NO_MESSAGE);
+  ASSERT_OK(sennit_receive_claimed(server, done.claim, got, done.message_size, nullptr));
+  ASSERT_OK(sennit_next(server, &done, kPatienceSeconds));
+  EXPECT_STREQ(got, "hello");
+  EXPECT_EQ(done.data, 7U);
+  EXPECT_EQ(done.peer, SENNIT_UNLISTED_PEER);
+
+  int index = -1, to_client = -1;
+  ASSERT_OK(sennit_request_wait_any(requests, 2, &index, nullptr, kPatienceSeconds));
+  EXPECT_TRUE(index == 0 && requests[0] == nullptr);
+  ASSERT_OK(sennit_insert(server, &done.address, &to_client));
+  EXPECT_EQ(sennit_find(server, &done.address), to_client);
+  ASSERT_OK(sennit_inject(server, to_client, 2, "ok", 3));
+  sennit_completion both[2];
+  ASSERT_OK(sennit_request_wait_all(requests, 2, both, kPatienceSeconds));
+  EXPECT_STREQ(static_cast<char*>(both[1].context), "ok");
+
+  sennit_close(std::exchange(client, nullptr));
+  pollfd events{sennit_event_descriptor(server), POLLIN};
+  ASSERT_EQ(poll(&events, 1, 60'000), 1);
+  sennit_event event;
+  ASSERT_OK(sennit_next_event(server, &event, 0));
+  EXPECT_TRUE(event.kind == SENNIT_EVENT_CLOSED && event.peer == to_client);
+  EXPECT_EQ(poll(&events, 1, 0), 0);
+}
+
+TEST_P(CEndpoints, CountersCountOperationsAndTheWritesToARegionWithAChosenKey) {
+  sennit_counter *landed, *ended;
+  ASSERT_OK(sennit_counter_open(server, &landed));
+  ASSERT_OK(sennit_counter_open(client, &ended));
+  const std::uint64_t key = 42, five = 5;
+  std::uint64_t memory = 0, seen = 0;
+  sennit_region* region;
+  ASSERT_OK(sennit_register_with(server, &memory, 8, SENNIT_READABLE | SENNIT_WRITABLE, &key, landed, &region));
+  const sennit_options counted{.counter = ended, .flags = SENNIT_QUIET};
+  ASSERT_OK(sennit_write_with(client, to_server, {key}, &five, 8, &counted));
+  ASSERT_OK(sennit_atomic_with(client, to_server, {key}, SENNIT_SUM, SENNIT_U64, 1, &five, nullptr, nullptr, &counted));
+  ASSERT_OK(sennit_read_with(client, to_server, {key}, &seen, 8, &counted));
+  ASSERT_OK(sennit_counter_wait(ended, 3, kPatienceSeconds));
+  EXPECT_EQ(seen, 10U);
+  EXPECT_EQ(sennit_counter_value(landed), 2U);
+  EXPECT_EQ(sennit_next(client, nullptr, 0), SENNIT_TIMED_OUT);
+  sennit_deregister(region);
+  sennit_counter_close(landed), sennit_counter_close(ended);
+}
+
+TEST_P(CEndpoints, MistakesAreRefusedWithAReason) {
+  EXPECT_EQ(sennit_receive(client, -1, 1, 0, nullptr, 0, nullptr), SENNIT_UNKNOWN_PEER);
+  EXPECT_EQ(sennit_barrier(client), SENNIT_INVALID_ARGUMENT);
+  sennit_endpoint* other = nullptr;
+  EXPECT_STREQ(sennit_error_name(sennit_open(&other, "nowhere", nullptr)), "invalid_argument");
+  EXPECT_THAT(sennit_last_error(), testing::HasSubstr("'nowhere' is no address"));
+}
+
+INSTANTIATE_TEST_SUITE_P(, CEndpoints, testing::Values("shm", "udp"), [](const auto& info) { return info.param; });
+
+}  // namespace
+}  // namespace sennit::test
