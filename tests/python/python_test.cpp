@@ -55,6 +55,13 @@ TEST(Python, ExitsCleanlyWhileDaemonThreadsAreInTheLibrary) {
   }
 }
 
+TEST(Python, TheParameterServerSurvivesKillsOnBothSides) {
+  for (const std::string providers : {"shm", "udp"}) {
+    const ShellResult result = python("-n 1 --providers " + providers, "tests/python/parameter_server_faults.py");
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
 TEST(Python, TwoRanksOverUdp) {
   const ShellResult result = python("-n 2 --providers udp", "tests/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;
