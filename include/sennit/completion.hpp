@@ -29,7 +29,7 @@ struct SENNIT_API Completion {
   Tag tag = 0;
   std::uint64_t data = 0;        ///< Immediate data, if `has_data`.
   std::size_t size = 0;          ///< Bytes moved.
-  std::size_t message_size = 0;  ///< Receives and peeks: the size that was sent.
+  std::size_t message_size = 0;  ///< Receives, peeks and failed sends: the size of the whole message.
   std::byte* buffer = nullptr;   ///< Receives: where the message starts.
   Claim claim{};                 ///< Claiming peeks.
   std::uint32_t label = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstring>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -12,6 +13,8 @@ namespace sennit {
 struct JoinOptions {
   Settings settings = Settings::from_environment();
   Duration timeout = std::chrono::minutes(2);  ///< Then the ranks that never arrived are named in an `Error`.
+  /// Called several times a second while `join` waits. Throw from it to give up, as on Ctrl-C.
+  std::function<void()> on_wait{};
 };
 
 /// For a program that trades addresses by its own means, and so joins no `Job`. Where `settings` leave them open, fills
@@ -22,7 +25,8 @@ SENNIT_API Settings settings_under_launcher(const Settings& settings = Settings:
 /// Without a launcher it is a job of one.
 class SENNIT_API Job {
  public:
-  /// Returns once every rank's address is known. `Peer(r)` is rank r. A second call for one rank is a restart.
+  /// Returns once every rank's address is known. `Peer(r)` is rank r. A second call for one rank is a restart,
+  /// and throws `Error` if the first process is still running.
   static Job join(const JoinOptions& options = {});
   Job(Job&&) noexcept;
   Job& operator=(Job&&) noexcept;

@@ -11,6 +11,14 @@
 
 namespace sennit {
 
+/// How much the library writes to stderr. Each level includes those before it.
+enum class LogLevel : std::uint8_t {
+  off,
+  warn,   ///< What a slow `Job::join` is waiting for.
+  info,   ///< Endpoints that open and close, and peers that fail, restart or close.
+  debug,  ///< Every operation that fails.
+};
+
 /// Everything that can be tuned. Each field is also a variable: `unexpected_bytes` is `SENNIT_UNEXPECTED_BYTES`.
 struct SENNIT_API Settings {
   std::string providers = "shm,udp";  ///< Which may be used: `shm`, and at most one datagram provider.
@@ -36,7 +44,8 @@ struct SENNIT_API Settings {
   bool attach = true;      ///< Let `shm` read large messages straight from the sender, where the kernel allows it.
   std::size_t direct_ring = 64;  ///< Descriptors in each ring of the `direct` adapter.
   double inject_loss = 0;        ///< Percent of outgoing packets dropped on purpose, for trials.
-  std::string trace;             ///< A file to which each endpoint adds a trace for Perfetto as it closes.
+  LogLevel log = LogLevel::warn;
+  std::string trace;  ///< A file to which each endpoint adds a trace for Perfetto as it closes.
 
   /// The defaults, changed by `SENNIT_*` variables. Throws `Error` on a bad name or value, and suggests a name.
   static Settings from_environment();

@@ -6,6 +6,8 @@
 #include <pybind11/pybind11.h>
 #include <unistd.h>
 
+#include <optional>
+
 namespace sennit::python {
 
 namespace py = pybind11;
@@ -28,11 +30,22 @@ class GilReleased {
  public:
   GilReleased() : thread_(PyEval_SaveThread()) {}
   GilReleased(const GilReleased&) = delete;
-  ~GilReleased() {
-    call_or_park([this] { PyEval_RestoreThread(thread_); });
+  ~GilReleased() { restore(); }
+
+  /// Takes the GIL for long enough to do as `check_signals`.
+  void check_signals() {
+    restore();
+    std::optional<py::error_already_set> raised;
+    if (PyErr_CheckSignals() != 0) raised.emplace();
+    thread_ = PyEval_SaveThread();
+    if (raised) throw py::error_already_set(*raised);
   }
 
  private:
+  void restore() {
+    call_or_park([this] { PyEval_RestoreThread(thread_); });
+  }
+
   PyThreadState* thread_;
 };
 

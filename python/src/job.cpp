@@ -5,8 +5,10 @@ namespace sennit::python {
 namespace {
 
 std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeout) {
-  const JoinOptions options{.settings = settings_from(settings), .timeout = timeout_from_seconds(timeout)};
-  return std::make_unique<EndpointHandle>((GilReleased(), Job::join(options)));
+  GilReleased released;
+  return std::make_unique<EndpointHandle>(Job::join({.settings = settings_from(settings),
+                                                     .timeout = timeout_from_seconds(timeout),
+                                                     .on_wait = [&] { released.check_signals(); }}));
 }
 
 py::bytes all_gather(EndpointHandle& self, py::handle mine) {

@@ -34,7 +34,7 @@ struct ReturnedMessage {
     Completion delivered = completion;
     delivered.size = std::min(bytes.size(), buffer.size());
     std::copy_n(bytes.begin(), delivered.size, buffer.begin());
-    if (delivered.size < bytes.size()) delivered.status = {Errc::truncated, Outcome::may_have_happened};
+    if (delivered.size < bytes.size()) delivered.status = {Errc::truncated, Outcome::happened};
     return delivered;
   }
 };

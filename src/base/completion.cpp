@@ -15,6 +15,11 @@ std::string Completion::describe() const {
   std::string text = fmt::format("{} {}", phrase_of(operation), name_of(peer, address));
   if (operation <= Operation::discard && !untagged) text += fmt::format(", tag {:#x}", tag);
   if (status.ok()) return fmt::format("{}: {} bytes", text, operation == Operation::peek ? message_size : size);
+  if (status == Errc::truncated && operation == Operation::receive) {
+    text += fmt::format(", of {} bytes into a buffer of {}", message_size, size);
+  } else if (operation == Operation::send && (status == Errc::truncated || status == Errc::too_large)) {
+    text += fmt::format(", of {} bytes", message_size);
+  }
   return fmt::format("{}, failed and {}: {} ({})", text, explain(status.outcome()), name(status.code()),
                      explain(status.code()));
 }

@@ -30,7 +30,7 @@ std::string_view phrase_of(Operation operation) {
 
 std::string name_of(Peer peer, const Address& address) {
   if (peer == kAnyPeer) return "any peer";
-  const std::string who = peer == kUnlistedPeer ? "an unlisted peer" : fmt::format("peer {}", std::uint32_t(peer));
+  const std::string who = peer == kUnlistedPeer ? "an unlisted peer" : fmt::format("peer {}", std::int32_t(peer));
   return address == Address{} ? who : fmt::format("{} at {}", who, address.to_string());
 }
 

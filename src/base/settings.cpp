@@ -5,11 +5,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 #include <charconv>
-#include <numeric>
-#include <utility>
 
+#include "base/edit_distance.hpp"
 #include "base/quantity.hpp"
 #include "sennit/status.hpp"
 
@@ -82,6 +82,19 @@ struct Percent {
   static std::string expected() { return "a percentage from 0 to 100"; }
 };
 
+struct Level {
+  static constexpr std::array<std::string_view, 4> kNames{"off", "warn", "info", "debug"};
+
+  static std::optional<LogLevel> parse(std::string_view text) {
+    const auto found = std::ranges::find(kNames, text);
+    return found != kNames.end() ? std::optional(LogLevel(found - kNames.begin())) : std::nullopt;
+  }
+  static std::string show(LogLevel value) {
+    return std::string(value <= LogLevel::debug ? kNames[std::size_t(value)] : "?");
+  }
+  static std::string expected() { return "off, warn, info or debug"; }
+};
+
 constexpr std::uint64_t kGiB = 1 << 30;
 
 /// Calls `row(name, field, kind, help)` for every setting.
@@ -111,6 +124,8 @@ void for_each_setting(Row row) {
       "let shm read large messages straight from the sender, where the kernel allows it");
   row("direct_ring", &S::direct_ring, Count{8, 4096}, "descriptors in each ring of the direct adapter");
   row("inject_loss", &S::inject_loss, Percent{}, "percent of outgoing packets dropped on purpose, for trials");
+  row("log", &S::log, Level{},
+      "lines on stderr: off; warn (slow joins); info (also endpoints and peer events); debug (also failed operations)");
   row("trace", &S::trace, Text{}, "a file to which each endpoint adds a trace for Perfetto as it closes");
 }
 
@@ -126,22 +141,6 @@ std::string current_name(const std::string& variable) {
   if (variable == "SENNIT_EARLY_BYTES") return "SENNIT_UNEXPECTED_BYTES";
   if (variable == "SENNIT_EARLY_MESSAGES") return "SENNIT_UNEXPECTED_MESSAGES";
   return variable;
-}
-
-/// How many letters must be added, dropped, changed or swapped with a neighbour to turn one text into the other.
-std::size_t edit_distance(std::string_view a, std::string_view b) {
-  std::vector<std::size_t> two_back(b.size() + 1), one_back(b.size() + 1), costs(b.size() + 1);
-  std::iota(costs.begin(), costs.end(), 0);
-  for (std::size_t i = 1; i <= a.size(); ++i) {
-    two_back = std::exchange(one_back, costs);
-    costs[0] = i;
-    for (std::size_t j = 1; j <= b.size(); ++j) {
-      costs[j] = std::min({one_back[j] + 1, costs[j - 1] + 1, one_back[j - 1] + (a[i - 1] == b[j - 1] ? 0 : 1)});
-      const bool swapped = i > 1 && j > 1 && a[i - 1] == b[j - 2] && a[i - 2] == b[j - 1];
-      if (swapped) costs[j] = std::min(costs[j], two_back[j - 2] + 1);
-    }
-  }
-  return costs.back();
 }
 
 /// Whether a variable is a setting or a near miss of one: a slip in about one letter of four, or another ending to a

@@ -1,7 +1,11 @@
 #include "sennit/status.hpp"
 
+#include "sennit/limits.hpp"
+
 namespace sennit {
 namespace {
+
+static_assert(Limits::inject_bytes == 16384 && Limits::pieces == 16 && Limits::atomic_bytes == 4096, "see too_large");
 
 struct Texts {
   std::string_view name, explanation;
@@ -15,8 +19,12 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(ok, "success");
     SENNIT_CASE(try_again, "the endpoint's queue is full; poll for completions, then repeat the call");
     SENNIT_CASE(invalid_argument, "the call makes no sense as given; check its buffers and options");
-    SENNIT_CASE(unknown_peer, "the peer is not in the address vector; insert its address first");
-    SENNIT_CASE(too_large, "the operation is beyond a limit that `sennit info` lists; split it, or use a plain send");
+    SENNIT_CASE(unknown_peer,
+                "no peer has this number; a job's ranks run from 0 to its size less 1, and other peers are numbered "
+                "when their addresses are inserted");
+    SENNIT_CASE(too_large,
+                "an inject or a copied buffer holds at most 16384 bytes, a list 16 pieces, and an atomic 4096 bytes; "
+                "split it, or use a plain send, which may be of any size");
     SENNIT_CASE(truncated, "the receive buffer was smaller than the message; post a larger one, or peek for the size");
     SENNIT_CASE(no_message, "no such message has arrived");
     SENNIT_CASE(canceled, "the operation was canceled, or its endpoint was closed");
@@ -27,8 +35,8 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(unsupported, "this operation does not exist for this type, as with bitwise atomics on floating point");
     SENNIT_CASE(no_route, "no allowed provider reaches the peer; check its address and SENNIT_PROVIDERS");
     SENNIT_CASE(peer_unreachable,
-                "the peer stayed silent for the deadline: it is dead, paused or cut off; check that it runs and that "
-                "UDP passes both ways");
+                "the peer's process is gone, or it is paused or cut off; check that it runs and, if it is on another "
+                "machine, that UDP passes both ways");
     SENNIT_CASE(peer_restarted, "the peer restarted; new operations reach its new incarnation");
     SENNIT_CASE(peer_closed, "the peer closed its endpoint");
     SENNIT_CASE(peer_exited, "the peer's process has crashed, been killed or exited; its machine is still up");

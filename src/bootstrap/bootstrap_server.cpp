@@ -1,6 +1,7 @@
 #include "bootstrap/bootstrap_server.hpp"
 
 #include "base/library_thread.hpp"
+#include "bootstrap/join_wait.hpp"
 
 namespace sennit::bootstrap {
 namespace {
@@ -14,6 +15,7 @@ BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::ui
     : domain_(fabric),
       mailbox_(domain_, address),
       registry_(job_size),
+      log_(fabric.settings()),
       thread_(start_library_thread("sennit-root", [this] { serve(); })) {}
 
 BootstrapServer::~BootstrapServer() {
@@ -23,8 +25,12 @@ BootstrapServer::~BootstrapServer() {
 
 void BootstrapServer::serve() {
   for (int i = 0; i < kPostedReceives; ++i) mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
-  while (!stopping_) {
-    const auto transfer = mailbox_.next(kNever);
+  for (Reminder reminder; !stopping_;) {
+    if (const auto seconds = registry_.waiting() ? reminder.take() : std::nullopt) {
+      log_.write(LogLevel::warn, "joining the job: waited {} s so far for {}", *seconds, registry_.missing_ranks());
+    }
+    const auto transfer = mailbox_.next(registry_.waiting() ? reminder.due() : kNever);
+    if (!registry_.waiting()) reminder = {};
     if (!transfer || !transfer->received(kRequestTag)) continue;
     mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
     if (const auto request = decode_request(*transfer->message)) send(registry_.handle(*request));

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <thread>
 
+#include "base/log.hpp"
 #include "bootstrap/mailbox.hpp"
 #include "bootstrap/registry.hpp"
 
@@ -25,6 +26,7 @@ class BootstrapServer {
   Domain domain_;  ///< Its own: in the application's, our sleeping thread would slow every message down.
   Mailbox mailbox_;
   Registry registry_;
+  const Log log_;
   std::atomic<bool> stopping_ = false;
   std::jthread thread_;
 };

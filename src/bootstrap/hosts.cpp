@@ -31,7 +31,7 @@ std::optional<Address> look_up(const std::string& host, const Address& own) {
   return udp::to_address(*found->ai_addr);
 }
 
-Address await_address(const std::string& host_and_port, const Address& own, Time deadline) {
+Address await_address(const std::string& host_and_port, const Address& own, const JoinWait& wait) {
   if (const auto literal = Address::parse(host_and_port)) return *literal;
   const std::size_t colon = host_and_port.rfind(':');
   const auto port = colon == std::string::npos ? std::nullopt : Address::parse("0.0.0.0" + host_and_port.substr(colon));
@@ -41,8 +41,9 @@ Address await_address(const std::string& host_and_port, const Address& own, Time
   const std::string host = host_and_port.substr(0, colon);
   while (true) {
     if (const auto address = look_up(host, own)) return {address->ip, port->port};
-    if (now() >= deadline)
+    if (now() >= wait.deadline())
       throw Error(Errc::timed_out, fmt::format("cannot find the bootstrap server: no host is called '{}'", host));
+    wait.still_waiting(fmt::format("the name '{}' of the bootstrap server to resolve", host));
     std::this_thread::sleep_for(kLookupPause);
   }
 }
@@ -62,16 +63,17 @@ std::string source_towards(const Address& other) {
 
 }  // namespace
 
-Address resolve_root(const std::string& host_and_port, const Address& own, Time deadline) {
-  const Address root = await_address(host_and_port, own, deadline);
+Address resolve_root(const std::string& host_and_port, const Address& own, const JoinWait& wait) {
+  const Address root = await_address(host_and_port, own, wait);
   // Debian lists a machine's own name as 127.0.1.1, where no other machine could reach it.
   return is_loopback(root) && !Address::parse(host_and_port) ? Address{own.ip, root.port} : root;
 }
 
-std::string interface_towards(const std::string& host_and_port, std::span<const std::string> hosts, Time deadline) {
+std::string interface_towards(const std::string& host_and_port, std::span<const std::string> hosts,
+                              const JoinWait& wait) {
   if (host_and_port.empty() && hosts.empty()) return {};
   const Address usual = udp::choose_interface(udp::list_interfaces(), "").address;
-  std::string source = host_and_port.empty() ? "" : source_towards(await_address(host_and_port, usual, deadline));
+  std::string source = host_and_port.empty() ? "" : source_towards(await_address(host_and_port, usual, wait));
   for (auto host = hosts.begin(); source.empty() && host != hosts.end(); ++host) {
     if (const auto address = look_up(*host, usual)) source = source_towards(*address);
   }

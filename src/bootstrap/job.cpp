@@ -7,6 +7,7 @@
 #include "bootstrap/hosts.hpp"
 #include "bootstrap/launch.hpp"
 #include "bootstrap/pmix.hpp"
+#include "bootstrap/rank_claim.hpp"
 #include "bootstrap/registration.hpp"
 #include "collectives/runtime.hpp"
 
@@ -34,9 +35,9 @@ Pmix* ask_pmix(Launch& launch) {
   return pmix;
 }
 
-Settings completed(Settings settings, const Launch& launch, Time deadline) {
+Settings completed(Settings settings, const Launch& launch, const JoinWait& wait) {
   if (settings.key.empty()) settings.key = launch.key;
-  if (settings.interface.empty()) settings.interface = interface_towards(launch.root, launch.hosts, deadline);
+  if (settings.interface.empty()) settings.interface = interface_towards(launch.root, launch.hosts, wait);
   return settings;
 }
 
@@ -55,8 +56,8 @@ struct Job::State {
     if (collectives) collectives->close();
   }
 
-  void find_root(const Launch& launch, Pmix* pmix, Time deadline);
-  void register_rank(Time deadline);
+  void find_root(const Launch& launch, Pmix* pmix, const JoinWait& wait);
+  void register_rank(const JoinWait& wait);
   void take_back(const Address& address);
   void start_collectives();
   Group world_of(std::uint32_t epoch) const;
@@ -83,27 +84,28 @@ struct Job::State {
   AddressTable address_table{.rank_addresses = {RankAddress{address}}};
 };
 
-void Job::State::find_root(const Launch& launch, Pmix* pmix, Time deadline) {
+void Job::State::find_root(const Launch& launch, Pmix* pmix, const JoinWait& wait) {
   if (!launch.root.empty()) {
-    root = resolve_root(launch.root, address, deadline);
+    root = resolve_root(launch.root, address, wait);
     if (launch.hosts_root) server.emplace(fabric, root, size);
   } else if (launch.hosts_root) {
     root = server.emplace(fabric, Address{address.ip}, size).address();
     pmix->publish_root(root);
   } else {
-    root = pmix->await_root(deadline);
+    root = pmix->await_root(wait);
   }
 }
 
-void Job::State::register_rank(Time deadline) {
+void Job::State::register_rank(const JoinWait& wait) {
   Registration arrival(*control, root, self(), bootstrap::Request::Kind::arrive);
   if (!is_this_machine(root)) arrival.use_relay(domain);
-  address_table = arrival.run(deadline);
+  address_table = arrival.run(wait);
 
   rejoined = address_table.rank_addresses[rank] != self().rank_address;
   if (rejoined) {
     take_back(address_table.rank_addresses[rank].address);
-    address_table = Registration(*control, root, self(), bootstrap::Request::Kind::rejoin).run(deadline);
+    refuse_if_held(domain, self(), address_table.rank_addresses[rank]);
+    address_table = Registration(*control, root, self(), bootstrap::Request::Kind::rejoin).run(wait);
   }
 }
 
@@ -143,14 +145,14 @@ void Job::State::take_back(const Address& old_address) {
 }
 
 Job Job::join(const JoinOptions& options) {
-  const Time deadline = deadline_after(now(), options.timeout);
+  const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
   Launch launch = read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
-  auto state = std::make_unique<State>(completed(options.settings, launch, deadline), launch);
+  auto state = std::make_unique<State>(completed(options.settings, launch, wait), launch);
   state->control.emplace(state->domain, Address{state->address.ip});
   if (launch.size > 1) {
-    state->find_root(launch, pmix, deadline);
-    state->register_rank(deadline);
+    state->find_root(launch, pmix, wait);
+    state->register_rank(wait);
   }
   for (const RankAddress& rank_address : state->address_table.rank_addresses) state->peers.insert(rank_address.address);
   if (state->peers.size() != launch.size) {

@@ -98,12 +98,13 @@ void Pmix::publish_root(const Address& root) {
   client_->check(client_->Commit(), "publish the bootstrap server");
 }
 
-Address Pmix::await_root(Time deadline) const {
+Address Pmix::await_root(const JoinWait& wait) const {
   do {
     const auto value = client_->get(0, kRootKey, PMIX_STRING);
     if (const auto root = value ? Address::parse(value->data.string) : std::nullopt) return *root;
+    wait.still_waiting("rank 0 to start", rank() == 1 ? LogLevel::warn : LogLevel::info);
     std::this_thread::sleep_for(kRetryPause);
-  } while (now() < deadline);
+  } while (now() < wait.deadline());
   throw Error(Errc::timed_out, "cannot join the job: rank 0 never arrived");
 }
 

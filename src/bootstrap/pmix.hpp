@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "bootstrap/join_wait.hpp"
 #include "bootstrap/messages.hpp"
 #include "sennit/time.hpp"
 
@@ -23,7 +24,7 @@ class Pmix {
   /// By rank 0.
   void publish_root(const Address& root);
   /// By the others.
-  Address await_root(Time deadline) const;
+  Address await_root(const JoinWait& wait) const;
 
  private:
   struct Client;

@@ -45,21 +45,25 @@ void Registration::use_relay(Domain& domain) {
   mailbox_.send(Relay::address_for(root_), kRequestTag, encode(Request{.members = std::exchange(unreported_, {})}));
 }
 
-AddressTable Registration::run(Time deadline) {
-  if (auto address_table = work_until(deadline)) return std::move(*address_table);
+AddressTable Registration::run(const JoinWait& wait) {
+  if (auto address_table = work_until(wait.deadline(), wait)) return std::move(*address_table);
   if (std::ranges::count(unreported_, self_) > 0) throw_unanswered();
   mailbox_.send(root_, kRequestTag, encode(Request{.kind = Request::Kind::give_up, .members = {self_}}));
-  if (auto address_table = work_until(now() + kPeerPatience)) return std::move(*address_table);
+  if (auto address_table = work_until(now() + kPeerPatience, wait)) return std::move(*address_table);
   throw_unanswered();
 }
 
-std::optional<AddressTable> Registration::work_until(Time deadline) {
+std::optional<AddressTable> Registration::work_until(Time deadline, const JoinWait& wait) {
   while (now() < deadline) {
     if (relay_) std::ranges::copy(relay_->collect(), std::back_inserter(unreported_));
     report();
     const bool must_look_again = relay_ || (in_flight_ == 0 && !unreported_.empty());
-    const auto transfer = mailbox_.next(must_look_again ? std::min(deadline, now() + kRelayPeriod) : deadline);
-    if (!transfer) continue;
+    const auto transfer =
+        mailbox_.next(std::min(deadline, must_look_again ? now() + kRelayPeriod : wait.next_check()));
+    if (!transfer) {
+      still_waiting(wait);
+      continue;
+    }
     if (transfer->received(kAnswerTag)) {
       if (transfer->status.ok()) return accept(*transfer);
       mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(self_.job_size));
@@ -69,6 +73,15 @@ std::optional<AddressTable> Registration::work_until(Time deadline) {
     if (transfer->received(kConfirmationTag) && !transfer->status.ok()) unreported_.push_back(self_);
   }
   return std::nullopt;
+}
+
+// At the default level, a large job says this once for each machine. The bootstrap server names the missing ranks.
+void Registration::still_waiting(const JoinWait& wait) const {
+  const bool unanswered = std::ranges::count(unreported_, self_) > 0;
+  const std::string_view what = unanswered ? "an answer from" : "the other ranks to report to";
+  wait.still_waiting(fmt::format("{} the bootstrap server at {} (this is rank {} of {})", what, root_.to_string(),
+                                 self_.rank, self_.job_size),
+                     unanswered || relay_ ? LogLevel::warn : LogLevel::info);
 }
 
 void Registration::report() {

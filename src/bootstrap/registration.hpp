@@ -1,6 +1,7 @@
 // A rank's side of the bootstrap server.
 #pragma once
 
+#include "bootstrap/join_wait.hpp"
 #include "bootstrap/mailbox.hpp"
 #include "bootstrap/relay.hpp"
 
@@ -15,10 +16,11 @@ class Registration {
   void use_relay(Domain& domain);
   /// Waits for the address table and passes it down the tree. Throws `Error`, naming who is missing, after the
   /// deadline.
-  AddressTable run(Time deadline);
+  AddressTable run(const JoinWait& wait);
 
  private:
-  std::optional<AddressTable> work_until(Time deadline);
+  std::optional<AddressTable> work_until(Time deadline, const JoinWait& wait);
+  void still_waiting(const JoinWait& wait) const;
   void report();
   void report_ended(Status status);
   AddressTable accept(const TransferResult& transfer);

@@ -31,7 +31,16 @@ std::vector<Registry::Reply> Registry::handle(const Request& request) {
 }
 
 void Registry::admit(const Member& member, std::vector<Reply>& replies) {
-  if (!seated(member.rank)) ++arrived_;
+  const RankAddress& earlier = rank_addresses_[member.rank];
+  if (!seated(member.rank)) {
+    ++arrived_;
+  } else if (earlier.control() != member.rank_address.control()) {
+    // If this is a restart, nobody hears it. If it is a mistake, the earlier process must not wait for ever.
+    const std::string text =
+        fmt::format("rank {} was also claimed by the process at {}; give each process a rank of its own", member.rank,
+                    member.rank_address.address.to_string());
+    replies.push_back({earlier.control(), Refusal{Errc::invalid_argument, text}});
+  }
   rank_addresses_[member.rank] = member.rank_address;
   if (started())
     replies.push_back({rank_addresses_[0].control(), AddressTable{.pass_on = true, .rank_addresses = rank_addresses_}});
@@ -57,7 +66,9 @@ std::optional<Answer> Registry::answer_late(const Request& request, const Member
 
 std::vector<Registry::Reply> Registry::abandon() {
   if (started() || arrived_ == 0) return {};
-  const Refusal refusal{Errc::timed_out, missing()};
+  const Refusal refusal{Errc::timed_out, fmt::format("{} never arrived ({} of {} did): see that they started, hold the "
+                                                     "job's key and reach the bootstrap server over UDP",
+                                                     missing_ranks(), arrived_, rank_addresses_.size())};
   std::vector<Reply> replies;
   for (Rank rank = 0; rank < rank_addresses_.size(); ++rank) {
     if (seated(rank)) replies.push_back({rank_addresses_[rank].control(), refusal});
@@ -66,7 +77,7 @@ std::vector<Registry::Reply> Registry::abandon() {
   return replies;
 }
 
-std::string Registry::missing() const {
+std::string Registry::missing_ranks() const {
   std::string list;
   for (Rank first = 0; first < rank_addresses_.size(); ++first) {
     if (seated(first)) continue;
@@ -80,10 +91,7 @@ std::string Registry::missing() const {
     list += first == last ? fmt::format("{}", first) : fmt::format("{}-{}", first, last);
     first = last;
   }
-  return fmt::format(
-      "rank{} {} never arrived ({} of {} did): see that they started, hold the job's key and reach the "
-      "bootstrap server over UDP",
-      rank_addresses_.size() - arrived_ > 1 ? "s" : "", list, arrived_, rank_addresses_.size());
+  return fmt::format("rank{} {}", rank_addresses_.size() - arrived_ > 1 ? "s" : "", list);
 }
 
 }  // namespace sennit::bootstrap

@@ -20,13 +20,16 @@ class Registry {
   std::vector<Reply> handle(const Request& request);
   /// Unless the job has started, tells those who are waiting which ranks never came, and forgets them.
   std::vector<Reply> abandon();
+  /// Whether some ranks have arrived and others have not.
+  bool waiting() const { return arrived_ != 0 && !started(); }
+  /// Such as "ranks 1, 3-5".
+  std::string missing_ranks() const;
 
  private:
   bool started() const { return arrived_ == rank_addresses_.size(); }
   bool seated(Rank rank) const { return rank_addresses_[rank] != RankAddress{}; }
   void admit(const Member& member, std::vector<Reply>& replies);
   std::optional<Answer> answer_late(const Request& request, const Member& member);
-  std::string missing() const;
 
   std::vector<RankAddress> rank_addresses_;
   std::size_t arrived_ = 0;

@@ -28,8 +28,9 @@ bool is_outgoing(Operation operation) {
 
 }  // namespace
 
-Reporter::Reporter(AddressVectorState& peers, const Bindings& bindings)
+Reporter::Reporter(AddressVectorState& peers, const Bindings& bindings, Log log)
     : peers_(peers),
+      log_(log),
       send_queue_(bound(bindings.send_queue, peers)),
       receive_queue_(bound(bindings.receive_queue, peers)),
       remote_reads_(bound(bindings.remote_reads, peers)),
@@ -40,7 +41,7 @@ void Reporter::count_remote_accesses(const Counter* reads, const Counter* writes
 }
 
 void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
-  if (completion.status == Errc::canceled) completion.status = {cancel_cause_, completion.status.outcome()};
+  if (!completion.status.ok()) note_failure(completion, peer);
   if (counter != nullptr) {
     if (counter == RequestState::marker()) return finish_request(completion, peer);
     Access::state(*counter)->count(completion.status);
@@ -49,6 +50,15 @@ void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counte
   if (!enqueue || queue == nullptr) return;
   name_peer(completion, peer);
   queue->push(completion);
+}
+
+void Reporter::note_failure(Completion& completion, PeerIndex peer) const noexcept try {
+  if (completion.status == Errc::canceled) completion.status = {cancel_cause_, completion.status.outcome()};
+  if (!log_.shows(LogLevel::debug) || completion.status == Errc::no_message) return;
+  name_peer(completion, peer);
+  log_.write(LogLevel::debug, "{}", completion.describe());
+} catch (const std::bad_alloc&) {
+  // Only the line in the log is lost.
 }
 
 inline void Reporter::name_peer(Completion& completion, PeerIndex peer) const {
@@ -76,6 +86,7 @@ void Reporter::peer_changed(PeerEvent& event, PeerIndex peer) try {
   if (events_.size() == kMostEvents) events_.pop_front();
   events_.push_back(event);
   event_ready_.raise();
+  if (log_.shows(LogLevel::info)) log_.write(LogLevel::info, "{}", event.describe());
 } catch (const std::bad_alloc&) {
   // The operations that failed with the peer have told the same story.
 }

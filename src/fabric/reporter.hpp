@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/log.hpp"
 #include "fabric/address_vector_state.hpp"
 #include "fabric/counter_state.hpp"
 #include "fabric/queue_state.hpp"
@@ -16,7 +17,7 @@ namespace sennit::fabric {
 class Reporter final : public messaging::Sink {
  public:
   /// Throws `Error` if something belongs to another domain than `peers`.
-  Reporter(AddressVectorState& peers, const Bindings& bindings);
+  Reporter(AddressVectorState& peers, const Bindings& bindings, Log log);
 
   void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) override;
   void accessed(messaging::RemoteAccess access, Counter* region_counter) override;
@@ -29,15 +30,18 @@ class Reporter final : public messaging::Sink {
   /// Throws as the constructor does.
   void count_remote_accesses(const Counter* reads, const Counter* writes);
 
+  const Log& log() const { return log_; }
   bool has_event() const { return !events_.empty(); }
   std::optional<PeerEvent> take_event();
   int event_descriptor() { return event_ready_.descriptor(); }
 
  private:
+  [[gnu::cold]] void note_failure(Completion& completion, PeerIndex peer) const noexcept;
   void name_peer(Completion& completion, PeerIndex peer) const;
   void finish_request(Completion& completion, PeerIndex peer) const;
 
   AddressVectorState& peers_;
+  const Log log_;
   const std::shared_ptr<QueueState> send_queue_, receive_queue_;
   std::shared_ptr<CounterState> remote_reads_, remote_writes_;
   std::deque<PeerEvent> events_;

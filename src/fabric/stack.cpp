@@ -22,7 +22,7 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
     : port_(port),
       peers_(std::move(peers)),
       observer_(port.settings()),
-      reporter_(*peers_, bindings),
+      reporter_(*peers_, bindings, Log(port.settings())),
       messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
       router_(messenger_, peers_->table(), port.address(), port.peers_have_started(), observer_) {
   messenger_.attach(router_);
@@ -31,11 +31,20 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
   if (port.provider() != nullptr) open_datagrams();
   router_.attach(shm_ ? &*polled_shm_ : nullptr, shm_.get(), datagrams_ ? &*polled_datagrams_ : nullptr);
   peers_->domain().inspector.add(*this);
+  log_state("open");
 }
 
 const Statistics& Stack::statistics() {
   count_drops();
   return statistics_;
+}
+
+void Stack::log_state(std::string_view state) const noexcept try {
+  if (!reporter_.log().shows(LogLevel::info)) return;
+  reporter_.log().write(LogLevel::info, "endpoint {} over {}: {}", port_.address().to_string(),
+                        port_.settings().providers, state);
+} catch (const std::bad_alloc&) {
+  // Only the line in the log is lost.
 }
 
 void Stack::count_drops() {
@@ -118,6 +127,7 @@ std::size_t Stack::lingering_peers() const {
 void Stack::stop(Errc cause) {
   if (health_ != Errc::ok) return;
   health_ = cause;
+  log_state(name(cause));
   const std::size_t unconfirmed = cause == Errc::closed ? lingering_peers() : 0;
   peers_->domain().inspector.remove(*this);
   count_drops();

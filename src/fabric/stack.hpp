@@ -47,6 +47,7 @@ class Stack {
   void join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost);
   std::size_t lingering_peers() const;
   void count_drops();
+  void log_state(std::string_view state) const noexcept;
 
   Port& port_;
   const std::shared_ptr<AddressVectorState> peers_;

@@ -17,6 +17,11 @@ TEST(Completion, AFailureSaysWhoWhyAndWhetherItHappened) {
   EXPECT_THAT([&] { failed.check(); }, testing::ThrowsMessage<Error>(failed.describe()));
 }
 
+TEST(Completion, ATruncationGivesBothSizes) {
+  const Completion failed{.size = 8, .message_size = 100, .status = Errc::truncated, .operation = Operation::receive};
+  EXPECT_THAT(failed.describe(), HasSubstr("of 100 bytes into a buffer of 8"));
+}
+
 TEST(PeerEvent, SaysWhatWasLost) {
   const PeerEvent event{.kind = PeerEvent::Kind::restarted, .peer = Peer{3}, .lost_injects = 2};
   EXPECT_EQ(event.describe(), "peer 3 restarted; 2 injected operations may be lost");

@@ -62,6 +62,21 @@ TEST(Python, TheParameterServerSurvivesKillsOnBothSides) {
   }
 }
 
+TEST(Python, CtrlCEndsAJoinThatWouldWaitForEver) {
+  const ShellResult result = job_script(fmt::format(R"(
+      for rank in 0 1; do RANK=$rank WORLD_SIZE=2 MASTER_ADDR=$host PYTHONPATH={}/python /usr/bin/python3 -c '
+import os, sennit, signal, threading
+signal.signal(signal.SIGINT, signal.default_int_handler)
+try:
+    threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
+    sennit.join(timeout=None)
+except KeyboardInterrupt:
+    print("interrupted")'
+      done)",
+                                                    SENNIT_BUILD_DIR));
+  EXPECT_EQ(occurrences(result, "interrupted\n"), 2) << result;
+}
+
 TEST(Python, TwoRanksOverUdp) {
   const ShellResult result = python("-n 2 --providers udp", "tests/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;

@@ -1,9 +1,33 @@
 #include <fmt/core.h>
 
+#include "base/edit_distance.hpp"
 #include "command.hpp"
+
+namespace {
+
+/// If a word stands where a subcommand belongs and is none, names the nearest one.
+std::string explain_failure(const CLI::App* app, const CLI::Error& error) {
+  const CLI::App* parent = app;
+  while (!parent->get_subcommands().empty()) parent = parent->get_subcommands().front();
+  const std::vector<std::string> unused = parent->remaining();
+  const std::vector<const CLI::App*> known = parent->get_subcommands({});
+  if (unused.empty() || known.empty() || unused.front().starts_with('-'))
+    return CLI::FailureMessage::simple(app, error);
+  const std::string& typed = unused.front();
+  const auto distance = [&](const CLI::App* command) {
+    return command->get_name().starts_with(typed) ? 0 : sennit::edit_distance(typed, command->get_name());
+  };
+  const CLI::App* nearest = std::ranges::min(known, {}, distance);
+  const std::string hint =
+      distance(nearest) <= 2 ? fmt::format("did you mean '{}'?", nearest->get_name()) : "--help lists them";
+  return fmt::format("{}: '{}' is not a subcommand; {}\n", parent->get_name(), typed, hint);
+}
+
+}  // namespace
 
 int main(int argc, char** argv) try {
   CLI::App app("Sennit: reliable messages, remote memory and atomics for clusters", "sennit");
+  app.failure_message(explain_failure);
   app.set_version_flag("--version", SENNIT_VERSION);
   sennit::tool::Command::add_all(app);
   CLI11_PARSE(app, argc, argv);

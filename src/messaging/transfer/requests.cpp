@@ -192,6 +192,7 @@ void Requests::complete(Request& request) {
     Completion completion{.context = request.context,
                           .tag = request.is_rma() ? 0 : request.tag,
                           .size = request.status.ok() ? request.size() : 0,
+                          .message_size = request.status.ok() ? 0 : request.size(),
                           .label = request.label,
                           .status = request.status,
                           .operation = request.operation,

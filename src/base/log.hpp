@@ -1,0 +1,27 @@
+// The library's log: whole lines on stderr, as many as `Settings::log` asks for.
+#pragma once
+
+#include <fmt/core.h>
+
+#include "sennit/settings.hpp"
+
+namespace sennit {
+
+class Log {
+ public:
+  explicit Log(const Settings& settings) : threshold_(settings.log) {}
+
+  bool shows(LogLevel level) const { return level <= threshold_; }
+
+  template <class... Arguments>
+  void write(LogLevel level, fmt::format_string<Arguments...> format, Arguments&&... arguments) const noexcept {
+    if (shows(level)) write_line(format, fmt::make_format_args(arguments...));
+  }
+
+ private:
+  static void write_line(fmt::string_view format, fmt::format_args arguments) noexcept;
+
+  LogLevel threshold_;
+};
+
+}  // namespace sennit
