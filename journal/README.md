@@ -47,6 +47,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [vocabulary.md](vocabulary.md): the field's words in place of our own, and a table from old names to new.
 - [joining.md](joining.md): how 8,000 ranks learn each other's addresses.
 - [libfabric.md](libfabric.md): a plug-in too thin to break a promise.
+- [requests.md](requests.md): handles that cost the queue nothing, and buffers that are gone.
 - [python.md](python.md): one queue under many threads and event loops.
 - [observing.md](observing.md): looking into a running process.
 

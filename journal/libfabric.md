@@ -137,3 +137,51 @@ hpcc and the two mpi4py programs of `tests/plugin/programs` also passed on 6 ran
   did. It now forbids NetPIPE's own "check failed", and demands all 36 "check passed".
 - ThreadSanitizer reports a race when two endpoints of one process are ordered only through shared memory, which each
   maps at an address of its own. The tests take the target's lock before they look.
+
+## Figures of the first version
+
+From one 32-core virtual machine that other work kept at a load of 35 to 60, so read the ratios and not the times.
+Medians, with the range. [journal/libfabric.md](libfabric.md) has every run.
+
+**Applications**: 4 hosts with a rank each, on `lossy` (1% loss), against Open MPI's own transport over tuned TCP.
+`bench/mpi lammps hpcc -n lossy -s 4x1`
+
+| | Sennit | tuned TCP |
+|---|---|---|
+| LAMMPS, 4,000 atoms, 1,000 steps; results identical to 15 digits | 1.01 s (0.88-1.13) | 3.19 s (2.29-3.34) |
+| hpcc, the whole run | 3.8 s (3.1-8.0) | 11.3 s (9.3-19.6) |
+| hpcc's random ring: bandwidth | 0.71 GB/s (0.58-0.73) | 0.32 GB/s (0.28-0.34) |
+| hpcc's random ring: latency, where Sennit loses | 15.5 µs (15.1-20.2) | 9.4 µs (6.2-11.2) |
+
+Without loss LAMMPS is level, 0.75 s (0.65-0.97) against 0.77 (0.61-0.94), and **TCP wins hpcc**, 2.4 s (2.3-3.3) against
+1.9 (1.7-2.2): `bench/mpi lammps hpcc -n clean -s 4x1`. That is against a TCP tuned better than for the table, whose ratios it
+left much as they were.
+
+At `88afee6`, on a nearly idle AMD machine, **TCP wins both without loss**. These are 3 runs each, in seconds; time ran out
+in TCP's last run of hpcc on `lossy`.
+
+| | `clean`: Sennit | tuned TCP | `lossy`: Sennit | tuned TCP |
+|---|---|---|---|---|
+| LAMMPS | 0.97, 0.92, 1.00 | 0.82, 0.85, 0.80 | 1.31, 1.32, 1.29 | 2.82, 5.18, 3.26 |
+| hpcc | 3.7, 3.6, 3.8 | 2.3, 2.3, 2.5 | 6.5, 5.4, 5.5 | 10.9, 11.1 |
+
+**What the plug-in costs.** It adds about 10 ns to an 8-byte message over shared memory
+(`FI_PROVIDER_PATH=build/lib build/bin/plugin-latency`). The night through it takes 0.96, 0.92, 1.01 and 1.00
+times the native night's time on `clean`, `wire`, `lossy` and `shallow`, and 0.97 on `lossy` with 6 MB steps: no
+difference that this machine's noise lets through (`bench/compare -c sennit sennit-plugin -r 25`). Five runs on an idle
+machine once gave 1.10 and 1.20 on `lossy`, with ranges that overlap; that has not been repeated on an idle one.
+
+## The whole address space
+
+MPICH's dynamic windows and OpenSHMEM register `(NULL, SIZE_MAX)` and then name memory by its address. A bad address must fail
+at the initiator, and the library installs no signal handlers. The options:
+
+- **`process_vm_readv` on ourselves.** It reports faults, but container profiles often forbid it, and it cannot do atomics.
+- **`mincore` or `msync`.** They see holes but not protection, so a write to read-only memory would still crash.
+- **Ask first, then touch.** `MADV_POPULATE_READ` and `_WRITE` check a whole range in one call, on Linux 5.14 and later. Two futex
+  operations check one page on any kernel, and change no byte. We chose this.
+
+Asking first is not enough for reads. An ordinary region is told when it closes, and calls its lent bytes back. This one never
+closes, yet the application may free a window as soon as the initiator has its data, while a lost ACK can still cause a
+retransmission. So a read from such a region sends a copy of each chunk. What remains is an application that unmaps memory
+while an access to it is pending at the initiator, which is an error in MPI too.

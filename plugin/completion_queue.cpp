@@ -215,15 +215,15 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flag
   return 1;
 }
 
-// Since API 1.5 the entry ends in `err_data_size`, by which a client may lend a buffer of its own.
+// Since API 1.5 the entry ends in `err_data_size`, by which a client may provide a buffer of its own.
 void CompletionQueue::attach_description(fi_cq_err_entry& entry, const Completion& failure) {
   const bool has_size = domain_->api_version() >= FI_VERSION(1, 5);
   // An entry that is reused still points at our buffer, with the size of the last text.
-  const bool lent = has_size && entry.err_data_size > 0 && entry.err_data && entry.err_data != error_text_.data();
+  const bool client_buffer = has_size && entry.err_data_size > 0 && entry.err_data && entry.err_data != error_text_.data();
   std::size_t size = 0;
-  if (!lent) entry.err_data = error_text_.data();
+  if (!client_buffer) entry.err_data = error_text_.data();
   if (!is_routine(failure)) {
-    size = copy_text(failure.describe(), entry.err_data, lent ? entry.err_data_size : error_text_.size());
+    size = copy_text(failure.describe(), entry.err_data, client_buffer ? entry.err_data_size : error_text_.size());
     entry.prov_errno |= kDescribed;
   }
   if (has_size) entry.err_data_size = size;

@@ -10,7 +10,7 @@
 
 namespace sennit::plugin {
 
-/// A claim waits in the `fi_context` that the client must lend from the peek until the receive.
+/// A claim waits in the `fi_context` that the client must provide from the peek until the receive.
 inline void store_claim(void* context, Claim claim) { std::memcpy(context, &claim, sizeof(claim)); }
 
 inline Claim stored_claim(const void* context) {

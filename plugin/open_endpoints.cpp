@@ -10,7 +10,7 @@
 namespace sennit::plugin {
 namespace {
 
-/// Enough for many rounds of repair on a lossy network, and little enough for a program that exits on an error.
+/// Enough for many retransmissions on a lossy network, and little enough for a program that exits on an error.
 constexpr Duration kExitLinger = std::chrono::seconds(2);
 
 }  // namespace

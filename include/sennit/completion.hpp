@@ -40,8 +40,8 @@ struct SENNIT_API Completion {
   bool untagged = false;
   bool has_data = false;
   bool buffer_released = false;  ///< Multi-receives: this is the buffer's last completion.
-  bool buffered =
-      false;  ///< A send that was buffered: success says nothing of delivery, and a failure follows a success.
+  /// A send that was buffered: success says nothing of delivery, and a failure may follow the success.
+  bool buffered = false;
 
   /// One line for people: the operation, the peer, why it failed and whether it may have happened.
   std::string describe() const;
@@ -49,7 +49,7 @@ struct SENNIT_API Completion {
   const Completion& check() const;
 };
 
-/// A change in a peer's incarnation.
+/// A peer has failed, restarted or closed its endpoint.
 struct SENNIT_API PeerEvent {
   enum class Kind : std::uint8_t {
     failed,     ///< Its session, or the attempt at one, ended for `reason`. New operations try a new session.

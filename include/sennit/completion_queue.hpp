@@ -33,7 +33,7 @@ class SENNIT_API CompletionQueue {
 
   /// For epoll: readable while the queue is not empty. Do not read it; `poll` until that returns 0.
   int descriptor();
-  /// Optional, before sleeping on `descriptor`: hands progress to the helper thread now, not a millisecond later.
+  /// Optional, before sleeping on `descriptor`: hands progress to the progress thread now, not a millisecond later.
   /// Returns false if the queue is not empty.
   bool prepare_to_sleep();
 

@@ -1,4 +1,4 @@
-// The lower seam: something that moves batches of packets, and may lose, repeat, reorder or damage them.
+// The provider interface. A provider moves batches of packets, and may lose, duplicate, reorder or corrupt them.
 // Implement `DatagramProvider`, name it in `Fabric::add_provider`, and the shared reliability layer does the rest.
 // Calls on one provider never overlap, though they may come from different threads. None of them may block.
 #pragma once
@@ -47,7 +47,7 @@ struct BurstPiece {
   MemoryKey key{};
 };
 
-/// Packets for one destination: the pieces joined, then cut every `packet_bytes`. Only the last may be shorter.
+/// Packets for one destination: the pieces joined, then segmented every `packet_bytes`, as in GSO. Only the last may be shorter.
 struct Burst {
   Address to;
   std::span<const BurstPiece> pieces;
@@ -57,7 +57,7 @@ struct Burst {
   std::uint8_t flow = 0;
 };
 
-/// Packets from one source, back to back, cut in the same way.
+/// Packets from one source, back to back, segmented in the same way, as in GRO.
 struct Arrival {
   Address from;
   Bytes bytes;

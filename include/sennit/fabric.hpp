@@ -47,7 +47,7 @@ class SENNIT_API Fabric {
   std::shared_ptr<fabric::FabricState> state_;
 };
 
-/// One lock, one helper thread and one set of memory regions. Threads that must not contend use a domain each.
+/// One lock, one progress thread and one set of memory regions. Threads that must not contend use a domain each.
 class SENNIT_API Domain {
  public:
   explicit Domain(Fabric& fabric);

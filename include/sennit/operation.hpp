@@ -1,4 +1,4 @@
-// What can be said about an operation when it is posted.
+// The options of an operation, and the types that name its target.
 #pragma once
 
 #include <cstddef>

@@ -118,7 +118,8 @@ enum sennit_flag {
   SENNIT_MORE = 32,
   SENNIT_MULTI_RECEIVE = 64,
   SENNIT_PIECES = 128,          /* The buffer is an array of `sennit_piece`, and its size is their count. */
-  SENNIT_BUFFER_RELEASED = 256 /* In the last completion of a multi-receive. */
+  SENNIT_BUFFERED = 256,
+  SENNIT_BUFFER_RELEASED = 512 /* In the last completion of a multi-receive. */
 };
 
 typedef struct sennit_endpoint sennit_endpoint;

@@ -30,7 +30,7 @@ enum class Errc : std::uint8_t {
   peer_closed,       ///< The peer closed its endpoint.
   peer_exited,       ///< The peer's machine is up, and the process is gone: it crashed, was killed or has exited.
   peer_refused,      ///< The peer holds another job key, or disagrees about encryption.
-  session_reset,     ///< The peer is alive but had given us up, as after a long pause or cut.
+  session_reset,     ///< The peer is alive but had given us up, as after a long pause or partition.
   path_drops_data,   ///< The peer answers small packets, but data never arrives: a black-holed MTU.
   protocol_error,    ///< The peer violated the protocol.
   timed_out,         ///< A wait ran out of time. The operations it waited for go on.

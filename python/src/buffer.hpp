@@ -5,7 +5,7 @@
 
 namespace sennit::python {
 
-/// A loan of a Python object's memory, which can be neither freed nor resized while this exists. Needs the GIL.
+/// A view of a Python object's memory, which can be neither freed nor resized while this exists. Needs the GIL.
 class Buffer {
  public:
   enum Access { read = PyBUF_SIMPLE, write = PyBUF_WRITABLE };

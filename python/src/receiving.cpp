@@ -67,8 +67,8 @@ void Requests::put_back(const PendingOperation& operation, py::handle buffer) {
     writes_.push_front(received);
     return match_writes();
   }
-  const Buffer lent(buffer, Buffer::read);
-  const Bytes bytes = lent.bytes().first(std::min(received.size, lent.bytes().size()));
+  const Buffer view(buffer, Buffer::read);
+  const Bytes bytes = view.bytes().first(std::min(received.size, view.bytes().size()));
   ReturnedMessage message{received, {bytes.begin(), bytes.end()}};
 
   std::map<std::uint64_t, PendingOperation*> takers;

@@ -44,7 +44,7 @@ Texts texts_of(Errc code) {
                 "the peer holds another job key or disagrees about encryption; give every process the same SENNIT_KEY "
                 "and settings");
     SENNIT_CASE(session_reset,
-                "the peer is alive but had given this process up, as after a long pause or cut (its own error says "
+                "the peer is alive but had given this process up, as after a long pause or partition (its own error says "
                 "why); new operations open a new session");
     SENNIT_CASE(path_drops_data,
                 "the peer answers small packets but data never arrives; set SENNIT_MTU to what the path carries");

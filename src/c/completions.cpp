@@ -22,7 +22,7 @@ sennit_completion sennit::c::to_c(const Completion& completion) {
           .data = completion.data,
           .claim = static_cast<std::uint64_t>(completion.claim),
           .flags = (completion.untagged ? unsigned{SENNIT_UNTAGGED} : 0U) | (completion.has_data ? unsigned{SENNIT_HAS_DATA} : 0U) |
-                   (completion.buffer_released ? unsigned{SENNIT_BUFFER_RELEASED} : 0U),
+                   (completion.buffered ? unsigned{SENNIT_BUFFERED} : 0U) | (completion.buffer_released ? unsigned{SENNIT_BUFFER_RELEASED} : 0U),
           .address = to_c(completion.address)};
 }
 

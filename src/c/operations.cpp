@@ -26,7 +26,8 @@ class Call {
             .quiet = has(SENNIT_QUIET),
             .copy = has(SENNIT_COPY),
             .fence = has(SENNIT_FENCE),
-            .more = has(SENNIT_MORE)};
+            .more = has(SENNIT_MORE),
+.buffered = has(SENNIT_BUFFERED)};
   }
 
   ReceiveOptions receiving() const {

@@ -22,6 +22,8 @@ Request start(const std::shared_ptr<fabric::EndpointState>& endpoint, const Comp
   if constexpr (std::is_same_v<Options, ReceiveOptions>) {
     state->receiver = endpoint;
     valid = valid && !options.multi_min_free;  // A multi-receive has many completions.
+  } else {
+    options.buffered = false;  // A buffered send may have two.
   }
   if (const Status status = valid ? post(options) : Errc::invalid_argument; !status.ok()) {
     Completion refusal = state->completion;

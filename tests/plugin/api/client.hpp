@@ -141,7 +141,7 @@ struct Client {
     return failure;
   }
 
-  /// For memory that this client's helper thread may have written. ThreadSanitizer cannot follow ordering through
+  /// For memory that this client's progress thread may have written. ThreadSanitizer cannot follow ordering through
   /// shared memory that one process maps twice, so this takes the domain's lock, without making progress.
   template <class T>
   const T& settled(const T& memory) const {

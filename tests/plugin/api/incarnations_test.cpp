@@ -40,7 +40,7 @@ void take_one_message_and_idle(const Client& client) {
   while (true) pause();
 }
 
-void greet(const Client& client, fi_addr_t peer) {
+void send_and_wait(const Client& client, fi_addr_t peer) {
   must(fi_send(client.ep(), nullptr, 0, nullptr, peer, nullptr));
   client.next();
 }
@@ -49,7 +49,7 @@ TEST_P(Incarnations, ADeadPeerFailsEverythingPendingWithinTenSeconds) {
   OtherProcess other(take_one_message_and_idle);
   const Client client;
   const fi_addr_t peer = client.insert(other.name());
-  greet(client, peer);
+  send_and_wait(client, peer);
   std::uint64_t received = 0, read = 0;
   must(fi_tsend(client.ep(), "x", 1, nullptr, peer, 1, &other));
   must(fi_trecv(client.ep(), &received, sizeof(received), nullptr, peer, 1, 0, &received));
@@ -74,7 +74,7 @@ TEST_P(Incarnations, TryingAgainForADeadPeerEndsInAnError) {
   OtherProcess other(take_one_message_and_idle);
   const Client client;
   const fi_addr_t peer = client.insert(other.name());
-  greet(client, peer);
+  send_and_wait(client, peer);
   other.kill();
   const auto deadline = std::chrono::steady_clock::now() + 10s;
   fi_cq_tagged_entry entry{};
@@ -90,7 +90,7 @@ TEST_P(Incarnations, ARestartedPeerGetsNothingMeantForItsOldIncarnation) {
   OtherProcess other(take_one_message_and_idle);
   const Client client;
   const fi_addr_t peer = client.insert(other.name());
-  greet(client, peer);
+  send_and_wait(client, peer);
   must(fi_tsend(client.ep(), "old", 4, nullptr, peer, 1, nullptr));
   other.kill();
 
@@ -109,13 +109,13 @@ TEST_P(Incarnations, AfterARestartedPeerIsInsertedAgainTheFirstSendReachesIt) {
     OtherProcess other(take_one_message_and_idle);
     const Client client;
     fi_addr_t peer = client.insert(other.name());
-    greet(client, peer);
+    send_and_wait(client, peer);
     other.kill();
 
     const Client successor({.port = ntohs(other.name().sin_port)});
     must(fi_recv(successor.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
     if (removed_first) must(fi_av_remove(client.peers.get(), &peer, 1, 0));
-    greet(client, client.insert(other.name()));
+    send_and_wait(client, client.insert(other.name()));
   }
 }
 
@@ -144,7 +144,7 @@ TEST_P(Incarnations, APeerThatExitsWithoutClosingStillDeliversAndAcknowledges) {
 TEST_P(Incarnations, AnExitHandlerCanStillCommunicate) {
   Process other([](const Channel& parent) {
     static const Client* leaving = nullptr;
-    std::atexit([] { greet(*leaving, 0); });
+    std::atexit([] { send_and_wait(*leaving, 0); });
     leaving = new Client;
     leaving->insert(parent.get<sockaddr_in>());
     std::exit(0);

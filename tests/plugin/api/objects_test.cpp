@@ -135,7 +135,7 @@ TEST(CompletionQueue, AFailureKeepsItsPlaceAmongSuccesses) {
   for (char& letter : got) must(fi_recv(pair.b.ep(), &letter, 1, nullptr, 0, &letter));
   for (const std::size_t size : {1, 2}) must(fi_inject(pair.a.ep(), "xy", size, 0));
   must(fi_send(pair.a.ep(), "z", 1, nullptr, 0, nullptr));
-  pair.a.next();  // Nothing about the inject that was cut short comes first.
+  pair.a.next();  // Nothing about the inject that was truncated comes first.
 
   std::array<fi_cq_tagged_entry, 3> entries{};
   EXPECT_EQ(fi_cq_read(pair.b.queue.get(), entries.data(), entries.size()), 1);
