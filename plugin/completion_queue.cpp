@@ -219,7 +219,8 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flag
 void CompletionQueue::attach_description(fi_cq_err_entry& entry, const Completion& failure) {
   const bool has_size = domain_->api_version() >= FI_VERSION(1, 5);
   // An entry that is reused still points at our buffer, with the size of the last text.
-  const bool client_buffer = has_size && entry.err_data_size > 0 && entry.err_data && entry.err_data != error_text_.data();
+  const bool client_buffer =
+      has_size && entry.err_data_size > 0 && entry.err_data && entry.err_data != error_text_.data();
   std::size_t size = 0;
   if (!client_buffer) entry.err_data = error_text_.data();
   if (!is_routine(failure)) {

@@ -47,7 +47,8 @@ struct BurstPiece {
   MemoryKey key{};
 };
 
-/// Packets for one destination: the pieces joined, then segmented every `packet_bytes`, as in GSO. Only the last may be shorter.
+/// Packets for one destination: the pieces joined, then segmented every `packet_bytes`, as in GSO. Only the last may be
+/// shorter.
 struct Burst {
   Address to;
   std::span<const BurstPiece> pieces;

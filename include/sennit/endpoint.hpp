@@ -108,7 +108,8 @@ class SENNIT_API Endpoint {
   }
 
   // The same operations, each with a `Request` in place of an entry in the queue. A refusal is the request's status.
-  // They throw `Error` only if there is no memory for the request. A multi-receive cannot have one, and `buffered` is ignored.
+  // They throw `Error` only if there is no memory for the request. A multi-receive cannot have one, and `buffered` is
+  // ignored.
 
   [[nodiscard]] Request async_send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options = {});
   [[nodiscard]] Request async_receive(Peer from, Tag tag, const IoVec& buffer, const ReceiveOptions& options = {});
@@ -129,8 +130,8 @@ class SENNIT_API Endpoint {
     return async_atomic(to, target, {.type = atomic_type_of<T>(), .operand = &addend, .result = &before}, options);
   }
 
-  /// The oldest unread failure, restart or closing of a peer. Makes progress, and waits for one up to `timeout`. The latest
-  /// 131,072 are kept.
+  /// The oldest unread failure, restart or closing of a peer. Makes progress, and waits for one up to `timeout`. The
+  /// latest 131,072 are kept.
   std::optional<PeerEvent> next_event(Duration timeout = Duration::zero());
   /// For epoll: readable while there is an unread event. Do not read it; call `next_event`.
   int event_descriptor();

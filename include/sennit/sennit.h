@@ -117,7 +117,7 @@ enum sennit_flag {
   SENNIT_FENCE = 16,
   SENNIT_MORE = 32,
   SENNIT_MULTI_RECEIVE = 64,
-  SENNIT_PIECES = 128,          /* The buffer is an array of `sennit_piece`, and its size is their count. */
+  SENNIT_PIECES = 128, /* The buffer is an array of `sennit_piece`, and its size is their count. */
   SENNIT_BUFFERED = 256,
   SENNIT_BUFFER_RELEASED = 512 /* In the last completion of a multi-receive. */
 };
@@ -163,16 +163,16 @@ typedef struct sennit_options {
 typedef struct sennit_completion {
   void* context;
   uint64_t tag;
-  size_t size;         /* Bytes moved. */
-  size_t message_size; /* Receives and peeks: the size that was sent. */
-  int peer;            /* SENNIT_UNLISTED_PEER if it has no number yet: `sennit_insert` its address to answer it. */
-  int error;           /* enum sennit_error */
-  int outcome;         /* enum sennit_outcome */
-  int operation;       /* enum sennit_operation */
-  void* buffer;        /* Receives: where the message starts. */
-  uint64_t data;       /* With SENNIT_HAS_DATA. */
-  uint64_t claim;      /* Of a peek with SENNIT_CLAIM. */
-  unsigned flags;      /* enum sennit_flag */
+  size_t size;            /* Bytes moved. */
+  size_t message_size;    /* Receives and peeks: the size that was sent. */
+  int peer;               /* SENNIT_UNLISTED_PEER if it has no number yet: `sennit_insert` its address to answer it. */
+  int error;              /* enum sennit_error */
+  int outcome;            /* enum sennit_outcome */
+  int operation;          /* enum sennit_operation */
+  void* buffer;           /* Receives: where the message starts. */
+  uint64_t data;          /* With SENNIT_HAS_DATA. */
+  uint64_t claim;         /* Of a peek with SENNIT_CLAIM. */
+  unsigned flags;         /* enum sennit_flag */
   sennit_address address; /* The peer's. Set only if the operation failed or the peer is unlisted. */
 } sennit_completion;
 
@@ -237,17 +237,22 @@ int sennit_refresh(sennit_job* job, int* ranks, int* count);
 /* ---- Messages */
 
 int sennit_send(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data, size_t size, void* context);
-int sennit_send_with(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data, size_t size, const sennit_options* options);
+int sennit_send_with(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data, size_t size,
+                     const sennit_options* options);
 int sennit_inject(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data, size_t size);
 int sennit_flush(sennit_endpoint* endpoint, double timeout);
 /* Tag bits that are set in `ignore` need not match. */
-int sennit_receive(sennit_endpoint* endpoint, int from, uint64_t tag, uint64_t ignore, void* buffer, size_t size, void* context);
-int sennit_receive_with(sennit_endpoint* endpoint, int from, uint64_t tag, void* buffer, size_t size, const sennit_options* options);
+int sennit_receive(sennit_endpoint* endpoint, int from, uint64_t tag, uint64_t ignore, void* buffer, size_t size,
+                   void* context);
+int sennit_receive_with(sennit_endpoint* endpoint, int from, uint64_t tag, void* buffer, size_t size,
+                        const sennit_options* options);
 /* Returns 1 if it found an unmatched receive with this context, which then completes with SENNIT_CANCELED. */
 int sennit_cancel(sennit_endpoint* endpoint, void* context);
 /* Completes with the message that such a receive would get now, or with SENNIT_NO_MESSAGE. */
-int sennit_peek(sennit_endpoint* endpoint, int from, uint64_t tag, enum sennit_peek_action action, const sennit_options* options);
-int sennit_receive_claimed(sennit_endpoint* endpoint, uint64_t claim, void* buffer, size_t size, const sennit_options* options);
+int sennit_peek(sennit_endpoint* endpoint, int from, uint64_t tag, enum sennit_peek_action action,
+                const sennit_options* options);
+int sennit_receive_claimed(sennit_endpoint* endpoint, uint64_t claim, void* buffer, size_t size,
+                           const sennit_options* options);
 int sennit_discard(sennit_endpoint* endpoint, uint64_t claim, const sennit_options* options);
 
 /* ---- Remote memory */
@@ -255,20 +260,24 @@ int sennit_discard(sennit_endpoint* endpoint, uint64_t claim, const sennit_optio
 /* `rights` is a sum of enum sennit_rights. */
 int sennit_register(sennit_endpoint* endpoint, void* memory, size_t size, int rights, sennit_region** region);
 /* With a key of your choosing unless `key` is null, and a counter of the writes that land unless that is null. */
-int sennit_register_with(sennit_endpoint* endpoint, void* memory, size_t size, int rights, const uint64_t* key, sennit_counter* writes, sennit_region** region);
+int sennit_register_with(sennit_endpoint* endpoint, void* memory, size_t size, int rights, const uint64_t* key,
+                         sennit_counter* writes, sennit_region** region);
 sennit_remote sennit_region_remote(const sennit_region* region);
 /* Once it returns, no peer touches the memory. */
 void sennit_deregister(sennit_region* region);
 
 int sennit_read(sennit_endpoint* endpoint, int from, sennit_remote source, void* buffer, size_t size, void* context);
-int sennit_read_with(sennit_endpoint* endpoint, int from, sennit_remote source, void* buffer, size_t size, const sennit_options* options);
+int sennit_read_with(sennit_endpoint* endpoint, int from, sennit_remote source, void* buffer, size_t size,
+                     const sennit_options* options);
 int sennit_write(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size, void* context);
-int sennit_write_with(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size, const sennit_options* options);
+int sennit_write_with(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size,
+                      const sennit_options* options);
 /* On `count` elements. `operand` and `compare` are copied; `result`, unless null, gets the values from before. */
-int sennit_atomic(sennit_endpoint* endpoint, int to, sennit_remote target, enum sennit_op op, enum sennit_type type, size_t count,
-                  const void* operand, const void* compare, void* result, void* context);
-int sennit_atomic_with(sennit_endpoint* endpoint, int to, sennit_remote target, enum sennit_op op, enum sennit_type type, size_t count,
-                  const void* operand, const void* compare, void* result, const sennit_options* options);
+int sennit_atomic(sennit_endpoint* endpoint, int to, sennit_remote target, enum sennit_op op, enum sennit_type type,
+                  size_t count, const void* operand, const void* compare, void* result, void* context);
+int sennit_atomic_with(sennit_endpoint* endpoint, int to, sennit_remote target, enum sennit_op op,
+                       enum sennit_type type, size_t count, const void* operand, const void* compare, void* result,
+                       const sennit_options* options);
 
 /* ---- The completion queue */
 
@@ -289,7 +298,8 @@ int sennit_request_wait(sennit_request** request, sennit_completion* completion,
 /* Waits for all, even after a failure, and returns the first error in the list. `completions` has room for each. */
 int sennit_request_wait_all(sennit_request** requests, int count, sennit_completion* completions, double timeout);
 /* Sets `index` to a request that has ended and returns its error. Sets it to -1 on timeout, or if all are null. */
-int sennit_request_wait_any(sennit_request** requests, int count, int* index, sennit_completion* completion, double timeout);
+int sennit_request_wait_any(sennit_request** requests, int count, int* index, sennit_completion* completion,
+                            double timeout);
 /* Returns 1 if it was an unmatched receive, which then ends with SENNIT_CANCELED. It must still be waited for. */
 int sennit_request_cancel(sennit_request* request);
 

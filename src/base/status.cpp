@@ -43,9 +43,10 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(peer_refused,
                 "the peer holds another job key or disagrees about encryption; give every process the same SENNIT_KEY "
                 "and settings");
-    SENNIT_CASE(session_reset,
-                "the peer is alive but had given this process up, as after a long pause or partition (its own error says "
-                "why); new operations open a new session");
+    SENNIT_CASE(
+        session_reset,
+        "the peer is alive but had given this process up, as after a long pause or partition (its own error says "
+        "why); new operations open a new session");
     SENNIT_CASE(path_drops_data,
                 "the peer answers small packets but data never arrives; set SENNIT_MTU to what the path carries");
     SENNIT_CASE(protocol_error, "the peer violated the protocol; check that both run the same version");

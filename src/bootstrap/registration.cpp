@@ -58,8 +58,7 @@ std::optional<AddressTable> Registration::work_until(Time deadline, const JoinWa
     if (relay_) std::ranges::copy(relay_->collect(), std::back_inserter(unreported_));
     report();
     const bool must_look_again = relay_ || (in_flight_ == 0 && !unreported_.empty());
-    const auto transfer =
-        mailbox_.next(std::min(deadline, must_look_again ? now() + kRelayPeriod : wait.next_check()));
+    const auto transfer = mailbox_.next(std::min(deadline, must_look_again ? now() + kRelayPeriod : wait.next_check()));
     if (!transfer) {
       still_waiting(wait);
       continue;

@@ -21,8 +21,10 @@ sennit_completion sennit::c::to_c(const Completion& completion) {
           .buffer = completion.buffer,
           .data = completion.data,
           .claim = static_cast<std::uint64_t>(completion.claim),
-          .flags = (completion.untagged ? unsigned{SENNIT_UNTAGGED} : 0U) | (completion.has_data ? unsigned{SENNIT_HAS_DATA} : 0U) |
-                   (completion.buffered ? unsigned{SENNIT_BUFFERED} : 0U) | (completion.buffer_released ? unsigned{SENNIT_BUFFER_RELEASED} : 0U),
+          .flags = (completion.untagged ? unsigned{SENNIT_UNTAGGED} : 0U) |
+                   (completion.has_data ? unsigned{SENNIT_HAS_DATA} : 0U) |
+                   (completion.buffered ? unsigned{SENNIT_BUFFERED} : 0U) |
+                   (completion.buffer_released ? unsigned{SENNIT_BUFFER_RELEASED} : 0U),
           .address = to_c(completion.address)};
 }
 
@@ -39,7 +41,9 @@ int hand_out(const Completion& completion, sennit_completion* out) {
 /// C's requests as one list, for as long as this lives.
 class Borrowed {
  public:
-  Borrowed(sennit_request** requests, int count) : owners_(requests, std::max(count, 0)), list_(owners_.size()) { swap(); }
+  Borrowed(sennit_request** requests, int count) : owners_(requests, std::max(count, 0)), list_(owners_.size()) {
+    swap();
+  }
   ~Borrowed() { swap(); }
 
   std::span<Request> list() { return list_; }
@@ -78,7 +82,8 @@ int sennit_descriptor(sennit_endpoint* endpoint) {
 }
 
 int sennit_request_wait(sennit_request** request, sennit_completion* completion, double timeout) {
-  const Completion result = *request != nullptr ? (*request)->request.wait(timeout_from_seconds(timeout)) : Completion{};
+  const Completion result =
+      *request != nullptr ? (*request)->request.wait(timeout_from_seconds(timeout)) : Completion{};
   if (result.status != Errc::timed_out) delete std::exchange(*request, nullptr);
   return hand_out(result, completion);
 }

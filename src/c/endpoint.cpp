@@ -12,7 +12,8 @@ namespace {
 
 Address parsed(const char* text) {
   if (const std::optional<Address> address = Address::parse(text)) return *address;
-  throw Error(Errc::invalid_argument, fmt::format("'{}' is no address: write it as 192.0.2.7:4000 or [2001:db8::7]:4000", text));
+  throw Error(Errc::invalid_argument,
+              fmt::format("'{}' is no address: write it as 192.0.2.7:4000 or [2001:db8::7]:4000", text));
 }
 
 Settings settings_from(const char* const* assignments) {
@@ -33,7 +34,8 @@ int sennit_open(sennit_endpoint** endpoint, const char* address, const char* con
   return guarded([&] {
     EndpointOptions options;
     if (address != nullptr) options.address = parsed(address);
-    *endpoint = new sennit_endpoint{.alone = std::make_unique<sennit_endpoint::Alone>(settings_from(settings), options)};
+    *endpoint =
+        new sennit_endpoint{.alone = std::make_unique<sennit_endpoint::Alone>(settings_from(settings), options)};
   });
 }
 
@@ -63,7 +65,8 @@ int sennit_statistic(sennit_endpoint* endpoint, const char* name, uint64_t* valu
     *value = count;
     found = true;
   });
-  return found ? SENNIT_OK : fail(Errc::invalid_argument, "there is no such statistic: sennit/statistics.hpp lists them");
+  return found ? SENNIT_OK
+               : fail(Errc::invalid_argument, "there is no such statistic: sennit/statistics.hpp lists them");
 }
 
 int sennit_parse_address(const char* text, sennit_address* address) {

@@ -27,7 +27,7 @@ class Call {
             .copy = has(SENNIT_COPY),
             .fence = has(SENNIT_FENCE),
             .more = has(SENNIT_MORE),
-.buffered = has(SENNIT_BUFFERED)};
+            .buffered = has(SENNIT_BUFFERED)};
   }
 
   ReceiveOptions receiving() const {
@@ -78,7 +78,8 @@ int sennit_send(sennit_endpoint* endpoint, int to, uint64_t tag, const void* dat
   return code_of(endpoint->endpoint().send(Peer(to), tag, {data, size}, {.context = context}));
 }
 
-int sennit_send_with(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data, size_t size, const sennit_options* options) {
+int sennit_send_with(sennit_endpoint* endpoint, int to, uint64_t tag, const void* data, size_t size,
+                     const sennit_options* options) {
   const Call call(endpoint, options);
   return call.with_buffer<const std::byte>(data, size, [&](const ConstIoVec& list) {
     return call.post(kSend, &Endpoint::async_send, Peer(to), tag, list, call.sending());
@@ -93,11 +94,13 @@ int sennit_flush(sennit_endpoint* endpoint, double timeout) {
   return code_of(endpoint->endpoint().flush(timeout_from_seconds(timeout)));
 }
 
-int sennit_receive(sennit_endpoint* endpoint, int from, uint64_t tag, uint64_t ignore, void* buffer, size_t size, void* context) {
+int sennit_receive(sennit_endpoint* endpoint, int from, uint64_t tag, uint64_t ignore, void* buffer, size_t size,
+                   void* context) {
   return code_of(endpoint->endpoint().receive(Peer(from), tag, {buffer, size}, {.context = context, .ignore = ignore}));
 }
 
-int sennit_receive_with(sennit_endpoint* endpoint, int from, uint64_t tag, void* buffer, size_t size, const sennit_options* options) {
+int sennit_receive_with(sennit_endpoint* endpoint, int from, uint64_t tag, void* buffer, size_t size,
+                        const sennit_options* options) {
   const Call call(endpoint, options);
   return call.with_buffer<std::byte>(buffer, size, [&](const IoVec& list) {
     return call.post(&Endpoint::receive, &Endpoint::async_receive, Peer(from), tag, list, call.receiving());
@@ -106,15 +109,19 @@ int sennit_receive_with(sennit_endpoint* endpoint, int from, uint64_t tag, void*
 
 int sennit_cancel(sennit_endpoint* endpoint, void* context) { return endpoint->endpoint().cancel(context) ? 1 : 0; }
 
-int sennit_peek(sennit_endpoint* endpoint, int from, uint64_t tag, sennit_peek_action action, const sennit_options* options) {
+int sennit_peek(sennit_endpoint* endpoint, int from, uint64_t tag, sennit_peek_action action,
+                const sennit_options* options) {
   const Call call(endpoint, options);
-  return call.post(&Endpoint::peek, &Endpoint::async_peek, Peer(from), tag, static_cast<PeekAction>(action), call.receiving());
+  return call.post(&Endpoint::peek, &Endpoint::async_peek, Peer(from), tag, static_cast<PeekAction>(action),
+                   call.receiving());
 }
 
-int sennit_receive_claimed(sennit_endpoint* endpoint, uint64_t claim, void* buffer, size_t size, const sennit_options* options) {
+int sennit_receive_claimed(sennit_endpoint* endpoint, uint64_t claim, void* buffer, size_t size,
+                           const sennit_options* options) {
   const Call call(endpoint, options);
   return call.with_buffer<std::byte>(buffer, size, [&](const IoVec& list) {
-    return call.post(&Endpoint::receive_claimed, &Endpoint::async_receive_claimed, Claim{claim}, list, call.receiving());
+    return call.post(&Endpoint::receive_claimed, &Endpoint::async_receive_claimed, Claim{claim}, list,
+                     call.receiving());
   });
 }
 
@@ -127,18 +134,21 @@ int sennit_read(sennit_endpoint* endpoint, int from, sennit_remote source, void*
   return code_of(endpoint->endpoint().read(Peer(from), remote_of(source), {buffer, size}, {.context = context}));
 }
 
-int sennit_read_with(sennit_endpoint* endpoint, int from, sennit_remote source, void* buffer, size_t size, const sennit_options* options) {
+int sennit_read_with(sennit_endpoint* endpoint, int from, sennit_remote source, void* buffer, size_t size,
+                     const sennit_options* options) {
   const Call call(endpoint, options);
   return call.with_buffer<std::byte>(buffer, size, [&](const IoVec& list) {
     return call.post(&Endpoint::read, &Endpoint::async_read, Peer(from), remote_of(source), list, call.sending());
   });
 }
 
-int sennit_write(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size, void* context) {
+int sennit_write(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size,
+                 void* context) {
   return code_of(endpoint->endpoint().write(Peer(to), remote_of(target), {data, size}, {.context = context}));
 }
 
-int sennit_write_with(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size, const sennit_options* options) {
+int sennit_write_with(sennit_endpoint* endpoint, int to, sennit_remote target, const void* data, size_t size,
+                      const sennit_options* options) {
   const Call call(endpoint, options);
   return call.with_buffer<const std::byte>(data, size, [&](const ConstIoVec& list) {
     return call.post(kWrite, &Endpoint::async_write, Peer(to), remote_of(target), list, call.sending());
@@ -151,8 +161,9 @@ int sennit_atomic(sennit_endpoint* endpoint, int to, sennit_remote target, senni
   return sennit_atomic_with(endpoint, to, target, op, type, count, operand, compare, result, &options);
 }
 
-int sennit_atomic_with(sennit_endpoint* endpoint, int to, sennit_remote target, sennit_op op, sennit_type type, size_t count,
-                  const void* operand, const void* compare, void* result, const sennit_options* options) {
+int sennit_atomic_with(sennit_endpoint* endpoint, int to, sennit_remote target, sennit_op op, sennit_type type,
+                       size_t count, const void* operand, const void* compare, void* result,
+                       const sennit_options* options) {
   const Call call(endpoint, options);
   const Atomic atomic{static_cast<AtomicOp>(op), static_cast<AtomicType>(type), count, operand, compare, result};
   return call.post(&Endpoint::atomic, &Endpoint::async_atomic, Peer(to), remote_of(target), atomic, call.sending());

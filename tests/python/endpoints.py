@@ -1,6 +1,8 @@
 """The interface for services: endpoints that know each other only by address."""
 
+import ast
 import asyncio
+import pathlib
 import unittest
 
 import numpy as np
@@ -69,6 +71,17 @@ class Endpoints(unittest.IsolatedAsyncioTestCase):
         async for event in self.server.events():
             self.assertEqual((event.kind, event.address), ("closed", address))
             self.server.close()
+
+
+class Stubs(unittest.TestCase):
+    def test_they_declare_exactly_the_members_that_the_module_has(self):
+        stubs = ast.parse(pathlib.Path(sennit.__file__).with_name("_core.pyi").read_text())
+        for stub in (node for node in stubs.body if isinstance(node, ast.ClassDef)):
+            declared = {getattr(node, "name", None) or node.target.id for node in stub.body}
+            present = set(vars(getattr(sennit._core, stub.name))) - {"name"}
+            if "__members__" in present:
+                present.remove("value")
+            self.assertEqual({name for name in declared ^ present if not name.startswith("_")}, set(), stub.name)
 
 
 unittest.main(failfast=True)
