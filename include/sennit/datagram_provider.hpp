@@ -68,6 +68,8 @@ struct Arrival {
   /// These bytes are the start of one of our own packets, which the machine of `from` has returned because no process
   /// has that address. Optional: a provider that says so has crashed peers reported at once.
   bool bounced = false;
+  /// They bear ECN's "congestion experienced" (RFC 3168). A provider that reports this sends its packets as ECT(0).
+  bool ecn_marked = false;
 };
 
 class SENNIT_API DatagramProvider {

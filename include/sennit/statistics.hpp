@@ -41,7 +41,8 @@ namespace sennit {
   X(grants_taken_back, "grants that stayed unused, and were given to others")                      \
   X(requests_turned_away, "requests for a grant that found the queue full")                        \
   X(sends_deferred, "times that sending to a peer waited for working state")                       \
-  X(cwnd_reductions, "times that congestion cut the budget for grants")                                \
+  X(cwnd_reductions, "times that congestion reduced the congestion window")                                \
+  X(packets_ecn_marked, "packets that a switch had marked as having met congestion")                \
   X(packets_reordered, "packets that came late without being lost")                                \
   X(mtu_reductions, "times that packets were made smaller because large ones vanished")            \
   X(offset_wraps, "packets in which the stream offset wrapped")                                    \

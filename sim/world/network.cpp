@@ -61,6 +61,7 @@ Packet& Network::new_packet(Node from, Node to, std::uint8_t flow) {
   packet.to = to;
   packet.flow = flow;
   packet.bounced = false;
+  packet.ecn_marked = false;
   packet.bytes.clear();
   return packet;
 }
@@ -110,7 +111,7 @@ void Network::forward(Packet& packet, Packet::Stop stop, Time when) {
 
 void Network::enter_trunk(Packet& packet) {
   Link& trunk = trunk_[behind_trunk(packet.from)];
-  if (!fits(packet, trunk.queued_bytes(scheduler_.now())))
+  if (!enqueue(packet, trunk.queued_bytes(scheduler_.now())))
     return drop(packet, traffic_.queue_drops, "the trunk's queue is full");
   forward(packet, Packet::Stop::port, trunk.carry(packet.bytes.size(), scheduler_.now()));
 }
@@ -119,7 +120,7 @@ void Network::enter_port(Packet& packet) {
   const Time now = scheduler_.now();
   const std::uint32_t host = topology_.host_of(packet.to);
   const std::size_t queued = tunnels_.empty() ? ports_[host].queued_bytes(now) : tunnels_[host].queued_bytes(now);
-  if (!fits(packet, queued)) return drop(packet, traffic_.queue_drops, "the port's queue is full");
+  if (!enqueue(packet, queued)) return drop(packet, traffic_.queue_drops, "the port's queue is full");
   const Time through = tunnels_.empty() ? ports_[host].carry(packet.bytes.size(), now) : tunnels_[host].carry(now);
   // The weather strikes behind the queue, so that a lost packet has used up its share of the link.
   const Time due = std::max(through, path_opens(packet)) + topology_.hop();
@@ -159,7 +160,8 @@ Time Network::path_opens(const Packet& packet) {
   return paths_.try_emplace(hosts, scheduler_.now() + topology_.path_setup).first->second;
 }
 
-bool Network::fits(const Packet& packet, std::size_t queued_bytes) const {
+bool Network::enqueue(Packet& packet, std::size_t queued_bytes) const {
+  if (topology_.ecn_threshold_bytes != 0 && queued_bytes > topology_.ecn_threshold_bytes) packet.ecn_marked = true;
   return queued_bytes + packet.bytes.size() <= topology_.queue_bytes;
 }
 

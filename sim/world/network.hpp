@@ -27,6 +27,7 @@ struct Packet final : Event {
 
   Stop next_stop = Stop::port;
   std::uint8_t flow = 0;
+  bool ecn_marked = false;
   Node from = 0, to = 0;
   bool bounced = false;  ///< It is on its way back from a port where nobody listens.
   Network* network = nullptr;
@@ -88,7 +89,8 @@ class Network {
   void enter_port(Packet& packet);
   void enter_socket(Packet& packet);
   Time path_opens(const Packet& packet);
-  bool fits(const Packet& packet, std::size_t queued_bytes) const;
+  /// Returns whether the packet fits the queue, and marks it if the queue is long.
+  bool enqueue(Packet& packet, std::size_t queued_bytes) const;
   void drop(Packet& packet, std::uint64_t& count, const char* why);
 
   Scheduler& scheduler_;

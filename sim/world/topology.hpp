@@ -23,6 +23,8 @@ struct Topology {
   double link_gbit = 10;
   Duration round_trip = std::chrono::microseconds(50);  ///< With empty queues and packets of no length.
   std::size_t queue_bytes = 128 << 10;                  ///< In front of each switch port, and of the trunk.
+  /// If not 0, a packet that finds more than this in such a queue is marked with ECN.
+  std::size_t ecn_threshold_bytes = 0;
   /// Packets from one host to another are held until so long after the first, as when a tunnel is set up on demand.
   Duration path_setup{};
   PathFaults path_faults{};

@@ -151,6 +151,7 @@ class ReliableTransport final : public Transport {
         if (peer) input.emplace(shared_, active_sessions_, *peer, range_storage_, arrived, now);
       }
       if (input) {
+        if (arrival.ecn_marked) input->saw_ecn_mark();
         input->take(packet);
       } else {
         handshake_.take(arrival.from, packet, now);

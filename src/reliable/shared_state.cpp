@@ -31,8 +31,8 @@ SharedState::SharedState(DatagramProvider& provider, TransportClient& client, Pe
                 .job_size = options.job_size,
                 .incarnation_of = [this](PeerIndex peer) { return incarnation_in(sessions[peer]); },
                 .open_shared = options.open_shared_liveness}),
-      cwnd(packet_builder.limits().packet_bytes, most_in_flight(packet_builder.limits())),
-      grants(cwnd, payload_in(packet_builder.limits().packet_bytes)),
+      congestion(packet_builder.limits().packet_bytes, most_in_flight(packet_builder.limits())),
+      grants(congestion.cwnd(), payload_in(packet_builder.limits().packet_bytes)),
       pages(options.settings.reorder_bytes) {
   network.fixed_policy = options.fixed_policy;
 }

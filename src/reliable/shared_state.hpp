@@ -2,8 +2,7 @@
 
 #include <optional>
 
-#include "reliable/congestion/congestion_window.hpp"
-#include "reliable/congestion/loss_classifier.hpp"
+#include "reliable/congestion/congestion_control.hpp"
 #include "reliable/congestion/receiver_credit.hpp"
 #include "reliable/recovery/network_estimates.hpp"
 #include "reliable/send/autocork.hpp"
@@ -45,8 +44,7 @@ struct SharedState {
   DeviceBuffers device_buffers;
   Sessions sessions;
   Liveness liveness;
-  LossClassifier loss_classifier;
-  CongestionWindow cwnd;
+  CongestionControl congestion;
   GrantScheduler grants;
   ReadyList ready_list;
   Autocork autocork;

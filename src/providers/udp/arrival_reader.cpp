@@ -1,5 +1,6 @@
 #include "providers/udp/arrival_reader.hpp"
 
+#include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <sys/syscall.h>
 
@@ -62,6 +63,10 @@ Arrival ArrivalReader::describe(std::size_t index) {
       arrival.packet_bytes = std::max(load<int>(CMSG_DATA(note)), 1);
     } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
       arrival.at = clock_.convert(to_duration(load<timespec>(CMSG_DATA(note))));
+    } else if (note->cmsg_level == IPPROTO_IP && note->cmsg_type == IP_TOS) {
+      arrival.ecn_marked = IPTOS_ECN(*CMSG_DATA(note)) == IPTOS_ECN_CE;
+    } else if (note->cmsg_level == IPPROTO_IPV6 && note->cmsg_type == IPV6_TCLASS) {
+      arrival.ecn_marked = IPTOS_ECN(load<int>(CMSG_DATA(note))) == IPTOS_ECN_CE;
     }
   }
   return arrival;

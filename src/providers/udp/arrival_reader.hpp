@@ -27,7 +27,7 @@ class ArrivalReader {
   struct Envelope {
     SocketAddress from;
     iovec slot;
-    alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
+    alignas(cmsghdr) std::byte control[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
   };
 
   /// As `recvmmsg`.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <linux/sock_diag.h>
+#include <netinet/ip.h>
 #include <netinet/udp.h>
 
 #include <algorithm>
@@ -50,8 +51,18 @@ bool set_option(int descriptor, int level, int name, int value) {
   return ::setsockopt(descriptor, level, name, &value, sizeof value) == 0;
 }
 
+/// Its packets are ECN-capable, so that a switch may mark them where it would have dropped them.
 int open_socket(const Address& local) {
-  return ::socket(family_of(local), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  const int descriptor = ::socket(family_of(local), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return descriptor;
+  if (local.is_ipv4()) {
+    set_option(descriptor, IPPROTO_IP, IP_TOS, IPTOS_ECN_ECT0);
+    set_option(descriptor, IPPROTO_IP, IP_RECVTOS, 1);
+  } else {
+    set_option(descriptor, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_ECN_ECT0);
+    set_option(descriptor, IPPROTO_IPV6, IPV6_RECVTCLASS, 1);
+  }
+  return descriptor;
 }
 
 bool forbid_fragments(int descriptor, const Address& local) {

@@ -2,23 +2,21 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
+
 namespace sennit::reliable {
 namespace {
-
-using std::chrono::microseconds;
 
 // All from journal/congestion.md.
 constexpr double kInitialWindow = 64 << 10;
 constexpr double kLeastPackets = 6;
-constexpr double kCut = 0.7;
-constexpr double kLargeWindow = 256 << 10;  // Grown while all was well, and likely far too large once it is not.
-constexpr double kLargeCut = 0.5;
-constexpr double kGrowthWhenEmpty = 1.0 / 8;     // Of the budget, for each budget that arrives.
-constexpr double kGrowthNearTrouble = 1.0 / 50;  // The same, near the budget that last overflowed.
-constexpr double kPacketsWhenQueued = 0.5;       // Likewise. With `kCut`, the same share as Reno takes.
-constexpr double kPacketsInIncast = 0.125;       // Half of that share, for half as many drops.
-constexpr Duration kQueueDelay = microseconds(50);
-constexpr Duration kDelayPerPacket = microseconds(5);  // A burst waits for itself.
+constexpr double kReduction = 0.7;
+// A window this large has grown while nothing was lost, and is likely far too large. It is reduced twice over.
+constexpr double kLargeWindow = 256 << 10;
+// Growth for each window that arrives: as a share of the window without a queue, and in packets with one.
+constexpr double kGrowth = 1.0 / 8;
+constexpr double kGrowthNearLastReduction = 1.0 / 50;
+constexpr double kPacketsWhenQueued = 0.5;
 
 }  // namespace
 
@@ -28,30 +26,28 @@ CongestionWindow::CongestionWindow(std::size_t packet_bytes, std::size_t most_by
       most_(std::max(least_, static_cast<double>(most_bytes))),
       window_(std::clamp(kInitialWindow, least_, most_)) {}
 
-bool CongestionWindow::met_queue(Duration delay, std::size_t packets) {
-  return delay > kQueueDelay + static_cast<std::int64_t>(packets) * kDelayPerPacket;
-}
+bool CongestionWindow::is_least() const { return window_ * kReduction <= least_; }
 
-void CongestionWindow::arrived(std::size_t bytes, bool met_queue, bool incast) {
+void CongestionWindow::on_delivery(std::size_t bytes, bool met_queue, bool incast) {
   const auto size = static_cast<double>(bytes);
-  if (settling_ > 0) {
-    settling_ -= size;
+  if (recovery_left_ > 0) {
+    recovery_left_ -= size;
     return;
   }
   if (growth_left_ <= 0) return;
   growth_left_ -= size;
-  const double packets_when_queued = incast ? kPacketsInIncast : kPacketsWhenQueued;
-  const bool near_trouble = !incast && window_ > overflowed_at_ * kCut && window_ < overflowed_at_ / kCut;
-  const double when_empty = slow_start_ ? 1 : near_trouble ? kGrowthNearTrouble : kGrowthWhenEmpty;
-  window_ = std::min(most_, window_ + size * (met_queue ? packets_when_queued * packet_bytes_ / window_ : when_empty));
+  const bool near_last = !incast && window_ > reduced_from_ * kReduction && window_ < reduced_from_ / kReduction;
+  const double without_queue = reduced_from_ == 0 ? 1 : near_last ? kGrowthNearLastReduction : kGrowth;
+  // A quarter of the growth takes half of Reno's share, and so halves an incast's drops.
+  const double with_queue = kPacketsWhenQueued / (incast ? 4 : 1) * packet_bytes_ / window_;
+  window_ = std::min(most_, window_ + size * (met_queue ? with_queue : without_queue));
+  SENNIT_ASSERT(least_ <= window_ && window_ <= most_);
 }
 
-bool CongestionWindow::overflowed() {
-  if (settling_ > 0) return false;
-  slow_start_ = false;
-  settling_ = window_;
-  overflowed_at_ = window_;
-  window_ = std::max(least_, window_ * (window_ > kLargeWindow ? kLargeCut : kCut));
+bool CongestionWindow::on_congestion() {
+  if (recovery_left_ > 0) return false;
+  recovery_left_ = reduced_from_ = window_;
+  window_ = std::max(least_, window_ * kReduction * (window_ > kLargeWindow ? kReduction : 1));
   return true;
 }
 

@@ -8,10 +8,12 @@
 
 namespace sennit::reliable {
 
-/// How long a peer's packets wait in queues on their way here. The two clocks share no origin, so it compares each
-/// packet's transit with the shortest that is possible. Clocks drift, so after a quiet time that is no longer known,
-/// and it assumes the worst. Round trips need no second clock, and bound the error: a packet cannot have waited for
-/// longer than its round trip exceeds the shortest. journal/incast.md has the reasons.
+/// Estimates how long one peer's packets wait in queues on their way here, from their one-way delay, as LEDBAT does
+/// (RFC 6817). The two clocks share no origin, so each packet's transit time is compared with the shortest possible.
+/// Clocks drift, so after a quiet time that baseline is no longer known, and the worst is assumed. RTT samples need no
+/// second clock, and correct it. journal/incast.md has the reasons.
+///
+/// Invariant: a packet that completes a round trip is never said to have waited longer than its RTT exceeds the minimum.
 class QueueingDelay {
  public:
   /// `rtt` is the one that this packet completes, if it does.
@@ -30,14 +32,13 @@ class QueueingDelay {
     return waited * wire::kTick;
   }
 
-  /// If no round trip has been measured yet, takes this as the least. In a crowd the first has met the queue already.
-  void presume_least(Duration rtt) {
-    if (has_rtt()) return;
+  /// Lowers the minimum RTT to one measured on another path. In an incast, every sample of this one may have met a queue.
+  void presume_min_rtt(Duration rtt) {
+    const std::uint16_t before = min_rtt_;
     excess_of(rtt, false);
-    shortest_ -= kUnknown * kTicksInStep;  // So had the first transit.
+    shortest_ -= (before - min_rtt_) * kTicksInStep;  // The shortest transit had met that queue too.
   }
 
-  bool has_rtt() const { return min_rtt_ != kUnknown; }
   /// 0 before the first.
   Duration min_rtt() const { return min_rtt_ == kUnknown ? Duration::zero() : min_rtt_ * kTicksInStep * wire::kTick; }
 

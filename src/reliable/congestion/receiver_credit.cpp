@@ -52,7 +52,7 @@ void GrantScheduler::update(Credit& credit) {
   credit.counted = credit.stalled ? 0 : credit.expected();
   in_flight_ += credit.counted;
 
-  if (credit.wants_more()) cwnd_.wanted();
+  if (credit.wants_more()) cwnd_.on_limited();
   if (credit.place != 0 || worth_granting(credit) == 0) return;
   credit.place = granted_ + std::min(credit.demand - credit.limit, kLargestSizeRanked) * kSizeWeight;
   queue_.push_back({credit.place, &credit});

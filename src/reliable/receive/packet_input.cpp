@@ -9,8 +9,6 @@ namespace {
 
 // Each transmission takes a new timestamp, so in a rush they run a little ahead of the clock.
 constexpr Duration kTimestampLead = std::chrono::milliseconds(100);
-// Until its first round trip a gauge shows no queue. In a crowd that would pass overflow off as random loss.
-constexpr Duration kDelayInIncast = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -45,7 +43,7 @@ void PacketInput::take(Bytes packet) {
     ++shared_.statistics.dropped_malformed;
     return;
   }
-  ++packets_;
+  ++sample_.packets;
   last_timestamp_ = active_.in.saw_timestamp(parsed.header.timestamp, arrived_);
   if (!parsed.data.empty()) take_data(parsed, last_timestamp_);
   if (parsed.header.has_ack) take_ack(parsed.ack, last_timestamp_);
@@ -59,8 +57,8 @@ void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp t
   const auto kept = reassembly.add(offset, packet.data, shared_.pages, [&](ConstBytes bytes) {
     if (!reader_.read(bytes)) active_sessions_.abort(active_.peer, Errc::protocol_error);
   });
-  new_bytes_ += reassembly.total() - total;
-  if (!packet.header.retransmission && offset >= highest) ++leading_;
+  sample_.new_bytes += reassembly.total() - total;
+  if (!packet.header.retransmission && offset >= highest) ++sample_.leading;
   schedule_ack(packet.header.retransmission ? AckUrgency::soon : AckUrgency::delayed);
 
   if (kept == Reassembly::Kept::duplicate) {
@@ -72,7 +70,7 @@ void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp t
     note_gap(active_.in.widen_gap(highest, offset));
     shared_.trace(Incident::gap, active_, offset - highest);
   } else if (packet.header.retransmission) {
-    saw_retransmission_ = true;
+    sample_.filled_gap = true;
     shared_.network.saw_loss();
   } else if (offset < highest) {
     ++shared_.statistics.packets_reordered;
@@ -86,8 +84,8 @@ void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp t
 void PacketInput::note_gap(std::uint64_t bytes) {
   const std::size_t payload = shared_.payload_in(active_.session->packet_bytes);
   const std::size_t packets = (bytes + payload - 1) / payload;
-  missing_ += packets;
-  longest_gap_ = std::max(longest_gap_, packets);
+  sample_.missing += packets;
+  sample_.longest_gap = std::max(sample_.longest_gap, packets);
 }
 
 void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp) {
@@ -147,29 +145,22 @@ void PacketInput::obey(wire::AckRequest ack_request) {
 }
 
 void PacketInput::judge_congestion() {
-  const AckLatency& ack_latency = shared_.network.ack_latency;
   const bool incast = shared_.grants.incast();
   QueueingDelay& queueing_delay = active_.session->queueing_delay;
   const auto rtt = active_.out.take_sample();
-  if (rtt && incast) queueing_delay.presume_least(shared_.network.min_rtt);
-  const Duration delay = queueing_delay.measure(last_timestamp_, arrived_, rtt);
-  // A crowd of slow senders holds most of the budget in grants that they have yet to read, and not in any queue.
-  const bool met_queue = CongestionWindow::met_queue(incast ? delay - ack_latency.slight_delay() : delay, packets_);
-  if (new_bytes_ != 0) shared_.cwnd.arrived(new_bytes_, met_queue, incast);
-  if (saw_retransmission_ && std::exchange(active_.in.suspects_overflow, false) && shared_.cwnd.overflowed()) {
+  if (rtt && incast) queueing_delay.presume_min_rtt(shared_.network.min_rtt);
+  sample_.queueing_delay = queueing_delay.measure(last_timestamp_, arrived_, rtt);
+  if (sample_.ecn_marked) shared_.statistics.packets_ecn_marked += sample_.packets;
+  if (shared_.congestion.on_arrival(sample_, incast, active_.in.suspects_overflow)) {
     ++shared_.statistics.cwnd_reductions;
     shared_.trace(Incident::cwnd_reduction, active_);
   }
-  const Duration likely_delay = incast && !queueing_delay.has_rtt() ? kDelayInIncast : delay;
-  const bool met_long_queue = CongestionWindow::met_queue(likely_delay - ack_latency.delay_noise(), packets_);
-  if (shared_.loss_classifier.observe(leading_, missing_, longest_gap_, met_long_queue))
-    active_.in.suspects_overflow = true;
-  shared_.network.high_random_loss = shared_.loss_classifier.random_loss() > NetworkEstimates::kHighRandomLoss;
+  shared_.network.high_random_loss = shared_.congestion.random_loss() > NetworkEstimates::kHighRandomLoss;
 }
 
 void PacketInput::finish() {
   reader_.finish();
-  if (packets_ == 0 || !active_.session->usable()) return;
+  if (sample_.packets == 0 || !active_.session->usable()) return;
   active_.last_packet_at = now_;
   active_.heard = true;
   active_.out.set_withheld(false);
@@ -183,8 +174,8 @@ void PacketInput::finish() {
   active_.in.time_gap(now_);
   if (shared_.grants.waiting() >= shared_.options.most_waiters && active_.in.turn_away())
     ++shared_.statistics.requests_turned_away;
-  active_.in.settle(new_bytes_ != 0, shared_.grants);
-  active_.in.expect(new_bytes_ != 0, active_.out.rtt().pto(), now_, shared_.network);
+  active_.in.settle(sample_.new_bytes != 0, shared_.grants);
+  active_.in.expect(sample_.new_bytes != 0, active_.out.rtt().pto(), now_, shared_.network);
   shared_.ready_list.mark_ready(active_);
   active_sessions_.arm(active_, now_);
 }

@@ -14,6 +14,8 @@ class PacketInput {
               std::vector<wire::Range>& range_storage, Time arrived, Time now);
 
   void take(Bytes packet);
+  /// A switch has marked these packets with ECN's "congestion experienced".
+  void saw_ecn_mark() { sample_.ecn_marked = true; }
   void finish();
 
  private:
@@ -21,7 +23,7 @@ class PacketInput {
   void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp);
   void obey(wire::AckRequest ack_request);
-  /// Tells the budget what the run's delay and gaps say about queues.
+  /// Tells congestion control about the run's delay, gaps and marks.
   void judge_congestion();
   void note_gap(std::uint64_t bytes);
   void schedule_ack(AckUrgency urgency) { urgency_ = std::max(urgency_, urgency); }
@@ -34,15 +36,9 @@ class PacketInput {
   Time arrived_;
   Time now_;
 
-  std::size_t packets_ = 0;  ///< That were sound.
-  std::size_t leading_ = 0;  ///< First copies at the front of the stream. Only their loss shows as a new gap.
-  std::size_t missing_ = 0;  ///< Packets, in gaps that are new.
-  std::size_t new_bytes_ = 0;
-  std::size_t longest_gap_ = 0;
+  CongestionSample sample_;  ///< Of the packets that were sound.
   wire::Timestamp last_timestamp_ = 0;
   AckUrgency urgency_ = AckUrgency::none;
-
-  bool saw_retransmission_ = false;
 };
 
 }  // namespace sennit::reliable

@@ -93,6 +93,7 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
   command.add_option("--gbit", options.topology.link_gbit, "Each link's rate")->check(CLI::PositiveNumber);
   command.add_option("--round-trip-us", arguments->rtt_us, "With empty queues")->check(CLI::Range(1.0, 1e6));
   add_size(command, "--queue", options.topology.queue_bytes, "Each switch port's queue");
+  add_size(command, "--ecn", options.topology.ecn_threshold_bytes, "Mark packets that find more than this in a queue");
   add_size(command, "--socket", options.socket_bytes, "Each receive buffer");
   command.add_option("--loss", arguments->loss_percent, "Percent of packets lost")->check(CLI::Range(0.0, 99.0));
   command.add_flag("--naive", options.naive, "Fixed windows, lock-step timers and unbounded buffering");

@@ -1,0 +1,23 @@
+#include "reliable/congestion/congestion_control.hpp"
+
+#include <utility>
+
+namespace sennit::reliable {
+namespace {
+
+// Packets that took this much longer than they could have met a queue. The packets of a burst also wait for each other.
+constexpr Duration kQueueDelay = std::chrono::microseconds(50);
+constexpr Duration kDelayPerPacket = std::chrono::microseconds(5);
+
+}  // namespace
+
+bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, bool& suspects_overflow) {
+  const bool met_queue = sample.queueing_delay > kQueueDelay + static_cast<int>(sample.packets) * kDelayPerPacket;
+  if (sample.new_bytes != 0) cwnd_.on_delivery(sample.new_bytes, met_queue, incast);
+  const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
+  const bool reduced = (overflowed || sample.ecn_marked) && cwnd_.on_congestion();
+  suspects_overflow |= classifier_.observe(sample.leading, sample.missing, sample.longest_gap, met_queue, cwnd_.is_least());
+  return reduced;
+}
+
+}  // namespace sennit::reliable
