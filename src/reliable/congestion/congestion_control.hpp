@@ -44,6 +44,7 @@ class CongestionControl {
  private:
   CongestionWindow cwnd_;
   LossClassifier classifier_;
+  Duration mean_delay_{};
 };
 
 }  // namespace sennit::reliable

@@ -26,8 +26,6 @@ CongestionWindow::CongestionWindow(std::size_t packet_bytes, std::size_t most_by
       most_(std::max(least_, static_cast<double>(most_bytes))),
       window_(std::clamp(kInitialWindow, least_, most_)) {}
 
-bool CongestionWindow::is_least() const { return window_ * kReduction <= least_; }
-
 void CongestionWindow::on_delivery(std::size_t bytes, bool met_queue, bool incast) {
   const auto size = static_cast<double>(bytes);
   if (recovery_left_ > 0) {

@@ -17,8 +17,6 @@ class CongestionWindow {
   CongestionWindow(std::size_t packet_bytes, std::size_t most_bytes);
 
   std::size_t window() const { return static_cast<std::size_t>(window_); }
-  /// Whether it is within one reduction of its minimum, so that this endpoint can hardly be filling a queue.
-  bool is_least() const;
 
   void on_delivery(std::size_t bytes, bool met_queue, bool incast);
   /// A sender had to ask for more than it was given.
