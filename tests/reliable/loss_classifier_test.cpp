@@ -7,17 +7,15 @@
 namespace sennit::reliable {
 namespace {
 
-using enum LossClassifier::Delay;
-
-/// How often the classifier fires in 10,000 packets.
-int alarms(LossClassifier& classifier, double loss, LossClassifier::Delay delay) {
+/// How often the detector fires in 10,000 packets.
+int alarms(LossClassifier& detector, double loss, bool met_queue) {
   Random random(1);
   int count = 0;
   for (std::size_t sent = 0, missing = 0; sent < 10'000; ++sent) {
     if (random.chance(loss)) {
       ++missing;
     } else {
-      count += classifier.observe(1, missing, missing, delay);
+      count += detector.observe(1, missing, missing, met_queue);
       missing = 0;
     }
   }
@@ -25,44 +23,37 @@ int alarms(LossClassifier& classifier, double loss, LossClassifier::Delay delay)
 }
 
 TEST(LossClassifier, OnACleanPathOneLossInAQueueIsEnough) {
-  LossClassifier classifier;
-  EXPECT_EQ(alarms(classifier, 0, low), 0);
-  EXPECT_TRUE(classifier.observe(1, 1, 1, queued));
-  EXPECT_FALSE(classifier.observe(1, 1, 1, low));
-  EXPECT_TRUE(classifier.observe(1, 10, 10, low));
+  LossClassifier detector;
+  EXPECT_EQ(alarms(detector, 0, false), 0);
+  EXPECT_TRUE(detector.observe(1, 1, 1, true));
+  EXPECT_FALSE(detector.observe(1, 1, 1, false));
+  EXPECT_TRUE(detector.observe(1, 10, 10, false));
 }
 
 TEST(LossClassifier, InLightLossFourCloseLossesAreChanceAndSevenAreNot) {
-  LossClassifier classifier;
-  for (int i = 0; i < 100; ++i) classifier.observe(149, 1, 1, low);
-  for (int i = 0; i < 4; ++i) EXPECT_FALSE(classifier.observe(4, 1, 1, queued));
+  LossClassifier detector;
+  for (int i = 0; i < 100; ++i) detector.observe(149, 1, 1, false);
+  for (int i = 0; i < 4; ++i) EXPECT_FALSE(detector.observe(4, 1, 1, true));
   bool fired = false;
-  for (int i = 0; i < 3; ++i) fired |= classifier.observe(4, 1, 1, queued);
+  for (int i = 0; i < 3; ++i) fired |= detector.observe(4, 1, 1, true);
   EXPECT_TRUE(fired);
 }
 
 TEST(LossClassifier, OneLossInAThousandIsKnownForChance) {
-  LossClassifier classifier;
+  LossClassifier detector;
   for (int i = 0; i < 10; ++i) {
-    classifier.observe(1, 1, 1, low);
-    for (int run = 0; run < 100; ++run) classifier.observe(10, 0, 0, low);
+    detector.observe(1, 1, 1, false);
+    for (int run = 0; run < 100; ++run) detector.observe(10, 0, 0, false);
   }
-  EXPECT_FALSE(classifier.observe(1, 1, 1, queued));
-  EXPECT_GE(alarms(classifier, 0.1, queued), 100);
+  EXPECT_FALSE(detector.observe(1, 1, 1, true));
+  EXPECT_GE(alarms(detector, 0.1, true), 100);
 }
 
-TEST(LossClassifier, AQueueThatWasNeverSeenEmptyIsNotTakenForRandomLoss) {
-  LossClassifier classifier;
-  EXPECT_FALSE(classifier.observe(1, 1, 1, typical));
-  EXPECT_GE(alarms(classifier, 0.3, typical), 100);
-  EXPECT_EQ(classifier.random_loss(), 0);
-}
-
-TEST(LossClassifier, OnALossyPathOnlyExtraLossShowsAnOverflow) {
-  LossClassifier classifier;
-  alarms(classifier, 0.3, low);
-  EXPECT_LE(alarms(classifier, 0.3, queued), 10);
-  EXPECT_GE(alarms(classifier, 0.5, queued), 100);
+TEST(LossClassifier, OnALossyPathOnlyMoreLossIs) {
+  LossClassifier detector;
+  alarms(detector, 0.3, false);
+  EXPECT_LE(alarms(detector, 0.3, true), 10);
+  EXPECT_GE(alarms(detector, 0.5, true), 100);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "reliable/congestion/congestion_control.hpp"
 
-#include <algorithm>
 #include <utility>
 
 namespace sennit::reliable {
@@ -9,22 +8,23 @@ namespace {
 // Packets that took this much longer than they could have met a queue. The packets of a burst also wait for each other.
 constexpr Duration kQueueDelay = std::chrono::microseconds(50);
 constexpr Duration kDelayPerPacket = std::chrono::microseconds(5);
-constexpr int kSamplesInMean = 64;
 
 }  // namespace
 
-bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, bool& suspects_overflow) {
-  using enum LossClassifier::Delay;
-  const Duration delay = std::max(sample.queueing_delay - static_cast<int>(sample.packets) * kDelayPerPacket, {});
-  const bool met_queue = delay > kQueueDelay;
+bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, bool& suspects_overflow, Time now) {
+  if (baseline_ - sample.min_rtt > kQueueDelay / 2) {
+    // What seemed to be an empty queue was not, so its losses need not have been random.
+    baseline_ = sample.min_rtt;
+    classifier_ = {};
+  }
+  cwnd_.set_draining(probe_rtt_.draining(classifier_.heavy_loss(), sample.min_rtt, now));
+
+  const bool met_queue = sample.queueing_delay.value_or(Duration::zero()) > kQueueDelay + static_cast<int>(sample.packets) * kDelayPerPacket;
   if (sample.new_bytes != 0) cwnd_.on_delivery(sample.new_bytes, met_queue, incast);
   const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
-  const bool reduced = (overflowed || sample.ecn_marked) && cwnd_.on_congestion();
-
-  mean_delay_ += (delay - mean_delay_) / kSamplesInMean;
-  const LossClassifier::Delay level = delay <= mean_delay_ / 2 ? low : met_queue ? queued : typical;
-  suspects_overflow |= classifier_.observe(sample.leading, sample.missing, sample.longest_gap, level);
-  return reduced;
+  const bool may_have_met_queue = met_queue || (incast && !sample.queueing_delay);
+  suspects_overflow |= classifier_.observe(sample.leading, sample.missing, sample.longest_gap, may_have_met_queue);
+  return (overflowed || sample.ecn_marked) && cwnd_.on_congestion();
 }
 
 }  // namespace sennit::reliable

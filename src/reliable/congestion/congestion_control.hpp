@@ -10,9 +10,11 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "reliable/congestion/congestion_window.hpp"
 #include "reliable/congestion/loss_classifier.hpp"
+#include "reliable/congestion/probe_rtt.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit::reliable {
@@ -24,7 +26,8 @@ struct CongestionSample {
   std::size_t leading = 0;      ///< First copies at the front of the stream. Only their loss shows as a new gap.
   std::size_t missing = 0;      ///< Packets in the gaps that are new.
   std::size_t longest_gap = 0;  ///< In packets.
-  Duration queueing_delay{};
+  std::optional<Duration> queueing_delay;  ///< Not known until the sender's first RTT sample.
+  Duration min_rtt = kForever;  ///< Over all of the endpoint's paths.
   bool filled_gap = false;  ///< A retransmission came, so an earlier gap was loss and not reordering.
   bool ecn_marked = false;
 };
@@ -36,7 +39,7 @@ class CongestionControl {
 
   /// Returns whether the window was reduced. `suspects_overflow` belongs to the sender's stream: it is set while a gap
   /// there looks like a full queue, and has yet to prove to be loss.
-  bool on_arrival(const CongestionSample& sample, bool incast, bool& suspects_overflow);
+  bool on_arrival(const CongestionSample& sample, bool incast, bool& suspects_overflow, Time now);
 
   CongestionWindow& cwnd() { return cwnd_; }
   double random_loss() const { return classifier_.random_loss(); }
@@ -44,7 +47,8 @@ class CongestionControl {
  private:
   CongestionWindow cwnd_;
   LossClassifier classifier_;
-  Duration mean_delay_{};
+  ProbeRtt probe_rtt_;
+  Duration baseline_ = kForever;  ///< The minimum RTT under which the classifier has learned what it knows.
 };
 
 }  // namespace sennit::reliable

@@ -32,7 +32,7 @@ void CongestionWindow::on_delivery(std::size_t bytes, bool met_queue, bool incas
     recovery_left_ -= size;
     return;
   }
-  if (growth_left_ <= 0) return;
+  if (growth_left_ <= 0 || draining_) return;
   growth_left_ -= size;
   const bool near_last = !incast && window_ > reduced_from_ * kReduction && window_ < reduced_from_ / kReduction;
   const double without_queue = reduced_from_ == 0 ? 1 : near_last ? kGrowthNearLastReduction : kGrowth;

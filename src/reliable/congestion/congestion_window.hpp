@@ -16,7 +16,9 @@ class CongestionWindow {
  public:
   CongestionWindow(std::size_t packet_bytes, std::size_t most_bytes);
 
-  std::size_t window() const { return static_cast<std::size_t>(window_); }
+  std::size_t window() const { return static_cast<std::size_t>(draining_ ? least_ : window_); }
+  /// While this is set, the window is at its minimum. Afterwards it is as it was.
+  void set_draining(bool draining) { draining_ = draining; }
 
   void on_delivery(std::size_t bytes, bool met_queue, bool incast);
   /// A sender had to ask for more than it was given.
@@ -32,6 +34,7 @@ class CongestionWindow {
   double growth_left_ = 0;    ///< Bytes whose arrival may still grow the window.
   double recovery_left_ = 0;  ///< Bytes still to come that were granted before the last reduction.
   double reduced_from_ = 0;   ///< The window before the last reduction; 0 during slow start.
+  bool draining_ = false;
 };
 
 }  // namespace sennit::reliable

@@ -12,7 +12,7 @@ constexpr double kLeastMemory = 1024, kMostMemory = 32768;
 constexpr double kLossOfOverflow = 0.1;  // On top of the path's own.
 constexpr double kLeastLoss = 0.001;
 constexpr double kEnoughEvidence = 4.5;  // Odds of 90 to 1: just below what one loss gives at `kLeastLoss`.
-constexpr double kLeastLossForGaps = 0.02, kChanceOfGap = 1e-4;
+constexpr double kChanceOfGap = 1e-4;
 
 }  // namespace
 
@@ -23,10 +23,10 @@ void LossClassifier::learn(double arrived, double missing) {
   weight_ = std::min(packets, std::clamp(kMemoryLosses / random_loss_, kLeastMemory, kMostMemory));
 }
 
-bool LossClassifier::observe(std::size_t arrived, std::size_t missing, std::size_t longest_gap, Delay delay) {
+bool LossClassifier::observe(std::size_t arrived, std::size_t missing, std::size_t longest_gap, bool met_queue) {
   const auto good = static_cast<double>(arrived), bad = static_cast<double>(missing);
   const bool too_long = too_long_for_chance(longest_gap);
-  if (delay == Delay::low) {
+  if (!met_queue) {
     learn(good, too_long ? 1 : bad);
     return too_long;
   }
@@ -35,15 +35,15 @@ bool LossClassifier::observe(std::size_t arrived, std::size_t missing, std::size
   const double for_loss = std::log(overflowing / own), for_arrival = std::log((1 - overflowing) / (1 - own));
   // An overflow may have begun at the longest gap, whatever came before it.
   evidence_ = std::max(evidence_ + good * for_arrival + bad * for_loss, static_cast<double>(longest_gap) * for_loss);
-  // Where a little is lost at random, chance often puts four losses close together. Without a queue it takes as many.
-  const bool doubtful = (random_loss_ > kLeastLoss / 3 || delay == Delay::typical) && own < kLossOfOverflow;
+  // Where a little is lost at random, chance often puts four losses close together.
+  const bool doubtful = random_loss_ > kLeastLoss / 3 && own < kLossOfOverflow;
   if (!too_long && evidence_ < kEnoughEvidence * (doubtful ? 3 : 1)) return false;
   evidence_ = 0;
   return true;
 }
 
 bool LossClassifier::too_long_for_chance(std::size_t missing) const {
-  return missing > 1 && std::pow(std::max(random_loss_, kLeastLossForGaps), static_cast<double>(missing - 1)) < kChanceOfGap;
+  return missing > 1 && std::pow(std::max(random_loss_, kHeavyLoss), static_cast<double>(missing - 1)) < kChanceOfGap;
 }
 
 }  // namespace sennit::reliable

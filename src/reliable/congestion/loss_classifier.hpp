@@ -1,14 +1,12 @@
 // Tells a queue that overflows from a path that loses packets at random.
 //
-// A queue overflows only when it is at its longest, and random loss strikes whatever the delay. So the classifier learns
-// the path's own loss rate from the packets that were delayed least, much as TCP Veno does. Loss among the others is
-// evidence of overflow only as far as it exceeds that rate, and the evidence is summed until chance is no longer a likely
-// cause (Page's CUSUM test). On a clean path one loss in a queue is enough, as it is for TCP; at 1% it takes several
-// close together, and at 30% dozens. A gap too long for chance counts whatever the delay, since some queues are too
-// short to measure.
+// It learns the path's own loss rate from packets that met no queue, much as TCP Veno does. Loss among those that did
+// meet one is evidence of overflow only as far as it exceeds that rate, and the evidence is summed until chance is no
+// longer a likely cause (Page's CUSUM test). So on a clean path one loss is enough, as it is for TCP; at 1% it takes
+// several close together, and at 30% dozens. A gap too long for chance counts whatever the delay, since some queues are
+// too short to measure.
 //
-// Invariant: loss among packets with a typical or high delay never raises the estimate of random loss. So a queue that
-// has been full since the first packet, and therefore looks like none, cannot pass its drops off as random.
+// Invariant: packets that met a queue never change the estimate of random loss.
 #pragma once
 
 #include <cstddef>
@@ -17,18 +15,16 @@ namespace sennit::reliable {
 
 class LossClassifier {
  public:
-  enum class Delay {
-    low,      ///< Well below the recent mean.
-    typical,  ///< Not low, but too little to prove a queue.
-    queued,
-  };
-
   /// So many packets have arrived, with `missing` between them and at most `longest_gap` of those in a row. Returns
   /// whether that shows an overflow.
-  bool observe(std::size_t arrived, std::size_t missing, std::size_t longest_gap, Delay delay);
+  bool observe(std::size_t arrived, std::size_t missing, std::size_t longest_gap, bool met_queue);
   double random_loss() const { return random_loss_; }
+  /// Whether so much is put down to chance that it would be costly to be wrong.
+  bool heavy_loss() const { return random_loss_ > kHeavyLoss; }
 
  private:
+  static constexpr double kHeavyLoss = 0.02;
+
   void learn(double arrived, double missing);
   bool too_long_for_chance(std::size_t missing) const;
 

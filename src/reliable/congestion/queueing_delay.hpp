@@ -39,6 +39,7 @@ class QueueingDelay {
     shortest_ -= (before - min_rtt_) * kTicksInStep;  // The shortest transit had met that queue too.
   }
 
+  bool has_rtt() const { return min_rtt_ != kUnknown; }
   /// 0 before the first.
   Duration min_rtt() const { return min_rtt_ == kUnknown ? Duration::zero() : min_rtt_ * kTicksInStep * wire::kTick; }
 

@@ -149,9 +149,11 @@ void PacketInput::judge_congestion() {
   QueueingDelay& queueing_delay = active_.session->queueing_delay;
   const auto rtt = active_.out.take_sample();
   if (rtt && incast) queueing_delay.presume_min_rtt(shared_.network.min_rtt);
-  sample_.queueing_delay = queueing_delay.measure(last_timestamp_, arrived_, rtt);
+  const Duration delay = queueing_delay.measure(last_timestamp_, arrived_, rtt);
+  if (queueing_delay.has_rtt()) sample_.queueing_delay = delay;
+  sample_.min_rtt = shared_.network.min_rtt;
   if (sample_.ecn_marked) shared_.statistics.packets_ecn_marked += sample_.packets;
-  if (shared_.congestion.on_arrival(sample_, incast, active_.in.suspects_overflow)) {
+  if (shared_.congestion.on_arrival(sample_, incast, active_.in.suspects_overflow, now_)) {
     ++shared_.statistics.cwnd_reductions;
     shared_.trace(Incident::cwnd_reduction, active_);
   }
