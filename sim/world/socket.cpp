@@ -71,8 +71,8 @@ Arrival Socket::next_arrival() {
   Packet& first = take();
   const std::size_t packet_bytes = first.bytes.size();
   const auto continues = [&](const Packet& next) {
-    return next.from == first.from && next.flow == first.flow && next.ecn_marked == first.ecn_marked && !first.bounced && !next.bounced &&
-           !next.bytes.empty() && next.bytes.size() <= packet_bytes &&
+    return next.from == first.from && next.flow == first.flow && next.ecn_marked == first.ecn_marked &&
+           !first.bounced && !next.bounced && !next.bytes.empty() && next.bytes.size() <= packet_bytes &&
            packets_[taken_ - 1]->bytes.size() == packet_bytes && taken_ - start < options_.limits.burst_packets;
   };
   while (options_.merges && has_waiting() && continues(*packets_[taken_])) take();
@@ -80,7 +80,8 @@ Arrival Socket::next_arrival() {
           .bytes = taken_ - start == 1 ? first.bytes : merge(std::span(packets_).subspan(start, taken_ - start)),
           .packet_bytes = packet_bytes,
           .at = options_.stamps ? std::optional(options_.clock.read(first.arrived)) : std::nullopt,
-          .bounced = first.bounced, .ecn_marked = first.ecn_marked};
+          .bounced = first.bounced,
+          .ecn_marked = first.ecn_marked};
 }
 
 // Not into the first packet: in time every packet of the network's pool would have grown to a whole burst.

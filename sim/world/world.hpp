@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <cstdio>
 
+#include "base/assert.hpp"
 #include "world/network.hpp"
 #include "world/scheduler.hpp"
 #include "world/trace.hpp"
@@ -16,7 +17,9 @@ struct World {
       : random(seed),
         scheduler(start),
         trace(scheduler, trace_text),
-        network(scheduler, trace, topology, random.next()) {}
+        network(scheduler, trace, topology, random.next()) {
+    assertions_enabled = true;
+  }
 
   Time now() const { return scheduler.now(); }
   const Topology& topology() const { return network.topology(); }

@@ -4,14 +4,20 @@
 
 namespace sennit {
 
-// Prints the condition and its place, and aborts.
-[[noreturn]] void assertion_failed(const char* condition, const char* file, int line);
+/// The simulator shares its program with the benchmarks, so it turns this on at run time. Nothing in the shipped
+/// library writes it, and the assertions there are optimised away.
+#ifdef SENNIT_ASSERTIONS
+inline bool assertions_enabled = true;
+#else
+inline bool assertions_enabled = false;
+#endif
+
+/// Prints the condition and its place, and aborts.
+[[noreturn, gnu::cold]] void assertion_failed(const char* condition, const char* file, int line);
 
 }  // namespace sennit
 
-#ifdef SENNIT_ASSERTIONS
-#define SENNIT_ASSERT(condition) \
-  ((condition) ? static_cast<void>(0) : ::sennit::assertion_failed(#condition, __FILE__, __LINE__))
-#else
-#define SENNIT_ASSERT(condition) static_cast<void>(sizeof(!(condition)))
-#endif
+#define SENNIT_ASSERT(condition)                                         \
+  (__builtin_expect(::sennit::assertions_enabled, false) && !(condition) \
+       ? ::sennit::assertion_failed(#condition, __FILE__, __LINE__)      \
+       : static_cast<void>(0))

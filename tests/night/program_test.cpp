@@ -74,6 +74,20 @@ TEST_P(AcrossHosts, TwoOnDirectAndTwoOnUdp) {
 INSTANTIATE_TEST_SUITE_P(Program, AcrossHosts, testing::Values("clean", "wire", "lossy", "shallow"),
                          [](const auto& info) { return info.param; });
 
+TEST(Program, EcnMarksReduceTheWindowOverUdpAndDirect) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  for (const std::string provider : {"udp", "direct"}) {
+    const test::Netlab lab(2, "clean");
+    lab.run("ecn 1");
+    const nlohmann::json report = clean_report_of(lab.preamble() + "export SENNIT_PROVIDERS=" + provider + R"(
+      export SENNIT_KEY=the-key-of-the-night-test
+      run() { $lab on $1 sennit run -n 2 --nodes 2 --node-rank $1 --root h0:7000 -- sennit night --json --steps 30; }
+      run 1 & run 0 && wait $!)");
+    EXPECT_GT(report["packets_ecn_marked"], 0);
+    EXPECT_GT(report["cwnd_reductions"], 0);
+  }
+}
+
 class KilledRank : public testing::TestWithParam<const char*> {};
 
 // In a 4 x 3 x 3 grid, rank 13 has nothing to do with a quarter of the others. It is killed once it has used a fifth

@@ -37,6 +37,23 @@ TEST(Incast, EightReceiversShareOnePort) {
   EXPECT_LT(figures["dropped_percent"], 3);
 }
 
+TEST(Incast, AQueueThatIsFullFromTheFirstContactIsStillRecognised) {
+  const Figures figures =
+      run_incast(kEightToAHost, {.senders = 2000, .receivers = 8, .message_bytes = 400 << 10, .first_contact = true});
+  EXPECT_GE(figures["goodput_percent"], 93);
+  EXPECT_LE(figures["dropped_percent"], 5);
+}
+
+TEST(Incast, EcnMarksTakeThePlaceOfDrops) {
+  ScenarioOptions scenario;
+  const IncastOptions options{.senders = 64, .receivers = 8, .message_bytes = 1 << 20, .trunk_gbit = 10};
+  const Figures without = run_incast(scenario, options);
+  scenario.topology.ecn_threshold_bytes = 40 << 10;
+  const Figures with = run_incast(scenario, options);
+  EXPECT_LT(with["dropped_percent"], without["dropped_percent"] / 2);
+  EXPECT_GE(with["goodput_percent"], 85);
+}
+
 TEST(Incast, RandomLossIsNotTakenForCongestion) {
   const Figures figures = run_incast({.loss = 0.3}, {.message_bytes = 256 << 10});
   EXPECT_EQ(figures["failures"], 0);

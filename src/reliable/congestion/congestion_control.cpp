@@ -19,7 +19,8 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   }
   cwnd_.set_draining(probe_rtt_.draining(classifier_.heavy_loss(), sample.min_rtt, now));
 
-  const bool met_queue = sample.queueing_delay.value_or(Duration::zero()) > kQueueDelay + static_cast<int>(sample.packets) * kDelayPerPacket;
+  const bool met_queue = sample.queueing_delay.value_or(Duration::zero()) >
+                         kQueueDelay + static_cast<int>(sample.packets) * kDelayPerPacket;
   if (sample.new_bytes != 0) cwnd_.on_delivery(sample.new_bytes, met_queue, incast);
   const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
   const bool may_have_met_queue = met_queue || (incast && !sample.queueing_delay);

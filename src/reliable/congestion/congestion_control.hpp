@@ -27,8 +27,8 @@ struct CongestionSample {
   std::size_t missing = 0;      ///< Packets in the gaps that are new.
   std::size_t longest_gap = 0;  ///< In packets.
   std::optional<Duration> queueing_delay;  ///< Not known until the sender's first RTT sample.
-  Duration min_rtt = kForever;  ///< Over all of the endpoint's paths.
-  bool filled_gap = false;  ///< A retransmission came, so an earlier gap was loss and not reordering.
+  Duration min_rtt = kForever;             ///< Over all of the endpoint's paths.
+  bool filled_gap = false;                 ///< A retransmission came, so an earlier gap was loss and not reordering.
   bool ecn_marked = false;
 };
 

@@ -13,7 +13,8 @@ namespace sennit::reliable {
 /// Clocks drift, so after a quiet time that baseline is no longer known, and the worst is assumed. RTT samples need no
 /// second clock, and correct it. journal/incast.md has the reasons.
 ///
-/// Invariant: a packet that completes a round trip is never said to have waited longer than its RTT exceeds the minimum.
+/// Invariant: a packet that completes a round trip is never said to have waited longer than its RTT exceeds the
+/// minimum.
 class QueueingDelay {
  public:
   /// `rtt` is the one that this packet completes, if it does.
@@ -32,7 +33,8 @@ class QueueingDelay {
     return waited * wire::kTick;
   }
 
-  /// Lowers the minimum RTT to one measured on another path. In an incast, every sample of this one may have met a queue.
+  /// Lowers the minimum RTT to one measured on another path. In an incast, every sample of this one may have met a
+  /// queue.
   void presume_min_rtt(Duration rtt) {
     const std::uint16_t before = min_rtt_;
     excess_of(rtt, false);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -10,7 +12,7 @@ namespace {
 constexpr std::uint64_t kLargestSizeRanked = 1 << 20;
 constexpr std::uint64_t kSizeWeight = 16;
 constexpr std::uint64_t kLargestQuantum = 256 << 10;
-// A sender that is repairing a loss holds its share and sends little. Among many small shares that evens out.
+// A sender that is retransmitting holds its share and sends little. Among many small shares that evens out.
 constexpr std::uint64_t kSharesInIncast = 8;
 constexpr std::uint64_t kLeastPacketsInShare = 8;
 // A sender that claims much and sends a trickle never counts as stalled. It may keep the others waiting this long.
@@ -36,9 +38,9 @@ std::uint64_t GrantScheduler::quantum() const {
 
 std::uint64_t GrantScheduler::worth_granting(const Credit& credit) const {
   if (credit.stalled || !credit.wants_more() || credit.ceiling <= credit.limit) return 0;
-  // Twice the crumb, so that a backlog that was counted a little short still fits.
+  // A little more, so that a backlog that was counted a little short still fits.
   const std::uint64_t wanted = credit.demand - credit.limit + 2 * kLeastUsefulGrant;
-  // One busy sender must not hold the whole budget while others could use it.
+  // One busy sender must not hold the whole window while others could use it.
   const std::uint64_t share = queue_.size() > (credit.place != 0 ? 1 : 0) ? contested_share() : cwnd_.window();
   const std::uint64_t room =
       std::min(share - std::min<std::uint64_t>(share, credit.counted), credit.ceiling - credit.limit);
@@ -48,6 +50,7 @@ std::uint64_t GrantScheduler::worth_granting(const Credit& credit) const {
 void GrantScheduler::update(Credit& credit) {
   if (!credit.active) ++senders_;
   credit.active = true;
+  SENNIT_ASSERT(credit.counted <= in_flight_);
   in_flight_ -= credit.counted;
   credit.counted = credit.stalled ? 0 : credit.expected();
   in_flight_ += credit.counted;
@@ -105,6 +108,7 @@ wire::Offset GrantScheduler::announce(Credit& credit) const {
 }
 
 void GrantScheduler::forget(Credit& credit) {
+  SENNIT_ASSERT(credit.counted <= in_flight_ && (!credit.active || senders_ != 0));
   in_flight_ -= credit.counted;
   if (credit.active && --senders_ == 0) queue_ = std::vector<Waiter>();
   credit = {};

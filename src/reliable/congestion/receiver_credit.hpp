@@ -1,9 +1,12 @@
-// Shares one budget of bytes in flight among all who send to this endpoint.
+// Receiver credit: shares the congestion window among all who send to this endpoint, as grants in the manner of Homa.
 //
-// A grant is an offset up to which a peer may send. Senders say how much they have waiting; those that need more than
-// they hold queue here, shortest first, and are served as granted bytes arrive. Waiting ages a place in the queue, so
-// nobody starves. A sender that has been active lately is also left a pre-granted credit beyond what it has asked for,
-// so that the next step of a lock-step job starts without a round trip. With a thousand senders that share is nothing.
+// A grant is a stream offset up to which a peer may send. Senders report their backlog. Those that need more than they
+// hold queue here, shortest remaining first (SRPT), and are served as granted bytes arrive. Unlike in Homa, waiting
+// ages a place in the queue, so nobody starves; and in place of a fixed unscheduled allowance, a sender that has been
+// active lately is pre-granted an equal share of the window, so that the next step of a lock-step job starts without a
+// round trip. With a thousand senders that share is nothing.
+//
+// Invariant: no grant is issued while the bytes that are granted, wanted and not yet here fill the window.
 #pragma once
 
 #include <cstdint>
@@ -41,7 +44,7 @@ class GrantScheduler {
 
   /// Call after changing the credit's demand, arrivals, ceiling or `stalled`.
   void update(Credit& credit);
-  /// Raises the limit of the next sender in the queue, if the budget allows, and returns its credit.
+  /// Raises the limit of the next sender in the queue, if the window allows, and returns its credit.
   Credit* grant_next(Time now);
   /// The limit to tell the sender now.
   wire::Offset announce(Credit& credit) const;
@@ -59,7 +62,7 @@ class GrantScheduler {
     Credit* credit;
   };
 
-  /// How much the sender could be granted now if the budget were free. 0 if too little to be worth a packet.
+  /// How much the sender could be granted now if the window were free. 0 if too little to be worth a packet.
   std::uint64_t worth_granting(const Credit& credit) const;
   /// The most that one sender may hold while others wait.
   std::uint64_t contested_share() const;
