@@ -106,3 +106,41 @@ overflow as a random loss of 60%, and keep it full. **That is not mended.** Thes
 | The same from 40%, only if no round trip was ever measured outside a crowd | 47 to 51%: it seldom applied | no |
 
 A budget below one packet, for many receivers behind one trunk, is still not built.
+
+## First contact, mended by draining in step
+
+*Machine* at first contact (`--senders 2000 --size 400K`) still dropped 58%. The receivers measured a minimum RTT of 105 µs where
+the path's is 50 and a full queue's 155, so the queue stayed just under the 50 µs that count as one. Three designs were built.
+
+| simulated, goodput / drops in percent | *machine*, 400 KB, first contact | *one*, 256 KB, 30% loss | *one*, 64 KB, 30% loss |
+|---|---|---|---|
+| before | 84 / 58 | 80 / 1.2 | 78 / 1.6 |
+| Believe heavy loss only as far as the minimum window sees it too (a5e8666) | 93 to 95 / 28 to 43 | 65 to 71 / 1.2 | 45 / 0.7 |
+| Learn random loss only from packets below half of the mean delay (1a6947a) | 95 / 21 | 53 to 58 / 0.3 | 54 / 1.2 |
+| **Drain at instants that all processes of the machine share** (9543c3a) | 96 / 2.8 to 4.0 | 80 / 1.2 | 75 / 1.6 |
+
+The first failed for a reason that BBR's authors knew. A receiver at its minimum window still loses packets while the other seven
+keep the port full, so it "confirms" the loss as random and grows again. The drains must coincide. BBR's flows synchronise through
+the RTT samples themselves; ours are on one machine, and simply start at multiples of a power of two on its clock. That needs no
+shared state, and a process that is dead or paused takes part by sending no grants.
+
+The second was meant to need no mode at all. But a packet that follows a gap has waited behind the lost ones, so the least delayed
+packets see too little of a truly random loss, and the rest then look like overflow.
+
+When the minimum RTT falls, the classifier forgets what it had learned, or it would go on excusing 40% of loss for good. The
+allowances that delay had been given for slow machines were removed in the same change, and no scenario missed them.
+
+## ECN
+
+A mark reduces the window as a confirmed overflow does, once for each window. DCTCP's proportional response was not built: beside
+TCP behind a classic AQM it would take more than its share, and a library cannot know which kind of switch marks. Simulated, with
+marks from 40 KB of a 128 KB queue (`--ecn 40K`):
+
+| | without marks | with |
+|---|---|---|
+| *machine*, 1,000 x 128 KB: goodput / drops | 96.2 / 0.46 | 94.5 / 0.12 |
+| 64 senders, 8 receivers behind a trunk | 95.8 / 2.2 | 92.7 / 0.7 |
+| night of 64 ranks, 20 steps: ms / drops | 179 / 2.1 | 186 / 0.3 |
+
+So marks cost us 2 to 4% of speed, and spare whoever shares the queue most of its drops. The network's owner has asked for that
+by marking.
