@@ -72,10 +72,16 @@ void Stack::open_datagrams() {
   const reliable::Options options{.settings = port_.settings(),
                                   .job_key = peers_->domain().fabric->key(),
                                   .incarnation_secret = Secret::generate(),
+                                  .open_shared_liveness = [this] { return open_shared_liveness(); },
                                   .observer = &observer_};
   datagrams_ =
       reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics_, options);
   join(polled_datagrams_, *datagrams_, PolledTransport::Cost::system_call);
+}
+
+SharedLiveness* Stack::open_shared_liveness() {
+  const std::span words = machine_memory_.emplace(peers_->domain().fabric->key(), port_.address()).words();
+  return words.empty() ? nullptr : &shared_liveness_.emplace(words);
 }
 
 void Stack::join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost) {

@@ -3,11 +3,13 @@
 #include <memory>
 #include <optional>
 
+#include "fabric/machine_memory.hpp"
 #include "fabric/port.hpp"
 #include "fabric/reporter.hpp"
 #include "fabric/router.hpp"
 #include "messaging/messenger.hpp"
 #include "observe/endpoint_observer.hpp"
+#include "transport/shared_liveness.hpp"
 
 namespace sennit::fabric {
 
@@ -44,6 +46,7 @@ class Stack {
  private:
   void open_shm();
   void open_datagrams();
+  SharedLiveness* open_shared_liveness();
   void join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost);
   std::size_t lingering_peers() const;
   void count_drops();
@@ -58,6 +61,8 @@ class Stack {
   Reporter reporter_;
   messaging::Messenger messenger_;
   Router router_;
+  std::optional<MachineMemory> machine_memory_;
+  std::optional<SharedLiveness> shared_liveness_;
   std::unique_ptr<shm::LocalTransport> shm_;
   std::unique_ptr<Transport> datagrams_;
   std::optional<PolledTransport> polled_shm_, polled_datagrams_;
