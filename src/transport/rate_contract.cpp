@@ -69,7 +69,7 @@ bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now)
   const Time answered = shared != nullptr ? shared->last_proof(setting_.peers->address_of(peer), 0, now) : since;
   // Waiting for a fixed share of the time that has already passed is a geometric back-off.
   const Duration advertised = gap(peer);
-  const double share = std::min(1.0 * advertised / (advertised + kGapOfDoubling), 0.75) / (lossy ? 2 : 1);
+  const double share = std::min(1.0 * advertised / (advertised + kGapOfDoubling), lossy ? 0.25 : 0.75);
   const bool overdue = lossy || now - since >= advertised / kSpeedOfFastPeer;
   const bool backed_off = overdue && now - machine >= scaled(now - std::max(since, answered), share);
   // A neighbour's later packet has been answered, so ours is lost, and only we can make up for it.

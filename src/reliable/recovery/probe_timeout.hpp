@@ -36,7 +36,7 @@ class ProbeTimeout {
   }
   /// For a timer that is due, and may not probe yet.
   void postpone(Time now, Random& random) {
-    const Duration most = std::min((now - since_) / 2, 10 * kLongest);
+    const Duration most = std::min((now - since_) / 4, 10 * kLongest);
     deadline_ = now + random.between(most / 2, most);
   }
 

@@ -11,7 +11,7 @@ class RttEstimator {
  public:
   void add(Duration sample) {
     if (!measured_) {
-      srtt_ = std::min(sample, kMostAtFirst);
+      srtt_ = std::min(sample, 4 * srtt_ + kMostAtFirst);
       rttvar_ = srtt_ / 2;
       measured_ = true;
       return;
