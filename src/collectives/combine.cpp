@@ -7,6 +7,11 @@
 
 #include "sennit/status.hpp"
 
+// Vectorizing is only a hint here, and the sanitizers' checks prevent it.
+#ifdef __clang__
+#pragma clang diagnostic ignored "-Wpass-failed"
+#endif
+
 namespace sennit::collectives {
 namespace {
 
