@@ -65,3 +65,25 @@ duplicate, so the worst lateness was never learned. And a suspicion of overflow 
 
 The counts improved, but all ranges of time overlap. The price is that one overflow that is taken for chance is remembered for
 longer: the simulated incast drops 0.2% and not 0.02%, and the simulated night of 8,000 1.4% and not 1.2%, in the same time.
+
+## How near `shallow` can come to its link
+
+The limit that the night reports is the time that each step's busiest port needs for its payload alone. To see how much of the
+rest is ours, the simulator was given `shallow`'s shape: ports of 1 Gbit/s, adapters eight times as fast, and no cost for the CPU.
+Figures are simulated, 40 steps, as the time over that limit.
+
+| | 4 x 2 | 3 x 8 |
+|---|---|---|
+| a queue of 16 MB, so that nothing is dropped or waits for a grant | 1.103 | 1.100 |
+| the real 128 KB | 1.169 | 1.147 |
+| grants first come, first served | 1.153 | 1.155 |
+| no pre-granted credit; half of it | 1.161; 1.146 | 1.142; 1.143 |
+| growth of a fiftieth without a queue; of 0.1 packets with one | 1.155; 1.160 | 1.148; 1.151 |
+| reduction to 0.85 | 1.143 | 1.160 |
+| reads and writes before messages | 1.159 | 1.154 |
+| **no grant under 8 packets unless it is a whole share** | 1.160 | 1.134 |
+
+So a tenth is lost with no congestion control at all: to headers, to the computing and the all-reduce, and to the chain of ticket,
+tile and image, whose last link cannot start until the others end. Congestion control costs another 4 to 6%, and no single choice
+in it accounts for more than the 1% by which seeds differ. The last row was kept because it also sends 8% fewer packets at 3 x 8, and
+raised the goodput of most simulated incasts by 1 to 4 points.

@@ -33,7 +33,11 @@ std::uint64_t GrantScheduler::contested_share() const {
 }
 
 std::uint64_t GrantScheduler::quantum() const {
-  return std::clamp<std::uint64_t>(contested_share() / 2, packet_, kLargestQuantum);
+  // Half a share keeps a sender busy while its next grant travels. But each grant costs a packet, so a small share is
+  // granted whole.
+  const std::uint64_t share = contested_share();
+  const std::uint64_t least = std::clamp<std::uint64_t>(share / packet_, 1, kLeastPacketsInShare) * packet_;
+  return std::min(std::max(share / 2, least), kLargestQuantum);
 }
 
 std::uint64_t GrantScheduler::worth_granting(const Credit& credit) const {
