@@ -100,7 +100,8 @@ TEST_F(BufferedSends, CompleteAtOnceAndDeliverTheCopy) {
 }
 
 TEST_F(BufferedSends, ReportALaterFailureWithoutTheirContext) {
-  ASSERT_OK(a()->send(kB, 7, pattern(100, 1), {.context = context(1), .buffered = true}));
+  const auto sent = pattern(100, 1);
+  ASSERT_OK(a()->send(kB, 7, sent, {.context = context(1), .buffered = true}));
   ASSERT_OK(outcome(a(), 1).status);
   world().cut(kA, kB);
   const Report failure = outcome(a(), 0);
