@@ -10,12 +10,14 @@ namespace sennit::night {
 
 struct StepSummary {
   Duration wall{}, p50{}, p99{}, slowest{};
+  Duration second_half{};  ///< Of the steps. It shows the speed after something that happened in the first.
   std::size_t slowest_step = 0;
 
   StepSummary() = default;
   /// From at least one step's time.
   explicit StepSummary(std::vector<Duration> times)
       : wall(std::accumulate(times.begin(), times.end(), Duration{})),
+        second_half(std::accumulate(times.begin() + std::ssize(times) / 2, times.end(), Duration{})),
         slowest_step(std::ranges::max_element(times) - times.begin()) {
     std::ranges::sort(times);
     p50 = times[(times.size() - 1) / 2];

@@ -84,6 +84,15 @@ class Lab:
     def address(self, host):
         return self._netlab("addr", str(host)).strip()
 
+    def strike(self, *netlab_arguments):
+        """Runs a netlab command, such as `cut 0 1`, also while a job runs."""
+        self._netlab(*map(str, netlab_arguments))
+
+    def bytes_sent(self, host, rail=0):
+        pid = Path(f"/run/netlab/{self._environment['NETLAB']}/h{host}.pid").read_text().strip()
+        counts = next(line for line in Path(f"/proc/{pid}/net/dev").read_text().splitlines() if f"eth{rail}:" in line)
+        return int(counts.split(":")[1].split()[8])
+
     def in_network_of(self, host):
         """A prefix for a command that is to use a host's network, and yet be our own child."""
         pid = Path(f"/run/netlab/{self._environment['NETLAB']}/h{host}.pid").read_text().strip()

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "chaos/lab/network_faults.hpp"
+#include "chaos/lab/options.hpp"
 
 namespace sennit::chaos {
 
@@ -11,11 +12,15 @@ class Filters {
  public:
   static constexpr int kFirstPort = 7000;
 
-  /// `calm` leaves out the weather.
-  Filters(const Lab& lab, double loss_percent, bool calm, std::uint64_t seed);
+  Filters(const Lab& lab, const LabOptions& options);
+
+  /// Whether the switch knows all that the rank sends, from any port, if its process has its port number as its group.
+  /// Any other rank must keep to one flow.
+  static bool is_marked(Rank rank);
 
   /// The sets are mute (what it sends is dropped), deaf (what it is sent), narrow and narrower (large packets either
-  /// way), lossy (30% either way) and stormy (half its packets go through the weather).
+  /// way), lossy (30% either way), stormy (half its packets go through the weather), blackhole (30% of its flows),
+  /// apart (all to and from one other host), and first_unplugged and second_unplugged (all on one rail).
   void put(Rank rank, const std::vector<std::string_view>& sets, bool in) const;
   std::string summary() const { return network_faults_ ? network_faults_->summary() : "calm"; }
 

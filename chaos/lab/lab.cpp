@@ -35,11 +35,12 @@ void enter(const std::string& namespace_file) {
 
 }  // namespace
 
-Lab::Lab(std::string netlab, int hosts)
+Lab::Lab(std::string netlab, int hosts, int rails)
     : netlab_(netlab.empty() ? SENNIT_NETLAB : std::move(netlab)),
       name_(fmt::format("chaos{}", getpid())),
       hosts_(hosts) {
-  run(fmt::format("export NETLAB={0}; '{1}' up {2} wire || {{ '{1}' down; false; }}", name_, netlab_, hosts));
+  run(fmt::format("export NETLAB={0} RAILS={3}; '{1}' up {2} wire || {{ '{1}' down; false; }}", name_, netlab_, hosts,
+                  rails));
 }
 
 Lab::~Lab() {
@@ -52,6 +53,10 @@ std::string Lab::ip_of(int host) { return fmt::format("10.201.{}.{}", host / 250
 
 void Lab::on_switch(const std::string& command) const {
   run(fmt::format("nsenter --net=/run/netns/{}-switch {}", name_, command));
+}
+
+void Lab::on_host(int host, const std::string& command) const {
+  run(fmt::format("nsenter --net --target $(cat /run/netlab/{}/h{}.pid) {}", name_, host, command));
 }
 
 void Lab::enter_switch() const { enter(fmt::format("/run/netns/{}-switch", name_)); }

@@ -11,7 +11,7 @@ namespace sennit::chaos {
 /// A lab of bench/netlab, for as long as this object exists.
 class Lab {
  public:
-  Lab(std::string netlab, int hosts);
+  Lab(std::string netlab, int hosts, int rails);
   Lab(const Lab&) = delete;
   Lab& operator=(const Lab&) = delete;
   ~Lab();
@@ -21,6 +21,8 @@ class Lab {
 
   /// Runs a shell command in the switch's namespace. Throws if it fails.
   void on_switch(const std::string& command) const;
+  /// The same in a host's network.
+  void on_host(int host, const std::string& command) const;
   /// Moves the calling thread into the switch's network.
   void enter_switch() const;
   /// Starts a command on a host as our own child, so that signals reach it directly. It works in the folder, even if

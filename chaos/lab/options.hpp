@@ -10,6 +10,7 @@ struct LabOptions {
   std::uint64_t seed = 1;
   int hosts = 4;
   int per_host = 2;
+  int rails = 1;  ///< Adapters of each host.
   int faults = 16;
   int bystanders = 0;               ///< Further addresses that each worker inserts, and never contacts.
   std::vector<std::string> kinds;   ///< Empty: all.

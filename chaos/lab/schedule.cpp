@@ -24,6 +24,14 @@ const std::vector<std::pair<Blow, int>> kWeighted = {
     {{"storm", {"stormy"}}, 1},
 };
 
+// These must fail nothing, however long they last. They are drawn only if asked for.
+const std::vector<Blow> kOnePathBroken = {
+    {"blackhole", {"blackhole"}},
+    {"apart", {"apart"}},
+    {"unplug", {"first_unplugged"}},
+    {"unplug-second", {"second_unplugged"}},
+};
+
 std::vector<Blow> menu(const std::vector<std::string>& kinds, bool survivor) {
   std::vector<Blow> blows;
   for (const auto& [blow, weight] : kWeighted) {
@@ -31,6 +39,8 @@ std::vector<Blow> menu(const std::vector<std::string>& kinds, bool survivor) {
         kinds.empty() ? !(survivor && blow.ends_incarnation()) : std::ranges::count(kinds, blow.kind) != 0;
     if (wanted) blows.insert(blows.end(), weight, blow);
   }
+  std::ranges::copy_if(kOnePathBroken, std::back_inserter(blows),
+                       [&](const Blow& blow) { return std::ranges::count(kinds, blow.kind) != 0; });
   if (blows.empty()) throw std::invalid_argument("there is no such kind of fault");
   return blows;
 }

@@ -38,8 +38,8 @@ void for_each_at_once(std::deque<Victim>& victims, Act act) {
 
 /// Returns when the faults were over, and host 0 was killed if that was asked for.
 Instant run_workers(const LabOptions& options) {
-  const Lab lab(options.netlab, options.hosts);
-  const Filters filters(lab, options.loss_percent, options.calm, options.seed);
+  const Lab lab(options.netlab, options.hosts, options.rails);
+  const Filters filters(lab, options);
   std::deque<Victim> victims;
   for (int worker = 0; worker < options.workers(); ++worker) victims.emplace_back(options, lab, filters, worker);
   const auto earliest_end = std::chrono::steady_clock::now() + std::chrono::duration<double>(options.seconds);

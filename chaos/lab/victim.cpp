@@ -57,6 +57,9 @@ std::vector<std::string> Victim::command(bool clock_set_back) {
   // memory.
   if (prng_.one_in(4)) words.insert(words.end(), {"SENNIT_UNEXPECTED_BYTES=65536", "SENNIT_UNEXPECTED_MESSAGES=16"});
   if (prng_.one_in(4)) words.emplace_back("SENNIT_ATTACH=0");
+  if (options_.rails == 2) words.emplace_back("SENNIT_INTERFACE=eth0,eth1");
+  if (!Filters::is_marked(rank_)) words.emplace_back("SENNIT_FLOWS=1");
+  words.insert(words.end(), {"setpriv", "--clear-groups", fmt::format("--regid={}", Filters::kFirstPort + rank_)});
   const auto uptime = std::chrono::steady_clock::now().time_since_epoch() / std::chrono::seconds(1);
   const auto back = prng_.one_in(2) ? uptime : std::min(uptime, prng_.between(1, 60));
   const auto shift = clock_set_back ? -back : clock_dice_.one_in(2) ? draw_uptime_seconds(clock_dice_) - uptime : 0;

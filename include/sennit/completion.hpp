@@ -7,6 +7,7 @@
 #include "sennit/address.hpp"
 #include "sennit/export.hpp"
 #include "sennit/operation.hpp"
+#include "sennit/peer_path.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit {
@@ -55,6 +56,7 @@ struct SENNIT_API PeerEvent {
     failed,     ///< Its session, or the attempt at one, ended for `reason`. New operations try a new session.
     restarted,  ///< A new incarnation answered at its address.
     closed,     ///< It closed its endpoint in good order.
+    rerouted,   ///< It is now reached by `path`, and nothing has failed. Only if `Settings::path_events` is on.
   };
 
   Kind kind = Kind::failed;
@@ -62,6 +64,7 @@ struct SENNIT_API PeerEvent {
   Peer peer = kUnlistedPeer;
   Address address;
   std::uint64_t lost_injects = 0;  ///< Injected operations to it that were not known to be delivered.
+  PeerPath path{};
 
   std::string describe() const;
 };

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "sennit/address.hpp"
 #include "sennit/buffers.hpp"
@@ -56,6 +57,7 @@ struct Burst {
   /// Flow 0 leaves from `address()`. Each other one leaves from a source port of its own, so that a network that
   /// hashes flows onto links may take it another way. Nothing is ever sent to those ports.
   std::uint8_t flow = 0;
+  std::uint8_t adapter = 0;  ///< Which of `adapters()` it leaves by.
 };
 
 /// Packets from one source, back to back, segmented in the same way, as in GRO.
@@ -70,6 +72,7 @@ struct Arrival {
   bool bounced = false;
   /// They bear ECN's "congestion experienced" (RFC 3168). A provider that reports this sends its packets as ECT(0).
   bool ecn_marked = false;
+  std::uint8_t adapter = 0;  ///< Which of `adapters()` they came to.
 };
 
 class SENNIT_API DatagramProvider {
@@ -77,6 +80,9 @@ class SENNIT_API DatagramProvider {
   virtual ~DatagramProvider() = default;
 
   virtual Address address() const = 0;
+  /// The address on each adapter, beginning with `address()`. Sennit makes a provider with several out of those with
+  /// one, so yours need not.
+  virtual std::vector<Address> adapters() const { return {address()}; }
   virtual ProviderLimits limits() const = 0;
   /// The largest packet that the path to `to` is known to carry, if anything is known. It may take some microseconds.
   virtual std::optional<std::size_t> path_packet_bytes(const Address& /*to*/) { return std::nullopt; }

@@ -20,6 +20,7 @@ namespace sennit {
   X(buffer_bytes, "memory held for unexpected messages and copies")                                     \
   X(reorder_bytes, "memory in use for data that came ahead of a lost packet")                      \
   X(datagram_sessions, "sessions over the network, open or being attempted")                       \
+  X(peers_on_detours, "peers that are reached by way of a relay")                                  \
   X(rtt_us, "the smoothed round trip over all of them, in microseconds")
 // clang-format on
 
@@ -34,6 +35,7 @@ struct InspectedPeer {
   Peer peer = kUnlistedPeer;
   Address address;
   std::string trouble;  ///< What is wrong with it, in words. Empty if nothing is.
+  std::string path;     ///< How it is reached and why, in words. Empty if by the direct path alone.
   std::uint64_t retransmissions = 0;
   std::uint64_t probes = 0;
   std::uint64_t sessions_failed = 0;

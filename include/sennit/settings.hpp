@@ -22,10 +22,10 @@ enum class LogLevel : std::uint8_t {
 /// Everything that can be tuned. Each field is also a variable: `unexpected_bytes` is `SENNIT_UNEXPECTED_BYTES`.
 struct SENNIT_API Settings {
   std::string providers = "shm,udp";  ///< Which may be used: `shm`, and at most one datagram provider.
-  std::string interface;              ///< A name, address or subnet. Empty: the one that routes outwards.
-  std::uint16_t port = 0;             ///< 0: any free one.
-  std::string key;                    ///< The job's secret. Empty: the launcher's, else the user's key file.
-  bool encrypt = false;               ///< AES-GCM on every packet. Both ends must agree.
+  std::string interface;   ///< A name, address or subnet, or several with commas. Empty: the one that routes outwards.
+  std::uint16_t port = 0;  ///< 0: any free one.
+  std::string key;         ///< The job's secret. Empty: the launcher's, else the user's key file.
+  bool encrypt = false;    ///< AES-GCM on every packet. Both ends must agree.
   /// Silence after which a peer is given up. The default leaves slack to both of P4's bounds, 5 s and 10 s.
   Duration peer_timeout = std::chrono::milliseconds(8500);
 
@@ -46,6 +46,11 @@ struct SENNIT_API Settings {
   double inject_loss = 0;        ///< Percent of outgoing packets dropped on purpose, for trials.
   LogLevel log = LogLevel::warn;
   std::string trace;  ///< A file to which each endpoint adds a trace for Perfetto as it closes.
+
+  std::size_t flows = 8;  ///< Source ports to try when a path goes quiet. 1: only our own.
+  bool detours = true;    ///< Reach a peer by way of another machine of the job if need be, and serve others so.
+  std::size_t relay_rate = 500'000;  ///< The most packets a second that an endpoint forwards for others.
+  bool path_events = false;          ///< Report each change of a peer's path as a `PeerEvent`.
 
   /// The defaults, changed by `SENNIT_*` variables. Throws `Error` on a bad name or value, and suggests a name.
   static Settings from_environment();

@@ -44,6 +44,7 @@ std::string Report::json() const {
       {"seed", options.seed},
       {"wrong", totals.tally.wrong},
       {"wall_s", to_seconds(steps.wall)},
+      {"second_half_s", to_seconds(steps.second_half)},
       {"p50_step_ms", milliseconds(steps.p50)},
       {"p99_step_ms", milliseconds(steps.p99)},
       {"slowest_step_ms", milliseconds(steps.slowest)},

@@ -44,6 +44,7 @@ Climate draw_climate(Random& random, const Topology& topology) {
 
 Settings draw_settings(Random& random) {
   Settings settings;
+  settings.detours = false;
   const auto perhaps = [&](std::size_t& field, std::initializer_list<std::size_t> tiny) {
     if (random.chance(0.4)) field = pick(random, tiny);
   };

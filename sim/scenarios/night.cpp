@@ -124,9 +124,13 @@ Figures run_night(const ScenarioOptions& scenario, const night::Options& options
   figures.add("busiest_port", least_time(cluster.topology(), options, ranks));
   figures.add("step_p50", steps.p50);
   figures.add("step_p99", steps.p99);
+  figures.add("slowest_step", std::ranges::max(job.front()->rank().step_times()));
   figures.add("packets_per_process_and_step", 1.0 * traffic.packets / ranks / (options.steps + options.warmup_steps));
   figures.add("probes_percent", 100.0 * cluster.total(&Statistics::probes) / traffic.packets);
   figures.add("dropped_percent", 100.0 * (traffic.queue_drops + traffic.socket_drops) / traffic.packets);
+  figures.add("paths_changed", cluster.total(&Statistics::paths_changed));
+  figures.add("relayed_percent", 100.0 * cluster.total(&Statistics::packets_relayed) / traffic.packets);
+  figures.add("relay_queries", cluster.total(&Statistics::relay_queries));
   figures.add("bytes_of_one_process", cluster.weigh(ranks - 1));
   return figures;
 }

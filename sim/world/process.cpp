@@ -23,10 +23,11 @@ std::unique_ptr<Socket> open_socket(World& world, Node node, const ProcessOption
   return std::make_unique<Socket>(world, node, options.socket);
 }
 
-reliable::Options for_new_incarnation(reliable::Options options, Random& random) {
+reliable::Options for_new_incarnation(reliable::Options options, const JobDirectory& directory, Random& random) {
   Digest incarnation;
   for (std::byte& byte : incarnation) byte = std::byte(random.next());
   options.incarnation_secret = Secret(incarnation);
+  options.directory = &directory;
   options.job_key = Secret::from_text("the simulated job");
   return options;
 }
@@ -43,7 +44,7 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       messenger_(options.library.settings, statistics_, regions_, *this, options.most_expanded_peers),
       socket_(open_socket(world, node, options)),
       transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
-                                          for_new_incarnation(options.library, world.random))) {
+                                          for_new_incarnation(options.library, directory_, world.random))) {
   socket_->set_owner(*this);
   messenger_.attach(*transport_);
 }

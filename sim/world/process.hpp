@@ -8,6 +8,7 @@
 #include "messaging/messenger.hpp"
 #include "reliable/options.hpp"
 #include "world/device.hpp"
+#include "world/job_directory.hpp"
 #include "world/socket.hpp"
 #include "world/world.hpp"
 
@@ -81,6 +82,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   Clock clock_;
   Statistics statistics_;
   PeerTable peers_;
+  JobDirectory directory_{world_.topology()};
   messaging::RegionTable regions_;
   messaging::Messenger messenger_;
   std::unique_ptr<Socket> socket_;

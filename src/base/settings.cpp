@@ -102,7 +102,8 @@ template <class Row>
 void for_each_setting(Row row) {
   using S = Settings;
   row("providers", &S::providers, Text{}, "which may be used: shm, and at most one datagram provider");
-  row("interface", &S::interface, Text{}, "a name, address or subnet; empty: the one that routes outwards");
+  row("interface", &S::interface, Text{},
+      "a name, address or subnet, or several with commas; empty: the one that routes outwards");
   row("port", &S::port, Count{0, 65535}, "the UDP port; 0: any free one");
   row("key", &S::key, Withheld{}, "the job's secret; empty: the launcher's, else the user's key file");
   row("encrypt", &S::encrypt, Switch{}, "AES-GCM on every packet, for networks where others can read or alter them");
@@ -127,6 +128,12 @@ void for_each_setting(Row row) {
   row("log", &S::log, Level{},
       "lines on stderr: off; warn (slow joins); info (also endpoints and peer events); debug (also failed operations)");
   row("trace", &S::trace, Text{}, "a file to which each endpoint adds a trace for Perfetto as it closes");
+  row("flows", &S::flows, Count{1, 8}, "source ports to try when a path goes quiet; 1: only our own");
+  row("detours", &S::detours, Switch{},
+      "reach a peer by way of another machine of the job if need be, and serve others so");
+  row("relay_rate", &S::relay_rate, Count{0, 1 << 30},
+      "the most packets a second that an endpoint forwards for others");
+  row("path_events", &S::path_events, Switch{}, "report each change of a peer's path as an event");
 }
 
 /// "unexpected_bytes" and "SENNIT_UNEXPECTED_BYTES" both give the latter.

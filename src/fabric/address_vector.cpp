@@ -63,6 +63,17 @@ Status AddressVectorState::remove(Peer peer) try {
   return Errc::out_of_resources;
 }
 
+bool AddressVectorState::contains(const Address& address) const {
+  const std::optional<PeerIndex> index = table_.find(address);
+  return index && number_of(*index) != kUnlistedPeer;
+}
+
+void AddressVectorState::for_each(const std::function<void(const Address&)>& visit) const {
+  for (std::uint32_t number = 0; number < numbers_given_; ++number) {
+    if (const auto index = index_of(Peer{number})) visit(table_.address_of(*index));
+  }
+}
+
 }  // namespace sennit::fabric
 
 namespace sennit {

@@ -6,13 +6,14 @@
 #include <vector>
 
 #include "fabric/domain_state.hpp"
+#include "paths/directory.hpp"
 #include "transport/peer_table.hpp"
 
 namespace sennit::fabric {
 
 /// The application's numbers for peers, beside the library's own indexes. An address that was removed, or that only
 /// ever sent to us, has an index and no number.
-class AddressVectorState : public InDomain {
+class AddressVectorState : public InDomain, public paths::Directory {
  public:
   using InDomain::InDomain;
 
@@ -34,6 +35,9 @@ class AddressVectorState : public InDomain {
     const Entry<Peer>* entry = numbers_.find(index);
     return entry != nullptr ? entry->value : kUnlistedPeer;
   }
+
+  bool contains(const Address& address) const override;
+  void for_each(const std::function<void(const Address&)>& visit) const override;
 
  private:
   static constexpr PeerIndex kNoIndex{static_cast<std::uint32_t>(kUnlistedPeer)};

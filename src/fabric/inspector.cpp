@@ -26,8 +26,9 @@ struct Standing {
 
   bool stuck() const { return path.connecting || path.stuck_for >= kStalled; }
   auto badness() const {
-    return std::tuple(stuck(), history.last_failure != Errc::ok, path.reduced_mtu != 0, history.retransmissions,
-                      history.probes, path.min_rtt);
+    return std::tuple(stuck(), history.last_failure != Errc::ok, path.reduced_mtu != 0,
+                      path.path.kind > PeerPath::Kind::other_flow, path.adapter_pairs_up < path.adapter_pairs,
+                      history.retransmissions, history.probes, path.min_rtt);
   }
 };
 
@@ -55,6 +56,17 @@ std::string trouble_of(const Standing& standing) {
   return text;
 }
 
+std::string path_of(const PathState& state) {
+  const bool plain = state.path.kind == PeerPath::Kind::direct && state.adapter_pairs == 1 && !state.searching;
+  if (plain) return "";
+  std::string text = state.path.describe();
+  if (state.searching) text += "; it is silent, so other paths are being tried";
+  if (state.adapter_pairs > 1) {
+    text += fmt::format("; bulk goes by {} of {} pairs of adapters", state.adapter_pairs_up, state.adapter_pairs);
+  }
+  return text;
+}
+
 std::vector<InspectedPeer> worst_peers(Stack& stack, Time now) {
   std::vector<Standing> worst;
   const auto is_worse = [](const Standing& a, const Standing& b) { return a.badness() > b.badness(); };
@@ -70,6 +82,7 @@ std::vector<InspectedPeer> worst_peers(Stack& stack, Time now) {
     peers.push_back({.peer = stack.peers().number_of(standing.peer),
                      .address = stack.peers().table().address_of(standing.peer),
                      .trouble = trouble_of(standing),
+                     .path = path_of(standing.path),
                      .retransmissions = standing.history.retransmissions,
                      .probes = standing.history.probes,
                      .sessions_failed = standing.history.sessions_failed,

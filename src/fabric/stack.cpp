@@ -69,11 +69,17 @@ void Stack::open_shm() {
 }
 
 void Stack::open_datagrams() {
+  const auto on_reroute = [this](PeerIndex peer, const PeerPath& path) {
+    PeerEvent event{.kind = PeerEvent::Kind::rerouted, .path = path};
+    if (port_.settings().path_events) reporter_.peer_changed(event, peer);
+  };
   const reliable::Options options{.settings = port_.settings(),
                                   .job_key = peers_->domain().fabric->key(),
                                   .incarnation_secret = Secret::generate(),
                                   .open_shared_liveness = [this] { return open_shared_liveness(); },
-                                  .observer = &observer_};
+                                  .observer = &observer_,
+                                  .directory = peers_.get(),
+                                  .on_reroute = on_reroute};
   datagrams_ =
       reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics_, options);
   join(polled_datagrams_, *datagrams_, PolledTransport::Cost::system_call);

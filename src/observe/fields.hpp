@@ -22,6 +22,7 @@ void for_each_field(Some<InspectedPeer> auto& value, auto visit) {
   SENNIT_VISIT(peer, "")
   SENNIT_VISIT(address, "")
   SENNIT_VISIT(trouble, "")
+  SENNIT_VISIT(path, "")
   SENNIT_VISIT(retransmissions, "packets to one of the worst peers that repeated data")
   SENNIT_VISIT(probes, "probes sent to it because an answer was overdue")
   SENNIT_VISIT(sessions_failed, "sessions with it, or attempts at one, that failed")

@@ -50,6 +50,7 @@ std::string line_of(const InspectedPeer& peer) {
   if (peer.rtt_us != 0) text += fmt::format(", round trip {} us", peer.rtt_us);
   if (peer.min_rtt_us != 0) text += fmt::format(", least round trip {} us", peer.min_rtt_us);
   if (peer.unacknowledged_bytes != 0) text += fmt::format(", {} unacknowledged", in_units(peer.unacknowledged_bytes));
+  if (!peer.path.empty()) text += "\n      reached by " + peer.path;
   return peer.trouble.empty() ? text : text + "\n      " + peer.trouble;
 }
 

@@ -15,7 +15,7 @@ constexpr std::string_view kClosing = "\n],\"otherData\":{\"writer\":\"sennit\"}
 constexpr std::size_t kWriteBytes = 64 << 10;
 
 constexpr const char* kIncidentNames[] = {
-    "gap", "retransmission", "probe", "budget cut", "packets shrunk", "session opened", "session ended"};
+    "gap", "retransmission", "probe", "budget cut", "packets shrunk", "session opened", "session ended", "rerouted"};
 
 /// Holds the file's lock, and adds to its list of events.
 class Appender {

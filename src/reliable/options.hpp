@@ -5,6 +5,8 @@
 #include <optional>
 
 #include "base/secret.hpp"
+#include "paths/directory.hpp"
+#include "sennit/peer_path.hpp"
 #include "sennit/settings.hpp"
 #include "transport/observer.hpp"
 #include "transport/shared_liveness.hpp"
@@ -34,6 +36,9 @@ struct Options {
   std::function<SharedLiveness*()> open_shared_liveness{};
   std::optional<FixedPolicy> fixed_policy{};
   IncidentObserver* observer = nullptr;
+  /// Where relays come from. Without it there are no detours.
+  const paths::Directory* directory = nullptr;
+  std::function<void(PeerIndex, const PeerPath&)> on_reroute{};
 };
 
 }  // namespace sennit::reliable

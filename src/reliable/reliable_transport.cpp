@@ -66,16 +66,17 @@ class ReliableTransport final : public Transport {
     const bool arrivals_flowing = std::exchange(more_may_have_arrived_, false);
     const Duration slack = arrivals_flowing ? kTimerSlack : Duration::zero();
     if (moment != Moment::posting && now - slack >= timers_.next_deadline()) timers_.run_timers(now);
+    if (now >= shared_.paths.next_deadline()) shared_.paths.run_timers(now);
     timers_.reap_aborted(now);
     take_up_deferred(now);
     if (!wanted_.empty()) take_up_wanted(now);
-    if (handshake_.has_unsent()) handshake_.send_unsent();
+    if (handshake_.has_unsent()) handshake_.send_unsent(now);
     return tx_scheduler_.run(now, moment, arrivals_flowing) || !wanted_.empty() || can_send_hellos();
   }
 
   Time next_deadline() const override {
     if (!wanted_.empty() || can_send_hellos()) return Time{};
-    return std::min(timers_.next_deadline(), tx_scheduler_.next_deadline());
+    return std::min({timers_.next_deadline(), tx_scheduler_.next_deadline(), shared_.paths.next_deadline()});
   }
 
   int wait_descriptor() const override { return shared_.provider.wait_descriptor(); }
@@ -90,8 +91,11 @@ class ReliableTransport final : public Transport {
   void begin_close() override {
     handshake_.turn_away_newcomers();
     timers_.begin_close();
+    shared_.paths.begin_close();
   }
-  std::size_t lingering_peers() const override { return timers_.lingering_peers(); }
+  std::size_t lingering_peers() const override {
+    return std::max<std::size_t>(timers_.lingering_peers(), shared_.paths.lingers() ? 1 : 0);
+  }
 
   PathState path_to(PeerIndex peer, Time now) const override {
     const Session* session = shared_.sessions.all().find(peer);
@@ -103,12 +107,19 @@ class ReliableTransport final : public Transport {
       path.reduced_mtu = active->packet_bytes < session->packet_bytes ? active->packet_bytes : 0;
       path.rtt = active->out.rtt().if_measured();
     }
+    const Address& address = shared_.peers.address_of(peer);
+    const paths::PathReport report = shared_.paths.report(address);
+    path.path = describe_path(address, report.path);
+    path.searching = report.searching;
+    path.adapter_pairs = report.adapter_pairs;
+    path.adapter_pairs_up = report.adapter_pairs_up;
     return path;
   }
 
   void measure(Gauges& gauges) const override {
     gauges.reorder_bytes = shared_.pages.lent_bytes();
     gauges.datagram_sessions = shared_.sessions.live();
+    gauges.peers_on_detours = shared_.paths.peers_on_detours();
     gauges.rtt_us = shared_.network.typical_rtt.if_measured() / std::chrono::microseconds(1);
   }
 
@@ -123,7 +134,7 @@ class ReliableTransport final : public Transport {
 
   void take(const Arrival& arrival, Time now) {
     if (arrival.bounced) [[unlikely]] {
-      return handshake_.take_bounce(arrival.from, arrival.bytes);
+      return handshake_.take_bounce(arrival.from, wire::without_envelope(arrival.bytes));
     }
     const Time arrived = std::min(arrival.at.value_or(now), now);
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
@@ -133,9 +144,21 @@ class ReliableTransport final : public Transport {
     std::optional<PacketInput> input;
     std::uint64_t input_id = 0;
     for (Bytes rest = arrival.bytes; !rest.empty();) {
-      const Bytes packet = rest.first(std::min(packet_bytes, rest.size()));
+      Bytes packet = rest.first(std::min(packet_bytes, rest.size()));
       rest = rest.subspan(packet.size());
       ++shared_.statistics.packets_received;
+      const Address* from = &arrival.from;
+      if (packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::envelope) [[unlikely]] {
+        // An answer that is owed for the packets before it decides whether a challenge is heeded.
+        if (input && !shared_.paths.repeats_last_envelope(packet)) {
+          input->finish();
+          input.reset();
+        }
+        unwrapped_ = shared_.paths.take(packet, arrival.adapter, arrived, now);
+        if (!unwrapped_) continue;
+        from = &unwrapped_->source;
+        packet = unwrapped_->packet;
+      }
       const bool in_session = packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::session;
       if (input && (!in_session || wire::id_of(packet) != input_id)) {
         input->finish();
@@ -154,7 +177,7 @@ class ReliableTransport final : public Transport {
         if (arrival.ecn_marked) input->saw_ecn_mark();
         input->take(packet);
       } else {
-        handshake_.take(arrival.from, packet, now);
+        handshake_.take(*from, packet, now);
       }
     }
     if (input) input->finish();
@@ -206,6 +229,7 @@ class ReliableTransport final : public Transport {
   /// Waiting for an active session. If dead peers hold them all, the keepalive lends one soon.
   std::deque<PeerIndex> deferred_;
   std::array<Arrival, kArrivalsInSlice> arrivals_;
+  std::optional<paths::Unwrapped> unwrapped_;
   std::vector<wire::Range> range_storage_;
   bool more_may_have_arrived_ = false;
 };

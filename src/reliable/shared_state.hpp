@@ -4,6 +4,7 @@
 
 #include "reliable/congestion/congestion_control.hpp"
 #include "reliable/congestion/receiver_credit.hpp"
+#include "reliable/path_client.hpp"
 #include "reliable/recovery/network_estimates.hpp"
 #include "reliable/send/autocork.hpp"
 #include "reliable/send/device_buffers.hpp"
@@ -28,6 +29,11 @@ struct SharedState {
     return payload_in(active.packet_bytes) - wire::AckFrame::kFixedBytes;
   }
 
+  /// Sends a finished packet that belongs to no session by the peer's path, or drops it if there is no room.
+  void send_or_drop(const Address& to, const paths::Turn& turn, ConstBytes packet, Time now) {
+    packet_builder.send_or_drop(paths.depart(to, turn, now), packet);
+  }
+
   void trace(Incident incident, const ActiveSession& active, std::uint64_t detail = 0) const {
     if (options.observer != nullptr) options.observer->noticed(incident, active.peer, detail);
   }
@@ -50,6 +56,8 @@ struct SharedState {
   Autocork autocork;
   Pool<SentRecord> records;
   PagePool pages;
+  PathClient path_client{*this};
+  paths::Paths paths{path_client, statistics, options.job_key, path_client.options()};
 };
 
 }  // namespace sennit::reliable

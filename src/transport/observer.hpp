@@ -17,6 +17,7 @@ enum class Incident : std::uint8_t {
   mtu_reductions,  ///< Their new size.
   session_opened,  ///< 0.
   session_ended,   ///< An `Errc`.
+  rerouted,        ///< 0. Its path has changed.
 };
 
 /// Names an operation between its beginning and its end. Slots are small numbers, and are used again.

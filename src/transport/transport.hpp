@@ -15,6 +15,7 @@
 
 #include "sennit/buffers.hpp"
 #include "sennit/inspection.hpp"
+#include "sennit/peer_path.hpp"
 #include "sennit/status.hpp"
 #include "sennit/time.hpp"
 #include "transport/peer_table.hpp"
@@ -118,6 +119,9 @@ struct PathState {
   std::uint64_t unacknowledged_bytes = 0;
   std::size_t reduced_mtu = 0;  ///< The size of packets, if larger ones have been vanishing.
   Duration rtt{}, min_rtt{};    ///< 0 if not known.
+  PeerPath path{};
+  bool searching = false;  ///< It is silent, and other paths are being tried.
+  std::size_t adapter_pairs = 1, adapter_pairs_up = 1;
 };
 
 class Transport : public TransportNotes {

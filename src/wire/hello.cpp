@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "wire/cursor.hpp"
+#include "wire/envelope.hpp"
 
 namespace sennit::wire {
 namespace {
 
 constexpr std::size_t kSignatureBytes = 16;
 constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
+constexpr std::size_t kPaddedInEnvelope = Hello::kPaddedBytes - Envelope::kBytes;
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kFirstMeeting = 0x20;
 constexpr unsigned kPadded = 0x40;
@@ -20,8 +22,8 @@ Digest signature_of(ConstBytes packet, const Secret& job_key) {
 
 }  // namespace
 
-std::vector<std::byte> sign(const Hello& hello, const Secret& job_key) {
-  std::vector<std::byte> packet(hello.padded ? Hello::kPaddedBytes : Hello::kBytes);
+std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_envelope) {
+  std::vector<std::byte> packet(hello.padded ? (in_envelope ? kPaddedInEnvelope : Hello::kPaddedBytes) : Hello::kBytes);
   Writer(&packet[kChecksumBytes])
       .put<8>(hello.nonce)
       .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.first_session ? kFirstMeeting : 0) |
@@ -40,7 +42,8 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key) {
 }
 
 std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
-  if (packet.size() != Hello::kBytes && packet.size() != Hello::kPaddedBytes) return std::nullopt;
+  const bool padded = packet.size() == Hello::kPaddedBytes || packet.size() == kPaddedInEnvelope;
+  if (packet.size() != Hello::kBytes && !padded) return std::nullopt;
   const Digest expected = signature_of(packet, job_key);
   if (!same_signature(packet.subspan(kSignedEnd, kSignatureBytes), std::span(expected).first(kSignatureBytes)))
     return std::nullopt;
@@ -52,7 +55,7 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.encrypted = (flags & kEncrypted) != 0;
   hello.first_session = (flags & kFirstMeeting) != 0;
   hello.padded = (flags & kPadded) != 0;
-  if (hello.padded != (packet.size() == Hello::kPaddedBytes)) return std::nullopt;
+  if (hello.padded != padded) return std::nullopt;
   hello.echo = reader.get<8>();
   hello.next_nonce = reader.get<8>();
   hello.incarnation = reader.get<8>();

@@ -32,7 +32,8 @@ struct Hello {
   bool holds_open() const { return next_nonce != 0; }
 };
 
-std::vector<std::byte> sign(const Hello& hello, const Secret& job_key);
+/// An envelope counts towards the padding.
+std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_envelope = false);
 /// Nothing, unless the packet is a hello of this version signed with this key. Its timestamps stay short.
 std::optional<Hello> verify(ConstBytes packet, const Secret& job_key);
 

@@ -16,6 +16,7 @@ enum class Kind : std::uint8_t {
   hello,            ///< Opens or confirms a session.
   stateless_reset,  ///< "I hold no session with this id." Only a hint: anyone could send it.
   auth_reject,      ///< "Your hello with this nonce is not signed with my key."
+  envelope = 8,     ///< Belongs to the paths layer, and may hold a packet of any other kind.
 };
 
 /// Every packet starts with a checksum of the rest (4 bytes), an id (8) and a byte whose low bits are its kind.

@@ -14,11 +14,11 @@ TEST(PacketBuilder, DataThatFillsItLeavesRoomForATrailingPacket) {
     PacketBuilder packet_builder(device, device.statistics);
     const Packet data(packet_bytes, std::byte{1}), last(ProviderLimits::least_packet_bytes - 1, std::byte{2});
     std::size_t packets = 0;
-    for (; packet_builder.begin_packet(device.address(), packet_bytes); ++packets) {
+    for (; packet_builder.begin_packet({device.address()}, packet_bytes); ++packets) {
       packet_builder.add_plain(data);
       packet_builder.end_plain_packet();
     }
-    packet_builder.begin_trailing_packet(device.address(), packet_bytes);
+    packet_builder.begin_trailing_packet({device.address()}, packet_bytes);
     packet_builder.add_plain(last);
     packet_builder.end_plain_packet();
     packet_builder.flush();

@@ -47,9 +47,11 @@ void define(CLI::App& command) {
   command.add_option("--seed", options->seed, "Decides the faults");
   command.add_option("--hosts", options->hosts)->check(CLI::Range(2, 200));
   command.add_option("--per-host", options->per_host, "Workers on each host")->check(CLI::Range(1, 32));
+  command.add_option("--rails", options->rails, "Adapters of each host")->check(CLI::Range(1, 2));
   command.add_option("--faults", options->faults, "How many, shared among the workers");
   command.add_option("--kinds", options->kinds,
-                     "Only these: kill close pause cut cut-in cut-out narrow narrower loss storm");
+                     "Only these: kill close pause cut cut-in cut-out narrow narrower loss storm; "
+                     "or, which are never drawn by default: blackhole apart unplug unplug-second");
   command.add_option("--script", options->script, "These faults instead, each as WORKER:KIND:CALM:LENGTH in seconds");
   command.add_option("--gap", options->gap_seconds, "Mean seconds between one worker's faults");
   command.add_option("--seconds", options->seconds, "Run for at least so long");

@@ -4,16 +4,19 @@
 local sennit = Proto("sennit", "Sennit")
 
 local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 30, 101, 24
-local PADDED_BYTES, SIGNATURE_BYTES = 512, 16
+local PADDED_BYTES, SIGNATURE_BYTES, ENVELOPE_BYTES = 512, 16, 61
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
-local SESSION, HELLO = 0, 1
+local SESSION, HELLO, ENVELOPE = 0, 1, 8
 
-local KINDS = { [0] = "session", "hello", "no-session", "refusal" }
+local KINDS = { [0] = "session", "hello", "no-session", "refusal", [ENVELOPE] = "envelope" }
+local PURPOSES = { [0] = "deliver", "forward", "relayed", "relay query", "relay report", "adapter list" }
+local LAST_PURPOSE_WITH_PACKET = 2
 local ASKS = { [0] = "nothing", "acknowledge soon", "acknowledge now", "FIN", "reset" }
 
 -- A layout lists fields as name:bytes. One with a question mark is there only with immediate data.
 local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 from:16 from_port:2 to:16 to_port:2 "
   .. "packet_bytes:2"
+local ENVELOPE_LAYOUT = "step:1 flows:1 source:16 source_port:2 via:16 via_port:2 timestamp:5 echo:5"
 local HEADER_LAYOUT = "offset:6 timestamp:5"
 local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 ahead:3 backlog:4 probe_gap_ms:2"
 local RECORDS = {
@@ -86,6 +89,7 @@ end
 declare(ProtoField.uint32, "checksum", base.HEX)
 declare(ProtoField.uint64, "id", base.HEX)
 declare(ProtoField.uint8, "kind", base.DEC, KINDS, 0x0f)
+declare(ProtoField.uint8, "envelope.purpose", base.DEC, PURPOSES, 0xf0)
 declare(ProtoField.uint8, "control.ask", base.DEC, ASKS, 0x07)
 declare(ProtoField.uint8, "record.header_size")
 declare(ProtoField.uint24, "record.payload_size")
@@ -95,6 +99,7 @@ end
 compile_kinds("record.", RECORDS, 0x0f)
 compile_kinds("notice.", NOTICES)
 local hello_steps, header_steps = compile("hello.", HELLO_LAYOUT), compile("", HEADER_LAYOUT)
+local envelope_steps = compile("envelope.", ENVELOPE_LAYOUT)
 local control_steps, range_steps = compile("control.", CONTROL_LAYOUT), compile("range.", "distance:3 size:3")
 local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "first_meeting", "padded" })
 local session_flags = compile_flags("", { first = 0x10, "has_control", "retransmission" })
@@ -248,9 +253,19 @@ local function add_session(tree, packet, pinfo, summary, sealed)
 end
 
 local function add_hello(tree, packet)
-  if packet:len() ~= HELLO_BYTES and packet:len() ~= PADDED_BYTES then return false end
+  if packet:len() ~= HELLO_BYTES and packet:len() ~= PADDED_BYTES and packet:len() ~= PADDED_BYTES - ENVELOPE_BYTES then return false end
   add_flags(tree, hello_flags, packet(PREFIX_BYTES - 1, 1))
   return tree:add(fields["hello.signature"], packet((add_fields(tree, hello_steps, packet, PREFIX_BYTES)), SIGNATURE_BYTES))
+end
+
+local function purpose_of(packet) return bit.rshift(packet(PREFIX_BYTES - 1, 1):uint(), 4) end
+local function is_envelope(packet) return bit.band(packet(PREFIX_BYTES - 1, 1):uint(), 0x0f) == ENVELOPE end
+
+-- An envelope has a checksum of its own, so the packet that it holds is found as the next one.
+local function add_envelope(tree, packet, summary)
+  tree:add(fields["envelope.purpose"], packet(PREFIX_BYTES - 1, 1))
+  summary[2] = PURPOSES[purpose_of(packet)]
+  return summary[2] and add_fields(tree, envelope_steps, packet, PREFIX_BYTES)
 end
 
 -- `state` is "good", "bad" or "sealed". Returns a summary.
@@ -268,6 +283,7 @@ local function add_packet(root, packet, pinfo, state)
   local sound = KINDS[kind] and packet:len() == PREFIX_BYTES
   if kind == SESSION then sound = add_session(tree, packet, pinfo, summary, state == "sealed") end
   if kind == HELLO then sound = add_hello(tree, packet) end
+  if kind == ENVELOPE then sound = add_envelope(tree, packet, summary) end
   if not sound then tree:add_proto_expert_info(malformed) end
   return table.concat(summary, ", ")
 end
@@ -300,7 +316,8 @@ function sennit.dissector(tvb, pinfo, root)
   while tvb:len() - at >= PREFIX_BYTES do
     local size, state = first_packet(tvb(at):tvb())
     summaries[#summaries + 1] = add_packet(root, tvb(at, size):tvb(), pinfo, state)
-    at = at + size
+    local has_own_body = is_envelope(tvb(at):tvb()) and purpose_of(tvb(at):tvb()) > LAST_PURPOSE_WITH_PACKET
+    at = has_own_body and tvb:len() or at + size
   end
   pinfo.cols.protocol = "Sennit"
   pinfo.cols.info = #summaries == 1 and summaries[1]
@@ -309,7 +326,7 @@ function sennit.dissector(tvb, pinfo, root)
 end
 
 sennit:register_heuristic("udp", function(tvb, pinfo, root)
-  if tvb:len() < PREFIX_BYTES or has(tvb(PREFIX_BYTES - 1, 1):uint(), 0xcc) then return false end
+  if tvb:len() < PREFIX_BYTES or (has(tvb(PREFIX_BYTES - 1, 1):uint(), 0xcc) and not is_envelope(tvb)) then return false end
   if select(2, first_packet(tvb)) ~= "good" then return false end
   pinfo.conversation = sennit
   return sennit.dissector(tvb, pinfo, root) > 0

@@ -35,6 +35,7 @@ class LossyProvider final : public DatagramProvider {
   }
 
   Address address() const override { return inner_->address(); }
+  std::vector<Address> adapters() const override { return inner_->adapters(); }
   std::optional<std::size_t> path_packet_bytes(const Address& to) override { return inner_->path_packet_bytes(to); }
   ProviderDrops drops() const override { return inner_->drops(); }
   std::size_t receive(std::span<Arrival> arrivals) override { return inner_->receive(arrivals); }

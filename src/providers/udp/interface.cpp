@@ -130,6 +130,7 @@ std::vector<Interface> list_interfaces() {
 }
 
 Interface choose_interface(std::span<const Interface> interfaces, std::string_view wanted) {
+  wanted = wanted.substr(0, wanted.find(','));
   const std::optional<Subnet> subnet = parse_subnet(wanted);
   // Loopback answers to all of 127.0.0.0/8, though it lists one address.
   const bool loopback_alias =
@@ -142,6 +143,18 @@ Interface choose_interface(std::span<const Interface> interfaces, std::string_vi
   }
   if (!best) throw_no_fit(interfaces, wanted);
   return *best;
+}
+
+std::vector<std::string> split_interfaces(std::string_view list) {
+  std::vector<std::string> entries;
+  for (std::size_t comma = 0; (comma = list.find(',')) != std::string_view::npos; list.remove_prefix(comma + 1)) {
+    entries.emplace_back(list.substr(0, comma));
+  }
+  entries.emplace_back(list);
+  if (entries.size() > 1 && std::ranges::count(entries, "") != 0) {
+    throw Error(Errc::bad_setting, "SENNIT_INTERFACE has an empty entry: write it as eth0,eth1");
+  }
+  return entries;
 }
 
 std::string host_text(const Address& address) {

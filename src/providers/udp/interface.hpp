@@ -1,5 +1,5 @@
-// Which of the machine's addresses an endpoint binds to. It binds to just one, because its address names it: a reply
-// that left by another would come from a stranger.
+// Which of the machine's addresses a socket binds to. It binds to just one, because peers know an endpoint by its
+// address. An endpoint with several adapters has a socket on each.
 #pragma once
 
 #include <cstddef>
@@ -28,6 +28,9 @@ std::vector<Interface> list_interfaces();
 /// `wanted` is a name, an address or a subnet. Among those that it fits, or all if it is empty, prefers the default
 /// route, then anything but loopback, then IPv4. Throws `Error`, listing the choices, if it fits none.
 Interface choose_interface(std::span<const Interface> interfaces, std::string_view wanted);
+
+/// The entries of a list such as "eth0,eth1". Given such a list, `choose_interface` heeds the first.
+std::vector<std::string> split_interfaces(std::string_view list);
 
 /// The address without its port.
 std::string host_text(const Address& address);

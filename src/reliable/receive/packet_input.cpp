@@ -92,6 +92,7 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
   reader_.finish();
   const bool newest = active_.in.is_newest_ack(timestamp);
   const bool proves_life = ack.padded_answer || !in_doubt(shared_, active_, now_);
+  const wire::Timestamp echoed = active_.out.highest_echo();
   if (!active_.out.take(ack, newest, arrived_, now_, shared_.network)) {
     ++shared_.statistics.dropped_malformed;
     return;
@@ -99,6 +100,10 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
   active_.out.stream.acknowledge(ack.cumulative_ack, shared_.records,
                                  [&](const SentRecord& record) { shared_.device_buffers.retire(record); });
   if (newest) shared_.liveness.contract().take_advertised(active_.peer, ack.probe_gap);
+  if (ack.padded_answer || (proves_life && active_.out.highest_echo() != echoed)) {
+    active_.silence.answered();
+    shared_.paths.answered(shared_.peers.address_of(active_.peer), now_);
+  }
   // An echo from the future proves nothing.
   if (proves_life && ack.echo && wire::time_of(*ack.echo) <= now_ + kTimestampLead) {
     shared_.liveness.answered(active_.peer, std::min(wire::time_of(*ack.echo), now_), now_);
@@ -134,8 +139,8 @@ void PacketInput::obey(wire::AckRequest ack_request) {
       break;
     case wire::AckRequest::fin:
       // The answer is what any later copy will draw too.
-      shared_.packet_builder.send_or_drop(shared_.peers.address_of(active_.peer),
-                                          wire::make_rejection(wire::Kind::stateless_reset, active_.ids.incoming));
+      shared_.send_or_drop(shared_.peers.address_of(active_.peer), {.needs_source = true},
+                           wire::make_rejection(wire::Kind::stateless_reset, active_.ids.incoming), now_);
       active_sessions_.abort(active_.peer, Errc::peer_closed);
       break;
     case wire::AckRequest::reset:

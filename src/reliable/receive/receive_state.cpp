@@ -2,6 +2,7 @@
 
 #include "sennit/datagram_provider.hpp"
 #include "wire/cipher.hpp"
+#include "wire/envelope.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -14,10 +15,10 @@ constexpr Duration kMostReordering = std::chrono::milliseconds(20);
 constexpr int kLevelOfStall = 3;
 // An acknowledgement must get through where data does not. It always fits the smallest packet, and if the sender
 // seems not to hear it, it gets smaller still.
-constexpr std::size_t kMostSackBlocks = 72;
+constexpr std::size_t kMostSackBlocks = 60;
 constexpr std::size_t kFewSackBlocks = 4;
-static_assert(wire::Header::kBytes + AckFrame::kFixedBytes + kMostSackBlocks * AckFrame::kBytesPerSackBlock +
-                  wire::Cipher::kTrailerBytes <
+static_assert(wire::Envelope::kBytes + wire::Header::kBytes + AckFrame::kFixedBytes +
+                  kMostSackBlocks * AckFrame::kBytesPerSackBlock + wire::Cipher::kTrailerBytes <
               ProviderLimits::least_packet_bytes);
 
 }  // namespace

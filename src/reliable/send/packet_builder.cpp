@@ -42,8 +42,8 @@ PacketBuilder::~PacketBuilder() {
   if (limits_.needs_registration) provider_.deregister_memory(staging_key_);
 }
 
-bool PacketBuilder::begin_packet(const Address& to, std::size_t packet_bytes) {
-  if (!joins_last_burst(to, packet_bytes)) {
+bool PacketBuilder::begin_packet(const paths::Departure& departure, std::size_t packet_bytes) {
+  if (!joins_last_burst(departure, packet_bytes)) {
     if (!has_room_for_burst()) {
       flush();
       if (!has_room_for_burst()) {
@@ -51,30 +51,40 @@ bool PacketBuilder::begin_packet(const Address& to, std::size_t packet_bytes) {
         return false;
       }
     }
-    begin_burst(to, packet_bytes);
+    begin_burst(departure, packet_bytes);
   }
-  start_packet();
+  start_packet(departure.envelope);
   return true;
 }
 
-void PacketBuilder::begin_trailing_packet(const Address& to, std::size_t packet_bytes) {
-  if (!joins_last_burst(to, packet_bytes)) begin_burst(to, packet_bytes);
-  start_packet();
+void PacketBuilder::begin_trailing_packet(const paths::Departure& departure, std::size_t packet_bytes) {
+  if (!joins_last_burst(departure, packet_bytes)) begin_burst(departure, packet_bytes);
+  start_packet(departure.envelope);
 }
 
-bool PacketBuilder::joins_last_burst(const Address& to, std::size_t packet_bytes) const {
+bool PacketBuilder::joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const {
   if (waiting_.empty()) return false;
   const Draft& last = waiting_.back();
   return last.packets < limits_.burst_packets && last.packet_bytes == packet_bytes &&
-         last.bytes == last.packets * packet_bytes && last.to == to;
+         last.bytes == last.packets * packet_bytes && last.to == departure.to && last.adapter == departure.adapter &&
+         last.flow == departure.flow;
 }
 
-void PacketBuilder::begin_burst(const Address& to, std::size_t packet_bytes) {
-  waiting_.push_back({.to = to, .first_piece = pieces_.size(), .packet_bytes = packet_bytes, .staging_start = head_});
+void PacketBuilder::begin_burst(const paths::Departure& departure, std::size_t packet_bytes) {
+  waiting_.push_back({.to = departure.to,
+                      .adapter = departure.adapter,
+                      .flow = departure.flow,
+                      .first_piece = pieces_.size(),
+                      .packet_bytes = packet_bytes,
+                      .staging_start = head_});
   pieces_.push_back({{&staging_[head_], 0}, staging_key_});
 }
 
-void PacketBuilder::start_packet() {
+void PacketBuilder::start_packet(ConstBytes envelope) {
+  envelope_size_ = envelope.size();
+  if (!envelope.empty()) [[unlikely]] {
+    add_plain(envelope);
+  }
   packet_ = &staging_[head_];
   packet_size_ = 0;
   checksum_ = {};
@@ -139,14 +149,15 @@ void PacketBuilder::end_packet() {
 
 Bytes PacketBuilder::end_plain_packet() {
   ++waiting_.back().packets;
-  waiting_.back().bytes += packet_size_;
-  waiting_bytes_ += packet_size_;
+  waiting_.back().bytes += envelope_size_ + packet_size_;
+  waiting_bytes_ += envelope_size_ + packet_size_;
   return {packet_, packet_size_};
 }
 
-bool PacketBuilder::send_or_drop(const Address& to, ConstBytes packet) {
-  if (!begin_packet(to, limits_.packet_bytes)) return false;
-  add_plain(packet);
+bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes packet) {
+  if (departure.envelope.size() + packet.size() > limits_.packet_bytes) return true;
+  if (!begin_packet(departure, limits_.packet_bytes)) return false;
+  if (!packet.empty()) add_plain(packet);
   end_plain_packet();
   return true;
 }
@@ -159,7 +170,11 @@ bool PacketBuilder::flush() {
     for (std::size_t i = 0; i < count; ++i) {
       const Draft& draft = waiting_[i];
       const std::size_t end = i + 1 < waiting_.size() ? waiting_[i + 1].first_piece : pieces_.size();
-      offered_.push_back({draft.to, {&pieces_[draft.first_piece], end - draft.first_piece}, draft.packet_bytes});
+      offered_.push_back({draft.to,
+                          {&pieces_[draft.first_piece], end - draft.first_piece},
+                          draft.packet_bytes,
+                          draft.flow,
+                          draft.adapter});
     }
     const std::size_t taken = provider_.send(offered_);
     retire(taken);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/aligned_bytes.hpp"
+#include "paths/path.hpp"
 #include "sennit/datagram_provider.hpp"
 #include "sennit/statistics.hpp"
 #include "wire/checksum.hpp"
@@ -30,11 +31,12 @@ class PacketBuilder {
 
   const ProviderLimits& limits() const { return limits_; }
 
-  /// Starts a packet of at most `packet_bytes`. False if there is no room until the provider has taken some.
-  bool begin_packet(const Address& to, std::size_t packet_bytes);
+  /// Starts a packet of at most `packet_bytes`, which include the departure's envelope. False if there is no room until
+  /// the provider has taken some.
+  bool begin_packet(const paths::Departure& departure, std::size_t packet_bytes);
   /// Starts a packet that is smaller than `least_packet_bytes`, straight after one from `begin_packet` or a refusal of
   /// the next. Room for that is always kept, so that no amount of data can shut out the ACK frame that ends it.
-  void begin_trailing_packet(const Address& to, std::size_t packet_bytes);
+  void begin_trailing_packet(const paths::Departure& departure, std::size_t packet_bytes);
   /// The next bytes of the packet, to be filled in.
   std::byte* extend(std::size_t size);
   /// Adds bytes to a packet that will get no checksum.
@@ -45,8 +47,8 @@ class PacketBuilder {
   void end_packet();
   /// Ends a packet of plain bytes, and returns it for the caller to seal.
   Bytes end_plain_packet();
-  /// Sends a finished packet, or returns false if there is no room.
-  bool send_or_drop(const Address& to, ConstBytes packet);
+  /// Sends a finished packet, or returns false if there is no room. One that is too large is dropped.
+  bool send_or_drop(const paths::Departure& departure, ConstBytes packet);
 
   /// Offers the provider what waits. Returns whether it took everything, and there is room for more.
   bool flush();
@@ -63,6 +65,7 @@ class PacketBuilder {
  private:
   struct Draft {
     Address to;
+    std::uint8_t adapter, flow;
     std::size_t first_piece;
     std::size_t packet_bytes;
     std::size_t packets = 0;
@@ -70,10 +73,10 @@ class PacketBuilder {
     std::size_t staging_start;
   };
 
-  bool joins_last_burst(const Address& to, std::size_t packet_bytes) const;
+  bool joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const;
   bool has_room_for_burst();
-  void begin_burst(const Address& to, std::size_t packet_bytes);
-  void start_packet();
+  void begin_burst(const paths::Departure& departure, std::size_t packet_bytes);
+  void start_packet(ConstBytes envelope);
   void sum_staged();
   void note_finished();
   void retire(std::size_t bursts);
@@ -97,7 +100,8 @@ class PacketBuilder {
   std::optional<Ticket> full_at_;
 
   // The packet being built.
-  std::byte* packet_ = nullptr;
+  std::byte* packet_ = nullptr;  ///< After its envelope.
+  std::size_t envelope_size_ = 0;
   wire::Checksum checksum_;
   std::size_t unsummed_ = 0;  ///< Where the staged bytes begin that `checksum_` has yet to take in.
   std::size_t packet_size_ = 0;

@@ -29,6 +29,8 @@ class SendState {
   bool must_request() const { return told_demand_ <= limit_; }
   /// Whether `loss_detector.first_loss()` should be sent again now.
   bool must_retransmit() const;
+  /// The latest of our timestamps that the peer has answered.
+  wire::Timestamp highest_echo() const { return echoed_; }
   bool must_probe() const { return must_probe_; }
   void request_immediate_ack() { must_probe_ = true; }
   /// While the peer may have given the session up, the stream takes nothing, and a request for a grant goes first.

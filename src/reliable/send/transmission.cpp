@@ -9,6 +9,7 @@ constexpr std::size_t kMostRecords = 8192;
 constexpr std::size_t kFewRecords = 4;
 
 constexpr std::size_t kMostRetransmissionsInTurn = 64;
+constexpr std::size_t kMostPacketsOfSmallTurn = 4;
 
 }  // namespace
 
@@ -16,7 +17,6 @@ Transmission::Transmission(SharedState& shared, ActiveSession& active, Time now)
     : shared_(shared),
       active_(active),
       out_(active.out),
-      address_(shared.peers.address_of(active.peer)),
       now_(now),
       payload_(shared.payload_in(active.packet_bytes)),
       ack_bytes_(active.in.ack_bytes()) {}
@@ -25,6 +25,7 @@ bool Transmission::run(std::size_t most_packets) {
   fill_stream(most_packets == 0 ? 0 : most_packets * payload_ - std::min(ack_bytes_, payload_ / 2));
   // Only an acknowledgement frees records.
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.request_immediate_ack();
+  choose_path(out_.must_probe());
   send_retransmissions();
   send_new_data();
   if (active_.owes_padded_probe || active_.owes_padded_answer) [[unlikely]] {
@@ -48,7 +49,18 @@ bool Transmission::run(std::size_t most_packets) {
 
 void Transmission::send_last(wire::AckRequest last_request) {
   ack_request_ = last_request;
+  choose_path(last_request == wire::AckRequest::fin);
   send_lone_ack();
+}
+
+void Transmission::choose_path(bool is_probe) {
+  // Small messages and retransmissions are waited for, so they stay on the path that is surest.
+  const std::size_t new_bytes = out_.stream.end() - out_.sent();
+  const bool is_bulk = new_bytes > kMostPacketsOfSmallTurn * payload_ && !out_.must_retransmit();
+  const paths::Turn turn{.silence = is_probe ? active_.silence.probed(now_) : paths::Silence{},
+                         .bulk_bytes = is_bulk ? new_bytes : 0};
+  departure_ = shared_.paths.depart(shared_.peers.address_of(active_.peer), turn, now_);
+  payload_ -= departure_.envelope.size();
 }
 
 bool Transmission::may_pull() const {
@@ -120,8 +132,8 @@ void Transmission::send_padded_ack() {
 bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack) {
   PacketBuilder& packet_builder = shared_.packet_builder;
   if (range.size() == 0 && packets_ != 0 && carries != Carries::padding) {
-    packet_builder.begin_trailing_packet(address_, active_.packet_bytes);
-  } else if (jammed_ || !packet_builder.begin_packet(address_, active_.packet_bytes)) {
+    packet_builder.begin_trailing_packet(departure_, active_.packet_bytes);
+  } else if (jammed_ || !packet_builder.begin_packet(departure_, active_.packet_bytes)) {
     jammed_ = true;
     return false;
   }
@@ -177,7 +189,8 @@ void Transmission::add_ack(wire::Offset offset, bool padded) {
   ack_request_ = ack.ack_request = std::max(ack_request_, bare ? wire::AckRequest::nothing : ack.ack_request);
   wire::write_ack(shared_.packet_builder.extend(ack_bytes_), ack, offset);
   if (padded) {
-    const std::size_t padding = shared_.payload_in(ProviderLimits::least_packet_bytes) - ack_bytes_;
+    const std::size_t padding =
+        shared_.payload_in(ProviderLimits::least_packet_bytes) - departure_.envelope.size() - ack_bytes_;
     std::memset(shared_.packet_builder.extend(padding), 0, padding);
   }
   sent_ack_ = true;

@@ -20,6 +20,8 @@ class Transmission {
 
   /// Pulls records from the client until the stream holds `room` unsent bytes, or may take no more.
   void fill_stream(std::size_t room);
+  /// Asks for the path of this turn, whose envelope may leave less room in each packet.
+  void choose_path(bool is_probe);
   bool may_pull() const;
   bool can_go_on() const;
   void send_retransmissions();
@@ -35,7 +37,7 @@ class Transmission {
   SharedState& shared_;
   ActiveSession& active_;
   SendState& out_;
-  const Address& address_;
+  paths::Departure departure_;
   Time now_;
   wire::Timestamp timestamp_ = 0;  ///< 0 until a packet needs one.
   std::size_t payload_;            ///< Of a full packet.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "paths/silence.hpp"
 #include "reliable/receive/receive_state.hpp"
 #include "reliable/send/coalescing.hpp"
 #include "reliable/send/send_state.hpp"
@@ -38,6 +39,7 @@ struct ActiveSession {
   bool hello_padded = false;            ///< The peer's was, so our confirmation is.
   wire::Timestamp hello_timestamp = 0;  ///< The peer's, for our confirmation to echo.
 
+  paths::SilenceTracker silence;
   Time turn_at{};          ///< When it last sent.
   Time last_packet_at{};   ///< Of the last packet either way.
   Time keep_until{};       ///< Set when packets shrink, so that it is not learned anew for every message.

@@ -127,6 +127,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   ActiveSession& active = active_sessions_.of(peer, now);
   if (!carries_on) active_sessions_.rewind(active, now);
   active.heard = true;
+  active.silence.answered();
   active.out.set_withheld(false);
   active.first_session = first_session;
   active.echo_in_hellos(hello);
@@ -143,6 +144,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
     active.out.handshake_took(shared_.network.patience_for(rtt));
     repeat(active, now);
   }
+  shared_.paths.session_opened(hello.from, now);
   shared_.ready_list.mark_ready(active);
   ++(carries_on ? shared_.statistics.sessions_carried_on : shared_.statistics.sessions_opened);
   if (!carries_on) shared_.client.session_opened(peer, new_incarnation);
@@ -150,6 +152,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
 
 void Handshake::confirmed(ActiveSession& active, Time now) {
   if (active.fins_left == 0) active.handshake_timer = {};
+  active.silence.answered();
   active.in.schedule_ack(AckUrgency::soon, now);
   shared_.ready_list.mark_ready(active);
 }
@@ -189,14 +192,24 @@ void Handshake::take_stateless_reset(const Address& from, std::uint64_t session_
 // A hello that echoes a padded one is padded too, so that its echo of any time in doubt is a full proof of life.
 void Handshake::send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now) {
   hello.padded = echoes_padded || long_silent(shared_, peer, now);
-  if (unsent_.size() < kMostUnsent) unsent_.push_back(hello);
-  send_unsent();
+  const Session& session = shared_.sessions[peer];
+  const bool connecting = session.state == Session::State::connecting;
+  // An endpoint that only listens to very many peers greets them without an active session.
+  paths::Silence silence{connecting && hello.padded ? shared_.liveness.silence(peer, now) : Duration::zero()};
+  if (session.active != nullptr && (connecting || session.active->shaking_hands()))
+    silence = session.active->silence.probed(now);
+  if (unsent_.size() < kMostUnsent)
+    unsent_.push_back({hello, {.silence = silence, .first_contact = connecting && hello.echo == 0}});
+  send_unsent(now);
 }
 
-void Handshake::send_unsent() {
+void Handshake::send_unsent(Time now) {
   PacketBuilder& packets = shared_.packet_builder;
   while (!unsent_.empty() && !packets.full()) {
-    if (!packets.send_or_drop(unsent_.front().to, wire::sign(unsent_.front(), shared_.options.job_key))) return;
+    const auto& [hello, turn] = unsent_.front();
+    const paths::Departure departure = shared_.paths.depart(hello.to, turn, now);
+    if (!packets.send_or_drop(departure, wire::sign(hello, shared_.options.job_key, !departure.envelope.empty())))
+      return;
     unsent_.pop_front();
   }
 }
@@ -204,7 +217,7 @@ void Handshake::send_unsent() {
 void Handshake::reject(const Address& to, Kind kind, std::uint64_t id, Time now) {
   RateLimit& limit = shared_.peers.find(to) ? rejections_to_peers_ : rejections_to_unknown_;
   if (!limit.allows(now)) return;
-  shared_.packet_builder.send_or_drop(to, wire::make_rejection(kind, id));
+  shared_.send_or_drop(to, {.needs_source = true}, wire::make_rejection(kind, id), now);
 }
 
 }  // namespace sennit::reliable

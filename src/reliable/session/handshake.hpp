@@ -25,7 +25,7 @@ class Handshake {
   void send_hello(PeerIndex peer, Time now);
   /// Hellos for which the provider had no room wait in order, since nothing else would remember to answer them.
   bool has_unsent() const { return !unsent_.empty(); }
-  [[gnu::noinline]] void send_unsent();
+  [[gnu::noinline]] void send_unsent(Time now);
   /// From now on, opens only the sessions that we are asking for.
   void turn_away_newcomers() { closing_ = true; }
 
@@ -41,7 +41,7 @@ class Handshake {
 
   SharedState& shared_;
   ActiveSessions& active_sessions_;
-  std::deque<wire::Hello> unsent_;
+  std::deque<std::pair<wire::Hello, paths::Turn>> unsent_;
   RateLimit rejections_to_peers_{std::chrono::microseconds(500), 64};
   /// One to a forged address on our own subnet holds room in the socket until ARP gives up (journal/security.md).
   RateLimit rejections_to_unknown_{std::chrono::milliseconds(50), 64};

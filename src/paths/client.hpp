@@ -1,0 +1,22 @@
+#pragma once
+
+#include "paths/path.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::paths {
+
+/// What the paths layer needs of the reliability layer above it.
+class Client {
+ public:
+  virtual ~Client() = default;
+
+  /// Sends one packet, which is the envelope and then the body, or drops it if there is no room.
+  virtual void send(const Departure& departure, ConstBytes body) = 0;
+  /// Whether something has come from the peer since we last answered it.
+  virtual bool owes_answer(const Address& peer) const = 0;
+  virtual bool knows(const Address& peer) const = 0;
+  /// The peer has a new path that is known to work. What was sent on the old one may be lost.
+  virtual void rerouted(const Address& peer, const Path& path, Time now) = 0;
+};
+
+}  // namespace sennit::paths

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/byte_order.hpp"
+#include "base/random.hpp"
+#include "sennit/address.hpp"
+#include "sennit/buffers.hpp"
+
+namespace sennit::paths {
+
+/// One way for packets to reach a peer. The default path is the peer's own address, from adapter 0 on flow 0.
+struct Path {
+  Address next_hop{};  ///< One of the peer's adapters, or a relay.
+  std::uint8_t adapter = 0;
+  std::uint8_t flow = 0;
+  std::uint8_t reply_flow = 0;  ///< The flow on which the peer is asked to answer.
+  bool relayed = false;
+
+  /// Whether the two differ in no more than their flows.
+  bool same_ends(const Path& other) const {
+    return next_hop == other.next_hop && adapter == other.adapter && relayed == other.relayed;
+  }
+  bool operator==(const Path&) const = default;
+};
+
+/// All that the packet builder needs to know of a path.
+struct Departure {
+  Address to{};
+  std::uint8_t adapter = 0;
+  std::uint8_t flow = 0;
+  ConstBytes envelope{};  ///< Goes in front of each packet, and counts in its size. Valid until the next departure.
+};
+
+/// Stands for an IP address. The processes of a machine share their cuts, their tunnels and their neighbour entries.
+enum class Machine : std::uint64_t {};
+
+inline Machine machine_of(const Address& address) {
+  const auto halves = load<std::array<std::uint64_t, 2>>(reinterpret_cast<const std::byte*>(address.ip.data()));
+  return Machine{mix(mix(halves[0]) ^ halves[1])};
+}
+
+struct AddressHash {
+  std::size_t operator()(const Address& address) const {
+    return static_cast<std::size_t>(machine_of(address)) + address.port;
+  }
+};
+
+}  // namespace sennit::paths

@@ -1,0 +1,102 @@
+#include "paths/path_search.hpp"
+
+#include <algorithm>
+
+namespace sennit::paths {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Where a relay hears a machine that we do not, a detour is nearly sure to work and a direct trial nearly sure not to.
+constexpr int kTrialsPerDirectOneIfUnheard = 4;
+
+// The outage may end by itself, and a firewall may pass no other flow. So the usual path keeps its turn: seldom while
+// only time is at stake, and then every other time.
+constexpr unsigned kDirectTrialsPerUsual = 5;
+constexpr Duration kSilenceThatRisksFailure = 1s;
+
+constexpr Duration kLeastRecheckGap = 4ms, kLongestRecheckGap = 1s;
+constexpr int kRoundTripsBeforeRecheck = 16;
+
+}  // namespace
+
+bool PathSearch::has_alternatives(const Address& peer) const {
+  return shared_.options.flows > 1 || shared_.relay_pool || shared_.adapter_pairs.has_several(peer);
+}
+
+// Each direction's flow fails on its own, so in time every flow of ours is paired with every flow of the peer's.
+Path PathSearch::direct_trial(const Address& peer, const Path& current, std::size_t number) const {
+  const std::vector<Path> ends = shared_.adapter_pairs.paths_to(peer);
+  const auto found = std::ranges::find_if(ends, [&](const Path& each) { return each.same_ends(current); });
+  Path path = ends[((found != ends.end() ? found - ends.begin() : 0) + number) % ends.size()];
+  const std::size_t flows = shared_.options.flows;
+  const std::size_t lap = number / ends.size();
+  path.flow = static_cast<std::uint8_t>((current.flow + lap) % flows);
+  path.reply_flow = static_cast<std::uint8_t>((current.reply_flow + lap + lap / flows) % flows);
+  return path;
+}
+
+std::optional<Path> PathSearch::detour(const Address& peer, Route& route, Time now) {
+  const std::optional<Address> relay = shared_.relay_pool->choose(peer, route.tried_relays, now);
+  if (!relay) return std::nullopt;
+  return Path{.next_hop = *relay, .relayed = true};
+}
+
+Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, Time now) {
+  const Machine machine = machine_of(peer);
+  if (!route.searching()) {
+    route.searching_since = now;
+    shared_.reachability.lost(machine);
+    if (route.path.relayed) shared_.relay_pool->suspect(route.path.next_hop);
+  }
+  const unsigned trial = route.trials++;
+  if (shared_.relay_pool && peer.ip != shared_.own().ip && (silence.warrants_asking_relays() || route.path.relayed)) {
+    RelayPool& pool = *shared_.relay_pool;
+    pool.want(silence.length, now);
+    const bool detour_likely =
+        route.path.relayed || shared_.opening_window.holds(machine, now) ||
+        (silence.warrants_detour() && !shared_.reachability.hears(machine, now) && pool.knows_way_to(machine, now));
+    const bool detours_turn =
+        detour_likely ? (trial + 1) % kTrialsPerDirectOneIfUnheard != 0 : silence.warrants_detour() && trial % 2 != 0;
+    if (const std::optional<Path> path = detours_turn ? detour(peer, route, now) : std::nullopt) return *path;
+    if (detours_turn && route.path.relayed) return route.path;
+  }
+  const Path usual = shared_.direct_path_to(peer);
+  const unsigned period = silence.length < kSilenceThatRisksFailure ? kDirectTrialsPerUsual : 2;
+  if (++route.direct_trials % period != 0) return direct_trial(peer, usual, ++route.others_tried);
+  // Only the default path brings back the peer machine's word that the process has exited.
+  return route.direct_trials / period % 2 != 0 ? Path{.next_hop = peer} : usual;
+}
+
+bool PathSearch::should_start_on_detour(const Address& peer, Time now) const {
+  const Machine machine = machine_of(peer);
+  const OpeningWindow& window = shared_.opening_window;
+  return (window.full(now) || window.holds(machine, now)) && !shared_.reachability.hears(machine, now) &&
+         peer.ip != shared_.own().ip && shared_.relay_pool && shared_.relay_pool->knows_way_to(machine, now);
+}
+
+std::optional<Path> PathSearch::first_detour(const Address& peer, Route& route, Time now) {
+  if (!route.searching()) route.searching_since = now;
+  return detour(peer, route, now);
+}
+
+void PathSearch::schedule_rechecks(Route& route, Duration round_trip, Time now) {
+  route.rechecks = 0;
+  route.recheck_gap = std::max(kRoundTripsBeforeRecheck * round_trip, kLeastRecheckGap);
+  route.recheck_at = now + route.recheck_gap;
+}
+
+std::optional<Path> PathSearch::next_recheck(const Address& peer, Route& route, Time now) {
+  if (now < route.recheck_at) return std::nullopt;
+  const unsigned recheck = route.rechecks++;
+  route.recheck_gap = std::min(2 * route.recheck_gap, kLongestRecheckGap);
+  route.recheck_at = now + route.recheck_gap;
+  const Machine machine = machine_of(peer);
+  const bool opens_path = route.path.relayed && !shared_.reachability.hears(machine, now);
+  if (opens_path && !shared_.opening_window.admit(machine, now)) return std::nullopt;
+  // A cut that heals gives back the default path. Where only flows are broken, it never comes back.
+  const Path default_path{.next_hop = peer};
+  return recheck % 2 == 0 ? default_path : direct_trial(peer, default_path, recheck / 2 + 1);
+}
+
+}  // namespace sennit::paths

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <unordered_map>
+
+#include "paths/path.hpp"
+#include "paths/relay_pool.hpp"
+#include "paths/stripe.hpp"
+#include "wire/envelope.hpp"
+
+namespace sennit::paths {
+
+/// What is kept of a peer that is off its default path, is being searched for, or is sent bulk over several adapters.
+struct Route {
+  /// A response or a confirmation that is to ride on the next packet that goes to the peer anyway.
+  struct Reply {
+    Path path;
+    wire::Envelope::Step step = wire::Envelope::Step::none;  ///< None once it has left.
+    wire::Timestamp echo = 0;
+    Time since{};
+  };
+
+  Path path;
+  Time changed_at{};
+  Time used_at{};
+
+  Time searching_since = kNever;
+  // These count since the path last changed, so that each search goes on where the last ended.
+  std::uint16_t trials = 0;
+  std::uint16_t direct_trials = 0;
+  std::uint16_t others_tried = 0;  ///< Direct paths but the usual one.
+  RelayPool::Tried tried_relays = 0;
+
+  Time recheck_at{};  ///< When the default path is next tried, if this is a detour or another adapter.
+  Duration recheck_gap{};
+  std::uint16_t rechecks = 0;
+
+  Reply reply;
+  std::unique_ptr<Stripe> stripe;
+
+  bool searching() const { return searching_since != kNever; }
+};
+
+class RouteTable {
+ public:
+  Route* find(const Address& peer) {
+    const auto found = routes_.find(peer);
+    return found != routes_.end() ? &found->second : nullptr;
+  }
+  const Route* find(const Address& peer) const {
+    const auto found = routes_.find(peer);
+    return found != routes_.end() ? &found->second : nullptr;
+  }
+  /// Null if the table is full. The peer then stays on its default path.
+  Route* find_or_add(const Address& peer, Time now) {
+    if (Route* route = find(peer)) return route;
+    if (routes_.size() >= kMostRoutes) return nullptr;
+    return &routes_.emplace(peer, Route{.path = {.next_hop = peer}, .used_at = now}).first->second;
+  }
+
+  void expire(Time now) {
+    std::erase_if(routes_, [&](const auto& entry) {
+      const auto& [peer, route] = entry;
+      const bool is_default = route.path == Path{.next_hop = peer};
+      const bool in_use = !is_default || route.stripe || route.searching();
+      const Time active_at = in_use ? route.used_at : std::max(route.changed_at, route.reply.since);
+      return now - active_at >= (is_default ? kDefaultKeptFor : kOtherKeptFor);
+    });
+    if (routes_.empty()) routes_ = decltype(routes_)();  // Frees the buckets.
+  }
+  bool empty() const { return routes_.empty(); }
+
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [peer, route] : routes_) visit(peer, route);
+  }
+
+ private:
+  static constexpr std::size_t kMostRoutes = 16384;  // 3 MB.
+  static constexpr Duration kDefaultKeptFor = std::chrono::seconds(3);
+  /// Finding a path again costs a stall, so one that was found outlasts the pauses between the phases of a job.
+  static constexpr Duration kOtherKeptFor = std::chrono::seconds(60);
+
+  std::unordered_map<Address, Route, AddressHash> routes_;
+};
+
+}  // namespace sennit::paths

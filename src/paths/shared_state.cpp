@@ -1,0 +1,56 @@
+#include "paths/shared_state.hpp"
+
+namespace sennit::paths {
+
+SharedState::SharedState(Client& client, Statistics& statistics, const Secret& job_key, const Options& given)
+    : client(client),
+      statistics(statistics),
+      options(given),
+      key(job_key),
+      adapter_pairs(options.adapters),
+      reachability(own()) {
+  if (options.directory != nullptr) {
+    relay_pool.emplace(*options.directory, own(), job_key.derive("relay pool"), options.seed);
+  }
+}
+
+Path SharedState::direct_path_to(const Address& peer) const {
+  const Route* route = routes.find(peer);
+  return route != nullptr && !route->path.relayed ? route->path : Path{.next_hop = peer};
+}
+
+Path SharedState::path_back(const wire::Envelope& envelope, std::uint8_t adapter) const {
+  if (envelope.purpose == Purpose::relayed) return {.next_hop = envelope.via, .relayed = true};
+  return {.next_hop = envelope.via,
+          .adapter = adapter,
+          .flow = static_cast<std::uint8_t>(envelope.reply_flow % options.flows),
+          .reply_flow = envelope.flow};
+}
+
+Departure SharedState::wrap(const Address& peer, const Path& path, Time now, Step step, wire::Timestamp echo) {
+  const wire::Envelope envelope{.purpose = path.relayed ? Purpose::forward : Purpose::deliver,
+                                .step = step,
+                                .flow = path.flow,
+                                .reply_flow = path.reply_flow,
+                                .source = own(),
+                                .via = path.relayed ? peer : adapter_pairs.own(path.adapter),
+                                // Envelopes that are all alike cost a relay less.
+                                .timestamp = step == Step::none ? 0 : wire::timestamp_of(now),
+                                .echo = echo};
+  sealed_ = key.seal(envelope, path.relayed ? path.next_hop : peer);
+  const Path first_hop = path.relayed ? direct_path_to(path.next_hop) : path;
+  return {first_hop.next_hop, first_hop.adapter, first_hop.flow, sealed_};
+}
+
+void SharedState::send_message(const Address& peer, Purpose purpose, ConstBytes body, Step step) {
+  const Path path = direct_path_to(peer);
+  const wire::Envelope::Sealed sealed = key.seal({.purpose = purpose, .step = step, .source = own()}, peer, body);
+  client.send({path.next_hop, path.adapter, path.flow, sealed}, body);
+}
+
+void SharedState::heard(const Address& address, Time now) {
+  reachability.heard(machine_of(address), now);
+  opening_window.answered(machine_of(address));
+}
+
+}  // namespace sennit::paths

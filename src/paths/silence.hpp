@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "sennit/time.hpp"
+
+namespace sennit::paths {
+
+/// A run of probes that one peer has not answered. Leaving a path that works has a cost, so the run must be longer
+/// than random loss or a scheduler would commonly make it. Where probes are far apart, time alone decides.
+struct Silence {
+  Duration length{};  ///< Since the first of them left.
+  std::uint32_t probes = 0;
+
+  bool warrants_other_flow() const { return exceeds(2, std::chrono::milliseconds(3)); }
+  /// Asking relays costs other machines something.
+  bool warrants_asking_relays() const { return exceeds(3, std::chrono::milliseconds(10)); }
+  /// A detour doubles the exposure to random loss. See journal/paths.md.
+  bool warrants_detour() const { return exceeds(7, std::chrono::milliseconds(10)); }
+
+ private:
+  static constexpr Duration kLongEnoughAnyway = std::chrono::milliseconds(50);
+
+  bool exceeds(std::uint32_t least_probes, Duration least_length) const {
+    return length >= (probes >= least_probes ? least_length : kLongEnoughAnyway);
+  }
+};
+
+/// Follows that run for an active session.
+class SilenceTracker {
+ public:
+  /// A probe is leaving. Returns the run of those before it.
+  Silence probed(Time now) {
+    since_ = std::min(since_, now);
+    return {now - since_, probes_++};
+  }
+  void answered() { *this = {}; }
+
+ private:
+  Time since_ = kNever;
+  std::uint32_t probes_ = 0;
+};
+
+}  // namespace sennit::paths

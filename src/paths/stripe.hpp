@@ -1,0 +1,54 @@
+// Spreads one peer's bulk over several pairs of adapters, a whole burst at a time so that offload still works.
+//
+// Bursts are dealt out by weighted fair queueing. While bulk flows, every pair is pinged in rounds. The pings of a
+// round leave together and are answered together, so the difference in their round trips is the difference in the
+// queues. A pair whose queue is longer loses some of its weight, until each carries what it can. A pair that misses
+// rounds which another answers carries nothing until it answers again.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "paths/path.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::paths {
+
+class Stripe {
+ public:
+  /// `working` is known to work, and stands in for the candidate with the same ends.
+  Stripe(const std::vector<Path>& candidates, const Path& working);
+
+  /// The path for a burst of this size.
+  const Path& next(std::size_t bytes, Time now);
+  /// Begins a round if one is due, by calling `ping` for some paths. A pair that is down tries the next of its `flows`.
+  void run(Time now, std::size_t flows, const std::function<void(const Path&)>& ping);
+  /// The ping that left at `sent` has come back on this path.
+  void take_pong(const Path& path, Time sent, Time arrived);
+
+  std::size_t paths_up() const;
+  std::size_t paths() const { return lanes_.size(); }
+
+ private:
+  static constexpr int kMissesUntilDown = 2;
+
+  struct Lane {
+    Path path;
+    double weight = 1;
+    double virtual_bytes = 0;        ///< What it has been given, over its weight.
+    Duration round_trip = kForever;  ///< In this round.
+    Time pinged_at{};
+    int misses = kMissesUntilDown;
+
+    bool up() const { return misses < kMissesUntilDown; }
+  };
+
+  void end_round(Duration fastest);
+  Lane& least_loaded();
+
+  std::vector<Lane> lanes_;  ///< The first is the one that is known to work.
+  Time round_began_{};
+  Time used_at_{};
+};
+
+}  // namespace sennit::paths

@@ -1,0 +1,58 @@
+#include "reliable/path_client.hpp"
+
+#include "reliable/session/active_session.hpp"
+#include "reliable/shared_state.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+ActiveSession* active_session_with(const SharedState& shared, std::optional<PeerIndex> peer) {
+  const Session* session = peer ? shared.sessions.all().find(*peer) : nullptr;
+  return session != nullptr && session->usable() ? session->active : nullptr;
+}
+
+}  // namespace
+
+paths::Options PathClient::options() const {
+  const Settings& settings = shared_.options.settings;
+  return {.adapters = shared_.provider.adapters(),
+          .flows = std::clamp<std::size_t>(shared_.packet_builder.limits().flows, 1, settings.flows),
+          .directory = settings.detours ? shared_.options.directory : nullptr,
+          .relay_rate = settings.relay_rate,
+          .longest_round_trip = settings.peer_timeout,
+          .seed = shared_.options.incarnation_secret.derive("paths")};
+}
+
+void PathClient::send(const paths::Departure& departure, ConstBytes body) {
+  shared_.packet_builder.send_or_drop(departure, body);
+}
+
+bool PathClient::owes_answer(const Address& peer) const {
+  const ActiveSession* active = active_session_with(shared_, shared_.peers.find(peer));
+  return active != nullptr && active->in.urgency() != AckUrgency::none;
+}
+
+bool PathClient::knows(const Address& peer) const { return shared_.peers.find(peer).has_value(); }
+
+void PathClient::rerouted(const Address& peer, const paths::Path& path, Time /*now*/) {
+  const std::optional<PeerIndex> index = shared_.peers.find(peer);
+  if (!index) return;
+  // The answer to a probe on the new path shows at once what the old one lost.
+  if (ActiveSession* active = active_session_with(shared_, index); active != nullptr && !active->out.idle()) {
+    active->silence.answered();
+    active->out.request_immediate_ack();
+    shared_.ready_list.mark_ready(*active);
+  }
+  if (shared_.options.observer != nullptr) shared_.options.observer->noticed(Incident::rerouted, *index, 0);
+  if (shared_.options.on_reroute) shared_.options.on_reroute(*index, describe_path(peer, path));
+}
+
+PeerPath describe_path(const Address& peer, const paths::Path& path) {
+  using enum PeerPath::Kind;
+  const paths::Path default_path{.next_hop = peer};
+  if (path.relayed) return {detour, path.next_hop};
+  if (!path.same_ends(default_path)) return {other_adapter, path.next_hop};
+  return {path == default_path ? direct : other_flow, peer};
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,68 @@
+#include "wire/envelope.hpp"
+
+#include <algorithm>
+
+#include "wire/cursor.hpp"
+
+namespace sennit::wire {
+namespace {
+
+constexpr std::size_t kSignedFrom = kPrefixBytes - 1;
+
+}  // namespace
+
+EnvelopeKey::EnvelopeKey(const Secret& job_key) : hash_(load<SipHash::Key>(job_key.sign("sennit path 1", {}).data())) {}
+
+// A chain of keyed hashes, one for each word. It begins with the length, so no message is the prefix of another.
+std::uint64_t EnvelopeKey::tag_of(ConstBytes sealed, const Address& receiver, ConstBytes body) const {
+  std::uint64_t tag = hash_(body.size(), receiver.port);
+  for (ConstBytes rest : {ConstBytes(std::as_bytes(std::span(receiver.ip))), sealed.subspan(kSignedFrom), body}) {
+    while (!rest.empty()) {
+      std::uint64_t word = 0;
+      const std::size_t size = std::min(rest.size(), sizeof word);
+      std::memcpy(&word, rest.data(), size);
+      rest = rest.subspan(size);
+      tag = hash_(tag, word);
+    }
+  }
+  return tag;
+}
+
+Envelope::Sealed EnvelopeKey::seal(const Envelope& envelope, const Address& receiver, ConstBytes body) const {
+  Envelope::Sealed sealed{};
+  Writer(&sealed[kSignedFrom])
+      .put<1>(unsigned(Kind::envelope) | unsigned(envelope.purpose) << 4)
+      .put<1>(unsigned(envelope.step))
+      .put<1>(envelope.flow | envelope.reply_flow << 4)
+      .put(envelope.source)
+      .put(envelope.via)
+      .put<kTimestampBytes>(envelope.timestamp)
+      .put<kTimestampBytes>(envelope.echo);
+  store(&sealed[kChecksumBytes], tag_of(sealed, receiver, body));
+  add_checksum(sealed);
+  return sealed;
+}
+
+std::optional<Envelope> EnvelopeKey::open(ConstBytes bytes, const Address& receiver) const {
+  if (bytes.size() < Envelope::kBytes) return std::nullopt;
+  const ConstBytes sealed = bytes.first(Envelope::kBytes);
+  if (!checksum_holds(sealed)) return std::nullopt;
+
+  Reader reader(&sealed[kSignedFrom]);
+  Envelope envelope;
+  envelope.purpose = Envelope::Purpose(reader.get<1>() >> 4);
+  envelope.step = Envelope::Step(reader.get<1>());
+  const auto flows = reader.get<1>();
+  envelope.flow = flows & 0x0f;
+  envelope.reply_flow = flows >> 4;
+  envelope.source = reader.get_address();
+  envelope.via = reader.get_address();
+  envelope.timestamp = reader.get<kTimestampBytes>();
+  envelope.echo = reader.get<kTimestampBytes>();
+  if (envelope.purpose > Envelope::Purpose::adapter_list || envelope.step > Envelope::Step::pong) return std::nullopt;
+
+  const ConstBytes body = envelope.carries_packet() ? ConstBytes{} : bytes.subspan(Envelope::kBytes);
+  return tag_of(sealed, receiver, body) == id_of(sealed) ? std::optional(envelope) : std::nullopt;
+}
+
+}  // namespace sennit::wire

@@ -1,0 +1,74 @@
+// The header of the paths layer. It goes in front of an ordinary packet, which it neither reads nor covers, or in front
+// of a few bytes of its own. Every envelope says how an answer can take the same path back, so neither a relay nor the
+// receiver needs to remember anything. docs/protocol.md draws the layout.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/secret.hpp"
+#include "base/sip_hash.hpp"
+#include "sennit/address.hpp"
+#include "wire/packet.hpp"
+
+namespace sennit::wire {
+
+struct Envelope {
+  static constexpr std::size_t kBytes = 61;
+  using Sealed = std::array<std::byte, kBytes>;
+
+  enum class Purpose : std::uint8_t {
+    deliver,       ///< What follows, if anything, is a packet for the receiver. It came directly.
+    forward,       ///< What follows is for `via`. The receiver is asked to relay it.
+    relayed,       ///< As `deliver`, but by way of the relay `via`.
+    relay_query,   ///< "Will you relay, and which machines do you hear?"
+    relay_report,  ///< The answer. A Bloom filter of those machines follows.
+    adapter_list,  ///< The addresses of the source's adapters follow.
+  };
+  /// The steps of path validation, after PATH_CHALLENGE and PATH_RESPONSE in RFC 9000, section 8.2.
+  enum class Step : std::uint8_t {
+    none,
+    challenge,
+    response,  ///< It echoes the challenge, and challenges in turn.
+    confirm,   ///< It echoes the response. Its sender has moved to this path.
+    ping,      ///< These two only measure a path.
+    pong,
+  };
+
+  Purpose purpose = Purpose::deliver;
+  Step step = Step::none;
+  std::uint8_t flow = 0;        ///< The flow that the source used,
+  std::uint8_t reply_flow = 0;  ///< and the one to answer on. Both are below 16.
+  Address source{};             ///< The address that names the first sender.
+  Address via{};                ///< Unless the purpose says otherwise, the adapter of the source that sent it.
+  Timestamp timestamp = 0;      ///< Both stay short when read.
+  Timestamp echo = 0;
+
+  bool carries_packet() const { return purpose <= Purpose::relayed; }
+};
+
+/// What follows the envelope, if the bytes begin with one. Nothing is checked.
+inline ConstBytes without_envelope(ConstBytes bytes) {
+  const bool has_one = bytes.size() >= Envelope::kBytes && kind_of(bytes) == Kind::envelope;
+  return has_one ? bytes.subspan(Envelope::kBytes) : bytes;
+}
+
+/// Signs and checks envelopes with a key derived from the job's. The tag also covers the address of the one endpoint
+/// that may accept it, so an envelope that was sent to one is worthless at any other.
+class EnvelopeKey {
+ public:
+  explicit EnvelopeKey(const Secret& job_key);
+
+  /// `body` is what will follow, unless that is a packet.
+  Envelope::Sealed seal(const Envelope& envelope, const Address& receiver, ConstBytes body = {}) const;
+  /// Nothing, unless the bytes begin with an envelope that was sealed for this receiver.
+  std::optional<Envelope> open(ConstBytes bytes, const Address& receiver) const;
+
+ private:
+  std::uint64_t tag_of(ConstBytes sealed, const Address& receiver, ConstBytes body) const;
+
+  SipHash hash_;
+};
+
+}  // namespace sennit::wire
