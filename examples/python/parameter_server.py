@@ -77,13 +77,15 @@ async def exchange(endpoint, server, update):
     while True:
         model = np.zeros((), MODEL)
         update["answer_tag"] = tag = secrets.randbits(64)  # An answer to an earlier attempt matches nothing.
-        arrival = endpoint.receive(server, tag, model)
+        arrival = None
         try:
+            arrival = endpoint.receive(server, tag, model)
             await endpoint.send(server, UPDATE_TAG, update)
             await arrival
             return model
         except sennit.PeerFailed as failure:
-            arrival.cancel()
+            if arrival is not None:
+                arrival.cancel()
             print(f"trying again: {failure.code}", flush=True)
             await asyncio.sleep(0.1)
 
