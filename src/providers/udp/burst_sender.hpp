@@ -6,6 +6,7 @@
 
 #include "providers/udp/flow_sockets.hpp"
 #include "providers/udp/socket_address.hpp"
+#include "providers/udp/splicer.hpp"
 #include "providers/udp/tx_socket.hpp"
 
 namespace sennit::udp {
@@ -19,6 +20,7 @@ class BurstSender {
   /// As `DatagramProvider::send`. It stops early only when the socket's buffer is full: call again
   /// soon, since room may be made only by calling.
   std::size_t send(std::span<const Burst> bursts);
+  Splicer& splicer() { return splicer_; }
 
  private:
   /// What a message points to, besides its pieces.
@@ -29,6 +31,7 @@ class BurstSender {
 
   // Each returns how many bursts, from the first, are done with. None means that the socket is full.
   std::size_t send_whole(std::span<const Burst> bursts);
+  std::size_t send_spliced(const Burst& burst);
   std::size_t recover(const Burst& failed);
   std::size_t send_cut(const Burst& burst);
 
@@ -36,12 +39,14 @@ class BurstSender {
   msghdr& begin_message(const Address& to);
   void add_piece(msghdr& message, ConstBytes bytes);
   void ask_to_segment(msghdr& message, std::size_t packet_bytes);
+  int descriptor_of(std::uint8_t flow) { return flow == 0 ? tx_socket_.descriptor() : flows_.descriptor(flow); }
   int flush(std::uint8_t flow);
 
   TxSocket tx_socket_;
   FlowSockets flows_;
   Bounces& bounces_;
   bool segments_;
+  Splicer splicer_{segments_};
   bool cut_burst_went_whole_ = false;
   // Reserved once and never outgrown, since messages point into them.
   std::vector<mmsghdr> messages_;

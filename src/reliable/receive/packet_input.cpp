@@ -22,9 +22,9 @@ PacketInput::PacketInput(SharedState& shared, ActiveSessions& active_sessions, P
       arrived_(arrived),
       now_(now) {}
 
-bool PacketInput::unseal(Bytes& packet) {
+bool PacketInput::unseal(Bytes& packet, std::byte* destination) {
   if (!shared_.cipher) {
-    if (wire::checksum_holds(packet)) return true;
+    if (destination == nullptr ? wire::checksum_holds(packet) : wire::copy_checked(packet, destination)) return true;
   } else if (const auto number = shared_.cipher->decrypt(shared_.sessions.incoming_key(*active_.session), packet)) {
     packet = packet.first(packet.size() - wire::Cipher::kTrailerBytes);
     if (active_.replay_window.accept(*number)) return true;
@@ -35,14 +35,22 @@ bool PacketInput::unseal(Bytes& packet) {
   return false;
 }
 
+std::byte* PacketInput::destination_of(ConstBytes packet) {
+  if (shared_.cipher || !wire::is_only_data_at(packet, active_.in.reassembly.in_order())) return nullptr;
+  return reader_.scratch_for(packet.size() - wire::Header::kBytes);
+}
+
 void PacketInput::take(Bytes packet) {
-  if (!active_.session->usable() || !unseal(packet)) return;
+  if (!active_.session->usable()) return;
+  std::byte* const destination = destination_of(packet);
+  if (!unseal(packet, destination)) return;
   wire::SessionPacket parsed;
   const wire::ExpectedNumbers expected{active_.in.reassembly.in_order(), active_.out.sent(), wire::timestamp_of(now_)};
   if (!wire::parse(packet, expected, range_storage_, parsed)) {
     ++shared_.statistics.dropped_malformed;
     return;
   }
+  if (destination != nullptr) parsed.data = {destination, parsed.data.size()};
   ++sample_.packets;
   last_timestamp_ = active_.in.saw_timestamp(parsed.header.timestamp, arrived_);
   if (!parsed.data.empty()) take_data(parsed, last_timestamp_);
@@ -98,7 +106,7 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
     return;
   }
   active_.out.stream.acknowledge(ack.cumulative_ack, shared_.records,
-                                 [&](const SentRecord& record) { shared_.device_buffers.retire(record); });
+                                 [&](const SentRecord& record) { shared_.device_buffers.retire(record, true); });
   if (newest) shared_.liveness.contract().take_advertised(active_.peer, ack.probe_gap);
   if (ack.padded_answer || (proves_life && active_.out.highest_echo() != echoed)) {
     active_.silence.answered();

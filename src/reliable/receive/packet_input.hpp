@@ -19,7 +19,11 @@ class PacketInput {
   void finish();
 
  private:
-  bool unseal(Bytes& packet);
+  /// Where the packet's bytes belong if it is sound, provided that they may be put there before that is known; else
+  /// null.
+  std::byte* destination_of(ConstBytes packet);
+  /// Verifies the packet, and in the same pass copies its bytes to `destination` if there is one.
+  bool unseal(Bytes& packet, std::byte* destination);
   void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp);
   void obey(wire::AckRequest ack_request);

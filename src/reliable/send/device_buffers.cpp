@@ -32,7 +32,15 @@ std::optional<MemoryKey> DeviceBuffers::key_for(ConstBytes payload) const {
   return inside ? std::optional(registration.key) : std::nullopt;
 }
 
-void DeviceBuffers::retire(const SentRecord& record) {
+void DeviceBuffers::retire(const SentRecord& record, bool acknowledged) {
+  if (record.send_buffer != nullptr) {
+    // An honest peer cannot acknowledge a burst that the provider has yet to take.
+    if (acknowledged && !packet_builder_.holds(record.send_buffer)) {
+      provider_.return_send_buffer(record.send_buffer, true);
+    } else {
+      waiting_.push_back({packet_builder_.ticket(), 0, std::nullopt, record.send_buffer});
+    }
+  }
   if (record.loan == 0) return;
   if (record.lent && !packet_builder_.finished(packet_builder_.ticket())) {
     waiting_.push_back({packet_builder_.ticket(), record.loan, std::nullopt});
@@ -46,6 +54,7 @@ void DeviceBuffers::settle() {
     const Waiting done = waiting_.front();
     waiting_.pop_front();
     if (done.key) provider_.deregister_memory(*done.key);
+    if (done.send_buffer != nullptr) provider_.return_send_buffer(done.send_buffer, false);
     if (done.loan != 0) client_.released(done.loan);
   }
 }

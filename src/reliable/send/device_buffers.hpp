@@ -25,8 +25,9 @@ class DeviceBuffers {
   /// The key under which the device can read this payload in place.
   std::optional<MemoryKey> key_for(ConstBytes payload) const;
 
-  /// The stream is done with the record. The client hears of it once the device is too.
-  void retire(const SentRecord& record);
+  /// The stream is done with the record. It is `acknowledged` unless its session has ended. The client hears of it once
+  /// the device is too.
+  void retire(const SentRecord& record, bool acknowledged);
   /// Finishes what was waiting for the device.
   void settle();
   bool waiting() const { return !waiting_.empty(); }
@@ -38,8 +39,9 @@ class DeviceBuffers {
   };
   struct Waiting {
     PacketBuilder::Ticket ticket;
-    std::uint64_t loan;            ///< To be released, if not 0.
-    std::optional<MemoryKey> key;  ///< To be deregistered.
+    std::uint64_t loan;                ///< To be released, if not 0.
+    std::optional<MemoryKey> key;      ///< To be deregistered.
+    std::byte* send_buffer = nullptr;  ///< To be returned, unacknowledged.
   };
 
   DatagramProvider& provider_;

@@ -1,6 +1,7 @@
 #include "reliable/send/packet_builder.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "sennit/status.hpp"
 #include "wire/packet.hpp"
@@ -63,21 +64,38 @@ void PacketBuilder::begin_trailing_packet(const paths::Departure& departure, std
 }
 
 bool PacketBuilder::joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const {
-  if (waiting_.empty()) return false;
+  if (waiting_.empty() || next_buffer_ != nullptr) return false;
   const Draft& last = waiting_.back();
-  return last.packets < limits_.burst_packets && last.packet_bytes == packet_bytes &&
+  return !last.closed && last.packets < limits_.burst_packets && last.packet_bytes == packet_bytes &&
          last.bytes == last.packets * packet_bytes && last.to == departure.to && last.adapter == departure.adapter &&
          last.flow == departure.flow;
 }
 
 void PacketBuilder::begin_burst(const paths::Departure& departure, std::size_t packet_bytes) {
+  return_to_ring();
   waiting_.push_back({.to = departure.to,
                       .adapter = departure.adapter,
                       .flow = departure.flow,
                       .first_piece = pieces_.size(),
                       .packet_bytes = packet_bytes,
                       .staging_start = head_});
-  pieces_.push_back({{&staging_[head_], 0}, staging_key_});
+  if (next_buffer_ != nullptr) {
+    stage_ = std::exchange(next_buffer_, nullptr);
+    ring_head_ = std::exchange(head_, 0);
+  }
+  pieces_.push_back({{&stage_[head_], 0}, staging_key_});
+}
+
+void PacketBuilder::leave_buffer() {
+  next_buffer_ = nullptr;
+  return_to_ring();
+}
+
+void PacketBuilder::return_to_ring() {
+  if (stage_ == staging_.get()) return;
+  stage_ = staging_.get();
+  head_ = ring_head_;
+  if (!waiting_.empty()) waiting_.back().closed = true;
 }
 
 void PacketBuilder::start_packet(ConstBytes envelope) {
@@ -85,7 +103,7 @@ void PacketBuilder::start_packet(ConstBytes envelope) {
   if (!envelope.empty()) [[unlikely]] {
     add_plain(envelope);
   }
-  packet_ = &staging_[head_];
+  packet_ = &stage_[head_];
   packet_size_ = 0;
   checksum_ = {};
   unsummed_ = head_ + wire::kChecksumBytes;
@@ -93,6 +111,7 @@ void PacketBuilder::start_packet(ConstBytes envelope) {
 
 // If there is room, it starts at `head_`.
 bool PacketBuilder::has_room_for_burst() {
+  return_to_ring();
   if (waiting_.size() >= kMostWaitingBursts) return false;
   if (unfinished_.empty() && waiting_.empty()) {
     head_ = 0;  // The start of the ring is what the cache holds.
@@ -107,7 +126,7 @@ bool PacketBuilder::has_room_for_burst() {
 }
 
 std::byte* PacketBuilder::extend(std::size_t size) {
-  std::byte* start = &staging_[head_];
+  std::byte* start = &stage_[head_];
   ConstBytes& last = pieces_.back().bytes;
   if (last.data() + last.size() == start) {
     last = {last.data(), last.size() + size};
@@ -137,7 +156,7 @@ void PacketBuilder::add(ConstBytes bytes, std::optional<MemoryKey> key) {
 }
 
 void PacketBuilder::sum_staged() {
-  if (head_ != unsummed_) checksum_.add({&staging_[unsummed_], head_ - unsummed_});
+  if (head_ != unsummed_) checksum_.add({&stage_[unsummed_], head_ - unsummed_});
   unsummed_ = head_;
 }
 
@@ -160,6 +179,11 @@ bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes p
   if (!packet.empty()) add_plain(packet);
   end_plain_packet();
   return true;
+}
+
+bool PacketBuilder::holds(const std::byte* buffer) const {
+  return std::ranges::any_of(waiting_,
+                             [&](const Draft& draft) { return pieces_[draft.first_piece].bytes.data() == buffer; });
 }
 
 bool PacketBuilder::flush() {

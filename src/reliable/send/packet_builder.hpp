@@ -31,6 +31,11 @@ class PacketBuilder {
 
   const ProviderLimits& limits() const { return limits_; }
 
+  /// Has the next packet start a burst in this buffer of the provider's, and not in the ring.
+  void use_buffer(std::byte* buffer) { next_buffer_ = buffer; }
+  /// No later packet goes into that buffer.
+  void leave_buffer();
+
   /// Starts a packet of at most `packet_bytes`, which include the departure's envelope. False if there is no room until
   /// the provider has taken some.
   bool begin_packet(const paths::Departure& departure, std::size_t packet_bytes);
@@ -58,6 +63,9 @@ class PacketBuilder {
   bool empty() const { return waiting_.empty(); }
   std::size_t waiting_bytes() const { return waiting_bytes_; }
 
+  /// Whether a burst that waits for the provider lies in this buffer.
+  bool holds(const std::byte* buffer) const;
+
   Ticket ticket() const { return accepted_ + waiting_.size(); }
   /// Whether the device is done with the bursts before the ticket, as of the last `flush`.
   bool finished(Ticket ticket) const { return finished_ >= ticket; }
@@ -71,12 +79,14 @@ class PacketBuilder {
     std::size_t packets = 0;
     std::size_t bytes = 0;
     std::size_t staging_start;
+    bool closed = false;
   };
 
   bool joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const;
   bool has_room_for_burst();
   void begin_burst(const paths::Departure& departure, std::size_t packet_bytes);
   void start_packet(ConstBytes envelope);
+  void return_to_ring();
   void sum_staged();
   void note_finished();
   void retire(std::size_t bursts);
@@ -88,6 +98,9 @@ class PacketBuilder {
   std::size_t staging_bytes_;
   AlignedBytes staging_;
   MemoryKey staging_key_{};
+  std::byte* next_buffer_ = nullptr;
+  std::byte* stage_ = staging_.get();   ///< The ring, or the provider's buffer.
+  std::size_t ring_head_ = 0;           ///< Keeps `head_` while that counts in the provider's buffer.
   std::size_t head_ = 0;                ///< Where the next staged byte goes.
   std::deque<std::size_t> unfinished_;  ///< Where the staging of each burst that the device holds starts.
 

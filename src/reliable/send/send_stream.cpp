@@ -28,6 +28,7 @@ SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_
   record.loan = out.loan;
   record.changing = out.changing;
   record.key.reset();
+  record.send_buffer = nullptr;
   record.lent = false;
   records_.push_back(record);
   ++record_count_;

@@ -22,6 +22,7 @@ struct SentRecord {
   std::uint64_t loan = 0;
   std::unique_ptr<std::byte[]> snapshot;  ///< Holds the payload if its region was closed.
   std::optional<MemoryKey> key;           ///< Set if the device may read the payload where it is.
+  std::byte* send_buffer = nullptr;       ///< The provider's, if it holds the burst that this record ends.
   bool lent = false;                      ///< It has had a key.
   bool changing = false;
   std::uint8_t head_size = 0;
@@ -37,6 +38,8 @@ class SendStream {
 
   wire::Offset acknowledged() const { return acknowledged_; }
   wire::Offset end() const { return end_; }
+  /// The record that ends the stream, if it is unacknowledged.
+  SentRecord* last() { return records_.back(); }
   std::size_t record_count() const { return record_count_; }
 
   /// Asks the client for a record and appends it. Null if it has none.

@@ -25,6 +25,8 @@ class Transmission {
   bool may_pull() const;
   bool can_go_on() const;
   void send_retransmissions();
+  /// Has a large burst built where the provider need not copy it.
+  void borrow_send_buffer();
   void send_new_data();
   void send_lone_ack();
   void send_padded_ack();

@@ -136,7 +136,7 @@ void ActiveSessions::end_session(PeerIndex peer, Errc reason) {
   if (existed && reason != Errc::closed && reason != Errc::peer_closed) ++shared_.statistics.sessions_failed;
   shared_.client.session_ended(peer, reason);
   stream.acknowledge(stream.end(), shared_.records,
-                     [&](const SentRecord& record) { shared_.device_buffers.retire(record); });
+                     [&](const SentRecord& record) { shared_.device_buffers.retire(record, false); });
 }
 
 }  // namespace sennit::reliable

@@ -1,0 +1,25 @@
+// The ways of computing CRC-32C. ISA-L's serves any processor. Those with wide carry-less multiplication use
+// folding.hpp, which can copy the bytes in the same pass (journal/checksum.md).
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace sennit::wire {
+
+/// Both functions take and return the CRC's raw state.
+struct Crc32c {
+  std::uint32_t (*sum)(std::uint32_t state, const std::byte* from, std::size_t size);
+  /// The sum is that of the copy, even if the source is changing.
+  std::uint32_t (*sum_and_copy)(std::uint32_t state, const std::byte* from, std::size_t size, std::byte* to);
+
+  /// Those that this processor can run, fastest first.
+  static std::span<const Crc32c> available();
+
+ private:
+  static Crc32c with_avx512();
+  static Crc32c with_avx2();
+};
+
+}  // namespace sennit::wire
