@@ -2,8 +2,9 @@
 
 #include <pthread.h>
 
-#include <deque>
 #include <mutex>
+#include <new>
+#include <vector>
 
 #include "base/library_thread.hpp"
 
@@ -14,11 +15,14 @@ constexpr std::size_t kMostThreads = 32;
 
 class Closers {
  public:
-  /// Never destroyed, since a blocked thread may outlive `main`.
+  /// Made without allocating, since destructors call this. Never destroyed, since a blocked thread may outlive `main`.
   static Closers& of_process() {
-    static const bool renewed_after_fork = pthread_atfork(nullptr, nullptr, [] { instance() = new Closers; }) == 0;
-    static_cast<void>(renewed_after_fork);
-    return *instance();
+    alignas(Closers) static std::byte storage[sizeof(Closers)];
+    static Closers* const closers = [] {
+      pthread_atfork(nullptr, nullptr, [] { new (storage) Closers; });  // A child has none of the threads.
+      return new (storage) Closers;
+    }();
+    return *closers;
   }
 
   void add(int file) {
@@ -35,16 +39,11 @@ class Closers {
   }
 
  private:
-  static Closers*& instance() {
-    static auto* closers = new Closers;
-    return closers;
-  }
-
   void run() {
     std::unique_lock locked(mutex_);
     while (!waiting_.empty()) {
-      const int file = waiting_.front();
-      waiting_.pop_front();
+      const int file = waiting_.back();
+      waiting_.pop_back();
       locked.unlock();
       ::close(file);
       locked.lock();
@@ -53,7 +52,7 @@ class Closers {
   }
 
   std::mutex mutex_;
-  std::deque<int> waiting_;
+  std::vector<int> waiting_;
   std::size_t threads_ = 0;
 };
 
