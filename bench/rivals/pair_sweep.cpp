@@ -1,18 +1,24 @@
-// Two processes exchange messages of each size, over MPI or over Sennit's own interface, for bench/one-host-sweep.
+// Two processes exchange messages, over MPI or over Sennit's own interface, for bench/one-host-sweep.
 //
-//   mpirun -n 2 pair-sweep mpi|sennit SECONDS PATTERN,... BYTES,...
+//   mpirun -n 2 pair-sweep mpi|sennit SECONDS PATH
 //
-// It prints a line for each case: the pattern, the size, and the microseconds for one message in each direction that
-// is used. A pattern that ends in "-fresh" rewrites every buffer before it is sent and checks every byte that arrives,
-// as a program would. The others send unchanged buffers and look only at the last, as the usual benchmarks do.
+// Rank R reads cases from the file PATH.R, a line of "PATTERN BYTES" for each. Given pipes, several contenders can take
+// turns on the same cores every few milliseconds. Rank 0 answers each case with a line: the microseconds for one message
+// in each direction that is used, and the nanoseconds that a cache line took between the ranks.
+//
+// A pattern that ends in "-fresh" rewrites every buffer before it is sent and checks every byte that arrives, as a
+// program would. The others send unchanged buffers and check only the last, like the usual benchmarks.
 #include <mpi.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
-#include <sstream>
+#include <fstream>
+#include <iostream>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -88,13 +94,15 @@ class Case {
   }
 
   double microseconds(double seconds) {
-    for (long rounds = 2;; rounds *= 2) {
+    for (;; rounds_ *= 2) {
+      run(rounds_ / 4 + 1);  // Another contender has had the caches.
       const double start = MPI_Wtime();
-      const long messages = run(rounds);
-      driver_.finish();
+      const long messages = run(rounds_);
       double took = MPI_Wtime() - start;
+      driver_.finish();
+      if (!fresh_ && !(leads_ && pattern_ == "stream")) check(in(0));
       MPI_Bcast(&took, 1, MPI_DOUBLE, 0, MPI_COMM_WORLD);
-      if (took > seconds / 2 && rounds > 4) return took / static_cast<double>(messages) * 1e6;
+      if (took > seconds / 2) return took / static_cast<double>(messages) * 1e6;
     }
   }
 
@@ -113,7 +121,6 @@ class Case {
       stamp_ = fresh_ ? static_cast<char>(stamp_ + 1) : stamp_;
       (this->*round)();
     }
-    if (!fresh_ && !(leads_ && pattern_ == "stream")) check(in(0));
     return rounds;
   }
 
@@ -166,35 +173,69 @@ class Case {
   int size_;
   std::size_t stride_;
   std::vector<char> memory_;
+  long rounds_ = 2;
   char stamp_ = 2, token_ = 0;
 };
 
-std::vector<std::string> split(const char* list) {
-  std::vector<std::string> items;
-  std::istringstream text(list);
-  for (std::string item; std::getline(text, item, ',');) items.push_back(item);
-  return items;
-}
+/// Times a cache line's way between the two ranks. In a virtual machine it changes threefold as the host moves cores.
+class CacheLine {
+ public:
+  explicit CacheLine(int rank) : rank_(rank) {
+    void* memory = nullptr;
+    MPI_Aint size = 0;
+    int unit = 0;
+    MPI_Win_allocate_shared(rank == 0 ? sizeof *turn_ : 0, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &memory, &window_);
+    MPI_Win_shared_query(window_, 0, &size, &unit, &memory);
+    turn_ = static_cast<std::atomic<long>*>(memory);
+    if (rank == 0) *turn_ = 0;
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  ~CacheLine() { MPI_Win_free(&window_); }
+
+  double nanoseconds() {
+    constexpr int kBatches = 5, kRounds = 50;
+    std::array<double, kBatches> times{};
+    for (double& time : times) {
+      const double start = MPI_Wtime();
+      for (int round = 0; round < kRounds; ++round, next_ += 2) {
+        while (turn_->load(std::memory_order_acquire) != next_ + rank_) continue;
+        turn_->store(next_ + rank_ + 1, std::memory_order_release);
+      }
+      time = (MPI_Wtime() - start) / kRounds / 2 * 1e9;
+    }
+    std::ranges::sort(times);
+    return times[kBatches / 2];
+  }
+
+ private:
+  int rank_;
+  long next_ = 0;
+  MPI_Win window_{};
+  std::atomic<long>* turn_;
+};
 
 template <class Driver>
-void sweep(int rank, char** arguments) {
+void sweep(int rank, double seconds, const std::string& path) {
   Driver driver(1 - rank);
-  for (const std::string& pattern : split(arguments[1])) {
-    for (const std::string& size : split(arguments[2])) {
-      const double time = Case(driver, rank == 0, pattern, std::stoi(size)).microseconds(std::stod(arguments[0]));
-      if (rank == 0) std::printf("%s %s %f\n", pattern.c_str(), size.c_str(), time);
-    }
+  CacheLine cache_line(rank);
+  std::ifstream cases(path + "." + std::to_string(rank));
+  std::optional<Case<Driver>> current;
+  std::pair<std::string, int> next, last;
+  while (cases >> next.first >> next.second) {
+    if (std::exchange(last, next) != next) current.emplace(driver, rank == 0, next.first, next.second);
+    const double microseconds = current->microseconds(seconds);
+    const double nanoseconds = cache_line.nanoseconds();
+    if (rank == 0) std::cout << microseconds << ' ' << nanoseconds << std::endl;
   }
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 5)
-    return std::fputs("usage: mpirun -n 2 pair-sweep mpi|sennit SECONDS PATTERN,... BYTES,...\n", stderr), 2;
+  if (argc != 4) return std::fputs("usage: mpirun -n 2 pair-sweep mpi|sennit SECONDS PATH\n", stderr), 2;
   MPI_Init(&argc, &argv);
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  std::string(argv[1]) == "mpi" ? sweep<Mpi>(rank, argv + 2) : sweep<Sennit>(rank, argv + 2);
+  (std::string(argv[1]) == "mpi" ? sweep<Mpi> : sweep<Sennit>)(rank, std::stod(argv[2]), argv[3]);
   MPI_Finalize();
 }
