@@ -33,10 +33,11 @@ Progress::~Progress() {
 }
 
 void Progress::posted(bool more) {
+  wind_clock();
   if (more) poller_.more_follows();
   const bool holding_back = more || poller_.transmit_posted();
   polled_since_sleep_ = true;
-  if (leader_ == nullptr) handoff_.posted(poller_.recent_time(), holding_back);
+  if (leader_ == nullptr) handoff_.posted(poller_.clock(), holding_back);
 }
 
 void Progress::poll(WaitPredicate predicate) {
@@ -47,8 +48,10 @@ void Progress::poll(WaitPredicate predicate) {
     leave(now, satisfied || busy);
     if (satisfied || busy || leader_ != nullptr) return;
     // A caller that spins in a loop of its own, as MPI does, is as polite as one that waits, though it never sleeps.
-    rest(spin_.polled_in_vain(now));
-    return spin_.poll_ended(poller_.read_clock());
+    const SpinPolicy::Step step = spin_.polled_in_vain(now);
+    rest(step);
+    // Looking at memory alone is over so soon that the clock would take as long again.
+    return spin_.poll_ended(step == SpinPolicy::Step::spin && !poller_.made_system_call() ? now : poller_.read_clock());
   }
 }
 

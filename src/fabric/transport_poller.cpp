@@ -84,12 +84,15 @@ bool TransportPoller::receive(Time now) {
     if (awake_.size() < by_descriptor_.size() || alarms_.next_deadline() <= now) unpark_ready(now);
   }
   bool traffic = false;
+  made_system_call_ = full_pass;
   for_each_awake([&](PolledTransport& polled) {
     const bool cheap = polled.cost_ == PolledTransport::Cost::memory;
     const Duration quiet = now - polled.last_traffic_;
     polled.polled_ = cheap || quiet < kQuietAfter || all_quiet || (full_pass && now >= polled.next_poll_);
-    if (polled.polled_ && !cheap)
+    if (polled.polled_ && !cheap) {
       polled.next_poll_ = all_quiet ? now : now + std::min(quiet / kQuietPerPoll, kLongestPollGap);
+      made_system_call_ = true;
+    }
     if (!polled.polled_ || !polled.transport_.receive(now)) return;
     traffic = true;
     last_busy_ = &polled;
@@ -133,7 +136,7 @@ void TransportPoller::transmit_early() {
   for_each_awake([&](PolledTransport& polled) {
     const bool cheap = polled.cost_ == PolledTransport::Cost::memory;
     if (!polled.noted_ || (!cheap && posts_waiting_ != kPostsWorthASystemCall)) return;
-    polled.transport_.transmit(cheap ? recent_time() : read_clock(), Moment::posting);
+    polled.transport_.transmit(cheap ? clock_ : read_clock(), Moment::posting);
   });
 }
 
@@ -143,7 +146,7 @@ bool TransportPoller::transmit_posted() {
   for_each_awake([&](PolledTransport& polled) {
     if (!std::exchange(polled.noted_, false)) return;
     const bool cheap = polled.cost_ == PolledTransport::Cost::memory;
-    const Time now = cheap ? recent_time() : read_clock();
+    const Time now = cheap ? clock_ : read_clock();
     if (!cheap) polled.last_traffic_ = now;  // An answer is on its way.
     left |= polled.transport_.transmit(now, Moment::posting) || polled.transport_.next_deadline() <= now;
   });

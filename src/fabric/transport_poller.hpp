@@ -83,6 +83,8 @@ class TransportPoller {
 
   /// Takes in what has arrived, and returns whether there was anything.
   bool receive(Time now);
+  /// Whether the last `receive` may have done more than look at memory.
+  bool made_system_call() const { return made_system_call_; }
   /// For a caller with nothing to do. If only cheap lanes are busy, it polls the last that had traffic many times over,
   /// which notices a message sooner than whole passes would. Returns whether one came.
   bool spin_on_busiest(Time now);
@@ -136,6 +138,7 @@ class TransportPoller {
   Time next_full_pass_{};
   PolledTransport* last_busy_ = nullptr;
   unsigned posts_waiting_ = 0;
+  bool made_system_call_ = false;
 };
 
 Transport& PolledTransport::noted() {
