@@ -64,7 +64,7 @@ class Party final : TransportNotes {
     if (choice == 0) {
       ours_.ending = Ending(input.below(4));
     } else if (choice < 16) {
-      ours_.wants_single_copy = choice % 2;
+      ours_.single_copy_classes = choice;
     } else if (choice < 48) {
       ours_.consumed += input.number();
     } else {

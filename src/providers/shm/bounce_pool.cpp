@@ -1,58 +1,88 @@
 #include "providers/shm/bounce_pool.hpp"
 
+#include <algorithm>
+
+#include "base/assert.hpp"
 #include "providers/shm/write_prefetch.hpp"
 
 namespace sennit::shm {
+namespace {
+
+// As many lines as a core can have on their way at once. More would delay the next look at the rings.
+constexpr std::size_t kSliceBytes = 16 * kCacheLine;
+
+}  // namespace
 
 BouncePool::BouncePool() : memory_(Segment::create(kBouncePoolBytes, Access::read_only, file_)) {
-  for (Block& block : blocks_) free_.push_back(block);
+  for (Block& block : blocks_) returned_.push_back(block);
+}
+
+void BouncePool::prefetch_slice() {
+  Block& block = *returned_.front();
+  const std::byte* start = memory_.as<std::byte>() + offset_of(block);
+  const std::size_t end = std::min(block.prefetched + kSliceBytes, block.written);
+  for (; block.prefetched < end; block.prefetched += kCacheLine) prefetch_for_write(start + block.prefetched);
+  if (end < block.written) return;
+  block.written = block.prefetched = 0;
+  prefetched_.push_front(*returned_.pop_front());
 }
 
 BouncePool::Lease::~Lease() {
-  while (!empty()) return_oldest();
+  while (!empty()) release_oldest();
 }
 
 std::size_t BouncePool::Lease::place(ConstBytes payload, std::uint64_t frame) {
-  if (empty() || filled_ + payload.size() > kBlockBytes) borrow();
+  SENNIT_ASSERT(payload.size() <= kBlockBytes);
+  if (empty() || filled_ + payload.size() > kBlockBytes) acquire();
   Block& block = *held_.back();
   block.last_frame = frame;
-  const std::size_t offset = static_cast<std::size_t>(&block - bounce_pool_.blocks_.data()) * kBlockBytes + filled_;
-  copy_with_prefetch(bounce_pool_.memory_.as<std::byte>() + offset, payload);
+  const std::size_t offset = pool_.offset_of(block) + filled_;
+  std::byte* to = pool_.memory_.as<std::byte>() + offset;
+  if (filled_ < block.written) {
+    copy_with_prefetch(to, payload);
+  } else {
+    std::memcpy(to, payload.data(), payload.size());
+  }
   filled_ += (payload.size() + kCacheLine - 1) / kCacheLine * kCacheLine;
+  block.written = std::max(block.written, filled_);
   return offset;
 }
 
-void BouncePool::Lease::settle() {
+void BouncePool::Lease::release_consumed() {
+  if (empty()) return;
   const std::uint64_t consumed = reader_.consumed.load(std::memory_order_acquire);
-  while (!empty() && held_.front()->last_frame < consumed) return_oldest();
+  while (!empty() && held_.front()->last_frame < consumed) release_oldest();
 }
 
 bool BouncePool::Lease::make_room() {
-  settle();
-  if (may_borrow() || count_ >= most_held()) return may_borrow();
-  for (Block& block : bounce_pool_.blocks_) {
-    if (block.holder != nullptr && &block == block.holder->held_.front()) block.holder->settle();
+  release_consumed();
+  if (may_acquire() || count_ >= most_held()) return may_acquire();
+  for (Block& block : pool_.blocks_) {
+    if (block.holder != nullptr && &block == block.holder->held_.front()) block.holder->release_consumed();
   }
-  return may_borrow();
+  return may_acquire();
 }
 
-// The block that came back last goes out first, so a quiet endpoint touches little of its outbox.
-void BouncePool::Lease::borrow() {
-  settle();
-  Block& block = *bounce_pool_.free_.pop_front();
-  --bounce_pool_.free_count_;
+void BouncePool::Lease::acquire() {
+  SENNIT_ASSERT(pool_.free_count_ != 0);
+  const bool prefetched = !pool_.prefetched_.empty();
+  Block& block = *(prefetched ? pool_.prefetched_ : pool_.returned_).pop_front();
+  // Only now, or a session would use the same block again before there has been time to prefetch it.
+  if (!prefetched) release_consumed();
+  --pool_.free_count_;
   block.holder = this;
   held_.push_back(block);
   ++count_;
   filled_ = 0;
 }
 
-void BouncePool::Lease::return_oldest() {
+void BouncePool::Lease::release_oldest() {
   Block& block = *held_.pop_front();
   --count_;
   block.holder = nullptr;
-  bounce_pool_.free_.push_front(block);
-  ++bounce_pool_.free_count_;
+  block.prefetched = 0;
+  pool_.returned_.push_front(block);
+  ++pool_.free_count_;
 }
 
 }  // namespace sennit::shm

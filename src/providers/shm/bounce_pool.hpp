@@ -1,9 +1,14 @@
-// The blocks through which an endpoint's larger payloads travel. All of its peers map them, read-only.
+// The bounce buffers through which an endpoint's larger payloads travel: the sender copies a payload in, and the
+// receiver copies it out. All of the endpoint's peers map the pool, read-only.
 //
-// A block comes back only when its reader has passed the last frame that names it, or will provably never read again.
-// So a reader that is paused in mid-copy finds the same bytes when it wakes, however late, and needs no check
-// afterwards. The price is that a paused reader keeps its blocks; a session may therefore hold only as many as it
-// leaves free, and one that gets none still moves through its ring.
+// The invariant: a block returns to the pool only when its reader has passed the last frame that names it, or will
+// provably never read again. A reader that is paused in mid-copy therefore finds the same bytes when it wakes, however
+// late, and needs no check afterwards. The price is that a paused reader keeps its blocks. So a session may hold only
+// as many blocks as it leaves free, and a session that gets none still sends through its ring.
+//
+// Writing to a block that another core has read means taking every cache line back from that core, which costs more
+// than the receiver's whole copy. Open MPI and UCX pay that inside the send. Here it is paid ahead of time, by
+// `prefetch_returned`, while the endpoint has nothing else to do. See journal/shm-large-payloads.md.
 #pragma once
 
 #include <array>
@@ -23,51 +28,66 @@ class BouncePool {
   BouncePool();
   const FileDescriptor& file() const { return file_; }
 
+  /// Takes a few lines of the returned blocks back into this core's cache. Call it while idle.
+  void prefetch_returned() {
+    if (const Block* block = returned_.front(); block != nullptr && block->written != 0) prefetch_slice();
+  }
+
  private:
   struct Block {
     ListHook<Block> hook;
     Lease* holder = nullptr;
     std::uint64_t last_frame = 0;  ///< The position in the holder's ring of the last frame that names this block.
+    std::size_t written = 0;       ///< A reader may have the bytes before this in its cache,
+    std::size_t prefetched = 0;    ///< except for those before this.
   };
   using BlockList = IntrusiveList<Block, &Block::hook>;
+
+  std::size_t offset_of(const Block& block) const {
+    return static_cast<std::size_t>(&block - blocks_.data()) * kBlockBytes;
+  }
+  void prefetch_slice();
 
   FileDescriptor file_;
   Segment memory_;
   std::array<Block, kBlocks> blocks_;
-  BlockList free_;
+  // The free blocks. The most recent goes out first, so that a quiet endpoint touches little of its pool.
+  BlockList prefetched_;
+  BlockList returned_;  ///< Those that were never used are at its end.
   std::size_t free_count_ = kBlocks;
 };
 
-/// What one session has borrowed. Destroy it only once the session's reader will read no more.
+/// The blocks that one session holds. Destroy it only once the session's reader will read no more.
 class BouncePool::Lease {
  public:
-  Lease(BouncePool& bounce_pool, const Side& reader) : bounce_pool_(bounce_pool), reader_(reader) {}
+  Lease(BouncePool& pool, const Side& reader) : pool_(pool), reader_(reader) {}
   Lease(const Lease&) = delete;
   ~Lease();
 
   /// Whether `place` can take up to `kBlockBytes`.
-  bool has_room() { return may_borrow() || make_room(); }
-  /// Copies a payload for the frame at this position, and returns its offset in the outbox.
+  bool has_room() { return may_acquire() || make_room(); }
+  /// Copies a payload for the frame at this position, and returns its offset in the pool.
   std::size_t place(ConstBytes payload, std::uint64_t frame);
-  /// Gives back what the reader has passed.
-  void settle();
+  /// Returns the blocks that the reader has passed. It costs a cache miss if any is held.
+  void release_consumed();
+  std::size_t held_bytes() const { return count_ * kBlockBytes; }
   bool empty() const { return count_ == 0; }
 
  private:
   /// Enough to keep both sides copying at once (journal/shm-large-payloads.md).
   static constexpr std::size_t kMostHeld = 16;
-  /// Every block that a reader has touched stays resident in it, and in a crowd other senders keep it busy.
+  /// Every block that a reader has touched stays resident in it, and at high fan-in other senders keep it busy.
   static constexpr std::size_t kMostHeldAtHighFanIn = 2;
 
   std::size_t most_held() const {
     return reader_.high_fan_in.load(std::memory_order_relaxed) ? kMostHeldAtHighFanIn : kMostHeld;
   }
-  bool may_borrow() const { return count_ < most_held() && count_ < bounce_pool_.free_count_; }
+  bool may_acquire() const { return count_ < most_held() && count_ < pool_.free_count_; }
   bool make_room();
-  void borrow();
-  void return_oldest();
+  void acquire();
+  void release_oldest();
 
-  BouncePool& bounce_pool_;
+  BouncePool& pool_;
   const Side& reader_;
   BlockList held_;
   std::size_t count_ = 0;

@@ -12,13 +12,12 @@ namespace sennit::shm {
 class DeliveryAckHold {
  public:
   /// The caller is returning to the application, and only this peer has anything waiting. Returns whether to hold it.
-  bool begin(const TransportClient& client, PeerIndex peer) {
+  bool begin(const Backlog& backlog) {
     if (holding_) return false;
     if (chances_to_skip_ != 0) {
       --chances_to_skip_;
       return false;
     }
-    const Backlog backlog = client.backlog(peer);
     return holding_ = backlog.only_delivery_acks && backlog.bytes <= kLoneDeliveryAckBytes;
   }
 

@@ -12,7 +12,7 @@
 namespace sennit::shm {
 
 /// Raised with every change to this file, to the frames of ring.hpp and record.hpp, or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 4;
+inline constexpr std::uint16_t kLayoutVersion = 5;
 
 /// Processors fetch lines in pairs, so words with different writers are kept this far apart.
 inline constexpr std::size_t kApart = 2 * kCacheLine;
@@ -40,7 +40,8 @@ struct Side {
   std::atomic<Ending> ending;
   std::atomic<std::uint32_t> polling;            ///< This side looks at the session without being flagged.
   std::atomic<std::uint32_t> wants_room;         ///< This side must be told when `consumed` moves.
-  std::atomic<std::uint32_t> wants_single_copy;  ///< This side can read the other's private memory, and would rather.
+  /// A bit for each size class that this side would rather read from the other's private memory.
+  std::atomic<std::uint32_t> single_copy_classes;
   std::atomic<std::uint32_t> flag;               ///< The session's flag in this side's lobby.
   std::atomic<std::uint32_t> high_fan_in;  ///< This side has so many sessions that each should lend it few blocks.
 
@@ -51,7 +52,7 @@ struct Side {
 };
 
 /// A store would take the line out of the peer's cache even if it changed nothing.
-inline void update(std::atomic<std::uint32_t>& word, bool value) {
+inline void update(std::atomic<std::uint32_t>& word, std::uint32_t value) {
   if (word.load(std::memory_order_relaxed) != value) word.store(value, std::memory_order_relaxed);
 }
 

@@ -52,13 +52,18 @@ class PollSet {
         session.want_room(false);
         serve(session);
         any = true;
-      } else if (++session.idle_polls_ * active_.size() > kIdlePolls && deactivate(session)) [[unlikely]] {
+      } else if (++session.idle_polls_ == kPollsUntilIdle) {
+        session.writer().release_consumed_blocks();
+      } else if (session.idle_polls_ * active_.size() > kIdlePolls && deactivate(session)) [[unlikely]] {
         active_[i--] = active_.back();
         active_.pop_back();
       }
     }
+    empty_polls_ = any ? 0 : empty_polls_ + 1;
     return any;
   }
+  /// Whether the caller seems to be waiting, so that there is time for work that can be done ahead.
+  bool idle() const { return empty_polls_ >= kPollsUntilIdle; }
 
   /// After a write to the link, or a read that the peer may be waiting for.
   void announce(PolledSession& session) {
@@ -78,11 +83,14 @@ class PollSet {
  private:
   /// Idle links are polled this many times in all before they cool: the more there are, the sooner.
   static constexpr std::size_t kIdlePolls = 16384;
+  /// A caller that empties its completion queue makes a fruitless poll or two on its way to the next send.
+  static constexpr std::uint32_t kPollsUntilIdle = 3;
 
   static bool has_work(PolledSession& session) { return session.has_news() || session.writer().resumable(); }
   static bool deactivate(PolledSession& session);
 
   std::vector<PolledSession*> active_, unconfirmed_;
+  std::uint64_t empty_polls_ = 0;
 };
 
 }  // namespace sennit::shm

@@ -1,53 +1,61 @@
-// Whether a reader should fetch large payloads from the sender's memory, or have them copied through the outbox.
+// Whether payloads of one size class should come by a single copy, which the receiver makes from the sender's memory
+// with cross-memory attach, or by two copies through the sender's bounce pool.
 //
-// Neither always wins. Fetching does when the same unchanged bytes come again, since they are still in the reader's
-// cache; copying does for fresh bytes, since two cores then share the work. Only the clock can tell which it is, so the
-// reader times the way in use, and now and then tries the other. See journal/shm-large-payloads.md.
+// Neither always wins. A single copy does when the same unchanged bytes come again, since they are still in the
+// receiver's cache, and when both cores are busy. Two copies do for fresh bytes, since they need no system call and
+// two cores share the work. Open MPI and UCX switch at a fixed size. Here both sides time each payload, and the
+// receiver asks for the protocol whose last median was lower. Now and then it tries the other again, at a cost of a few percent.
+// See journal/shm-large-payloads.md.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <cstdint>
 
+#include "providers/shm/layout.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit::shm {
 
+/// A system call alone takes longer than the two copies of a smaller payload.
+inline constexpr std::size_t kLeastSingleCopy = 8 << 10;
+/// Each is twice the last. The largest begins at a whole block, which is how larger payloads look after two copies.
+inline constexpr std::size_t kSizeClasses = std::bit_width(kBlockBytes / kLeastSingleCopy);
+inline constexpr std::size_t kLargestSizeClass = kSizeClasses - 1;
+
+/// For a size of at least `kLeastSingleCopy`.
+constexpr std::size_t size_class_of(std::size_t size) {
+  return size >= kBlockBytes ? kLargestSizeClass : std::bit_width(size / kLeastSingleCopy) - 1;
+}
+
 class ProtocolSelector {
  public:
-  static constexpr std::int64_t kTrialBytes = 4 << 20;
-  static constexpr std::int64_t kStintBytes = 192 << 20;
+  /// How many payloads a median is taken of. It ignores the first few of a trial, which warm the caches up.
+  static constexpr std::size_t kSamples = 16;
+
+  explicit ProtocolSelector(bool single_copy = true) : single_copy_(single_copy) {}
 
   bool single_copy() const { return single_copy_; }
-
-  /// So many bytes have come, in one way or the other, and kept the reader for so long.
-  void observe(bool by_single_copy, std::size_t bytes, Duration took) {
-    if (by_single_copy != single_copy_) return;
-    left_ -= static_cast<std::int64_t>(bytes);
-    if (left_ >= kTrialBytes / 2) return;  // The caches are still warming up.
-    Sample& sample = by_single_copy ? single_copy_sample_ : two_copy_sample_;
-    sample.bytes += static_cast<double>(bytes);
-    sample.nanoseconds += static_cast<double>(took.count());
-    if (left_ <= 0) switch_protocol();
-  }
+  /// A payload has come by one protocol or the other, and has cost so much time.
+  void observe(bool by_single_copy, std::size_t bytes, Duration took);
 
  private:
-  /// Copying costs the sender time too, so it must save the reader a good deal.
-  static constexpr double kCopyHandicap = 1.2;
-
-  struct Sample {
-    double bytes = 0, nanoseconds = 0;
+  /// The last full set of samples of one protocol. Until there is one it seems to cost nothing, and so is tried.
+  struct Measurement {
+    float ns_per_byte = 0;
+    float bytes = 0;
   };
 
-  void switch_protocol() {
-    const bool single_copy_wins = single_copy_sample_.nanoseconds * two_copy_sample_.bytes <=
-                                  two_copy_sample_.nanoseconds * single_copy_sample_.bytes * kCopyHandicap;
-    single_copy_ = !single_copy_;
-    left_ = single_copy_ == single_copy_wins ? kStintBytes : kTrialBytes;
-    (single_copy_ ? single_copy_sample_ : two_copy_sample_) = {};
-  }
+  void decide();
 
-  bool single_copy_ = true;
-  std::int64_t left_ = 2 * kTrialBytes;
-  Sample single_copy_sample_, two_copy_sample_;
+  std::array<float, kSamples> samples_{};
+  std::array<Measurement, 2> measurements_;  ///< By `single_copy_`.
+  float sampled_bytes_ = 0;
+  float bytes_since_switch_ = 0;
+  std::uint8_t count_ = 0;
+  std::uint8_t trial_gap_ = 0;
+  bool on_trial_ = false;
+  bool single_copy_;
 };
 
 }  // namespace sennit::shm

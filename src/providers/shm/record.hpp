@@ -8,11 +8,17 @@ namespace sennit::shm {
 
 enum class Place : std::uint32_t {
   ring,
-  bounce_pool,  ///< The reference is an offset.
+  bounce_pool,  ///< The reference is a `BounceReference`.
   sender,       ///< The reference is an address in the sender's private memory.
 };
 
 using Reference = std::uint64_t;
+
+/// The `Reference` of a payload in the bounce pool.
+struct BounceReference {
+  std::uint32_t offset;
+  std::uint32_t copy_ns;  ///< How long the sender's copy took, for the receiver's choice of protocol. 0 if not timed.
+};
 
 class RecordWord {
  public:

@@ -34,7 +34,16 @@ RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& 
       statistics_(statistics),
       memory_(memory),
       ring_(memory.their_side(), memory.our_side()) {
-  update(memory.our_side().wants_single_copy, memory.peer_memory.has_value());
+  for (std::size_t size_class = 0; size_class < kSizeClasses; ++size_class) {
+    selectors_[size_class] = ProtocolSelector(size_class == kLargestSizeClass);
+  }
+  if (memory.peer_memory) ask_for_protocols();
+}
+
+void RecordReader::ask_for_protocols() {
+  std::uint32_t classes = 0;
+  for (std::size_t at = 0; at < kSizeClasses; ++at) classes |= std::uint32_t{selectors_[at].single_copy()} << at;
+  update(memory_.our_side().single_copy_classes, classes);
 }
 
 void RecordReader::receive(Errc& close_reason) {
@@ -45,8 +54,7 @@ void RecordReader::receive(Errc& close_reason) {
       close_reason = Errc::protocol_error;
       return;
     }
-    for (std::size_t at = kCacheLine; at < size + kFrameWordBytes; at += kCacheLine)
-      __builtin_prefetch(ring_.body() + at);
+    ring_.prefetch(size);
     bytes += deliver({ring_.body(), size}, close_reason);
     ring_.consume(size);
   }
@@ -82,10 +90,11 @@ std::size_t RecordReader::deliver(ConstBytes frame, Errc& close_reason) {
 
 void RecordReader::deliver_distant(ConstBytes header, RecordWord word, Reference reference, Errc& close_reason) {
   const std::size_t size = word.payload_size();
-  const bool timed = size >= kBlockBytes && memory_.peer_memory;
+  const bool timed = size >= kLeastSingleCopy && memory_.peer_memory;
   const Time start = timed ? now() : Time{};
-  if (word.place() == Place::bounce_pool && reference <= kBouncePoolBytes && size <= kBouncePoolBytes - reference) {
-    client_.record_arrived(peer_, header, size, {memory_.bounce_pool.as<std::byte>() + reference, size});
+  const auto bounced = std::bit_cast<BounceReference>(reference);
+  if (word.place() == Place::bounce_pool && bounced.offset + size <= kBouncePoolBytes) {
+    client_.record_arrived(peer_, header, size, {memory_.bounce_pool.as<std::byte>() + bounced.offset, size});
   } else if (word.place() == Place::sender && memory_.peer_memory) {
     client_.record_arrived(peer_, header, size, {});
     read_from_sender(reference, size, close_reason);
@@ -93,8 +102,10 @@ void RecordReader::deliver_distant(ConstBytes header, RecordWord word, Reference
     close_reason = Errc::protocol_error;
   }
   if (!timed) return;
-  selector_.observe(word.place() == Place::sender, size, now() - start);
-  update(memory_.our_side().wants_single_copy, selector_.single_copy());
+  const bool single_copy = word.place() == Place::sender;
+  const Duration ours = now() - start, theirs(single_copy ? 0 : bounced.copy_ns);
+  selectors_[size_class_of(size)].observe(single_copy, size, sender_busy_ ? ours + theirs : std::max(ours, theirs));
+  ask_for_protocols();
 }
 
 void RecordReader::read_from_sender(Reference address, std::size_t size, Errc& close_reason) {

@@ -17,6 +17,8 @@ class RecordReader {
   RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics, const HandshakeResult& memory);
 
   bool has_frame() const { return ring_.next_size() != 0; }
+  /// Whether the sender has other copying to do, so that its share of two copies does not overlap with ours.
+  void set_sender_busy(bool busy) { sender_busy_ = busy; }
   /// Delivers a bounded number of records, and none once `close_reason` is set. Sets it if the session cannot go on.
   void receive(Errc& close_reason);
 
@@ -25,6 +27,7 @@ class RecordReader {
   std::size_t deliver(ConstBytes frame, Errc& close_reason);
   void deliver_distant(ConstBytes header, RecordWord word, Reference reference, Errc& close_reason);
   void read_from_sender(Reference address, std::size_t size, Errc& close_reason);
+  void ask_for_protocols();
   Errc read_piece(Reference address, Bytes into) const;
 
   const PeerIndex peer_;
@@ -32,7 +35,8 @@ class RecordReader {
   Statistics& statistics_;
   const HandshakeResult& memory_;
   RingReader ring_;
-  ProtocolSelector selector_;
+  bool sender_busy_ = false;
+  std::array<ProtocolSelector, kSizeClasses> selectors_;
 };
 
 }  // namespace sennit::shm

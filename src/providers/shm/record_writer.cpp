@@ -4,6 +4,8 @@
 #include <limits>
 
 #include "base/byte_order.hpp"
+#include "base/clock.hpp"
+#include "providers/shm/protocol_selector.hpp"
 
 namespace sennit::shm {
 namespace {
@@ -19,6 +21,8 @@ constexpr std::size_t kMaxRingPayload = kMaxFrameBody - kFullFrame - sizeof(Reco
 constexpr std::size_t kFramesAtOnce = 32;
 // A fetch of this much would keep the reader from its other peers for about 0.1 ms.
 constexpr std::size_t kMaxSingleCopy = 1 << 20;
+// Less than this is over before the next message of an exchange, and can be prefetched for in the gaps.
+constexpr std::size_t kBulkBytes = 4 * kBlockBytes;
 static_assert(kMaxSingleCopy <= RecordWord::kMaxPayload);
 
 }  // namespace
@@ -39,15 +43,15 @@ bool RecordWriter::send(const Errc& close_reason) {
     const bool has_room = ring_.has_room();
     if (loan_count_ != 0) release_loans_before(ring_.known_consumed());
     const std::size_t room = has_room ? payload_room() : 0;
-    const std::size_t single_copy_room =
-        room != 0 && theirs_.wants_single_copy.load(std::memory_order_relaxed) ? kMaxSingleCopy : 0;
+    const std::uint32_t classes = room != 0 ? theirs_.single_copy_classes.load(std::memory_order_relaxed) : 0;
+    const std::size_t single_copy_room = (classes >> kLargestSizeClass & 1) != 0 ? kMaxSingleCopy : 0;
     std::size_t size = 0;
     bool full = false;
     while (has_room && !full && close_reason == Errc::ok) {
       std::byte* at = draft_.body() + size;
       OutRecord record{.header = at + sizeof(RecordWord), .single_copy_room = single_copy_room};
       if (!client_.next_record(peer_, room, record)) break;
-      const RecordWord word = write_record(at, record, room);
+      const RecordWord word = write_record(at, record, room, classes);
       size += word.size();
       full = size >= kFullFrame || word.place() != Place::ring;
     }
@@ -66,17 +70,20 @@ std::size_t RecordWriter::payload_room() {
   return lease_.empty() ? kMaxRingPayload : 0;
 }
 
-RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, std::size_t room) {
+RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, std::size_t room, std::uint32_t single_copy_classes) {
   const ConstBytes payload = record.payload;
   std::byte* rest = record.header + record.header_size;
   Place place = Place::ring;
-  if (payload.size() > room) {
+  const bool asked_for = payload.size() >= kLeastSingleCopy && !record.changing &&
+                         (single_copy_classes >> size_class_of(payload.size()) & 1) != 0;
+  if (asked_for || payload.size() > room) {
     place = Place::sender;
     store(rest, Reference{reinterpret_cast<std::uintptr_t>(payload.data())});
-    loans_[(first_loan_ + loan_count_++) % kMostLoans] = {ring_.position(), record.loan};
+    loans_[(first_loan_ + loan_count_++) % kMostLoans] = {ring_.position(), record.loan, payload.size()};
+    loaned_bytes_ += payload.size();
   } else if (payload.size() > kSmallPayload && room == kBlockBytes) {
     place = Place::bounce_pool;
-    store(rest, Reference{lease_.place(payload, ring_.position())});
+    store(rest, copy_to_pool(payload));
   } else if (!payload.empty()) {
     std::memcpy(rest, payload.data(), payload.size());
   }
@@ -87,9 +94,25 @@ RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, st
   return word;
 }
 
+BounceReference RecordWriter::copy_to_pool(ConstBytes payload) {
+  const bool timed = payload.size() >= kLeastSingleCopy;
+  const Time start = timed ? now() : Time{};
+  const std::size_t offset = lease_.place(payload, ring_.position());
+  return {static_cast<std::uint32_t>(offset), timed ? static_cast<std::uint32_t>((now() - start).count()) : 0};
+}
+
+bool RecordWriter::peer_has_bulk_to_read() {
+  const auto enough = [this] { return loaned_bytes_ + lease_.held_bytes() >= kBulkBytes; };
+  if (!enough()) return false;
+  release_read_loans();
+  lease_.release_consumed();
+  return enough();
+}
+
 void RecordWriter::release_loans_before(std::uint64_t position) {
   while (loan_count_ != 0 && loans_[first_loan_].frame < position) {
     const std::uint64_t token = loans_[first_loan_].token;
+    loaned_bytes_ -= loans_[first_loan_].size;
     first_loan_ = (first_loan_ + 1) % kMostLoans;
     --loan_count_;
     client_.released(token);
@@ -99,7 +122,7 @@ void RecordWriter::release_loans_before(std::uint64_t position) {
 void RecordWriter::recall_loans() { release_loans_before(std::numeric_limits<std::uint64_t>::max()); }
 
 bool RecordWriter::holds_blocks() {
-  lease_.settle();
+  lease_.release_consumed();
   return !lease_.empty();
 }
 

@@ -34,6 +34,16 @@ class RecordWriter {
   /// Whether the peer has yet to read something.
   bool unread() const { return !ring_.all_read(); }
 
+  /// Returns to the client the payloads that the peer has read from our memory.
+  void release_read_loans() {
+    if (loan_count_ == 0) return;
+    ring_.look_at_reader();
+    release_loans_before(ring_.known_consumed());
+  }
+  /// Whether the peer's core has a large transfer of ours to copy just now.
+  bool peer_has_bulk_to_read();
+  void release_consumed_blocks() { lease_.release_consumed(); }
+
   /// Once the peer has been told that the session is over, and so will trust nothing more that it fetches.
   void recall_loans();
   bool holds_blocks();
@@ -42,11 +52,13 @@ class RecordWriter {
   /// A payload that the peer is to fetch.
   struct Loan {
     std::uint64_t frame, token;
+    std::size_t size;
   };
-  static constexpr std::size_t kMostLoans = 8;
+  static constexpr std::size_t kMostLoans = 32;
 
   std::size_t payload_room();
-  RecordWord write_record(std::byte* at, const OutRecord& record, std::size_t room);
+  RecordWord write_record(std::byte* at, const OutRecord& record, std::size_t room, std::uint32_t single_copy_classes);
+  BounceReference copy_to_pool(ConstBytes payload);
   void release_loans_before(std::uint64_t position);
 
   const PeerIndex peer_;
@@ -57,7 +69,7 @@ class RecordWriter {
   RingWriter ring_;
   BouncePool::Lease lease_;
   bool blocked_ = false;
-  std::size_t first_loan_ = 0, loan_count_ = 0;
+  std::size_t first_loan_ = 0, loan_count_ = 0, loaned_bytes_ = 0;
   std::array<Loan, kMostLoans> loans_{};
 };
 

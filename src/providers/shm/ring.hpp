@@ -112,6 +112,12 @@ class RingReader {
   std::size_t next_size() const { return cursor_.announced_by(cursor_.word().load(std::memory_order_acquire)); }
   const std::byte* body() const { return cursor_.body(); }
 
+  /// Fetches the rest of the frame, and the two lines after it. One is where we look next. The other is where we look
+  /// after a further frame of one line, which would otherwise cost a cache miss between a message and its completion.
+  void prefetch(std::size_t body_size) const {
+    const std::size_t end = kFrameWordBytes + body_size + 2 * kCacheLine;
+    for (std::size_t at = kCacheLine; at < end; at += kCacheLine) __builtin_prefetch(body() + at);
+  }
   /// Gives the frame, and the blocks that it named, back to the writer.
   void consume(std::size_t body_size) {
     cursor_.pass(body_size);

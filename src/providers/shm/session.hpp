@@ -26,6 +26,7 @@ class Session {
     if (has_notice()) [[unlikely]] {
       take_notice();
     }
+    reader_.set_sender_busy(writer_.peer_has_bulk_to_read());
     reader_.receive(close_reason_);
   }
   void set_high_fan_in(bool high_fan_in) { update(ours_.high_fan_in, high_fan_in); }

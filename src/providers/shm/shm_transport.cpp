@@ -23,6 +23,9 @@ constexpr Duration kRetiredCheckGap = 500ms;
 // Nobody probes a peer that nothing waits for, so this often every session is checked for a peer that is gone.
 constexpr Duration kSweepInterval = 4s;
 constexpr int kSweptAtOnce = 64;
+// The delivery ACKs of injects wait this long for a record to go with, or until they would fill a cache line.
+constexpr Duration kLongestDeferral = 100us;
+constexpr std::size_t kMostDeferredBytes = 48;
 constexpr std::size_t kHighFanIn = 32;  // Sessions. See journal/scale.md.
 
 Incarnation draw_incarnation() { return Incarnation{unguessable_number() | 1}; }
@@ -90,6 +93,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     const bool slept = doorbell_.end_sleep();
     if (doorbell_.any_flag()) doorbell_.take_flags([this](std::uint32_t flag) { activate_flagged(flag); });
     bool any = poll_set_.poll([&](PolledSession& session) { take_in(session, now); });
+    if (poll_set_.idle()) {
+      poll_set_.confirm_announcements();
+      bounce_pool_.prefetch_returned();
+    }
     if (now >= next_listen_ || (slept && !any)) [[unlikely]] {
       any |= listen(now);
     }
@@ -100,16 +107,22 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     if (now >= next_timer_) [[unlikely]] {
       run_timers(now);
     }
-    if (moment == Moment::returning && noted_.size() == 1 && hold_.begin(client_, noted_.front())) return false;
-    if (!noted_.empty()) serve_noted(now, moment);
-    if (moment == Moment::waiting) poll_set_.confirm_announcements();
+    if (now >= deferred_until_) [[unlikely]] {
+      send_deferred();
+    }
+    if (noted_.empty()) return false;
+    if (moment != Moment::posting && hold_back_acks(now, moment)) return false;
+    serve_noted(now, moment);
     return !noted_.empty();
   }
 
-  Time next_deadline() const override { return noted_.empty() ? next_timer_ : Time{}; }
+  Time next_deadline() const override { return noted_.empty() ? std::min(next_timer_, deferred_until_) : Time{}; }
   int wait_descriptor() const override { return connections_.wait_descriptor(); }
 
-  bool prepare_to_sleep() override { return noted_.empty() && poll_set_.prepare_to_sleep(doorbell_); }
+  bool prepare_to_sleep() override {
+    send_deferred();  // Or we would wake for them alone.
+    return noted_.empty() && poll_set_.prepare_to_sleep(doorbell_);
+  }
 
   // A `changing` payload is copied the moment it is pulled, and there is no device.
   void memory_registered(ConstBytes) override {}
@@ -133,6 +146,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     Time next_proof{};
     Errc abort_reason = Errc::ok;
     bool noted = false;
+    bool deferred = false;  ///< It is in `deferred_`.
     bool may_connect_while_closing = false;
   };
 
@@ -142,8 +156,46 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     if (!std::exchange(records_[peer].noted, true)) noted_.push_back(peer);
   }
 
+  /// Sets aside the peers that are owed only delivery ACKs for which nobody waits. Returns whether nothing is to be
+  /// sent now.
+  bool hold_back_acks(Time now, Moment moment) {
+    Backlog last_kept;
+    std::erase_if(noted_, [&](PeerIndex peer) {
+      const Backlog backlog = client_.backlog(peer);
+      if (backlog.deferrable && backlog.bytes <= kMostDeferredBytes && defer(peer, now)) return true;
+      last_kept = backlog;
+      return false;
+    });
+    return noted_.empty() || (moment == Moment::returning && noted_.size() == 1 && hold_.begin(last_kept));
+  }
+
+  bool defer(PeerIndex peer, Time now) {
+    Record& record = records_[peer];
+    if (closing_ || deferral_over_ || !record.session || record.session->close_reason() != Errc::ok ||
+        record.session->writer().stalled() || !liveness_.watching(peer)) {
+      return false;
+    }
+    if (deferred_.empty()) deferred_until_ = now + kLongestDeferral;
+    if (!record.deferred) deferred_.push_back(peer);
+    record.deferred = true;
+    record.noted = false;
+    return true;
+  }
+
+  void send_deferred() {
+    for (const PeerIndex peer : deferred_) {
+      records_[peer].deferred = false;
+      if (client_.backlog(peer).bytes == 0) continue;  // They have gone with other records.
+      note(peer);
+      deferral_over_ = true;
+    }
+    deferred_.clear();
+    deferred_until_ = kNever;
+  }
+
   void serve_noted(Time now, Moment moment) {
     hold_.end(moment);
+    deferral_over_ = false;
     const std::size_t count = noted_.size();
     for (std::size_t i = 0; i < count; ++i) serve(noted_[i], now);
     noted_.erase(noted_.begin(), noted_.begin() + static_cast<std::ptrdiff_t>(count));
@@ -193,7 +245,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   // Receiving.
 
   void take_in(PolledSession& session, Time now) {
+    const bool was_stalled = session.writer().stalled();
     session.receive();
+    session.writer().release_read_loans();
     poll_set_.announce(session);
     Record& record = records_[session.peer()];
     if (now >= record.next_proof) [[unlikely]] {
@@ -201,7 +255,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
       record.next_proof = now + kProofGap;
       session.set_high_fan_in(open_sessions_ > kHighFanIn);
     }
-    if (session.writer().stalled() || session.close_reason() != Errc::ok) note(session.peer());
+    if (was_stalled || record.deferred || session.close_reason() != Errc::ok) note(session.peer());
   }
 
   void activate_flagged(std::uint32_t flag) {
@@ -351,6 +405,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   PerPeer<Record> records_;
   std::vector<std::unique_ptr<PolledSession>> retired_;  ///< Ended, but their peers may be paused in mid-copy.
   std::vector<PeerIndex> noted_;
+  std::vector<PeerIndex> deferred_;  ///< Owed delivery ACKs that may wait for another record to go with.
+  Time deferred_until_ = kNever;
+  bool deferral_over_ = false;
   std::vector<PeerIndex> unswept_;
   PollSet poll_set_;
   std::size_t open_sessions_ = 0;

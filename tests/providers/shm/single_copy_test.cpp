@@ -3,7 +3,6 @@
 
 #include <algorithm>
 
-#include "providers/shm/protocol_selector.hpp"
 #include "providers/shm/station.hpp"
 
 namespace sennit::shm {
@@ -19,7 +18,7 @@ TEST(SingleCopy, LargePayloadsArriveAndTheirLoansComeBack) {
     Station a({.attach = true}), b({.attach = true});
     b.scratch = scratch;
     ASSERT_TRUE(delivers(a, b, kLarge));
-    EXPECT_GT(b.statistics().shm_single_copy_bytes, ProtocolSelector::kTrialBytes);
+    EXPECT_GT(b.statistics().shm_single_copy_bytes, 4U << 20);
     EXPECT_TRUE(run_until({&a}, [&] { return a.loans() == 0; }));
   }
 }
