@@ -22,7 +22,7 @@ Three things that were not obvious:
   look local, and so unreachable. It asks for a second name, which is a signature of the address.
 - With crossed calls, the loser's offer may already lie in the winner's queue, and would replace the good session. The
   loser hangs up before it accepts, and an offer counts only if its acceptance can still be sent.
-  `CrossedCallsOpenOneSessionWhateverTheInterleaving` steps both sides in 200 random orders.
+  `SimultaneousConnectsOpenOneSessionWhateverTheInterleaving` steps both sides in 200 random orders.
 
 **What root does not see.** 1,000 ranks ran as root and failed as an ordinary user under `ulimit -n 1024`, with
 `peer_unreachable` and three times as much system time as user time. The kernel counts all the descriptors that a user has

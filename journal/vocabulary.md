@@ -104,4 +104,4 @@ The rest of the journal keeps the words of its time. These tables translate them
 | `Lane`, `LaneSet`; doze, dwell; `Watchlist` | `PolledTransport`, `TransportPoller`; park, `spin_on_busiest`; `PollList` |
 | helper; takeover, stand in; driver; `Goal`; `Errand` | progress thread; hand-off, take over; leader; `WaitPredicate`; `SideTask` |
 | favourite, privilege | bias owner, bias |
-| `Hatch`, bell, board; `Witness` | `StatChannel`, request pipe, report file; `EndpointObserver` |
+| `Hatch`, bell, board; `Witness`, `Incident` | `StatChannel`, request pipe, report file; `EndpointObserver`, `TraceEvent` |

@@ -13,7 +13,7 @@ template <class T>
 class TimerHeap {
  public:
   void schedule(Time when, T what) {
-    // A crowd's heap is megabytes, so it does not double.
+    // A large job's heap is megabytes, so it does not double.
     if (entries_.size() == entries_.capacity()) entries_.reserve(entries_.size() + entries_.size() / 8 + kLeastGrowth);
     entries_.push_back({when.time_since_epoch().count(), what});
     std::ranges::push_heap(entries_, kLater);

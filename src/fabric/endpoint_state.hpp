@@ -37,7 +37,7 @@ class EndpointState : public InDomain {
     }
     if (stack_->messenger().take_transmit_due()) progress().posted(more_follows(options));
     if (status == Errc::try_again) [[unlikely]] {
-      progress().poll();  // Or a caller who only injects would wait for the helper.
+      progress().poll();  // Or a caller who only injects would wait for the progress thread.
     }
     return status;
   }

@@ -1,7 +1,7 @@
-// Tells the helper thread when the application has left. A caller only notes the time of each visit. The helper
-// sleeps until the last one that it knows of would be too long ago, and then looks again, without the lock. So beside a
-// busy caller it wakes about once a millisecond, and the caller makes no system call for it: moving a kernel timer
-// costs 13 µs in a virtual machine. See journal/takeover.md.
+// Tells the progress thread when the application has left the library. A caller only stores the time of each visit. The
+// progress thread sleeps until the last visit that it knows of would be too long ago, and then looks again, without the
+// lock. So beside a busy caller it wakes about once a millisecond, and the caller makes no system call for it: moving a
+// kernel timer costs 13 µs in a virtual machine. See journal/takeover.md.
 #pragma once
 
 #include <atomic>
@@ -23,7 +23,7 @@ class HandoffTimer {
     held_at_.store(holding_back ? now : kNever, std::memory_order_relaxed);
     if (!caller_in_charge()) resume_caller();
   }
-  /// A caller has posted. That takes nothing in, so however long it goes on, it does not keep the helper away.
+  /// A caller has posted. That takes nothing in, so however long it goes on, it does not keep the progress thread away.
   void posted(Time now, bool holding_back) {
     if (!caller_in_charge()) return served(now, holding_back);
     if (holding_back) held_at_.store(now, std::memory_order_relaxed);
@@ -31,7 +31,7 @@ class HandoffTimer {
   /// Nobody relies on a caller's return any more: the timer is to fire at `when`.
   void take_over(Time when);
 
-  // For the helper, which need not.
+  // For the progress thread, which need not hold it.
 
   int descriptor() const { return timer_.get(); }
   void acknowledge();
@@ -41,7 +41,7 @@ class HandoffTimer {
   Time due() const;
   /// When to look at `due` again.
   Time next_look(Time now) const;
-  /// The helper is taking over from a caller that stayed away.
+  /// The progress thread is taking over from a caller that stayed away.
   void note_absence(Time now);
 
  private:
@@ -53,7 +53,7 @@ class HandoffTimer {
   std::atomic<bool> caller_in_charge_ = false;
   std::atomic<Time> served_at_{};
   std::atomic<Time> held_at_ = kNever;
-  Time wary_until_{};  ///< The helper's own.
+  Time wary_until_{};  ///< The progress thread's own.
 };
 
 }  // namespace sennit::fabric

@@ -13,7 +13,7 @@ class Stack;
 /// Needs the domain's lock. It takes time in proportion to the endpoint's peers and queues.
 Inspection inspect(Stack& stack);
 
-/// Answers `sennit stat` for a domain's running endpoints, on its helper thread.
+/// Answers `sennit stat` for a domain's running endpoints, on its progress thread.
 class Inspector {
  public:
   // These need the domain's lock.

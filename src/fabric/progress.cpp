@@ -2,15 +2,16 @@
 
 #include <sched.h>
 
+#include "base/assert.hpp"
 #include "base/clock.hpp"
 
 namespace sennit::fabric {
 namespace {
 
-// A poll must return soon even under a flood; what it leaves is the next one's, or the helper's.
+// A poll must return soon even under a flood; what it leaves is the next one's, or the progress thread's.
 constexpr int kMostPassesPerPoll = 4;
 
-// To a thread that has waited this long, a hand-off through the helper adds little. See journal/progress.md.
+// To a thread that has waited this long, a hand-off through the progress thread adds little. See journal/progress.md.
 constexpr Duration kLongWait = std::chrono::milliseconds(10);
 
 constexpr Duration kLookAgain = std::chrono::milliseconds(1);
@@ -47,7 +48,7 @@ void Progress::poll(WaitPredicate predicate) {
     if (!satisfied && busy && passes < kMostPassesPerPoll) continue;
     leave(now, satisfied || busy);
     if (satisfied || busy || leader_ != nullptr) return;
-    // A caller that spins in a loop of its own, as MPI does, is as polite as one that waits, though it never sleeps.
+    // A caller that spins in a loop of its own, as MPI does, yields its core as one that waits does, though it never sleeps.
     const SpinPolicy::Step step = spin_.polled_in_vain(now);
     rest(step);
     // Looking at memory alone is over so soon that the clock would take as long again.
@@ -79,7 +80,7 @@ bool Progress::wait(WaitPredicate predicate, Duration timeout) {
 }
 
 void Progress::hand_over() {
-  // Doing the helper's last pass for it would not spare its wake-up, since it sleeps on the timer alone.
+  // Doing the progress thread's last pass for it would not spare its wake-up, since it sleeps on the timer alone.
   if (handoff_.caller_in_charge()) handoff_.take_over(poller_.read_clock());
 }
 
@@ -133,6 +134,7 @@ std::optional<bool> Progress::lead(WaitPredicate predicate, Time& now, Time dead
 }
 
 bool Progress::sleep_as_leader(Time now, Time deadline) {
+  SENNIT_ASSERT(leader_ != nullptr && !leader_asleep_);
   PollList watched(leader_event_.descriptor());
   const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched);
   if (!next_pass || leader_->met()) return false;
@@ -151,7 +153,7 @@ bool Progress::sleep_as_leader(Time now, Time deadline) {
 
 void Progress::follow(WaitPredicate predicate, Time deadline, bool standing_by) {
   Follower self{predicate, standing_by};
-  polled_since_sleep_ |= !standing_by;  // So that a driver who has slept long makes way.
+  polled_since_sleep_ |= !standing_by;  // So that a leader who has slept long makes way.
   wake_waiters();
   followers_.push_back(self);
   if (deadline == kNever) {
@@ -185,7 +187,7 @@ void Progress::run_progress_thread(const SideTask& side_task) {
     if (timer_fired) handoff_.acknowledge();
     if (handoff_.caller_in_charge()) {
       const Time woke = now();
-      if (woke < handoff_.due()) {  // The caller is about, and need not be disturbed.
+      if (woke < handoff_.due()) {  // The caller has been here lately, and need not be disturbed.
         next_look = handoff_.next_look(woke);
         continue;
       }
@@ -194,7 +196,7 @@ void Progress::run_progress_thread(const SideTask& side_task) {
         continue;
       }
     } else if (!timer_fired && !was_in_charge) {
-      continue;  // The caller sleeps on the lanes itself, and sets the timer when it leaves.
+      continue;  // The caller sleeps on the transports itself, and sets the timer when it leaves.
     }
     const std::scoped_lock locked(*this);
     in_charge = take_over(watched);
@@ -204,7 +206,7 @@ void Progress::run_progress_thread(const SideTask& side_task) {
   }
 }
 
-// Returns whether the helper is still in charge, and so must watch the lanes.
+// Returns whether the progress thread is still in charge, and so must watch the transports.
 bool Progress::take_over(PollList& watched) {
   if (handoff_.caller_in_charge()) {
     const Time now = poller_.read_clock();

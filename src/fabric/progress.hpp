@@ -1,9 +1,13 @@
-// Who runs a domain's transports, and when. docs/progress.md has the whole picture.
+// Which thread runs a domain's transports, and when. docs/progress.md has the whole picture.
 //
-// The caller's thread does, while it is in the library. Of the threads that wait, one is the driver: it spins, then
-// sleeps on the transports' own descriptors. The others follow: each sleeps until what it waits for has come, or the
-// driver has left. A driver that has waited long and is disturbed by other callers stands by: it follows, and is never
-// asked to drive again. With no caller about, the helper thread stands in.
+// The application's threads do, while they are in the library, by the leader/followers pattern. Of the threads that wait,
+// one is the leader: it spins, and then sleeps on the transports' own descriptors. Each follower sleeps until its predicate
+// holds or the leader has left. A leader that has waited long and keeps being disturbed by other callers steps down for
+// the rest of its wait. When no caller has come for about a millisecond, the progress thread takes over. This lies between
+// libfabric's manual and automatic progress: it has the speed of the first and the guarantees of the second.
+//
+// The invariant is that some thread is always either polling the transports, asleep on their descriptors, or due to wake
+// by the hand-off timer.
 #pragma once
 
 #include <condition_variable>
@@ -34,10 +38,10 @@ class WaitPredicate {
   bool (*ask_)(const void*);
 };
 
-/// Also the domain's lock, which all else here needs. Unlocking wakes the waiters whose goals were met meanwhile.
+/// Also the domain's lock, which all else here needs. Unlocking wakes the waiters whose predicates were met meanwhile.
 class Progress {
  public:
-  /// A side job for the helper, which it runs without the lock whenever the descriptor is readable.
+  /// A side task for the progress thread, which it runs without the lock whenever the descriptor is readable.
   struct SideTask {
     int descriptor;
     std::function<void(Progress&)> run;
@@ -56,23 +60,23 @@ class Progress {
 
   TransportPoller& poller() { return poller_; }
 
-  /// Before a post. The lanes' clock stands still while everyone sleeps, and operations take their ages from it.
+  /// Before a post. The transports' clock stands still while everyone sleeps, and operations take their ages from it.
   void wind_clock() {
     if (!handoff_.caller_in_charge()) [[unlikely]] {
       poller_.recent_time();
     }
   }
-  /// After lanes were left notes. With `more`, they may wait for the next call.
+  /// After transports were left notes. With `more`, they may wait for the next call.
   void posted(bool more = false);
-  /// A bounded slice of work. Once the goal is met, what a reply could carry is held back for one.
+  /// A bounded slice of work. Once the predicate is met, what a reply could carry is held back for one.
   void poll(WaitPredicate predicate);
   /// The same for a caller that wants nothing in particular.
   void poll();
-  /// Makes progress until the goal is met, and returns whether it was in time.
+  /// Makes progress until the predicate is met, and returns whether it was in time.
   bool wait(WaitPredicate predicate, Duration timeout);
   /// The caller is about to sleep elsewhere.
   void hand_over();
-  /// Before a lane goes. A thread that sleeps on a socket keeps its port bound, even once it is closed.
+  /// Before a transport goes. A thread that sleeps on a socket keeps its port bound, even once it is closed.
   void recall_watchers();
 
  private:
@@ -84,13 +88,13 @@ class Progress {
   };
   struct Pass {
     bool busy;       ///< Something arrived, or more can be sent.
-    bool satisfied;  ///< The goal is met.
+    bool satisfied;  ///< The predicate is met.
   };
 
   Pass pass(Time now, WaitPredicate predicate, bool idle = false);
   void rest(SpinPolicy::Step step);
   void leave(Time now, bool with_results);
-  /// Returns whether the goal was met in time, or nothing if the driver is in others' way.
+  /// Returns whether the predicate was met in time, or nothing if the leader is in others' way.
   std::optional<bool> lead(WaitPredicate predicate, Time& now, Time deadline, Time long_after);
   /// Returns whether another caller came meanwhile.
   bool sleep_as_leader(Time now, Time deadline);
@@ -104,13 +108,13 @@ class Progress {
   HandoffTimer handoff_;
   SpinPolicy spin_;
 
-  const WaitPredicate* leader_ = nullptr;  ///< The driver's goal, while there is a driver.
+  const WaitPredicate* leader_ = nullptr;  ///< The leader's predicate, while there is a leader.
   bool leader_asleep_ = false;
-  bool polled_since_sleep_ = false;  ///< They were run since the driver prepared its sleep, which may have undone that.
+  bool polled_since_sleep_ = false;  ///< They were run since the leader prepared its sleep, which may have undone that.
   ReadyFlag leader_event_;
   IntrusiveList<Follower, &Follower::hook> followers_;
 
-  std::atomic<int> watchers_ = 0;  ///< Threads that sleep on the lanes' descriptors.
+  std::atomic<int> watchers_ = 0;  ///< Threads that sleep on the transports' descriptors.
   bool stopping_ = false;
   std::optional<ProgressThread> progress_thread_;
 };

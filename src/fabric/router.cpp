@@ -8,7 +8,7 @@ constexpr std::uint8_t bit(Route route) { return static_cast<std::uint8_t>(route
 }  // namespace
 
 Router::Router(TransportClient& client, const PeerTable& peers, const Address& self, bool peers_have_started,
-               IncidentObserver& observer)
+               TraceEventObserver& observer)
     : client_(client),
       peers_(peers),
       observer_(observer),
@@ -89,7 +89,7 @@ void Router::opened(PeerIndex peer, Route route, bool new_incarnation) {
   new_incarnation |= record.last_opened != Route::none && record.last_opened != route;
   record.route = record.last_opened = route;
   record.open = 1;
-  observer_.noticed(Incident::session_opened, peer, 0);
+  observer_.noticed(TraceEvent::session_opened, peer, 0);
   client_.session_opened(peer, new_incarnation);
   repeat_notes(peer);
 }
@@ -110,7 +110,7 @@ void Router::ended(PeerIndex peer, Route route, Errc reason) {
 }
 
 void Router::report_end(PeerIndex peer, Errc reason) {
-  observer_.noticed(Incident::session_ended, peer, std::uint64_t(reason));
+  observer_.noticed(TraceEvent::session_ended, peer, std::uint64_t(reason));
   client_.session_ended(peer, reason);
 }
 

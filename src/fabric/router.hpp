@@ -23,7 +23,7 @@ enum class Route : std::uint8_t { none, shm, datagram };
 class Router final : public TransportNotes {
  public:
   Router(TransportClient& client, const PeerTable& peers, const Address& self, bool peers_have_started,
-         IncidentObserver& observer);
+         TraceEventObserver& observer);
 
   /// What the transport of a route is to call.
   TransportClient& gate(Route route) { return gates_[route == Route::datagram ? 1 : 0]; }
@@ -127,7 +127,7 @@ class Router final : public TransportNotes {
 
   TransportClient& client_;
   const PeerTable& peers_;
-  IncidentObserver& observer_;
+  TraceEventObserver& observer_;
   const bool ipv4_;
   const bool peers_have_started_;
   PolledTransport* polled_shm_ = nullptr;

@@ -38,7 +38,7 @@ class SpinPolicy {
     allowance_ = satisfied && now - began_ < 2 * kLongestSpin ? kLongestSpin : allowance_ / 8;
   }
 
-  /// A poll that began at `now` has found nothing. Only a caller who does nothing else is made to rest.
+  /// A poll that began at `now` has found nothing. Only a caller who does nothing else pauses or yields.
   Step polled_in_vain(Time now) {
     if (now - poll_ended_ <= kTightLoop) return waking_step(now);
     saw_traffic(now, Duration::zero());

@@ -14,10 +14,10 @@ namespace {
 using namespace std::chrono_literals;
 
 // See journal/progress.md for these.
-constexpr Duration kQuietAfter = 2ms;        // A costly lane counts as busy this long after its last traffic,
-constexpr Duration kCheapQuietAfter = 50us;  // and a cheap one this long.
+constexpr Duration kQuietAfter = 2ms;        // A transport that needs system calls counts as busy this long after its last traffic,
+constexpr Duration kCheapQuietAfter = 50us;  // and one in memory this long.
 constexpr Duration kFullPassInterval = 20us;
-// Beside a busy lane, a costly one is polled the more seldom the longer it has been quiet (journal/one-host.md).
+// Beside a busy transport, one that needs system calls is polled less often the longer it has been quiet (journal/one-host.md).
 constexpr int kQuietPerPoll = 256;
 constexpr Duration kLongestPollGap = 200us;
 constexpr std::size_t kMostAlwaysPolled = 8;
@@ -80,7 +80,7 @@ bool TransportPoller::receive(Time now) {
   if (full_pass) {
     next_full_pass_ = now + kFullPassInterval;
     if (awake_.size() > kMostAlwaysPolled) park_quiet(now, kCheapQuietAfter);
-    // An alarm outlives the doze for which it was set, and nobody can sleep while one is due.
+    // An alarm outlives the parking for which it was set, and nobody can sleep while one is due.
     if (awake_.size() < by_descriptor_.size() || alarms_.next_deadline() <= now) unpark_ready(now);
   }
   bool traffic = false;

@@ -1,9 +1,11 @@
-// The transports of a domain's endpoints, each of them a lane, and which of them a pass looks at.
+// The transports of a domain's endpoints, and which of them each pass of progress polls.
 //
-// A few lanes all stay awake, and every pass polls them. The exception is a lane whose polling costs a system call:
-// while it is quiet and another lane is busy, it is polled only now and then. Where there are many lanes, the quiet
-// ones doze: their descriptors and deadlines are watched together, at one system call for all. Only those are in
-// the epoll set, because a socket pays for being in one with every packet.
+// While there are few, every pass polls them all. The exception is a transport whose polling costs a system call: while it
+// is quiet and another is busy, it is polled only now and then. Where there are many transports, the quiet ones are parked:
+// their descriptors and deadlines are watched together, at one system call for all. Only the parked ones are in the epoll
+// set, because a socket pays for being in one with every packet.
+//
+// The invariant is that a transport is either awake, or parked with its descriptor and its next deadline watched.
 #pragma once
 
 #include <poll.h>
@@ -14,6 +16,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/assert.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/timer_heap.hpp"
 #include "transport/transport.hpp"
@@ -28,7 +31,9 @@ class PollList {
   static constexpr std::size_t kCapacity = 32;
 
   explicit PollList(int first) { add(first); }
-  void add(int descriptor) { entries_[size_++] = {descriptor, POLLIN, 0}; }
+  void add(int descriptor) {
+    SENNIT_ASSERT(size_ < kCapacity);
+    entries_[size_++] = {descriptor, POLLIN, 0}; }
   /// Returns whether the first is readable.
   bool sleep_until(Time deadline);
   /// After a sleep.
@@ -43,7 +48,7 @@ class PollList {
 class PolledTransport {
  public:
   enum class Cost : std::uint8_t { memory, system_call };
-  /// Called when the transport or its client has thrown. It must destroy the lane.
+  /// Called when the transport or its client has thrown. It must destroy the transport.
   using OnFailure = std::function<void(Errc)>;
 
   PolledTransport(TransportPoller& set, Transport& transport, Cost cost, OnFailure on_failure);
@@ -54,7 +59,7 @@ class PolledTransport {
   Transport& transport() const { return transport_; }
   /// The transport, for whoever leaves it something to do: it is run at the next opportunity.
   inline Transport& noted();
-  /// For whoever caught `bad_alloc` from the transport where the lane cannot be destroyed. It fails instead of running.
+  /// For whoever caught `bad_alloc` from the transport where the transport cannot be destroyed. It fails instead of running.
   void break_down() {
     broken_ = true;
     noted();
@@ -85,25 +90,25 @@ class TransportPoller {
   bool receive(Time now);
   /// Whether the last `receive` may have done more than look at memory.
   bool made_system_call() const { return made_system_call_; }
-  /// For a caller with nothing to do. If only cheap lanes are busy, it polls the last that had traffic many times over,
+  /// For a caller with nothing to do. If only transports in memory are busy, it polls the last that had traffic many times over,
   /// which notices a message sooner than whole passes would. Returns whether one came.
   bool spin_on_busiest(Time now);
-  /// Runs the lanes that the last `receive` polled and those with notes. Returns whether more could be sent at once.
+  /// Runs the transports that the last `receive` polled and those with notes. Returns whether more could be sent at once.
   bool transmit(Time now, Moment moment);
-  /// Runs only the lanes with notes. Returns whether anything is left for later.
+  /// Runs only the transports with notes. Returns whether anything is left for later.
   bool transmit_posted();
   /// A post waits for those that follow. A long run still starts to leave, so that the receiver works meanwhile.
   void more_follows() {
     if (++posts_waiting_ % kMostPostsWaiting == 0) transmit_early();
   }
-  /// Whether a lane that the last `transmit` ran wants another at once.
+  /// Whether a transport that the last `transmit` ran wants another at once.
   bool holding_back(Time now) const;
 
   /// Adds the descriptors to sleep on, and returns when the next pass is due if they stay silent. Returns nothing if
   /// it is due now.
   std::optional<Time> prepare_to_sleep(Time now, PollList& watched);
 
-  /// Calls `visit(lane)` for every lane, dozing or not.
+  /// Calls `visit(transport)` for every transport, parked or not.
   template <class Visit>
   void for_each(Visit visit) const {
     for (const auto& [descriptor, polled] : by_descriptor_) visit(*polled);
@@ -132,9 +137,9 @@ class TransportPoller {
   FileDescriptor epoll_;
   std::unordered_map<int, PolledTransport*> by_descriptor_;
   std::vector<PolledTransport*> awake_;  ///< With room for all, so that waking never allocates.
-  TimerHeap<int> alarms_;                ///< The descriptors of dozing lanes, by deadline.
+  TimerHeap<int> alarms_;                ///< The descriptors of parked transports, by deadline.
   Time clock_{};
-  Time busy_until_{};  ///< Until then, some lane counts as busy.
+  Time busy_until_{};  ///< Until then, some transport counts as busy.
   Time next_full_pass_{};
   PolledTransport* last_busy_ = nullptr;
   unsigned posts_waiting_ = 0;

@@ -12,17 +12,17 @@ void count_up(Count& count) {
 
 }  // namespace
 
-void EndpointObserver::noticed(Incident incident, PeerIndex peer, std::uint64_t detail) noexcept try {
-  if (trace_) trace_->noticed(incident, peer, detail);
+void EndpointObserver::noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept try {
+  if (trace_) trace_->noticed(event, peer, detail);
   const auto reason = Errc(detail);
-  if (incident == Incident::retransmission) {
+  if (event == TraceEvent::retransmission) {
     count_up(histories_[peer].retransmissions);
-  } else if (incident == Incident::probe) {
+  } else if (event == TraceEvent::probe) {
     count_up(histories_[peer].probes);
-  } else if (incident == Incident::session_ended && reason != Errc::closed && reason != Errc::peer_closed) {
+  } else if (event == TraceEvent::session_ended && reason != Errc::closed && reason != Errc::peer_closed) {
     count_up(histories_[peer].sessions_failed);
     histories_[peer].last_failure = reason;
-  } else if (History* history = histories_.find(peer); history != nullptr && incident == Incident::session_opened) {
+  } else if (History* history = histories_.find(peer); history != nullptr && event == TraceEvent::session_opened) {
     history->last_failure = Errc::ok;
   }
 } catch (const std::bad_alloc&) {

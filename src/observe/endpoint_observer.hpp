@@ -17,13 +17,13 @@ struct History {
 
 /// An endpoint's observer. It keeps each peer's history, at no cost in memory while all is well, and the trace if the
 /// settings ask for one.
-class EndpointObserver final : public IncidentObserver {
+class EndpointObserver final : public TraceEventObserver {
  public:
   explicit EndpointObserver(const Settings& settings) {
     if (!settings.trace.empty()) trace_.emplace(settings.trace);
   }
 
-  void noticed(Incident incident, PeerIndex peer, std::uint64_t detail) noexcept override;
+  void noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept override;
 
   History history_of(PeerIndex peer) const {
     const History* history = histories_.find(peer);

@@ -20,7 +20,7 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-// The board's name ends with the bell's descriptor. It holds a serial number, a newline, the report and a zero byte.
+// The report file's name ends with the request pipe's descriptor. It holds a serial number, a newline, the report and a zero byte.
 constexpr std::string_view kReportName = "sennit-stat:";
 constexpr int kPipeBytes = 4096;  // Pipes count against a limit for each user, by their size.
 constexpr Duration kLeastRest = 10ms;
@@ -69,7 +69,7 @@ void StatChannel::answer(const std::function<std::string()>& report) try {
   const Time end = now();
   rest_until_ = end + std::max(kLeastRest, kRestPerWork * (end - start));
 } catch (const std::bad_alloc&) {
-  // The visitor rings again.
+  // The client asks again.
 }
 
 std::vector<std::string> query_stat_channels(pid_t process, Duration timeout) {

@@ -1,7 +1,7 @@
-// How `sennit stat` looks into a domain: a pipe to ring, and a file in memory for the answer. Neither has a name. The
-// visitor reaches both through /proc/PID/fd, so the kernel admits only the process's own user (and root), namespaces
-// are no obstacle, and nothing outlives the process. We never write to a visitor, so none can make us wait.
-// journal/observing.md has the alternatives.
+// How `sennit stat` looks into a domain. The client writes a byte to a pipe, and the progress thread answers by rewriting a
+// file in memory. Neither has a name: the client opens both through /proc/PID/fd. So the kernel admits only the process's
+// own user and root, namespaces are no obstacle, and nothing outlives the process. We never write to a descriptor of the
+// client's, so no client can make us wait. journal/observing.md has the alternatives.
 #pragma once
 
 #include <sys/types.h>
@@ -17,10 +17,10 @@ namespace sennit::observe {
 
 class StatChannel {
  public:
-  /// If the system refuses, the hatch stays shut: the process runs, and cannot be looked into.
+  /// If the system refuses, the channel stays closed: the process runs, and cannot be looked into.
   StatChannel();
 
-  /// Readable when somebody has rung. -1 if shut.
+  /// Readable when a client has asked. -1 if closed.
   int descriptor() const { return request_pipe_.get(); }
   /// Publishes `report()`, unless the last one is so recent that answering would take over a twentieth of the time.
   void answer(const std::function<std::string()>& report);
@@ -32,7 +32,7 @@ class StatChannel {
   Time rest_until_{};
 };
 
-/// A fresh report from each hatch of a process. Throws `Error` with the cause if there is none, or one stays silent.
+/// A fresh report from each channel of a process. Throws `Error` with the cause if there is none, or one stays silent.
 std::vector<std::string> query_stat_channels(pid_t process, Duration timeout);
 
 }  // namespace sennit::observe

@@ -27,7 +27,7 @@ std::string summary_of(const Inspection& endpoint) {
   if (counts.packets_sent + counts.packets_received != 0) {
     text += fmt::format("  network   {} sent in {} packets, {} received in {}\n", in_units(counts.bytes_sent),
                         counts.packets_sent, in_units(counts.bytes_received), counts.packets_received);
-    text += fmt::format("  loss      {} retransmissions ({:.2f}%), {} probes, {} budget cuts; round trip {} us\n",
+    text += fmt::format("  loss      {} retransmissions ({:.2f}%), {} probes, {} cwnd reductions; round trip {} us\n",
                         counts.retransmissions, repeated, counts.probes, counts.cwnd_reductions, gauges.rtt_us);
   }
   counts.for_each([&](std::string_view name, const char* help, std::uint64_t count) {

@@ -14,8 +14,8 @@ constexpr std::string_view kOpening = R"({"traceEvents":[)";
 constexpr std::string_view kClosing = "\n],\"otherData\":{\"writer\":\"sennit\"}}\n";
 constexpr std::size_t kWriteBytes = 64 << 10;
 
-constexpr const char* kIncidentNames[] = {
-    "gap", "retransmission", "probe", "budget cut", "packets shrunk", "session opened", "session ended", "rerouted"};
+constexpr const char* kEventNames[] = {
+    "gap", "retransmission", "probe", "cwnd reduction", "MTU reduction", "session opened", "session ended", "rerouted"};
 
 /// Holds the file's lock, and adds to its list of events.
 class Appender {
@@ -62,8 +62,8 @@ void Trace::add(const Entry& entry) {
   ++added_;
 }
 
-void Trace::noticed(Incident incident, PeerIndex peer, std::uint64_t detail) noexcept {
-  add({.begin = now(), .amount = detail, .peer = peer, .is_incident = true, .incident = incident});
+void Trace::noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept {
+  add({.begin = now(), .amount = detail, .peer = peer, .is_event = true, .event = event});
 }
 
 void Trace::began(OperationSlot operation) noexcept try {
@@ -94,13 +94,13 @@ std::string Trace::timestamp(Time time) const {
 
 std::string Trace::events_of(const Entry& entry, std::uint64_t id, const std::string& place,
                              const std::string& peer) const {
-  if (entry.is_incident) {
-    const std::string detail = entry.incident == Incident::session_ended
+  if (entry.is_event) {
+    const std::string detail = entry.event == TraceEvent::session_ended
                                    ? fmt::format(R"(,"reason":"{}")", name(Errc(entry.amount)))
                                : entry.amount != 0 ? fmt::format(R"(,"bytes":{})", entry.amount)
                                                    : "";
-    return fmt::format(R"({{"ph":"i","s":"t","cat":"incident","name":"{}",{},"ts":{},"args":{{"peer":"{}"{}}}}})",
-                       kIncidentNames[int(entry.incident)], place, timestamp(entry.begin), peer, detail);
+    return fmt::format(R"({{"ph":"i","s":"t","cat":"event","name":"{}",{},"ts":{},"args":{{"peer":"{}"{}}}}})",
+                       kEventNames[int(entry.event)], place, timestamp(entry.begin), peer, detail);
   }
   // Operations overlap without nesting, which only the format's asynchronous slices may do.
   const std::string_view phrase = phrase_of(entry.operation);

@@ -11,16 +11,16 @@
 
 namespace sennit::observe {
 
-/// One endpoint's latest operations and incidents, in a ring, and in the end in a file that Perfetto opens. Many
+/// One endpoint's latest operations and events, in a ring, and in the end in a file that Perfetto opens. Many
 /// endpoints and processes may share the file: each adds its part under a lock, and leaves valid JSON.
-class Trace final : public IncidentObserver, public OperationObserver {
+class Trace final : public TraceEventObserver, public OperationObserver {
  public:
   static constexpr std::size_t kMostEntries = 1 << 16;
 
   /// Throws `Error` if the file cannot be written, or holds something else than a trace.
   explicit Trace(const std::string& path);
 
-  void noticed(Incident incident, PeerIndex peer, std::uint64_t detail) noexcept override;
+  void noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept override;
   void began(OperationSlot operation) noexcept override;
   void ended(OperationSlot operation, const Completion& completion, PeerIndex peer) noexcept override;
 
@@ -31,10 +31,10 @@ class Trace final : public IncidentObserver, public OperationObserver {
   struct Entry {
     Time begin{}, end{};
     Tag tag = 0;
-    std::uint64_t amount = 0;  ///< An operation's bytes, or an incident's detail.
+    std::uint64_t amount = 0;  ///< An operation's bytes, or an event's detail.
     PeerIndex peer{};
-    bool is_incident = false;
-    Incident incident{};
+    bool is_event = false;
+    TraceEvent event{};
     Operation operation{};
     Errc status{};
   };

@@ -35,7 +35,7 @@ struct Options {
   /// Opens what the processes of this machine share about their peers. It is called at most once, and may return null.
   std::function<SharedLiveness*()> open_shared_liveness{};
   std::optional<FixedPolicy> fixed_policy{};
-  IncidentObserver* observer = nullptr;
+  TraceEventObserver* observer = nullptr;
   /// Where relays come from. Without it there are no detours.
   const paths::Directory* directory = nullptr;
   std::function<void(PeerIndex, const PeerPath&)> on_reroute{};

@@ -43,7 +43,7 @@ void PathClient::rerouted(const Address& peer, const paths::Path& path, Time /*n
     active->out.request_immediate_ack();
     shared_.ready_list.mark_ready(*active);
   }
-  if (shared_.options.observer != nullptr) shared_.options.observer->noticed(Incident::rerouted, *index, 0);
+  if (shared_.options.observer != nullptr) shared_.options.observer->noticed(TraceEvent::rerouted, *index, 0);
   if (shared_.options.on_reroute) shared_.options.on_reroute(*index, describe_path(peer, path));
 }
 

@@ -34,8 +34,8 @@ struct SharedState {
     packet_builder.send_or_drop(paths.depart(to, turn, now), packet);
   }
 
-  void trace(Incident incident, const ActiveSession& active, std::uint64_t detail = 0) const {
-    if (options.observer != nullptr) options.observer->noticed(incident, active.peer, detail);
+  void trace(TraceEvent event, const ActiveSession& active, std::uint64_t detail = 0) const {
+    if (options.observer != nullptr) options.observer->noticed(event, active.peer, detail);
   }
 
   DatagramProvider& provider;

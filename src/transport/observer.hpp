@@ -9,7 +9,7 @@
 namespace sennit {
 
 /// Something out of the ordinary with a peer, and what its `detail` is.
-enum class Incident : std::uint8_t {
+enum class TraceEvent : std::uint8_t {
   gap,             ///< Bytes of the peer's that were skipped: lost, or overtaken.
   retransmission,  ///< Bytes sent again.
   probe,           ///< 0. An answer is overdue.
@@ -26,11 +26,11 @@ struct OperationSlot {
   std::uint32_t slot;
 };
 
-class IncidentObserver {
+class TraceEventObserver {
  public:
-  virtual ~IncidentObserver() = default;
+  virtual ~TraceEventObserver() = default;
 
-  virtual void noticed(Incident incident, PeerIndex peer, std::uint64_t detail) noexcept = 0;
+  virtual void noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept = 0;
 };
 
 class OperationObserver {

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(BiasedLock, ExcludesWhileThePrivilegeComesAndGoes) {
+TEST(BiasedLock, ExcludesWhileTheBiasIsGrantedAndRevoked) {
   BiasedLock lock;
   std::uint64_t count = 0, own_turns = 0;
   std::atomic<int> intruders_left = 3;

@@ -76,7 +76,7 @@ TEST(Footprint, AnIdleDomainNeverWakes) {
   });
 }
 
-TEST(Footprint, ADomainFallsIdleAfterItsDozingEndpointsHaveClosed) {
+TEST(Footprint, ADomainFallsIdleAfterItsParkedEndpointsHaveClosed) {
   Node node(private_settings("udp"));
   std::deque<Endpoint> many;
   while (many.size() < 20) {
@@ -85,7 +85,7 @@ TEST(Footprint, ADomainFallsIdleAfterItsDozingEndpointsHaveClosed) {
     node.endpoint.send(peer, 1, {}).check();
     node.finish(2);
   }
-  node.queue.next(100ms);  // They doze, each with an alarm for its peer's next check.
+  node.queue.next(100ms);  // They are parked, each with an alarm for its peer's next check.
   many.clear();
   node.queue.next(2s);
   const std::clock_t start = std::clock();

@@ -72,7 +72,7 @@ TEST(Endpoint, HoldsItsAddressUntilClosedAndNoLonger) {
     const EndpointOptions same{node.endpoint.address()};
     EXPECT_THROW(Endpoint(node.domain, same), Error);
     for (int i = 0; i < 20; ++i) {
-      std::this_thread::sleep_for(2ms);  // The helper goes to sleep on its descriptors.
+      std::this_thread::sleep_for(2ms);  // The progress thread goes to sleep on its descriptors.
       node.endpoint.close();
       node.endpoint = Endpoint(node.domain, node.peers, node.queue, same);
     }
@@ -114,7 +114,7 @@ TEST(MemoryRegion, AKeyIsTakenUntilItsRegionCloses) {
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("in use")));
 }
 
-TEST(Domain, ServesHundredsOfEndpointsMostOfThemDozing) {
+TEST(Domain, ServesHundredsOfEndpointsMostOfThemIdle) {
   for (const char* providers : {"udp", "shm"}) {
     Node node(private_settings(providers));
     std::deque<Endpoint> many;

@@ -44,7 +44,7 @@ TEST(SpinPolicy, LongWaitsSoonCostNothingAndShortOnesBringTheSpinBack) {
   EXPECT_EQ(waiter.wait(1ms, false), 1ms);
 }
 
-TEST(SpinPolicy, OnACrowdedCoreItHardlySpinsUntilTheCrowdLeaves) {
+TEST(SpinPolicy, OnASharedCoreItHardlySpinsUntilTheOtherThreadsLeave) {
   Waiter waiter;
   EXPECT_LT(waiter.wait_often(1'000, 1ms, true), 20ms);
   waiter.wait(100ms, false);
@@ -52,7 +52,7 @@ TEST(SpinPolicy, OnACrowdedCoreItHardlySpinsUntilTheCrowdLeaves) {
   EXPECT_EQ(waiter.wait(1ms, false), 1ms);
 }
 
-TEST(SpinPolicy, OnlyAPollerWhoDoesNothingElseIsMadeToRest) {
+TEST(SpinPolicy, OnlyACallerThatPollsInATightLoopYieldsItsCore) {
   for (const Duration between_polls : {Duration(200ns), Duration(3us)}) {
     SpinPolicy policy;
     bool rested = false;

@@ -95,13 +95,13 @@ TEST(Stat, RefusesAnotherUser) {
   }).join();
 }
 
-TEST(Stat, AFloodOfRingsStopsNeitherTrafficNorOtherVisitors) {
+TEST(Stat, AFloodOfRequestsStopsNeitherTrafficNorOtherClients) {
   const Settings settings = private_settings("udp");
   Process target([&](const Channel& parent) {
     Node node(settings);
     node.endpoint.receive(kAnyPeer, 1, {}).check();
     parent.put(node.endpoint.address());
-    parent.get();  // All the work is the helper's.
+    parent.get();  // All the work is the progress thread's.
   });
   const auto address = target.channel().get<Address>();
   const std::string request_pipe =

@@ -6,6 +6,7 @@
 #include <array>
 #include <cerrno>
 
+#include "base/assert.hpp"
 #include "providers/shm/background_close.hpp"
 
 namespace sennit::shm {
@@ -15,11 +16,11 @@ using namespace std::chrono_literals;
 
 // In each direction. Together they stay well within an open-file limit of 1,024.
 constexpr std::size_t kMostConnections = 96;
-// Connections that have shown no signature. A stranger can make us hold no more than this.
+// Connections that have shown no signature. A process without the key can make us hold no more than this.
 constexpr std::ptrdiff_t kMostUnauthenticated = 16;
-// When lines are short, one that has taken this long gives way, so that paused peers cannot hold them all.
+// When connections are scarce, one that has taken this long gives way, so that paused peers cannot hold them all.
 constexpr Duration kEvictableAfter = 1s;
-// The gap doubles while greetings are held up, or a thousand processes would spend their cores on trying.
+// The gap doubles while handshake messages are held up, or a thousand processes would spend their cores on trying.
 constexpr Duration kShortestRetryGap = 4ms, kLongestRetryGap = 128ms;
 // A peer that is running answers within this time.
 constexpr Duration kPromptAnswer = 200us;
@@ -55,7 +56,7 @@ void ConnectionManager::connect(PeerIndex peer) {
 }
 
 void ConnectionManager::cancel(PeerIndex peer) {
-  if (const auto call = wanted_.extract(peer); call && call.mapped() != nullptr) close(*call.mapped());
+  if (const auto attempt = wanted_.extract(peer); attempt && attempt.mapped() != nullptr) close(*attempt.mapped());
 }
 
 void ConnectionManager::retry_due(Time now) {
@@ -70,13 +71,13 @@ void ConnectionManager::retry_due(Time now) {
   for (std::size_t turns = queue_.size(); turns > 0 && outgoing_.size() < kMostConnections; --turns) {
     const PeerIndex peer = queue_.front();
     queue_.pop_front();
-    const auto call = wanted_.find(peer);
-    if (call != wanted_.end() && call->second == nullptr && !try_connect(peer, now)) queue_.push_back(peer);
+    const auto attempt = wanted_.find(peer);
+    if (attempt != wanted_.end() && attempt->second == nullptr && !try_connect(peer, now)) queue_.push_back(peer);
   }
   if (!queue_.empty()) schedule_round(now);
 }
 
-// Returns false if a line is still held up.
+// Returns false if a connection is still held up.
 bool ConnectionManager::resume(Connections& connections, Time now) {
   for (auto connection = connections.begin(); connection != connections.end();) {
     Connection& current = *connection++;
@@ -141,21 +142,22 @@ bool ConnectionManager::make_room_for_incoming(Time now) {
   return incoming_.size() < kMostConnections;
 }
 
-// Callers wait in the listener's backlog meanwhile.
+// Clients wait in the listener's backlog meanwhile.
 void ConnectionManager::mute_listener(bool muted) {
   muted_ = muted;
   set_events(events_, EPOLL_CTL_MOD, listener_, muted ? 0 : std::uint32_t{EPOLLIN});
 }
 
 void ConnectionManager::add_connection(Connections& connections, Connection connection, Time now) {
+  SENNIT_ASSERT(connections.size() < kMostConnections);
   const int socket = connection.handshake.socket().get();
   by_socket_[socket] = connections.insert(connections.end(), std::move(connection));
   expecting_until_ = now + kPromptAnswer;
 }
 
-// Returns false if the line is held up.
+// Returns false if the connection is held up.
 bool ConnectionManager::advance(Connection& connection, Time now) {
-  const std::optional<PeerIndex> callee = connection.callee;
+  const std::optional<PeerIndex> server = connection.server;
   Handshake::Step step = Handshake::Step::refused;
   Errc reason = Errc::peer_refused;
   try {
@@ -170,31 +172,31 @@ bool ConnectionManager::advance(Connection& connection, Time now) {
     schedule_round(now);
   } else if (step == Handshake::Step::accepted) {
     finish_handshake(connection, now);
-  } else if (!callee) {
+  } else if (!server) {
     close(connection);
   } else if (step == Handshake::Step::broken) {
-    reconnect_later(*callee, now);
+    reconnect_later(*server, now);
   } else {
-    fail(*callee, reason);
+    fail(*server, reason);
   }
   return step != Handshake::Step::held_up;
 }
 
-// When two endpoints call each other at once, the call from the lower address wins. The other hangs up its own call
+// When two endpoints connect at once, the connection from the lower address wins. The other closes its own
 // before it accepts, so an offer that it had already made can no longer be accepted.
 Handshake::Step ConnectionManager::consider_offer(Connection& connection, Time now) {
-  const Address caller = connection.handshake.result().address;
-  const std::optional<PeerIndex> known = peers_.find(caller);
+  const Address client = connection.handshake.result().address;
+  const std::optional<PeerIndex> known = peers_.find(client);
   const bool crossed = known && connecting(*known);
-  const bool welcome = crossed ? caller < self_.address : caller != self_.address && owner_.admits(caller);
+  const bool welcome = crossed ? client < self_.address : client != self_.address && owner_.admits(client);
   if (welcome && crossed) reconnect_later(*known, now);
   return welcome ? connection.handshake.accept() : Handshake::Step::broken;
 }
 
 void ConnectionManager::finish_handshake(Connection& connection, Time now) {
   HandshakeResult result = std::move(connection.handshake.result());
-  const PeerIndex peer = connection.callee ? *connection.callee : peers_.intern(result.address);
-  if (!connection.callee) close(connection);
+  const PeerIndex peer = connection.server ? *connection.server : peers_.intern(result.address);
+  if (!connection.server) close(connection);
   cancel(peer);
   owner_.connected(peer, std::move(result), now);
 }
@@ -202,7 +204,7 @@ void ConnectionManager::finish_handshake(Connection& connection, Time now) {
 void ConnectionManager::close(Connection& connection) {
   // A forked child may hold the socket too, and then closing it would not take it out of the event set.
   set_events(events_, EPOLL_CTL_DEL, connection.handshake.socket(), 0);
-  (connection.callee ? outgoing_ : incoming_).erase(by_socket_.extract(connection.handshake.socket().get()).mapped());
+  (connection.server ? outgoing_ : incoming_).erase(by_socket_.extract(connection.handshake.socket().get()).mapped());
 }
 
 void ConnectionManager::reconnect_later(PeerIndex peer, Time now) {

@@ -1,5 +1,9 @@
-// Makes and takes the calls that open sessions, without ever blocking and within a fixed number of descriptors.
-// A call that fails for a passing reason is made again until its owner cancels it.
+// Makes and accepts the unix-socket connections over which sessions are opened. It never blocks, and it holds a fixed
+// number of descriptors however many peers connect at once. A connection is closed as soon as its handshake is over.
+//
+// An attempt that fails for a passing reason, such as a full backlog, is repeated with jitter until its owner cancels
+// it. When two endpoints connect to each other at once, the connection from the lower address wins, as in BGP's
+// collision detection (RFC 4271, 6.8). The invariant is that one session at most comes of the two.
 #pragma once
 
 #include <deque>
@@ -17,8 +21,8 @@ class ConnectionManager {
   class Owner {
    public:
     virtual ~Owner() = default;
-    virtual bool admits(const Address& caller) = 0;
-    /// A session is open, whoever called. Any call of ours to that peer is over.
+    virtual bool admits(const Address& client) = 0;
+    /// A session is open, whichever side connected. Any attempt of ours to reach that peer is over.
     virtual void connected(PeerIndex peer, HandshakeResult result, Time now) = 0;
     /// `no_route` means that nobody listens there.
     virtual void connect_failed(PeerIndex peer, Errc reason) = 0;
@@ -32,12 +36,12 @@ class ConnectionManager {
   void cancel(PeerIndex peer);
   bool connecting(PeerIndex peer) const { return wanted_.contains(peer); }
   std::size_t pending() const { return wanted_.size(); }
-  /// Whether a greeting is expected soon.
+  /// Whether a handshake message is expected soon.
   bool expects_message(Time now) const { return now < expecting_until_; }
 
-  /// Takes in greetings and new connections. Returns whether there were any.
+  /// Takes in handshake messages and new connections. Returns whether there were any.
   bool listen(Time now);
-  /// Makes the calls that are due.
+  /// Makes the attempts that are due.
   void retry_due(Time now);
   Time next_deadline() const { return next_round_; }
   int wait_descriptor() const { return events_.get(); }
@@ -46,7 +50,7 @@ class ConnectionManager {
   struct Connection {
     Handshake handshake;
     Time since;
-    std::optional<PeerIndex> callee;  ///< Empty if the other side called.
+    std::optional<PeerIndex> server;  ///< Empty if the other side connected.
   };
   using Connections = std::list<Connection>;
 
@@ -71,7 +75,7 @@ class ConnectionManager {
   FileDescriptor events_;
   Random random_;
   Duration retry_gap_;
-  std::unordered_map<PeerIndex, Connection*> wanted_;  ///< Null while the call waits in `queue_`.
+  std::unordered_map<PeerIndex, Connection*> wanted_;  ///< Null while the attempt waits in `queue_`.
   std::deque<PeerIndex> queue_;                        ///< May also hold peers that are no longer wanted.
   Connections outgoing_, incoming_;                    ///< Oldest first.
   std::unordered_map<int, Connections::iterator> by_socket_;

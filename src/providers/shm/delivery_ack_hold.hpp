@@ -1,3 +1,7 @@
+// Piggybacking of a delivery ACK that its sender is waiting for. The ACK and a prompt reply cost one cache line between
+// them if they go together, so a lone ACK is held while the application looks at the message. If no reply follows, the ACK
+// is late, at worst until the progress thread takes over. So only an endpoint that has sent many ACKs holds one, and it
+// stops for a while after each miss. TCP's ping-pong mode makes the same guess.
 #pragma once
 
 #include <cstdint>
@@ -7,8 +11,6 @@
 
 namespace sennit::shm {
 
-/// A delivery ACK and a prompt reply cost one cache line between them if they go together. Holding the delivery ACK
-/// back is a bet on that reply, which only a busy endpoint makes, and not for a while after losing it.
 class DeliveryAckHold {
  public:
   /// The caller is returning to the application, and only this peer has anything waiting. Returns whether to hold it.
@@ -23,14 +25,14 @@ class DeliveryAckHold {
 
   /// Whatever waited is about to be sent.
   void end(Moment moment) {
-    if (std::exchange(holding_, false) && moment != Moment::posting) chances_to_skip_ = kChancesSkippedAfterLoss;
+    if (std::exchange(holding_, false) && moment != Moment::posting) chances_to_skip_ = kChancesSkippedAfterMiss;
   }
 
  private:
   static constexpr std::size_t kLoneDeliveryAckBytes = 8;
-  static constexpr std::uint32_t kChancesSkippedAfterLoss = 256;
+  static constexpr std::uint32_t kChancesSkippedAfterMiss = 256;
 
-  std::uint32_t chances_to_skip_ = kChancesSkippedAfterLoss;
+  std::uint32_t chances_to_skip_ = kChancesSkippedAfterMiss;
   bool holding_ = false;
 };
 

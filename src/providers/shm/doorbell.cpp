@@ -74,7 +74,7 @@ bool Notifier::notify(Incarnation incarnation, DoorbellToken token) {
   };
   if (send()) return true;
   if (errno != EAGAIN) return errno != ECONNREFUSED;
-  // Either that bell is ringing already, or rings that paused peers have not heard fill our socket's buffer.
+  // Either that doorbell's queue is full, or datagrams that paused peers have not read fill our socket's buffer.
   if (FileDescriptor fresh = open_local_socket(SOCK_DGRAM)) socket_ = std::move(fresh);
   return send() || errno != ECONNREFUSED;
 }

@@ -1,5 +1,9 @@
-// How endpoints get each other's attention: a flag in the lobby for a session that is not being polled, and a datagram
-// for an endpoint that sleeps. One socket rings every peer, so a session holds no descriptor.
+// How an endpoint is notified of work that it is not polling for. The sender sets the session's bit in the receiver's
+// shared bitmap. If the receiver has announced that it sleeps, the sender also sends a datagram to its doorbell socket.
+//
+// UCX's shared-memory transport signals through a unix datagram socket in the same way. One socket notifies every peer,
+// so a session holds no descriptor. The doorbell is named after the endpoint's incarnation, and so its absence proves
+// that the peer has exited.
 #pragma once
 
 #include <bit>
@@ -11,13 +15,13 @@
 
 namespace sennit::shm {
 
-/// The content of a datagram that rings a doorbell. The kernel drops any other, and does so in the sender's thread, so
+/// The content of a datagram to a doorbell. The kernel drops any other, and does so in the sender's thread, so
 /// that a process without the key can neither wake an endpoint nor leave descriptors in its socket.
 enum class DoorbellToken : std::uint64_t {};
 
 DoorbellToken doorbell_token(const Secret& key, Incarnation incarnation);
 
-/// An endpoint's own lobby and bell.
+/// An endpoint's own bitmap and socket.
 class Doorbell {
  public:
   Doorbell(Incarnation incarnation, DoorbellToken token);
@@ -37,7 +41,7 @@ class Doorbell {
     }
   }
 
-  /// Asks to be rung. Look for work once more afterwards: a peer may have missed this.
+  /// Asks to be notified. Look for work once more afterwards: a peer may have missed this.
   void announce_sleep();
   /// Returns whether a sleep had been announced.
   bool end_sleep() {
@@ -62,7 +66,7 @@ class Doorbell {
 
 void raise_flag(DoorbellBitmap& bitmap, std::uint32_t flag);
 
-/// Rings other endpoints' bells.
+/// Sends datagrams to other endpoints' doorbells.
 class Notifier {
  public:
   Notifier();

@@ -26,12 +26,12 @@ HandshakeResult HandshakeResult::to_self(const Identity& self) {
 }
 
 Handshake::Handshake(const Identity& self, UntrustedSocket socket)
-    : self_(self), socket_(std::move(socket)), callee_(self.address), expected_(Kind::hello) {
+    : self_(self), socket_(std::move(socket)), server_(self.address), expected_(Kind::hello) {
   result_.ours = 1;
 }
 
-Handshake::Handshake(const Identity& self, UntrustedSocket socket, const Address& callee)
-    : self_(self), socket_(std::move(socket)), callee_(callee), expected_(Kind::challenge) {
+Handshake::Handshake(const Identity& self, UntrustedSocket socket, const Address& server)
+    : self_(self), socket_(std::move(socket)), server_(server), expected_(Kind::challenge) {
   result_.theirs = 1;
   send_message(Kind::hello);  // If it fails, the socket soon reads as broken.
 }
@@ -45,7 +45,7 @@ Handshake::Step Handshake::advance() {
   if (arrival != Arrival::message) return arrival == Arrival::broken ? Step::broken : Step::waiting;
   if (message.version != kLayoutVersion || message.kind != expected_ ||
       !same_signature(message.signature, signature_of(message)) || !sender_matches(message)) {
-    // Unsigned and empty: a stranger gets nothing to guess the key against.
+    // Unsigned and empty: a process without the key gets nothing to guess the key against.
     const Message refusal{.kind = Kind::refusal};
     send_with_files(socket_, bytes_of(refusal), {});
     return Step::refused;
@@ -103,7 +103,7 @@ void Handshake::stop_listening() { shutdown(socket_.get(), SHUT_RD); }
 Digest Handshake::signature_of(const Message& message) const {
   static_assert(std::has_unique_object_representations_v<Message>);
   const ConstBytes content = bytes_of(message).first(offsetof(Message, signature));
-  return self_.key.sign("shm greeting", {bytes_of(callee_), last_signature_, content});
+  return self_.key.sign("shm handshake", {bytes_of(server_), last_signature_, content});
 }
 
 // Our own user counts too, since in a container it may know itself by another number.

@@ -1,13 +1,15 @@
-// One connection's way to a session. Neither side parts with memory until the other has signed its fresh nonce.
+// The handshake that turns a unix-socket connection into a session. It is a mutual challenge and response under the
+// job's key, and its invariant is that neither side passes memory until the other has signed its fresh nonce.
 //
-//   caller                          answerer
-//   hello      (nonce)        ->
-//                             <-    challenge (nonce), or refusal
-//   offer      + its lobby, its outbox, the session's memory  ->
-//                             <-    acceptance + its lobby, its outbox
+//   client                                                                  server
+//   hello (nonce)                                                       ->
+//                                                                       <-  challenge (nonce), or refusal
+//   offer + its doorbell bitmap, its bounce pool, the session's memory  ->
+//                                                                       <-  acceptance + its bitmap, its bounce pool
 //
-// Every greeting is signed over the address that was called and the greeting before it. It also names its
-// sender's user, or another user could pass the greetings on and keep the memory.
+// Every message is signed over the server's address and the message before it. It also names its sender's user, which
+// the receiver checks against the kernel's word (SO_PEERCRED). Otherwise another user could relay the messages and keep
+// the memory.
 #pragma once
 
 #include <cstdint>
@@ -57,20 +59,20 @@ class Handshake {
   enum class Step : std::uint8_t {
     waiting,
     held_up,   ///< The kernel lets no more descriptors travel just now. Call `advance` again later.
-    offered,   ///< A caller has proved itself: `accept`, or hang up.
-    accepted,  ///< Our call was accepted.
+    offered,   ///< A client has proved that it holds the key: `accept`, or close the connection.
+    accepted,  ///< Our offer was accepted.
     refused,   ///< The other side holds another key, or speaks another version.
     broken,
   };
 
-  /// Answers a connection.
+  /// The server's side of a connection.
   Handshake(const Identity& self, UntrustedSocket socket);
-  /// Calls on a connection to this address.
-  Handshake(const Identity& self, UntrustedSocket socket, const Address& callee);
+  /// The client's side of a connection to this address.
+  Handshake(const Identity& self, UntrustedSocket socket, const Address& server);
 
-  /// Reads and answers the next greeting, if it has come. Throws `Error` if memory cannot be made or mapped.
+  /// Reads and answers the next handshake message, if it has come. Throws `Error` if memory cannot be made or mapped.
   Step advance();
-  /// Gives `accepted`; `held_up`; or `broken` if the caller has hung up, and so will never use the session.
+  /// Gives `accepted`; `held_up`; or `broken` if the client has closed the connection, and so will never use the session.
   Step accept();
   /// After this the other side cannot accept, so one more `advance` gives the last word.
   void stop_listening();
@@ -92,7 +94,7 @@ class Handshake {
     std::uint64_t user = 0;
     Incarnation incarnation{};
     std::uint64_t incarnation_address =
-        0;  ///< Where the sender keeps `life`; told only to a peer that has proved itself.
+        0;  ///< Where the sender keeps its incarnation; told only to a peer that has proved itself.
     Digest nonce{};
     Digest signature{};
   };
@@ -106,7 +108,7 @@ class Handshake {
 
   const Identity& self_;
   UntrustedSocket socket_;
-  Address callee_;
+  Address server_;
   Kind expected_;
   Digest last_signature_{};
   bool held_up_ = false;

@@ -1,4 +1,5 @@
-// Reading a peer's private memory with cross-memory attach. Nobody ever writes to another's.
+// Reading a peer's private memory with cross-memory attach (`process_vm_readv`), as Open MPI and UCX do. Unlike them we
+// never write to another process, since a writer that was paused could land in a buffer whose receive has long failed.
 #pragma once
 
 #include <sys/types.h>
@@ -12,7 +13,7 @@ namespace sennit::shm {
 
 class PeerMemory {
  public:
-  /// The memory of the process at the other end of `socket`, which keeps `life` at `incarnation_address`. Nothing if
+  /// The memory of the process at the other end of `socket`, which keeps its incarnation at `incarnation_address`. Nothing if
   /// that is another user's, or in another namespace of processes, or if the kernel forbids us to read it.
   static std::optional<PeerMemory> attach(const FileDescriptor& socket, Incarnation incarnation,
                                           std::uint64_t incarnation_address);

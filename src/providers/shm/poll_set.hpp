@@ -1,10 +1,13 @@
-// Which sessions an endpoint polls, and when it signals its peers. Idle sessions cost nothing on either count.
+// Which sessions an endpoint polls, and when it notifies its peers. An idle session costs nothing on either count.
 //
-// A session with recent traffic is hot: every pass looks at its ring. One that stays idle cools, and says so in its
-// memory; from then on its peer raises a flag in our lobby. Each of those steps races with the peer's next write, and
-// both sides settle it as Dekker did: write, fence, read. But a fence after every message would wait for the ring's
-// cache line to cross between cores. So a peer that seems attentive is believed for the moment, and looked at again,
-// behind one fence for all, when there is nothing better to do. See journal/shm-rings.md.
+// A session with recent traffic is active: every poll looks at its ring. One that stays idle is deactivated, and says so
+// in its shared memory; from then on its peer sets a bit in our doorbell bitmap after each write. This is the switch
+// between polling and interrupts that Linux's NAPI makes.
+//
+// The invariant is that a written frame is either polled for or notified. Deactivating, or going to sleep, races with
+// the peer's next write, and both sides settle that as in Dekker's algorithm: write, fence, read. But a fence after every
+// message would wait for the ring's cache line to cross between cores. So a writer whose peer seems to be polling skips
+// it, and checks again behind one fence for all sessions when it is next idle. See journal/shm-rings.md.
 #pragma once
 
 #include <algorithm>
@@ -14,7 +17,7 @@
 
 namespace sennit::shm {
 
-/// A link that can be attended to.
+/// A session with the state that the poll set keeps for it.
 class PolledSession : public Session {
  public:
   using Session::Session;
@@ -35,13 +38,13 @@ class PollSet {
     active_.push_back(&session);
     session.active_ = true;
   }
-  /// Before a link goes. Not from within `poll`.
+  /// Before a session goes. Not from within `poll`.
   void forget(PolledSession& session) {
     if (session.active_) std::erase(active_, &session);
     if (session.unconfirmed_) std::erase(unconfirmed_, &session);
   }
 
-  /// Calls `serve(link)` for each hot link that has news or can resume sending, and returns whether any had.
+  /// Calls `serve(session)` for each active session that has news or can resume sending, and returns whether any had.
   template <class Serve>
   bool poll(Serve serve) {
     bool any = false;
@@ -65,7 +68,7 @@ class PollSet {
   /// Whether the caller seems to be waiting, so that there is time for work that can be done ahead.
   bool idle() const { return empty_polls_ >= kPollsUntilIdle; }
 
-  /// After a write to the link, or a read that the peer may be waiting for.
+  /// After a write to the session, or a read that the peer may be waiting for.
   void announce(PolledSession& session) {
     if (!session.peer_polling()) {
       std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -81,7 +84,7 @@ class PollSet {
   bool prepare_to_sleep(Doorbell& doorbell);
 
  private:
-  /// Idle links are polled this many times in all before they cool: the more there are, the sooner.
+  /// Idle sessions are polled this many times in all before they are deactivated: the more there are, the sooner.
   static constexpr std::size_t kIdlePolls = 16384;
   /// A caller that empties its completion queue makes a fruitless poll or two on its way to the next send.
   static constexpr std::uint32_t kPollsUntilIdle = 3;

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <limits>
 
+#include "base/assert.hpp"
 #include "base/byte_order.hpp"
 #include "base/clock.hpp"
 #include "providers/shm/protocol_selector.hpp"
@@ -19,7 +20,7 @@ constexpr std::size_t kFullFrame = 448;
 constexpr std::size_t kMaxRingPayload = kMaxFrameBody - kFullFrame - sizeof(RecordWord) - kMaxRecordHeader;
 // Then other sessions get their turn.
 constexpr std::size_t kFramesAtOnce = 32;
-// A fetch of this much would keep the reader from its other peers for about 0.1 ms.
+// A single copy of this much would keep the reader from its other peers for about 0.1 ms.
 constexpr std::size_t kMaxSingleCopy = 1 << 20;
 // Less than this is over before the next message of an exchange, and can be prefetched for in the gaps.
 constexpr std::size_t kBulkBytes = 4 * kBlockBytes;
@@ -77,6 +78,7 @@ RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, st
   const bool asked_for = payload.size() >= kLeastSingleCopy && !record.changing &&
                          (single_copy_classes >> size_class_of(payload.size()) & 1) != 0;
   if (asked_for || payload.size() > room) {
+    SENNIT_ASSERT(record.loan != 0 && !record.changing && loan_count_ < kMostLoans);
     place = Place::sender;
     store(rest, Reference{reinterpret_cast<std::uintptr_t>(payload.data())});
     loans_[(first_loan_ + loan_count_++) % kMostLoans] = {ring_.position(), record.loan, payload.size()};

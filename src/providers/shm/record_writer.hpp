@@ -1,4 +1,9 @@
-// The sending half of a session: pulls records from the client, and decides where each payload travels.
+// The sending half of a session. It asks the client for records, packs them into frames, and chooses each payload's
+// protocol. A small payload goes inline in the ring, and a larger one through the bounce pool. If the receiver has asked
+// for a single copy, only the payload's address is sent. These are UCX's short, bcopy and zcopy protocols.
+//
+// The invariant is that a payload sent by address stays on loan from the client until the receiver has passed its frame,
+// or has been told that the session is over.
 #pragma once
 
 #include <array>
@@ -24,10 +29,10 @@ class RecordWriter {
 
   RecordWriter(PeerIndex peer, const Shared& shared, Side& ours, const Side& theirs);
 
-  /// Pulls a bounded number of records, and none once `close_reason` is set. Returns whether more could be pulled at
+  /// Sends a bounded number of records, and none once `close_reason` is set. Returns whether more could be sent at
   /// once.
   bool send(const Errc& close_reason);
-  /// Whether records wait for room, or payloads to be fetched: whether the reader's progress matters.
+  /// Whether records wait for room, or payloads to be read from our memory: whether the reader's progress matters.
   bool stalled() const { return blocked_ || loan_count_ != 0; }
   /// Whether it is worth calling `send` again.
   bool resumable() const { return stalled() && ring_.reader_moved(); }
@@ -44,12 +49,12 @@ class RecordWriter {
   bool peer_has_bulk_to_read();
   void release_consumed_blocks() { lease_.release_consumed(); }
 
-  /// Once the peer has been told that the session is over, and so will trust nothing more that it fetches.
+  /// Once the peer has been told that the session is over, and so will trust nothing more that it reads from our memory.
   void recall_loans();
   bool holds_blocks();
 
  private:
-  /// A payload that the peer is to fetch.
+  /// A payload that the peer is to read from our memory.
   struct Loan {
     std::uint64_t frame, token;
     std::size_t size;

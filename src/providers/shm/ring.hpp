@@ -1,12 +1,15 @@
-// A stream of frames from one writer to one reader. A frame starts on a cache line, with a word that holds its size and
-// the lap of the ring. That word is stored last, and is the very word that the reader polls: so a small frame costs one
-// cache miss, and a frame whose writer died halfway does not exist.
+// A single-producer, single-consumer ring of frames. A frame starts on a cache line, with a word that holds its size and
+// the lap of the ring. That word is stored last, and is the very word that the reader polls, as in FastForward and in
+// Open MPI's fast boxes. So a small frame costs one cache miss, and a frame whose writer died halfway does not exist.
+//
+// The invariant is that the word at the reader's position shows the current lap only once its frame is complete.
 #pragma once
 
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
 
+#include "base/assert.hpp"
 #include "providers/shm/layout.hpp"
 #include "providers/shm/write_prefetch.hpp"
 #include "sennit/buffers.hpp"
@@ -17,7 +20,7 @@ inline constexpr std::size_t kFrameWordBytes = sizeof(std::uint32_t);
 inline constexpr std::size_t kMaxFrameBody = kMaxFrameBytes - kFrameWordBytes;
 
 /// Private room for the frame that is being made. Whole lines of it are published, so a peer may see the end of
-/// an earlier frame, as it may see all of the outbox.
+/// an earlier frame, as it may see all of the bounce pool.
 struct FrameDraft {
   std::byte* body() { return bytes.data() + kFrameWordBytes; }
 
@@ -75,6 +78,7 @@ class RingWriter {
 
   /// The frame is drafted elsewhere, so that the line which the reader polls is written in one go and crosses once.
   void publish(const FrameDraft& draft, std::size_t body_size) {
+    SENNIT_ASSERT(body_size != 0 && body_size <= kMaxFrameBody);
     const RingCursor frame = cursor_;
     cursor_.pass(body_size);
     std::byte* start = frame.body() - kFrameWordBytes;

@@ -1,4 +1,6 @@
-// One open session: its two streams, and the signals about attention, incarnation and death that go with them.
+// One open session: a stream of records in each direction, and the control words for notification, keepalives and
+// closing. Each word in its shared memory has one writer and there are no locks, so a peer may be killed or paused at any
+// instruction without blocking us.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +35,7 @@ class Session {
   /// Gives the client all that a peer who will write no more has left.
   void receive_rest();
 
-  // Attention. A signal is sure to arrive only if a full fence lies between it and the write that it announces.
+  // Notification. A signal is sure to arrive only if a full fence lies between it and the write that it announces.
 
   /// Whether the peer seems to be polling this session.
   bool peer_polling() const {
@@ -46,9 +48,9 @@ class Session {
   /// Before we look away, and after we are back: whether we need a signal when the peer has read something.
   void want_room(bool wanted) { update(ours_.wants_room, wanted); }
 
-  // Incarnation and death.
+  // Liveness and closing.
 
-  /// Asks for a sign of liveness, trusting nothing in the lobby. Returns false if the peer is certainly dead.
+  /// Asks for a sign of liveness, trusting nothing in the doorbell bitmap. Returns false if the peer is certainly dead.
   bool probe(Time now);
   /// Whether the peer's endpoint is still there, paused or not. Asking does not wake it.
   bool peer_exists();

@@ -15,7 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// How often a busy endpoint spends a system call on looking for new callers.
+// How often a busy endpoint spends a system call on looking for new connections.
 constexpr Duration kListenGap = 250us;
 // Traffic is reported as a proof of liveness no more often than this.
 constexpr Duration kProofGap = 50ms;
@@ -287,7 +287,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     const bool new_incarnation =
         record.last_incarnation != Incarnation{} && record.last_incarnation != result.incarnation;
     if (record.session) {
-      record.session->receive();  // Its last words may explain more.
+      record.session->receive();  // It may have been closed in good order.
       record.session->abort(new_incarnation ? Errc::peer_restarted : Errc::session_reset);
       end_session(peer, record.session->close_reason());
     }

@@ -1,5 +1,5 @@
 // Writing to memory that another core has just read. Each such cache line must first be taken back from that core, and
-// stores wait for that one after another; asking ahead of time lets the waits overlap. See journal/shm-rings.md.
+// stores wait for that one after another. A prefetch for write lets the waits overlap. See journal/shm-rings.md.
 #pragma once
 
 #include <cstring>
@@ -18,7 +18,7 @@ namespace sennit::shm {
 #endif
 }
 
-/// Also claims the lines that follow the copy, for the next one.
+/// Also prefetches the lines that follow the copy, for the next one.
 inline void copy_with_prefetch(std::byte* to, ConstBytes from) {
   constexpr std::size_t kAhead = 1024;
   std::size_t at = 0;

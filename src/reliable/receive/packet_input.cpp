@@ -76,7 +76,7 @@ void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp t
     ++shared_.statistics.dropped_no_room;
   } else if (offset > highest) {
     note_gap(active_.in.widen_gap(highest, offset));
-    shared_.trace(Incident::gap, active_, offset - highest);
+    shared_.trace(TraceEvent::gap, active_, offset - highest);
   } else if (packet.header.retransmission) {
     sample_.filled_gap = true;
     shared_.network.saw_loss();
@@ -168,7 +168,7 @@ void PacketInput::judge_congestion() {
   if (sample_.ecn_marked) shared_.statistics.packets_ecn_marked += sample_.packets;
   if (shared_.congestion.on_arrival(sample_, incast, active_.in.suspects_overflow, now_)) {
     ++shared_.statistics.cwnd_reductions;
-    shared_.trace(Incident::cwnd_reduction, active_);
+    shared_.trace(TraceEvent::cwnd_reduction, active_);
   }
   shared_.network.high_random_loss = shared_.congestion.random_loss() > NetworkEstimates::kHighRandomLoss;
 }

@@ -17,7 +17,7 @@ void shrink(SharedState& shared, ActiveSession& active, Time now) {
   active.keep_until = now + kShrunkFor;
   active.failures_at_last_shrink = active.out.failed_retransmissions();
   ++shared.statistics.mtu_reductions;
-  shared.trace(Incident::mtu_reductions, active, active.packet_bytes);
+  shared.trace(TraceEvent::mtu_reductions, active, active.packet_bytes);
 }
 
 }  // namespace

@@ -107,7 +107,7 @@ void Transmission::send_retransmissions() {
     const bool alone = range.end == out_.stream.end() && range.size() + ack_bytes_ <= payload_;
     if (!send_packet(range, Carries::retransmission, alone)) return;
     ++shared_.statistics.retransmissions;
-    shared_.trace(Incident::retransmission, active_, range.size());
+    shared_.trace(TraceEvent::retransmission, active_, range.size());
     sent_retransmission_ = true;
   }
 }

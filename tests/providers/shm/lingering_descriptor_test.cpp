@@ -104,10 +104,10 @@ TEST(LingeringDescriptor, NeverEntersADoorbellWithoutItsToken) {
   const DoorbellToken token{unguessable_number()};
   Doorbell doorbell(incarnation, token);
   allow_files(doorbell.socket(), true);  // As on a kernel that cannot refuse them.
-  const FileDescriptor stranger = connect_to(SocketName::doorbell(incarnation), SOCK_DGRAM);
-  EXPECT_TRUE(send_with_files(stranger, bytes_of(incarnation), std::array{STDERR_FILENO}));
-  EXPECT_TRUE(send_with_files(stranger, bytes_of(token).first(4), {}));
-  EXPECT_TRUE(send_with_files(stranger, {}, {}));
+  const FileDescriptor outsider = connect_to(SocketName::doorbell(incarnation), SOCK_DGRAM);
+  EXPECT_TRUE(send_with_files(outsider, bytes_of(incarnation), std::array{STDERR_FILENO}));
+  EXPECT_TRUE(send_with_files(outsider, bytes_of(token).first(4), {}));
+  EXPECT_TRUE(send_with_files(outsider, {}, {}));
   EXPECT_FALSE(test::is_readable(doorbell.socket().get()));
   EXPECT_TRUE(Notifier().notify(incarnation, token));
   EXPECT_TRUE(test::is_readable(doorbell.socket().get()));

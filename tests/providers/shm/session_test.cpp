@@ -19,10 +19,10 @@ using testing::IsEmpty;
 
 constexpr Duration kShortTimeout = 600ms;
 
-bool rung(Station& station) { return test::is_readable(station.transport().wait_descriptor()); }
+bool woken(Station& station) { return test::is_readable(station.transport().wait_descriptor()); }
 
 void fall_asleep(Station& station) {
-  ASSERT_TRUE(run_until({&station}, [&] { return station.transport().prepare_to_sleep() && !rung(station); }));
+  ASSERT_TRUE(run_until({&station}, [&] { return station.transport().prepare_to_sleep() && !woken(station); }));
 }
 
 TEST(Session, CarriesEverySizeInOrderBothWays) {
@@ -45,7 +45,7 @@ TEST(Session, ReachesItself) {
   EXPECT_TRUE(delivers(a, a, 3 * kBouncePoolBytes));
 }
 
-TEST(Session, CrossedCallsOpenOneSessionWhateverTheInterleaving) {
+TEST(Session, SimultaneousConnectsOpenOneSessionWhateverTheInterleaving) {
   Random random(3);
   for (int trial = 0; trial < 200; ++trial) {
     Station a, b;
@@ -60,9 +60,9 @@ TEST(Session, CrossedCallsOpenOneSessionWhateverTheInterleaving) {
 }
 
 TEST(Session, LocatesPeers) {
-  Station a, b, stranger({.key = "another key"});
+  Station a, b, outsider({.key = "another key"});
   EXPECT_EQ(a.transport().locate(a.index_of(b.address())), Presence::ours);
-  EXPECT_EQ(a.transport().locate(a.index_of(stranger.address())), Presence::foreign);
+  EXPECT_EQ(a.transport().locate(a.index_of(outsider.address())), Presence::foreign);
   EXPECT_EQ(a.transport().locate(a.index_of(fresh_address())), Presence::absent);
   EXPECT_THROW(Station({.address = a.address()}), Error);
   EXPECT_EQ(obstacle(), std::nullopt);
@@ -77,10 +77,10 @@ TEST(Session, NobodyThereIsNoRoute) {
 }
 
 TEST(Session, AnotherKeyIsRefusedAndLeavesNoTrace) {
-  Station a, stranger({.key = "another key"});
-  stranger.send(a.address(), 1);
-  ASSERT_TRUE(run_until({&a, &stranger}, [&] { return !stranger.log(a.address()).endings.empty(); }));
-  EXPECT_THAT(stranger.log(a.address()).endings, ElementsAre(Errc::peer_refused));
+  Station a, outsider({.key = "another key"});
+  outsider.send(a.address(), 1);
+  ASSERT_TRUE(run_until({&a, &outsider}, [&] { return !outsider.log(a.address()).endings.empty(); }));
+  EXPECT_THAT(outsider.log(a.address()).endings, ElementsAre(Errc::peer_refused));
   EXPECT_EQ(a.known_peers(), 0U);
 }
 
@@ -92,7 +92,7 @@ TEST(Session, APeerPausedFromTheStartTimesOutAndIsReachableLater) {
   EXPECT_TRUE(delivers(a, b, 100));
 }
 
-TEST(Session, ManyPausedPeersDoNotKeepACallFromAHealthyOne) {
+TEST(Session, ManyPausedPeersDoNotBlockConnectingToAHealthyOne) {
   Station a({.peer_timeout = 1h}), b;
   std::list<Station> paused(100);
   for (Station& peer : paused) a.send(peer.address(), 1);
@@ -198,7 +198,7 @@ TEST(Session, ANewIncarnationIsRecognised) {
   }
 }
 
-TEST(Session, WhatWasSentBeforeAGoodbyeOutlivesTheSender) {
+TEST(Session, WhatWasSentBeforeClosingOutlivesTheSender) {
   Station b;
   const Address address = fresh_address();
   {
@@ -223,7 +223,7 @@ TEST(Session, AnAbortStopsDeliveryAtOnce) {
   EXPECT_EQ(b.log(a.address()).received, 2U);
 }
 
-TEST(Sleep, ASleepingReaderIsRung) {
+TEST(Sleep, ASleepingReaderIsWoken) {
   Station a, b;
   ASSERT_TRUE(delivers(a, b, 1));
   for (const int idle_polls : {0, 100000}) {
@@ -231,19 +231,19 @@ TEST(Sleep, ASleepingReaderIsRung) {
     fall_asleep(b);
     a.send(b.address(), 1);
     a.step();
-    EXPECT_TRUE(rung(b));
+    EXPECT_TRUE(woken(b));
     EXPECT_TRUE(b.transport().receive(now()));
   }
 }
 
-TEST(Sleep, AWriterThatWaitsForRoomIsRung) {
+TEST(Sleep, AWriterThatWaitsForRoomIsWoken) {
   for (const std::size_t size : {std::size_t{100}, kBlockBytes}) {
     Station a, b;
     ASSERT_TRUE(delivers(a, b, 1));
     a.send(b.address(), size, 1000);
     fall_asleep(a);
     b.step();
-    EXPECT_TRUE(rung(a));
+    EXPECT_TRUE(woken(a));
   }
 }
 

@@ -45,7 +45,7 @@ TEST(SingleCopy, NothingLandsOnceTheSenderHasGivenUpItsBuffer) {
   EXPECT_TRUE(std::ranges::all_of(b.landing_place(), [](std::byte byte) { return byte == std::byte{0}; }));
 }
 
-TEST(SingleCopy, AGoodbyeWaitsUntilAllIsFetched) {
+TEST(SingleCopy, ClosingWaitsUntilThePeerHasReadEverything) {
   Station a({.attach = true}), b({.attach = true});
   a.send(b.address(), kLarge);
   a.transport().begin_close();

@@ -31,8 +31,8 @@ TEST(Unauthenticated, SilentConnectionsHoldFewDescriptorsAndKeepNobodyOut) {
   EXPECT_LE(open_descriptors() - before - std::ssize(connections), 16);
 }
 
-// The stranger takes a call at the address of an endpoint that is not up yet, and plays it to that endpoint later.
-TEST(Unauthenticated, ARecordedGreetingEarnsNoMemory) {
+// The attacker accepts a connection at the address of an endpoint that is not up yet, and plays it to that endpoint later.
+TEST(Unauthenticated, AReplayedHelloEarnsNoMemory) {
   Station a;
   const Address address = fresh_address();
   std::array<std::byte, 512> buffer;
@@ -64,14 +64,14 @@ TEST(Unauthenticated, MemoryThatCouldShrinkIsNotMapped) {
   EXPECT_THROW(Segment::map(file, sizeof(DoorbellBitmap), Access::read_write), Error);
 }
 
-TEST(Unauthenticated, NoPeerCanWriteToAnOutbox) {
+TEST(Unauthenticated, NoPeerCanWriteToABouncePool) {
   const BouncePool bounce_pool;
   EXPECT_THROW(Segment::map(bounce_pool.file(), kBouncePoolBytes, Access::read_write), Error);
   EXPECT_LT(write(bounce_pool.file().get(), "x", 1), 0);
 }
 
 // The kernel counts the descriptors that a user has under way in sockets against the open-file limit, except for root.
-TEST(Descriptors, AGreetingWaitsWhileTooManyAreUnderWay) {
+TEST(Descriptors, AHandshakeWaitsWhileTooManyAreUnderWay) {
   test::Process([](const test::Channel&) {
     const rlimit few{64, 64};
     ASSERT_TRUE(setrlimit(RLIMIT_NOFILE, &few) == 0 && (geteuid() != 0 || setuid(65533) == 0));

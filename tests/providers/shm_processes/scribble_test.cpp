@@ -30,7 +30,7 @@ void scribble(Random& random) {
   }
 }
 
-TEST(Scribbles, HarmNobodyButTheScribbler) {
+TEST(CorruptedSharedMemory, HarmsOnlyThePeerThatCorruptsIt) {
   Crew crew({.workers = kHonest + 1, .largest = 100 << 10, .between = [random = Random(5)](int rank) mutable {
                if (rank == kHonest) scribble(random);
              }});

@@ -27,7 +27,7 @@ RegionKey key_for_writer(int rank) { return RegionKey{mix(rank + 1)}; }
 /// One operation after another with one peer. Its two buffers take turns, so that each rests in poison for a while.
 struct Lane {
   int peer;
-  Operation operation;  ///< A lane that writes reads it back next.
+  Operation operation;  ///< A transport that writes reads it back next.
   std::array<std::vector<std::byte>, 2> buffers;
   Tag tag = 0;  ///< Says which pattern, and how much of it.
   Time since = kNever;
