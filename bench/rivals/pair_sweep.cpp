@@ -3,8 +3,8 @@
 //   mpirun -n 2 pair-sweep mpi|sennit SECONDS PATH
 //
 // Rank R reads cases from the file PATH.R, a line of "PATTERN BYTES" for each. Given pipes, several contenders can take
-// turns on the same cores every few milliseconds. Rank 0 answers each case with a line: the microseconds for one message
-// in each direction that is used, and the nanoseconds that a cache line took between the ranks.
+// turns on the same cores every few milliseconds. Rank 0 answers each case with a line: the microseconds for one
+// message in each direction that is used, and the nanoseconds that a cache line took between the ranks.
 //
 // A pattern that ends in "-fresh" rewrites every buffer before it is sent and checks every byte that arrives, as a
 // program would. The others send unchanged buffers and check only the last, like the usual benchmarks.

@@ -1,5 +1,5 @@
-// OpenSSL 3 deprecates the plain SHA-256 calls, but its replacements allocate and take locks, and a flood of forged hellos
-// makes us sign once for each packet.
+// OpenSSL 3 deprecates the plain SHA-256 calls, but its replacements allocate and take locks, and a flood of forged
+// hellos makes us sign once for each packet.
 #define OPENSSL_SUPPRESS_DEPRECATED
 
 #include "base/secret.hpp"

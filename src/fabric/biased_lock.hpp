@@ -1,11 +1,11 @@
-// A biased lock, as in HotSpot (Dice, Moir and Scherer, "Quickly Reacquirable Locks"): it costs its usual holder no atomic
-// instruction.
+// A biased lock, as in HotSpot (Dice, Moir and Scherer, "Quickly Reacquirable Locks"): it costs its usual holder no
+// atomic instruction.
 //
 // An atomic instruction waits for the stores before it, and after a send over shared memory those are on their way to
-// another core. So the first thread to take the lock many times in a row becomes its bias owner, for good, and then enters
-// by a plain store and a plain load. Any other thread takes a mutex, revokes the bias, and has the kernel order the owner's
-// two accesses (membarrier). Another streak earns the bias back. The invariant is that the owner is never inside while
-// another thread holds the lock. See journal/progress.md.
+// another core. So the first thread to take the lock many times in a row becomes its bias owner, for good, and then
+// enters by a plain store and a plain load. Any other thread takes a mutex, revokes the bias, and has the kernel order
+// the owner's two accesses (membarrier). Another streak earns the bias back. The invariant is that the owner is never
+// inside while another thread holds the lock. See journal/progress.md.
 #pragma once
 
 #include <atomic>

@@ -47,8 +47,10 @@ void Progress::poll(WaitPredicate predicate) {
     const auto [busy, satisfied] = pass(now, predicate);
     if (!satisfied && busy && passes < kMostPassesPerPoll) continue;
     leave(now, satisfied || busy);
-    if (satisfied || busy || leader_ != nullptr) return;
-    // A caller that spins in a loop of its own, as MPI does, yields its core as one that waits does, though it never sleeps.
+    if (leader_ != nullptr) return;
+    if (satisfied || busy || passes > 1) return spin_.poll_found_work();
+    // A caller that spins in a loop of its own, as MPI does, yields its core as one that waits does, though it never
+    // sleeps.
     const SpinPolicy::Step step = spin_.polled_in_vain(now);
     rest(step);
     // Looking at memory alone is over so soon that the clock would take as long again.

@@ -1,13 +1,14 @@
 // Which thread runs a domain's transports, and when. docs/progress.md has the whole picture.
 //
-// The application's threads do, while they are in the library, by the leader/followers pattern. Of the threads that wait,
-// one is the leader: it spins, and then sleeps on the transports' own descriptors. Each follower sleeps until its predicate
-// holds or the leader has left. A leader that has waited long and keeps being disturbed by other callers steps down for
-// the rest of its wait. When no caller has come for about a millisecond, the progress thread takes over. This lies between
-// libfabric's manual and automatic progress: it has the speed of the first and the guarantees of the second.
+// The application's threads do, while they are in the library, by the leader/followers pattern. Of the threads that
+// wait, one is the leader: it spins, and then sleeps on the transports' own descriptors. Each follower sleeps until its
+// predicate holds or the leader has left. A leader that has waited long and keeps being disturbed by other callers
+// steps down for the rest of its wait. When no caller has come for about a millisecond, the progress thread takes over.
+// This lies between libfabric's manual and automatic progress: it has the speed of the first and the guarantees of the
+// second.
 //
-// The invariant is that some thread is always either polling the transports, asleep on their descriptors, or due to wake
-// by the hand-off timer.
+// The invariant is that some thread is always either polling the transports, asleep on their descriptors, or due to
+// wake by the hand-off timer.
 #pragma once
 
 #include <condition_variable>

@@ -5,7 +5,8 @@
 
 namespace sennit::fabric {
 
-/// A domain's progress thread, which the lock must be able to tell from the application's threads. The destructor joins it.
+/// A domain's progress thread, which the lock must be able to tell from the application's threads. The destructor joins
+/// it.
 class ProgressThread {
  public:
   /// Throws `Error` if no thread can be made.

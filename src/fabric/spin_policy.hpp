@@ -45,6 +45,8 @@ class SpinPolicy {
     return Step::spin;
   }
   void poll_ended(Time now) { poll_ended_ = now; }
+  /// The quiet is over, even if the caller is back within a microsecond, as in a ping-pong.
+  void poll_found_work() { poll_ended_ = Time{}; }
 
   /// Tells the processor that this is a spin, which it then leaves sooner.
   static void pause() {

@@ -14,10 +14,12 @@ namespace {
 using namespace std::chrono_literals;
 
 // See journal/progress.md for these.
-constexpr Duration kQuietAfter = 2ms;        // A transport that needs system calls counts as busy this long after its last traffic,
+constexpr Duration kQuietAfter =
+    2ms;  // A transport that needs system calls counts as busy this long after its last traffic,
 constexpr Duration kCheapQuietAfter = 50us;  // and one in memory this long.
 constexpr Duration kFullPassInterval = 20us;
-// Beside a busy transport, one that needs system calls is polled less often the longer it has been quiet (journal/one-host.md).
+// Beside a busy transport, one that needs system calls is polled less often the longer it has been quiet
+// (journal/one-host.md).
 constexpr int kQuietPerPoll = 256;
 constexpr Duration kLongestPollGap = 200us;
 constexpr std::size_t kMostAlwaysPolled = 8;

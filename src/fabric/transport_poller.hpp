@@ -1,9 +1,9 @@
 // The transports of a domain's endpoints, and which of them each pass of progress polls.
 //
-// While there are few, every pass polls them all. The exception is a transport whose polling costs a system call: while it
-// is quiet and another is busy, it is polled only now and then. Where there are many transports, the quiet ones are parked:
-// their descriptors and deadlines are watched together, at one system call for all. Only the parked ones are in the epoll
-// set, because a socket pays for being in one with every packet.
+// While there are few, every pass polls them all. The exception is a transport whose polling costs a system call: while
+// it is quiet and another is busy, it is polled only now and then. Where there are many transports, the quiet ones are
+// parked: their descriptors and deadlines are watched together, at one system call for all. Only the parked ones are in
+// the epoll set, because a socket pays for being in one with every packet.
 //
 // The invariant is that a transport is either awake, or parked with its descriptor and its next deadline watched.
 #pragma once
@@ -33,7 +33,8 @@ class PollList {
   explicit PollList(int first) { add(first); }
   void add(int descriptor) {
     SENNIT_ASSERT(size_ < kCapacity);
-    entries_[size_++] = {descriptor, POLLIN, 0}; }
+    entries_[size_++] = {descriptor, POLLIN, 0};
+  }
   /// Returns whether the first is readable.
   bool sleep_until(Time deadline);
   /// After a sleep.
@@ -59,7 +60,8 @@ class PolledTransport {
   Transport& transport() const { return transport_; }
   /// The transport, for whoever leaves it something to do: it is run at the next opportunity.
   inline Transport& noted();
-  /// For whoever caught `bad_alloc` from the transport where the transport cannot be destroyed. It fails instead of running.
+  /// For whoever caught `bad_alloc` from the transport where the transport cannot be destroyed. It fails instead of
+  /// running.
   void break_down() {
     broken_ = true;
     noted();
@@ -90,10 +92,11 @@ class TransportPoller {
   bool receive(Time now);
   /// Whether the last `receive` may have done more than look at memory.
   bool made_system_call() const { return made_system_call_; }
-  /// For a caller with nothing to do. If only transports in memory are busy, it polls the last that had traffic many times over,
-  /// which notices a message sooner than whole passes would. Returns whether one came.
+  /// For a caller with nothing to do. If only transports in memory are busy, it polls the last that had traffic many
+  /// times over, which notices a message sooner than whole passes would. Returns whether one came.
   bool spin_on_busiest(Time now);
-  /// Runs the transports that the last `receive` polled and those with notes. Returns whether more could be sent at once.
+  /// Runs the transports that the last `receive` polled and those with notes. Returns whether more could be sent at
+  /// once.
   bool transmit(Time now, Moment moment);
   /// Runs only the transports with notes. Returns whether anything is left for later.
   bool transmit_posted();

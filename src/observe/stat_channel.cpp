@@ -20,7 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-// The report file's name ends with the request pipe's descriptor. It holds a serial number, a newline, the report and a zero byte.
+// The report file's name ends with the request pipe's descriptor. It holds a serial number, a newline, the report and a
+// zero byte.
 constexpr std::string_view kReportName = "sennit-stat:";
 constexpr int kPipeBytes = 4096;  // Pipes count against a limit for each user, by their size.
 constexpr Duration kLeastRest = 10ms;

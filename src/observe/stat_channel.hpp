@@ -1,7 +1,7 @@
-// How `sennit stat` looks into a domain. The client writes a byte to a pipe, and the progress thread answers by rewriting a
-// file in memory. Neither has a name: the client opens both through /proc/PID/fd. So the kernel admits only the process's
-// own user and root, namespaces are no obstacle, and nothing outlives the process. We never write to a descriptor of the
-// client's, so no client can make us wait. journal/observing.md has the alternatives.
+// How `sennit stat` looks into a domain. The client writes a byte to a pipe, and the progress thread answers by
+// rewriting a file in memory. Neither has a name: the client opens both through /proc/PID/fd. So the kernel admits only
+// the process's own user and root, namespaces are no obstacle, and nothing outlives the process. We never write to a
+// descriptor of the client's, so no client can make us wait. journal/observing.md has the alternatives.
 #pragma once
 
 #include <sys/types.h>

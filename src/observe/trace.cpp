@@ -14,8 +14,8 @@ constexpr std::string_view kOpening = R"({"traceEvents":[)";
 constexpr std::string_view kClosing = "\n],\"otherData\":{\"writer\":\"sennit\"}}\n";
 constexpr std::size_t kWriteBytes = 64 << 10;
 
-constexpr const char* kEventNames[] = {
-    "gap", "retransmission", "probe", "cwnd reduction", "MTU reduction", "session opened", "session ended", "rerouted"};
+constexpr const char* kEventNames[] = {"gap",           "retransmission", "probe",         "cwnd reduction",
+                                       "MTU reduction", "session opened", "session ended", "rerouted"};
 
 /// Holds the file's lock, and adds to its list of events.
 class Appender {

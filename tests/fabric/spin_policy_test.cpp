@@ -64,5 +64,14 @@ TEST(SpinPolicy, OnlyACallerThatPollsInATightLoopYieldsItsCore) {
   }
 }
 
+TEST(SpinPolicy, ACallerThatPollsNeverPausesWhileMessagesKeepComing) {
+  SpinPolicy policy;
+  for (Time now{1s}; now < Time(1s + 100us); now += 500ns) {
+    EXPECT_EQ(policy.polled_in_vain(now), SpinPolicy::Step::spin);
+    policy.poll_ended(now);
+    policy.poll_found_work();
+  }
+}
+
 }  // namespace
 }  // namespace sennit::fabric

@@ -1,7 +1,7 @@
 // Piggybacking of a delivery ACK that its sender is waiting for. The ACK and a prompt reply cost one cache line between
-// them if they go together, so a lone ACK is held while the application looks at the message. If no reply follows, the ACK
-// is late, at worst until the progress thread takes over. So only an endpoint that has sent many ACKs holds one, and it
-// stops for a while after each miss. TCP's ping-pong mode makes the same guess.
+// them if they go together, so a lone ACK is held while the application looks at the message. If no reply follows, the
+// ACK is late, at worst until the progress thread takes over. So only an endpoint that has sent many ACKs holds one,
+// and it stops for a while after each miss. TCP's ping-pong mode makes the same guess.
 #pragma once
 
 #include <cstdint>

@@ -72,7 +72,8 @@ class Handshake {
 
   /// Reads and answers the next handshake message, if it has come. Throws `Error` if memory cannot be made or mapped.
   Step advance();
-  /// Gives `accepted`; `held_up`; or `broken` if the client has closed the connection, and so will never use the session.
+  /// Gives `accepted`; `held_up`; or `broken` if the client has closed the connection, and so will never use the
+  /// session.
   Step accept();
   /// After this the other side cannot accept, so one more `advance` gives the last word.
   void stop_listening();

@@ -38,11 +38,11 @@ struct Side {
   alignas(kApart) std::atomic<std::uint32_t> notices;  ///< Raised to probe, and after `ending` is set.
   std::atomic<std::uint32_t> echo;                     ///< The other side's `notices`, as last seen.
   std::atomic<Ending> ending;
-  std::atomic<std::uint32_t> polling;            ///< This side looks at the session without being flagged.
-  std::atomic<std::uint32_t> wants_room;         ///< This side must be told when `consumed` moves.
+  std::atomic<std::uint32_t> polling;     ///< This side looks at the session without being flagged.
+  std::atomic<std::uint32_t> wants_room;  ///< This side must be told when `consumed` moves.
   /// A bit for each size class that this side would rather read from the other's private memory.
   std::atomic<std::uint32_t> single_copy_classes;
-  std::atomic<std::uint32_t> flag;               ///< The session's flag in this side's doorbell bitmap.
+  std::atomic<std::uint32_t> flag;         ///< The session's flag in this side's doorbell bitmap.
   std::atomic<std::uint32_t> high_fan_in;  ///< This side has so many sessions that each should lend it few blocks.
 
   alignas(kApart) std::atomic<std::uint64_t> consumed;  ///< How far this side has read the other's ring.
@@ -59,8 +59,8 @@ inline void update(std::atomic<std::uint32_t>& word, std::uint32_t value) {
 /// Made afresh for each session, so nothing of an old one can appear in it. The side that connected comes first.
 using SessionMemory = std::array<Side, 2>;
 
-/// Where all of an endpoint's peers mark the sessions that have work. Any of them can garble it, so it holds only hints, and a
-/// probe repeats whatever was wiped.
+/// Where all of an endpoint's peers mark the sessions that have work. Any of them can garble it, so it holds only
+/// hints, and a probe repeats whatever was wiped.
 struct DoorbellBitmap {
   static constexpr std::uint32_t kFlags = 64 * 64;
 

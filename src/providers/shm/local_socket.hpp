@@ -25,8 +25,8 @@ class SocketName {
  public:
   /// Where the endpoint at an address accepts connections.
   static SocketName listener(const Address& address);
-  /// Exists while an endpoint with this key is at the address. A process without the key cannot work it out, and so cannot make a
-  /// remote peer look local. It also tells whether the endpoint is in a user namespace.
+  /// Exists while an endpoint with this key is at the address. A process without the key cannot work it out, and so
+  /// cannot make a remote peer look local. It also tells whether the endpoint is in a user namespace.
   static SocketName marker(const Address& address, const Secret& key, bool in_user_namespace);
   /// Wakes one incarnation, and exists exactly as long as it.
   static SocketName doorbell(Incarnation incarnation);

@@ -13,8 +13,8 @@ namespace sennit::shm {
 
 class PeerMemory {
  public:
-  /// The memory of the process at the other end of `socket`, which keeps its incarnation at `incarnation_address`. Nothing if
-  /// that is another user's, or in another namespace of processes, or if the kernel forbids us to read it.
+  /// The memory of the process at the other end of `socket`, which keeps its incarnation at `incarnation_address`.
+  /// Nothing if that is another user's, or in another namespace of processes, or if the kernel forbids us to read it.
   static std::optional<PeerMemory> attach(const FileDescriptor& socket, Incarnation incarnation,
                                           std::uint64_t incarnation_address);
 

@@ -1,13 +1,13 @@
 // Which sessions an endpoint polls, and when it notifies its peers. An idle session costs nothing on either count.
 //
-// A session with recent traffic is active: every poll looks at its ring. One that stays idle is deactivated, and says so
-// in its shared memory; from then on its peer sets a bit in our doorbell bitmap after each write. This is the switch
+// A session with recent traffic is active: every poll looks at its ring. One that stays idle is deactivated, and says
+// so in its shared memory; from then on its peer sets a bit in our doorbell bitmap after each write. This is the switch
 // between polling and interrupts that Linux's NAPI makes.
 //
 // The invariant is that a written frame is either polled for or notified. Deactivating, or going to sleep, races with
-// the peer's next write, and both sides settle that as in Dekker's algorithm: write, fence, read. But a fence after every
-// message would wait for the ring's cache line to cross between cores. So a writer whose peer seems to be polling skips
-// it, and checks again behind one fence for all sessions when it is next idle. See journal/shm-rings.md.
+// the peer's next write, and both sides settle that as in Dekker's algorithm: write, fence, read. But a fence after
+// every message would wait for the ring's cache line to cross between cores. So a writer whose peer seems to be polling
+// skips it, and checks again behind one fence for all sessions when it is next idle. See journal/shm-rings.md.
 #pragma once
 
 #include <algorithm>

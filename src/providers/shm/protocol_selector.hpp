@@ -4,8 +4,8 @@
 // Neither always wins. A single copy does when the same unchanged bytes come again, since they are still in the
 // receiver's cache, and when both cores are busy. Two copies do for fresh bytes, since they need no system call and
 // two cores share the work. Open MPI and UCX switch at a fixed size. Here both sides time each payload, and the
-// receiver asks for the protocol whose last median was lower. Now and then it tries the other again, at a cost of a few percent.
-// See journal/shm-large-payloads.md.
+// receiver asks for the protocol whose last median was lower. Now and then it tries the other again, at a cost of a few
+// percent. See journal/shm-large-payloads.md.
 #pragma once
 
 #include <array>

@@ -1,8 +1,8 @@
-// The receiving half of a session. It checks the peer's frames, gives their records to the client, and reads the payloads
-// that were sent by address from the sender's memory.
+// The receiving half of a session. It checks the peer's frames, gives their records to the client, and reads the
+// payloads that were sent by address from the sender's memory.
 //
-// The peer can change shared memory at any moment, so each value is copied out once and then checked. Bytes read from the
-// sender's memory count only if the session is still open after the read.
+// The peer can change shared memory at any moment, so each value is copied out once and then checked. Bytes read from
+// the sender's memory count only if the session is still open after the read.
 #pragma once
 
 #include <cstdint>

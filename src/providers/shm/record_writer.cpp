@@ -71,7 +71,8 @@ std::size_t RecordWriter::payload_room() {
   return lease_.empty() ? kMaxRingPayload : 0;
 }
 
-RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, std::size_t room, std::uint32_t single_copy_classes) {
+RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, std::size_t room,
+                                      std::uint32_t single_copy_classes) {
   const ConstBytes payload = record.payload;
   std::byte* rest = record.header + record.header_size;
   Place place = Place::ring;

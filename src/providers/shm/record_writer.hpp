@@ -1,9 +1,9 @@
 // The sending half of a session. It asks the client for records, packs them into frames, and chooses each payload's
-// protocol. A small payload goes inline in the ring, and a larger one through the bounce pool. If the receiver has asked
-// for a single copy, only the payload's address is sent. These are UCX's short, bcopy and zcopy protocols.
+// protocol. A small payload goes inline in the ring, and a larger one through the bounce pool. If the receiver has
+// asked for a single copy, only the payload's address is sent. These are UCX's short, bcopy and zcopy protocols.
 //
-// The invariant is that a payload sent by address stays on loan from the client until the receiver has passed its frame,
-// or has been told that the session is over.
+// The invariant is that a payload sent by address stays on loan from the client until the receiver has passed its
+// frame, or has been told that the session is over.
 #pragma once
 
 #include <array>
@@ -49,7 +49,8 @@ class RecordWriter {
   bool peer_has_bulk_to_read();
   void release_consumed_blocks() { lease_.release_consumed(); }
 
-  /// Once the peer has been told that the session is over, and so will trust nothing more that it reads from our memory.
+  /// Once the peer has been told that the session is over, and so will trust nothing more that it reads from our
+  /// memory.
   void recall_loans();
   bool holds_blocks();
 

@@ -1,6 +1,7 @@
-// A single-producer, single-consumer ring of frames. A frame starts on a cache line, with a word that holds its size and
-// the lap of the ring. That word is stored last, and is the very word that the reader polls, as in FastForward and in
-// Open MPI's fast boxes. So a small frame costs one cache miss, and a frame whose writer died halfway does not exist.
+// A single-producer, single-consumer ring of frames. A frame starts on a cache line, with a word that holds its size
+// and the lap of the ring. That word is stored last, and is the very word that the reader polls, as in FastForward and
+// in Open MPI's fast boxes. So a small frame costs one cache miss, and a frame whose writer died halfway does not
+// exist.
 //
 // The invariant is that the word at the reader's position shows the current lap only once its frame is complete.
 #pragma once
@@ -116,10 +117,9 @@ class RingReader {
   std::size_t next_size() const { return cursor_.announced_by(cursor_.word().load(std::memory_order_acquire)); }
   const std::byte* body() const { return cursor_.body(); }
 
-  /// Fetches the rest of the frame, and the two lines after it. One is where we look next. The other is where we look
-  /// after a further frame of one line, which would otherwise cost a cache miss between a message and its completion.
+  /// Starts to fetch the rest of the frame.
   void prefetch(std::size_t body_size) const {
-    const std::size_t end = kFrameWordBytes + body_size + 2 * kCacheLine;
+    const std::size_t end = kFrameWordBytes + body_size;
     for (std::size_t at = kCacheLine; at < end; at += kCacheLine) __builtin_prefetch(body() + at);
   }
   /// Gives the frame, and the blocks that it named, back to the writer.

@@ -1,6 +1,6 @@
 // One open session: a stream of records in each direction, and the control words for notification, keepalives and
-// closing. Each word in its shared memory has one writer and there are no locks, so a peer may be killed or paused at any
-// instruction without blocking us.
+// closing. Each word in its shared memory has one writer and there are no locks, so a peer may be killed or paused at
+// any instruction without blocking us.
 #pragma once
 
 #include <cstdint>

@@ -47,7 +47,8 @@ void SessionTimers::run_stream_timers(ActiveSession& active, Time now) {
     obey_contract(active.out.probe_timeout(), active.peer, now);
     obey_contract(active.in.grant_timeout(), active.peer, now);
   }
-  if (active.out.run_timers(now, shared_.lone_payload(active), shared_.network)) shared_.trace(TraceEvent::probe, active);
+  if (active.out.run_timers(now, shared_.lone_payload(active), shared_.network))
+    shared_.trace(TraceEvent::probe, active);
   if (active.in.run_timers(now, shared_.grants, shared_.network)) active.out.request_immediate_ack();
   if (active.out.must_probe() && in_doubt(shared_, active, now)) active.owes_padded_probe = true;
   if (active.is_urgent() && !active.shaking_hands()) shared_.ready_list.mark_ready(active);

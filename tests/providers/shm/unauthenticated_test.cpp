@@ -31,7 +31,8 @@ TEST(Unauthenticated, SilentConnectionsHoldFewDescriptorsAndKeepNobodyOut) {
   EXPECT_LE(open_descriptors() - before - std::ssize(connections), 16);
 }
 
-// The attacker accepts a connection at the address of an endpoint that is not up yet, and plays it to that endpoint later.
+// The attacker accepts a connection at the address of an endpoint that is not up yet, and plays it to that endpoint
+// later.
 TEST(Unauthenticated, AReplayedHelloEarnsNoMemory) {
   Station a;
   const Address address = fresh_address();
