@@ -29,6 +29,8 @@ SharedState::SharedState(DatagramProvider& provider, TransportClient& client, Pe
       liveness(options.settings.peer_timeout, network.random.next(),
                {.peers = &peers,
                 .job_size = options.job_size,
+                .own_port = provider.address().port,
+                .own_incarnation = sessions.incarnation(),
                 .incarnation_of = [this](PeerIndex peer) { return incarnation_in(sessions[peer]); },
                 .open_shared = options.open_shared_liveness}),
       congestion(packet_builder.limits().packet_bytes, most_in_flight(packet_builder.limits())),

@@ -34,14 +34,15 @@ void Liveness::watch(PeerIndex peer, Time now) {
   if (watching(peer)) return;
   now_ = now;
   proofs_[peer] = ticks(now);
-  checks_.schedule(jittered(now + contract_.least_keepalive_interval(), now), {peer, ticks(now)});
+  checks_.schedule(jittered(now + contract_.least_keepalive_interval(), now), peer);
   ++watched_;
 }
 
 void Liveness::unwatch(PeerIndex peer) {
   SENNIT_ASSERT(watching(peer) && watched_ != 0);
   proofs_[peer] = kUnwatched;
-  --watched_;
+  if (std::uint32_t* vouched = vouched_.find(peer)) *vouched = 0;
+  if (--watched_ == 0) contract_.forget_machines();
 }
 
 bool Liveness::alive_at(PeerIndex peer, Time then) {
@@ -49,6 +50,21 @@ bool Liveness::alive_at(PeerIndex peer, Time then) {
   if (between(proofs_[peer], ticks(then)) <= Duration::zero()) return false;
   proofs_[peer] = ticks(then);
   return true;
+}
+
+void Liveness::vouch(PeerIndex peer, Time then) {
+  if (!watching(peer) || between(proofs_[peer], ticks(then)) <= Duration::zero()) return;
+  std::uint32_t& vouched = vouched_[peer];
+  if (vouched == 0 || between(vouched, ticks(then)) > Duration::zero()) vouched = ticks(then);
+}
+
+Time Liveness::best_proof(PeerIndex peer, Time own_proof, Time now) {
+  if (const Time shared = contract_.neighbours_proof(peer, now); shared > own_proof) vouch(peer, shared);
+  std::uint32_t* vouched = vouched_.find(peer);
+  if (vouched == nullptr || *vouched == 0) return own_proof;
+  const Time then = time_of(*vouched, now);
+  if (then <= own_proof) *vouched = 0;  // Before it wraps.
+  return std::max(own_proof, std::min(then, contract_.vouching_ends(peer, own_proof)));
 }
 
 Duration Liveness::silence(PeerIndex peer, Time now) const {
@@ -66,11 +82,10 @@ void Liveness::run(Time now, Subject& subject) {
   }
 }
 
-void Liveness::check(const Check& check, Time now, Subject& subject) {
-  const PeerIndex peer = check.peer;
+void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   if (!subject.needs(peer)) return unwatch(peer);
   const Time own_proof = time_of(proofs_[peer], now);
-  const Time proof = std::max({own_proof, time_of(check.proof, now), contract_.vouched_until(peer, own_proof, now)});
+  const Time proof = best_proof(peer, own_proof, now);
   if (past_deadline(proof, now)) {
     unwatch(peer);
     return subject.give_up(peer, now);
@@ -82,8 +97,9 @@ void Liveness::check(const Check& check, Time now, Subject& subject) {
     contract_.sent_keepalive(peer, evidence, now);
     due = contract_.keepalive_due(peer, evidence, watched_, now);
   }
-  const Time verdict = now + deadline_ - evidence.silence;
-  checks_.schedule(std::min(jittered(std::max(due, now + milliseconds(1)), now), verdict), {peer, ticks(proof)});
+  Time next = std::min(jittered(std::max(due, now + milliseconds(1)), now), now + deadline_ - evidence.silence);
+  if (contract_.mark_awake(peer, now)) next = std::min(next, now + contract_.least_keepalive_interval());
+  checks_.schedule(next, peer);
   if (probes) subject.probe(peer, now);
 }
 

@@ -47,9 +47,11 @@ class Liveness {
   /// Counts the peer's silence from `then`, unless it counts from later already. Returns whether that moved it.
   bool alive_at(PeerIndex peer, Time then);
   /// The peer has answered something that we sent `then`, however long ago. Neighbours on this machine may learn of it.
-  void answered(PeerIndex peer, Time then, Time now) {
-    if (alive_at(peer, then)) contract_.proved_alive(peer, then, now);
+  void answered(PeerIndex peer, Time then, bool padded, Time now) {
+    if (alive_at(peer, then) || padded) contract_.proved_alive(peer, then, padded, now);
   }
+  /// Another process, of the peer's machine or of ours, has shown that the peer was alive `then`.
+  void vouch(PeerIndex peer, Time then);
   /// How long ago a watched peer last proved to this process that it is alive.
   Duration silence(PeerIndex peer, Time now) const;
   /// Probes and gives up as due. Call it after taking in what has arrived.
@@ -61,12 +63,9 @@ class Liveness {
  private:
   static constexpr std::uint32_t kUnwatched = 0;
 
-  struct Check {
-    PeerIndex peer;
-    std::uint32_t proof;  ///< The latest that was known when this was scheduled, perhaps a neighbour's.
-  };
-
-  void check(const Check& check, Time now, Subject& subject);
+  void check(PeerIndex peer, Time now, Subject& subject);
+  /// The latest that counts, by anyone.
+  Time best_proof(PeerIndex peer, Time own_proof, Time now);
   void unwatch(PeerIndex peer);
   /// Up to a quarter later than `due`, so that processes which began to wait together do not probe together.
   Time jittered(Time due, Time now) { return due + random_.between({}, (due - now) / 4); }
@@ -77,7 +76,8 @@ class Liveness {
   Random random_;
   Time now_{};                     ///< When a watch last began or was checked.
   PerPeer<std::uint32_t> proofs_;  ///< Our own last proof, in wrapping milliseconds made odd; or `kUnwatched`.
-  TimerHeap<Check> checks_;
+  PerPeer<std::uint32_t> vouched_;  ///< Likewise the last by another process, or 0. Few endpoints ever have any.
+  TimerHeap<PeerIndex> checks_;
   std::size_t watched_ = 0;
 };
 

@@ -66,7 +66,7 @@ bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now)
   SharedLiveness* shared = shared_for(peer);
   const Time own = std::max(last_asked(peer, now), since);
   const Time machine = machine_last_asked(peer, shared, now);
-  const Time answered = shared != nullptr ? shared->last_proof(setting_.peers->address_of(peer), 0, now) : since;
+  const Time answered = shared != nullptr ? shared->last_proof(setting_.peers->address_of(peer), SharedLiveness::kAnyIncarnation, now) : since;
   // Waiting for a fixed share of the time that has already passed is a geometric back-off.
   const Duration advertised = gap(peer);
   const double share = std::min(1.0 * advertised / (advertised + kGapOfDoubling), lossy ? 0.25 : 0.75);
@@ -82,31 +82,30 @@ bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now)
 
 Time RateContract::keepalive_due(PeerIndex peer, const Evidence& evidence, std::size_t watched, Time now) {
   const Time own = std::max(last_asked(peer, now), evidence.own_proof);
-  const Time machine = std::max(machine_last_asked(peer, shared_for(peer, evidence), now), evidence.proof);
+  const Time machine = std::max(last_asked_about(peer, evidence, now), evidence.proof);
   const Duration affordable = std::min(kTimePerKeepalive * static_cast<Duration::rep>(watched), proof_interval());
   if (machine <= evidence.proof + kProofResolution) {
     const Duration least = std::max(least_keepalive_interval(), affordable);
     return std::max(turn_at(own, gap(peer), machine, proof_interval()), own + least);
   }
-  const Time soonest = machine + std::max(deadline_ / 128, affordable);
+  const Time soonest = std::max(machine + deadline_ / 128, own + affordable);
   const Time usual = turn_at(own, gap(peer), machine, retry_interval());
-  // Loss that has only just begun is not in the estimate. A machine that has not got through by the last eighth of the
-  // deadline has either met that, or has nothing more to lose.
-  const Time last_resort = now + deadline_ * 7 / 8 - evidence.silence;
-  return std::max(soonest, std::min(usual, last_resort));
+  return std::max(soonest, std::min(usual, now + last_resort() - evidence.silence));
 }
 
 void RateContract::sent_keepalive(PeerIndex peer, const Evidence& evidence, Time now) {
-  SharedLiveness* shared = shared_for(peer, evidence);
-  const bool retry = machine_last_asked(peer, shared, now) > evidence.proof + kProofResolution;
-  note_asked(peer, shared, now);
+  const bool retry = last_asked_about(peer, evidence, now) > evidence.proof + kProofResolution;
+  note_asked(peer, shared_for(peer, evidence), now);
+  if (RemoteMachine* machine = machine_of(peer)) machine->asked = now;
   records_[peer].keepalive_unanswered = true;
   records_[peer].keepalive_was_retry = retry;
 }
 
-void RateContract::proved_alive(PeerIndex peer, Time then, Time now) {
+void RateContract::proved_alive(PeerIndex peer, Time then, bool padded, Time now) {
   if (SharedLiveness* shared = shared_for(peer)) {
-    shared->note_proof(setting_.peers->address_of(peer), setting_.incarnation_of(peer), then);
+    const Address& address = setting_.peers->address_of(peer);
+    shared->note_proof(address, SharedLiveness::kAnyIncarnation, then);
+    if (padded) shared->note_proof(address, setting_.incarnation_of(peer), then);
   }
   Record& record = records_[peer];
   if (!record.keepalive_unanswered || then + Ticks(1) < last_asked(peer, now)) return;
@@ -117,25 +116,48 @@ void RateContract::proved_alive(PeerIndex peer, Time then, Time now) {
   if (shared_ != nullptr) shared_->set_loss(own_loss_);
 }
 
-Time RateContract::vouching_ends(PeerIndex peer, Time own_proof) {
-  return own_proof + 2 * (gap(peer) - proof_interval());
+void RateContract::machine_answered(PeerIndex peer, Time then) {
+  if (RemoteMachine* machine = machine_of(peer)) machine->answered = std::max(machine->answered, then + Ticks(1));
 }
 
-Time RateContract::vouched_until(PeerIndex peer, Time own_proof, Time now) {
-  const SharedLiveness* shared = shared_for(peer);
-  if (shared == nullptr) return SharedLiveness::kUnknown;
-  return std::min(shared->last_proof(setting_.peers->address_of(peer), setting_.incarnation_of(peer), now),
-                  vouching_ends(peer, own_proof));
+RateContract::RemoteMachine* RateContract::machine_of(PeerIndex peer) {
+  if (advertised_gap() <= std::max(proof_interval(), peers_gap(peer) / 2)) return nullptr;
+  return &machines_[setting_.peers->address_of(peer).ip];
 }
 
 SharedLiveness* RateContract::shared_for(PeerIndex peer) {
-  if (gap(peer) <= proof_interval()) return nullptr;
+  if (peers_gap(peer) <= proof_interval()) return nullptr;
   if (setting_.open_shared) shared_ = std::exchange(setting_.open_shared, nullptr)();
   return shared_;
 }
 
+bool RateContract::may_be_vouched(PeerIndex peer, const Evidence& evidence) {
+  return evidence.proof + kProofResolution < vouching_ends(peer, evidence.own_proof);
+}
+
 SharedLiveness* RateContract::shared_for(PeerIndex peer, const Evidence& evidence) {
-  return evidence.proof + kProofResolution < vouching_ends(peer, evidence.own_proof) ? shared_for(peer) : nullptr;
+  return may_be_vouched(peer, evidence) ? shared_for(peer) : nullptr;
+}
+
+bool RateContract::mark_awake(PeerIndex peer, Time now) {
+  SharedLiveness* shared = shared_for(peer);
+  if (shared != nullptr) shared->note_awake(setting_.own_port, setting_.own_incarnation, now);
+  return shared != nullptr;
+}
+
+Time RateContract::neighbours_proof(PeerIndex peer, Time now) {
+  const SharedLiveness* shared = shared_for(peer);
+  if (shared == nullptr) return SharedLiveness::kUnknown;
+  return shared->last_proof(setting_.peers->address_of(peer), setting_.incarnation_of(peer), now);
+}
+
+Time RateContract::last_asked_about(PeerIndex peer, const Evidence& evidence, Time now) {
+  const Time asked = machine_last_asked(peer, shared_for(peer, evidence), now);
+  const RemoteMachine* machine = may_be_vouched(peer, evidence) ? machine_of(peer) : nullptr;
+  if (machine == nullptr || evidence.silence >= last_resort()) return asked;
+  // Asking its machine does not help a peer that the machine's last answer left out.
+  const bool left_out = machine->answered > evidence.proof + least_keepalive_interval() * 9 / 8;
+  return left_out || machine->asked <= machine->answered ? asked : std::max(asked, machine->asked);
 }
 
 Time RateContract::last_asked(PeerIndex peer, Time now) { return now - Ticks(ticks_of(now) - records_[peer].asked); }

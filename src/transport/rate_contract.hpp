@@ -17,12 +17,14 @@
 //
 //   With a short gap, the first term makes every process ask for itself. With a long one, the processes of a machine
 //   take turns, the one that has waited longest first, and each accepts the others' proofs (see `SharedLiveness`).
+//   In the other direction, a process with thousands of peers asks each of their machines, and not each of them.
 //
 // journal/rate-contract.md derives the constants.
 #pragma once
 
 #include <cstdint>
 #include <functional>
+#include <map>
 
 #include "transport/peer_table.hpp"
 #include "transport/shared_liveness.hpp"
@@ -35,6 +37,8 @@ class RateContract {
   struct Setting {
     const PeerTable* peers = nullptr;
     std::uint32_t job_size = 0;  ///< If the job has more processes than `peers` holds.
+    std::uint16_t own_port = 0;
+    std::uint64_t own_incarnation = 0;
     /// That of the peer's open session, or `kAnyIncarnation`.
     std::function<std::uint64_t(PeerIndex)> incarnation_of;
     /// Called once, when a gap is first long enough for sharing to matter. It may return null.
@@ -68,11 +72,23 @@ class RateContract {
   /// `watched` is how many peers this process sends keepalives to.
   Time keepalive_due(PeerIndex peer, const Evidence& evidence, std::size_t watched, Time now);
   void sent_keepalive(PeerIndex peer, const Evidence& evidence, Time now);
-  /// The peer has answered what we sent `then`.
-  void proved_alive(PeerIndex peer, Time then, Time now);
-  /// The latest proof by a neighbour that may stand in for our own. A path can fail for one port alone, so that is
-  /// never much more than two gaps after `own_proof`.
-  Time vouched_until(PeerIndex peer, Time own_proof, Time now);
+  /// The peer has answered what we sent `then`. `padded`: in packets large enough to prove that data can pass.
+  void proved_alive(PeerIndex peer, Time then, bool padded, Time now);
+  /// The peer has answered what we sent `then` for its whole machine.
+  void machine_answered(PeerIndex peer, Time then);
+  /// No peer is watched any more.
+  void forget_machines() { machines_ = {}; }
+
+  // With neighbours.
+
+  /// Null unless the peer's gap is too long for each process to ask for itself.
+  SharedLiveness* shared_for(PeerIndex peer);
+  /// Tells neighbours that this process is awake, if they may have to answer the peer for it. Returns whether so.
+  bool mark_awake(PeerIndex peer, Time now);
+  Time neighbours_proof(PeerIndex peer, Time now);
+  /// A path can fail for one port alone. So others' word stands in for our own proof only until then, which is up to two
+  /// gaps later. Where the gap is short, it never does.
+  Time vouching_ends(PeerIndex peer, Time own_proof) { return own_proof + 2 * (gap(peer) - proof_interval()); }
 
   /// No peer that answers is sent keepalives more often than this.
   Duration least_keepalive_interval() const { return deadline_ / 16; }
@@ -88,14 +104,20 @@ class RateContract {
     bool keepalive_was_retry : 1 = false;
   };
 
+  struct RemoteMachine {
+    Time asked = SharedLiveness::kUnknown;
+    Time answered = SharedLiveness::kUnknown;
+  };
+
   Duration peers_gap(PeerIndex peer);
   Duration gap(PeerIndex peer) { return std::max(peers_gap(peer), advertised_gap()); }
-  Time vouching_ends(PeerIndex peer, Time own_proof);
-  /// Null unless the peer's gap is too long for each process to ask for itself.
-  SharedLiveness* shared_for(PeerIndex peer);
-  /// Null also once neighbours' proofs no longer count for this process, which then neither waits for them nor makes
-  /// them wait.
+  /// Once others' word no longer counts for a peer, this process neither waits for their turns nor makes them wait.
+  bool may_be_vouched(PeerIndex peer, const Evidence& evidence);
   SharedLiveness* shared_for(PeerIndex peer, const Evidence& evidence);
+  /// Null unless this process has too many peers to ask each for itself, and not far fewer than the peer has.
+  RemoteMachine* machine_of(PeerIndex peer);
+  /// When anything was last sent whose answer may prove the peer alive.
+  Time last_asked_about(PeerIndex peer, const Evidence& evidence, Time now);
   Time last_asked(PeerIndex peer, Time now);
   Time machine_last_asked(PeerIndex peer, const SharedLiveness* shared, Time now);
   void note_asked(PeerIndex peer, SharedLiveness* shared, Time now);
@@ -104,11 +126,15 @@ class RateContract {
   /// What P4 needs of a machine: while its keepalives are answered, and when one is not.
   Duration proof_interval() const { return deadline_ / 6; }
   Duration retry_interval() const;
+  /// Loss that has only just begun is not in the estimate. A machine that has been trying for this long has either met
+  /// that or has nothing more to lose, and asks as fast as in a small job.
+  Duration last_resort() const { return deadline_ * 7 / 8; }
 
   Duration deadline_;
   Setting setting_;
   SharedLiveness* shared_ = nullptr;
   PerPeer<Record> records_;
+  std::map<decltype(Address::ip), RemoteMachine> machines_;
   std::uint32_t peers_met_ = 0;
   float own_loss_ = 0;
 };

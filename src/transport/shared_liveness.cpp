@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <optional>
 
 #include "base/byte_order.hpp"
 #include "base/random.hpp"
@@ -29,6 +30,23 @@ Duration between(std::uint64_t earlier, std::uint64_t later) {
 // A neighbour may have read the clock after we did. A note from much further ahead is one that has wrapped.
 bool has_wrapped(Duration age) { return age < -std::chrono::minutes(1); }
 
+using Neighbour = SharedLiveness::Neighbour;
+
+// A mark is, from the top, a time that wraps after three days, the part of an incarnation, and a port.
+constexpr int kPortBits = 16, kTimeShift = kPortBits + 8 * Neighbour::kIncarnationBytes;
+
+std::uint64_t mark_time(Time time) {
+  return static_cast<std::uint64_t>(std::chrono::floor<Neighbour::Age>(time.time_since_epoch()).count()) << kTimeShift;
+}
+
+/// Nothing for a mark that is empty or stale.
+std::optional<Neighbour> read_mark(std::uint64_t mark, Time now) {
+  const Neighbour::Age age(static_cast<std::int64_t>(mark_time(now) - (mark >> kTimeShift << kTimeShift)) >> kTimeShift);
+  if (mark == 0 || std::chrono::abs(age) >= Neighbour::kOldest) return std::nullopt;
+  return Neighbour{static_cast<std::uint16_t>(mark), Neighbour::part_of(mark >> kPortBits),
+                   std::max(age, Neighbour::Age(0)) + Neighbour::Age(1)};
+}
+
 }  // namespace
 
 std::uint64_t SharedLiveness::key_of(const Address& peer, std::uint64_t topic) {
@@ -38,7 +56,11 @@ std::uint64_t SharedLiveness::key_of(const Address& peer, std::uint64_t topic) {
 }
 
 std::atomic_ref<std::uint64_t> SharedLiveness::word_of(std::uint64_t key) const {
-  return std::atomic_ref(words_[1 + key % (words_.size() - 1)]);
+  return std::atomic_ref(words_[1 + kMostNeighbours + key % (words_.size() - 1 - kMostNeighbours)]);
+}
+
+std::atomic_ref<std::uint64_t> SharedLiveness::mark_at(std::uint64_t place) const {
+  return std::atomic_ref(words_[1 + place % kMostNeighbours]);
 }
 
 void SharedLiveness::write(std::uint64_t key, Time time) {
@@ -53,6 +75,23 @@ Time SharedLiveness::read(std::uint64_t key, Time now) const {
   const std::uint64_t present = note_of(key, now);
   if (!same_topic(note, present) || has_wrapped(between(note, present))) return kUnknown;
   return now - std::max(between(note, present), Duration::zero());
+}
+
+void SharedLiveness::note_awake(std::uint16_t port, std::uint64_t incarnation, Time now) {
+  const std::uint64_t mark = mark_time(now) | std::uint64_t{Neighbour::part_of(incarnation)} << kPortBits | port;
+  for (std::size_t step = 0; step < kMostNeighbours; ++step) {
+    const auto holder = read_mark(mark_at(port + step).load(std::memory_order_relaxed), now);
+    if (!holder || holder->port == port) return mark_at(port + step).store(mark, std::memory_order_relaxed);
+  }
+}
+
+std::vector<Neighbour> SharedLiveness::awake(std::uint64_t rotation, Time now) const {
+  std::vector<Neighbour> found;
+  for (std::size_t place = 0; place < kMostNeighbours; ++place) {
+    if (const auto neighbour = read_mark(mark_at(place).load(std::memory_order_relaxed), now)) found.push_back(*neighbour);
+  }
+  if (!found.empty()) std::ranges::rotate(found, found.begin() + static_cast<std::ptrdiff_t>(rotation % found.size()));
+  return found;
 }
 
 float SharedLiveness::loss() const {

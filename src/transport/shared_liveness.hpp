@@ -1,6 +1,7 @@
 // What the processes of one machine tell each other about remote peers: when one of them last probed a peer, and when
 // a peer last proved to one of them that it is alive. With that, they take turns in probing a peer that they all wait
-// for, and the peer answers a machine instead of each of its processes.
+// for, and the peer answers a machine instead of each of its processes. They also mark themselves awake, so that any of
+// them can answer that peer for all.
 //
 // It is a cache in memory that the processes share. Every note is one word, which holds a hash of what it is about and
 // a time, and which is read and written with single relaxed operations. There is no lock, no owner and no role, so a
@@ -13,6 +14,7 @@
 #include <atomic>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "sennit/address.hpp"
 #include "sennit/time.hpp"
@@ -26,25 +28,39 @@ class SharedLiveness {
   /// Stands for whichever incarnation is at the address.
   static constexpr std::uint64_t kAnyIncarnation = 0;
 
-  /// The words must be zero at first, and outlive this.
+  /// A process of this machine that was lately awake.
+  struct Neighbour {
+    using Age = std::chrono::duration<std::int64_t, std::ratio<16, 1000>>;
+    static constexpr Age kOldest{255};
+    static constexpr int kIncarnationBytes = 3;
+    static std::uint32_t part_of(std::uint64_t incarnation) { return incarnation % (1U << 8 * kIncarnationBytes); }
+
+    std::uint16_t port = 0;
+    std::uint32_t incarnation = 0;  ///< `part_of` it.
+    Age age{};                      ///< Rounded up.
+  };
+
+  /// The words, a few thousand or more, must be zero at first, and outlive this.
   explicit SharedLiveness(std::span<std::uint64_t> words) : words_(words) {}
 
   void note_probe(const Address& peer, Time now) { write(key_of(peer, kProbe), now); }
   Time last_probe(const Address& peer, Time now) const { return read(key_of(peer, kProbe), now); }
 
-  void note_proof(const Address& peer, std::uint64_t incarnation, Time then) {
-    write(key_of(peer, incarnation), then);
-    write(key_of(peer, kAnyIncarnation), then);
-  }
+  void note_proof(const Address& peer, std::uint64_t incarnation, Time then) { write(key_of(peer, incarnation), then); }
   Time last_proof(const Address& peer, std::uint64_t incarnation, Time now) const {
     return read(key_of(peer, incarnation), now);
   }
+
+  void note_awake(std::uint16_t port, std::uint64_t incarnation, Time now);
+  /// In an order that depends on `rotation`.
+  std::vector<Neighbour> awake(std::uint64_t rotation, Time now) const;
 
   /// The share of this machine's keepalives that go unanswered by chance.
   float loss() const;
   void set_loss(float share);
 
  private:
+  static constexpr std::size_t kMostNeighbours = 512;
   static constexpr std::uint64_t kProbe = ~kAnyIncarnation;
 
   static std::uint64_t key_of(const Address& peer, std::uint64_t topic);
@@ -52,7 +68,10 @@ class SharedLiveness {
   void write(std::uint64_t key, Time time);
   Time read(std::uint64_t key, Time now) const;
 
-  std::span<std::uint64_t> words_;  ///< The first holds the loss, and the others are a direct-mapped table of notes.
+  std::atomic_ref<std::uint64_t> mark_at(std::uint64_t place) const;
+
+  /// The loss; then a hash table of the marks of those that are awake; then a direct-mapped table of the other notes.
+  std::span<std::uint64_t> words_;
 };
 
 }  // namespace sennit

@@ -1,6 +1,7 @@
 #include "wire/session_packet.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "wire/cursor.hpp"
 
@@ -57,7 +58,8 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.probe_gap = std::min<Duration>(std::chrono::milliseconds(reader.get<2>()), kLongestProbeGap);
   if (!parse_sack_blocks(reader, range_count, ack.cumulative_ack, storage)) return false;
   ack.sack_blocks = storage;
-  out.data = ack.padded_probe || ack.padded_answer ? ConstBytes{} : out.data.subspan(ack.size_bytes());
+  out.data = out.data.subspan(ack.size_bytes());
+  if (ack.padded_probe || ack.padded_answer) ack.padding = std::exchange(out.data, {});
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "reliable/session/keepalive.hpp"
+#include "reliable/session/roll_call.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -114,7 +115,9 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
   }
   // An echo from the future proves nothing.
   if (proves_life && ack.echo && wire::time_of(*ack.echo) <= now_ + kTimestampLead) {
-    shared_.liveness.answered(active_.peer, std::min(wire::time_of(*ack.echo), now_), now_);
+    const Time asked = std::min(wire::time_of(*ack.echo), now_);
+    shared_.liveness.answered(active_.peer, asked, ack.padded_answer, now_);
+    if (ack.padded_answer) take_roll_call(shared_, active_.peer, ack.padding, asked);
   }
   if (ack.padded_probe) {
     active_.owes_padded_answer = true;

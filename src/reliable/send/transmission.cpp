@@ -1,5 +1,7 @@
 #include "reliable/send/transmission.hpp"
 
+#include "reliable/session/roll_call.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -202,7 +204,7 @@ void Transmission::add_ack(wire::Offset offset, bool padded) {
   if (padded) {
     const std::size_t padding =
         shared_.payload_in(ProviderLimits::least_packet_bytes) - departure_.envelope.size() - ack_bytes_;
-    std::memset(shared_.packet_builder.extend(padding), 0, padding);
+    write_roll_call(shared_, active_.peer, {shared_.packet_builder.extend(padding), padding}, now_);
   }
   sent_ack_ = true;
 }

@@ -134,7 +134,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   active.handshake_timer.answered();
   // The answer may have been on its way for seconds, and its sender dead for as long.
   const Time challenged = Sessions::challenged_at(hello, now);
-  shared_.liveness.answered(peer, challenged, now);
+  shared_.liveness.answered(peer, challenged, hello.padded, now);
   const Duration rtt = now - challenged;
   // When thousands make contact at once, only hellos may ever meet an empty queue.
   shared_.network.min_rtt = std::min(shared_.network.min_rtt, rtt);

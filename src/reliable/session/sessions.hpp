@@ -95,6 +95,7 @@ class Sessions {
   wire::Hello hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, Time now);
   wire::Hello answer_to(PeerIndex peer, const wire::Hello& hello, Time now);
 
+  std::uint64_t incarnation() const { return incarnation_; }
   /// How many are open or being attempted.
   std::size_t live() const { return live_; }
 
