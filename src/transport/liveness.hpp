@@ -74,8 +74,8 @@ class Liveness {
   AwakeClock clock_{deadline_ / 32};
   RateContract contract_;
   Random random_;
-  Time now_{};                     ///< When a watch last began or was checked.
-  PerPeer<std::uint32_t> proofs_;  ///< Our own last proof, in wrapping milliseconds made odd; or `kUnwatched`.
+  Time now_{};                      ///< When a watch last began or was checked.
+  PerPeer<std::uint32_t> proofs_;   ///< Our own last proof, in wrapping milliseconds made odd; or `kUnwatched`.
   PerPeer<std::uint32_t> vouched_;  ///< Likewise the last by another process, or 0. Few endpoints ever have any.
   TimerHeap<PeerIndex> checks_;
   std::size_t watched_ = 0;

@@ -1,6 +1,7 @@
 #include "transport/rate_contract.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -9,7 +10,7 @@ namespace sennit {
 namespace {
 
 using std::chrono::milliseconds;
-using Ticks = std::chrono::duration<std::int64_t, std::ratio<16, 1'000'000>>;
+using Ticks = std::chrono::duration<std::int64_t, std::ratio<512, 1'000'000>>;
 
 // A gap of this length makes probes back off by doubling.
 constexpr Duration kGapOfDoubling = std::chrono::seconds(4);
@@ -25,6 +26,8 @@ constexpr float kLossGain = 1.0F / 32;
 
 // A process spreads its own keepalives so that it sends at most one in this time.
 constexpr Duration kTimePerKeepalive = std::chrono::microseconds(100);
+
+constexpr int kLagsInInterval = 8;
 
 // Proofs are kept in whole milliseconds.
 constexpr Duration kProofResolution = milliseconds(2);
@@ -53,8 +56,13 @@ void RateContract::forget(PeerIndex peer) {
   peers_met_ -= std::exchange(records_[peer], {}).met ? 1 : 0;
 }
 
+void RateContract::take_advertised(PeerIndex peer, Duration gap) {
+  const float root = std::sqrt(static_cast<float>(gap / milliseconds(1)));
+  records_[peer].gap_root = std::min(static_cast<std::uint32_t>(root) + 1, 255U);
+}
+
 Duration RateContract::peers_gap(PeerIndex peer) {
-  if (const std::uint16_t advertised = records_[peer].gap_ms) return milliseconds(advertised);
+  if (const std::uint32_t root = records_[peer].gap_root) return milliseconds(root * root);
   return kGapPerPeer * std::max(setting_.job_size, setting_.peers != nullptr ? setting_.peers->size() : 0);
 }
 
@@ -66,7 +74,9 @@ bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now)
   SharedLiveness* shared = shared_for(peer);
   const Time own = std::max(last_asked(peer, now), since);
   const Time machine = machine_last_asked(peer, shared, now);
-  const Time answered = shared != nullptr ? shared->last_proof(setting_.peers->address_of(peer), SharedLiveness::kAnyIncarnation, now) : since;
+  const Time answered = shared != nullptr
+                            ? shared->last_proof(setting_.peers->address_of(peer), SharedLiveness::kAnyIncarnation, now)
+                            : since;
   // Waiting for a fixed share of the time that has already passed is a geometric back-off.
   const Duration advertised = gap(peer);
   const double share = std::min(1.0 * advertised / (advertised + kGapOfDoubling), lossy ? 0.25 : 0.75);
@@ -85,7 +95,9 @@ Time RateContract::keepalive_due(PeerIndex peer, const Evidence& evidence, std::
   const Time machine = std::max(last_asked_about(peer, evidence, now), evidence.proof);
   const Duration affordable = std::min(kTimePerKeepalive * static_cast<Duration::rep>(watched), proof_interval());
   if (machine <= evidence.proof + kProofResolution) {
-    const Duration least = std::max(least_keepalive_interval(), affordable);
+    // Where answers lag, the machines are short of time, and every keepalive wakes two processes.
+    const Duration unhurried = std::min(least_keepalive_interval() + kLagsInInterval * lag_, proof_interval());
+    const Duration least = std::max(unhurried, affordable);
     return std::max(turn_at(own, gap(peer), machine, proof_interval()), own + least);
   }
   const Time soonest = std::max(machine + deadline_ / 128, own + affordable);
@@ -108,7 +120,7 @@ void RateContract::proved_alive(PeerIndex peer, Time then, bool padded, Time now
     if (padded) shared->note_proof(address, setting_.incarnation_of(peer), then);
   }
   Record& record = records_[peer];
-  if (!record.keepalive_unanswered || then + Ticks(1) < last_asked(peer, now)) return;
+  if (!record.keepalive_unanswered || then < last_asked(peer, now)) return;
   record.keepalive_unanswered = false;
   // A slow answer draws retries although nothing is lost. A silence of any length counts as one loss.
   if (now - then > deadline_ / 128) return;
@@ -160,7 +172,11 @@ Time RateContract::last_asked_about(PeerIndex peer, const Evidence& evidence, Ti
   return left_out || machine->asked <= machine->answered ? asked : std::max(asked, machine->asked);
 }
 
-Time RateContract::last_asked(PeerIndex peer, Time now) { return now - Ticks(ticks_of(now) - records_[peer].asked); }
+// Rounded down, so that it is never later than the timestamp of the packet.
+Time RateContract::last_asked(PeerIndex peer, Time now) {
+  const Time tick(std::chrono::floor<Ticks>(now.time_since_epoch()));
+  return tick - Ticks((ticks_of(now) - records_[peer].asked) % (1U << kTickBits));
+}
 
 Time RateContract::machine_last_asked(PeerIndex peer, const SharedLiveness* shared, Time now) {
   const Time own = last_asked(peer, now);
@@ -168,7 +184,7 @@ Time RateContract::machine_last_asked(PeerIndex peer, const SharedLiveness* shar
 }
 
 void RateContract::note_asked(PeerIndex peer, SharedLiveness* shared, Time now) {
-  records_[peer].asked = ticks_of(now);
+  records_[peer].asked = ticks_of(now) % (1U << kTickBits);
   if (shared != nullptr) shared->note_probe(setting_.peers->address_of(peer), now);
 }
 

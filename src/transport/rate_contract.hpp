@@ -63,9 +63,9 @@ class RateContract {
 
   // As a sender.
 
-  void take_advertised(PeerIndex peer, Duration gap) {
-    records_[peer].gap_ms = static_cast<std::uint16_t>(gap / std::chrono::milliseconds(1) + 1);
-  }
+  void take_advertised(PeerIndex peer, Duration gap);
+  /// Answers to this endpoint have lately taken so much longer than on idle machines.
+  void set_lag(Duration lag) { lag_ = lag; }
   /// Whether a timer may probe now for what has been unanswered `since` then. If so, the probe is counted as sent.
   /// `lossy`: packets have lately been lost, so loss is a likelier cause than overload.
   bool admit_probe(PeerIndex peer, Time since, bool lossy, Time now);
@@ -86,8 +86,8 @@ class RateContract {
   /// Tells neighbours that this process is awake, if they may have to answer the peer for it. Returns whether so.
   bool mark_awake(PeerIndex peer, Time now);
   Time neighbours_proof(PeerIndex peer, Time now);
-  /// A path can fail for one port alone. So others' word stands in for our own proof only until then, which is up to two
-  /// gaps later. Where the gap is short, it never does.
+  /// A path can fail for one port alone. So others' word stands in for our own proof only until then, which is up to
+  /// two gaps later. Where the gap is short, it never does.
   Time vouching_ends(PeerIndex peer, Time own_proof) { return own_proof + 2 * (gap(peer) - proof_interval()); }
 
   /// No peer that answers is sent keepalives more often than this.
@@ -96,12 +96,14 @@ class RateContract {
  private:
   static constexpr Duration kGapPerPeer = std::chrono::microseconds(2500);
 
+  static constexpr int kTickBits = 21;
+
   struct Record {
-    std::uint32_t asked = 0;   ///< When this process last did, in wrapping ticks.
-    std::uint16_t gap_ms = 0;  ///< What the peer has advertised, rounded up; 0 if it has not.
-    bool met : 1 = false;
-    bool keepalive_unanswered : 1 = false;
-    bool keepalive_was_retry : 1 = false;
+    std::uint32_t asked : kTickBits = 0;  ///< When this process last did, in ticks that wrap after 18 minutes.
+    std::uint32_t gap_root : 8 = 0;       ///< The square root of the advertised milliseconds, rounded up; else 0.
+    std::uint32_t met : 1 = 0;
+    std::uint32_t keepalive_unanswered : 1 = 0;
+    std::uint32_t keepalive_was_retry : 1 = 0;
   };
 
   struct RemoteMachine {
@@ -137,6 +139,7 @@ class RateContract {
   std::map<decltype(Address::ip), RemoteMachine> machines_;
   std::uint32_t peers_met_ = 0;
   float own_loss_ = 0;
+  Duration lag_{};
 };
 
 }  // namespace sennit

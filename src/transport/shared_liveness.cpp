@@ -41,7 +41,8 @@ std::uint64_t mark_time(Time time) {
 
 /// Nothing for a mark that is empty or stale.
 std::optional<Neighbour> read_mark(std::uint64_t mark, Time now) {
-  const Neighbour::Age age(static_cast<std::int64_t>(mark_time(now) - (mark >> kTimeShift << kTimeShift)) >> kTimeShift);
+  const Neighbour::Age age(static_cast<std::int64_t>(mark_time(now) - (mark >> kTimeShift << kTimeShift)) >>
+                           kTimeShift);
   if (mark == 0 || std::chrono::abs(age) >= Neighbour::kOldest) return std::nullopt;
   return Neighbour{static_cast<std::uint16_t>(mark), Neighbour::part_of(mark >> kPortBits),
                    std::max(age, Neighbour::Age(0)) + Neighbour::Age(1)};
@@ -88,7 +89,8 @@ void SharedLiveness::note_awake(std::uint16_t port, std::uint64_t incarnation, T
 std::vector<Neighbour> SharedLiveness::awake(std::uint64_t rotation, Time now) const {
   std::vector<Neighbour> found;
   for (std::size_t place = 0; place < kMostNeighbours; ++place) {
-    if (const auto neighbour = read_mark(mark_at(place).load(std::memory_order_relaxed), now)) found.push_back(*neighbour);
+    if (const auto neighbour = read_mark(mark_at(place).load(std::memory_order_relaxed), now))
+      found.push_back(*neighbour);
   }
   if (!found.empty()) std::ranges::rotate(found, found.begin() + static_cast<std::ptrdiff_t>(rotation % found.size()));
   return found;

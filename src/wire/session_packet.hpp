@@ -54,7 +54,7 @@ struct AckFrame {
   // With either of these, the rest of the packet is padding, up to the least size in which data can travel.
   bool padded_probe = false;   ///< It asks for a padded answer.
   bool padded_answer = false;  ///< The writer has had a padded probe.
-  ConstBytes padding;  ///< Only as read. It may hold a roll call of the writer's machine.
+  ConstBytes padding;          ///< Only as read. It may hold a roll call of the writer's machine.
   Duration probe_gap{};        ///< The writer's rate contract. It travels in whole milliseconds, up to a minute.
 
   // About the reader's stream.

@@ -59,6 +59,7 @@ void PacketInput::take(Bytes packet) {
 }
 
 void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp) {
+  if (packet.data.size() >= ProviderLimits::least_packet_bytes) active_.full_size_arrived_at = arrived_;
   Reassembly& reassembly = active_.in.reassembly;
   const wire::Offset offset = packet.header.offset;
   const wire::Offset highest = reassembly.highest();
@@ -118,6 +119,10 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
     const Time asked = std::min(wire::time_of(*ack.echo), now_);
     shared_.liveness.answered(active_.peer, asked, ack.padded_answer, now_);
     if (ack.padded_answer) take_roll_call(shared_, active_.peer, ack.padding, asked);
+  }
+  if (!proves_life && active_.out.idle() && active_.in.stuck_for(now_) == Duration::zero()) {
+    // Data that has passed both ways is as good as padding.
+    shared_.liveness.alive_at(active_.peer, std::min(active_.full_size_sent_at, active_.full_size_arrived_at));
   }
   if (ack.padded_probe) {
     active_.owes_padded_answer = true;

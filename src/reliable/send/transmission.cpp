@@ -153,6 +153,7 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
   ++packets_;
   // Only now: turns that find no room come faster than the clock ticks, and would carry the timestamps into the future.
   if (timestamp_ == 0) timestamp_ = out_.next_timestamp(now_);
+  if (range.size() >= ProviderLimits::least_packet_bytes) active_.full_size_sent_at = now_;
   if (carries == Carries::retransmission) {
     out_.sent_retransmission(range.size(), timestamp_);
   } else if (range.size() != 0) {

@@ -29,6 +29,8 @@ struct ActiveSession {
   Coalescing coalescing;
 
   // See session/keepalive.hpp.
+  Time full_size_sent_at{},
+      full_size_arrived_at{};  ///< Of the last packets with data that were as large as padded ones.
   bool owes_padded_probe = false;
   bool owes_padded_answer = false;
   int failures_at_last_shrink = 0;  ///< Of `out.failed_retransmissions()`, those that larger packets account for.
