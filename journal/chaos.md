@@ -257,7 +257,7 @@ still seconds apart, so the probe, its answer, the repair and its acknowledgemen
 
 ### The record of 1,000 machines
 
-[That run](../docs/performance.md#real-machines) was at 88afee6, and nobody measured its clocks. The check gives the same reports when repeated.
+[That run](first-version-speed.md#real-machines) was at 88afee6, and nobody measured its clocks. The check gives the same reports when repeated.
 
 **The reports of P1, P5 and `peer_closed` at `--skew 0.1` are explained by the clocks.** That a send succeeded before its receiver started does not
 show it, since a false success would look the same. These do:

@@ -2,7 +2,7 @@
 
 The machines were virtual, with one core and 4 GB each, 8 ranks on each, a round trip of 1.1 ms and an MTU of 1500.
 Traffic went through a tunnel process that shares the core. Their speed drifted by a quarter within minutes, so only
-figures taken one after another compare. [docs/performance.md](../docs/performance.md#real-machines) has the
+figures taken one after another compare. [docs/performance.md](first-version-speed.md#real-machines) has the
 results and the commands.
 
 ## The first job never joined
