@@ -31,6 +31,7 @@ Call::Call(Communicator& communicator, Sequence sequence, Arguments arguments, C
 
 const Layout& Call::layout() const { return communicator_.layout(); }
 Rank Call::rank() const { return communicator_.rank(); }
+const ExchangeRole& Call::exchange_role() const { return communicator_.exchange_role(); }
 
 void Call::begin() try {
   begun_ = true;
@@ -66,7 +67,7 @@ void Call::finish_if_idle() {
 
 void Call::post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, Bytes bytes) {
   SENNIT_ASSERT(peer != rank() && batch < (std::uint64_t{1} << 32) / kLabelsPerBatch);
-  if (stopped() || (bytes.empty() && lane != kExchangeLane)) return;
+  if (stopped() || (bytes.empty() && lane >= kFirstDataLane)) return;
   const bool completes = communicator_.posts().post({.kind = kind,
                                                      .peer = &layout().address_of(peer),
                                                      .tag = tag_of(communicator_.context(), sequence_, lane),
@@ -96,7 +97,7 @@ void Call::check(const Completion& completion, Rank peer) {
   if (completion.operation == Operation::send) {
     // A receiver that truncates a message has failed the group, and says why. And a peer that lacks a message of the
     // tree exchange has a receive posted for it, which fails too; one that has the message may have exited at once.
-    if (arrived || (lane_of(completion.tag) == kExchangeLane && completion.status.outcome() != Outcome::did_not_happen))
+    if (arrived || (lane_of(completion.tag) < kFirstDataLane && completion.status.outcome() != Outcome::did_not_happen))
       return;
   } else if (arrived) {
     if (code == Errc::ok && completion.data == arguments_.signature.bits()) return;
@@ -125,13 +126,13 @@ Batch::~Batch() { state().next_free = std::exchange(call_.first_free_batch_, ind
 
 // Only the tree exchange injects: it is what tells a rank that its peer has failed, so nothing is lost by not hearing
 // of a send's fate, and it keeps ranks in step, so that copies do not pile up.
-void Batch::send(Rank to, ConstBytes bytes) {
-  const bool inject = lane_ == kExchangeLane && !call_.options_.confirmed;
+void Batch::send(Rank to, ConstBytes bytes, Lane lane) {
+  const bool inject = lane < kFirstDataLane && !call_.options_.confirmed;
   SENNIT_ASSERT(!inject || bytes.size() <= Limits::inject_bytes);
-  call_.post(inject ? Transfer::Kind::inject : Transfer::Kind::send, index_, lane_, to, to_send(bytes));
+  call_.post(inject ? Transfer::Kind::inject : Transfer::Kind::send, index_, lane, to, to_send(bytes));
 }
 
-void Batch::receive(Rank from, Bytes bytes) { call_.post(Transfer::Kind::receive, index_, lane_, from, bytes); }
+void Batch::receive(Rank from, Bytes bytes, Lane lane) { call_.post(Transfer::Kind::receive, index_, lane, from, bytes); }
 
 Scratch::Scratch(Call& call, std::size_t size_bytes) : call_(call), size_bytes_(size_bytes) {
   if (size_bytes == 0) return;

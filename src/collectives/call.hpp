@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "collectives/arguments.hpp"
+#include "collectives/exchange_role.hpp"
 #include "collectives/failure.hpp"
 #include "collectives/layout.hpp"
 #include "collectives/post_queue.hpp"
@@ -34,7 +35,7 @@ class [[nodiscard]] Task {
   struct promise_type;
   using Handle = std::coroutine_handle<promise_type>;
 
-  Task() = default;
+  Task() = default;  ///< Nothing to do: awaiting it returns at once.
   explicit Task(Handle handle) : handle_(handle) {}
   Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
   Task& operator=(Task&& other) noexcept {
@@ -90,6 +91,7 @@ class Call final : public Listener {
   const Arguments& arguments() const { return arguments_; }
   const Layout& layout() const;
   Rank rank() const;
+  const ExchangeRole& exchange_role() const;
   bool stopped() const { return failure_.has_value(); }
   /// Stops the call. The communicator then fails the group.
   void fail(Failure failure);
@@ -124,7 +126,7 @@ class Call final : public Listener {
   Task task_;
 };
 
-/// Transfers on one lane that are awaited together, with `co_await batch`.
+/// Transfers that are awaited together, with `co_await batch`.
 class Batch {
  public:
   Batch(Call& call, Lane lane);
@@ -132,8 +134,11 @@ class Batch {
   ~Batch();
 
   /// Both ends know every size, so on a data lane an empty message is left out.
-  void send(Rank to, ConstBytes bytes);
-  void receive(Rank from, Bytes bytes);
+  void send(Rank to, ConstBytes bytes) { send(to, bytes, lane_); }
+  void receive(Rank from, Bytes bytes) { receive(from, bytes, lane_); }
+  /// On another lane than the batch's own.
+  void send(Rank to, ConstBytes bytes, Lane lane);
+  void receive(Rank from, Bytes bytes, Lane lane);
 
   /// A reference to the batch, because g++ 12 copies whatever is awaited.
   struct Awaiter {
@@ -190,7 +195,7 @@ struct Task::promise_type {
   std::coroutine_handle<> waiter = std::noop_coroutine();
 };
 
-inline bool Task::Awaiter::await_ready() const { return task.done() && !task.promise().call.stopped(); }
+inline bool Task::Awaiter::await_ready() const { return !task || (task.done() && !task.promise().call.stopped()); }
 inline void Task::Awaiter::await_suspend(std::coroutine_handle<> waiter) const { task.promise().waiter = waiter; }
 
 }  // namespace sennit::collectives

@@ -15,7 +15,7 @@ class Engine;
 class Communicator {
  public:
   Communicator(Engine& engine, Context context, std::shared_ptr<const Layout> layout, Rank rank)
-      : engine_(engine), context_(context), layout_(std::move(layout)), rank_(rank) {}
+      : engine_(engine), context_(context), layout_(std::move(layout)), rank_(rank), exchange_role_(layout_->by_machine(), rank) {}
   Communicator(const Communicator&) = delete;
   ~Communicator();
 
@@ -23,6 +23,7 @@ class Communicator {
   const Layout& layout() const { return *layout_; }
   const std::shared_ptr<const Layout>& shared_layout() const { return layout_; }
   Rank rank() const { return rank_; }
+  const ExchangeRole& exchange_role() const { return exchange_role_; }
   PostQueue& posts();
   ScratchPool& scratch();
 
@@ -47,6 +48,7 @@ class Communicator {
   Context context_;
   std::shared_ptr<const Layout> layout_;
   Rank rank_;
+  ExchangeRole exchange_role_;
   Sequence next_sequence_ = 0;
   std::vector<std::shared_ptr<Call>> calls_;  ///< From the oldest that is not done.
   std::optional<Failure> failure_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "collectives/algorithms/tree_exchange.hpp"
 #include "collectives/engine.hpp"
 
 namespace sennit::collectives {
@@ -40,7 +39,7 @@ void FailureNotices::spread(const Communicator& communicator, const Failure& fai
 
 void FailureNotices::bypass(FailedGroup& group, Rank member) {
   if (!group.bypassed.insert(member).second) return;
-  for (const Rank neighbour : exchange_neighbours(group.layout->by_machine(), member)) tell(group, neighbour);
+  for (const Rank neighbour : ExchangeRole(group.layout->by_machine(), member).neighbours()) tell(group, neighbour);
 }
 
 void FailureNotices::tell(FailedGroup& group, Rank member) {

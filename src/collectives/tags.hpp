@@ -25,9 +25,9 @@ constexpr Context derive_context(Context parent, std::uint64_t first, std::uint6
   return Context(mix(mix(mix(static_cast<std::uint64_t>(parent) + 1) + first) + second) >> 17);
 }
 
-/// The lane of the tree exchange, which is part of every call.
-inline constexpr Lane kExchangeLane = 0;
-inline constexpr Lane kFirstDataLane = 1;
+/// The lanes of the tree exchange, which is part of every call.
+inline constexpr Lane kExchangeLane = 0, kGatewayLane = 1;
+inline constexpr Lane kFirstDataLane = 2;
 
 /// Calls of one group that may run at once. No call ends before every member has begun it, so two members are never
 /// more than twice this many calls apart, and eight bits of the sequence number are enough.

@@ -48,9 +48,6 @@ Task broadcast_segment(Call& call, Lane lane, Route route, Bytes data) {
   co_await batch;
 }
 
-/// The rest of an all-gather's steps, for a block that is shorter than the longest.
-Task skip(Call& /*call*/) { co_return; }
-
 }  // namespace
 
 Task broadcast_segments(Call& call, Rank source, Bytes data) {
@@ -77,7 +74,7 @@ Task broadcast_blocks(Call& call, const Blocks& blocks, Bytes all) {
     const auto source = static_cast<Rank>(i % tree.size());
     const std::size_t round = i / tree.size();
     const Segments segments = segments_of(source);
-    if (round >= segments.count()) return skip(call);
+    if (round >= segments.count()) return Task();
     // Every rank is a source, so the load is even without a hand-over or relays.
     const Position position = tree.position_of(source);
     Route route{{tree, tree.choice_for(position + round), tree.position_of(call.rank())}, position, {}};

@@ -5,99 +5,98 @@
 namespace sennit::collectives {
 namespace {
 
-// A root with more children than this is reached in two hops, since each child would spend longer on sending to all.
-constexpr std::size_t kMostDirectPeers = 4;
+using Edge = ExchangeRole::Edge;
 
-constexpr Hierarchy::Choice kFirstRanks;
-
-/// A rank's place in the exchange.
-struct Role {
-  Role(const Hierarchy& tree, Rank rank) : view{tree, kFirstRanks, tree.position_of(rank)}, top(view.top()) {
-    if (tree.size() == 1) return;
-    const bool narrow = tree.children(tree.root()).size() <= kMostDirectPeers;
-    if (narrow && top == tree.root()) top = tree.children(top).front();
-    if (narrow && tree[top].parent == tree.root()) {
-      siblings = tree.children(tree.root());
-    } else if (top != tree.root()) {
-      parent = view.rank_for(tree[top].parent);
+/// Passes the share of this rank's subtree to the subtrees that it serves, and theirs back. `size_of(node)` gives the
+/// size of a share.
+template <class SizeOf>
+Task serve_as_gateway(Call& call, SizeOf size_of) {
+  const ExchangeRole& role = call.exchange_role();
+  const Hierarchy& tree = call.layout().by_machine();
+  const std::size_t own_size = size_of(tree.children(tree.root())[role.own_index]);
+  std::size_t total = own_size;
+  for (const Edge& edge : role.served) total += size_of(edge.node);
+  const Scratch scratch(call, total);
+  const auto for_each_share = [&](auto visit) {
+    Bytes rest = scratch.bytes().subspan(own_size);
+    for (const Edge& edge : role.served) {
+      visit(edge.rank, rest.first(size_of(edge.node)));
+      rest = rest.subspan(size_of(edge.node));
     }
-  }
+  };
 
-  TreeView view;
-  NodeId top;  ///< The highest node for which the rank collects.
-  std::optional<Rank> parent;
-  std::span<const NodeId> siblings;  ///< The nodes that exchange directly, if `top` is one of them.
-};
+  Batch inside(call, kGatewayLane), across(call, kExchangeLane);
+  inside.receive(*role.parent, scratch.bytes().first(own_size));
+  for_each_share([&](Rank peer, Bytes share) { across.receive(peer, share); });
+  co_await inside;
+  for (const Edge& edge : role.served) across.send(edge.rank, scratch.bytes().first(own_size));
+  co_await across;
+  for_each_share([&](Rank, Bytes share) { inside.send(*role.parent, share); });
+  co_await inside;
+}
+
+void send_upwards(Batch& batch, const ExchangeRole& role, ConstBytes share) {
+  if (role.parent) batch.send(*role.parent, share);
+  for (const Edge& edge : role.outlets) batch.send(edge.rank, share, edge.lane);
+}
 
 }  // namespace
 
 Task exchange_combined(Call& call, const Reduction& reduction, ConstBytes in, Bytes out) {
-  const Role role(call.layout().by_machine(), call.rank());
-  const std::size_t size = in.size();
-  const Scratch scratch(call, std::max<std::size_t>(role.siblings.size(), 1) * size);
-  Operands operands;
-  Bytes partial = scratch.bytes();
-  Batch above(call, kExchangeLane);
-  if (role.parent) above.receive(*role.parent, out);
-  for (const NodeId sibling : role.siblings) {
-    const Bytes slot = scratch.bytes().subspan(operands.size() * size, size);
-    operands.add(slot);
-    if (sibling == role.top) {
-      partial = slot;
-    } else {
-      above.receive(role.view.rank_for(sibling), slot);
-    }
+  const ExchangeRole& role = call.exchange_role();
+  const Hierarchy& tree = call.layout().by_machine();
+  const Blocks slots = Blocks::even(role.siblings.size() + 1, in.size());
+  const Scratch scratch(call, slots.total());
+  Batch batch(call, kExchangeLane);
+  if (role.parent) batch.receive(*role.parent, out);
+  for (std::size_t i = 0; i < role.siblings.size(); ++i) {
+    const Edge& edge = role.siblings[i];
+    batch.receive(edge.rank, slots.block(scratch.bytes(), i < role.own_index ? i : i + 1), edge.lane);
   }
-  if (role.top == role.view.tree.root()) partial = out;
-  if (role.view.tree.is_leaf(role.top)) {
+  Task gateway;
+  if (!role.served.empty()) gateway = serve_as_gateway(call, [size = in.size()](NodeId) { return size; });
+
+  Bytes partial = slots.block(scratch.bytes(), role.siblings.empty() ? 0 : role.own_index);
+  if (role.top == tree.root()) partial = out;
+  if (tree.is_leaf(role.top)) {
     copy_bytes(in, partial);
   } else {
-    co_await reduce_subtree(call, kExchangeLane, role.view, role.top, reduction, in, partial);
+    const TreeView view{tree, {}, tree.position_of(call.rank())};
+    co_await reduce_subtree(call, kExchangeLane, view, role.top, reduction, in, partial);
   }
+  send_upwards(batch, role, partial);
+  co_await batch;
 
-  if (role.parent) above.send(*role.parent, partial);
-  for (const NodeId sibling : role.siblings) {
-    if (sibling != role.top) above.send(role.view.rank_for(sibling), partial);
+  if (!role.siblings.empty()) {
+    Operands operands;
+    for (std::size_t i = 0; i <= role.siblings.size(); ++i) operands.add(slots.block(scratch.bytes(), i));
+    operands.combine(reduction, out, out);
   }
-  co_await above;
-  if (!role.siblings.empty()) operands.combine(reduction, out, out);
-  role.view.for_each_child(role.top, [&](NodeId, Rank child) { above.send(child, out); });
-  co_await above;
+  for (const Edge& child : role.children) batch.send(child.rank, out);
+  co_await batch;
+  co_await gateway;
 }
 
 Task exchange_concatenated(Call& call, Blocks blocks, Bytes all) {
-  const Role role(call.layout().by_machine(), call.rank());
-  const Hierarchy& tree = role.view.tree;
+  const ExchangeRole& role = call.exchange_role();
+  const Hierarchy& tree = call.layout().by_machine();
   const auto share_of = [&](NodeId node) { return blocks.range(all, tree[node].begin, tree[node].end); };
   // A subtree that gave all of the data, as that of a broadcast's root does, needs none of it back.
   const auto result_for = [&](NodeId node) { return share_of(node).size() == all.size() ? Bytes() : all; };
 
   Batch below(call, kExchangeLane), above(call, kExchangeLane);
-  role.view.for_each_child(role.top, [&](NodeId node, Rank child) { below.receive(child, share_of(node)); });
+  for (const Edge& child : role.children) below.receive(child.rank, share_of(child.node));
   if (role.parent) above.receive(*role.parent, result_for(role.top));
-  for (const NodeId sibling : role.siblings) {
-    if (sibling != role.top) above.receive(role.view.rank_for(sibling), share_of(sibling));
-  }
+  for (const Edge& sibling : role.siblings) above.receive(sibling.rank, share_of(sibling.node), sibling.lane);
+  Task gateway;
+  if (!role.served.empty()) gateway = serve_as_gateway(call, [&](NodeId node) { return share_of(node).size(); });
   co_await below;
 
-  if (role.parent) above.send(*role.parent, share_of(role.top));
-  for (const NodeId sibling : role.siblings) {
-    if (sibling != role.top) above.send(role.view.rank_for(sibling), share_of(role.top));
-  }
+  send_upwards(above, role, share_of(role.top));
   co_await above;
-  role.view.for_each_child(role.top, [&](NodeId node, Rank child) { below.send(child, result_for(node)); });
+  for (const Edge& child : role.children) below.send(child.rank, result_for(child.node));
   co_await below;
-}
-
-std::vector<Rank> exchange_neighbours(const Hierarchy& tree, Rank rank) {
-  const Role role(tree, rank);
-  std::vector<Rank> neighbours;
-  if (role.parent) neighbours.push_back(*role.parent);
-  for (const NodeId sibling : role.siblings) {
-    if (sibling != role.top) neighbours.push_back(role.view.rank_for(sibling));
-  }
-  role.view.for_each_child(role.top, [&](NodeId, Rank child) { neighbours.push_back(child); });
-  return neighbours;
+  co_await gateway;
 }
 
 }  // namespace sennit::collectives

@@ -1,9 +1,8 @@
 // The exchange that is part of every call: one message up each edge of a fixed tree, and one back down.
 //
-// The tree is the hierarchy with each node represented by its first rank, except that the children of a narrow root
-// exchange directly with each other, which saves a hop. It depends on the group alone and never on the call. So ranks
-// that disagree about a call still meet here, where some edge finds that their signatures differ, and no rank finishes
-// a call that another has not begun with the same signature.
+// The tree (exchange_role.hpp) depends on the group alone and never on the call. So ranks that disagree about a call
+// still meet here, where some edge finds that their signatures differ, and no rank finishes a call that another has not
+// begun with the same signature. A rank posts all of its receives before it sends anything.
 //
 // A barrier is just this exchange. Small data travels inside it, combined or concatenated, so checking costs it no
 // message. Large data moves beside it, on other lanes.
@@ -23,8 +22,5 @@ Task exchange_combined(Call& call, const Reduction& reduction, ConstBytes in, By
 Task exchange_concatenated(Call& call, Blocks blocks, Bytes all);
 
 inline Task exchange_signatures(Call& call) { return exchange_concatenated(call, {}, {}); }
-
-/// The ranks with which this one shares an edge of the exchange.
-std::vector<Rank> exchange_neighbours(const Hierarchy& tree, Rank rank);
 
 }  // namespace sennit::collectives
