@@ -140,7 +140,7 @@ int main(int argc, char** argv) try {
   CLI::App app("Times the collectives of Sennit or of Open MPI");
   Options options;
   app.add_option("--library", options.library)->check(CLI::IsMember({"sennit", "mpi"}));
-  app.add_option("--seconds", options.seconds, "For each figure");
+  app.add_option("--seconds", options.seconds, "For each figure")->take_last();
   app.add_option("--sizes", options.sizes, "In bytes")->delimiter(',')->check(CLI::Range(8, 1 << 30));
   app.add_option("--only", options.only, "barrier, all-reduce, broadcast or all-to-all")->delimiter(',');
   CLI11_PARSE(app, argc, argv);

@@ -65,6 +65,17 @@ void Call::finish_if_idle() {
   if (options_.on_done) std::exchange(options_.on_done, nullptr)(*this);
 }
 
+// To wait until a message is known to be delivered costs a round trip, and a packet that carries nothing else. The tree
+// exchange need never hear of its sends, since a peer that lacks one has a receive posted, which fails. Other messages
+// to other machines are copied while that is cheaper than the packet, and the engine hears if one fails after all.
+Transfer::Kind Call::kind_of_send(Lane lane, Rank peer, std::size_t size_bytes) const {
+  if (options_.confirmed) return Transfer::Kind::send;
+  if (lane < kFirstDataLane) return Transfer::Kind::inject;
+  const bool remote = layout().address_of(peer).ip != layout().address_of(rank()).ip;
+  const bool buffered = remote && size_bytes <= Limits::buffered_bytes && !options_.background;
+  return buffered ? Transfer::Kind::buffered : Transfer::Kind::send;
+}
+
 void Call::post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, Bytes bytes) {
   SENNIT_ASSERT(peer != rank() && batch < (std::uint64_t{1} << 32) / kLabelsPerBatch);
   if (stopped() || (bytes.empty() && lane >= kFirstDataLane)) return;
@@ -80,10 +91,12 @@ void Call::post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, 
   batches_[batch].pending += completes;
 }
 
+Rank Call::peer_of(const Completion& completion) { return completion.label % kLabelsPerBatch; }
+
 void Call::completed(const Completion& completion) {
   SENNIT_ASSERT(pending_ != 0);
   --pending_;
-  if (!stopped()) check(completion, completion.label % kLabelsPerBatch);
+  if (!stopped()) check(completion, peer_of(completion));
   if (!stopped()) {
     BatchState& batch = batches_[completion.label / kLabelsPerBatch];
     if (--batch.pending == 0 && batch.waiter) std::exchange(batch.waiter, {}).resume();
@@ -124,12 +137,8 @@ Batch::Batch(Call& call, Lane lane) : call_(call), lane_(lane), index_(call.firs
 
 Batch::~Batch() { state().next_free = std::exchange(call_.first_free_batch_, index_); }
 
-// Only the tree exchange injects: it is what tells a rank that its peer has failed, so nothing is lost by not hearing
-// of a send's fate, and it keeps ranks in step, so that copies do not pile up.
 void Batch::send(Rank to, ConstBytes bytes, Lane lane) {
-  const bool inject = lane < kFirstDataLane && !call_.options_.confirmed;
-  SENNIT_ASSERT(!inject || bytes.size() <= Limits::inject_bytes);
-  call_.post(inject ? Transfer::Kind::inject : Transfer::Kind::send, index_, lane, to, to_send(bytes));
+  call_.post(call_.kind_of_send(lane, to, bytes.size()), index_, lane, to, to_send(bytes));
 }
 
 void Batch::receive(Rank from, Bytes bytes, Lane lane) { call_.post(Transfer::Kind::receive, index_, lane, from, bytes); }

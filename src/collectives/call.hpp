@@ -23,7 +23,7 @@ class Communicator;
 
 struct CallOptions {
   bool background = false;  ///< The caller does not wait for it at once.
-  /// Even small messages are known to be delivered before the call ends, so the process may then exit in any way.
+  /// All messages are known to be delivered before the call ends, so the process may then exit in any way.
   bool confirmed = false;
   std::function<void(const Call&)> on_done{};  ///< It must not call the engine.
 };
@@ -76,6 +76,7 @@ class Call final : public Listener {
 
   // For the communicator.
 
+  static Rank peer_of(const Completion& completion);
   Sequence sequence() const { return sequence_; }
   bool begun() const { return begun_; }
   void begin();
@@ -107,6 +108,7 @@ class Call final : public Listener {
     std::coroutine_handle<> waiter;
   };
 
+  Transfer::Kind kind_of_send(Lane lane, Rank peer, std::size_t size_bytes) const;
   void post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, Bytes bytes);
   void completed(const Completion& completion) override;
   void check(const Completion& completion, Rank peer);

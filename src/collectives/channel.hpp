@@ -21,6 +21,8 @@ struct Transfer {
   enum class Kind : std::uint8_t {
     send,
     inject,  ///< A send that is copied at once, and has no completion.
+    /// A send that may be copied and succeed at once. If it then fails, it gets a second completion with no listener.
+    buffered,
     receive,
   };
 

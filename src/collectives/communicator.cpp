@@ -34,6 +34,16 @@ void Communicator::fail(const Failure& failure) {
   settle();
 }
 
+// The receiver may post its receive only after a new session has opened, and would then wait for ever.
+void Communicator::send_was_lost(const Completion& completion) {
+  if (!may_come_back(completion.status.code())) return;
+  fail({.sequence = sequence_of(completion.tag, next_sequence_),
+        .culprit = Call::peer_of(completion),
+        .witness = rank_,
+        .code = completion.status.code(),
+        .cause = Failure::Cause::peer});
+}
+
 void Communicator::record(const Failure& failure) {
   if (!failure_ || failure.sequence < failure_->sequence) {
     failure_ = failure;

@@ -38,6 +38,8 @@ class Communicator {
   std::shared_ptr<Call> start(const Collective& collective, CallOptions options);
   /// Fails the calls from `failure.sequence` on, and tells the other members, unless an earlier call has failed.
   void fail(const Failure& failure);
+  /// A buffered send has failed after its call took it for sent.
+  void send_was_lost(const Completion& completion);
   /// Acts on whatever has become of the calls: spreads a failure, retires calls, and begins those that waited.
   void settle();
 

@@ -9,10 +9,14 @@ Status EndpointChannel::post(const Transfer& transfer) try {
   switch (transfer.kind) {
     case Transfer::Kind::inject:
       return endpoint_->inject(peer, transfer.tag, transfer.bytes, {.data = transfer.data});
+    case Transfer::Kind::buffered:
+      has_buffered_ = true;
+      [[fallthrough]];
     case Transfer::Kind::send:
       return endpoint_->send(
           peer, transfer.tag, transfer.bytes,
-          {.context = transfer.listener, .data = transfer.data, .counter = counter, .label = transfer.label});
+          {.context = transfer.listener, .data = transfer.data, .counter = counter, .label = transfer.label,
+ .buffered = transfer.kind == Transfer::Kind::buffered});
     case Transfer::Kind::receive:
       break;
   }
@@ -21,6 +25,11 @@ Status EndpointChannel::post(const Transfer& transfer) try {
       {.context = transfer.listener, .ignore = transfer.ignore, .counter = counter, .label = transfer.label});
 } catch (const Error& error) {
   return error.code();
+}
+
+bool EndpointChannel::recheck_buffered() {
+  if (has_buffered_ && endpoint_ != nullptr) has_buffered_ = !endpoint_->flush(Duration::zero()).ok();
+  return has_buffered_;
 }
 
 }  // namespace sennit::collectives

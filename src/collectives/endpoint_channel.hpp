@@ -15,6 +15,9 @@ class EndpointChannel final : public Channel {
 
   Status post(const Transfer& transfer) override;
   bool cancel(Listener& listener) override { return endpoint_ != nullptr && endpoint_->cancel(&listener); }
+  /// Whether a buffered send may still fail. No counter sees that, so the driver has to look now and then.
+  bool has_buffered() const { return has_buffered_; }
+  bool recheck_buffered();
   /// From here on the endpoint is never touched, and posts get `closed`.
   void detach() { endpoint_ = nullptr; }
 
@@ -22,6 +25,7 @@ class EndpointChannel final : public Channel {
   Endpoint* endpoint_;
   AddressVector& peers_;
   Counter& background_;
+  bool has_buffered_ = false;
 };
 
 }  // namespace sennit::collectives

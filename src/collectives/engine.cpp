@@ -1,6 +1,12 @@
 #include "collectives/engine.hpp"
 
 namespace sennit::collectives {
+namespace {
+
+// A buffered send of a group's last call may fail after the group is removed, and its members must still be told.
+constexpr std::size_t kGroupsKeptAfterRemoval = 8;
+
+}  // namespace
 
 Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> layout, Rank rank) {
   if (layout->size() > Layout::kMostRanks) throw Error(Errc::too_large, "a group may have at most 1,048,576 ranks");
@@ -15,7 +21,11 @@ Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> l
 }
 
 void Engine::remove_group(Communicator& group) {
-  removed_.push_back(group.context());
+  (group.failure() ? removed_ : recently_removed_).push_back(group.context());
+  if (recently_removed_.size() > kGroupsKeptAfterRemoval) {
+    removed_.push_back(recently_removed_.front());
+    recently_removed_.erase(recently_removed_.begin());
+  }
   tidy();
 }
 
@@ -38,7 +48,11 @@ void Engine::fail(Communicator& group, const Failure& failure) {
 }
 
 void Engine::completed(const Completion& completion) {
-  static_cast<Listener*>(completion.context)->completed(completion);
+  if (completion.context != nullptr) {
+    static_cast<Listener*>(completion.context)->completed(completion);
+  } else if (Communicator* group = find(context_of(completion.tag))) {
+    group->send_was_lost(completion);
+  }
   tidy();
 }
 

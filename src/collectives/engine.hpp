@@ -48,6 +48,7 @@ class Engine {
   ScratchPool scratch_;
   FailureNotices notices_;
   std::map<Context, Communicator> groups_;
+  std::vector<Context> recently_removed_;
   std::vector<Context> removed_;  ///< Groups that go once they are idle.
 };
 

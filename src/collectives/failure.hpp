@@ -30,4 +30,9 @@ struct Failure {
   std::string describe(const std::function<int(Rank)>& number_of) const;
 };
 
+/// Whether a peer with which a transfer ended so may be alive, and waiting.
+constexpr bool may_come_back(Errc code) {
+  return code == Errc::peer_unreachable || code == Errc::session_reset || code == Errc::path_drops_data;
+}
+
 }  // namespace sennit::collectives

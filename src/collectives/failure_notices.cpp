@@ -14,10 +14,6 @@ bool endpoint_has_stopped(Status status) {
   return status == Errc::canceled || status == Errc::closed || status == Errc::out_of_resources;
 }
 
-bool may_come_back(Status status) {
-  return status == Errc::peer_unreachable || status == Errc::session_reset || status == Errc::path_drops_data;
-}
-
 }  // namespace
 
 FailureNotices::FailureNotices(Engine& engine, PostQueue& posts) : engine_(engine), posts_(posts) {
@@ -156,7 +152,7 @@ void FailureNotices::Outgoing::completed(const Completion& completion) {
   if (!completion.status.ok() && !endpoint_has_stopped(completion.status) && notice.bounced == 0) {
     suspect = true;
     if (FailedGroup* group = owner.find(notice.context); group && group->layout) owner.bypass(*group, notice.to);
-    if (may_come_back(completion.status)) return;
+    if (may_come_back(completion.status.code())) return;
   }
   owner.outgoing_.remove_if([self = this](const Outgoing& each) { return &each == self; });
 }

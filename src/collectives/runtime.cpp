@@ -68,6 +68,7 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
   std::shared_ptr<Call> call = engine_.start(group, collective, options);
   while (!call->done()) advance(lock, kForever);
   if (call->failure()) wake_waiters();
+  if (channel_.has_buffered() && !std::exchange(looking_regularly_, true)) background_counter_.add(1);
   return call;
 }
 
@@ -158,15 +159,16 @@ void Runtime::wake_waiters() {
 
 void Runtime::run_background() {
   std::array<pollfd, 2> watched{{{stop_.descriptor(), POLLIN, 0}, {background_counter_.descriptor(), POLLIN, 0}}};
-  Time next_retry = kNever;
+  Time next_look = kNever;
   for (bool standing_by = false;;) {
     const auto retry_period = std::chrono::duration_cast<milliseconds>(Engine::kNoticeRetryPeriod);
-    const milliseconds timeout = standing_by ? kStandBy : next_retry == kNever ? milliseconds(-1) : retry_period;
+    const milliseconds timeout = standing_by ? kStandBy : next_look == kNever ? milliseconds(-1) : retry_period;
     ::poll(watched.data(), standing_by ? 1 : 2, static_cast<int>(timeout.count()));
     const Lock lock(mutex_);
     if (closed_) return;
-    if (now() >= next_retry) {
-      next_retry = kNever;
+    if (now() >= next_look) {
+      next_look = kNever;
+      looking_regularly_ = channel_.recheck_buffered();
       try_allocating([&] { engine_.retry_notices(); });
     }
     standing_by = driving_;
@@ -175,7 +177,8 @@ void Runtime::run_background() {
       drain_queue();
       resources_.queue.prepare_to_sleep();
     }
-    if (next_retry == kNever && engine_.has_undelivered_notices()) next_retry = now() + Engine::kNoticeRetryPeriod;
+    const bool must_look = looking_regularly_ || engine_.has_undelivered_notices();
+    if (must_look && next_look == kNever) next_look = now() + Engine::kNoticeRetryPeriod;
   }
 }
 

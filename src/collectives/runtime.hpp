@@ -67,6 +67,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   bool driving_ = false;  ///< A thread is waiting on the queue, without the mutex.
   std::size_t followers_ = 0;
   bool closed_ = false;
+  bool looking_regularly_ = false;  ///< The background thread looks each second for buffered sends that have failed.
   std::array<Completion, 32> completions_;
 
   Counter stop_;

@@ -36,6 +36,9 @@ inline constexpr Sequence kCallWindow = 64;
 constexpr Tag tag_of(Context context, Sequence sequence, Lane lane) {
   return Tag{1} << 63 | static_cast<Tag>(context) << 16 | (sequence & 0xff) << 8 | lane;
 }
+constexpr Context context_of(Tag tag) { return Context(tag << 1 >> 17); }
+/// The latest sequence number before `next` that fits the tag.
+constexpr Sequence sequence_of(Tag tag, Sequence next) { return next - 1 - ((next - 1 - (tag >> 8)) & 0xff); }
 constexpr Lane lane_of(Tag tag) { return static_cast<Lane>(tag); }
 
 /// Ignoring these bits matches every message of a group.

@@ -52,7 +52,7 @@ Task broadcast_segment(Call& call, Lane lane, Route route, Bytes data) {
 
 Task broadcast_segments(Call& call, Rank source, Bytes data) {
   const Hierarchy& tree = call.layout().by_machine();
-  const Segments segments(data.size(), 1, tree.size());
+  const Segments segments(data.size(), 1, tree);
   // A relay adds a hop, which only a pipeline hides.
   const bool relayed = segments.count() >= Hierarchy::kNetworkFanOut;
   const auto step = [&](Lane lane, std::size_t i) {
@@ -67,7 +67,7 @@ Task broadcast_segments(Call& call, Rank source, Bytes data) {
 
 Task broadcast_blocks(Call& call, const Blocks& blocks, Bytes all) {
   const Hierarchy& tree = call.layout().by_machine();
-  const auto segments_of = [&](std::size_t rank) { return Segments(blocks.size(rank), 1, 1); };
+  const auto segments_of = [&](std::size_t rank) { return Segments(blocks.size(rank)); };
   std::size_t rounds = 0;
   for (Rank rank = 0; rank < tree.size(); ++rank) rounds = std::max(rounds, segments_of(rank).count());
   const auto step = [&](Lane lane, std::size_t i) {

@@ -9,8 +9,10 @@ namespace sennit::collectives {
 /// An array cut into segments of whole elements. All but the last are the same size.
 class Segments {
  public:
-  /// Cuts it so that there is one for each of `wanted` ranks, within limits for the size of a segment.
-  Segments(std::size_t total_bytes, std::size_t element_bytes, std::size_t wanted);
+  /// For an array that one rank sends.
+  explicit Segments(std::size_t total_bytes);
+  /// For an array whose segments are to be shared out among the ranks of the tree.
+  Segments(std::size_t total_bytes, std::size_t element_bytes, const Hierarchy& tree);
 
   std::size_t count() const { return (total_bytes_ + bytes_ - 1) / bytes_; }
   std::size_t offset(std::size_t segment) const { return segment * bytes_; }

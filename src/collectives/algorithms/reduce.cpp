@@ -59,7 +59,7 @@ const Hierarchy& reduction_tree(const Call& call) {
 Task all_reduce_segments(Call& call) {
   const Hierarchy& tree = reduction_tree(call);
   const Arguments& arguments = call.arguments();
-  const Segments segments(arguments.in.size(), arguments.element.size_bytes, tree.size());
+  const Segments segments(arguments.in.size(), arguments.element.size_bytes, tree);
   const auto step = [&](Lane lane, std::size_t i) {
     return all_reduce_segment(call, lane, {tree, tree.choice_for(i), tree.position_of(call.rank())},
                               segments.of(arguments.in, i), segments.of(arguments.out, i));
@@ -70,7 +70,7 @@ Task all_reduce_segments(Call& call) {
 Task reduce_segments(Call& call, Blocks owners) {
   const Hierarchy& tree = reduction_tree(call);
   const Arguments& arguments = call.arguments();
-  const Segments segments(arguments.in.size(), arguments.element.size_bytes, tree.size());
+  const Segments segments(arguments.in.size(), arguments.element.size_bytes, tree);
   const auto step = [&](Lane lane, std::size_t i) {
     return reduce_segment(call, lane, {tree, tree.choice_for(i), tree.position_of(call.rank())},
                           segments.of(arguments.in, i), segments.offset(i), owners);

@@ -9,11 +9,12 @@
 #pragma once
 
 #include "collectives/call.hpp"
+#include "sennit/limits.hpp"
 
 namespace sennit::collectives {
 
 /// The most that the exchange carries. journal/collectives.md has the measurements.
-inline constexpr std::size_t kSmallBytes = 8 << 10;
+inline constexpr std::size_t kSmallBytes = Limits::inject_bytes;
 
 /// Combines every rank's `in`, and leaves the result in every rank's `out`, which may be the same memory.
 Task exchange_combined(Call& call, const Reduction& reduction, ConstBytes in, Bytes out);
