@@ -133,6 +133,9 @@ class SENNIT_API Group {
   void run(const Collective& collective);
   Request start(const Collective& collective);
 
+  /// A call may end while this rank's last messages are still on their way. Destroying the job waits for them, and so
+  /// does this, for at most 10 s. A process that will exit without destroying its job calls it first.
+  void flush();
   /// Fails, on every member, the calls that this rank has not finished and all later ones. It is for a rank that cannot
   /// go on and does not exit.
   void abort();

@@ -1,6 +1,7 @@
 /* The C interface, for C99 and, through ISO_C_BINDING, Fortran. A `sennit_endpoint` is a C++ `Endpoint` with a domain,
  * an address vector and a completion queue of its own, and keeps the same promises: see sennit/endpoint.hpp. Open one
- * with `sennit_open` for a service or its client, or with `sennit_join` for a rank of a parallel job.
+ * with `sennit_open` for a service or its client, or with `sennit_join` for a rank of a parallel job. The
+ * collectives are in sennit/group.h.
  *
  * A function that can fail returns SENNIT_OK or an error code, and `sennit_last_error` then says more. A posting call
  * that returns SENNIT_OK ends in exactly one completion, and its buffer must last until then. A send completes only
@@ -57,7 +58,8 @@ enum sennit_operation {
   SENNIT_READ,
   SENNIT_WRITE,
   SENNIT_ATOMIC,
-  SENNIT_REMOTE_WRITE
+  SENNIT_REMOTE_WRITE,
+  SENNIT_COLLECTIVE
 };
 
 enum sennit_rights { SENNIT_READABLE = 1, SENNIT_WRITABLE = 2 };

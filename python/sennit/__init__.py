@@ -2,6 +2,7 @@
 
     job = sennit.join()                             # a rank of a parallel job
     job.send(1, tag, array).wait()                  # or: await job.send(1, tag, array)
+    total = job.world.all_reduce(array)             # see `Group`
 
     server = sennit.Endpoint("10.0.0.1:7000")       # a service, whose clients come and go
     done = await server.receive(sennit.ANY_PEER, tag, array)
@@ -14,11 +15,12 @@ from .counter import Counter
 from .endpoint import Endpoint
 from .errors import (Canceled, Closed, Error, InvalidArgument, PeerFailed, RemoteAccessError, TimedOut, Truncated,
                      TryAgain)
+from .group import Group
 from .job import Job, join
 from .memory import Region, RemoteAddress
 from .peers import Peers
 from .request import Request
 
-__all__ = ["ANY_PEER", "Canceled", "Closed", "Completion", "Counter", "Endpoint", "Error", "InvalidArgument", "Job", "Op",
-           "PeerEvent", "PeerFailed", "Peers", "Region", "RemoteAccessError", "RemoteAddress", "Request", "TimedOut",
+__all__ = ["ANY_PEER", "Canceled", "Closed", "Completion", "Counter", "Endpoint", "Error", "Group", "InvalidArgument", "Job",
+           "Op", "PeerEvent", "PeerFailed", "Peers", "Region", "RemoteAccessError", "RemoteAddress", "Request", "TimedOut",
            "Truncated", "TryAgain", "join", "__version__"]

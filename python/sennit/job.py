@@ -10,6 +10,7 @@ import numpy as np
 from . import _core
 from ._loop import seconds
 from .endpoint import Endpoint, setting_texts
+from .group import Group
 
 T = TypeVar("T")
 
@@ -20,10 +21,11 @@ def join(timeout: float | None = 120.0, **settings: object) -> Job:
 
 
 class Job(Endpoint):
-    """From `join`: an endpoint whose peers are the job's ranks."""
+    """From `join`: an endpoint whose peers are the job's ranks. `world` is their `Group`, for collectives."""
 
     def __init__(self, core: _core.Endpoint):
         self._adopt(core)
+        self.world = Group(_core.Group(core))
 
     @property
     def rank(self) -> int:
@@ -35,7 +37,7 @@ class Job(Endpoint):
 
     def barrier(self) -> None:
         """Blocks until every rank has called it. In an event loop, use `asyncio.to_thread`."""
-        self._core.all_gather(b"")
+        self._core.barrier()
 
     def all_gather(self, value: T) -> list[T]:
         """Every rank's value, in rank order. For set-up: it blocks, and the values are pickled."""

@@ -20,6 +20,7 @@ class EndpointHandle {
   explicit EndpointHandle(Job job) : job_(std::in_place, std::move(job)) {}
   EndpointHandle(const Settings& settings, const EndpointOptions& options) : alone_(std::in_place, settings, options) {}
 
+  bool has_job() const { return job_.has_value(); }
   Job& job() { return *job_.value(); }
   Domain& domain() { return job_ ? job().domain() : (*alone_)->domain; }
   AddressVector& peers() { return job_ ? job().peers() : (*alone_)->peers; }
@@ -53,6 +54,7 @@ Settings settings_from(const SettingTexts& texts);
 Address address_from(const std::string& text);
 
 void define_results(py::module_& module);
+void define_groups(py::module_& module);
 void define_memory(py::module_& module);
 void define_endpoint(py::class_<EndpointHandle>& endpoint);
 void define_operations(py::class_<EndpointHandle>& endpoint);

@@ -29,6 +29,7 @@ std::map<std::string, std::uint64_t> statistics(EndpointHandle& self) {
 
 void close(EndpointHandle& self) {
   if (self.inherited()) return;
+  if (self.has_job()) GilReleased(), self.job().world().flush();  // Python may never destroy the job.
   (GilReleased(), self.endpoint().close());
   self.requests.drain();
   self.requests.cancel_expected_writes();

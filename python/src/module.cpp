@@ -27,6 +27,7 @@ PYBIND11_MODULE(_core, module) {
   define_endpoint(endpoint);
   define_operations(endpoint);
   define_job(endpoint);
+  define_groups(module);
   py::register_local_exception_translator(translate);
 }
 

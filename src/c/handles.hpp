@@ -7,6 +7,14 @@
 #include "sennit/sennit.h"
 #include "sennit/sennit.hpp"
 
+/// A group that was split off, or else the world of a job, which the job replaces when ranks come back.
+struct sennit_group {
+  sennit::Group& get() const;
+
+  std::unique_ptr<sennit::Group> part;
+  sennit_endpoint* job = nullptr;
+};
+
 struct sennit_endpoint {
   /// The objects of an endpoint that belongs to no job.
   struct Alone {
@@ -29,6 +37,7 @@ struct sennit_endpoint {
 
   std::optional<sennit::Job> job;
   std::unique_ptr<Alone> alone;
+  sennit_group world{.job = this};
 };
 
 struct sennit_region {

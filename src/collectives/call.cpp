@@ -72,8 +72,7 @@ Transfer::Kind Call::kind_of_send(Lane lane, Rank peer, std::size_t size_bytes) 
   if (options_.confirmed) return Transfer::Kind::send;
   if (lane < kFirstDataLane) return Transfer::Kind::inject;
   const bool remote = layout().address_of(peer).ip != layout().address_of(rank()).ip;
-  const bool buffered = remote && size_bytes <= Limits::buffered_bytes && !options_.background;
-  return buffered ? Transfer::Kind::buffered : Transfer::Kind::send;
+  return remote && size_bytes <= Limits::buffered_bytes ? Transfer::Kind::buffered : Transfer::Kind::send;
 }
 
 void Call::post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, Bytes bytes) {

@@ -70,6 +70,8 @@ void Group::run(const Collective& collective) { state_->run(collective); }
 
 Request Group::start(const Collective& collective) { return state_->runtime->start(state_->communicator, collective); }
 
+void Group::flush() { state_->runtime->flush(); }
+
 void Group::abort() { state_->runtime->abort(state_->communicator); }
 
 void Group::check() const {

@@ -15,6 +15,7 @@ using std::chrono::milliseconds;
 constexpr milliseconds kStandBy{1};
 // After a failure some transfers may never end, so closing waits only this long for them.
 constexpr Duration kLingerAfterFailure = milliseconds(500);
+constexpr Duration kLinger = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -54,7 +55,7 @@ void Runtime::close() {
   while (engine_.sending_notices() && now() < deadline) advance(lock, std::max(deadline - now(), Duration::zero()));
 
   channel_.detach();
-  engine_.busy() ? resources_.endpoint.close(kLingerAfterFailure) : resources_.endpoint.close();
+  resources_.endpoint.close(engine_.busy() ? kLingerAfterFailure : kLinger);
   while (driving_) {
     resources_.queue.interrupt();
     advance(lock, kForever);
@@ -68,7 +69,6 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
   std::shared_ptr<Call> call = engine_.start(group, collective, options);
   while (!call->done()) advance(lock, kForever);
   if (call->failure()) wake_waiters();
-  if (channel_.has_buffered() && !std::exchange(looking_regularly_, true)) background_counter_.add(1);
   return call;
 }
 
@@ -94,6 +94,15 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
   }
   if (group.failure()) wake_waiters();
   return request;
+}
+
+void Runtime::flush() {
+  Lock lock(mutex_);
+  const Time deadline = now() + (engine_.busy() ? kLingerAfterFailure : kLinger);
+  // In slices, since the endpoint may go once the mutex is released.
+  while (!closed_ && resources_.endpoint.flush(kStandBy) == Errc::timed_out && now() < deadline) {
+    advance(lock, Duration::zero());
+  }
 }
 
 void Runtime::abort(Communicator& group) {
@@ -145,6 +154,7 @@ void Runtime::dispatch(std::span<const Completion> completions) {
       resources_.endpoint.close(Duration::zero());
     }
   }
+  if (channel_.has_buffered() && !std::exchange(looking_regularly_, true)) background_counter_.add(1);
 }
 
 void Runtime::drain_queue() {

@@ -41,6 +41,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// Returns once the call is done.
   std::shared_ptr<Call> run(Communicator& group, const Collective& collective, CallOptions options);
   Request start(Communicator& group, const Collective& collective);
+  void flush();
   void abort(Communicator& group);
   void fail(Communicator& group, const Failure& failure);
   /// Why the group has failed, and what this rank threw if that is the cause.

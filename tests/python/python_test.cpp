@@ -34,6 +34,11 @@ TEST(Python, AForkedChildLeavesItsParentsJobAlone) {
   }
 }
 
+TEST(Python, CollectivesOnArrays) {
+  const ShellResult result = python("-n 5", "tests/python/collectives.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST(Python, EndpointsWithoutAJob) {
   for (const std::string providers : {"shm", "udp"}) {
     const ShellResult result = python("-n 1 --providers " + providers, "tests/python/endpoints.py");

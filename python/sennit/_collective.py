@@ -1,0 +1,115 @@
+"""One collective call under way: its arrays as the core takes them, and the request that waits for it."""
+
+from __future__ import annotations
+
+import asyncio
+import atexit
+import contextlib
+from typing import Any, Callable, Sequence, TypeVar, Union
+
+import numpy as np
+
+from . import _core
+from ._core import Op
+from ._loop import seconds
+from .errors import Error, error_for
+from .request import Request
+
+T = TypeVar("T")
+Operation = Union[Op, Callable[[np.ndarray, np.ndarray], Any]]
+
+# In the order of `Collective::Kind` and of `DataType` in the C++ headers.
+_KINDS = ["barrier", "broadcast", "reduce", "all_reduce", "gather", "scatter", "all_gather", "reduce_scatter", "all_to_all"]
+_TYPES = {np.dtype(name): number for number, name in enumerate("i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 c8 c16".split())}
+_OPAQUE = len(_TYPES)
+_TYPES[np.dtype(bool)] = _TYPES[np.dtype("u1")]
+
+# An await blocks a thread of the loop's executor for so long at a time, so that it can be cancelled.
+_AWAIT_SLICE_SECONDS = 0.1
+
+_under_way: set[CollectiveRequest[Any]] = set()
+
+
+def _bytes_of(array: np.ndarray | None) -> Any:
+    if array is None:
+        return bytearray()
+    if not array.flags.c_contiguous:
+        raise ValueError("a collective writes only to C-contiguous arrays")
+    return array.reshape(-1).view(np.uint8)
+
+
+class CollectiveRequest(Request[T]):
+    """Its result is the output array. The call goes on, and keeps its arrays alive, even if the request is dropped."""
+
+    def __init__(self, group: _core.Group, kind: str, data: np.ndarray | None, out: np.ndarray | None, *,
+                 op: Operation = Op.sum, commutative: bool = False, root: int = 0, counts: Sequence[int] = (),
+                 receive_counts: Sequence[int] = ()):
+        self._tasks = {}
+        self._group, self._out = group, out
+        self._code: str | None = None
+        self._raised: list[BaseException] = []
+        dtype = next((array.dtype for array in (data, out) if array is not None), np.dtype("u1"))
+        if out is not None and out.dtype != dtype:
+            raise TypeError(f"the input is {dtype}, and the output {out.dtype}")
+        core_op = int(op) if isinstance(op, Op) else self._on_memory(op, dtype, self._raised)  # type: ignore[call-overload]
+        self._call = group.start(_KINDS.index(kind), _bytes_of(data), _bytes_of(out),
+                                 (_TYPES.get(dtype, _OPAQUE), dtype.itemsize), core_op, commutative, root, counts,
+                                 receive_counts)
+        _under_way.add(self)
+        if len(_under_way) & (len(_under_way) - 1) == 0 and len(_under_way) > 1:  # at each doubling
+            for request in list(_under_way):
+                request.done()
+
+    @staticmethod
+    def _on_memory(function: Callable[..., Any], dtype: np.dtype, raised: list[BaseException]) -> Callable[..., bool]:
+        def combine(*views: memoryview) -> bool:
+            try:
+                result, left, right = (np.frombuffer(view, dtype) for view in views)
+                result[:] = function(left.copy(), right.copy())  # Copies, since a traceback may outlive the memory.
+                return True
+            except BaseException as error:
+                raised.append(error)
+                return False
+            finally:
+                result = left = right = views = None  # type: ignore[assignment]
+        return combine
+
+    def _ended_within(self, timeout: float | None) -> bool:
+        self._code = self._code or self._call.wait(seconds(timeout))
+        if self._code is not None:
+            _under_way.discard(self)
+        return self._code is not None
+
+    def done(self) -> bool:
+        return self._ended_within(0)
+
+    def wait(self, timeout: float | None = None) -> T:
+        if not self._ended_within(timeout):
+            raise error_for("timed_out", f"the collective has not ended after {timeout} s")
+        return self._result()
+
+    def cancel(self) -> bool:
+        """A collective cannot be canceled, but its group can be aborted."""
+        return False
+
+    async def _end(self) -> None:
+        while not self.done():
+            await asyncio.to_thread(self._ended_within, _AWAIT_SLICE_SECONDS)
+
+    def _result(self) -> Any:
+        if self._raised:
+            raise self._raised[0]
+        if self._code != "ok":
+            self._group.check()
+            raise error_for(str(self._code), "the collective failed")  # in a world that has been replaced since
+        return self._out[()] if self._out is not None and self._out.ndim == 0 else self._out
+
+
+@atexit.register
+def _abort_calls_under_way() -> None:
+    """The library must not call into Python, or touch its arrays, while the interpreter shuts down."""
+    for request in list(_under_way):
+        with contextlib.suppress(Error):
+            if not request.done():
+                request._group.abort()
+                request._ended_within(None)

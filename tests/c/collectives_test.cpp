@@ -1,0 +1,9 @@
+#include "support/jobs.hpp"
+
+namespace sennit::test {
+namespace {
+
+TEST(CGroups, EveryCollectiveWorksFromC) { expect_all_ok(shell("sennit run -n 5 -- c_collectives"), 5); }
+
+}  // namespace
+}  // namespace sennit::test

@@ -1,0 +1,89 @@
+"""Every rank of a job runs these tests, in step."""
+
+import asyncio
+import gc
+import unittest
+
+import numpy as np
+from numpy.testing import assert_array_equal
+
+import sennit
+
+job = sennit.join()
+world, rank, size = job.world, job.rank, job.size
+
+
+def rows_of(member, rows=None, dtype=np.float64):
+    return np.random.default_rng(member).integers(0, 100, (2 * size if rows is None else rows, 3)).astype(dtype)
+
+
+class Results(unittest.TestCase):
+    def test_numbers_give_numbers(self):
+        self.assertEqual(world.all_reduce(rank), sum(range(size)))
+        self.assertEqual(world.broadcast(0.5 * rank, root=2), 1.0)
+        self.assertEqual(world.reduce(rank, sennit.Op.max, root=1), size - 1 if rank == 1 else None)
+        assert_array_equal(world.all_gather(rank), range(size))
+        self.assertIsNone(world.barrier())
+
+    def test_even_blocks_of_every_type(self):
+        for dtype in (np.int8, np.uint16, np.int64, np.float32, np.complex128):
+            everyone = np.stack([rows_of(member, dtype=dtype) for member in range(size)])
+            mine, own, total = everyone[rank], slice(2 * rank, 2 * rank + 2), everyone.sum(0, dtype=dtype)
+            assert_array_equal(world.all_reduce(mine), total)
+            assert_array_equal(world.all_reduce(mine.T), total.T)
+            assert_array_equal(world.reduce_scatter(mine), total[own])
+            assert_array_equal(world.gather(mine, 1), everyone if rank == 1 else None)
+            assert_array_equal(world.scatter(mine, np.empty((2, 3), dtype), 1), everyone[1, own])
+            assert_array_equal(world.all_to_all(mine), np.concatenate(everyone[:, own]))
+
+    def test_uneven_blocks(self):
+        counts = range(size)
+        whole = np.concatenate([rows_of(member, member) for member in counts])
+        assert_array_equal(world.all_gather(rows_of(rank, rank), counts=counts), whole)
+        assert_array_equal(world.scatter(whole, np.empty((rank, 3)), counts=counts), rows_of(rank, rank))
+        assert_array_equal(world.reduce_scatter(whole, counts=counts), size * rows_of(rank, rank))
+        got = world.all_to_all(whole + rank, send_counts=counts, receive_counts=[rank] * size)
+        assert_array_equal(got, np.concatenate([rows_of(rank, rank) + member for member in counts]))
+
+    def test_an_operation_of_ones_own_keeps_rank_order(self):
+        data = np.full(100_000, str(rank), "U8")
+        self.assertEqual(set(world.all_reduce(data, np.char.add)), {"".join(map(str, range(size)))})
+
+    def test_requests_can_be_awaited_or_dropped(self):
+        in_place = np.ones(1_000_000)
+        world.async_all_reduce(np.ones(1_000_000), np.hypot)
+        gc.collect()
+
+        async def both():
+            return await asyncio.gather(world.async_all_reduce(in_place, out=in_place), world.async_all_gather(rank))
+
+        self.assertIs(asyncio.run(both())[0], in_place)
+        self.assertTrue((in_place == size).all())
+
+    def test_split(self):
+        half = world.split(rank % 2, -rank)
+        self.assertEqual(list(half.all_gather(rank)), [half.job_rank(member) for member in range(half.size)])
+        self.assertEqual(half.job_rank(half.size - 1), rank % 2)
+        self.assertEqual(half.split_by_machine().size, half.size)
+
+
+class Failures(unittest.TestCase):
+    def test_ranks_that_disagree_all_raise(self):
+        with self.assertRaisesRegex(sennit.InvalidArgument, "different types"):
+            world.split(0).all_reduce(1 if rank == 0 else 1.0)
+
+    def test_an_exception_in_one_rank_fails_the_others(self):
+        def fussy(left, right):
+            raise KeyError("no")
+
+        self.assertRaises(KeyError if rank == 0 else sennit.Canceled, world.split(0).all_reduce, 1, fussy)
+        self.assertRaises(TypeError if rank == 1 else sennit.Canceled, world.split(0).all_gather, None if rank == 1 else 1)
+
+    def test_a_call_that_nobody_joins_times_out_and_does_not_keep_the_process_from_exiting(self):
+        lonely = world.split(0)
+        if rank == 0:
+            self.assertRaises(sennit.TimedOut, lonely.async_all_reduce(1, np.add).wait, 0.05)
+        world.barrier()
+
+
+unittest.main(failfast=True)
