@@ -45,8 +45,9 @@ Reduction::Combine calling(py::handle function, std::size_t element_bytes) {
   return [function, element_bytes](void* result, const void* left, const void* right, std::size_t count) {
     const py::gil_scoped_acquire gil;
     const auto size = static_cast<py::ssize_t>(count * element_bytes);
-    const py::object succeeded = function(py::memoryview::from_memory(result, size), py::memoryview::from_memory(left, size),
-                                          py::memoryview::from_memory(right, size));
+    const py::object succeeded =
+        function(py::memoryview::from_memory(result, size), py::memoryview::from_memory(left, size),
+                 py::memoryview::from_memory(right, size));
     if (!succeeded.cast<bool>()) throw Error(Errc::canceled, "the operation of a reduction raised an exception");
   };
 }
@@ -62,8 +63,8 @@ std::unique_ptr<PendingCall> start(GroupHandle& self, int kind, py::handle in, p
   const auto values = [&](const Buffer& buffer) {
     return Values(buffer.bytes().data(), buffer.bytes().size() / std::max(element.size_bytes, 1U), element);
   };
-  Collective collective{static_cast<Collective::Kind>(kind), values(call->in), values(call->out), {}, root, counts,
-                        receive_counts};
+  Collective collective{
+      static_cast<Collective::Kind>(kind), values(call->in), values(call->out), {}, root, counts, receive_counts};
   if (py::isinstance<py::int_>(op)) {
     collective.reduction = static_cast<ReduceOp>(op.cast<int>());
   } else {
@@ -100,8 +101,7 @@ void define_groups(py::module_& module) {
       .def("start", &start, py::keep_alive<0, 1>())
       .def(
           "abort", [](GroupHandle& self) { self.get().abort(); }, WithoutGil())
-      .def(
-          "check", [](GroupHandle& self) { self.get().check(); }, WithoutGil());
+      .def("check", [](GroupHandle& self) { self.get().check(); }, WithoutGil());
 }
 
 }  // namespace sennit::python

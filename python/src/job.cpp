@@ -23,7 +23,8 @@ void define_job(py::class_<EndpointHandle>& endpoint) {
   endpoint.def_static("join", &join)
       .def_property_readonly("rank", [](EndpointHandle& self) { return self.job().rank(); })
       .def_property_readonly("size", [](EndpointHandle& self) { return self.job().size(); })
-      .def("barrier", [](EndpointHandle& self) { self.job().barrier(); }, WithoutGil())
+      .def(
+          "barrier", [](EndpointHandle& self) { self.job().barrier(); }, WithoutGil())
       .def("all_gather", &all_gather)
       .def("refresh", [](EndpointHandle& self) { return self.job().refresh(); }, WithoutGil());
 }

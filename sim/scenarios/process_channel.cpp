@@ -12,7 +12,10 @@ Status ProcessChannel::post(const collectives::Transfer& transfer) {
                                {.context = transfer.listener, .ignore = transfer.ignore, .label = transfer.label});
   } else {
     status = messenger.send(peer, transfer.tag, transfer.bytes,
-                            {.context = transfer.listener, .data = transfer.data, .label = transfer.label, .buffered = transfer.kind == Kind::buffered},
+                            {.context = transfer.listener,
+                             .data = transfer.data,
+                             .label = transfer.label,
+                             .buffered = transfer.kind == Kind::buffered},
                             transfer.kind == Kind::inject ? messaging::Posting::inject : messaging::Posting::normal);
   }
   if (status.ok()) process_.posted();

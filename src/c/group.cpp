@@ -47,7 +47,9 @@ Reduction reduction_of(sennit_op op, ElementType element, const Options& options
 Collective collective_of(const Group& group, const Arguments& call, const Options& options) {
   const auto ranks = static_cast<std::size_t>(group.size());
   const auto list = [&](const std::size_t* counts) { return counts != nullptr ? Counts(counts, ranks) : Counts(); };
-  const auto total = [&](Counts counts) { return counts.empty() ? call.count * ranks : std::reduce(counts.begin(), counts.end()); };
+  const auto total = [&](Counts counts) {
+    return counts.empty() ? call.count * ranks : std::reduce(counts.begin(), counts.end());
+  };
   const Counts counts = list(options.counts), receive_counts = list(options.receive_counts);
   const std::size_t own = counts.empty() ? call.count : counts[group.rank()];
 

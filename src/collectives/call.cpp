@@ -11,6 +11,9 @@ namespace {
 // A transfer's label holds its batch above its peer.
 constexpr std::uint32_t kLabelsPerBatch = Layout::kMostRanks;
 
+// What one call may copy. Beyond this the copies fall out of the cache, and cost more than they save.
+constexpr std::size_t kMostBufferedBytes = 512 << 10;
+
 Errc code_of(const std::exception_ptr& exception) try {
   std::rethrow_exception(exception);
 } catch (const Error& error) {
@@ -68,11 +71,14 @@ void Call::finish_if_idle() {
 // To wait until a message is known to be delivered costs a round trip, and a packet that carries nothing else. The tree
 // exchange need never hear of its sends, since a peer that lacks one has a receive posted, which fails. Other messages
 // to other machines are copied while that is cheaper than the packet, and the engine hears if one fails after all.
-Transfer::Kind Call::kind_of_send(Lane lane, Rank peer, std::size_t size_bytes) const {
+Transfer::Kind Call::kind_of_send(Lane lane, Rank peer, std::size_t size_bytes) {
   if (options_.confirmed) return Transfer::Kind::send;
   if (lane < kFirstDataLane) return Transfer::Kind::inject;
   const bool remote = layout().address_of(peer).ip != layout().address_of(rank()).ip;
-  return remote && size_bytes <= Limits::buffered_bytes ? Transfer::Kind::buffered : Transfer::Kind::send;
+  if (!remote || size_bytes > std::min(Limits::buffered_bytes, kMostBufferedBytes - buffered_bytes_))
+    return Transfer::Kind::send;
+  buffered_bytes_ += size_bytes;
+  return Transfer::Kind::buffered;
 }
 
 void Call::post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, Bytes bytes) {
@@ -140,7 +146,9 @@ void Batch::send(Rank to, ConstBytes bytes, Lane lane) {
   call_.post(call_.kind_of_send(lane, to, bytes.size()), index_, lane, to, to_send(bytes));
 }
 
-void Batch::receive(Rank from, Bytes bytes, Lane lane) { call_.post(Transfer::Kind::receive, index_, lane, from, bytes); }
+void Batch::receive(Rank from, Bytes bytes, Lane lane) {
+  call_.post(Transfer::Kind::receive, index_, lane, from, bytes);
+}
 
 Scratch::Scratch(Call& call, std::size_t size_bytes) : call_(call), size_bytes_(size_bytes) {
   if (size_bytes == 0) return;

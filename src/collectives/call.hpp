@@ -108,7 +108,7 @@ class Call final : public Listener {
     std::coroutine_handle<> waiter;
   };
 
-  Transfer::Kind kind_of_send(Lane lane, Rank peer, std::size_t size_bytes) const;
+  Transfer::Kind kind_of_send(Lane lane, Rank peer, std::size_t size_bytes);
   void post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, Bytes bytes);
   void completed(const Completion& completion) override;
   void check(const Completion& completion, Rank peer);
@@ -118,7 +118,7 @@ class Call final : public Listener {
   Arguments arguments_;
   CallOptions options_;
   bool begun_ = false, aborted_ = false, done_ = false;
-  std::size_t pending_ = 0;
+  std::size_t pending_ = 0, buffered_bytes_ = 0;
   std::optional<Failure> failure_;
   std::exception_ptr exception_;
   std::vector<BatchState> batches_;

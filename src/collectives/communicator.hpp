@@ -15,7 +15,11 @@ class Engine;
 class Communicator {
  public:
   Communicator(Engine& engine, Context context, std::shared_ptr<const Layout> layout, Rank rank)
-      : engine_(engine), context_(context), layout_(std::move(layout)), rank_(rank), exchange_role_(layout_->by_machine(), rank) {}
+      : engine_(engine),
+        context_(context),
+        layout_(std::move(layout)),
+        rank_(rank),
+        exchange_role_(layout_->by_machine(), rank) {}
   Communicator(const Communicator&) = delete;
   ~Communicator();
 

@@ -13,10 +13,12 @@ Status EndpointChannel::post(const Transfer& transfer) try {
       has_buffered_ = true;
       [[fallthrough]];
     case Transfer::Kind::send:
-      return endpoint_->send(
-          peer, transfer.tag, transfer.bytes,
-          {.context = transfer.listener, .data = transfer.data, .counter = counter, .label = transfer.label,
- .buffered = transfer.kind == Transfer::Kind::buffered});
+      return endpoint_->send(peer, transfer.tag, transfer.bytes,
+                             {.context = transfer.listener,
+                              .data = transfer.data,
+                              .counter = counter,
+                              .label = transfer.label,
+                              .buffered = transfer.kind == Transfer::Kind::buffered});
     case Transfer::Kind::receive:
       break;
   }

@@ -19,11 +19,12 @@ Task run_lane(Call& /*call*/, std::size_t first, std::size_t count,
 Segments::Segments(std::size_t total_bytes) : total_bytes_(total_bytes), bytes_(kMostSegmentBytes) {}
 
 // A short array is first shared out among the ranks of a machine, and a longer one among the machines too.
-Segments::Segments(std::size_t total_bytes, std::size_t element_bytes, const Hierarchy& tree) : total_bytes_(total_bytes) {
+Segments::Segments(std::size_t total_bytes, std::size_t element_bytes, const Hierarchy& tree, std::size_t most_bytes)
+    : total_bytes_(total_bytes) {
   const std::size_t per_rank = (total_bytes + tree.size() - 1) / tree.size();
   const std::size_t per_local_rank = std::min(per_rank * tree.machines().size(), kLeastNetworkSegmentBytes);
   const std::size_t bytes = std::clamp(std::max(per_rank, per_local_rank), kLeastSegmentBytes, kMostSegmentBytes);
-  bytes_ = (bytes + element_bytes - 1) / element_bytes * element_bytes;
+  bytes_ = (std::min(bytes, most_bytes) + element_bytes - 1) / element_bytes * element_bytes;
 }
 
 Task run_pipeline(Call& call, std::size_t count, std::function<Task(Lane, std::size_t)> step) {

@@ -12,7 +12,8 @@ class Segments {
   /// For an array that one rank sends.
   explicit Segments(std::size_t total_bytes);
   /// For an array whose segments are to be shared out among the ranks of the tree.
-  Segments(std::size_t total_bytes, std::size_t element_bytes, const Hierarchy& tree);
+  Segments(std::size_t total_bytes, std::size_t element_bytes, const Hierarchy& tree,
+           std::size_t most_bytes = ~std::size_t{0});
 
   std::size_t count() const { return (total_bytes_ + bytes_ - 1) / bytes_; }
   std::size_t offset(std::size_t segment) const { return segment * bytes_; }

@@ -6,6 +6,8 @@
 namespace sennit::collectives {
 namespace {
 
+constexpr std::size_t kMostOwnersOfSegment = 128;
+
 Task all_reduce_segment(Call& call, Lane lane, TreeView view, ConstBytes in, Bytes out) {
   const NodeId top = view.top();
   const bool is_leaf = view.tree.is_leaf(top);
@@ -70,7 +72,11 @@ Task all_reduce_segments(Call& call) {
 Task reduce_segments(Call& call, Blocks owners) {
   const Hierarchy& tree = reduction_tree(call);
   const Arguments& arguments = call.arguments();
-  const Segments segments(arguments.in.size(), arguments.element.size_bytes, tree);
+  // One rank sends a segment's result to all of its owners, so where blocks are small, segments must be too.
+  const bool scatters = arguments.kind == Collective::Kind::reduce_scatter;
+  const std::size_t most_bytes =
+      scatters ? arguments.in.size() * kMostOwnersOfSegment / tree.size() : arguments.in.size();
+  const Segments segments(arguments.in.size(), arguments.element.size_bytes, tree, most_bytes + 1);
   const auto step = [&](Lane lane, std::size_t i) {
     return reduce_segment(call, lane, {tree, tree.choice_for(i), tree.position_of(call.rank())},
                           segments.of(arguments.in, i), segments.offset(i), owners);
