@@ -44,7 +44,6 @@ Climate draw_climate(Random& random, const Topology& topology) {
 
 Settings draw_settings(Random& random) {
   Settings settings;
-  settings.detours = false;
   const auto perhaps = [&](std::size_t& field, std::initializer_list<std::size_t> tiny) {
     if (random.chance(0.4)) field = pick(random, tiny);
   };
@@ -165,6 +164,11 @@ Plan Plan::draw(std::uint64_t seed) {
   const Duration until_wrap = any_magnitude(random, 40s);
   plan.start = Time(Duration(kWrap * (1 + random.below(100))) - until_wrap);
   plan.topology = draw_topology(random);
+  plan.detours = seed >= kFirstSeedWithDetours;
+  if (plan.detours) {
+    plan.topology.hosts = std::max(plan.topology.hosts, 3U);
+    plan.topology.path_faults = {.broken_flows = pick(random, {0.0, 0.0, 0.1, 0.3}), .seed = seed};
+  }
   plan.climate = draw_climate(random, plan.topology);
   plan.climate_lasts = random.chance(0.5);
   plan.mix = draw_mix(random);
@@ -174,6 +178,7 @@ Plan Plan::draw(std::uint64_t seed) {
   for (Node node = 0; node < plan.topology.nodes(); ++node) {
     plan.processes.push_back(draw_process(random, random.chance(0.1) ? 1200 : packet_bytes));
     plan.processes.back().library.settings.encrypt = encrypt;
+    plan.processes.back().library.settings.detours = plan.detours;
     plan.processes.back().library.first_offset = first_offset;
     plan.processes.back().socket.clock = {
         .since = plan.start,
@@ -197,6 +202,7 @@ std::string Plan::describe() const {
       topology.hosts, topology.nodes_per_host, topology.link_gbit, topology.hosts_behind_trunk ? " and a trunk" : "",
       to_seconds(topology.round_trip), topology.queue_bytes, climate.loss, climate.bad_link_loss, climate.burst,
       climate.duplication, climate.corruption, climate.reordering, climate.replay);
+  if (detours) text += fmt::format("detours on, {} of flows broken\n", topology.path_faults.broken_flows);
   for (Node node = 0; node < processes.size(); ++node) {
     const ProviderLimits& limits = processes[node].socket.limits;
     const Settings& settings = processes[node].library.settings;

@@ -53,6 +53,10 @@ struct Flurry {
   Time at;
 };
 
+/// From this seed on, runs have three hosts or more, may take detours, and may have broken flows. Below it detours are
+/// off, so that a cut between two processes must give errors.
+inline constexpr std::uint64_t kFirstSeedWithDetours = 1'000'000'000'000;
+
 struct Plan {
   static Plan draw(std::uint64_t seed);
   /// Several lines, for people.
@@ -61,6 +65,7 @@ struct Plan {
   Time start;
   Time healed;  ///< From here on there are no more faults, and every deadline that one started has passed.
   Topology topology;
+  bool detours = false;
   Climate climate;
   bool climate_lasts = false;             ///< Beyond `healed`.
   std::vector<ProcessOptions> processes;  ///< For each node.

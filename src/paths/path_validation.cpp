@@ -96,7 +96,6 @@ void PathValidation::move(const Address& peer, Route& route, const Path& path, T
   route.searching_since = kNever;
   route.trials = route.direct_trials = route.others_tried = 0;
   if (route.reply.step != Step::response) route.reply = {.echo = route.reply.echo, .since = route.reply.since};
-  route.tried_relays = 0;
   route.changed_at = now + wire::kTick;  // So that a copy of this envelope is too old.
   route.used_at = now;
   if (path == route.path) return;

@@ -54,6 +54,10 @@ class Paths {
       take_answer(peer, now);
     }
   }
+  bool on_detour(const Address& peer) const {
+    const Route* route = shared_.routes.find(peer);
+    return route != nullptr && route->path.relayed;
+  }
   void session_opened(const Address& peer, Time now);
   /// Takes a packet of the kind `envelope`, and returns what it holds for reliability.
   [[gnu::noinline]] std::optional<Unwrapped> take(Bytes bytes, std::uint8_t adapter, Time arrived, Time now);

@@ -30,7 +30,7 @@ struct Route {
   std::uint16_t trials = 0;
   std::uint16_t direct_trials = 0;
   std::uint16_t others_tried = 0;  ///< Direct paths but the usual one.
-  RelayPool::Tried tried_relays = 0;
+  RelayPool::Tried tried_relays = 0;  ///< Kept even then, so that a relay that has failed us is the last to be tried again.
 
   Time recheck_at{};  ///< When the default path is next tried, if this is a detour or another adapter.
   Duration recheck_gap{};

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "faults/plan.hpp"
 #include "faults/seed_sweep.hpp"
 
 namespace sennit::sim {
@@ -19,6 +20,7 @@ class Seeds : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(Seeds, BreakNoPromise) { expect_clean({.first_seed = GetParam(), .runs = 1000}); }
 
 INSTANTIATE_TEST_SUITE_P(Faults, Seeds, testing::Values(1, 1001, 2001, 3001));
+INSTANTIATE_TEST_SUITE_P(WithDetours, Seeds, testing::Values(kFirstSeedWithDetours, kFirstSeedWithDetours + 1000));
 
 // Each of these once found a bug: journal/simulator.md.
 TEST(Faults, SeedsThatOnceFailed) {

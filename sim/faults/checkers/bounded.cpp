@@ -73,6 +73,8 @@ class Bounded final : public Checker {
     if (op.meant_for != nullptr) check_span(op, op.meant_for->died, kNever, pending_until);
     for (const Fault& fault : ledger_.plan.faults) {
       if (op.peer == op.owner->node || !fault.touches(op.owner->node, op.peer)) continue;
+      // The peer may be within reach by a detour, and the operation waiting for its match.
+      if (fault.is_on_path() && ledger_.plan.detours) continue;
       if (fault.kind == Fault::Kind::black_hole) {
         check_black_hole(op, fault, pending_until);
       } else if (fault.is_on_path() || (fault.node == op.peer && fault.kind != Fault::Kind::close)) {

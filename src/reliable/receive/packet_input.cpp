@@ -110,10 +110,7 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
   active_.out.stream.acknowledge(ack.cumulative_ack, shared_.records,
                                  [&](const SentRecord& record) { shared_.device_buffers.retire(record, true); });
   if (newest) shared_.liveness.contract().take_advertised(active_.peer, ack.probe_gap);
-  if (ack.padded_answer || (proves_life && active_.out.highest_echo() != echoed)) {
-    active_.silence.answered();
-    shared_.paths.answered(shared_.peers.address_of(active_.peer), now_);
-  }
+  if (ack.padded_answer || (proves_life && active_.out.highest_echo() != echoed)) note_path_works();
   // An echo from the future proves nothing.
   if (proves_life && ack.echo && wire::time_of(*ack.echo) <= now_ + kTimestampLead) {
     const Time asked = std::min(wire::time_of(*ack.echo), now_);
@@ -140,6 +137,14 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
     }
   }
   obey(ack.ack_request);
+}
+
+void PacketInput::note_path_works() {
+  const Address& address = shared_.peers.address_of(active_.peer);
+  // A relay that passes probes and drops data must not keep the session from looking for another.
+  if (active_.out.retransmissions_keep_failing() && shared_.paths.on_detour(address)) return;
+  active_.silence.answered();
+  shared_.paths.answered(address, now_);
 }
 
 void PacketInput::obey(wire::AckRequest ack_request) {

@@ -26,6 +26,7 @@ class PacketInput {
   bool unseal(Bytes& packet, std::byte* destination);
   void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp);
+  void note_path_works();
   void obey(wire::AckRequest ack_request);
   /// Tells congestion control about the run's delay, gaps and marks.
   void judge_congestion();

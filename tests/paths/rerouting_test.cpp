@@ -1,0 +1,164 @@
+// A session finds another way when its path breaks, and comes back when that heals.
+#include <algorithm>
+
+#include "paths/mesh.hpp"
+
+namespace sennit::paths::testing {
+namespace {
+
+using enum PeerPath::Kind;
+
+std::size_t relay_of(Mesh& mesh) { return mesh[0].path_to(1).next_hop.ip[15] - 1U; }
+
+/// Five machines, of which the first two have a session and are then cut from each other.
+class CutPair : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(mesh.transfer(100'000, 1s));
+    mesh.passes = [this](Datagram& packet) { return !packet.between(0, 1) && passes_relay(packet); };
+    ASSERT_TRUE(mesh.transfer(100'000, 1s));
+    ASSERT_EQ(mesh[0].path_to(1).kind, detour);
+    relay = relay_of(mesh);
+  }
+  void TearDown() override {
+    for (const std::size_t end : {0, 1}) EXPECT_EQ(mesh[end].client.endings, std::vector<Errc>{});
+  }
+
+  Mesh mesh{5};
+  std::size_t relay = 0;
+  std::function<bool(Datagram&)> passes_relay = [](Datagram&) { return true; };
+};
+
+TEST(HealthyNetwork, CarriesNoEnvelopeAndNoOtherFlow) {
+  Mesh mesh(4);
+  mesh.passes = [](Datagram& packet) {
+    EXPECT_TRUE(packet.between(0, 1) && packet.flow == 0 && !packet.in_envelope());
+    return true;
+  };
+  for (int i = 0; i < 5; ++i) EXPECT_TRUE(mesh.transfer(1 << 20, 1s) && !mesh.run(2s));
+}
+
+TEST(PausedPeer, IsSentNoMorePacketsThanWithoutPathsAndKeepsItsPath) {
+  const auto packets_while_paused = [](const Settings& settings) {
+    Mesh mesh(4, settings);
+    EXPECT_TRUE(mesh.transfer(1000, 1s));
+    mesh[1].paused = true;
+    mesh[0].send_to(1, 1000);
+    mesh.run(4s);
+    const auto packets = std::ranges::count_if(mesh[1].incoming, [](const Datagram& packet) {
+      return !packet.in_envelope() || packet.bytes.size() > wire::Envelope::kBytes;
+    });
+    // Beside those, it may be asked to relay, like any other machine.
+    EXPECT_LE(mesh[1].incoming.size() - packets, 64U);
+    mesh[1].paused = false;
+    EXPECT_TRUE(mesh.transfer(1000, 1s));
+    EXPECT_TRUE(mesh[0].changes.empty() && mesh[1].changes.empty());
+    return packets;
+  };
+  EXPECT_LE(packets_while_paused({}), packets_while_paused({.flows = 1, .detours = false}));
+}
+
+TEST(BrokenFlow, IsLeftForAnotherInEitherDirection) {
+  for (const std::size_t sender_of_broken_flow : {0, 1}) {
+    Mesh mesh(2);
+    ASSERT_TRUE(mesh.transfer(100'000, 1s));
+    mesh.passes = [&](Datagram& packet) { return packet.from != sender_of_broken_flow || packet.flow > 2; };
+    EXPECT_TRUE(mesh.transfer(1 << 20, 1s));
+    EXPECT_EQ(mesh[0].path_to(1).kind, other_flow);
+    // Once the flow is found, packets go bare again.
+    mesh.passes = [&](Datagram& packet) { return !packet.in_envelope() && (packet.from != sender_of_broken_flow || packet.flow > 2); };
+    EXPECT_TRUE(mesh.transfer(1 << 20, 1s));
+  }
+}
+
+TEST(FirewallThatPassesOnlyTheFirstFlow, LetsASessionOutlastAShortOutage) {
+  Mesh mesh(2);
+  ASSERT_TRUE(mesh.transfer(1000, 1s));
+  const Time heals = mesh.now + 4900ms;
+  mesh.passes = [&](Datagram& packet) { return packet.flow == 0 && mesh.now >= heals; };
+  EXPECT_TRUE(mesh.transfer(100'000, 6s));
+}
+
+TEST(FirstContact, OpensOverADetourWithAndWithoutEncryption) {
+  for (const bool encrypt : {false, true}) {
+    Mesh mesh(3, {.encrypt = encrypt});
+    mesh.passes = [](Datagram& packet) { return !(packet.from == 1 && packet.to == 0); };
+    EXPECT_TRUE(mesh.transfer(1 << 20, 1s));
+    EXPECT_EQ(mesh[0].path_to(1).next_hop, address_of(2));
+    EXPECT_EQ(mesh[2].client.peers.size(), 0U) << "the relay has kept something for the session";
+  }
+}
+
+TEST(DetoursOff, ACutPairFailsWithinTenSeconds) {
+  Mesh mesh(4, {.detours = false});
+  mesh.passes = [](Datagram& packet) { return !packet.between(0, 1); };
+  EXPECT_FALSE(mesh.transfer(1000, 10s));
+  EXPECT_EQ(mesh[0].client.endings, std::vector{Errc::peer_unreachable});
+  EXPECT_EQ(mesh[2].client.statistics.packets_received + mesh[3].client.statistics.packets_received, 0U);
+}
+
+TEST(MachineCutOffFromAll, GivesErrorsOnBothSidesWithinTenSeconds) {
+  Mesh mesh(5);
+  ASSERT_TRUE(mesh.transfer(1000, 1s));
+  mesh.passes = [](Datagram& packet) { return packet.from != 1 && packet.to != 1; };
+  mesh[0].send_to(1, 100'000);
+  mesh[1].send_to(0, 100'000);
+  mesh.run(10s);
+  for (const std::size_t end : {0, 1}) EXPECT_EQ(mesh[end].client.endings, std::vector{Errc::peer_unreachable});
+}
+
+TEST_F(CutPair, GoesBackToTheDirectPathWhenItHeals) {
+  for (int i = 0; i < 30; ++i) ASSERT_TRUE(mesh.transfer(1000, 1s) && !mesh.run(100ms));
+  mesh.passes = [](Datagram&) { return true; };
+  for (int i = 0; i < 25; ++i) ASSERT_TRUE(mesh.transfer(1000, 1s) && !mesh.run(100ms));
+  for (const std::size_t end : {0, 1}) {
+    ASSERT_EQ(mesh[end].changes.size(), 2U);
+    EXPECT_EQ(mesh[end].changes[0].kind, detour);
+    EXPECT_LE(mesh[end].changes[1].kind, other_flow);
+  }
+}
+
+TEST_F(CutPair, LeavesEachRelayThatStops) {
+  for (int stopped = 0; stopped < 2; ++stopped) {
+    mesh[relay_of(mesh)].paused = true;
+    EXPECT_TRUE(mesh.transfer(1 << 20, 1s));
+  }
+}
+
+TEST_F(CutPair, LeavesARelayThatPassesProbesAndDropsData) {
+  passes_relay = [this](Datagram& packet) { return packet.from != relay || packet.bytes.size() <= 512; };
+  EXPECT_TRUE(mesh.transfer(1 << 20, 1s));
+  EXPECT_NE(relay_of(mesh), relay);
+}
+
+// The client checks every byte, and that none comes twice.
+TEST_F(CutPair, GetsNoWrongByteFromARelayThatDamagesRepeatsAndMisdirects) {
+  Random random(1);
+  std::vector<Datagram> recorded;
+  passes_relay = [&](Datagram& packet) {
+    if (packet.from < 2) return true;
+    recorded.push_back(packet);
+    Datagram old = recorded[random.below(recorded.size())];
+    old.to = random.below(2);
+    mesh.inject(old);
+    if (random.chance(0.2)) packet.bytes[random.below(packet.bytes.size())] ^= std::byte{1} << random.below(8);
+    return true;
+  };
+  EXPECT_TRUE(mesh.transfer(2 << 20, 8s));
+}
+
+TEST_F(CutPair, ARelayStaysForAMomentWhenItCloses) {
+  Transport& transport = *mesh[relay].client.transport;
+  transport.begin_close();
+  EXPECT_TRUE(mesh.transfer(1000, 1s));
+  EXPECT_NE(transport.lingering_peers(), 0U);
+  EXPECT_TRUE(mesh.run(1s, [&] { return transport.lingering_peers() == 0; }));
+}
+
+TEST_F(CutPair, EverybodySleepsOnceTrafficHasLongStopped) {
+  mesh.run(60s);
+  for (std::size_t machine = 0; machine < 5; ++machine) EXPECT_EQ(mesh[machine].client.transport->next_deadline(), kNever);
+}
+
+}  // namespace
+}  // namespace sennit::paths::testing

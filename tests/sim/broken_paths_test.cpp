@@ -1,0 +1,32 @@
+// The night while paths between live machines are broken. All times are simulated.
+#include <gtest/gtest.h>
+
+#include "scenarios/night.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+class MidNight : public testing::TestWithParam<PathFaults> {};
+
+TEST_P(MidNight, NothingFailsAndNoStepTakesASecond) {
+  ScenarioOptions scenario{.topology = {.nodes_per_host = 2, .path_faults = GetParam()}};
+  scenario.topology.path_faults.after = 5ms;
+  const Figures figures = run_night(scenario, {.steps = 20, .step_bytes = 200'000}, 16);
+  ASSERT_TRUE(figures.all_right());
+  EXPECT_GT(figures["paths_changed"], 0);
+  EXPECT_LT(figures["slowest_step_ms"], 1000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Broken, MidNight,
+                         testing::Values(PathFaults{.broken_flows = 0.1}, PathFaults{.broken_flows = 0.3},
+                                         PathFaults{.cut_pairs = 0.25}, PathFaults{.cut_pairs = 0.25, .one_way = true}));
+
+TEST(ColdStart, TheNightFinishesWherePathsTakeLongerThanTheDeadlineToOpenOrNeverDo) {
+  const ScenarioOptions scenario{.topology = {.path_faults = {.cut_pairs = 0.28, .longest_opening = 10s, .idle_close = 30s}}};
+  EXPECT_TRUE(run_night(scenario, {.steps = 3, .step_bytes = 50'000}, 100).all_right());
+}
+
+}  // namespace
+}  // namespace sennit::sim
