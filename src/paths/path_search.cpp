@@ -1,6 +1,7 @@
 #include "paths/path_search.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace sennit::paths {
 namespace {
@@ -11,8 +12,8 @@ using namespace std::chrono_literals;
 constexpr int kTrialsPerDirectOneIfUnheard = 4;
 
 // The outage may end by itself, and a firewall may pass no other flow. So the usual path keeps its turn: seldom while
-// only time is at stake, and then every other time.
-constexpr unsigned kDirectTrialsPerUsual = 5;
+// only time is at stake, and then more often.
+constexpr unsigned kDirectTrialsPerUsual = 5, kDirectTrialsPerUsualAtRisk = 3;
 constexpr Duration kSilenceThatRisksFailure = 1s;
 
 constexpr Duration kLeastRecheckGap = 4ms, kLongestRecheckGap = 1s;
@@ -46,6 +47,10 @@ Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, 
   const Machine machine = machine_of(peer);
   if (!route.searching()) {
     route.searching_since = now;
+    route.path_suspected = false;
+    if (silence.is_one_loss()) return route.path;
+  }
+  if (!std::exchange(route.path_suspected, true)) {
     shared_.reachability.lost(machine);
     if (route.path.relayed) shared_.relay_pool->suspect(route.path.next_hop);
   }
@@ -62,7 +67,7 @@ Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, 
     if (detours_turn && route.path.relayed) return route.path;
   }
   const Path usual = shared_.direct_path_to(peer);
-  const unsigned period = silence.length < kSilenceThatRisksFailure ? kDirectTrialsPerUsual : 2;
+  const unsigned period = silence.length < kSilenceThatRisksFailure ? kDirectTrialsPerUsual : kDirectTrialsPerUsualAtRisk;
   if (++route.direct_trials % period != 0) return direct_trial(peer, usual, ++route.others_tried);
   // Only the default path brings back the peer machine's word that the process has exited.
   return route.direct_trials / period % 2 != 0 ? Path{.next_hop = peer} : usual;

@@ -13,6 +13,8 @@ using Step = wire::Envelope::Step;
 // The probe that carried a challenge may have drawn no answer. Its path is not used for one that is unrelated.
 constexpr Duration kReplyOwedFor = std::chrono::seconds(2);
 
+constexpr Duration kOneBatch = std::chrono::milliseconds(2);
+
 /// Direct is better than relayed, and the first adapters are better than others.
 int merit(const Address& peer, const Path& path) {
   if (path.relayed) return 0;
@@ -57,7 +59,7 @@ void PathValidation::take_challenge(const wire::Envelope& envelope, const Path& 
   Route::Reply& reply = route->reply;
   const Duration since_last = now - reply.since;
   // Of the challenges that have waited for us together, the first is for the path that its sender likes best.
-  if (reply.step == Step::response && since_last < kReplyOwedFor) return;
+  if (reply.step == Step::response && since_last < kOneBatch) return;
   const auto lead =
       static_cast<std::int64_t>(wire::widen<wire::kTimestampBytes>(envelope.timestamp, reply.echo) - reply.echo);
   const bool replayed = lead <= 0 && since_last < shared_.options.longest_round_trip;

@@ -26,6 +26,7 @@ struct Route {
   Time used_at{};
 
   Time searching_since = kNever;
+  bool path_suspected = false;  ///< This search has gone beyond the present path.
   // These count since the path last changed, so that each search goes on where the last ended.
   std::uint16_t trials = 0;
   std::uint16_t direct_trials = 0;

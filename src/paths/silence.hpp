@@ -13,6 +13,8 @@ struct Silence {
   Duration length{};  ///< Since the first of them left.
   std::uint32_t probes = 0;
 
+  /// One lost probe says nothing about a path, however long ago it left.
+  bool is_one_loss() const { return probes < 2; }
   bool warrants_other_flow() const { return exceeds(2, std::chrono::milliseconds(3)); }
   /// Asking relays costs other machines something.
   bool warrants_asking_relays() const { return exceeds(3, std::chrono::milliseconds(10)); }
@@ -34,6 +36,12 @@ class SilenceTracker {
   Silence probed(Time now) {
     since_ = std::min(since_, now);
     return {now - since_, probes_++};
+  }
+  /// The run began before this tracker did.
+  void resume(const Silence& earlier, Time now) {
+    if (earlier.probes <= probes_) return;
+    since_ = now - earlier.length;
+    probes_ = earlier.probes;
   }
   void answered() { *this = {}; }
 

@@ -72,6 +72,8 @@ class RateContract {
   /// `watched` is how many peers this process sends keepalives to.
   Time keepalive_due(PeerIndex peer, const Evidence& evidence, std::size_t watched, Time now);
   void sent_keepalive(PeerIndex peer, const Evidence& evidence, Time now);
+  /// Whether the keepalive that was last sent follows one that went unanswered.
+  bool keepalive_is_retry(PeerIndex peer) { return records_[peer].keepalive_was_retry; }
   /// The peer has answered what we sent `then`. `padded`: in packets large enough to prove that data can pass.
   void proved_alive(PeerIndex peer, Time then, bool padded, Time now);
   /// The peer has answered what we sent `then` for its whole machine.

@@ -51,6 +51,7 @@ TEST(PausedPeer, IsSentNoMorePacketsThanWithoutPathsAndKeepsItsPath) {
     // Beside those, it may be asked to relay, like any other machine.
     EXPECT_LE(mesh[1].incoming.size() - packets, 64U);
     mesh[1].paused = false;
+    mesh.run(1s);
     EXPECT_TRUE(mesh.transfer(1000, 1s));
     EXPECT_TRUE(mesh[0].changes.empty() && mesh[1].changes.empty());
     return packets;
@@ -69,6 +70,23 @@ TEST(BrokenFlow, IsLeftForAnotherInEitherDirection) {
     mesh.passes = [&](Datagram& packet) { return !packet.in_envelope() && (packet.from != sender_of_broken_flow || packet.flow > 2); };
     EXPECT_TRUE(mesh.transfer(1 << 20, 1s));
   }
+}
+
+TEST(BrokenFlow, IsLeftByASessionThatSendsOnlyKeepalives) {
+  Mesh mesh(2);
+  ASSERT_TRUE(mesh.transfer(1000, 1s));
+  mesh[0].client.waiting = true;
+  mesh[0].client.transport->watch(PeerIndex{0});
+  mesh.passes = [](Datagram& packet) { return packet.flow != 0; };
+  mesh.run(20s);
+  EXPECT_EQ(mesh[0].client.endings, std::vector<Errc>{});
+}
+
+TEST(BrokenFlow, IsLeftWhenOnlyTheConfirmationOfTheHandshakeIsLost) {
+  Mesh mesh(2);
+  int sent = 0;
+  mesh.passes = [&](Datagram& packet) { return packet.from == 1 || packet.flow != 0 || sent++ == 0; };
+  EXPECT_TRUE(mesh.transfer(1000, 1s));
 }
 
 TEST(FirewallThatPassesOnlyTheFirstFlow, LetsASessionOutlastAShortOutage) {

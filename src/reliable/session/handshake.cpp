@@ -22,9 +22,12 @@ void Handshake::begin_attempt(PeerIndex peer, Time now) {
 }
 
 void Handshake::send_hello(PeerIndex peer, Time now) {
-  const ActiveSession* active = shared_.sessions[peer].active;
+  const Session& session = shared_.sessions[peer];
+  ActiveSession* active = session.active;
   const wire::Timestamp echo = active != nullptr ? active->hello_timestamp : 0;
-  send(peer, shared_.sessions.hello_to(peer, echo, now), active != nullptr && active->hello_padded, now);
+  const paths::Turn turn{.silence = active != nullptr ? active->silence.probed(now) : keepalive_silence(shared_, peer, now),
+                         .first_contact = session.state == Session::State::connecting};
+  send(peer, shared_.sessions.hello_to(peer, echo, now), active != nullptr && active->hello_padded, now, turn);
 }
 
 void Handshake::repeat(ActiveSession& active, Time now) {
@@ -190,16 +193,9 @@ void Handshake::take_stateless_reset(const Address& from, std::uint64_t session_
 }
 
 // A hello that echoes a padded one is padded too, so that its echo of any time in doubt is a full proof of life.
-void Handshake::send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now) {
+void Handshake::send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now, const paths::Turn& turn) {
   hello.padded = echoes_padded || long_silent(shared_, peer, now);
-  const Session& session = shared_.sessions[peer];
-  const bool connecting = session.state == Session::State::connecting;
-  // An endpoint that only listens to very many peers greets them without an active session.
-  paths::Silence silence{connecting && hello.padded ? shared_.liveness.silence(peer, now) : Duration::zero()};
-  if (session.active != nullptr && (connecting || session.active->shaking_hands()))
-    silence = session.active->silence.probed(now);
-  if (unsent_.size() < kMostUnsent)
-    unsent_.push_back({hello, {.silence = silence, .first_contact = connecting && hello.echo == 0}});
+  if (unsent_.size() < kMostUnsent) unsent_.emplace_back(hello, turn);
   send_unsent(now);
 }
 

@@ -36,7 +36,7 @@ class Handshake {
   void open(PeerIndex peer, const wire::Hello& hello, Time now);
   void confirmed(ActiveSession& active, Time now);
   void time_repeat(ActiveSession& active, Time now);
-  void send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now);
+  void send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now, const paths::Turn& turn = {});
   void reject(const Address& to, wire::Kind kind, std::uint64_t id, Time now);
 
   SharedState& shared_;
