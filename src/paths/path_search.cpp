@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Where a relay hears a machine that we do not, a detour is nearly sure to work and a direct trial nearly sure not to.
-constexpr int kTrialsPerDirectOneIfUnheard = 4;
+constexpr unsigned kTrialsPerDirectOneIfUnheard = 4, kTrialsOnAHint = 24;
 
 // The outage may end by itself, and a firewall may pass no other flow. So the usual path keeps its turn: seldom while
 // only time is at stake, and then more often.
@@ -47,28 +47,34 @@ Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, 
   const Machine machine = machine_of(peer);
   if (!route.searching()) {
     route.searching_since = now;
-    route.path_suspected = false;
+    route.trials = 0;
     if (silence.is_one_loss()) return route.path;
   }
-  if (!std::exchange(route.path_suspected, true)) {
+  const unsigned trial = route.trials++;
+  if (trial == 0) {
     shared_.reachability.lost(machine);
     if (route.path.relayed) shared_.relay_pool->suspect(route.path.next_hop);
   }
-  const unsigned trial = route.trials++;
   if (shared_.relay_pool && peer.ip != shared_.own().ip && (silence.warrants_asking_relays() || route.path.relayed)) {
     RelayPool& pool = *shared_.relay_pool;
     pool.want(silence.length, now);
     const bool detour_likely =
         route.path.relayed || shared_.opening_window.holds(machine, now) ||
         (silence.warrants_detour() && !shared_.reachability.hears(machine, now) && pool.knows_way_to(machine, now));
-    const bool detours_turn =
-        detour_likely ? (trial + 1) % kTrialsPerDirectOneIfUnheard != 0 : silence.warrants_detour() && trial % 2 != 0;
+    const bool detours_turn = detour_likely && trial < kTrialsOnAHint ? (trial + 1) % kTrialsPerDirectOneIfUnheard != 0
+                                                                      : silence.warrants_detour() && trial % 2 != 0;
     if (const std::optional<Path> path = detours_turn ? detour(peer, route, now) : std::nullopt) return *path;
     if (detours_turn && route.path.relayed) return route.path;
   }
-  const Path usual = shared_.direct_path_to(peer);
-  const unsigned period = silence.length < kSilenceThatRisksFailure ? kDirectTrialsPerUsual : kDirectTrialsPerUsualAtRisk;
-  if (++route.direct_trials % period != 0) return direct_trial(peer, usual, ++route.others_tried);
+  const Path usual = shared_.direct_path_to(peer, now);
+  const unsigned period =
+      silence.length < kSilenceThatRisksFailure ? kDirectTrialsPerUsual : kDirectTrialsPerUsualAtRisk;
+  if (++route.direct_trials % period != 0) {
+    Path path = direct_trial(peer, usual, ++route.others_tried);
+    // If the peer is searching too, its half of the answer is known.
+    if (const auto flow = std::exchange(route.flow_that_arrives, std::nullopt)) path.reply_flow = *flow;
+    return path;
+  }
   // Only the default path brings back the peer machine's word that the process has exited.
   return route.direct_trials / period % 2 != 0 ? Path{.next_hop = peer} : usual;
 }

@@ -56,6 +56,7 @@ void PathValidation::take_challenge(const wire::Envelope& envelope, const Path& 
   if (shared_.client.owes_answer(envelope.source)) return;
   Route* route = shared_.routes.find_or_add(envelope.source, now);
   if (route == nullptr) return;
+  if (!path.relayed) route->flow_that_arrives = envelope.flow;
   Route::Reply& reply = route->reply;
   const Duration since_last = now - reply.since;
   // Of the challenges that have waited for us together, the first is for the path that its sender likes best.

@@ -67,7 +67,7 @@ void Paths::session_opened(const Address& peer, Time now) {
 // All that this layer sends to a peer unasked is sent from here, so none of it goes to one that is silent.
 void Paths::take_answer(const Address& peer, Time now) {
   if (shared_.adapter_pairs.should_announce(peer, now)) {
-    shared_.send_message(peer, Purpose::adapter_list, shared_.adapter_pairs.list(), Step::challenge);
+    shared_.send_message(peer, Purpose::adapter_list, now, shared_.adapter_pairs.list(), Step::challenge);
   }
   Route* route = shared_.routes.find(peer);
   // During a search by either side, the answer may have come by any path.
@@ -128,7 +128,7 @@ std::optional<Unwrapped> Paths::take(Bytes bytes, std::uint8_t adapter, Time arr
       if (shared_.relay_pool) shared_.relay_pool->take_report(source, body, now);
       break;
     case Purpose::adapter_list:
-      take_adapter_list(*envelope, body);
+      take_adapter_list(*envelope, body, now);
       break;
   }
   engage(now);
@@ -136,12 +136,12 @@ std::optional<Unwrapped> Paths::take(Bytes bytes, std::uint8_t adapter, Time arr
   return unwrapped;
 }
 
-void Paths::take_adapter_list(const wire::Envelope& envelope, ConstBytes list) {
+void Paths::take_adapter_list(const wire::Envelope& envelope, ConstBytes list, Time now) {
   const Address& peer = envelope.source;
   if (!shared_.client.knows(peer)) return;
   const bool asks = envelope.step == Step::challenge;
   shared_.adapter_pairs.take_list(peer, list, !asks);
-  if (asks) shared_.send_message(peer, Purpose::adapter_list, shared_.adapter_pairs.list(), Step::response);
+  if (asks) shared_.send_message(peer, Purpose::adapter_list, now, shared_.adapter_pairs.list(), Step::response);
 }
 
 void Paths::engage(Time now) {
@@ -166,7 +166,7 @@ void Paths::run_timers(Time now) {
   if (shared_.relay_pool) {
     shared_.relay_pool->run(now, [&](const Address& member) {
       ++shared_.statistics.relay_queries;
-      shared_.send_message(member, Purpose::relay_query);
+      shared_.send_message(member, Purpose::relay_query, now);
     });
   }
   if (now >= expire_at_) {

@@ -83,7 +83,7 @@ class Paths {
   const Path& path_for_bulk(const Address& peer, Route& route, std::size_t bytes, Time now);
   [[gnu::noinline]] void take_answer(const Address& peer, Time now);
   const wire::Envelope* open(ConstBytes bytes);
-  void take_adapter_list(const wire::Envelope& envelope, ConstBytes list);
+  void take_adapter_list(const wire::Envelope& envelope, ConstBytes list, Time now);
   /// From now on there is state to consult, and to expire.
   void engage(Time now);
   void note_relaying(Time now);

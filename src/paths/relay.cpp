@@ -36,7 +36,7 @@ void Relay::forward(const wire::Envelope& envelope, ConstBytes bytes, Time now) 
     std::ranges::copy(sealed, last_in_.begin());
     last_out_ = shared_.key.seal(onward, destination);
   }
-  const Path path = shared_.direct_path_to(destination);
+  const Path path = shared_.direct_path_to(destination, now);
   shared_.client.send({path.next_hop, path.adapter, path.flow, last_out_}, bytes.subspan(sealed.size()));
   ++shared_.statistics.packets_relayed;
   needed_until_ = now + kNeededAfterForwarding;
@@ -44,7 +44,7 @@ void Relay::forward(const wire::Envelope& envelope, ConstBytes bytes, Time now) 
 
 void Relay::answer_query(const Address& from, Time now) {
   if (!may_send_to(from, now)) return;
-  shared_.send_message(from, wire::Envelope::Purpose::relay_report, shared_.reachability.filter(now));
+  shared_.send_message(from, wire::Envelope::Purpose::relay_report, now, shared_.reachability.filter(now));
 }
 
 }  // namespace sennit::paths

@@ -26,12 +26,13 @@ struct Route {
   Time used_at{};
 
   Time searching_since = kNever;
-  bool path_suspected = false;  ///< This search has gone beyond the present path.
+  std::uint32_t trials = 0;                       ///< In this search.
+  std::optional<std::uint8_t> flow_that_arrives;  ///< The peer's, on which its latest challenge came.
   // These count since the path last changed, so that each search goes on where the last ended.
-  std::uint16_t trials = 0;
   std::uint16_t direct_trials = 0;
   std::uint16_t others_tried = 0;  ///< Direct paths but the usual one.
-  RelayPool::Tried tried_relays = 0;  ///< Kept even then, so that a relay that has failed us is the last to be tried again.
+  RelayPool::Tried tried_relays =
+      0;  ///< Kept even then, so that a relay that has failed us is the last to be tried again.
 
   Time recheck_at{};  ///< When the default path is next tried, if this is a detour or another adapter.
   Duration recheck_gap{};

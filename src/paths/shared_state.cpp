@@ -14,9 +14,11 @@ SharedState::SharedState(Client& client, Statistics& statistics, const Secret& j
   }
 }
 
-Path SharedState::direct_path_to(const Address& peer) const {
-  const Route* route = routes.find(peer);
-  return route != nullptr && !route->path.relayed ? route->path : Path{.next_hop = peer};
+Path SharedState::direct_path_to(const Address& peer, Time now) {
+  Route* route = routes.find(peer);
+  if (route == nullptr || route->path.relayed) return {.next_hop = peer};
+  route->used_at = now;
+  return route->path;
 }
 
 Path SharedState::path_back(const wire::Envelope& envelope, std::uint8_t adapter) const {
@@ -38,12 +40,12 @@ Departure SharedState::wrap(const Address& peer, const Path& path, Time now, Ste
                                 .timestamp = step == Step::none ? 0 : wire::timestamp_of(now),
                                 .echo = echo};
   sealed_ = key.seal(envelope, path.relayed ? path.next_hop : peer);
-  const Path first_hop = path.relayed ? direct_path_to(path.next_hop) : path;
+  const Path first_hop = path.relayed ? direct_path_to(path.next_hop, now) : path;
   return {first_hop.next_hop, first_hop.adapter, first_hop.flow, sealed_};
 }
 
-void SharedState::send_message(const Address& peer, Purpose purpose, ConstBytes body, Step step) {
-  const Path path = direct_path_to(peer);
+void SharedState::send_message(const Address& peer, Purpose purpose, Time now, ConstBytes body, Step step) {
+  const Path path = direct_path_to(peer, now);
   const wire::Envelope::Sealed sealed = key.seal({.purpose = purpose, .step = step, .source = own()}, peer, body);
   client.send({path.next_hop, path.adapter, path.flow, sealed}, body);
 }

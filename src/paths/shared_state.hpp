@@ -33,7 +33,7 @@ struct SharedState {
 
   const Address& own() const { return options.adapters.front(); }
   /// The path that we use to the peer, unless that is a detour: a packet is relayed only once.
-  Path direct_path_to(const Address& peer) const;
+  Path direct_path_to(const Address& peer, Time now);
   /// The path by which an answer to this envelope goes back.
   Path path_back(const wire::Envelope& envelope, std::uint8_t adapter) const;
 
@@ -44,7 +44,7 @@ struct SharedState {
     client.send(wrap(peer, path, now, step, echo), {});
   }
   /// Sends one of this layer's own messages, directly.
-  void send_message(const Address& peer, Purpose purpose, ConstBytes body = {}, Step step = Step::none);
+  void send_message(const Address& peer, Purpose purpose, Time now, ConstBytes body = {}, Step step = Step::none);
   /// A packet has come directly from this address.
   void heard(const Address& address, Time now);
 

@@ -86,7 +86,9 @@ TEST(Session, IsNotDivertedByAStrangerWhoKnowsItsClock) {
   };
   for (const Step step : {Step::challenge, Step::response, Step::confirm}) {
     const wire::Timestamp now = wire::timestamp_of(mesh.now);
-    mesh.inject(sealed_for(0, {.step = step, .source = address_of(1), .via = address_of(kOutsider), .timestamp = now, .echo = now}, "guessed"));
+    mesh.inject(sealed_for(
+        0, {.step = step, .source = address_of(1), .via = address_of(kOutsider), .timestamp = now, .echo = now},
+        "guessed"));
     EXPECT_TRUE(mesh.transfer(1000, 1s));
   }
   EXPECT_TRUE(mesh[0].changes.empty());

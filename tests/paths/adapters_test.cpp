@@ -21,12 +21,15 @@ std::vector<Path> paths_between(const std::vector<Address>& ours, const std::vec
 
 TEST(AdapterPairs, RailsFindEachOtherInAnyOrder) {
   const std::vector<Path> expected{{on_rail(1, 2), 0}, {on_rail(2, 2), 1}, {on_rail(4, 2), 2}};
-  EXPECT_EQ(paths_between({on_rail(1, 1), on_rail(2, 1), on_rail(4, 1)}, {on_rail(1, 2), on_rail(4, 2), on_rail(2, 2)}), expected);
+  EXPECT_EQ(paths_between({on_rail(1, 1), on_rail(2, 1), on_rail(4, 1)}, {on_rail(1, 2), on_rail(4, 2), on_rail(2, 2)}),
+            expected);
 }
 
 TEST(AdapterPairs, OneAdapterIsPairedWithEachOfTwo) {
-  EXPECT_EQ(paths_between({on_rail(1, 1)}, {on_rail(1, 2), on_rail(1, 3)}), (std::vector<Path>{{on_rail(1, 2), 0}, {on_rail(1, 3), 0}}));
-  EXPECT_EQ(paths_between({on_rail(1, 2), on_rail(1, 3)}, {on_rail(1, 1)}), (std::vector<Path>{{on_rail(1, 1), 0}, {on_rail(1, 1), 1}}));
+  EXPECT_EQ(paths_between({on_rail(1, 1)}, {on_rail(1, 2), on_rail(1, 3)}),
+            (std::vector<Path>{{on_rail(1, 2), 0}, {on_rail(1, 3), 0}}));
+  EXPECT_EQ(paths_between({on_rail(1, 2), on_rail(1, 3)}, {on_rail(1, 1)}),
+            (std::vector<Path>{{on_rail(1, 1), 0}, {on_rail(1, 1), 1}}));
 }
 
 /// A sender that keeps a fixed amount in flight over two links, of which the slower then holds the queue.

@@ -67,7 +67,9 @@ TEST(BrokenFlow, IsLeftForAnotherInEitherDirection) {
     EXPECT_TRUE(mesh.transfer(1 << 20, 1s));
     EXPECT_EQ(mesh[0].path_to(1).kind, other_flow);
     // Once the flow is found, packets go bare again.
-    mesh.passes = [&](Datagram& packet) { return !packet.in_envelope() && (packet.from != sender_of_broken_flow || packet.flow > 2); };
+    mesh.passes = [&](Datagram& packet) {
+      return !packet.in_envelope() && (packet.from != sender_of_broken_flow || packet.flow > 2);
+    };
     EXPECT_TRUE(mesh.transfer(1 << 20, 1s));
   }
 }
@@ -175,7 +177,8 @@ TEST_F(CutPair, ARelayStaysForAMomentWhenItCloses) {
 
 TEST_F(CutPair, EverybodySleepsOnceTrafficHasLongStopped) {
   mesh.run(60s);
-  for (std::size_t machine = 0; machine < 5; ++machine) EXPECT_EQ(mesh[machine].client.transport->next_deadline(), kNever);
+  for (std::size_t machine = 0; machine < 5; ++machine)
+    EXPECT_EQ(mesh[machine].client.transport->next_deadline(), kNever);
 }
 
 }  // namespace

@@ -21,10 +21,12 @@ TEST_P(MidNight, NothingFailsAndNoStepTakesASecond) {
 
 INSTANTIATE_TEST_SUITE_P(Broken, MidNight,
                          testing::Values(PathFaults{.broken_flows = 0.1}, PathFaults{.broken_flows = 0.3},
-                                         PathFaults{.cut_pairs = 0.25}, PathFaults{.cut_pairs = 0.25, .one_way = true}));
+                                         PathFaults{.cut_pairs = 0.25},
+                                         PathFaults{.cut_pairs = 0.25, .one_way = true}));
 
 TEST(ColdStart, TheNightFinishesWherePathsTakeLongerThanTheDeadlineToOpenOrNeverDo) {
-  const ScenarioOptions scenario{.topology = {.path_faults = {.cut_pairs = 0.28, .longest_opening = 10s, .idle_close = 30s}}};
+  const ScenarioOptions scenario{
+      .topology = {.path_faults = {.cut_pairs = 0.28, .longest_opening = 10s, .idle_close = 30s}}};
   EXPECT_TRUE(run_night(scenario, {.steps = 3, .step_bytes = 50'000}, 100).all_right());
 }
 
