@@ -32,11 +32,16 @@ class OpeningWindow {
     return std::ranges::any_of(opening_,
                                [&](const Opening& each) { return each.machine == machine && now < each.until; });
   }
+  /// Whether paths really are slow to open, and not just the peers slow to answer.
+  bool clogged(Time now) const {
+    return full(now) && now - (opening_[kPlaces / 2 - 1].until - kLongestOpening) > kSlowOpening;
+  }
   bool in_use(Time now) const { return !opening_.empty() && now < opening_.back().until; }
   bool full(Time now) const { return opening_.size() == kPlaces && now < opening_.front().until; }
 
  private:
   static constexpr std::size_t kPlaces = 4;  // For each process. See journal/paths.md.
+  static constexpr Duration kSlowOpening = std::chrono::seconds(1);
   static constexpr Duration kLongestOpening = std::chrono::seconds(10);
 
   struct Opening {

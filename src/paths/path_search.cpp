@@ -43,19 +43,28 @@ std::optional<Path> PathSearch::detour(const Address& peer, Route& route, Time n
   return Path{.next_hop = *relay, .relayed = true};
 }
 
+bool PathSearch::wants_relay(const Address& peer, const Route& route, Silence silence) const {
+  if (!shared_.relay_pool || peer.ip == shared_.own().ip) return false;
+  if (route.path.relayed || silence.length >= kSilenceThatRisksFailure) return true;
+  // While other processes of that machine answer, this one is slow or its flow is broken.
+  return silence.warrants_asking_relays() &&
+         !shared_.reachability.answered_since(machine_of(peer), route.searching_since);
+}
+
 Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, Time now) {
   const Machine machine = machine_of(peer);
   if (!route.searching()) {
     route.searching_since = now;
     route.trials = 0;
-    if (silence.is_one_loss()) return route.path;
+    if (silence.is_one_loss() && !route.candidate) return route.path;
   }
+  if (route.candidate && !std::exchange(route.candidate->tried_again, true)) return route.candidate->path;
   const unsigned trial = route.trials++;
   if (trial == 0) {
-    shared_.reachability.lost(machine);
+    shared_.reachability.lost(machine, now);
     if (route.path.relayed) shared_.relay_pool->suspect(route.path.next_hop);
   }
-  if (shared_.relay_pool && peer.ip != shared_.own().ip && (silence.warrants_asking_relays() || route.path.relayed)) {
+  if (wants_relay(peer, route, silence)) {
     RelayPool& pool = *shared_.relay_pool;
     pool.want(silence.length, now);
     const bool detour_likely =
@@ -79,16 +88,25 @@ Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, 
   return route.direct_trials / period % 2 != 0 ? Path{.next_hop = peer} : usual;
 }
 
+bool PathSearch::should_try_candidate(const Route& route, Silence silence) {
+  if (!route.candidate || route.candidate->tried_again) return false;
+  return silence.probes >= (route.candidate->path.relayed ? 2U : 1U) && silence.length > route.candidate->round_trip;
+}
+
 bool PathSearch::should_start_on_detour(const Address& peer, Time now) const {
   const Machine machine = machine_of(peer);
   const OpeningWindow& window = shared_.opening_window;
-  return (window.full(now) || window.holds(machine, now)) && !shared_.reachability.hears(machine, now) &&
+  return (window.clogged(now) || window.holds(machine, now)) && !shared_.reachability.hears(machine, now) &&
          peer.ip != shared_.own().ip && shared_.relay_pool && shared_.relay_pool->knows_way_to(machine, now);
 }
 
 std::optional<Path> PathSearch::first_detour(const Address& peer, Route& route, Time now) {
+  const std::optional<Path> path = detour(peer, route, now);
+  if (!path) return std::nullopt;
   if (!route.searching()) route.searching_since = now;
-  return detour(peer, route, now);
+  // The direct path is not in question, so the first response is enough.
+  route.candidate = {.path = *path, .tried_again = true};
+  return path;
 }
 
 void PathSearch::schedule_rechecks(Route& route, Duration round_trip, Time now) {

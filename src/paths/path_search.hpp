@@ -22,6 +22,8 @@ class PathSearch {
   bool has_alternatives(const Address& peer) const;
   /// The path for the next probe of a peer that is silent.
   Path next_trial(const Address& peer, Route& route, Silence silence, Time now);
+  /// Whether the present path has been silent for long enough again, since a candidate answered.
+  static bool should_try_candidate(const Route& route, Silence silence);
 
   /// Whether a first contact should not be made directly, because that path is known to be slow to open or too many
   /// others are opening.
@@ -34,6 +36,7 @@ class PathSearch {
   static void schedule_rechecks(Route& route, Duration round_trip, Time now);
 
  private:
+  bool wants_relay(const Address& peer, const Route& route, Silence silence) const;
   Path direct_trial(const Address& peer, const Path& current, std::size_t number) const;
   std::optional<Path> detour(const Address& peer, Route& route, Time now);
 

@@ -30,6 +30,9 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, bool
   const Address& peer = envelope.source;
   const Time sent = wire::time_of(wire::widen_own_timestamp(envelope.echo, wire::timestamp_of(now)));
   const bool recent = sent <= now && now - sent < shared_.options.longest_round_trip;
+  if (!alone && (envelope.step == Step::challenge || envelope.step == Step::response)) {
+    if (Route* route = shared_.routes.find(peer)) route->trial_arrived_at = now;
+  }
   switch (envelope.step) {
     case Step::none:
       break;
@@ -56,6 +59,7 @@ void PathValidation::take_challenge(const wire::Envelope& envelope, const Path& 
   if (shared_.client.owes_answer(envelope.source)) return;
   Route* route = shared_.routes.find_or_add(envelope.source, now);
   if (route == nullptr) return;
+  route->trial_arrived_at = now;
   if (!path.relayed) route->flow_that_arrives = envelope.flow;
   Route::Reply& reply = route->reply;
   const Duration since_last = now - reply.since;
@@ -78,7 +82,16 @@ void PathValidation::take_response(const wire::Envelope& envelope, const Path& p
   Route* route = shared_.routes.find(peer);
   if (route == nullptr || !not_before(sent, route->changed_at)) return;
   const bool ends_search = route->searching() && not_before(sent, route->searching_since);
-  if (!ends_search && merit(peer, path) <= merit(peer, route->path)) return;
+  if (merit(peer, path) <= merit(peer, route->path)) {
+    if (!ends_search) return;
+    const bool known_broken = path.relayed && shared_.opening_window.holds(machine_of(peer), now);
+    const bool second_time = route->candidate && route->candidate->tried_again;
+    if (!known_broken && !second_time && path != route->path) {
+      route->candidate = {path, now - sent};
+      route->searching_since = kNever;
+      return;
+    }
+  }
   move(peer, *route, path, now);
   PathSearch::schedule_rechecks(*route, now - sent, now);
   if (path.relayed && !shared_.reachability.hears(machine_of(peer), now)) {
@@ -97,6 +110,7 @@ void PathValidation::take_confirm(const Address& peer, const Path& path, Time se
 
 void PathValidation::move(const Address& peer, Route& route, const Path& path, Time now) {
   route.searching_since = kNever;
+  route.candidate.reset();
   route.trials = route.direct_trials = route.others_tried = 0;
   if (route.reply.step != Step::response) route.reply = {.echo = route.reply.echo, .since = route.reply.since};
   route.changed_at = now + wire::kTick;  // So that a copy of this envelope is too old.

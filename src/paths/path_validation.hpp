@@ -7,6 +7,10 @@
 // Each side moves only on an envelope that is sealed with the job's key and echoes its own clock since its last move.
 // So the path has just worked in both directions, and nothing that is forged or replayed can divert a session.
 //
+// One answered trial does not show that the present path is broken: congestion or a stall may just have ended. So the
+// first response only makes its path a candidate. We move if the present path then stays silent again and another
+// answers again. Any answer on the present path clears the matter.
+//
 // A challenge that came on a probe is answered by the packet that answers the probe, and the confirmation rides on the
 // next, so the exchange adds nothing to the load of a busy endpoint. A challenge is ignored if an answer is owed
 // already: the old path has then just worked, and we were only slow.

@@ -25,7 +25,7 @@ Departure Paths::choose_departure(const Address& peer, const Turn& turn, Time no
     route->used_at = now;
     if (const auto reply = validation_.take_reply(peer, *route, now)) return *reply;
   }
-  if (const std::optional<Path> trial = choose_trial(peer, turn, now)) {
+  if (const std::optional<Path> trial = choose_trial(peer, route, turn, now)) {
     ++shared_.statistics.path_trials;
     update_deadline();
     return shared_.wrap(peer, *trial, now, Step::challenge);
@@ -41,12 +41,13 @@ Departure Paths::choose_departure(const Address& peer, const Turn& turn, Time no
   return path.relayed || (turn.needs_source && hides_source) ? shared_.wrap(peer, path, now) : bare(path);
 }
 
-std::optional<Path> Paths::choose_trial(const Address& peer, const Turn& turn, Time now) {
-  const bool silent = turn.silence.warrants_other_flow();
+std::optional<Path> Paths::choose_trial(const Address& peer, Route* route, const Turn& turn, Time now) {
+  const bool silent = turn.silence.warrants_other_flow() ||
+                      (route != nullptr && PathSearch::should_try_candidate(*route, turn.silence));
   if (silent ? !search_.has_alternatives(peer) : !turn.first_contact || !search_.should_start_on_detour(peer, now)) {
     return std::nullopt;
   }
-  Route* route = shared_.routes.find_or_add(peer, now);
+  route = shared_.routes.find_or_add(peer, now);
   if (route == nullptr) return std::nullopt;
   return silent ? search_.next_trial(peer, *route, turn.silence, now) : search_.first_detour(peer, *route, now);
 }
@@ -70,13 +71,17 @@ void Paths::take_answer(const Address& peer, Time now) {
     shared_.send_message(peer, Purpose::adapter_list, now, shared_.adapter_pairs.list(), Step::challenge);
   }
   Route* route = shared_.routes.find(peer);
-  // During a search by either side, the answer may have come by any path.
-  const bool came_directly =
-      route == nullptr || !(route->path.relayed || route->searching() || route->reply.path.relayed);
-  if (came_directly && shared_.opening_window.in_use(now)) shared_.heard(peer, now);
+  if (route != nullptr && route->trial_arrived_at == now) return;
+  // During a search by either side, the answer may be to a trial that went by any path.
+  if (route == nullptr ||
+      !(route->path.relayed || route->searching() || route->candidate || route->reply.path.relayed)) {
+    shared_.reachability.answered(machine_of(peer), now);
+    if (shared_.opening_window.in_use(now)) shared_.heard(peer, now);
+  }
   if (route == nullptr) return;
 
   route->searching_since = kNever;
+  route->candidate.reset();
   if (!route->path.same_ends({.next_hop = peer})) {
     if (const auto path = search_.next_recheck(peer, *route, now)) shared_.send_step(peer, *path, now, Step::challenge);
   }

@@ -79,7 +79,7 @@ class Paths {
 
  private:
   [[gnu::noinline]] Departure choose_departure(const Address& peer, const Turn& turn, Time now);
-  std::optional<Path> choose_trial(const Address& peer, const Turn& turn, Time now);
+  std::optional<Path> choose_trial(const Address& peer, Route* route, const Turn& turn, Time now);
   const Path& path_for_bulk(const Address& peer, Route& route, std::size_t bytes, Time now);
   [[gnu::noinline]] void take_answer(const Address& peer, Time now);
   const wire::Envelope* open(ConstBytes bytes);

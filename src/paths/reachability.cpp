@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 // Longer than the gap between the queries that keep a path to a relay open, even if one is lost.
 constexpr Duration kHeardFor = 25s;
+constexpr Duration kSuspectFor = 2s;
 // Bits cannot be taken out of a filter, so it is built afresh at this age.
 constexpr Duration kFilterLife = 100ms;
 constexpr std::size_t kMostMachines = 4096;
@@ -36,7 +37,19 @@ void Reachability::heard(Machine machine, Time now) {
   }
 }
 
-void Reachability::lost(Machine machine) { heard_at_.erase(machine); }
+void Reachability::lost(Machine machine, Time now) {
+  heard_at_.erase(machine);
+  if (suspects_.size() < kMostMachines) suspects_[machine].lost_at = now;
+}
+
+void Reachability::answered(Machine machine, Time now) {
+  if (const auto found = suspects_.find(machine); found != suspects_.end()) found->second.answered_at = now;
+}
+
+bool Reachability::answered_since(Machine machine, Time since) const {
+  const auto found = suspects_.find(machine);
+  return found != suspects_.end() && found->second.answered_at >= since;
+}
 
 bool Reachability::hears(Machine machine, Time now) const {
   const auto found = heard_at_.find(machine);
@@ -69,6 +82,7 @@ bool Reachability::filter_contains(ConstBytes filter, const Address& its_author,
 }
 
 void Reachability::expire(Time now) {
+  std::erase_if(suspects_, [&](const auto& entry) { return now - entry.second.lost_at >= kSuspectFor; });
   std::erase_if(heard_at_, [&](const auto& entry) { return now - entry.second >= kHeardFor; });
 }
 

@@ -20,7 +20,11 @@ class Reachability {
   explicit Reachability(const Address& own) : salt_(AddressHash{}(own)) {}
 
   void heard(Machine machine, Time now);
-  void lost(Machine machine);
+  /// A peer there is silent. Until that is long past, the machine's answers are noted.
+  void lost(Machine machine, Time now);
+  /// A peer there has answered directly, which shows that both directions work.
+  void answered(Machine machine, Time now);
+  bool answered_since(Machine machine, Time since) const;
   bool hears(Machine machine, Time now) const;
 
   /// Valid until the next call.
@@ -28,13 +32,16 @@ class Reachability {
   static bool filter_contains(ConstBytes filter, const Address& its_author, Machine machine);
 
   void expire(Time now);
-  bool empty() const { return heard_at_.empty(); }
 
  private:
   void add_to_filter(Machine machine);
 
   std::uint64_t salt_;
   std::unordered_map<Machine, Time> heard_at_;
+  struct Suspect {
+    Time lost_at, answered_at;
+  };
+  std::unordered_map<Machine, Suspect> suspects_;
   std::vector<std::byte> filter_;
   Time filter_expires_{};
 };

@@ -21,10 +21,19 @@ struct Route {
     Time since{};
   };
 
+  /// A path that has answered while the present one did not.
+  struct Candidate {
+    Path path;
+    Duration round_trip{};
+    bool tried_again = false;
+  };
+
   Path path;
   Time changed_at{};
   Time used_at{};
 
+  std::optional<Candidate> candidate;  ///< Until the present path answers.
+  Time trial_arrived_at{};             ///< Of the peer's latest challenge or response, whose packet took another path.
   Time searching_since = kNever;
   std::uint32_t trials = 0;                       ///< In this search.
   std::optional<std::uint8_t> flow_that_arrives;  ///< The peer's, on which its latest challenge came.
@@ -65,7 +74,7 @@ class RouteTable {
     std::erase_if(routes_, [&](const auto& entry) {
       const auto& [peer, route] = entry;
       const bool is_default = route.path == Path{.next_hop = peer};
-      const bool in_use = !is_default || route.stripe || route.searching();
+      const bool in_use = !is_default || route.stripe || route.searching() || route.candidate;
       const Time active_at = in_use ? route.used_at : std::max(route.changed_at, route.reply.since);
       return now - active_at >= (is_default ? kDefaultKeptFor : kOtherKeptFor);
     });

@@ -10,7 +10,7 @@ namespace sennit::paths {
 /// A run of probes that one peer has not answered. Leaving a path that works has a cost, so the run must be longer
 /// than random loss or a scheduler would commonly make it. Where probes are far apart, time alone decides.
 struct Silence {
-  Duration length{};  ///< Since the first of them left.
+  Duration length{};  ///< Since the first of them left, less the time that answers are taking anyway.
   std::uint32_t probes = 0;
 
   /// One lost probe says nothing about a path, however long ago it left.
@@ -32,10 +32,10 @@ struct Silence {
 /// Follows that run for an active session.
 class SilenceTracker {
  public:
-  /// A probe is leaving. Returns the run of those before it.
-  Silence probed(Time now) {
+  /// A probe is leaving. Returns the run of those before it. `lag` is how long a late answer takes these days.
+  Silence probed(Duration lag, Time now) {
     since_ = std::min(since_, now);
-    return {now - since_, probes_++};
+    return {std::max(now - since_ - 2 * lag, Duration::zero()), probes_++};
   }
   /// The run began before this tracker did.
   void resume(const Silence& earlier, Time now) {

@@ -24,6 +24,16 @@ INSTANTIATE_TEST_SUITE_P(Broken, MidNight,
                                          PathFaults{.cut_pairs = 0.25},
                                          PathFaults{.cut_pairs = 0.25, .one_way = true}));
 
+TEST(OverloadedNetwork, TakesNoDetourWhereNoPathIsBroken) {
+  const ScenarioOptions scenario{.topology = {.nodes_per_host = 16, .round_trip = 1ms, .queue_bytes = 256 << 10},
+                                 .loss = 0.03,
+                                 .core_wait = 100ms};
+  const Figures figures = run_night(scenario, {.steps = 4, .step_bytes = 200'000}, 128);
+  ASSERT_TRUE(figures.all_right());
+  EXPECT_EQ(figures["detours_taken"], 0);
+  EXPECT_LT(figures["paths_changed"], 10);
+}
+
 TEST(ColdStart, TheNightFinishesWherePathsTakeLongerThanTheDeadlineToOpenOrNeverDo) {
   const ScenarioOptions scenario{
       .topology = {.path_faults = {.cut_pairs = 0.28, .longest_opening = 10s, .idle_close = 30s}}};

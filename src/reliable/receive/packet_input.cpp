@@ -110,7 +110,7 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
   active_.out.stream.acknowledge(ack.cumulative_ack, shared_.records,
                                  [&](const SentRecord& record) { shared_.device_buffers.retire(record, true); });
   if (newest) shared_.liveness.contract().take_advertised(active_.peer, ack.probe_gap);
-  if (ack.padded_answer || (proves_life && active_.out.highest_echo() != echoed)) note_path_works();
+  if (active_.out.highest_echo() != echoed) note_path_works();
   // An echo from the future proves nothing.
   if (proves_life && ack.echo && wire::time_of(*ack.echo) <= now_ + kTimestampLead) {
     const Time asked = std::min(wire::time_of(*ack.echo), now_);

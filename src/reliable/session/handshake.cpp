@@ -25,9 +25,10 @@ void Handshake::send_hello(PeerIndex peer, Time now) {
   const Session& session = shared_.sessions[peer];
   ActiveSession* active = session.active;
   const wire::Timestamp echo = active != nullptr ? active->hello_timestamp : 0;
-  const paths::Turn turn{
-      .silence = active != nullptr ? active->silence.probed(now) : keepalive_silence(shared_, peer, now),
-      .first_contact = session.state == Session::State::connecting};
+  const paths::Turn turn{.silence = active != nullptr
+                                        ? active->silence.probed(shared_.network.ack_latency.allowance(), now)
+                                        : keepalive_silence(shared_, peer, now),
+                         .first_contact = session.state == Session::State::connecting};
   send(peer, shared_.sessions.hello_to(peer, echo, now), active != nullptr && active->hello_padded, now, turn);
 }
 
