@@ -24,7 +24,8 @@ struct Options {
   std::uint32_t warmup_steps = 0;  ///< Run first and checked, but neither timed nor counted.
   std::uint64_t seed = 1;
   std::size_t step_bytes = 1'000'000;  ///< For each process.
-  bool flip_bit = false;               ///< Damage one bit that the last rank received, to show that it is noticed.
+  bool survive = false;   ///< Ranks may be replaced, so one that finds a wrong byte tells the others at once.
+  bool flip_bit = false;  ///< Damage one bit that the last rank received, to show that it is noticed.
 
   /// The steps in this share of a night: 0.01 is 50 steps of the default size.
   std::uint32_t steps_in(double fraction) const {

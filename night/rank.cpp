@@ -10,15 +10,19 @@ namespace sennit::night {
 
 class Rank::Steps {
  public:
-  Steps(const Options& options, Place place, Backend& backend)
-      : desk_(options, place), sum_(desk_), activities_(make_activities(desk_)) {
+  Steps(const Options& options, Place place, Backend& backend, const Checkpoint& from)
+      : desk_(options, place, from.step, from.tally),
+        sum_(desk_),
+        activities_(make_activities(desk_)),
+        step_began_(from.began),
+        times_(from.times) {
     desk_.open(backend);
-    for (const auto& activity : activities_) activity->publish(0);
+    for (const auto& activity : activities_) activity->publish(from.step);
     times_.reserve(options.steps);
   }
 
   void start(Time now) {
-    step_began_ = now;
+    if (!step_began_) step_began_ = now;
     begin_step();
   }
 
@@ -33,6 +37,15 @@ class Rank::Steps {
   bool over() const { return desk_.step() == desk_.options.warmup_steps + desk_.options.steps; }
   const Desk& desk() const { return desk_; }
   const std::vector<Duration>& times() const { return times_; }
+
+  // Others check a step's images after its all-reduce. Only the next all-reduce shows that they have.
+  void update(Checkpoint& checkpoint) const {
+    checkpoint.tally = desk_.tally();
+    checkpoint.began = last_step_began_ ? last_step_began_ : step_began_;
+    if (!last_step_began_) return;
+    checkpoint.step = desk_.step() - 1;
+    checkpoint.times.assign(times_.begin(), times_.end() - (times_.empty() ? 0 : 1));
+  }
 
  private:
   void begin_step() {
@@ -52,7 +65,8 @@ class Rank::Steps {
 
   void end_step(Time now) {
     for (const auto& activity : activities_) activity->settle();
-    const Duration took = now - std::exchange(step_began_, now);
+    last_step_began_ = std::exchange(step_began_, now);
+    const Duration took = now - *last_step_began_;
     if (desk_.step() >= desk_.options.warmup_steps) times_.push_back(took);
     desk_.next_step();
     if (!over()) begin_step();
@@ -61,12 +75,12 @@ class Rank::Steps {
   Desk desk_;
   AllReduce sum_;
   Activities activities_;
-  Time step_began_;
+  std::optional<Time> step_began_, last_step_began_;
   std::vector<Duration> times_;
 };
 
-Rank::Rank(const Options& options, Place place, Backend& backend)
-    : steps_(std::make_unique<Steps>(options, place, backend)) {}
+Rank::Rank(const Options& options, Place place, Backend& backend, const Checkpoint& from)
+    : steps_(std::make_unique<Steps>(options, place, backend, from)) {}
 Rank::~Rank() = default;
 
 void Rank::start(Time now) { steps_->start(now); }
@@ -75,5 +89,6 @@ bool Rank::done() const { return steps_->over() && steps_->desk().pending == 0; 
 std::uint32_t Rank::steps_done() const { return steps_->desk().step(); }
 const Tally& Rank::tally() const { return steps_->desk().tally(); }
 const std::vector<Duration>& Rank::step_times() const { return steps_->times(); }
+void Rank::update(Checkpoint& checkpoint) const { steps_->update(checkpoint); }
 
 }  // namespace sennit::night

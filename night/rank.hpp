@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "night/backend.hpp"
+#include "night/checkpoint.hpp"
 #include "night/options.hpp"
 #include "night/tally.hpp"
 
@@ -14,7 +15,7 @@ namespace sennit::night {
 class Rank {
  public:
   /// Allocates from the back end, and posts nothing yet.
-  Rank(const Options& options, Place place, Backend& backend);
+  Rank(const Options& options, Place place, Backend& backend, const Checkpoint& from = {});
   ~Rank();
 
   void start(Time now);
@@ -28,6 +29,8 @@ class Rank {
   const Tally& tally() const;
   /// From one all-reduce to the next, after the warm-up. Rank 0's are the job's.
   const std::vector<Duration>& step_times() const;
+  /// Moves the checkpoint that this rank started from on, as far as it knows that all ranks have got.
+  void update(Checkpoint& checkpoint) const;
 
  private:
   class Steps;

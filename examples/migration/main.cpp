@@ -4,17 +4,22 @@
 //
 // For each shot, the source's wave is run forwards through a blurred model, and the recorded echoes backwards.
 // Where the two meet at the same time, something reflected.
+//
+// Kill ranks while it runs. With `sennit run --restart N` they are replaced, and with `--keep-going` the rest share
+// their work.
 #include <fstream>
 #include <iostream>
 #include <numbers>
 
+#include "checkpoint.hpp"
 #include "picture.hpp"
 #include "team.hpp"
 
 namespace migration {
 namespace {
 
-constexpr int kTeamMembers = 3;
+constexpr int kTeamMembers = 3, kShotsPerTeamAndCheckpoint = 4;
+constexpr std::chrono::seconds kReplacementPatience{3};
 constexpr int kSteps = 900, kStepsPerSnapshot = 5;
 constexpr double kSourceHertz = 18;
 
@@ -22,6 +27,16 @@ float ricker_pulse(int step) {
   const double phase = std::pow(std::numbers::pi * (kSourceHertz * step * kStepSeconds - 1.2), 2);
   return float((1 - 2 * phase) * std::exp(-phase));
 }
+
+/// What the teams work on together. Only rank 0's is used, but after a failure any rank may become rank 0.
+struct Stack {
+  explicit Stack(sennit::Domain& domain)
+      : counter_region(domain, sennit::bytes_of(next_shot)), image_region(domain, image) {}
+
+  std::int64_t next_shot = 0;
+  std::vector<double> image = std::vector<double>(kColumns * kRows);
+  const sennit::MemoryRegion counter_region, image_region;
+};
 
 struct Survey {
   std::vector<std::vector<float>> echoes;     ///< For each step, along the surface.
@@ -73,22 +88,45 @@ void save(const std::string& name, std::span<const double> image) {
   if (!picture.flush() || !numbers.flush()) throw std::runtime_error("cannot write " + name + ".ppm and .f64");
 }
 
-void run(const std::string& name, int shots) {
-  sennit::Job job = sennit::Job::join();
-  std::int64_t next_shot = 0;
-  std::vector<double> image(job.rank() == 0 ? kColumns * kRows : 0);
-  const sennit::MemoryRegion counter_region(job.domain(), sennit::bytes_of(next_shot));
-  const sennit::MemoryRegion image_region(job.domain(), image);
-  const auto [counter, whole] = job.all_gather(std::array{counter_region.remote(), image_region.remote()})[0];
-
+/// Stacks the shots that the checkpoint lacks, and moves it on after every few.
+void stack_shots(sennit::Job& job, Checkpoint& checkpoint, Stack& stack, int shots) {
+  const sennit::RemoteAddress counter = job.world().broadcast(stack.counter_region.remote(), 0);
+  const sennit::RemoteAddress whole = job.world().broadcast(stack.image_region.remote(), 0);
   Team team(job, kTeamMembers);
-  for (std::int64_t shot = 0; (shot = team.take_shot(counter)) < shots;) {
-    const int source_column = kMargin + int((kColumns - 2 * kMargin) * (2 * shot + 1) / (2 * shots));
-    team.stack(migrate(team, shoot(team, source_column)), whole);
+  const int teams = (job.size() + kTeamMembers - 1) / kTeamMembers;
+  while (checkpoint.shots < shots) {
+    const int end = std::min(shots, checkpoint.shots + teams * kShotsPerTeamAndCheckpoint);
+    stack.next_shot = checkpoint.shots;
+    std::ranges::copy(checkpoint.image, stack.image.begin());
+    job.world().barrier();
+    for (std::int64_t shot = 0; (shot = team.take_shot(counter)) < end;) {
+      const int source_column = kMargin + int((kColumns - 2 * kMargin) * (2 * shot + 1) / (2 * shots));
+      team.stack(migrate(team, shoot(team, source_column)), whole);
+    }
+    job.world().barrier();
+    checkpoint.take(job.world(), 0, end, stack.image);
+    if (job.rank() == 0) std::cout << "checkpoint at shot " << end << std::endl;
   }
-  job.barrier();
+}
+
+void run(const std::string& name, int shots) {
+  sennit::Job job = sennit::Job::join({.survive = true});
+  Stack stack(job.domain());
+  Checkpoint checkpoint;
+  while (true) {
+    try {
+      checkpoint.take_latest(job.world());
+      stack_shots(job, checkpoint, stack, shots);
+      if (job.rank() == 0) save(name, checkpoint.image);
+      job.finish();
+      break;
+    } catch (const sennit::Error&) {
+      const sennit::Recovery recovery = job.recover({.wait_for_replacements = kReplacementPatience});
+      if (job.rank() == 0)
+        std::cout << "lost " << recovery.lost.size() << " ranks; going on with " << job.size() << std::endl;
+    }
+  }
   if (job.rank() != 0) return;
-  save(name, image);
   std::cout << "stacked " << shots << " shots on " << job.size() << " ranks into " << name << ".ppm; rank 0 repeated "
             << job.endpoint().statistics().retransmissions << " packets\n";
 }

@@ -77,7 +77,7 @@ class Team {
   }
 
   /// Before throwing: the other operations must end before the exception frees their buffers.
-  void give_up() { job_.endpoint().close(sennit::Duration::zero()); }
+  void give_up() { job_.revoke(); }
 
   sennit::Job& job_;
   int leader_, members_, place_;

@@ -26,6 +26,8 @@ struct EndpointOptions {
   /// Every address that is used was bound before it was inserted. So if nothing listens there, the peer has exited, and
   /// operations fail at once. Otherwise a peer that was never met has the peer timeout in which to start.
   bool peers_have_started = false;
+  /// Only endpoints of the same epoch talk to each other. Any other is refused, as if it held another key.
+  std::uint32_t epoch = 0;
 };
 
 /// Where an endpoint reports. Completions for a null queue are dropped; counters still count them.
@@ -144,6 +146,8 @@ class SENNIT_API Endpoint {
   /// Cancels unmatched receives, lets everything else finish, and lingers until peers have our last
   /// acknowledgements: for at most `linger`, and never beyond 10 s.
   CloseReport close(Duration linger = std::chrono::seconds(10));
+  /// Closes at once, as a crash would. Everything that is pending fails with `reason`, and so does every later call.
+  void abort(Errc reason = Errc::closed);
 
  private:
   friend fabric::Access;

@@ -15,6 +15,22 @@ struct JoinOptions {
   Duration timeout = std::chrono::minutes(2);  ///< Then the ranks that never arrived are named in an `Error`.
   /// Called several times a second while `join` waits. Throw from it to give up, as on Ctrl-C.
   std::function<void()> on_wait{};
+  /// Makes a job that goes on when ranks fail: see `Job::recover`. Every rank gives the same.
+  bool survive = false;
+};
+
+struct RecoveryOptions {
+  /// After this time the job shrinks, and goes on without the ranks that nobody has replaced. Zero takes no
+  /// replacements. If ranks differ, the longest counts.
+  Duration wait_for_replacements = kForever;
+  Duration timeout = kForever;      ///< Then `recover` throws `Errc::timed_out`, and may be called again.
+  std::function<void()> on_wait{};  ///< As in `JoinOptions`.
+};
+
+/// What a recovery has changed. It is the same on every survivor.
+struct Recovery {
+  std::vector<int> lost;          ///< The ranks that are gone, as they were numbered before.
+  std::vector<int> replacements;  ///< The ranks that are new processes, as they are numbered now.
 };
 
 /// For a program that trades addresses by its own means, and so joins no `Job`. Where `settings` leave them open, fills
@@ -63,6 +79,26 @@ class SENNIT_API Job {
   /// first. A rank that restarts on the same machine gets its old address, so messages reach it even without this.
   /// Throws `Error` if the bootstrap server is gone; nothing else needs it once the job has started.
   std::vector<int> refresh();
+
+  // These are for a job that was joined with `survive`; docs/recovery.md has the details. When a rank fails, the job's
+  // epoch is *revoked* on every survivor within 10 s: all that is pending on `endpoint` or in a group fails with
+  // `Errc::revoked`, and so does every later call, and `queue` gets at least one such completion.
+
+  /// Agrees with the other survivors on who is gone, and begins a new epoch with replacements or without. Call it after
+  /// any failed operation or collective. Nothing posted before matches anything posted after. If the job shrinks, the
+  /// ranks close up in order. `endpoint`, `peers` and `world` are new, but references to them stay good; `queue` is
+  /// emptied; memory regions keep their keys; groups must be split again. No other thread may use the job meanwhile.
+  /// Throws `Errc::written_off` if the job has gone on without this process.
+  Recovery recover(const RecoveryOptions& options = {});
+  /// Ends the epoch for all, as a failure would. On return nothing is pending here, so buffers may be freed. `recover`
+  /// begins with this. Any thread may call it, except during `recover`.
+  void revoke();
+  /// Waits until every rank has called it. Either it returns on all survivors, and the job is over, or it throws on
+  /// all, and they must `recover`. The destructor calls it too, unless an exception is in flight, and ignores a
+  /// failure.
+  void finish(const std::function<void()>& on_wait = {});
+  /// How many recoveries the job has had. A replacement's `join` returns when the others' `recover` does.
+  std::uint32_t epoch() const;
 
  private:
   struct __attribute__((visibility("hidden"))) State;

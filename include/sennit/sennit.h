@@ -41,6 +41,8 @@ enum sennit_error {
   SENNIT_SESSION_RESET,
   SENNIT_PATH_DROPS_DATA,
   SENNIT_PROTOCOL_ERROR,
+  SENNIT_REVOKED,
+  SENNIT_WRITTEN_OFF,
   SENNIT_TIMED_OUT,
   SENNIT_CLOSED,
   SENNIT_OUT_OF_RESOURCES,
@@ -235,6 +237,15 @@ int sennit_barrier(sennit_job* job);
 int sennit_all_gather(sennit_job* job, const void* mine, size_t size, void* all);
 /* As `Job::refresh`. `ranks` has room for the job's size. */
 int sennit_refresh(sennit_job* job, int* ranks, int* count);
+
+/* Jobs that go on when ranks fail: see `Job::recover` in sennit/job.hpp. After a failure, calls give SENNIT_REVOKED. */
+int sennit_join_surviving(sennit_job** job, double timeout);
+/* Waits so many seconds for replacements, and then goes on without those that are missing. `lost`, unless it is NULL,
+ * has room for the job's size, and is filled with the ranks that are gone, as they were numbered before. */
+int sennit_recover(sennit_job* job, double wait_for_replacements, int* lost, int* count);
+int sennit_revoke(sennit_job* job);
+int sennit_finish(sennit_job* job);
+uint32_t sennit_epoch(const sennit_job* job);
 
 /* ---- Messages */
 

@@ -8,8 +8,11 @@
 
 namespace sennit::night {
 
-Library::~Library() {
-  for (const Bytes mapping : mappings_) munmap(mapping.data(), mapping.size());
+Library::~Library() { start_afresh(); }
+
+void Library::start_afresh() {
+  for (const Bytes mapping : std::exchange(mappings_, {})) munmap(mapping.data(), mapping.size());
+  computing_.reset();
 }
 
 Bytes Library::allocate(std::size_t size_bytes) {

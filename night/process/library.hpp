@@ -38,6 +38,10 @@ class Library : public Backend {
   /// Does the computing if there is any, and otherwise waits. Replaces the contents of `finished`.
   void advance(std::vector<Finished>& finished);
 
+ protected:
+  /// Frees all that was allocated, and forgets the computing that is due.
+  void start_afresh();
+
  private:
   Bytes allocate(std::size_t size_bytes);
 

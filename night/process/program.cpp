@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 
 #include "base/clock.hpp"
 #include "night/process/arguments.hpp"
@@ -13,18 +14,30 @@
 namespace sennit::night {
 namespace {
 
-/// Returns the CPU time of the timed steps.
-Duration run_steps(const Options& options, Rank& rank, Library& library) {
-  ProgressBar bar(library.place().rank == 0, options.warmup_steps + options.steps);
-  std::optional<Duration> cpu_before;
+/// Brings the checkpoint up to date however the steps end.
+struct CheckpointKeeper {
+  ~CheckpointKeeper() {
+    rank.update(checkpoint);
+    if (cpu_before != kForever) checkpoint.cpu += cpu_time() - cpu_before;
+  }
+
+  const Rank& rank;
+  Checkpoint& checkpoint;
+  Duration cpu_before = kForever;  ///< The timed steps, once they have begun.
+};
+
+void run_steps(const Options& options, Rank& rank, Library& library, Checkpoint& checkpoint, bool crash_half_way) {
+  const std::uint32_t steps = options.warmup_steps + options.steps;
+  ProgressBar bar(library.place().rank == 0, steps);
+  CheckpointKeeper keeper{rank, checkpoint};
   std::vector<Library::Finished> finished;
   for (rank.start(now()); !rank.done();) {
-    if (!cpu_before && rank.steps_done() >= options.warmup_steps) cpu_before = cpu_time();
+    if (keeper.cpu_before == kForever && rank.steps_done() >= options.warmup_steps) keeper.cpu_before = cpu_time();
+    if (crash_half_way && rank.steps_done() >= steps / 2) std::raise(SIGKILL);
     library.advance(finished);
     for (const auto [token, size_bytes] : finished) rank.complete(token, size_bytes, now());
     bar.update(rank.steps_done());
   }
-  return cpu_time() - *cpu_before;
 }
 
 }  // namespace
@@ -34,14 +47,27 @@ Program::Program(CLI::App& app) : began_(now()), bytes_before_joining_(peak_resi
   app.add_flag("--json", json_, "Report as one line of JSON");
 }
 
+void Program::offer_survival(CLI::App& app) {
+  CLI::Option* survive = app.add_flag("--survive", options_.survive, "Wait for failed ranks to be replaced, and go on");
+  app.add_option("--crash", crashing_rank_, "This rank is killed half way, once, to show that")->needs(survive);
+}
+
 Report Program::run(std::string library_name, Library& library) const {
+  Checkpoint start;
+  return run(std::move(library_name), library, start);
+}
+
+Report Program::run(std::string library_name, Library& library, Checkpoint& checkpoint) const {
   Report report{.library = std::move(library_name), .options = options_, .place = library.place()};
   Totals& totals = report.totals;
-  totals.longest_join = now() - began_;
+  const bool first_attempt = !checkpoint.began;
+  if (first_attempt) checkpoint.joining = now() - began_;
+  totals.longest_join = checkpoint.joining;
 
-  Rank rank(options_, report.place, library);
+  Rank rank(options_, report.place, library, checkpoint);
   library.share_windows();
-  totals.cpu = run_steps(options_, rank, library);
+  run_steps(options_, rank, library, checkpoint, first_attempt && report.place.rank == crashing_rank_);
+  totals.cpu = checkpoint.cpu;
 
   report.steps = StepSummary(rank.step_times());
   report.counters = library.counters();

@@ -3,6 +3,7 @@
 #include <CLI/App.hpp>
 #include <string>
 
+#include "night/checkpoint.hpp"
 #include "night/process/report.hpp"
 
 namespace sennit::night {
@@ -14,13 +15,18 @@ class Program {
   explicit Program(CLI::App& app);
 
   const Options& options() const { return options_; }
+  /// Adds the flags for a library that can survive failures.
+  void offer_survival(CLI::App& app);
   Report run(std::string library_name, Library& library) const;
+  /// Begins at the checkpoint, and leaves a later one there, also when it throws.
+  Report run(std::string library_name, Library& library, Checkpoint& checkpoint) const;
   /// Prints on rank 0, and returns the exit status.
   int print(const Report& report) const;
 
  private:
   Options options_;
   bool json_ = false;
+  int crashing_rank_ = -1;
   Time began_;
   std::uint64_t bytes_before_joining_;
 };

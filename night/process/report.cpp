@@ -62,6 +62,11 @@ std::string Report::json() const {
       {"library_peak_bytes", totals.library_peak_bytes},
       {"library_mean_bytes", totals.library_bytes / place.ranks},
   };
+  if (recoveries) {
+    fields["recoveries"] = recoveries->count;
+    fields["recovery_s"] = to_seconds(recoveries->total);
+    fields["longest_recovery_s"] = to_seconds(recoveries->longest);
+  }
   if (busiest_port_bytes) {
     fields["busiest_port_bytes"] = *busiest_port_bytes;
     fields["line_rate_s"] = *busiest_port_bytes / kGigabitPayloadBytesPerSecond;
@@ -89,6 +94,10 @@ std::string Report::text() const {
     text += fmt::format("  packets  {} sent, {} of them retransmissions; {} sessions failed\n",
                         count(counters, "packets_sent"), count(counters, "retransmissions"),
                         count(counters, "sessions_failed"));
+  }
+  if (recoveries) {
+    text += fmt::format("  failures {} {}, taking {:.2f} s\n", recoveries->count,
+                        recoveries->count == 1 ? "recovery" : "recoveries", to_seconds(recoveries->total));
   }
   return text + fmt::format("  wrong    {}{}", tally.wrong, tally.wrong == 0 ? " (every byte was checked)" : "");
 }

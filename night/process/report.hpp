@@ -9,6 +9,11 @@
 
 namespace sennit::night {
 
+struct Recoveries {
+  std::uint64_t count = 0;
+  Duration total{}, longest{};  ///< From the start of the step that is repeated until the night goes on.
+};
+
 /// How a run went. docs/night.md explains each figure.
 struct Report {
   std::string library;
@@ -17,6 +22,7 @@ struct Report {
   StepSummary steps;  ///< As this rank saw them.
   Totals totals;
   Library::Counters counters;
+  std::optional<Recoveries> recoveries;  ///< If the night survives failures.
   std::optional<std::uint64_t> busiest_port_bytes;
 
   /// One line.

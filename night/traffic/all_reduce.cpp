@@ -37,7 +37,7 @@ void AllReduce::complete(std::size_t index, std::size_t size_bytes) {
 
 void AllReduce::climb() {
   Words sum = terms(desk_.place.rank, desk_.place.rank + 1);
-  sum[0] = std::exchange(desk_.ticket_balance, 0);
+  sum[0] = std::exchange(desk_.ticket_balance, 0) + (desk_.take_bad_news() ? 1 : 0);
   for (std::size_t child = 0; child < tree_.children.size(); ++child) {
     const Bytes words = desk_.buffer(buffers_, kFirstChild + child);
     for (std::size_t word = 0; word < sum.size(); ++word) sum[word] += first_word(words.subspan(word * sizeof sum[0]));

@@ -1,6 +1,7 @@
 #include "night/traffic/desk.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 #include "night/contents.hpp"
 
@@ -20,10 +21,15 @@ Slots Desk::reserve(std::size_t& used_bytes, std::size_t count, std::size_t size
   return slots;
 }
 
+Slots Desk::reserve_counter(std::uint64_t per_step) {
+  return counters_.emplace_back(reserve_window(1, sizeof per_step), step_ * per_step).first;
+}
+
 void Desk::open(Backend& backend) {
   backend_ = &backend;
   window_ = backend.allocate_window(std::max(window_bytes_, kCacheLineBytes));
   buffers_ = backend.allocate_buffers(buffer_bytes_);
+  for (const auto& [counter, value] : counters_) std::memcpy(window(counter, 0).data(), &value, sizeof value);
 }
 
 Bytes Desk::window(const Slots& slots, std::size_t slot) const {

@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <utility>
+#include <vector>
 
 #include "night/backend.hpp"
 #include "night/options.hpp"
@@ -25,7 +27,8 @@ struct Slots {
 /// What the parts of one rank share: its memory, its back end, the current step, and the books.
 class Desk {
  public:
-  Desk(const Options& options, Place place) : options(options), place(place), prng(options.seed) {}
+  Desk(const Options& options, Place place, std::uint32_t first_step = 0, const Tally& so_far = {})
+      : options(options), place(place), prng(options.seed), step_(first_step), tally_(so_far) {}
 
   const Options options;
   const Place place;
@@ -34,6 +37,8 @@ class Desk {
   /// Parts reserve their memory as they are constructed. `open` then allocates it all.
   Slots reserve_window(std::size_t count, std::size_t size_bytes) { return reserve(window_bytes_, count, size_bytes); }
   Slots reserve_buffers(std::size_t count, std::size_t size_bytes) { return reserve(buffer_bytes_, count, size_bytes); }
+  /// A 64-bit counter in the window that grows by so much in each step. It starts where the first step needs it.
+  Slots reserve_counter(std::uint64_t per_step);
   void open(Backend& backend);
   Bytes window(const Slots& slots, std::size_t slot) const;
   Bytes buffer(const Slots& slots, std::size_t slot) const;
@@ -53,6 +58,8 @@ class Desk {
   /// Counts the bytes as wrong unless they are the contents of this key, and of this size.
   void check(Bytes received, std::size_t expected_bytes, std::uint64_t key);
   void expect(bool right) { tally_.wrong += !right; }
+  /// True once, if `Options::survive` is set and anything was wrong.
+  bool take_bad_news() { return options.survive && tally_.wrong != 0 && !std::exchange(bad_news_told_, true); }
   const Tally& tally() const { return tally_; }
 
   /// Requests posted and not yet completed.
@@ -69,7 +76,8 @@ class Desk {
   std::size_t window_bytes_ = 0, buffer_bytes_ = 0;
   Bytes window_, buffers_;
   std::uint32_t step_ = 0;
-  bool bit_flipped_ = false;
+  std::vector<std::pair<Slots, std::uint64_t>> counters_;  ///< With their first values.
+  bool bit_flipped_ = false, bad_news_told_ = false;
   Tally tally_;
 };
 

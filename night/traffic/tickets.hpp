@@ -13,7 +13,7 @@ namespace sennit::night {
 class Tickets {
  public:
   Tickets(Desk& desk, std::size_t per_step)
-      : desk_(desk), per_step_(per_step), counter_(desk.reserve_window(1, sizeof(std::uint64_t))) {}
+      : desk_(desk), per_step_(per_step), counter_(desk.reserve_counter(per_step)) {}
 
   std::size_t offset() const { return counter_.start; }
 

@@ -14,13 +14,13 @@ from ._core import version as __version__
 from .counter import Counter
 from .endpoint import Endpoint
 from .errors import (Canceled, Closed, Error, InvalidArgument, PeerFailed, RemoteAccessError, TimedOut, Truncated,
-                     TryAgain)
+                     TryAgain, WrittenOff)
 from .group import Group
-from .job import Job, join
+from .job import Job, Recovery, join
 from .memory import Region, RemoteAddress
 from .peers import Peers
 from .request import Request
 
 __all__ = ["ANY_PEER", "Canceled", "Closed", "Completion", "Counter", "Endpoint", "Error", "Group", "InvalidArgument", "Job",
            "Op", "PeerEvent", "PeerFailed", "Peers", "Region", "RemoteAccessError", "RemoteAddress", "Request", "TimedOut",
-           "Truncated", "TryAgain", "join", "__version__"]
+           "Truncated", "TryAgain", "WrittenOff", "Recovery", "join", "__version__"]

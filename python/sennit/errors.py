@@ -14,10 +14,16 @@ class Error(Exception):
 
 
 class PeerFailed(Error, ConnectionError):
-    """The peer died, left, restarted, refused us or cannot be reached."""
+    """The peer died, left, restarted, refused us or cannot be reached. In a job that survives failures, any rank did."""
 
     codes = ("no_route", "peer_unreachable", "peer_restarted", "peer_closed", "peer_exited", "peer_refused", "session_reset",
-             "path_drops_data")
+             "path_drops_data", "revoked")
+
+
+class WrittenOff(Error):
+    """The job has gone on without this process."""
+
+    codes = ("written_off",)
 
 
 class RemoteAccessError(Error):

@@ -2,30 +2,54 @@
 
 from __future__ import annotations
 
+import contextlib
 import pickle
-from typing import TypeVar
+import weakref
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from . import _core
 from ._loop import seconds
 from .endpoint import Endpoint, setting_texts
+from .errors import PeerFailed, WrittenOff
 from .group import Group
 
 T = TypeVar("T")
 
 
-def join(timeout: float | None = 120.0, **settings: object) -> Job:
-    """Joins the job that a launcher started, or makes a job of one. `providers="udp"` is as SENNIT_PROVIDERS=udp."""
-    return Job(_core.Endpoint.join(setting_texts(settings), seconds(timeout)))
+def join(timeout: float | None = 120.0, *, survive: bool = False, **settings: object) -> Job:
+    """Joins the job that a launcher started, or makes a job of one. `providers="udp"` is as SENNIT_PROVIDERS=udp.
+    With `survive`, the job can go on when ranks fail: see `Job.recover`."""
+    return Job(_core.Endpoint.join(setting_texts(settings), seconds(timeout), survive), survive)
+
+
+class Recovery(NamedTuple):
+    """The same on every survivor."""
+
+    lost: list[int]
+    """The ranks that are gone, as they were numbered before."""
+    replacements: list[int]
+    """The ranks that are new processes, as they are numbered now."""
 
 
 class Job(Endpoint):
     """From `join`: an endpoint whose peers are the job's ranks. `world` is their `Group`, for collectives."""
 
-    def __init__(self, core: _core.Endpoint):
+    def __init__(self, core: _core.Endpoint, survive: bool = False):
         self._adopt(core)
         self.world = Group(_core.Group(core))
+        self._survives = survive
+        if survive:
+            # To the others, leaving without `finish` is a failure, and must not wait for them.
+            self._close.detach()
+            self._close = weakref.finalize(self, core.revoke)
+
+    def __exit__(self, exception: object, *_: object) -> None:
+        if self._survives and exception is None:
+            with contextlib.suppress(PeerFailed, WrittenOff):
+                self.finish()
+        self.close()
 
     @property
     def rank(self) -> int:
@@ -49,3 +73,22 @@ class Job(Endpoint):
     def refresh(self) -> list[int]:
         """The ranks that have restarted and rejoined since the last call: see `Job::refresh` in sennit/job.hpp."""
         return self._core.refresh()
+
+    @property
+    def epoch(self) -> int:
+        """How many recoveries the job has had. It is not 0 when a replacement's `join` returns."""
+        return self._core.epoch
+
+    def recover(self, wait_for_replacements: float | None = None, timeout: float | None = None) -> Recovery:
+        """Call it after `PeerFailed`, which every survivor gets. It agrees on who is gone, waits so many seconds for
+        replacements, by default for ever, and then goes on without the missing ranks: the others close up in order.
+        Nothing posted before matches anything posted after. Raises `WrittenOff` if the job went on without us."""
+        return Recovery(*self._core.recover(seconds(wait_for_replacements), seconds(timeout)))
+
+    def revoke(self) -> None:
+        """Fails all that is pending on every rank, as a crash would. All must then `recover`."""
+        self._core.revoke()
+
+    def finish(self) -> None:
+        """Waits for all ranks to call it. It returns on all survivors, or raises `PeerFailed` on all."""
+        self._core.finish()

@@ -4,11 +4,35 @@
 namespace sennit::python {
 namespace {
 
-std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeout) {
+std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeout, bool survive) {
   GilReleased released;
   return std::make_unique<EndpointHandle>(Job::join({.settings = settings_from(settings),
                                                      .timeout = timeout_from_seconds(timeout),
-                                                     .on_wait = [&] { released.check_signals(); }}));
+                                                     .on_wait = [&] { released.check_signals(); },
+                                                     .survive = survive}));
+}
+
+// Requests must have their errors before `recover` empties the queue.
+void revoke(EndpointHandle& self) {
+  if (self.inherited()) return;
+  (GilReleased(), self.job().revoke());
+  self.requests.drain();
+  self.requests.forget_epoch();
+}
+
+std::pair<std::vector<int>, std::vector<int>> recover(EndpointHandle& self, double wait_for_replacements,
+                                                      double timeout) {
+  revoke(self);
+  GilReleased released;
+  const Recovery recovery = self.job().recover({.wait_for_replacements = timeout_from_seconds(wait_for_replacements),
+                                                .timeout = timeout_from_seconds(timeout),
+                                                .on_wait = [&] { released.check_signals(); }});
+  return {recovery.lost, recovery.replacements};
+}
+
+void finish(EndpointHandle& self) {
+  GilReleased released;
+  self.job().finish([&] { released.check_signals(); });
 }
 
 py::bytes all_gather(EndpointHandle& self, py::handle mine) {
@@ -25,6 +49,10 @@ void define_job(py::class_<EndpointHandle>& endpoint) {
       .def_property_readonly("size", [](EndpointHandle& self) { return self.job().size(); })
       .def(
           "barrier", [](EndpointHandle& self) { self.job().barrier(); }, WithoutGil())
+      .def_property_readonly("epoch", [](EndpointHandle& self) { return self.job().epoch(); })
+      .def("revoke", &revoke)
+      .def("recover", &recover)
+      .def("finish", &finish)
       .def("all_gather", &all_gather)
       .def("refresh", [](EndpointHandle& self) { return self.job().refresh(); }, WithoutGil());
 }

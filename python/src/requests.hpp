@@ -53,6 +53,13 @@ class Requests {
   Handle expect_write();
   bool cancel(PendingOperation& operation);
   void cancel_expected_writes();
+  /// Drops the messages and remote writes that nobody has taken.
+  void forget_epoch() {
+    cancel_expected_writes();
+    returned_.clear();
+    returned_and_claimed_.clear();
+    writes_.clear();
+  }
   /// Gives what an operation has received into `buffer`, unseen by the application, to the next one that asks for it.
   void put_back(const PendingOperation& operation, py::handle buffer);
 

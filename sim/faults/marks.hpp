@@ -12,17 +12,28 @@ namespace sennit::sim {
 #define SENNIT_SIM_MARKS(X) \
   X(operations) X(operations_failed) X(restarts) X(orderly_closes) X(clock_wraps) \
   X(packets_lost) X(queue_drops) X(socket_drops)
+#define SENNIT_SURVIVAL_MARKS(X) X(recoveries) X(ranks_written_off) X(ranks_stranded) X(jobs_finished)
 // clang-format on
 
 struct Marks {
 #define SENNIT_FIELD(name) std::uint64_t name = 0;
   SENNIT_SIM_MARKS(SENNIT_FIELD)
+  SENNIT_SURVIVAL_MARKS(SENNIT_FIELD)
 #undef SENNIT_FIELD
   Statistics library;
 
   void add(const Statistics& statistics);
   void add(const Marks& marks);
-  /// Calls `visit(name, count)` for each.
+  /// Calls `visit(name, count)` for those of a run that survives failures.
+  template <class Visit>
+  void for_each_of_survival(Visit visit) const {
+    visit("collectives", operations);
+    visit("restarts", restarts);
+#define SENNIT_VISIT(name) visit(#name, name);
+    SENNIT_SURVIVAL_MARKS(SENNIT_VISIT)
+#undef SENNIT_VISIT
+  }
+  /// Calls `visit(name, count)` for those of a fault run.
   template <class Visit>
   void for_each(Visit visit) const {
 #define SENNIT_VISIT(name) visit(#name, name);

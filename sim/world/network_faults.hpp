@@ -30,6 +30,7 @@ struct Cut {
   Node from = 0, to = 0;
   Time begin, end;
   std::size_t above_bytes = 0;
+  Node width = 1;  ///< It strikes so many nodes from `from` on, and as many from `to` on.
 };
 
 class NetworkFaults {

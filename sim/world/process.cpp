@@ -23,12 +23,14 @@ std::unique_ptr<Socket> open_socket(World& world, Node node, const ProcessOption
   return std::make_unique<Socket>(world, node, options.socket);
 }
 
-reliable::Options for_new_incarnation(reliable::Options options, const JobDirectory& directory, Random& random) {
+reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDirectory& directory, Random& random) {
+  reliable::Options options = process.library;
   Digest incarnation;
   for (std::byte& byte : incarnation) byte = std::byte(random.next());
   options.incarnation_secret = Secret(incarnation);
   options.directory = &directory;
-  options.job_key = Secret::from_text("the simulated job");
+  options.job_key =
+      Secret::from_text(process.epoch == 0 ? "the simulated job" : fmt::format("epoch {}", process.epoch));
   return options;
 }
 
@@ -44,7 +46,7 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       messenger_(options.library.settings, statistics_, regions_, *this, options.most_expanded_peers),
       socket_(open_socket(world, node, options)),
       transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
-                                          for_new_incarnation(options.library, directory_, world.random))) {
+                                          for_new_incarnation(options, directory_, world.random))) {
   socket_->set_owner(*this);
   messenger_.attach(*transport_);
 }

@@ -27,6 +27,7 @@ struct ProcessOptions {
   /// Its secrets are replaced by seeded ones.
   reliable::Options library{.job_key = Secret({}), .incarnation_secret = Secret({})};
   std::size_t most_expanded_peers = messaging::kMostExpandedPeers;
+  std::uint32_t epoch = 0;  ///< As in `EndpointOptions`.
   SocketOptions socket;
   std::optional<DeviceOptions> device;
   Duration wake_delay = std::chrono::microseconds(2);  ///< From a packet's arrival to the turn that takes it.

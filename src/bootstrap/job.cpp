@@ -3,13 +3,12 @@
 // domain, which shares its thread and keeps the application's queue, tags, events and counters to the application.
 #include "sennit/job.hpp"
 
-#include "bootstrap/bootstrap_server.hpp"
 #include "bootstrap/hosts.hpp"
 #include "bootstrap/launch.hpp"
 #include "bootstrap/pmix.hpp"
 #include "bootstrap/rank_claim.hpp"
 #include "bootstrap/registration.hpp"
-#include "collectives/runtime.hpp"
+#include "bootstrap/survival.hpp"
 
 namespace sennit {
 
@@ -49,45 +48,43 @@ Settings settings_under_launcher(const Settings& settings) try {
   return settings;  // Variables such as RANK may mean something else to a program that joins no job.
 }
 
-struct Job::State {
-  State(Settings settings, const Launch& launch)
-      : rank(launch.rank), size(launch.size), fabric(std::move(settings)), domain(fabric) {}
+struct Job::State : JobState {
+  using JobState::JobState;
   ~State() {
-    if (collectives) collectives->close();
+    if (survival && std::uncaught_exceptions() == exceptions_in_flight) survival->leave();
   }
 
-  void find_root(const Launch& launch, Pmix* pmix, const JoinWait& wait);
+  void find_root(const Launch& launch, Pmix* pmix, bool survive, const JoinWait& wait);
   void register_rank(const JoinWait& wait);
   void take_back(const Address& address);
-  void start_collectives();
+  void adopt_address_table();
   Group world_of(std::uint32_t epoch) const;
   void abort_world(Group& old_world, Rank restarted) const;
   Member self() const { return {rank, size, {address, control->address().port}}; }
+  Survival& surviving();
 
-  Rank rank;
-  std::uint32_t size;
-  Fabric fabric;
-  Domain domain;
-  std::optional<BootstrapServer> server;
-  std::optional<Mailbox> control;    ///< For joining. Then the collectives take over its endpoint.
-  std::optional<Mailbox> inquiries;  ///< For `refresh`, if that is ever called.
-  std::shared_ptr<collectives::Runtime> collectives;
-  std::optional<Group> world;
-  bool rejoined = false;
-  AddressVector peers{domain};
-  CompletionQueue queue{domain};
-  /// Enabled before its address is given out: a faster rank may post to it while this one still awaits the address
-  /// table.
-  Endpoint endpoint{domain, peers, queue, {.peers_have_started = true}};
-  Address address = endpoint.address();
-  Address root;
+  const int exceptions_in_flight = std::uncaught_exceptions();
+  std::optional<Survival> survival;
+
+  // For a job without it.
   AddressTable address_table{.rank_addresses = {RankAddress{address}}};
+  std::optional<Mailbox> inquiries;  ///< For `refresh`, if that is ever called.
+  bool rejoined = false;
 };
 
-void Job::State::find_root(const Launch& launch, Pmix* pmix, const JoinWait& wait) {
+Survival& Job::State::surviving() {
+  if (!survival) throw Error(Errc::invalid_argument, "this job does not survive failures: set JoinOptions::survive");
+  return *survival;
+}
+
+void Job::State::find_root(const Launch& launch, Pmix* pmix, bool survive, const JoinWait& wait) {
   if (!launch.root.empty()) {
     root = resolve_root(launch.root, address, wait);
-    if (launch.hosts_root) server.emplace(fabric, root, size);
+    try {
+      if (launch.hosts_root) server.emplace(fabric, root, size);
+    } catch (const Error&) {
+      if (!survive) throw;  // Otherwise we may be a replacement, and another rank has taken the server over.
+    }
   } else if (launch.hosts_root) {
     root = server.emplace(fabric, Address{address.ip}, size).address();
     pmix->publish_root(root);
@@ -109,10 +106,9 @@ void Job::State::register_rank(const JoinWait& wait) {
   }
 }
 
-void Job::State::start_collectives() {
-  collectives = std::make_shared<collectives::Runtime>(
-      collectives::Runtime::Resources{domain, control->endpoint(), control->peers(), control->queue(),
-                                      [this](const Completion& completion) { control->complete(completion); }});
+void Job::State::adopt_address_table() {
+  for (const RankAddress& rank_address : address_table.rank_addresses) peers.insert(rank_address.address);
+  start_collectives();
   world = world_of(address_table.epoch);
   for (std::uint32_t age = 1; rejoined && age <= std::min(address_table.epoch, kEpochsToAbort); ++age) {
     Group old_world = world_of(address_table.epoch - age);
@@ -149,16 +145,17 @@ Job Job::join(const JoinOptions& options) {
   Launch launch = read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
   auto state = std::make_unique<State>(completed(options.settings, launch, wait), launch);
-  state->control.emplace(state->domain, Address{state->address.ip});
-  if (launch.size > 1) {
-    state->find_root(launch, pmix, wait);
-    state->register_rank(wait);
+  state->control = std::make_unique<Mailbox>(state->domain, Address{state->address.ip});
+  if (launch.size > 1) state->find_root(launch, pmix, options.survive, wait);
+  if (options.survive) {
+    state->survival.emplace(*state).join(wait);
+  } else {
+    if (launch.size > 1) state->register_rank(wait);
+    state->adopt_address_table();
   }
-  for (const RankAddress& rank_address : state->address_table.rank_addresses) state->peers.insert(rank_address.address);
-  if (state->peers.size() != launch.size) {
+  if (state->peers.size() != state->size) {
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
   }
-  state->start_collectives();
   return Job(std::move(state));
 }
 
@@ -184,8 +181,15 @@ std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine) {
   return all;
 }
 
+void Job::revoke() { state_->surviving().revoke(); }
+Recovery Job::recover(const RecoveryOptions& options) { return state_->surviving().recover(options); }
+void Job::finish(const std::function<void()>& on_wait) { state_->surviving().finish(on_wait); }
+std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : 0; }
+
 std::vector<int> Job::refresh() {
   State& job = *state_;
+  if (job.survival)
+    throw Error(Errc::invalid_argument, "a job that survives failures has `recover` in place of `refresh`");
   if (job.size == 1) return {};
   if (!job.inquiries) job.inquiries.emplace(job.domain, Address{job.address.ip});
   const Member asker{job.rank, job.size, {job.address, job.inquiries->address().port}};

@@ -42,9 +42,13 @@ class JoinWait {
     return on_wait_ ? now() + kInterruptPeriod : log_ ? reminder_.due() : kNever;
   }
 
-  /// Throws whatever the application's `on_wait` throws. `what` completes "has waited 5 s for".
-  void still_waiting(std::string_view what, LogLevel level = LogLevel::warn) const {
+  /// Throws whatever the application's `on_wait` throws.
+  void interrupt() const {
     if (on_wait_) on_wait_();
+  }
+  /// The same, and writes to the log if that is due. `what` completes "has waited 5 s for".
+  void still_waiting(std::string_view what, LogLevel level = LogLevel::warn) const {
+    interrupt();
     if (const auto seconds = log_ ? reminder_.take() : std::nullopt) {
       log_->write(level, "joining the job: waited {} s so far for {}", *seconds, what);
     }

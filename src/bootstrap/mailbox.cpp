@@ -10,10 +10,10 @@ constexpr Duration kLingerAfterFailure = std::chrono::milliseconds(500);
 
 }  // namespace
 
-Mailbox::Mailbox(Domain& domain, const Address& address)
+Mailbox::Mailbox(Domain& domain, const Address& address, std::uint32_t epoch)
     : peers_(domain),
       queue_(domain),
-      endpoint_(domain, peers_, queue_, {.address = address, .peers_have_started = true}) {}
+      endpoint_(domain, peers_, queue_, {.address = address, .peers_have_started = true, .epoch = epoch}) {}
 
 Mailbox::~Mailbox() {
   while (const auto completion = queue_.next(Duration::zero())) complete(*completion);
@@ -33,16 +33,19 @@ void Mailbox::expect(std::optional<Address> from, Tag tag, std::size_t max_bytes
 
 std::optional<TransferResult> Mailbox::next(Time deadline) {
   while (true) {
-    if (!ended_.empty()) {
-      TransferResult transfer = std::move(ended_.front());
-      ended_.pop_front();
-      return transfer;
-    }
+    if (!ended_.empty()) return next_ended();
     const auto completion = queue_.next(deadline == kNever ? kForever : std::max(deadline - now(), Duration::zero()));
     if (!completion) return std::nullopt;
     complete(*completion);
     post_waiting();
   }
+}
+
+std::optional<TransferResult> Mailbox::next_ended() {
+  if (ended_.empty()) return std::nullopt;
+  TransferResult transfer = std::move(ended_.front());
+  ended_.pop_front();
+  return transfer;
 }
 
 void Mailbox::finish_sending(Time deadline) {

@@ -30,7 +30,7 @@ struct TransferResult {
 /// from them, as by an exception.
 class Mailbox {
  public:
-  Mailbox(Domain& domain, const Address& address);
+  Mailbox(Domain& domain, const Address& address, std::uint32_t epoch = 0);
   ~Mailbox();
 
   Address address() const { return endpoint_.address(); }
@@ -52,6 +52,8 @@ class Mailbox {
   AddressVector& peers() { return peers_; }
   CompletionQueue& queue() { return queue_; }
   void complete(const Completion& completion);
+  /// As `next`, but only from what has been handed over.
+  std::optional<TransferResult> next_ended();
 
  private:
   void post_waiting();

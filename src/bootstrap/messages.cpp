@@ -7,11 +7,13 @@
 namespace sennit::bootstrap {
 namespace {
 
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kVersion = 2;
+
+constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2;  // An address table's flags.
 
 using Ip = decltype(Address::ip);
 
-static_assert(sizeof(Member) == 28 && std::has_unique_object_representations_v<Member>, "sent as it lies in memory");
+static_assert(sizeof(Member) == 32 && std::has_unique_object_representations_v<Member>, "sent as it lies in memory");
 
 template <class... Fields>
 void put(Message& out, const Fields&... fields) {
@@ -34,13 +36,20 @@ bool take_members(ConstBytes in, std::vector<Member>& members) {
 }
 
 void put_body(Message& out, const AddressTable& address_table) {
-  put(out, address_table.epoch, std::uint8_t{address_table.pass_on});
+  const bool has_monitors = std::ranges::any_of(address_table.rank_addresses, [](const RankAddress& rank_address) {
+    return rank_address.monitor_port != 0 || rank_address.incarnation != 0;
+  });
+  put(out, address_table.epoch,
+      std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0)));
   for (auto rank_address = address_table.rank_addresses.begin(); rank_address != address_table.rank_addresses.end();) {
     const Ip ip = rank_address->address.ip;
     const auto end = std::find_if(rank_address, address_table.rank_addresses.end(),
                                   [&](const RankAddress& next) { return next.address.ip != ip; });
     put(out, ip, static_cast<std::uint32_t>(end - rank_address));
-    for (; rank_address != end; ++rank_address) put(out, rank_address->address.port, rank_address->control_port);
+    for (; rank_address != end; ++rank_address) {
+      put(out, rank_address->address.port, rank_address->control_port);
+      if (has_monitors) put(out, rank_address->monitor_port, rank_address->incarnation);
+    }
   }
 }
 
@@ -51,20 +60,22 @@ void put_body(Message& out, const Rejoined& rejoined) {
 
 void put_body(Message& out, const Refusal& refusal) {
   put(out, refusal.code);
-  for (const char transfer : refusal.text.substr(0, Refusal::kMaxText)) put(out, transfer);
+  for (const char letter : refusal.text.substr(0, Refusal::kMaxText)) put(out, letter);
 }
 
 std::optional<Answer> decode_address_table(ConstBytes in) {
   AddressTable address_table;
-  std::uint8_t pass_on = 0;
-  if (!take(in, address_table.epoch, pass_on)) return std::nullopt;
-  address_table.pass_on = pass_on != 0;
+  std::uint8_t flags = 0;
+  if (!take(in, address_table.epoch, flags)) return std::nullopt;
+  address_table.pass_on = (flags & kPassOn) != 0;
   while (!in.empty()) {
     RankAddress rank_address;
     std::uint32_t count = 0;
     if (!take(in, rank_address.address.ip, count)) return std::nullopt;
     for (; count > 0; --count) {
       if (!take(in, rank_address.address.port, rank_address.control_port)) return std::nullopt;
+      if ((flags & kHasMonitors) != 0 && !take(in, rank_address.monitor_port, rank_address.incarnation))
+        return std::nullopt;
       address_table.rank_addresses.push_back(rank_address);
     }
   }
@@ -103,7 +114,7 @@ std::optional<Request> decode_request(ConstBytes bytes) {
   Request request;
   std::uint8_t version = 0;
   if (!take(bytes, version, request.kind, request.epoch) || version != kVersion) return std::nullopt;
-  if (request.kind > Request::Kind::refresh || !take_members(bytes, request.members)) return std::nullopt;
+  if (request.kind > Request::Kind::inquire || !take_members(bytes, request.members)) return std::nullopt;
   return request;
 }
 

@@ -21,6 +21,9 @@ using Message = std::vector<std::byte>;
 struct RankAddress {
   Address address;
   std::uint16_t control_port = 0;
+  // Both are 0 unless the job survives failures.
+  std::uint16_t monitor_port = 0;
+  std::uint16_t incarnation = 0;
 
   Address control() const { return {address.ip, control_port}; }
   bool operator==(const RankAddress&) const = default;
@@ -37,13 +40,15 @@ struct Member {
 /// To the bootstrap server, or to the machine's relay. Answers go straight to each member's control endpoint.
 struct Request {
   enum class Kind : std::uint8_t {
-    arrive,   ///< Answered, through the tree of ranks, once all have arrived.
-    rejoin,   ///< A restarted rank takes this rank address.
-    give_up,  ///< The member has waited long enough, and asks who is missing.
-    refresh,  ///< Who has rejoined since `epoch`?
+    arrive,    ///< Answered, through the tree of ranks, once all have arrived.
+    rejoin,    ///< A restarted rank takes this rank address.
+    give_up,   ///< The member has waited long enough, and asks who is missing.
+    refresh,   ///< Who has rejoined since `epoch`?
+    announce,  ///< A job that survives failures is running, and these are some of its members. None: it has finished.
+    inquire,   ///< Answered with the members that were last announced, if any were.
   };
   static constexpr std::size_t kMaxMembers = 64;
-  static constexpr std::size_t kMaxBytes = 2048;
+  static constexpr std::size_t kMaxBytes = 2560;
 
   Kind kind = Kind::arrive;
   std::uint32_t epoch = 0;
@@ -61,6 +66,7 @@ struct AddressTable {
   bool operator==(const AddressTable&) const = default;
 };
 
+/// The answer to `refresh`, and to `inquire`.
 struct Rejoined {
   std::uint32_t epoch = 0;
   std::vector<Member> members;
@@ -70,6 +76,8 @@ struct Rejoined {
 
 struct Refusal {
   static constexpr std::size_t kMaxText = 1000;
+  /// The code for an arrival at a server that the job did not start from, once the job has been announced there.
+  static constexpr Errc kAlreadyRunning = Errc::revoked;
 
   Errc code = Errc::invalid_argument;
   std::string text;

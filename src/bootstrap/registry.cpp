@@ -9,9 +9,14 @@ namespace {
 
 constexpr std::size_t kMissingListLetters = 400;
 
+Refusal already_running() {
+  return {Refusal::kAlreadyRunning, "it is running already, and takes a replacement only if that sets `survive` too"};
+}
+
 }  // namespace
 
 std::vector<Registry::Reply> Registry::handle(const Request& request) {
+  if (request.kind == Request::Kind::announce) return take_announcement(request);
   std::vector<Reply> replies;
   for (const Member& member : request.members) {
     if (member.job_size != rank_addresses_.size() || member.rank >= rank_addresses_.size() ||
@@ -19,6 +24,10 @@ std::vector<Registry::Reply> Registry::handle(const Request& request) {
       const std::string text = fmt::format("this is rank {} of {}, but the bootstrap server is for a job of {} ranks",
                                            member.rank, member.job_size, rank_addresses_.size());
       replies.push_back({member.rank_address.control(), Refusal{Errc::invalid_argument, text}});
+    } else if (request.kind == Request::Kind::inquire) {
+      if (announced_) replies.push_back({member.rank_address.control(), referral()});
+    } else if (announced_ && !started()) {
+      replies.push_back({member.rank_address.control(), already_running()});
     } else if (started()) {
       if (auto answer = answer_late(request, member))
         replies.push_back({member.rank_address.control(), std::move(*answer)});
@@ -28,6 +37,18 @@ std::vector<Registry::Reply> Registry::handle(const Request& request) {
     }
   }
   return replies;
+}
+
+std::vector<Registry::Reply> Registry::take_announcement(const Request& request) {
+  std::vector<Reply> replies = abandon();
+  for (Reply& reply : replies) reply.answer = already_running();
+  if (!announced_ || request.epoch >= announced_->epoch) announced_ = {request.epoch, request.members};
+  return replies;
+}
+
+Answer Registry::referral() const {
+  if (announced_->members.empty()) return Refusal{Errc::written_off, "it has finished"};
+  return *announced_;
 }
 
 void Registry::admit(const Member& member, std::vector<Reply>& replies) {

@@ -28,6 +28,8 @@ class Registry {
  private:
   bool started() const { return arrived_ == rank_addresses_.size(); }
   bool seated(Rank rank) const { return rank_addresses_[rank] != RankAddress{}; }
+  std::vector<Reply> take_announcement(const Request& request);
+  Answer referral() const;
   void admit(const Member& member, std::vector<Reply>& replies);
   std::optional<Answer> answer_late(const Request& request, const Member& member);
 
@@ -35,6 +37,7 @@ class Registry {
   std::size_t arrived_ = 0;
   std::uint32_t epoch_ = 0;
   std::map<Rank, std::uint32_t> rejoined_in_;  ///< The epoch that each rank's latest incarnation began.
+  std::optional<Rejoined> announced_;  ///< Members of a job that survives failures, for replacements to turn to.
 };
 
 }  // namespace sennit::bootstrap

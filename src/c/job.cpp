@@ -37,3 +37,28 @@ int sennit_refresh(sennit_job* job, int* ranks, int* count) {
     *count = static_cast<int>(rejoined.size());
   });
 }
+
+int sennit_join_surviving(sennit_job** job, double timeout) {
+  *job = nullptr;
+  return guarded(
+      [&] { *job = new sennit_job{.job = Job::join({.timeout = timeout_from_seconds(timeout), .survive = true})}; });
+}
+
+int sennit_recover(sennit_job* job, double wait_for_replacements, int* lost, int* count) {
+  return guarded([&] {
+    const Recovery recovery =
+        job->joined().recover({.wait_for_replacements = timeout_from_seconds(wait_for_replacements)});
+    if (lost != nullptr) std::ranges::copy(recovery.lost, lost);
+    if (count != nullptr) *count = static_cast<int>(recovery.lost.size());
+  });
+}
+
+int sennit_revoke(sennit_job* job) {
+  return guarded([&] { job->joined().revoke(); });
+}
+
+int sennit_finish(sennit_job* job) {
+  return guarded([&] { job->joined().finish(); });
+}
+
+uint32_t sennit_epoch(const sennit_job* job) { return job->job ? job->job->epoch() : 0; }

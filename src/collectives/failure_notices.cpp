@@ -11,7 +11,8 @@ namespace {
 constexpr std::size_t kMostRemembered = 64;
 
 bool endpoint_has_stopped(Status status) {
-  return status == Errc::canceled || status == Errc::closed || status == Errc::out_of_resources;
+  return status == Errc::canceled || status == Errc::closed || status == Errc::revoked ||
+         status == Errc::out_of_resources;
 }
 
 }  // namespace

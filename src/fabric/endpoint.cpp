@@ -93,6 +93,8 @@ Inspection Endpoint::inspect() const {
   return fabric::setting_up([&] { return state_->inspect(); });
 }
 
+void Endpoint::abort(Errc reason) { state_->abort(reason == Errc::ok ? Errc::closed : reason); }
+
 CloseReport Endpoint::close(Duration linger) { return state_->close(linger); }
 
 }  // namespace sennit

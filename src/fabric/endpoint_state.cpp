@@ -70,6 +70,13 @@ Inspection EndpointState::inspect() {
   return stack_ ? fabric::inspect(*stack_) : Inspection{.address = address()};
 }
 
+void EndpointState::abort(Errc reason) {
+  const auto locked = lock();
+  if (stack_) return stack_->stop(reason);
+  closed_unused_ = true;
+  port_.release();
+}
+
 CloseReport EndpointState::close(Duration linger) {
   const auto locked = lock();
   if (stack_) return stack_->close(linger);

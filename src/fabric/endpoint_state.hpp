@@ -68,6 +68,7 @@ class EndpointState : public InDomain {
   Statistics statistics();
   Inspection inspect();
   CloseReport close(Duration linger);
+  void abort(Errc reason);
 
  private:
   static bool more_follows(const SendOptions& options) { return options.more; }

@@ -21,7 +21,10 @@ std::vector<std::string> interfaces_for(const Settings& settings, const std::opt
 }  // namespace
 
 Port::Port(const FabricState& fabric, const EndpointOptions& options)
-    : selection_(fabric.select()), peers_have_started_(options.peers_have_started), settings_(fabric.settings()) {
+    : selection_(fabric.select()),
+      peers_have_started_(options.peers_have_started),
+      key_(options.epoch == 0 ? fabric.key() : Secret(fabric.key().sign("sennit epoch 1", {bytes_of(options.epoch)}))),
+      settings_(fabric.settings()) {
   const std::vector<std::string> interfaces = interfaces_for(settings_, options.address);
   settings_.interface = interfaces.front();
   if (options.address) settings_.port = options.address->port;

@@ -20,6 +20,8 @@ class Port {
   /// The fabric's, with the endpoint's own options applied.
   const Settings& settings() const { return settings_; }
   bool peers_have_started() const { return peers_have_started_; }
+  /// The job's, or one made from it for the endpoint's epoch.
+  const Secret& key() const { return key_; }
   bool allows_shm() const { return selection_.shm; }
   DatagramProvider* provider() const { return provider_.get(); }
   const std::string& provider_name() const { return selection_.datagrams->name; }
@@ -30,6 +32,7 @@ class Port {
  private:
   const Selection selection_;
   const bool peers_have_started_;
+  const Secret key_;
   Settings settings_;
   std::unique_ptr<DatagramProvider> provider_;
   std::optional<udp::Socket> placeholder_;  ///< Without a provider, this keeps the address unique. It is never read.

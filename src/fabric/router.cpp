@@ -7,13 +7,11 @@ constexpr std::uint8_t bit(Route route) { return static_cast<std::uint8_t>(route
 
 }  // namespace
 
-Router::Router(TransportClient& client, const PeerTable& peers, const Address& self, bool peers_have_started,
-               TraceEventObserver& observer)
+Router::Router(TransportClient& client, const PeerTable& peers, const Address& self, TraceEventObserver& observer)
     : client_(client),
       peers_(peers),
       observer_(observer),
       ipv4_(self.is_ipv4()),
-      peers_have_started_(peers_have_started),
       gates_{Gate(*this, Route::shm), Gate(*this, Route::datagram)} {}
 
 void Router::attach(PolledTransport* polled_shm, shm::LocalTransport* locator, PolledTransport* polled_datagrams) {
@@ -36,9 +34,9 @@ bool Router::has_route(PeerIndex peer) const try {
   return true;  // The operation's note will ask again, and can report the shortage.
 }
 
-bool Router::has_started(PeerIndex peer) const {
+bool Router::has_met(PeerIndex peer) const {
   const Record* record = records_.find(peer);
-  return peers_have_started_ || (record != nullptr && record->last_opened != Route::none);
+  return record != nullptr && record->last_opened != Route::none;
 }
 
 Route Router::assign(PeerIndex peer) {

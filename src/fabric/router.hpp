@@ -22,8 +22,7 @@ enum class Route : std::uint8_t { none, shm, datagram };
 
 class Router final : public TransportNotes {
  public:
-  Router(TransportClient& client, const PeerTable& peers, const Address& self, bool peers_have_started,
-         TraceEventObserver& observer);
+  Router(TransportClient& client, const PeerTable& peers, const Address& self, TraceEventObserver& observer);
 
   /// What the transport of a route is to call.
   TransportClient& gate(Route route) { return gates_[route == Route::datagram ? 1 : 0]; }
@@ -86,7 +85,7 @@ class Router final : public TransportNotes {
       if (serves(peer)) client_.landed(peer, size);
     }
     bool waiting_on(PeerIndex peer) const override { return serves(peer) && client_.waiting_on(peer); }
-    bool has_started(PeerIndex peer) const override { return router_.has_started(peer); }
+    bool has_met(PeerIndex peer) const override { return router_.has_met(peer); }
     bool session_lapsed(PeerIndex peer) override { return serves(peer) && client_.session_lapsed(peer); }
     void session_opened(PeerIndex peer, bool new_incarnation) override {
       router_.opened(peer, route_, new_incarnation);
@@ -114,7 +113,7 @@ class Router final : public TransportNotes {
     (polled_shm_ != nullptr ? polled_shm_ : polled_datagrams_)->break_down();
   }
   bool has_route(PeerIndex peer) const;
-  bool has_started(PeerIndex peer) const;
+  bool has_met(PeerIndex peer) const;
   [[gnu::cold]] Route assign(PeerIndex peer);
   Route choose(PeerIndex peer) const;
   bool datagrams_reach(PeerIndex peer) const;
@@ -129,7 +128,6 @@ class Router final : public TransportNotes {
   const PeerTable& peers_;
   TraceEventObserver& observer_;
   const bool ipv4_;
-  const bool peers_have_started_;
   PolledTransport* polled_shm_ = nullptr;
   PolledTransport* polled_datagrams_ = nullptr;
   shm::LocalTransport* locator_ = nullptr;

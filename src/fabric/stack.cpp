@@ -24,7 +24,7 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
       observer_(port.settings()),
       reporter_(*peers_, bindings, Log(port.settings())),
       messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
-      router_(messenger_, peers_->table(), port.address(), port.peers_have_started(), observer_) {
+      router_(messenger_, peers_->table(), port.address(), observer_) {
   messenger_.attach(router_);
   messenger_.observe(peers_->progress().poller().clock(), observer_.trace());
   if (port.allows_shm()) open_shm();
@@ -61,7 +61,7 @@ std::string Stack::name_of(PeerIndex peer) const {
 
 void Stack::open_shm() {
   shm_ = shm::make_transport(port_.address(), router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
-                             peers_->domain().fabric->key());
+                             port_.key());
   if (shm_) return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
   if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
   throw Error(Errc::system, fmt::format("another process listens in shared memory as {}; choose another port",
@@ -74,8 +74,9 @@ void Stack::open_datagrams() {
     if (port_.settings().path_events) reporter_.peer_changed(event, peer);
   };
   const reliable::Options options{.settings = port_.settings(),
-                                  .job_key = peers_->domain().fabric->key(),
+                                  .job_key = port_.key(),
                                   .incarnation_secret = Secret::generate(),
+                                  .peers_have_started = port_.peers_have_started(),
                                   .open_shared_liveness = [this] { return open_shared_liveness(); },
                                   .observer = &observer_,
                                   .directory = peers_.get(),

@@ -78,8 +78,8 @@ class TransportClient {
 
   /// Whether any operation depends on this peer staying alive, or the client keeps anything on its behalf.
   virtual bool waiting_on(PeerIndex peer) const = 0;
-  /// Whether the client knows that a process has been at the peer's address, so that an absent peer has exited.
-  virtual bool has_started(PeerIndex /*peer*/) const { return false; }
+  /// Whether there has been a session with the peer over any transport, so that if it is absent it has exited.
+  virtual bool has_met(PeerIndex /*peer*/) const { return false; }
   /// The peer has given up a session that had nothing of ours under way, and a new one with the same incarnation opens
   /// next. Returns true if the client has dropped what came from the old session and kept its own operations for the
   /// new. Otherwise `session_ended` follows.

@@ -55,7 +55,8 @@ std::string script_for(const Snippet& snippet) {
   if (!builds.contains(snippet.language)) return "";
   const bool is_body = snippet.language == "cpp" && snippet.text.find("int main(") == std::string::npos;
   std::smatch launch;
-  const bool says_how = std::regex_search(snippet.text, launch, std::regex(R"(sennit run (-n \d+( --keep-going)?))"));
+  const bool says_how =
+      std::regex_search(snippet.text, launch, std::regex(R"(sennit run (-n \d+( --keep-going| --restart \d+)?))"));
   return fmt::format("cat >snippet <<'SNIPPET'\n{}SNIPPET\n{}\nsennit run {} -- ./program",
                      is_body ? framed(snippet.text) : snippet.text, builds.at(snippet.language),
                      says_how ? launch.str(1) : "-n 2");

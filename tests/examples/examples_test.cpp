@@ -55,5 +55,21 @@ TEST(Examples, TheMigrationOnEightRanksUnderLossMatchesOneProcess) {
   EXPECT_NEAR(std::max_element(column + 72, column + 105, weaker) - column, 82, 3);
 }
 
+TEST(Examples, TheMigrationGivesTheSameImageWhenItLosesRankZero) {
+  const Migration alone("");
+  for (const char* policy : {"--restart 1", "--keep-going"}) {
+    // Rank 0 is killed at its first checkpoint. Without a replacement, the launcher's status is that of the kill.
+    const Migration survivor(fmt::format(R"(cat >rank <<'END'
+      [ $SENNIT_JOB_RANK$SENNIT_JOB_RESTARTS = 00 ] || exec "$@"
+      exec "$@" > >(read; kill -KILL $$)
+END
+      launch() {{ sennit run -n 3 {} -- bash rank "$@" 2>errors; grep -q 'signal 9' errors; }}; launch)",
+                                         policy));
+    EXPECT_THAT(survivor.report, testing::HasSubstr("stacked 6 shots"));
+    for (std::size_t i = 0; i < alone.image.size(); ++i)
+      ASSERT_NEAR(survivor.image[i], alone.image[i], 1e-12 * (1 + std::abs(alone.image[i])));
+  }
+}
+
 }  // namespace
 }  // namespace sennit::test

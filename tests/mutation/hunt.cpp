@@ -2,12 +2,18 @@
 #include <fmt/core.h>
 
 #include "faults/seed_sweep.hpp"
+#include "survival/survival_run.hpp"
 
 int main(int argc, char** argv) {
   constexpr unsigned kBatch = 20, kMostSeeds = 4000;
   if (argc != 2) return 2;
+  const bool of_survival = std::string_view(argv[1]).starts_with("survival-");
   for (std::uint64_t seed = 1; seed <= kMostSeeds; seed += kBatch) {
-    const auto result = sennit::sim::run_seed_sweep({.first_seed = seed, .runs = kBatch, .most_violations = kBatch});
+    const auto result =
+        sennit::sim::run_seed_sweep({.first_seed = seed,
+                                     .runs = kBatch,
+                                     .most_violations = kBatch,
+                                     .run = of_survival ? sennit::sim::run_survival : sennit::sim::run_faults});
     for (const sennit::sim::Finding& finding : result.findings) {
       fmt::print("seed {}: {} {}\n", finding.seed, finding.checker, finding.violation);
       if (finding.checker == argv[1]) return 0;

@@ -117,5 +117,21 @@ TEST_P(KilledRank, IsNamedByAllOthersWithinTenSeconds) {
 
 INSTANTIATE_TEST_SUITE_P(Program, KilledRank, testing::Values("udp", "shm,udp", "shm,udp --providers direct"));
 
+TEST(SurvivingNight, GoesOnAfterAKillAndStillChecksEveryByte) {
+  for (const char* pattern : {"night", "chain", "phases"}) {
+    const auto night = [&](const char* flags) {
+      return test::shell(
+          fmt::format("sennit run -n 4 --restart 1 -- sennit night --survive --crash 0 --steps 12 --warmup 2 "
+                      "--step-bytes 100KB --json --pattern {} {}",
+                      pattern, flags));
+    };
+    const test::ShellResult right = night(""), wrong = night("--flip-bit");
+    EXPECT_EQ(right.status, 0) << right;
+    EXPECT_NE(right.output.find(R"("wrong":0,)"), std::string::npos) << right;
+    EXPECT_NE(right.output.find(R"("recoveries":1,)"), std::string::npos) << right;
+    EXPECT_EQ(wrong.status, 1) << wrong;
+  }
+}
+
 }  // namespace
 }  // namespace sennit::night

@@ -22,6 +22,11 @@ TEST(Python, TheAsyncioExample) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+TEST(Python, AJobSurvivesWithAReplacementOrWithout) {
+  expect_all_ok(python("-n 3 --restart 1", "tests/python/surviving.py"), 3);
+  expect_all_ok(python("-n 3 --keep-going", "tests/python/surviving.py shrink || true"), 2);
+}
+
 TEST(Python, TwoRanksOverSharedMemory) {
   const ShellResult result = python("-n 2 --providers shm", "tests/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;

@@ -176,7 +176,7 @@ void Handshake::take_bounce(const Address& to, ConstBytes quoted) {
     const bool said_fin = session->active != nullptr && session->active->fins_left != 0;
     active_sessions_.abort(*peer, said_fin ? Errc::closed : Errc::peer_exited);
   } else if (wire::kind_of(quoted) == Kind::hello && shared_.sessions.connecting_with(id) == peer &&
-             (session->peer_incarnation != 0 || shared_.client.has_started(*peer))) {
+             (session->peer_incarnation != 0 || shared_.options.peers_have_started || shared_.client.has_met(*peer))) {
     active_sessions_.abort(*peer, Errc::peer_exited);
   }
 }

@@ -3,14 +3,15 @@
 #include "machines.hpp"
 #include "night/busiest_port.hpp"
 #include "night/process/program.hpp"
-#include "sennit_library.hpp"
+#include "survival.hpp"
 
 namespace sennit::tool {
 namespace {
 
 int run(const night::Program& program) {
-  SennitLibrary library;
-  night::Report report = program.run("Sennit", library);
+  const bool survive = program.options().survive;
+  SennitLibrary library(survive);
+  night::Report report = survive ? run_surviving(program, library) : program.run("Sennit", library);
   if (report.place.rank == 0) {
     report.busiest_port_bytes = night::busiest_port_bytes(report.options, machine_of_each_rank(library.job()));
   }
@@ -18,7 +19,9 @@ int run(const night::Program& program) {
 }
 
 void define(CLI::App& app) {
-  app.callback([program = std::make_shared<night::Program>(app)] {
+  const auto program = std::make_shared<night::Program>(app);
+  program->offer_survival(app);
+  app.callback([program] {
     if (const int status = run(*program); status != 0) throw CLI::RuntimeError(status);
   });
 }

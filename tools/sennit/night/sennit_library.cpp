@@ -6,6 +6,22 @@
 
 namespace sennit::tool {
 
+SennitLibrary::SennitLibrary(bool survive) : job_(Job::join({.survive = survive})) {
+  if (!survive) alarm_.emplace(job_);
+  Statistics().for_each([&](const char*, const char*, std::uint64_t) { earlier_statistics_.push_back(0); });
+}
+
+void SennitLibrary::recover() {
+  job_.revoke();
+  auto sum = earlier_statistics_.begin();
+  endpoint_.statistics().for_each([&](const char*, const char*, std::uint64_t value) { *sum++ += value; });
+  window_.reset();
+  buffers_.reset();
+  finished_while_posting_.clear();
+  start_afresh();
+  job_.recover();
+}
+
 Bytes SennitLibrary::allocate_window(std::size_t size_bytes) {
   const Bytes memory = Library::allocate_window(size_bytes);
   window_.emplace(job_.domain(), memory);
@@ -23,7 +39,13 @@ void SennitLibrary::share_windows() { windows_ = job_.all_gather(window_->remote
 void SennitLibrary::post(const night::Request& request) {
   Status status;
   while ((status = try_post(request)) == Errc::try_again) collect(finished_while_posting_);
-  status.check();
+  if (!status.ok()) fail({status.code(), std::string(explain(status.code()))});
+}
+
+// Pending operations must end before the exception frees their buffers.
+void SennitLibrary::fail(const Error& error) {
+  if (!alarm_) job_.revoke();
+  throw error;
 }
 
 Status SennitLibrary::try_post(const night::Request& request) {
@@ -54,8 +76,11 @@ void SennitLibrary::wait(std::vector<Finished>& finished) {
 
 void SennitLibrary::collect(std::vector<Finished>& finished) {
   const auto completions = std::span(batch_).first(job_.queue().wait(batch_));
-  alarm_.inspect(completions);
-  for (const Completion& completion : completions) finished.push_back({completion.label, completion.size});
+  if (alarm_) alarm_->inspect(completions);
+  for (const Completion& completion : completions) {
+    if (!completion.status.ok()) fail({completion.status.code(), completion.describe()});
+    finished.push_back({completion.label, completion.size});
+  }
 }
 
 night::Library::Counters SennitLibrary::counters() {
@@ -65,8 +90,9 @@ night::Library::Counters SennitLibrary::counters() {
   }
   Counters counters;
   for (const std::string name : {"shm", "udp", "direct"}) counters.emplace_back("route_" + name, routes.count(name));
+  auto earlier = earlier_statistics_.begin();
   endpoint_.statistics().for_each(
-      [&](const char* name, const char*, std::uint64_t value) { counters.emplace_back(name, value); });
+      [&](const char* name, const char*, std::uint64_t value) { counters.emplace_back(name, *earlier++ + value); });
   return counters;
 }
 

@@ -14,7 +14,11 @@ namespace sennit::tool {
 /// The night's back end over Sennit's public interface.
 class SennitLibrary : public night::Library {
  public:
+  explicit SennitLibrary(bool survive);
+
   Job& job() { return job_; }
+  /// Waits for replacements, and frees the memory of the rank that was running.
+  void recover();
 
   night::Place place() const override { return {job_.rank(), job_.size()}; }
   Bytes allocate_window(std::size_t size_bytes) override;
@@ -26,11 +30,13 @@ class SennitLibrary : public night::Library {
 
  private:
   Status try_post(const night::Request& request);
+  [[noreturn]] void fail(const Error& error);
   void collect(std::vector<Finished>& finished);
 
-  Job job_ = Job::join();
+  Job job_;
   Endpoint& endpoint_ = job_.endpoint();
-  Alarm alarm_{job_};
+  std::optional<Alarm> alarm_;                     ///< A job that survives failures tells every rank of them by itself.
+  std::vector<std::uint64_t> earlier_statistics_;  ///< Of the endpoints of past epochs.
   std::optional<MemoryRegion> window_, buffers_;
   std::vector<RemoteAddress> windows_;
   std::array<Completion, 64> batch_;

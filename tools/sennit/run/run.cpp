@@ -19,6 +19,7 @@ struct RunOptions {
   int nodes = 1;
   int node_rank = 0;
   std::string root;
+  std::string join;
   bool pin = false;
   std::vector<std::string> providers;
   FailurePolicy policy;
@@ -31,7 +32,7 @@ struct RunOptions {
 void check(const RunOptions& options) {
   if (options.node_rank >= options.nodes) throw CLI::ValidationError("--node-rank must be less than --nodes");
   if (options.ranks < options.nodes) throw CLI::ValidationError("-n counts all machines' ranks: at least --nodes");
-  if (options.nodes > 1 && (options.root.empty() || options.root.ends_with(":0"))) {
+  if (options.nodes > 1 && options.join.empty() && (options.root.empty() || options.root.ends_with(":0"))) {
     throw CLI::ValidationError("--nodes needs --root HOST:PORT, a free UDP port of the machine with --node-rank 0");
   }
 }
@@ -48,7 +49,7 @@ std::vector<int> allowed_cpus() {
 
 Settings bootstrap_server_settings(const RunOptions& options) {
   Settings settings = Settings::from_environment();
-  if (settings.key.empty() && options.nodes == 1) settings.key = generate_key_text();
+  if (settings.key.empty() && options.nodes == 1 && options.join.empty()) settings.key = generate_key_text();
   // A rank exchanges one or two messages with the bootstrap server, which are not worth a ring in shared memory.
   const bool some_have_no_network = settings.providers == "shm" || std::ranges::count(options.providers, "shm") > 0;
   settings.providers = some_have_no_network ? "shm,udp" : "udp";
@@ -92,11 +93,12 @@ int run(const RunOptions& options) {
   const Settings settings = bootstrap_server_settings(options);
   Supervisor supervisor(options.policy);
   std::optional<bootstrap::BootstrapServer> server;
-  if (options.node_rank == 0) {
+  if (options.node_rank == 0 && options.join.empty()) {
     Fabric fabric(settings);
     server.emplace(fabric, bootstrap_server_address(options, fabric), options.ranks);
   }
-  start_ranks(options, server ? server->address().to_string() : options.root, settings.key, supervisor);
+  const std::string& given_root = options.join.empty() ? options.root : options.join;
+  start_ranks(options, server ? server->address().to_string() : given_root, settings.key, supervisor);
   return supervisor.wait();
 }
 
@@ -108,6 +110,10 @@ const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& ap
   app.add_option("--nodes", options->nodes, "Machines, each of which runs this command")->check(CLI::PositiveNumber);
   app.add_option("--node-rank", options->node_rank, "This machine's number, from 0")->check(CLI::NonNegativeNumber);
   app.add_option("--root", options->root, "HOST:PORT of the bootstrap server: a free UDP port on machine 0");
+  app.add_option(
+         "--join", options->join,
+         "In place of --root: replace this machine's ranks in a running job, through HOST:PORT of any of its machines")
+      ->excludes("--root");
   app.add_flag("--pin", options->pin, "Pin each rank to one of the allowed CPUs, in turn");
   app.add_option("--providers", options->providers, "SENNIT_PROVIDERS for the ranks; repeat it, and they take turns")
       ->allow_extra_args(false);

@@ -5,29 +5,36 @@
 #include <nlohmann/json.hpp>
 
 #include "faults/seed_sweep.hpp"
+#include "survival/survival_run.hpp"
 
 namespace sennit::tool {
 namespace {
 
 struct Arguments {
   sim::SeedSweepOptions sweep;
-  bool trace = false, json = false;
+  bool survival = false, trace = false, json = false;
+
+  template <class Visit>
+  void for_each_mark(const sim::Marks& marks, Visit visit) const {
+    survival ? marks.for_each_of_survival(visit) : marks.for_each(visit);
+  }
 };
 
-std::string replay_command(const sim::Finding& finding) {
-  return fmt::format("sennit sim faults --seed {} --trace", finding.seed);
+std::string replay_command(const Arguments& arguments, const sim::Finding& finding) {
+  return fmt::format("sennit sim {} --seed {} --trace", arguments.survival ? "survival" : "faults", finding.seed);
 }
 
-sim::SeedSweepResult run_traced(std::uint64_t seed) {
+sim::SeedSweepResult run_traced(const sim::SeedSweepOptions& sweep) {
+  const std::uint64_t seed = sweep.first_seed;
   // If the library crashes, the trace is complete up to there.
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  const sim::RunResult run = sim::run_faults(seed, stdout);
+  const sim::RunResult run = sweep.run(seed, stdout);
   sim::SeedSweepResult result{.runs = 1, .trace_hash = run.trace_hash, .marks = run.marks};
   if (!run.checker.empty()) result.findings.push_back({seed, run.checker, run.violation});
   return result;
 }
 
-void print_json(const sim::SeedSweepResult& result) {
+void print_json(const Arguments& arguments, const sim::SeedSweepResult& result) {
   nlohmann::ordered_json json{{"simulated", true},
                               {"runs", result.runs},
                               {"trace_hash", fmt::format("{:016x}", result.trace_hash)},
@@ -36,30 +43,28 @@ void print_json(const sim::SeedSweepResult& result) {
     json["violations"].push_back({{"seed", finding.seed},
                                   {"checker", finding.checker},
                                   {"violation", finding.violation},
-                                  {"replay", replay_command(finding)}});
+                                  {"replay", replay_command(arguments, finding)}});
   }
-  result.marks.for_each([&](const char* name, std::uint64_t count) { json["marks"][name] = count; });
+  arguments.for_each_mark(result.marks, [&](const char* name, std::uint64_t count) { json["marks"][name] = count; });
   fmt::print("{}\n", json.dump(2));
 }
 
-void print_text(const sim::SeedSweepResult& result) {
+void print_text(const Arguments& arguments, const sim::SeedSweepResult& result) {
   std::string unreached;
-  result.marks.for_each([&](const char* name, std::uint64_t count) {
+  arguments.for_each_mark(result.marks, [&](const char* name, std::uint64_t count) {
     if (count == 0) return unreached.append(" ").append(name), void();
     fmt::print("{:>14}  {}\n", count, name);
   });
   fmt::print("marks not reached:{}\n", unreached.empty() ? " none" : unreached);
   for (const sim::Finding& finding : result.findings) {
-    fmt::print("VIOLATION of {} {}\n  replay: {}\n", finding.checker, finding.violation, replay_command(finding));
+    fmt::print("VIOLATION of {} {}\n  replay: {}\n", finding.checker, finding.violation,
+               replay_command(arguments, finding));
   }
   fmt::print("{} simulated runs, {} violations, trace hash {:016x}\n", result.runs, result.findings.size(),
              result.trace_hash);
 }
 
-}  // namespace
-
-void define_sim_faults(CLI::App& command) {
-  const auto arguments = std::make_shared<Arguments>();
+void define_sweep(CLI::App& command, const std::shared_ptr<Arguments>& arguments) {
   sim::SeedSweepOptions& sweep = arguments->sweep;
   command.add_option("--seed", sweep.first_seed, "The first run's seed; the others follow it");
   auto* runs = command.add_option("--runs", sweep.runs, "How many runs");
@@ -69,10 +74,18 @@ void define_sim_faults(CLI::App& command) {
   command.add_flag("--trace", arguments->trace, "Tell the story of one run")->excludes(runs, json);
   command.callback([arguments] {
     const sim::SeedSweepResult result =
-        arguments->trace ? run_traced(arguments->sweep.first_seed) : sim::run_seed_sweep(arguments->sweep);
-    arguments->json ? print_json(result) : print_text(result);
+        arguments->trace ? run_traced(arguments->sweep) : sim::run_seed_sweep(arguments->sweep);
+    arguments->json ? print_json(*arguments, result) : print_text(*arguments, result);
     if (!result.findings.empty()) throw CLI::RuntimeError(1);
   });
+}
+
+}  // namespace
+
+void define_sim_faults(CLI::App& command) { define_sweep(command, std::make_shared<Arguments>()); }
+
+void define_sim_survival(CLI::App& command) {
+  define_sweep(command, std::make_shared<Arguments>(Arguments{.sweep = {.run = sim::run_survival}, .survival = true}));
 }
 
 }  // namespace sennit::tool

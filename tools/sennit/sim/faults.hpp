@@ -6,5 +6,6 @@ namespace sennit::tool {
 
 /// `sennit sim faults`.
 void define_sim_faults(CLI::App& command);
+void define_sim_survival(CLI::App& command);
 
 }  // namespace sennit::tool

@@ -210,6 +210,7 @@ void define_night(CLI::App& command) {
 const Command kSim("sim", "Run the shipped protocol code on a simulated cluster", [](CLI::App& sim) {
   sim.require_subcommand(1)->option_defaults()->always_capture_default();
   define_sim_faults(*sim.add_subcommand("faults", "Check the promises under seeded faults"));
+  define_sim_survival(*sim.add_subcommand("survival", "Check collectives and recovery under seeded faults"));
   define_peers(*sim.add_subcommand("peers", "What thousands of peers cost one process"));
   define_all_to_all(*sim.add_subcommand("all-to-all", "Every process sends to every other"));
   define_collectives(*sim.add_subcommand("collectives", "Every collective, with every byte checked"));

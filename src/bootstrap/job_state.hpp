@@ -1,0 +1,42 @@
+#pragma once
+
+#include "bootstrap/bootstrap_server.hpp"
+#include "bootstrap/launch.hpp"
+#include "collectives/runtime.hpp"
+
+namespace sennit::bootstrap {
+
+/// What a `Job` holds, whether or not it survives failures.
+struct JobState {
+  JobState(Settings settings, const Launch& launch)
+      : rank(launch.rank), size(launch.size), fabric(std::move(settings)), domain(fabric) {}
+  ~JobState() {
+    if (collectives) collectives->close();
+  }
+
+  /// Hands the control endpoint over to the collectives.
+  void start_collectives() {
+    collectives = std::make_shared<collectives::Runtime>(
+        collectives::Runtime::Resources{domain, control->endpoint(), control->peers(), control->queue(),
+                                        [this](const Completion& completion) { control->complete(completion); }});
+  }
+
+  Rank rank;
+  std::uint32_t size;
+  Fabric fabric;
+  Domain domain;
+  std::optional<BootstrapServer> server;
+  AddressVector peers{domain};
+  CompletionQueue queue{domain};
+  /// For joining, and then for the collectives.
+  std::unique_ptr<Mailbox> control;
+  std::shared_ptr<collectives::Runtime> collectives;
+  std::optional<Group> world;
+  /// Enabled before its address is given out: a faster rank may post to it while this one still awaits the address
+  /// table.
+  Endpoint endpoint{domain, peers, queue, {.peers_have_started = true}};
+  Address address = endpoint.address();
+  Address root;
+};
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,88 @@
+#include "bootstrap/monitor.hpp"
+
+#include <array>
+
+#include "base/library_thread.hpp"
+#include "base/secret.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+using recovery::Membership;
+
+// Neighbours that have left already may be silent, so the news of the end is not pressed on them for long.
+constexpr Duration kFarewellPatience = std::chrono::seconds(1);
+constexpr Duration kLinger = std::chrono::milliseconds(200);
+
+recovery::Member complete(Monitor::Options& options, const Address& monitor) {
+  options.rank_address.monitor_port = monitor.port;
+  options.rank_address.incarnation = static_cast<std::uint16_t>(unguessable_number());
+  return to_member(options.slot, options.rank_address);
+}
+
+}  // namespace
+
+Monitor::Monitor(Fabric& fabric, Options options)
+    : options_(std::move(options)),
+      domain_(fabric),
+      mailbox_(domain_, Address{options_.rank_address.address.ip}),
+      membership_(complete(options_, mailbox_.address()), fabric.settings().peer_timeout),
+      contacts_(channel_, membership_, options_.slots) {
+  if (options_.root) contact_points_.emplace(fabric, mailbox_, membership_, *options_.root, options_.slots);
+  thread_ = start_library_thread("sennit-monitor", [this] { run(); });
+}
+
+Monitor::~Monitor() {
+  const auto told = [this](const Membership& membership) {
+    return !membership.finished() || (!contacts_.sending() && !(contact_points_ && contact_points_->sending()));
+  };
+  wait_until(told, now() + kFarewellPatience);
+  with_membership([this](Membership&) { stopping_ = true; });
+  thread_.join();
+  mailbox_.endpoint().close(kLinger);
+  while (mailbox_.queue().next(Duration::zero())) continue;
+}
+
+bool Monitor::wait_until(const Condition& condition, Time deadline) {
+  std::unique_lock lock(mutex_);
+  const auto holds = [&] { return condition(membership_); };
+  if (deadline != kNever) return changed_.wait_for(lock, deadline - now(), holds);
+  changed_.wait(lock, holds);
+  return true;
+}
+
+void Monitor::inquire_at_root() {
+  with_membership([this](Membership&) { contact_points_->inquire_at_root(); });
+}
+
+std::optional<Refusal> Monitor::refusal() {
+  const std::scoped_lock lock(mutex_);
+  return contact_points_ ? contact_points_->refusal() : std::nullopt;
+}
+
+void Monitor::run() {
+  std::array<Completion, 64> completions;
+  for (std::size_t count = 0;;) {
+    std::unique_lock lock(mutex_);
+    if (stopping_) return;
+    const Time next = take_turn(std::span(completions).first(count));
+    const bool revoked = membership_.last_running_view() && membership_.revoked();
+    const std::uint32_t epoch = revoked ? membership_.last_running_view()->epoch : 0;
+    lock.unlock();
+    if (revoked) options_.on_revoked(epoch);
+    changed_.notify_all();
+    count = mailbox_.queue().wait(completions, std::max(next - now(), Duration::zero()));
+  }
+}
+
+Time Monitor::take_turn(std::span<const Completion> completions) {
+  for (const Completion& completion : completions) {
+    completion.context != nullptr ? contacts_.completed(completion, now()) : mailbox_.complete(completion);
+  }
+  if (!contact_points_) return contacts_.run(now());
+  while (const auto transfer = mailbox_.next_ended()) contact_points_->take(*transfer);
+  const Time next = contacts_.run(now());
+  return std::min(next, contact_points_->run(now()));
+}
+
+}  // namespace sennit::bootstrap

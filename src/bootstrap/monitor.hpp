@@ -1,0 +1,67 @@
+// Runs a rank's part in the membership protocol, on a thread, a domain and an endpoint of its own. So failures are
+// noticed and agreed on while the application computes, and its messages never meet the protocol's.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "bootstrap/contact_points.hpp"
+#include "collectives/endpoint_channel.hpp"
+#include "recovery/contacts.hpp"
+
+namespace sennit::bootstrap {
+
+class Monitor {
+ public:
+  struct Options {
+    Rank slot = 0;
+    std::uint32_t slots = 1;
+    RankAddress rank_address;     ///< Of the other two endpoints.
+    std::optional<Address> root;  ///< Of the bootstrap server. A job of one has none.
+    /// Called on the monitor's thread, perhaps repeatedly, once an epoch is over for this rank.
+    std::function<void(std::uint32_t epoch)> on_revoked;
+  };
+  using Condition = std::function<bool(const recovery::Membership&)>;
+
+  Monitor(Fabric& fabric, Options options);
+  /// Once the job has finished, this first lets the neighbours hear of that.
+  ~Monitor();
+
+  /// With the monitor's port and the incarnation filled in.
+  const RankAddress& rank_address() const { return options_.rank_address; }
+
+  /// Returns `action(membership)`, and has the thread act on whatever that has changed.
+  template <class Action>
+  auto with_membership(Action action) {
+    const std::scoped_lock lock(mutex_);
+    mailbox_.interrupt();
+    return action(membership_);
+  }
+  /// Returns whether the condition held in time.
+  bool wait_until(const Condition& condition, Time deadline);
+  void inquire_at_root();
+  std::optional<Refusal> refusal();
+
+ private:
+  void run();
+  /// Returns when to take the next turn.
+  Time take_turn(std::span<const Completion> completions);
+
+  Options options_;
+  Domain domain_;
+  Counter unused_{domain_};
+  Mailbox mailbox_;
+  collectives::EndpointChannel channel_{mailbox_.endpoint(), mailbox_.peers(), unused_};
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  recovery::Membership membership_;
+  recovery::Contacts contacts_;
+  std::optional<ContactPoints> contact_points_;
+  bool stopping_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace sennit::bootstrap

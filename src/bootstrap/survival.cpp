@@ -1,0 +1,275 @@
+#include "bootstrap/survival.hpp"
+
+#include <fmt/core.h>
+
+#include "bootstrap/hosts.hpp"
+#include "bootstrap/registration.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+using recovery::Membership;
+using recovery::Phase;
+using recovery::View;
+using recovery::Wish;
+using Standing = Membership::Standing;
+
+constexpr Duration kInterruptPeriod = std::chrono::milliseconds(100);
+
+View first_view(const std::vector<RankAddress>& rank_addresses) {
+  std::vector<recovery::Member> members;
+  for (const RankAddress& rank_address : rank_addresses) {
+    if (rank_address.monitor_port == 0) {
+      throw Error(Errc::invalid_argument,
+                  fmt::format("rank {} joined without `survive`: set it on every rank or none", members.size()));
+    }
+    members.push_back(to_member(static_cast<Rank>(members.size()), rank_address));
+  }
+  return View::found(std::move(members));
+}
+
+Recovery difference(const View& before, const View& after) {
+  Recovery recovery;
+  for (std::size_t rank = 0; rank < before.members.size(); ++rank) {
+    if (!after.contains(before.members[rank])) recovery.lost.push_back(static_cast<int>(rank));
+  }
+  for (std::size_t rank = 0; rank < after.members.size(); ++rank) {
+    if (!before.contains(after.members[rank])) recovery.replacements.push_back(static_cast<int>(rank));
+  }
+  return recovery;
+}
+
+}  // namespace
+
+Survival::Survival(JobState& job)
+    : job_(job),
+      control_port_(job.control->address().port),
+      monitor_(job.fabric, {.slot = job.rank,
+                            .slots = job.size,
+                            .rank_address = {job.address, control_port_},
+                            .root = job.size > 1 ? std::optional(job.root) : std::nullopt,
+                            .on_revoked = [this](std::uint32_t epoch) {
+                              try {
+                                prepare(epoch + 1);
+                              } catch (const Error&) {
+                                return;  // `recover` will try again, and can throw.
+                              }
+                            }}) {}
+
+void Survival::join(const JoinWait& wait) {
+  const bool founder = register_rank(wait);
+  {
+    const std::scoped_lock lock(mutex_);
+    joined_ = true;
+  }
+  if (!founder) await_admission(wait);
+  enter_epoch();
+}
+
+bool Survival::register_rank(const JoinWait& wait) {
+  const Member self{job_.rank, job_.size, monitor_.rank_address()};
+  std::vector<RankAddress> rank_addresses{self.rank_address};
+  // The bootstrap server may be gone, while the job reaches us through this machine's contact point.
+  const JoinWait watchful(wait.deadline(), job_.fabric.settings(), [&] {
+    wait.interrupt();
+    const auto too_late = [](const Membership& membership) { return membership.view() && membership.revoked(); };
+    if (monitor_.wait_until(too_late, now())) throw Error(Refusal::kAlreadyRunning, "");
+  });
+  try {
+    if (job_.size > 1) {
+      Registration arrival(*job_.control, job_.root, self, Request::Kind::arrive);
+      if (!is_this_machine(job_.root)) arrival.use_relay(job_.domain);
+      rank_addresses = arrival.run(watchful).rank_addresses;
+    }
+  } catch (const Error& error) {
+    if (error.code() != Refusal::kAlreadyRunning) throw;
+    return monitor_.with_membership([](Membership& membership) { return membership.last_running_view().has_value(); });
+  }
+  if (rank_addresses[job_.rank] != self.rank_address) return false;
+  View view = first_view(rank_addresses);
+  return monitor_.with_membership([&](Membership& membership) {
+    membership.found(std::move(view));
+    return membership.last_running_view().has_value();
+  });
+}
+
+void Survival::await_admission(const JoinWait& wait) {
+  monitor_.inquire_at_root();
+  for (std::optional<std::uint32_t> ready_in;;) {
+    const auto has_news = [&](const Membership& membership) {
+      return membership.standing() != Standing::candidate ||
+             (membership.view() && membership.view()->epoch != ready_in);
+    };
+    monitor_.wait_until(has_news, std::min(wait.deadline(), now() + kInterruptPeriod));
+    const auto [standing, epoch] = monitor_.with_membership([](Membership& membership) {
+      return std::pair(membership.standing(),
+                       membership.view() ? std::optional(membership.view()->epoch) : std::nullopt);
+    });
+    if (standing == Standing::member) return;
+    if (standing != Standing::candidate) {
+      throw Error(Errc::written_off,
+                  fmt::format("cannot join the job: it has finished, or has gone on without rank {}", job_.rank));
+    }
+    if (epoch != ready_in) {
+      prepare(*epoch + 1);
+      discard_completions();
+      ready_in = epoch;
+      monitor_.with_membership([&](Membership& membership) { membership.set_wish(Wish::replace_all, *ready_in); });
+    }
+    if (const auto refusal = ready_in ? std::nullopt : monitor_.refusal())
+      throw Error(refusal->code, "cannot join the job: " + refusal->text);
+    const std::string what = ready_in ? fmt::format(
+                                            "the job to take this process as rank {}; it does once the last one has "
+                                            "failed and all the others are in `recover`",
+                                            job_.rank)
+                                      : "a running rank to answer";
+    if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
+    wait.still_waiting(what);
+  }
+}
+
+void Survival::prepare(std::uint32_t epoch) {
+  const std::scoped_lock lock(mutex_);
+  if (!joined_ || (next_ ? next_->epoch : open_epoch_) >= epoch) return;
+  // So that a thread that waits on the queue with nothing pending, as for remote writes, is told too.
+  (void)job_.endpoint.receive(kAnyPeer, ~Tag{0}, {});
+  job_.endpoint.abort(Errc::revoked);
+  job_.control->endpoint().abort(Errc::revoked);
+  if (next_) {
+    next_->endpoint.abort();
+    next_->control->endpoint().abort();
+    next_.reset();
+  }
+  AddressVector peers(job_.domain);
+  Endpoint endpoint(job_.domain, peers, job_.queue,
+                    {.address = job_.address, .peers_have_started = true, .epoch = epoch});
+  auto control = std::make_unique<Mailbox>(job_.domain, Address{job_.address.ip, control_port_}, epoch);
+  next_ = {epoch, std::move(peers), std::move(endpoint), std::move(control)};
+}
+
+void Survival::discard_completions() {
+  while (job_.queue.next(Duration::zero())) continue;
+}
+
+void Survival::enter_epoch() {
+  recovery::Slot slot = 0;
+  monitor_.with_membership([&](Membership& membership) {
+    view_ = *membership.last_running_view();
+    slot = membership.self().slot;
+  });
+  if (job_.collectives) job_.collectives->close();
+  if (view_.epoch != 0) {
+    const std::scoped_lock lock(mutex_);
+    job_.peers = AddressVector(job_.domain);
+    // If this epoch is over already, the aborted endpoints stay, and the application finds that out from them.
+    if (next_ && next_->epoch == view_.epoch) {
+      job_.endpoint = std::move(next_->endpoint);
+      job_.peers = std::move(next_->peers);
+      job_.control = std::move(next_->control);
+      open_epoch_ = view_.epoch;
+      next_.reset();
+    }
+  }
+  job_.rank = static_cast<Rank>(view_.position_of(slot));
+  job_.size = static_cast<std::uint32_t>(view_.members.size());
+  std::vector<Address> controls;
+  for (const recovery::Member& member : view_.members) {
+    job_.peers.insert(member.application());
+    controls.push_back(member.collectives());
+  }
+  job_.start_collectives();
+  job_.world =
+      job_.collectives->make_group(collectives::derive_context({}, view_.epoch), std::move(controls), job_.rank);
+  if (view_.epoch == 0) return;
+  // Keys outlive a recovery, so a faster rank could write here before our peers have their new numbers.
+  try {
+    job_.world->barrier();
+  } catch (const Error&) {
+    revoke();
+  }
+}
+
+void Survival::revoke() {
+  const std::uint32_t epoch = view_.epoch;
+  monitor_.with_membership([&](Membership& membership) {
+    if (membership.view()->epoch == epoch) membership.revoke();
+  });
+  prepare(epoch + 1);
+}
+
+Recovery Survival::recover(const RecoveryOptions& options) {
+  const Time began = now(), deadline = deadline_after(began, options.timeout);
+  const auto wish_for = [this](Wish wish) {
+    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_.epoch); });
+  };
+  const auto over = [this](const Membership& membership) {
+    return membership.standing() != Standing::member || membership.finished() ||
+           membership.last_running_view()->epoch > view_.epoch;
+  };
+  if (monitor_.wait_until(&Membership::finished, began)) throw Error(Errc::closed, "the job has finished");
+  revoke();
+  discard_completions();
+
+  const Time patience_ends = deadline_after(began, options.wait_for_replacements);
+  wish_for(options.wait_for_replacements <= Duration::zero() ? Wish::shrink : Wish::replace_all);
+  if (options.wait_for_replacements > Duration::zero() && patience_ends < deadline &&
+      !wait(over, patience_ends, options.on_wait))
+    wish_for(Wish::replace_some);
+  if (!wait(over, deadline, options.on_wait)) {
+    throw Error(Errc::timed_out,
+                "the job has not recovered in time: a replacement is missing, a rank has not called `recover`, or this "
+                "side of a partition is the smaller");
+  }
+  throw_unless_member();
+  const View before = view_;
+  enter_epoch();
+  return difference(before, view_);
+}
+
+void Survival::finish(const std::function<void()>& on_wait) {
+  monitor_.with_membership([this](Membership& membership) { membership.set_wish(Wish::finish, view_.epoch); });
+  bool finished = false;
+  const auto decided = [&](const Membership& membership) {
+    finished = membership.finished();
+    return membership.standing() != Standing::member || membership.view()->number != view_.number;
+  };
+  wait(decided, kNever, on_wait);
+  if (finished) return;
+  throw_unless_member();
+  prepare(view_.epoch + 1);
+  throw Error(Errc::revoked, "the job cannot finish: " + std::string(explain(Errc::revoked)));
+}
+
+// Closing first tells any rank that still waits for this one.
+void Survival::leave() noexcept try {
+  if (!job_.world ||
+      monitor_.wait_until([](const Membership& membership) { return membership.revoked() || membership.finished(); },
+                          now()))
+    return;
+  job_.endpoint.close();
+  job_.collectives->close();
+  finish({});
+} catch (const std::exception&) {
+  return;  // The others will take our leaving as a failure.
+}
+
+bool Survival::wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait) {
+  while (!monitor_.wait_until(condition, on_wait ? std::min(deadline, now() + kInterruptPeriod) : deadline)) {
+    if (now() >= deadline) return false;
+    if (on_wait) on_wait();
+  }
+  return true;
+}
+
+void Survival::throw_unless_member() {
+  const Standing standing = monitor_.with_membership([](Membership& membership) { return membership.standing(); });
+  if (standing == Standing::member) return;
+  throw Error(
+      Errc::written_off,
+      standing == Standing::stranded
+          ? fmt::format("rank {} cannot go on: most of the job has exited, and may have gone on without it first",
+                        job_.rank)
+          : fmt::format("rank {} was written off: {}", job_.rank, explain(Errc::written_off)));
+}
+
+}  // namespace sennit::bootstrap

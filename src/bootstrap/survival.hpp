@@ -1,0 +1,61 @@
+// The application's side of a job that survives failures: joining, `revoke`, `recover` and `finish`.
+//
+// An epoch is the life of two endpoints, the application's and the collectives'. Revoking it aborts both, which ends
+// every operation whoever it waits for, and opens those of the next epoch on the same ports. Endpoints of different
+// epochs refuse each other. So nothing from before a recovery can match, land or be applied after it, and neither the
+// messaging layer nor the collectives need to know of epochs. ULFM's MPI_Comm_revoke and MPI_Comm_shrink are the model.
+#pragma once
+
+#include "bootstrap/job_state.hpp"
+#include "bootstrap/join_wait.hpp"
+#include "bootstrap/monitor.hpp"
+#include "sennit/job.hpp"
+
+namespace sennit::bootstrap {
+
+class Survival {
+ public:
+  /// The job's endpoints are open, and its root is known unless it is a job of one.
+  explicit Survival(JobState& job);
+
+  /// Starts the job with the others, or else replaces a member of the one that is running.
+  void join(const JoinWait& wait);
+  void revoke();
+  Recovery recover(const RecoveryOptions& options);
+  void finish(const std::function<void()>& on_wait);
+  /// What the job's destructor does if no exception is in flight.
+  void leave() noexcept;
+  std::uint32_t epoch() const { return view_.epoch; }
+
+ private:
+  struct Endpoints {
+    std::uint32_t epoch;
+    AddressVector peers;
+    Endpoint endpoint;
+    std::unique_ptr<Mailbox> control;
+  };
+
+  /// Returns whether this process is among those that the job starts with.
+  bool register_rank(const JoinWait& wait);
+  void await_admission(const JoinWait& wait);
+  /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it.
+  void prepare(std::uint32_t epoch);
+  void discard_completions();
+  /// Makes the latest running view the application's.
+  void enter_epoch();
+  bool wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait);
+  void throw_unless_member();
+
+  JobState& job_;
+  const std::uint16_t control_port_;
+  recovery::View view_;  ///< As the application knows it.
+
+  std::mutex mutex_;  ///< Over the job's two endpoint handles and the three members below.
+  bool joined_ = false;
+  std::uint32_t open_epoch_ = 0;
+  std::optional<Endpoints> next_;
+
+  Monitor monitor_;  ///< Last, because its thread uses the rest.
+};
+
+}  // namespace sennit::bootstrap

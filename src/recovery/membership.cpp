@@ -1,0 +1,271 @@
+#include "recovery/membership.hpp"
+
+#include <algorithm>
+
+#include "base/assert.hpp"
+#include "recovery/overlay.hpp"
+
+namespace sennit::recovery {
+namespace {
+
+// The monitor's endpoint lives exactly as long as its process takes part.
+bool means_exit(Errc reason) {
+  return reason == Errc::peer_exited || reason == Errc::peer_restarted || reason == Errc::peer_closed ||
+         reason == Errc::no_route;
+}
+
+bool means_silence(Errc reason) {
+  return reason == Errc::peer_unreachable || reason == Errc::path_drops_data || reason == Errc::peer_refused;
+}
+
+}  // namespace
+
+void Membership::found(View view) {
+  if (!view_) enter(std::move(view), {});
+}
+
+void Membership::introduce_to(const std::vector<Member>& members) {
+  if (standing_ != Standing::candidate) return;
+  for (const Member& member : members) {
+    if (member.monitor != self_.monitor && introducers_.insert(member).second) ++gossip_version_;
+  }
+}
+
+void Membership::revoke() {
+  if (standing_ == Standing::member && !std::exchange(revoked_, true)) say_all_again();
+}
+
+void Membership::set_wish(Wish wish, std::uint32_t epoch) {
+  if (!view_ || view_->epoch != epoch || (wish == Wish::finish && view_->phase != Phase::running)) return;
+  if (is_ready(wish)) revoke();
+  agreement_.set_wish(wish);
+  ++vote_version_;
+}
+
+void Membership::take(const Report& report, Time now) {
+  notice_pause(now);
+  if (!participates() || (view_ && report.job != 0 && report.job != view_->job)) return;
+  if (report.job != 0) catch_up(report);
+  if (!view_ || !participates()) return;
+
+  const bool knows_no_view = report.job == 0;
+  if (!report.is_member && !view_->contains(report.sender)) {
+    if (standing_ == Standing::member) take_from_candidate(report, now);
+  } else if (knows_no_view || report.view_number < view_->number) {
+    replies_[report.sender] = knows_no_view || report.view_number + 1 < view_->number;
+  } else if (report.view_number > view_->number) {
+    replies_.try_emplace(report.sender, false);  // Our report shows it that we need the whole view.
+  } else if (view_->contains(report.sender)) {
+    take_from_member(report, now);
+  }
+}
+
+void Membership::catch_up(const Report& report) {
+  if (view_ && report.view_number == view_->number + 1) {
+    View next = *view_;
+    next.apply(report.last_change);
+    if (!next.members.empty()) enter(std::move(next), report.last_change);
+  } else if (report.view && (view_ ? report.view->number > view_->number : !introducers_.empty())) {
+    enter(*report.view, report.last_change);
+  }
+}
+
+void Membership::enter(View view, Change change) {
+  const bool is_next = view_ && view.number == view_->number + 1;
+  const bool epoch_changes = !view_ || view.epoch != view_->epoch;
+  if (view.contains(self_)) {
+    SENNIT_ASSERT(is_next || !view_);
+    standing_ = Standing::member;
+    introducers_.clear();
+    if (view.phase == Phase::running) last_running_view_ = view;
+  } else if (standing_ == Standing::member) {
+    standing_ = Standing::written_off;
+  } else if (view.phase == Phase::finished || (view.find(self_.slot) == nullptr && !view.is_vacant(self_.slot))) {
+    standing_ = Standing::not_needed;
+  }
+  view_ = std::move(view);
+  last_change_ = std::move(change);
+
+  if (!is_next) suspicions_ = {};
+  suspicions_.forget_all_but(*view_);
+  only_exits_ = !suspicions_.any() || (only_exits_ && !suspicions_.any_silent());
+  revoked_ = view_->phase == Phase::halted || standing_ != Standing::member ||
+             (view_->phase == Phase::running && suspicions_.any());
+  agreement_.restart();
+  if (epoch_changes || agreement_.vote().wish == Wish::finish) agreement_.set_wish(Wish::none);
+  std::erase_if(candidates_, [&](const auto& entry) { return view_->contains(entry.first); });
+  say_all_again();
+}
+
+void Membership::take_from_member(const Report& report, Time now) {
+  if (view_->phase == Phase::finished) return;
+  if (suspicions_.merge(report.suspicions, *view_)) suspicions_changed(now);
+  if (standing_ != Standing::member) return;
+  if (report.revoked) revoke();
+  if (!report.only_exits && std::exchange(only_exits_, false)) ++gossip_version_;
+
+  const Vote before = agreement_.vote();
+  agreement_.take(report.sender.slot, report.sequence, report.vote);
+  if (agreement_.vote() != before) ++vote_version_;
+  // A leader whose ballot has been overtaken must hear of that.
+  const Ballot ballot = report.vote.promised;
+  if (ballot.round != 0 && ballot.leader == report.sender.slot && ballot < agreement_.vote().promised) {
+    replies_.try_emplace(report.sender, false);
+  }
+}
+
+void Membership::take_from_candidate(const Report& report, Time now) {
+  const auto [entry, is_new] = candidates_.try_emplace(report.sender);
+  Candidate& candidate = entry->second;
+  if (report.job != 0 && report.view_number >= candidate.view_number) {
+    candidate = {report.view_number, is_ready(report.vote.wish)};
+  }
+  if (candidate.view_number != view_->number) {
+    replies_[report.sender] = !candidate.view_number || *candidate.view_number + 1 < view_->number;
+  }
+  if (!is_new) return;
+  ++gossip_version_;
+  // A replacement is a hint that its predecessor is gone, and any packet will find out.
+  if (const Member* predecessor = view_->find(report.sender.slot); predecessor != nullptr && *predecessor != self_) {
+    replies_.try_emplace(*predecessor, false);
+  }
+  for (const Member& member : view_->members) {
+    if (member.monitor == report.sender.monitor && member != self_) note_exit(member.slot, now);
+  }
+}
+
+void Membership::contact_failed(const Member& contact, Errc reason, Time now) {
+  notice_pause(now);
+  if (!means_exit(reason) && !means_silence(reason)) return;
+  if (candidates_.erase(contact) + introducers_.erase(contact) != 0) ++gossip_version_;
+  if (!participates() || !view_ || view_->phase == Phase::finished || !view_->contains(contact)) return;
+  if (means_exit(reason)) {
+    note_exit(contact.slot, now);
+  } else if (standing_ == Standing::member && suspicions_.note_silence(contact.slot)) {
+    suspicions_changed(now);
+  }
+}
+
+void Membership::note_exit(Slot slot, Time now) {
+  if (suspicions_.note_exit(slot)) suspicions_changed(now);
+}
+
+void Membership::suspicions_changed(Time now) {
+  ++gossip_version_;
+  if (standing_ != Standing::member) return;
+  if (suspicions_.any_silent() || now < unsure_until_) only_exits_ = false;
+  if (suspicions_.exited(self_.slot)) standing_ = Standing::written_off;  // A firewall has spoken for us.
+  if (suspicions_.refute(self_.slot)) ++vote_version_;
+  revoked_ = true;
+}
+
+void Membership::notice_pause(Time now) {
+  const Time previous = std::exchange(last_run_, now);
+  if (previous == Time{} || now - previous < 2 * peer_timeout_ / kRunsInTimeout) return;
+  unsure_until_ = now + peer_timeout_;
+  ++gossip_version_;
+}
+
+void Membership::run(Time now) {
+  notice_pause(now);
+  if (!participates()) return;
+  // A session can end, and its last messages with it, without a word to their receiver.
+  if (now >= next_repeat_) {
+    next_repeat_ = now + peer_timeout_ / (standing_ == Standing::member ? 2 : kRunsInTimeout);
+    say_all_again();
+  }
+  if (standing_ == Standing::member) decide();
+}
+
+void Membership::decide() {
+  while (standing_ == Standing::member && deciding()) {
+    std::vector<Member> ready;
+    for (const auto& [member, candidate] : candidates_) {
+      if (candidate.ready && candidate.view_number == view_->number) ready.push_back(member);
+    }
+    const Agreement::Situation situation{*view_, suspicions_, revoked_, only_exits_, ready};
+    if (!only_exits_ && Agreement::hopeless(situation)) standing_ = Standing::stranded;
+    if (standing_ != Standing::member || leader() != self_) return;
+
+    const Vote before = agreement_.vote();
+    std::optional<Change> change = agreement_.lead(situation);
+    if (agreement_.vote() != before) ++vote_version_;
+    if (!change) return;
+    for (const Slot slot : change->lost) {
+      if (!suspicions_.exited(slot) && slot != self_.slot) replies_.try_emplace(*view_->find(slot), false);
+    }
+    View next = *view_;
+    next.apply(*change);
+    enter(std::move(next), std::move(*change));
+  }
+}
+
+bool Membership::deciding() const {
+  return view_->phase != Phase::finished && (revoked_ || agreement_.vote().wish == Wish::finish);
+}
+
+const Member& Membership::leader() const {
+  const auto first =
+      std::ranges::find_if(view_->members, [&](Slot slot) { return !suspicions_.suspected(slot); }, &Member::slot);
+  return first == view_->members.end() ? view_->members.front() : *first;
+}
+
+Report Membership::report(bool with_view) {
+  return {.sender = self_,
+          .job = view_ ? view_->job : 0,
+          .sequence = ++sequence_,
+          .view_number = view_ ? view_->number : 0,
+          .is_member = standing_ != Standing::candidate && standing_ != Standing::not_needed,
+          .revoked = revoked_,
+          .only_exits = only_exits_,
+          .suspicions = suspicions_.entries(),
+          .vote = agreement_.vote(),
+          .last_change = last_change_,
+          .view = with_view ? view_ : std::nullopt};
+}
+
+Membership::Contacts Membership::contacts() const {
+  Contacts contacts;
+  if (standing_ == Standing::stranded || standing_ == Standing::not_needed) return contacts;
+  for (const Member& member : introducers_) contacts[member].gets_gossip = true;
+  if (!view_) return contacts;
+  add_neighbours(contacts);
+  for (const auto& [member, candidate] : candidates_) {
+    const bool far_behind = !candidate.view_number || *candidate.view_number + 1 < view_->number;
+    contacts[member] = {.watched = true, .gets_gossip = true, .needs_view = far_behind};
+  }
+  const auto vote_with = [&](const Member& member) {
+    if (member == self_ || suspicions_.exited(member.slot)) return;
+    Role& role = contacts[member];
+    role.watched = role.gets_votes = true;
+  };
+  if (deciding() && standing_ == Standing::member && leader() == self_) {
+    for (const Member& member : view_->members) vote_with(member);
+  } else if (deciding()) {
+    vote_with(leader());
+  }
+  const Ballot promised = agreement_.vote().promised;
+  if (const Member* owner = view_->find(promised.leader); promised.round != 0 && owner != nullptr) vote_with(*owner);
+  return contacts;
+}
+
+void Membership::add_neighbours(Contacts& contacts) const {
+  const std::vector<Member>& ring = view_->members;
+  const std::size_t position = view_->position_of(self_.slot);
+  for (const std::size_t distance : overlay_distances(ring.size())) {
+    for (const std::size_t step : {distance, ring.size() - distance}) {
+      const Member& neighbour = ring[(position + step) % ring.size()];
+      if (neighbour == self_ || suspicions_.exited(neighbour.slot)) continue;
+      Role& role = contacts[neighbour];
+      role.gets_gossip = true;
+      role.watched |= step == distance && standing_ == Standing::member;
+    }
+  }
+}
+
+void Membership::say_all_again() {
+  ++gossip_version_;
+  ++vote_version_;
+}
+
+}  // namespace sennit::recovery

@@ -1,0 +1,123 @@
+// One process's part in keeping the job's view. It is a pure state machine: reports and the failures of contacts go in,
+// and out come its own report and the contacts that should have it. docs/recovery.md has the whole picture.
+//
+// While all is well a member only watches its neighbours in the overlay. A failure, or the application's own word,
+// *revokes* the epoch, and that news is gossiped along the overlay. Then every member is also in contact with the
+// leader, which runs the `Agreement`, and the decision is gossiped in turn. A replacement takes part as a *candidate*:
+// it is kept informed and has no vote, until a change admits it.
+//
+// A fresh proposal keeps only members that have promised in the present view. So no member is ever more than one view
+// behind, and every member sees every view.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "recovery/agreement.hpp"
+#include "sennit/status.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::recovery {
+
+class Membership {
+ public:
+  enum class Standing : std::uint8_t {
+    candidate,
+    member,
+    // The others are final.
+    written_off,  ///< The job has gone on without this member.
+    stranded,     ///< A majority is gone, and may have gone on without this member first.
+    not_needed,   ///< This candidate's slot is closed, or the job has finished.
+  };
+
+  /// Why a process is in contact with another.
+  struct Role {
+    bool watched = false;
+    bool gets_gossip = false;  ///< It is sent a report whenever `gossip_version` changes,
+    bool gets_votes = false;   ///< and this one whenever `vote_version` does.
+    bool needs_view = false;
+  };
+  using Contacts = std::map<Member, Role>;
+
+  Membership(const Member& self, Duration peer_timeout)
+      : self_(self), peer_timeout_(peer_timeout), agreement_(self.slot) {}
+
+  /// For a process that the job starts with.
+  void found(View view);
+  /// For a replacement: some processes that were members lately.
+  void introduce_to(const std::vector<Member>& members);
+  void revoke();
+  /// Ignored unless the view is of this epoch.
+  void set_wish(Wish wish, std::uint32_t epoch);
+
+  void take(const Report& report, Time now);
+  void contact_failed(const Member& contact, Errc reason, Time now);
+  /// Acts on all that has come in. Call it after each batch of the above, and by `next_deadline`.
+  void run(Time now);
+  Time next_deadline() const { return last_run_ + peer_timeout_ / kRunsInTimeout; }
+
+  const Member& self() const { return self_; }
+  Standing standing() const { return standing_; }
+  const std::optional<View>& view() const { return view_; }
+  /// The latest view in which the job ran with this process.
+  const std::optional<View>& last_running_view() const { return last_running_view_; }
+  /// Whether the view's epoch is over, or is about to be.
+  bool revoked() const { return revoked_; }
+  bool finished() const { return standing_ == Standing::member && view_->phase == Phase::finished; }
+
+  Report report(bool with_view);
+  /// It changes only together with one of the two versions.
+  Contacts contacts() const;
+  std::uint64_t gossip_version() const { return gossip_version_; }
+  std::uint64_t vote_version() const { return vote_version_; }
+  /// Those that should have one report now, whether they are contacts or not. The flag is `Role::needs_view`.
+  std::map<Member, bool> take_replies() { return std::exchange(replies_, {}); }
+
+ private:
+  /// A process that does not run this often has been paused.
+  static constexpr int kRunsInTimeout = 16;
+
+  struct Candidate {
+    std::optional<std::uint32_t> view_number;
+    bool ready = false;
+  };
+
+  bool participates() const { return standing_ == Standing::candidate || standing_ == Standing::member; }
+  /// Whether a change is due, so that there is a leader.
+  bool deciding() const;
+  const Member& leader() const;
+
+  void catch_up(const Report& report);
+  void enter(View view, Change change);
+  void take_from_member(const Report& report, Time now);
+  void take_from_candidate(const Report& report, Time now);
+  void note_exit(Slot slot, Time now);
+  void suspicions_changed(Time now);
+  void notice_pause(Time now);
+  void decide();
+  void add_neighbours(Contacts& contacts) const;
+  void say_all_again();
+
+  const Member self_;
+  const Duration peer_timeout_;
+  Standing standing_ = Standing::candidate;
+  std::optional<View> view_, last_running_view_;
+  Change last_change_;
+
+  bool revoked_ = false;
+  bool only_exits_ = true;
+  Suspicions suspicions_;
+  Agreement agreement_;
+  std::map<Member, Candidate> candidates_;
+  std::set<Member> introducers_;
+
+  std::map<Member, bool> replies_;
+  std::uint64_t gossip_version_ = 0, vote_version_ = 0, sequence_ = 0;
+  Time last_run_{}, next_repeat_{};
+  Time unsure_until_{};  ///< We were paused, and the others may have given us up without our knowing yet.
+};
+
+}  // namespace sennit::recovery

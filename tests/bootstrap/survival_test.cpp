@@ -1,0 +1,104 @@
+// Jobs that survive failures, on real processes. The simulator tries the agreement itself much harder.
+#include "support/jobs.hpp"
+
+namespace sennit::test {
+namespace {
+
+using testing::HasSubstr;
+
+/// Starts machine N, at an address of its own. Its output goes to $dir/log.
+constexpr const char* kMachines = R"script(
+  address() { echo 127.$((61 + $1)).${host#127.*.}; }
+  machine() {
+    local number=$1; shift
+    SENNIT_INTERFACE=$(address ${AT:-$number}) sennit run -n 6 --nodes 3 --node-rank $number --providers udp "$@" \
+      -- surviving_rank >>$dir/log 2>&1 &
+  }
+  await() { until (($(grep -cs "$1" $dir/log) + 0 >= ${2:-1})); do sleep 0.05; done; }
+  touch $dir/log
+)script";
+
+TEST(Survival, AKilledRankIsReplacedOnEveryProviderAndTheSurvivorsAgree) {
+  for (const char* providers : {"shm,udp", "shm", "udp", "direct"}) {
+    SCOPED_TRACE(providers);
+    const ShellResult result =
+        shell(fmt::format("VICTIMS=0 sennit run -n 5 --restart 1 --providers {} -- surviving_rank", providers));
+    expect_all_ok(result, 5);
+    EXPECT_EQ(occurrences(result, "lost [0] new [0]"), 4) << result;
+  }
+}
+
+TEST(Survival, WithoutReplacementsTheRanksCloseUp) {
+  for (const int seconds : {0, 1}) {
+    const ShellResult result =
+        shell(fmt::format("VICTIMS=2 WAIT_SECONDS={} sennit run -n 5 --keep-going -- surviving_rank || true", seconds));
+    expect_all_ok(result, 4);
+    EXPECT_EQ(occurrences(result, "lost [2] new []"), 4) << result;
+  }
+}
+
+TEST(Survival, OneRankOutlivesAllTheOthersIfTheyHaveCertainlyExited) {
+  expect_all_ok(shell("VICTIMS='0 1 2' sennit run -n 4 --restart 1 -- surviving_rank"), 4);
+}
+
+TEST(Survival, ARankThatWasPausedForTooLongIsToldSoAndCanOnlyBeReplaced) {
+  const ShellResult result = job_script(std::string(kMachines) + R"(
+    SENNIT_PEER_TIMEOUT=2s VICTIMS=1 SIGNAL=19 sennit run -n 4 --restart 1 -- surviving_rank >>$dir/log 2>&1 & started
+    await victim; sleep 6
+    kill -CONT $(sed -n 's/^victim //p' $dir/log)
+    wait_all; cat $dir/log)");
+  expect_all_ok(result, 4);
+  EXPECT_THAT(result.output, HasSubstr("rank 1 was written off"));
+  EXPECT_EQ(occurrences(result, "lost [1] new [1]"), 3) << result;
+}
+
+class FirstMachineIsLost : public testing::TestWithParam<const char*> {};
+
+TEST_P(FirstMachineIsLost, AndItsRanksAreReplaced) {
+  expect_all_ok(job_script(std::string(kMachines) + fmt::format(R"(
+    machine 0 --root $(address 0):7000; first=$!
+    for n in 1 2; do machine $n --root $(address 0):7000; started; done
+    await joined; kill -KILL $first; wait $first; sleep 0.5
+    {}; started
+    wait_all; cat $dir/log)",
+                                                                GetParam())),
+                6);
+}
+
+INSTANTIATE_TEST_SUITE_P(Survival, FirstMachineIsLost,
+                         testing::Values("machine 0 --root $(address 0):7000",
+                                         "AT=3 machine 0 --join $(address 2):7000"),
+                         [](const auto& info) {
+                           return info.index == 0 ? "ByTheSameCommand" : "FromElsewhereThroughAnotherMachine";
+                         });
+
+TEST(Survival, ARankIsReplacedAfterTheFirstMachineHasMoved) {
+  expect_all_ok(job_script(std::string(kMachines) + R"(
+    machine 0 --root $(address 0):7000; first=$!
+    VICTIMS=2 SIGNAL=19 machine 1 --root $(address 0):7000 --restart 1; started
+    machine 2 --root $(address 0):7000; started
+    await joined; await victim; kill -KILL $first; wait $first
+    kill -KILL $(sed -n 's/^victim //p' $dir/log)
+    AT=3 machine 0 --join $(address 2):7000; started
+    wait_all; cat $dir/log)"),
+                6);
+}
+
+TEST(Survival, ASecondProcessForALiveRankDisturbsNobody) {
+  const ShellResult result = job_script(std::string(kMachines) + R"(
+    for n in 0 1 2; do machine $n --root $(address 0):7000; started; done
+    await joined
+    JOIN_SECONDS=2 AT=3 machine 1 --join $(address 2):7000; wait $!
+    cp $dir/log $dir/seen; kill "${pids[@]}"; wait; cat $dir/seen)");
+  EXPECT_THAT(result.output, HasSubstr("waited in vain for the job to take this process as rank 2"));
+  EXPECT_EQ(occurrences(result, "lost"), 0) << result;
+}
+
+TEST(Survival, RanksMustAgreeOnIt) {
+  EXPECT_THAT(
+      shell("sennit run -n 2 -- sh -c '[ $SENNIT_JOB_RANK = 0 ] && exec surviving_rank; exec job_rank ring'").output,
+      HasSubstr("rank 1 joined without `survive`"));
+}
+
+}  // namespace
+}  // namespace sennit::test

@@ -1,0 +1,79 @@
+// One rank of a job that survives failures. In the first epoch the ranks listed in VICTIMS take the signal SIGNAL, and
+// the others wait for a live rank that never sends. It prints "ok RANK of SIZE" if all then goes as it should.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <sennit/sennit.hpp>
+
+using namespace sennit;
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Tag kTag = 7;
+
+int number_in(const char* variable, int otherwise) {
+  const char* text = std::getenv(variable);
+  return text != nullptr ? std::atoi(text) : otherwise;
+}
+
+void require(bool holds, const char* what) {
+  if (!holds) throw std::runtime_error(fmt::format("wrong: {}", what));
+}
+
+bool is_victim(int rank) {
+  const char* list = std::getenv("VICTIMS");
+  return list != nullptr && fmt::format(" {} ", list).find(fmt::format(" {} ", rank)) != std::string::npos;
+}
+
+Peer next_of(Job& job) { return Peer((job.rank() + 1) % job.size()); }
+
+/// Leaves a message with the next rank that a later epoch must not see, and then waits for ever.
+void first_epoch(Job& job) {
+  const std::uint32_t epoch = job.epoch();
+  job.endpoint().inject(next_of(job), kTag, bytes_of(epoch)).check();
+  job.barrier();
+  if (job.rank() == 0) fmt::print(stderr, "joined\n");
+  if (is_victim(job.rank())) {
+    fmt::print(stderr, "victim {}\n", getpid());
+    std::raise(number_in("SIGNAL", SIGKILL));
+  }
+  if (job.rank() % 2 == 0) job.endpoint().receive(Peer(job.rank()), kTag + 1, {}).check();
+  const Completion ended = *job.queue().next();
+  require(ended.status == Errc::revoked, "why the wait ended");
+  ended.check();
+}
+
+void later_epoch(Job& job) {
+  std::uint32_t got = 0;
+  const std::uint32_t epoch = job.epoch();
+  require(!job.queue().next(0s), "the queue was not emptied");
+  job.endpoint().receive(kAnyPeer, kTag, bytes_of(got)).check();
+  job.endpoint().send(next_of(job), kTag, bytes_of(epoch)).check();
+  for (int i = 0; i < 2; ++i) job.queue().next()->check();
+  require(got == epoch, "a message of another epoch");
+  require(job.world().all_reduce(job.rank()) == job.size() * (job.size() - 1) / 2, "the sum of the ranks");
+}
+
+}  // namespace
+
+int main() try {
+  Job job = Job::join({.timeout = std::chrono::seconds(number_in("JOIN_SECONDS", 60)), .survive = true});
+  const int patience = number_in("WAIT_SECONDS", -1);
+  while (true) {
+    try {
+      job.epoch() == 0 ? first_epoch(job) : later_epoch(job);
+      job.finish();
+      break;
+    } catch (const Error&) {
+      const Recovery recovery =
+          job.recover({.wait_for_replacements = patience < 0 ? kForever : std::chrono::seconds(patience)});
+      fmt::print(stderr, "lost [{}] new [{}]\n", fmt::join(recovery.lost, " "), fmt::join(recovery.replacements, " "));
+    }
+  }
+  fmt::print("ok {} of {}\n", job.rank(), job.size());
+} catch (const std::exception& error) {
+  fmt::print(stderr, "error: {}\n", error.what());
+  return 3;
+}

@@ -1,0 +1,81 @@
+#include "survival.hpp"
+
+#include <fmt/core.h>
+
+#include "base/clock.hpp"
+
+namespace sennit::tool {
+namespace {
+
+/// All that a replacement needs besides the step times. Clocks differ between machines, so it carries no `Time`.
+struct Books {
+  std::uint64_t step = 0, times = 0;
+  Duration step_age{};
+  Duration took{};  ///< This recovery, from when the night last moved.
+  night::Recoveries recoveries;
+};
+
+class Survival {
+ public:
+  Survival(const night::Program& program, SennitLibrary& library) : program_(program), library_(library) {}
+
+  night::Report run() {
+    while (true) {
+      try {
+        if (job_.epoch() > 0) adopt_latest_checkpoint();
+        night::Report report = program_.run("Sennit", library_, checkpoint_);
+        report.recoveries = recoveries_;
+        job_.finish();
+        return report;
+      } catch (const Error& error) {
+        if (!ends_epoch(error.code())) throw;
+        library_.recover();
+      }
+    }
+  }
+
+ private:
+  static bool ends_epoch(Errc code) { return code >= Errc::no_route && code <= Errc::revoked; }
+
+  void adopt_latest_checkpoint() {
+    Group& world = job_.world();
+    const std::uint64_t claim = checkpoint_.began ? (checkpoint_.step + 1ULL) << 32 | job_.rank() : 0;
+    const auto keeper = static_cast<int>(world.all_reduce(claim, ReduceOp::max) & UINT32_MAX);
+
+    const Time asked = now(), began = checkpoint_.began.value_or(asked);
+    Books books{checkpoint_.step, checkpoint_.times.size(), asked - began, asked - std::max(resumed_, began),
+                recoveries_};
+    books.recoveries.count = job_.epoch();
+    books.recoveries.total += books.took;
+    books.recoveries.longest = std::max(books.recoveries.longest, books.took);
+    world.broadcast(bytes_of(books), keeper);
+    std::vector<Duration> times = checkpoint_.times;
+    times.resize(books.times);
+    world.broadcast(std::as_writable_bytes(std::span(times)), keeper);
+
+    if (job_.rank() == 0) {
+      fmt::print(stderr, "night: recovery {} took {:.2f} s; going on from step {}\n", job_.epoch(),
+                 to_seconds(books.took), books.step);
+    }
+    checkpoint_.step = static_cast<std::uint32_t>(books.step);
+    checkpoint_.times = std::move(times);
+    checkpoint_.began = asked - books.step_age;
+    recoveries_ = books.recoveries;
+    resumed_ = asked;
+  }
+
+  const night::Program& program_;
+  SennitLibrary& library_;
+  Job& job_ = library_.job();
+  night::Checkpoint checkpoint_;
+  night::Recoveries recoveries_;
+  Time resumed_{};
+};
+
+}  // namespace
+
+night::Report run_surviving(const night::Program& program, SennitLibrary& library) {
+  return Survival(program, library).run();
+}
+
+}  // namespace sennit::tool
