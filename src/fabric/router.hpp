@@ -42,6 +42,9 @@ class Router final : public TransportNotes {
     note(peer, [&](Transport& transport) { transport.request_send(peer); });
   }
   void watch(PeerIndex peer) override {
+    if (const Record* record = records_.find(peer); record && record->route == Route::shm && locator_->watching(peer)) {
+      return;
+    }
     note(peer, [&](Transport& transport) { transport.watch(peer); });
   }
   void abort(PeerIndex peer, Errc reason) override;

@@ -78,9 +78,12 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   void request_send(PeerIndex peer) override {
     if (const Record* record = records_.find(peer); record == nullptr || !record->noted) note(peer);
   }
-  void watch(PeerIndex peer) override {
+  bool watching(PeerIndex peer) const override {
     const Record* record = records_.find(peer);
-    if (record == nullptr || !record->session || !liveness_.watching(peer)) note(peer);
+    return record != nullptr && record->session && liveness_.watching(peer);
+  }
+  void watch(PeerIndex peer) override {
+    if (!watching(peer)) note(peer);
   }
   void abort(PeerIndex peer, Errc reason) override {
     Record& record = records_[peer];

@@ -24,6 +24,8 @@ class LocalTransport : public Transport {
  public:
   /// A few system calls that never block, even if the peer is paused. True of this moment only.
   virtual Presence locate(PeerIndex peer) = 0;
+  /// Whether `watch` would change nothing, so that the transport need not be run for it.
+  virtual bool watching(PeerIndex peer) const = 0;
 };
 
 /// Listens at `self`, whose port must not be 0. Returns null if that address is taken, so that a caller who chose
