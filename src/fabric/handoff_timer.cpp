@@ -14,6 +14,8 @@ constexpr Duration kAbsence = std::chrono::milliseconds(1);
 constexpr Duration kAbsenceWhileHolding = std::chrono::microseconds(250);
 // Looking often enough to keep the shorter bound costs CPU, so it is done only after a caller has broken it.
 constexpr Duration kWaryFor = std::chrono::milliseconds(5);
+// Reached only after the caller has been kept waiting for as long, and nothing beside any deadline.
+constexpr Duration kLongestGap = std::chrono::milliseconds(64);
 
 }  // namespace
 
@@ -27,7 +29,7 @@ void HandoffTimer::take_over(Time when) {
 
 void HandoffTimer::resume_caller() {
   caller_in_charge_ = true;
-  set(due());
+  set(std::max(due(), served_at_.load(std::memory_order_relaxed) + least_gap_.load(std::memory_order_relaxed)));
 }
 
 void HandoffTimer::acknowledge() {
@@ -41,11 +43,25 @@ Time HandoffTimer::due() const {
                   held_at == kNever ? kNever : held_at + kAbsenceWhileHolding);
 }
 
-Time HandoffTimer::next_look(Time now) const {
-  return std::min(due(), now < wary_until_ ? now + kAbsenceWhileHolding : kNever);
+Time HandoffTimer::next_look(Time now) {
+  return std::max(std::min(due(), now < wary_until_ ? now + kAbsenceWhileHolding : kNever), now + shrink_gap());
+}
+
+Time HandoffTimer::next_look_after_preemption(Time now) {
+  const Duration gap = std::clamp(2 * least_gap_.load(std::memory_order_relaxed), kAbsence, kLongestGap);
+  least_gap_.store(gap, std::memory_order_relaxed);
+  return now + gap;
+}
+
+Duration HandoffTimer::shrink_gap() {
+  const Duration half = least_gap_.load(std::memory_order_relaxed) / 2;
+  const Duration gap = half < kAbsence ? Duration::zero() : half;
+  least_gap_.store(gap, std::memory_order_relaxed);
+  return gap;
 }
 
 void HandoffTimer::note_absence(Time now) {
+  shrink_gap();
   if (held_at_.load(std::memory_order_relaxed) != kNever) wary_until_ = now + kWaryFor;
 }
 

@@ -1,7 +1,10 @@
 // Tells the progress thread when the application has left the library. A caller only stores the time of each visit. The
 // progress thread sleeps until the last visit that it knows of would be too long ago, and then looks again, without the
 // lock. So beside a busy caller it wakes about once a millisecond, and the caller makes no system call for it: moving a
-// kernel timer costs 13 µs in a virtual machine. See journal/takeover.md.
+// kernel timer costs 13 µs in a virtual machine. 
+//
+// Where processes outnumber cores, those wake-ups add up, and mostly find a caller that is in the library and waiting
+// for its core. Each such find doubles the gap between looks, and any other halves it. See journal/takeover.md.
 #pragma once
 
 #include <atomic>
@@ -40,11 +43,14 @@ class HandoffTimer {
   /// When the caller will have been away for too long, unless it comes back.
   Time due() const;
   /// When to look at `due` again.
-  Time next_look(Time now) const;
+  Time next_look(Time now);
+  /// The same, for a caller that is overdue only because it has lost its core inside the library.
+  Time next_look_after_preemption(Time now);
   /// The progress thread is taking over from a caller that stayed away.
   void note_absence(Time now);
 
  private:
+  Duration shrink_gap();
   void resume_caller();
   void set(Time when);
 
@@ -53,6 +59,7 @@ class HandoffTimer {
   std::atomic<bool> caller_in_charge_ = false;
   std::atomic<Time> served_at_{};
   std::atomic<Time> held_at_ = kNever;
+  std::atomic<Duration> least_gap_{};  ///< Between looks. Only the progress thread writes it.
   Time wary_until_{};  ///< The progress thread's own.
 };
 

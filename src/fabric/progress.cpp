@@ -14,8 +14,6 @@ constexpr int kMostPassesPerPoll = 4;
 // To a thread that has waited this long, a hand-off through the progress thread adds little. See journal/progress.md.
 constexpr Duration kLongWait = std::chrono::milliseconds(10);
 
-constexpr Duration kLookAgain = std::chrono::milliseconds(1);
-
 constexpr auto kNeverMet = [] { return false; };
 
 }  // namespace
@@ -106,10 +104,12 @@ void Progress::rest(SpinPolicy::Step step) {
   if (step == SpinPolicy::Step::relax) SpinPolicy::relax();
   if (step != SpinPolicy::Step::offer_core) return;
   if (leader_ == nullptr) wake_waiters();
+  ++yielding_;
   lock_.unlock();
   const Time offered = now();
   sched_yield();
   lock_.lock();
+  --yielding_;
   spin_.offered_core(offered, poller_.read_clock());
 }
 
@@ -193,8 +193,8 @@ void Progress::run_progress_thread(const SideTask& side_task) {
         next_look = handoff_.next_look(woke);
         continue;
       }
-      if (lock_.seems_held()) {  // It is not away, but has lost its core. Contending would cost it the core again.
-        next_look = woke + kLookAgain;
+      if (lock_.seems_held() || yielding_ != 0) {  // It is not away, but has lost its core. Contending would cost it the core again.
+        next_look = handoff_.next_look_after_preemption(woke);
         continue;
       }
     } else if (!timer_fired && !was_in_charge) {

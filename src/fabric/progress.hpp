@@ -116,6 +116,7 @@ class Progress {
   IntrusiveList<Follower, &Follower::hook> followers_;
 
   std::atomic<int> watchers_ = 0;  ///< Threads that sleep on the transports' descriptors.
+  std::atomic<int> yielding_ = 0;  ///< Callers that have offered their core, and will go on when they get it back.
   bool stopping_ = false;
   std::optional<ProgressThread> progress_thread_;
 };
