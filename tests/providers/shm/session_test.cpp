@@ -223,6 +223,31 @@ TEST(Session, AnAbortStopsDeliveryAtOnce) {
   EXPECT_EQ(b.log(a.address()).received, 2U);
 }
 
+TEST(DeferredAcks, LeaveAtTheirDeadlineOrBeforeASleepOrWhenClosing) {
+  const std::array<std::function<void(LocalTransport&, Time)>, 3> occasions{
+      [](LocalTransport& transport, Time) { transport.transmit(transport.next_deadline(), Moment::waiting); },
+      [](LocalTransport& transport, Time time) {
+        EXPECT_FALSE(transport.prepare_to_sleep());
+        transport.transmit(time, Moment::waiting);
+      },
+      [](LocalTransport& transport, Time time) {
+        transport.begin_close();
+        transport.transmit(time, Moment::waiting);
+      }};
+  for (const auto& occasion : occasions) {
+    Station a({.peer_timeout = 1h}), b;
+    ASSERT_TRUE(delivers(a, b, 1));
+    a.deferrable = true;
+    a.send(b.address(), 1);
+    const Time time = now();
+    a.transport().transmit(time, Moment::waiting);
+    EXPECT_EQ(a.log(b.address()).sent, 1U);
+    EXPECT_LE(a.transport().next_deadline(), time + 1ms);
+    occasion(a.transport(), time);
+    EXPECT_EQ(a.log(b.address()).sent, 2U);
+  }
+}
+
 TEST(Sleep, ASleepingReaderIsWoken) {
   Station a, b;
   ASSERT_TRUE(delivers(a, b, 1));

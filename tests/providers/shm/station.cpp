@@ -41,7 +41,9 @@ void Station::step() {
   transport_->transmit(now() + clock_ahead_, Moment::waiting);
 }
 
-Backlog Station::backlog(PeerIndex peer) const { return {logs_.contains(peer) ? logs_.at(peer).to_send.size() : 0}; }
+Backlog Station::backlog(PeerIndex peer) const {
+  return {.bytes = logs_.contains(peer) ? logs_.at(peer).to_send.size() : 0, .deferrable = deferrable};
+}
 
 bool Station::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) {
   Log& log = logs_[peer];

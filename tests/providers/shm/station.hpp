@@ -50,6 +50,8 @@ class Station : TransportClient {
   void step();
   /// Called in `record_arrived`, before the payload is looked at.
   std::function<void()> before_copy;
+  /// What backlogs say of themselves.
+  bool deferrable = false;
   /// What landings say of themselves.
   bool scratch = true;
 
