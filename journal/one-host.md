@@ -50,3 +50,35 @@ GCC also turned the copy of a header, known to be at most 80 bytes, into `rep mo
 A small message still takes about 2,200 instructions over both sides (callgrind), spread thinly over four layers, and a
 fifth or so of them are for the receipt that no rival sends. No single place is worth more than a few percent. To be level
 would take a path from `Endpoint::send` straight into the ring, past the pulling seam.
+
+## Contenders must take turns within milliseconds
+
+The host moves a virtual machine's cores. Between the same two of them a cache line took 22, 105, 330 or 550 ns within one minute, and
+a probe before and after a run does not say where the run itself was. `bench/one-host-sweep` therefore keeps all contenders running,
+gives them turns of 5 ms, and times the cache line inside each contender's own processes.
+
+**That explains the 0.22 at 4 KB on AMD.** Taken in turns on an idle AMD machine, with the code from before this page's later changes, a
+4 KB message in a stream took, in µs:
+
+| a cache line takes | Sennit | Open MPI over UCX |
+|---|---|---|
+| 58 to 60 ns (one core complex) | 0.42, 0.43, 0.44 | 0.32, 0.45, 0.36 |
+| 231 to 239 ns | 1.34, 1.37, 1.46 | 1.13, 1.24, 1.16 |
+
+The published 0.613 and 2.78 million a second are 1.63 and 0.36 µs: Sennit's figure for far cores, against UCX's for near ones. On equal
+cores the ratio is 0.8 to 1.05. Why the host placed those runs differently is not known. The guess that `prefetchw` is slow on AMD was
+wrong: with plain `memcpy` the stream was the same within its noise.
+
+## Through the plug-in, most of the time was a pause
+
+On AMD an 8-byte ping-pong under Open MPI took 1.65 to 2.0 µs however near the cores were, and one of 4 KB was no slower. A caller that
+polls in a tight loop pauses for a microsecond or two at each fruitless poll, once it has found nothing for 30 µs. But finding
+something did not restart those 30 µs. Only a gap of a microsecond between polls did, which a ping-pong never leaves. So the fastest
+exchanges paused at every poll, including the one with which Open MPI empties its queue before it replies.
+
+Open MPI also injects its small sends. That same poll used to send the delivery ACK in a frame of its own, ahead of the reply. The
+ACKs of injects now wait for the next record, for at most 100 µs, and never past a sleep.
+
+One more guess was wrong. After a frame the reader looks at the next line of the ring, which should be a cache miss on the way to the
+completion. Prefetching that line a message ahead gained nothing in a ping-pong (0.771 against 0.748 µs), and slowed streams by 6 to
+14%. It was not kept.

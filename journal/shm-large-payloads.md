@@ -54,3 +54,36 @@ There we make the same system call as the rivals, so level is the most that it c
 neither was built. The sender could write half with `process_vm_writev`; but paused just before that call, it would write
 into a buffer whose receive has long failed. Or the library could allocate buffers in shared memory, where a plain copy
 measured 26 GB/s; that is a new interface, and no comparison with programs that use `malloc`.
+
+## The dip at 32 KB, and exchanges
+
+A 32 KB ping-pong took three times as long as one of 64 KB, and two-way exchanges of 64 KB to 1 MiB ran at a quarter to a half of the
+baselines' speed. There were three causes.
+
+**The sender's copy is the dearer one.** Two bare threads on Intel, with 130 ns for a cache line, in µs:
+
+| | 4 KB | 32 KB |
+|---|---|---|
+| writing a buffer that the other core has read: `memcpy` | 1.1 | 5.4 |
+| the same with `prefetchw` 1 KB ahead; `prefetchw` alone | 0.96; 0.78 | 5.4; 4.9 |
+| writing a buffer that is already this core's | 0.27 | 0.9 |
+| reading it from the other core; with any of four kinds of prefetch | 0.8; 0.6 to 1.1 | 3.1; 3.0 to 4.1 |
+| `process_vm_readv` of fresh bytes; of unchanged bytes | 1.4; 0.85 | 5.2; 2.2 |
+
+Nearly all of the write is taking the lines back, and no way of copying avoids that. But it need not happen inside the send. An
+endpoint that waits now prefetches its returned blocks for writing, 16 lines for each poll. Splitting a block into smaller pieces, so
+that the two copies overlap, was the other design. It would gain as much in a ping-pong, but nothing in an exchange, where both cores
+write at once; it was not built. With the prefetch switched off, a fresh 4 KB ping-pong on AMD took 2.39 and 2.36 µs in place of 2.05 and 1.95.
+The first version gained nothing, because a session got its own block straight back and so never owned a second one to prefetch.
+
+**Nothing up to 32 KB could go by a single copy.** Now each of three size classes from 8 KiB has a selector of its own.
+
+**The selector timed only the receiver,** and gave two copies a fixed handicap of 1.2. With 1.7 it chose badly for fresh ping-pongs (0.76
+to 0.83 of the baseline), and with any value for large exchanges (0.6 to 0.75). No constant can be right, since the sender's copy overlaps
+with the receiver's in one case and not in the other. So the sender now puts its own time in the record. The receiver counts the larger
+of the two, or their sum if the sender has a large transfer of its own to read just then. It compares medians of 16 payloads, which a lost
+time slice does not move, and tries the loser again after a gap that doubles with each lost trial.
+
+What it cannot see is that a single copy makes the *application's* next write to its buffer slow, for the same reason as above.
+Checking the sender's incarnation in the same system call also costs 0.3 µs, which the baselines do not pay. A robust futex in shared memory
+could replace that check, and would notice a death at once; it was not built.

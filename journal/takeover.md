@@ -28,3 +28,12 @@ A thread inherits its creator's policy, priority and cores, so under `chrt -f` w
 and the rank was declared dead. The helper now takes the next higher priority, since it sleeps whenever it is idle. Without
 the right to that it drops to the ordinary policy and leaves the pinned core: it then needs an idle core, or the 5% that the
 kernel keeps from real-time tasks. The emulated adapter spins, so it always takes the second way.
+
+## Looks that find a caller waiting for its core
+
+With 64 ranks of the night on 2 cores, the progress threads took 13 to 14% of all CPU time, nearly all of it in waking and going back to
+sleep. A caller that has offered its core, or was preempted with the lock held, is overdue but will go on by itself. Each look that finds one
+now doubles the gap to the next, up to 64 ms, and any other look halves it. With a limit of 16 ms the share fell to 9.5%.
+
+Doubling whenever the caller is found yielding, overdue or not, would be wrong: on a pinned rank the progress thread often runs just because its
+caller has yielded, and the next hand-off would be late on a machine with cores to spare.
