@@ -44,7 +44,7 @@ bool RecordWriter::send(const Errc& close_reason) {
     const bool has_room = ring_.has_room();
     if (loan_count_ != 0) release_loans_before(ring_.known_consumed());
     const std::size_t room = has_room ? payload_room() : 0;
-    const std::uint32_t classes = room != 0 ? theirs_.single_copy_classes.load(std::memory_order_relaxed) : 0;
+    const std::uint32_t classes = room != 0 && gate_.open() ? theirs_.single_copy_classes.load(std::memory_order_relaxed) : 0;
     const std::size_t single_copy_room = (classes >> kLargestSizeClass & 1) != 0 ? kMaxSingleCopy : 0;
     std::size_t size = 0;
     bool full = false;
@@ -59,6 +59,7 @@ bool RecordWriter::send(const Errc& close_reason) {
     if (size != 0) ring_.publish(draft_, size);
     if (full) continue;
     blocked_ = room == 0 && client_.backlog(peer_).bytes != 0;
+    if (blocked_ && has_room) gate_.bounce_pool_ran_out();
     return false;
   }
   return true;
@@ -76,7 +77,9 @@ RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, st
   const ConstBytes payload = record.payload;
   std::byte* rest = record.header + record.header_size;
   Place place = Place::ring;
-  const bool asked_for = payload.size() >= kLeastSingleCopy && !record.changing &&
+  const bool eligible = payload.size() >= kLeastSingleCopy && !record.changing;
+  if (eligible) gate_.sent(payload);
+  const bool asked_for = eligible &&
                          (single_copy_classes >> size_class_of(payload.size()) & 1) != 0;
   if (asked_for || payload.size() > room) {
     SENNIT_ASSERT(record.loan != 0 && !record.changing && loan_count_ < kMostLoans);

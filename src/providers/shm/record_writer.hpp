@@ -12,6 +12,7 @@
 #include "providers/shm/bounce_pool.hpp"
 #include "providers/shm/record.hpp"
 #include "providers/shm/ring.hpp"
+#include "providers/shm/single_copy_gate.hpp"
 #include "sennit/statistics.hpp"
 #include "transport/transport.hpp"
 
@@ -76,6 +77,7 @@ class RecordWriter {
   BouncePool::Lease lease_;
   bool blocked_ = false;
   std::size_t first_loan_ = 0, loan_count_ = 0, loaned_bytes_ = 0;
+  SingleCopyGate gate_;
   std::array<Loan, kMostLoans> loans_{};
 };
 

@@ -244,7 +244,8 @@ TEST(DeferredAcks, LeaveAtTheirDeadlineOrBeforeASleepOrWhenClosing) {
     EXPECT_EQ(a.log(b.address()).sent, 1U);
     EXPECT_LE(a.transport().next_deadline(), time + 1ms);
     occasion(a.transport(), time);
-    EXPECT_EQ(a.log(b.address()).sent, 2U);
+    b.step();
+    EXPECT_EQ(b.log(a.address()).received, 2U);
   }
 }
 
