@@ -21,7 +21,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [routes.md](routes.md): one order of messages for a peer that two transports can reach.
 - [progress.md](progress.md): the lock, the polling and the sleeping.
 - [waiting.md](waiting.md): why a waiter passes its core round before it sleeps.
-- [takeover.md](takeover.md): how the helper thread learns that the application has left.
+- [takeover.md](takeover.md): how the progress thread learns that the application has left.
 
 ## Reliability
 

@@ -87,3 +87,14 @@ time slice does not move, and tries the loser again after a gap that doubles wit
 What it cannot see is that a single copy makes the *application's* next write to its buffer slow, for the same reason as above.
 Checking the sender's incarnation in the same system call also costs 0.3 µs, which the baselines do not pay. A robust futex in shared memory
 could replace that check, and would notice a death at once; it was not built.
+
+## The night disagreed with the benchmarks
+
+With all of that, the night on one host of 8 ranks got *slower*: 0.231 s (0.220-0.232) for 300 steps, against 0.213 (0.202-0.226) before and
+0.199 (0.185-0.202) with `SENNIT_ATTACH=0`. The selector now saw the sender's cost of two copies, but still not the application's cost of
+one, so it chose a single copy more often, for buffers that the night rewrites at every step.
+
+That cost exists only if the buffer is written again, which the sender can see after all: it keeps a 16-bit fingerprint of the address and two
+words of each large payload. It allows a single copy while most payloads repeat a fingerprint, and for 16 payloads after the bounce pool has run
+out, which covers transfers too large for any cache and peers that are slow to read. The receiver's timing still has the last word. Unchanged
+buffers are what the usual benchmarks send, and programs seldom do, so the sweep has both kinds.

@@ -1,7 +1,7 @@
 // Tells the progress thread when the application has left the library. A caller only stores the time of each visit. The
 // progress thread sleeps until the last visit that it knows of would be too long ago, and then looks again, without the
 // lock. So beside a busy caller it wakes about once a millisecond, and the caller makes no system call for it: moving a
-// kernel timer costs 13 µs in a virtual machine. 
+// kernel timer costs 13 µs in a virtual machine.
 //
 // Where processes outnumber cores, those wake-ups add up, and mostly find a caller that is in the library and waiting
 // for its core. Each such find doubles the gap between looks, and any other halves it. See journal/takeover.md.
@@ -60,7 +60,7 @@ class HandoffTimer {
   std::atomic<Time> served_at_{};
   std::atomic<Time> held_at_ = kNever;
   std::atomic<Duration> least_gap_{};  ///< Between looks. Only the progress thread writes it.
-  Time wary_until_{};  ///< The progress thread's own.
+  Time wary_until_{};                  ///< The progress thread's own.
 };
 
 }  // namespace sennit::fabric

@@ -193,7 +193,8 @@ void Progress::run_progress_thread(const SideTask& side_task) {
         next_look = handoff_.next_look(woke);
         continue;
       }
-      if (lock_.seems_held() || yielding_ != 0) {  // It is not away, but has lost its core. Contending would cost it the core again.
+      if (lock_.seems_held() ||
+          yielding_ != 0) {  // It is not away, but has lost its core. Contending would cost it the core again.
         next_look = handoff_.next_look_after_preemption(woke);
         continue;
       }

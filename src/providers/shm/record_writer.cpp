@@ -44,7 +44,8 @@ bool RecordWriter::send(const Errc& close_reason) {
     const bool has_room = ring_.has_room();
     if (loan_count_ != 0) release_loans_before(ring_.known_consumed());
     const std::size_t room = has_room ? payload_room() : 0;
-    const std::uint32_t classes = room != 0 && gate_.open() ? theirs_.single_copy_classes.load(std::memory_order_relaxed) : 0;
+    const std::uint32_t classes =
+        room != 0 && gate_.open() ? theirs_.single_copy_classes.load(std::memory_order_relaxed) : 0;
     const std::size_t single_copy_room = (classes >> kLargestSizeClass & 1) != 0 ? kMaxSingleCopy : 0;
     std::size_t size = 0;
     bool full = false;
@@ -79,8 +80,7 @@ RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, st
   Place place = Place::ring;
   const bool eligible = payload.size() >= kLeastSingleCopy && !record.changing;
   if (eligible) gate_.sent(payload);
-  const bool asked_for = eligible &&
-                         (single_copy_classes >> size_class_of(payload.size()) & 1) != 0;
+  const bool asked_for = eligible && (single_copy_classes >> size_class_of(payload.size()) & 1) != 0;
   if (asked_for || payload.size() > room) {
     SENNIT_ASSERT(record.loan != 0 && !record.changing && loan_count_ < kMostLoans);
     place = Place::sender;

@@ -1,5 +1,5 @@
-// The sender's veto on a single copy. A single copy leaves the application's buffer in the receiver's cache, so that the
-// application's next write to it must take every line back. Neither side can time that, and for a buffer that is
+// The sender's veto on a single copy. A single copy leaves the application's buffer in the receiver's cache, so that
+// the application's next write to it must take every line back. Neither side can time that, and for a buffer that is
 // rewritten between sends it outweighs the copy that was saved.
 //
 // So the sender allows a single copy in two cases only: while it sends buffers that it has sent before, unchanged, and
