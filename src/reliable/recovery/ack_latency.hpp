@@ -27,10 +27,6 @@ class AckLatency {
 
   /// Zero on machines that keep up.
   Duration allowance() const { return percentile_ - kUsual; }
-  /// So much of a packet's delay is no sign of a full queue.
-  Duration delay_noise() const { return allowance() / 2; }
-  /// A queue this short is nothing beside the wait for an answer.
-  Duration slight_delay() const { return allowance() / 8; }
 
  private:
   static constexpr Duration kUsual = std::chrono::milliseconds(5);  // Timers allow for this much anyway.
