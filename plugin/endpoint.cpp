@@ -90,6 +90,7 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
   tagged = &tagged_table;
   rma = &remote_memory_table;
   atomic = &atomic_table;
+  if ((info.caps & FI_TAGGED) != 0) announce();
 }
 
 Endpoint::~Endpoint() {

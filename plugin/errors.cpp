@@ -68,6 +68,7 @@ int to_fi_errno(Errc code) {
     case Errc::session_reset:    return FI_ECONNRESET;
     case Errc::peer_closed:      return FI_ESHUTDOWN;
     case Errc::peer_refused:     return FI_ECONNREFUSED;
+    case Errc::version_mismatch: return FI_ECONNREFUSED;
     case Errc::protocol_error:   return FI_EREMOTEIO;
     case Errc::timed_out:        return FI_ETIMEDOUT;
     case Errc::closed:           return FI_EOPBADSTATE;

@@ -67,6 +67,12 @@ bool buffers_sends() {
   return level == "inject";
 }
 
+void announce() {
+  char* line = nullptr;
+  fi_param_get(&provider, kAnnounce.name, static_cast<void*>(&line));
+  if (line != nullptr && *line != 0) std::fprintf(stderr, "%s\n", line);
+}
+
 }  // namespace sennit::plugin
 
 extern "C" SENNIT_API fi_provider* fi_prov_ini() {
@@ -74,6 +80,7 @@ extern "C" SENNIT_API fi_provider* fi_prov_ini() {
   provider.fi_version = fi_version();  // Clients that ask for a newer API than a provider declares do not see it.
   for (const Switch& each : {kReport, kClientKeys})
     fi_param_define(&provider, each.name, FI_PARAM_BOOL, "%s", each.help);
-  fi_param_define(&provider, kCompletion.name, FI_PARAM_STRING, "%s", kCompletion.help);
+  for (const Switch& each : {kCompletion, kAnnounce})
+    fi_param_define(&provider, each.name, FI_PARAM_STRING, "%s", each.help);
   return &provider;
 }

@@ -37,4 +37,11 @@ inline constexpr Switch kCompletion{"completion",
 /// Whether `kCompletion` is 'inject'. Refuses a value that is neither.
 bool buffers_sends();
 
+inline constexpr Switch kAnnounce{"announce",
+                                  "A line to write to standard error when an endpoint for tagged messages is opened; "
+                                  "`sennit mpirun` looks for it (default: none)"};
+
+/// Writes the line of `kAnnounce`, if there is one.
+void announce();
+
 }  // namespace sennit::plugin

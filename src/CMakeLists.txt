@@ -19,6 +19,7 @@ add_library(Sennit::sennit ALIAS sennit)
 target_link_libraries(sennit PRIVATE sennit_objects)
 target_include_directories(sennit PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_features(sennit PUBLIC cxx_std_20)
-target_link_options(sennit PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-set_target_properties(sennit PROPERTIES SENNIT_WHOLE_PROGRAM ON VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
-                                        LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+configure_file(exports.map.in exports.map @ONLY)
+target_link_options(sennit PRIVATE LINKER:--version-script=${CMAKE_CURRENT_BINARY_DIR}/exports.map)
+set_target_properties(sennit PROPERTIES SENNIT_WHOLE_PROGRAM ON VERSION ${PROJECT_VERSION} SOVERSION ${SENNIT_ABI}
+                                        LINK_DEPENDS ${CMAKE_CURRENT_BINARY_DIR}/exports.map)

@@ -30,6 +30,7 @@ enum class Errc : std::uint8_t {
   peer_closed,       ///< The peer closed its endpoint.
   peer_exited,       ///< The peer's machine is up, and the process is gone: it crashed, was killed or has exited.
   peer_refused,      ///< The peer holds another job key, or disagrees about encryption.
+  version_mismatch,  ///< The peer runs a release of Sennit with another wire version.
   session_reset,     ///< The peer is alive but had given us up, as after a long pause or partition.
   path_drops_data,   ///< The peer answers small packets, but data never arrives: a black-holed MTU.
   protocol_error,    ///< The peer violated the protocol.

@@ -17,7 +17,7 @@ class PeerFailed(Error, ConnectionError):
     """The peer died, left, restarted, refused us or cannot be reached. In a job that survives failures, any rank did."""
 
     codes = ("no_route", "peer_unreachable", "peer_restarted", "peer_closed", "peer_exited", "peer_refused", "session_reset",
-             "path_drops_data", "revoked")
+             "path_drops_data", "version_mismatch", "revoked")
 
 
 class WrittenOff(Error):

@@ -9,7 +9,7 @@ from . import _core
 from .errors import error_for
 
 Peer = Union[int, str]
-"""A number from `Peers`, which in a job is a rank, or an address such as "10.0.0.1:7000" or "node7:7000"."""
+"""A number from `Peers`, which in a job is a rank, or an address such as "server.example.org:7000"."""
 
 
 def resolve(address: str) -> str:

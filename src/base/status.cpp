@@ -43,6 +43,9 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(peer_refused,
                 "the peer holds another job key or disagrees about encryption; give every process the same SENNIT_KEY "
                 "and settings");
+    SENNIT_CASE(version_mismatch,
+                "the peer runs a release of Sennit with another wire version; compare `sennit --version` on both "
+                "machines, and install one release on all");
     SENNIT_CASE(
         session_reset,
         "the peer is alive but had given this process up, as after a long pause or partition (its own error says "

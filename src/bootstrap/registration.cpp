@@ -92,6 +92,9 @@ void Registration::report() {
 
 void Registration::report_ended(Status status) {
   const std::span reported(unreported_.data(), std::exchange(in_flight_, 0));
+  if (status == Errc::version_mismatch) {
+    throw Error(status.code(), fmt::format("cannot join the job at {}: {}", root_.to_string(), explain(status.code())));
+  }
   if (status == Errc::peer_refused) {
     throw Error(status.code(),
                 fmt::format("cannot join the job: the bootstrap server at {} holds another key, or disagrees "

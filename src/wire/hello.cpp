@@ -15,9 +15,10 @@ constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kFirstMeeting = 0x20;
 constexpr unsigned kPadded = 0x40;
 
-// The version is part of what is signed, so two versions refuse each other as two keys do.
+// The version is part of what is signed, so a hello of another version is refused.
 Digest signature_of(ConstBytes packet, const Secret& job_key) {
-  return job_key.sign("sennit hello 1", {packet.subspan(kChecksumBytes, kSignedEnd - kChecksumBytes)});
+  return job_key.sign("sennit hello",
+                      {bytes_of(kWireVersion), packet.subspan(kChecksumBytes, kSignedEnd - kChecksumBytes)});
 }
 
 }  // namespace

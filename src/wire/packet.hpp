@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/byte_order.hpp"
+#include "base/wire_version.hpp"
 #include "sennit/buffers.hpp"
 #include "sennit/time.hpp"
 #include "wire/checksum.hpp"
@@ -32,11 +33,19 @@ inline bool checksum_holds(ConstBytes packet) {
   return load<std::uint32_t>(packet.data()) == Checksum().add(packet.subspan(kChecksumBytes)).value();
 }
 
-/// A `stateless_reset` or a `auth_reject`: the prefix alone, and so never larger than what it answers.
-inline std::array<std::byte, kPrefixBytes> make_rejection(Kind kind, std::uint64_t id) {
+/// How an `auth_reject` names its sender's wire version, beside its kind. Version 1 left these bits at zero.
+constexpr std::byte version_bits(std::uint8_t version) { return std::byte((version - 1) << 4); }
+inline bool rejected_by_another_version(ConstBytes rejection) {
+  return (rejection[kPrefixBytes - 1] & ~std::byte(kKindMask)) != version_bits(kWireVersion);
+}
+
+/// A `stateless_reset` or an `auth_reject`: the prefix alone, and so never larger than what it answers. No version may
+/// change this layout, since it is how two versions find out about each other.
+inline std::array<std::byte, kPrefixBytes> make_rejection(Kind kind, std::uint64_t id,
+                                                          std::uint8_t version = kWireVersion) {
   std::array<std::byte, kPrefixBytes> packet{};
   store(&packet[kChecksumBytes], id);
-  packet.back() = std::byte(kind);
+  packet.back() = std::byte(kind) | (kind == Kind::auth_reject ? version_bits(version) : std::byte{});
   add_checksum(packet);
   return packet;
 }

@@ -37,8 +37,45 @@ TEST(Install, PkgConfigBuildsCppAndC) {
     export LD_LIBRARY_PATH=$(pkg-config --variable libdir sennit)
     c++ -std=c++20 -Wall -Werror hello.cpp -o hello $(pkg-config --cflags --libs sennit)
     cc -std=c99 -pedantic -Wall -Werror ring.c -o ring $(pkg-config --cflags --libs sennit)
-    readelf -d ring | grep -F '[libsennit.so.0]'
+    readelf -d ring | grep -F '[libsennit.so.0.2]'
     sennit run -n 2 -- ./hello; sennit run -n 3 -- ./ring)"));
+}
+
+TEST(Install, FindPackageRefusesTheSeriesBefore) {
+  const ShellResult result = with_installation(R"(
+    sed -i 's/Sennit 0.2/Sennit 0.1/' CMakeLists.txt; cmake -S . -B out -G Ninja -DCMAKE_PREFIX_PATH=$dir/usr)");
+  EXPECT_NE(result.status, 0);
+  EXPECT_THAT(result.output, HasSubstr("version: 0.2")) << result;
+}
+
+TEST(Install, EveryLinkInTheDocumentsLeadsSomewhere) {
+  const ShellResult result = with_installation(R"(
+    ls usr/share/doc/sennit/reference/index.html
+    /usr/bin/python3 $source/tests/install/follow_links.py usr/share/doc/sennit)");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST(Install, EveryCommandAndSettingIsInTheManual) {
+  const ShellResult result = with_installation(R"sh(
+    export MANPATH=$dir/usr/share/man MANWIDTH=200
+    for page in usr/share/man/man[17]/*; do man --warnings -l $page 2>&1 >/dev/null | (! grep .); done
+    for command in $(sennit --help | sed -n '/^Subcommands:/,$s/^  \([a-z]*\) .*/\1/p'); do man -w sennit-$command; done
+    man sennit-run | grep -- '--grace'
+    man sennit-settings | grep SENNIT_KEY
+    man 3 sennit.h | grep sennit_join)sh");
+  EXPECT_EQ(result.status, 0) << result;
+  EXPECT_THAT(result.output, HasSubstr("sennit-doctor.1"));
+}
+
+TEST(Install, WithoutAptTheMissingPackagesAreListed) {
+  const ShellResult result = job_script("source=" SENNIT_SOURCE_DIR R"(
+    mkdir $dir/bin; ln -s $(which bash dirname g++ as cmake make pkg-config) $dir/bin
+    PATH=$dir/bin $source/scripts/install-packages build && echo "went on without ninja"
+    ln -s $(which ninja) $dir/bin
+    PATH=$dir/bin $source/scripts/install-packages build && echo "went on with ninja")");
+  EXPECT_EQ(occurrences(result, "ninja-build"), 1) << result;
+  EXPECT_EQ(occurrences(result, "went on"), 1) << result;
+  EXPECT_THAT(result.output, HasSubstr("went on with ninja"));
 }
 
 TEST(Install, ThePythonPackageFindsItsLibrary) {
@@ -54,7 +91,7 @@ TEST(Install, TheLibraryExportsOnlyWhatThePublicHeadersName) {
   const ShellResult symbols =
       shell("nm -DC --defined-only -j " SENNIT_BUILD_DIR "/lib/libsennit.so | grep -v '^SENNIT_0'");
   const std::regex api(
-      R"((?:\w+ (?:name )?for )?(?:sennit::(?:(\w+)::(?:\w+::)?)?([~\w]+)(?:=|\[abi:cxx11\])?(?:\(.*)?|(sennit_\w+))@@SENNIT_0)");
+      R"((?:\w+ (?:name )?for )?(?:sennit::(?:(\w+)::(?:\w+::)?)?([~\w]+)(?:=| co_await|\[abi:cxx11\])?(?:\(.*)?|(sennit_\w+))@@SENNIT_0\.2)");
   std::istringstream lines(symbols.output);
   int count = 0;
   for (std::string line; std::getline(lines, line); ++count) {
@@ -69,15 +106,18 @@ TEST(Install, TheLibraryExportsOnlyWhatThePublicHeadersName) {
 }
 
 TEST(Install, TheDebianPackagePutsThingsWhereTheSystemLooks) {
-  const ShellResult result = job_script("build=" SENNIT_BUILD_DIR R"(
+  const ShellResult result = job_script("source=" SENNIT_SOURCE_DIR "; build=" SENNIT_BUILD_DIR R"(
     set -e; cd $dir
     cpack --config $build/CPackConfig.cmake -B . >/dev/null
     dpkg-deb --field sennit_*.deb Depends | grep libisal
     dpkg-deb --raw-extract sennit_*.deb root
     libraries=root/usr/lib/$(c++ -print-multiarch)
-    ls $libraries/{libsennit.so.0,pkgconfig/sennit.pc,cmake/Sennit/SennitConfig.cmake} root/usr/include/sennit/sennit.h
+    ls $libraries/{libsennit.so.0.2,pkgconfig/sennit.pc,cmake/Sennit/SennitConfig.cmake} root/usr/include/sennit/sennit.h
     grep ldconfig root/DEBIAN/*
     root/usr/bin/sennit run -n 2 -- true
+    grep Apache-2.0 root/usr/share/doc/sennit/copyright
+    /usr/bin/python3 $source/tests/install/follow_links.py root/usr/share/doc/sennit
+    lintian --fail-on error --allow-root sennit_*.deb
     if [[ -e $build/lib/libsennit-fi.so ]]; then FI_PROVIDER_PATH=$libraries/libfabric fi_info -p sennit; fi)");
   EXPECT_EQ(result.status, 0) << result;
 }

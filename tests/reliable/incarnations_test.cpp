@@ -1,4 +1,5 @@
 #include "reliable/pair.hpp"
+#include "wire/packet.hpp"
 
 namespace sennit::reliable::testing {
 namespace {
@@ -25,6 +26,21 @@ TEST_F(Incarnations, AnotherKeyIsRefusedAndAllocatesNothing) {
   EXPECT_EQ(a.endings[0], Errc::peer_refused);
   EXPECT_EQ(stranger.peers.size(), 0U);
   EXPECT_LT(stranger.statistics.bytes_sent, stranger.statistics.bytes_received);
+}
+
+TEST_F(Incarnations, ARefusalByAnotherWireVersionSaysSo) {
+  Side older{2, "o", "a key that makes it refuse"};
+  wire.state = [&](const Side& from, Packet& packet) {
+    if (&from == &older) {
+      const auto rejection =
+          sennit::wire::make_rejection(sennit::wire::Kind::auth_reject, sennit::wire::id_of(packet), 1);
+      packet.assign(rejection.begin(), rejection.end());
+    }
+    return 20us;
+  };
+  a.send_to(older, 10);
+  ASSERT_TRUE(wire.run(a, older, 1s, [&] { return !a.endings.empty(); }));
+  EXPECT_EQ(a.endings[0], Errc::version_mismatch);
 }
 
 TEST_F(Incarnations, EncryptionIsNeverNegotiatedAway) {

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "base/edit_distance.hpp"
+#include "base/wire_version.hpp"
 #include "command.hpp"
 
 namespace {
@@ -28,7 +29,7 @@ std::string explain_failure(const CLI::App* app, const CLI::Error& error) {
 int main(int argc, char** argv) try {
   CLI::App app("Sennit: reliable messages, remote memory and atomics for clusters", "sennit");
   app.failure_message(explain_failure);
-  app.set_version_flag("--version", SENNIT_VERSION);
+  app.set_version_flag("--version", fmt::format("{} (wire version {})", SENNIT_VERSION, sennit::kWireVersion));
   sennit::tool::Command::add_all(app);
   CLI11_PARSE(app, argc, argv);
   return 0;

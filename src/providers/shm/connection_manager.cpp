@@ -177,7 +177,7 @@ bool ConnectionManager::advance(Connection& connection, Time now) {
   } else if (step == Handshake::Step::broken) {
     reconnect_later(*server, now);
   } else {
-    fail(*server, reason);
+    fail(*server, step == Handshake::Step::other_version ? Errc::version_mismatch : reason);
   }
   return step != Handshake::Step::held_up;
 }

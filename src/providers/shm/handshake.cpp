@@ -43,12 +43,12 @@ Handshake::Step Handshake::advance() {
   const Arrival arrival = peek_message(socket_, bytes_of(message), has_files);
   if (arrival == Arrival::nothing_yet && held_up_) return session_file_ ? offer() : Step::offered;
   if (arrival != Arrival::message) return arrival == Arrival::broken ? Step::broken : Step::waiting;
-  if (message.version != kLayoutVersion || message.kind != expected_ ||
+  if (message.version != kVersion || message.kind != expected_ ||
       !same_signature(message.signature, signature_of(message)) || !sender_matches(message)) {
     // Unsigned and empty: a process without the key gets nothing to guess the key against.
     const Message refusal{.kind = Kind::refusal};
     send_with_files(socket_, bytes_of(refusal), {});
-    return Step::refused;
+    return message.version == kVersion ? Step::refused : Step::other_version;
   }
   const bool brings_memory = message.kind == Kind::offer || message.kind == Kind::acceptance;
   if (has_files && !brings_memory) return Step::broken;

@@ -14,6 +14,7 @@
 
 #include <cstdint>
 
+#include "base/wire_version.hpp"
 #include "providers/shm/doorbell.hpp"
 #include "providers/shm/layout.hpp"
 #include "providers/shm/local_socket.hpp"
@@ -61,7 +62,8 @@ class Handshake {
     held_up,   ///< The kernel lets no more descriptors travel just now. Call `advance` again later.
     offered,   ///< A client has proved that it holds the key: `accept`, or close the connection.
     accepted,  ///< Our offer was accepted.
-    refused,   ///< The other side holds another key, or speaks another version.
+    refused,   ///< The other side holds another key.
+    other_version,
     broken,
   };
 
@@ -87,8 +89,11 @@ class Handshake {
  private:
   enum class Kind : std::uint16_t { hello, challenge, offer, acceptance, refusal };
 
+  static constexpr std::uint16_t kVersion = kWireVersion << 8 | kLayoutVersion;
+
+  /// Its size and its first two fields are the same in every version.
   struct Message {
-    std::uint16_t version = kLayoutVersion;
+    std::uint16_t version = kVersion;
     Kind kind{};
     Address from;
     std::uint16_t unused = 0;

@@ -62,7 +62,8 @@ void Handshake::take(const Address& from, ConstBytes packet, Time now) {
   } else if (kind == Kind::stateless_reset) {
     take_stateless_reset(from, wire::id_of(packet), now);
   } else if (const auto peer = shared_.sessions.connecting_with(wire::id_of(packet))) {
-    active_sessions_.abort(*peer, Errc::peer_refused);
+    active_sessions_.abort(*peer,
+                           wire::rejected_by_another_version(packet) ? Errc::version_mismatch : Errc::peer_refused);
   }
 }
 

@@ -1,4 +1,4 @@
-"""MPI's put, get, fetch-and-op and compare-and-swap through mpi4py. Rank 0 prints "passed" if all is well."""
+"""MPI's put, get, accumulate, fetch-and-op and compare-and-swap through mpi4py. Rank 0 prints "passed" if all is well."""
 
 from array import array
 
@@ -46,7 +46,24 @@ def atomics():
     window.Free()
 
 
+def maximum_of_one_element():
+    memory = array("q", [-1])
+    window = MPI.Win.Create(memory, 8, comm=world)
+    window.Fence()
+    window.Accumulate(array("q", [rank]), 0, op=MPI.MAX)
+    window.Fence()
+    assert memory[0] == (size - 1 if rank == 0 else -1)
+    window.Free()
+
+
+def shared_window():
+    machine = world.Split_type(MPI.COMM_TYPE_SHARED)
+    MPI.Win.Allocate_shared(8, 8, comm=machine).Free()
+
+
 put_and_get()
 atomics()
+maximum_of_one_element()
+shared_window()
 if rank == 0:
     print("passed")

@@ -20,12 +20,12 @@ enum class Where { one_machine, lossy_hosts };
 // The line that docs/libfabric.md gives, and what it adds for one-sided communication.
 constexpr char kMessages[] =
     "--mca pml cm --mca mtl ofi --mca opal_common_ofi_provider_include sennit -x FI_PROVIDER_PATH";
-constexpr char kOneSided[] = "--mca osc rdma --mca btl ofi,self";
+constexpr char kOneSided[] = "--mca osc rdma,sm --mca btl ofi,self --mca osc_rdma_acc_use_amo 0";
 
 // Both define `on HOST COMMAND...`, `launch MPIRUN_ARGUMENTS...` and `$server`.
 constexpr char kOneMachine[] = R"(
   on() { "${@:2}"; }
-  launch() { mpirun --allow-run-as-root --oversubscribe --bind-to none "$@"; }
+  launch() { ${MPIRUN:-mpirun} --allow-run-as-root --oversubscribe --bind-to none "$@"; }
   server=127.0.0.1)";
 constexpr char kLossyHosts[] = R"(
   export SLOTS=2
@@ -170,6 +170,23 @@ TEST_P(Programs, MpiPutsGetsAndFetches) {
       fmt::format(R"(mpi 4 {} /usr/bin/python3 -m mpi4py "$source/tests/plugin/programs/one_sided.py")", kOneSided));
   EXPECT_THAT(result.output, HasSubstr("passed"));
   expect_carried(result, 4, 1'600'000);
+}
+
+TEST_P(Programs, SennitMpirunNeedsNoFlagsForMessagesOrOneSidedCalls) {
+  const ShellResult result = run(R"(unset FI_PROVIDER_PATH
+    program="/usr/bin/python3 -m mpi4py $source/tests/plugin/programs/one_sided.py"
+    MPIRUN='sennit mpirun' launch --mca mpi_yield_when_idle 1 -np 2 $program : -np 2 $program)");
+  EXPECT_THAT(result.output, HasSubstr("passed"));
+  EXPECT_THAT(result.output, Not(HasSubstr("go through the plug-in")));
+  expect_carried(result, 4, 1'600'000);
+}
+
+TEST_P(Programs, SennitMpirunFailsIfTheRanksTakeAnotherTransport) {
+  const ShellResult result = run(R"(MPIRUN='sennit mpirun' launch -np 2 env OMPI_MCA_pml=ob1 OMPI_MCA_btl=tcp,self \
+    /usr/bin/python3 -c 'from mpi4py import MPI; print("sum", MPI.COMM_WORLD.allreduce(1))')");
+  EXPECT_EQ(result.status, 1) << result;
+  EXPECT_THAT(result.output, HasSubstr("sum 2"));
+  EXPECT_THAT(result.output, HasSubstr("DID NOT RUN ON SENNIT"));
 }
 
 }  // namespace

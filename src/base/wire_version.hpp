@@ -1,0 +1,12 @@
+// The version of all that two processes say to each other: packets, records and the messages of joining.
+#pragma once
+
+#include <cstdint>
+
+namespace sennit {
+
+/// Processes of different wire versions refuse each other with `Errc::version_mismatch`. It is raised in the first
+/// release after any such format has changed (docs/compatibility.md).
+inline constexpr std::uint8_t kWireVersion = 2;
+
+}  // namespace sennit
