@@ -57,7 +57,7 @@ ExchangeRole::ExchangeRole(const Hierarchy& tree, Rank rank) {
     if (std::ranges::count(outlets, sibling.rank, &Edge::rank) == 0) outlets.push_back(sibling);
   }
   // The gateways first, so that they work while this rank sends its own packets.
-  std::ranges::stable_partition(outlets, [](const Edge& edge) { return edge.lane == kGatewayLane; });
+  std::ranges::partition(outlets, [](const Edge& edge) { return edge.lane == kGatewayLane; });
   if (siblings.empty() && top != tree.root()) parent = view.rank_for(tree[top].parent);
   view.for_each_child(top, [&](NodeId node, Rank child) { children.push_back({node, child}); });
 }

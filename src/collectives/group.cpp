@@ -48,7 +48,7 @@ Group Group::split(int colour, int key) {
   for (Rank member = 0; member < choices.size(); ++member) {
     if (choices[member].colour == colour) members.push_back(member);
   }
-  std::ranges::stable_sort(members, {}, [&](Rank member) { return choices[member].key; });
+  std::ranges::sort(members, {}, [&](Rank member) { return std::pair(choices[member].key, member); });
   const collectives::Communicator& parent = state_->communicator;
   std::vector<Address> addresses;
   std::vector<int> job_ranks;

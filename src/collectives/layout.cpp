@@ -23,7 +23,7 @@ std::vector<Rank> in_machine_order(std::span<const Address> members) {
         as_before ? lowest_beside[rank - 1] : lowest_ranks.try_emplace(members[rank].ip, rank).first->second;
   }
   std::vector<Rank> ranks = in_rank_order(members.size());
-  std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return lowest_beside[rank]; });
+  std::ranges::sort(ranks, {}, [&](Rank rank) { return std::pair(lowest_beside[rank], rank); });
   return ranks;
 }
 
