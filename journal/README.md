@@ -22,6 +22,8 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [progress.md](progress.md): the lock, the polling and the sleeping.
 - [waiting.md](waiting.md): why a waiter passes its core round before it sleeps.
 - [takeover.md](takeover.md): how the progress thread learns that the application has left.
+- [takeover.md](takeover.md): how the helper thread learns that the application has left.
+- [collectives.md](collectives.md): one tree for every collective, and a check that ranks agree.
 
 ## Reliability
 

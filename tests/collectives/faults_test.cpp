@@ -17,7 +17,8 @@ using namespace std::chrono_literals;
 struct Participant {
   Participant(Member& place, const Topology& topology) : member(place), channel(place.process(), topology) {}
 
-  void step(const std::vector<CollectivePlan>& plans, const std::shared_ptr<const collectives::Layout>& layout, Node rank) {
+  void step(const std::vector<CollectivePlan>& plans, const std::shared_ptr<const collectives::Layout>& layout,
+            Node rank) {
     if (!engine) world = &engine.emplace(channel).add_group({}, layout, rank);
     if (member.now() >= next_retry) {
       next_retry = member.now() + collectives::Engine::kNoticeRetryPeriod;
@@ -47,12 +48,14 @@ struct Participant {
 bool run_with_pauses(std::uint64_t seed) {
   Random random(seed);
   const auto ranks = static_cast<Node>(2 + random.below(20));
-  Cluster cluster({.topology = {.nodes_per_host = static_cast<Node>(1 + random.below(4))}, .loss = 0.01, .seed = seed}, ranks);
+  Cluster cluster({.topology = {.nodes_per_host = static_cast<Node>(1 + random.below(4))}, .loss = 0.01, .seed = seed},
+                  ranks);
   std::vector<CollectivePlan> plans;
   for (std::size_t count = 1 + random.below(3); plans.size() < count;) {
     const auto kind = static_cast<Collective::Kind>(random.below(9));
     const std::size_t bytes = std::array{8, 30'000, 400'000}[random.below(3)];
-    plans.push_back(CollectivePlan::draw(kind, kind <= Collective::Kind::all_reduce ? bytes : bytes / ranks, ranks, random.next()));
+    plans.push_back(
+        CollectivePlan::draw(kind, kind <= Collective::Kind::all_reduce ? bytes : bytes / ranks, ranks, random.next()));
   }
   std::vector<Address> addresses;
   for (Node rank = 0; rank < ranks; ++rank) addresses.push_back(cluster.topology().address_of(rank));
@@ -69,7 +72,8 @@ bool run_with_pauses(std::uint64_t seed) {
     const Duration pause = random.between(10s, 25s);
     cluster[static_cast<Node>(random.below(ranks))].process().pause_until(cluster.now() + pause);
   }
-  EXPECT_TRUE(cluster.run_until(45s, [&] { return std::ranges::all_of(all, &Participant::finished); })) << "seed " << seed;
+  EXPECT_TRUE(cluster.run_until(45s, [&] { return std::ranges::all_of(all, &Participant::finished); }))
+      << "seed " << seed;
   EXPECT_FALSE(std::ranges::any_of(all, &Participant::wrong)) << "seed " << seed;
   return std::ranges::any_of(all, &Participant::failed);
 }

@@ -1,0 +1,70 @@
+# Collectives
+
+The first thing that a cluster program needs beyond send and receive is an all-reduce, and Sennit had only a barrier and an
+all-gather for set-up. [docs/collectives.md](../docs/collectives.md) describes what replaced them. Times below are
+microseconds for one call, from `bench/collectives` on an idle 32-core AMD machine. There a UDP send costs its caller about
+17 µs, which decides most of what follows. Runs of one configuration differ by up to 20%, so small differences mean nothing.
+
+## Ranks that disagree
+
+MPI picks an algorithm by the call and its size. Ranks that disagree then wait for different peers, and no message ever
+meets a receive that could find it wrong. Three ways out were considered; only the last was built.
+
+| option | cost | why not |
+|---|---|---|
+| Compare signatures once a call has stalled for a while | none while all is well | Two ranks that both take themselves for the root of a broadcast never stall. It needs a clock, and a history of calls. |
+| Compare them in the background, and let a broadcast's root return at once | the same messages, off the critical path | The root learns of the error one call late, or never. |
+| **Every call includes one exchange over a fixed tree** | a broadcast takes as long as a barrier | |
+
+Small data rides in the exchange, so a barrier, all-reduce or all-gather pays nothing for the check. The price is paid by
+small broadcasts in a run, which MPI pipelines: at 4 x 2, 512 bytes take 31 against MPI's 17. We kept the guarantee. It
+also bounds how far ranks can drift apart, which is why eight bits of sequence number suffice and no queue of unexpected
+messages can grow.
+
+A failed group stays failed. Failing only the one call looks friendlier, but if the cause was a rank that skipped a call,
+every later call would be matched with the wrong one, and those of equal signature would succeed with nonsense.
+
+## One hierarchy, and no ring
+
+The plan was trees for small data and rings for large. A ring over 1,000 machines has 2,000 steps, each of which can lose a
+packet, and its order of summation differs from segment to segment. A tree whose inner nodes are served by another rank for
+each segment moves the same bytes over each link in a few hops, uses all cores of a machine, works for uneven machines
+without special cases, and keeps one order of summation for every size. So there is no ring.
+
+The algorithms are coroutines and not precomputed schedules, as in LibNBC. Forwarding uneven all-to-all blocks needs sizes
+that are only known on the way, and a schedule for 1 GiB would have 100,000 entries.
+
+## What measuring changed
+
+**Gateways.** At first one rank of each machine sent to all other machines, one packet after another. Letting the ranks
+beside it send at the same time adds two hops through shared memory, and still wins:
+
+| all-reduce of 8 bytes, `clean` | one sender | gateways | Open MPI |
+|---|---|---|---|
+| 4 x 2 | 51 | 35-40 | 42 |
+| 3 x 8 | 53 | 34-37 | 64 |
+| 8 x 3 (one sender: a star) | 112 | 70 | 98 |
+
+**Segments.** The first guess was one segment for each rank, of at least 16 KiB. For 64 KiB, 4 x 2 was fastest with 32 KiB
+(182, against 212 with 16 KiB, 266 with 8 KiB and 295 uncut) and 3 x 8 with 8 to 16 KiB (255, against 349 and 482). In both
+that is one segment for each rank of a *machine*, which became the rule. At 16 MB, segments from 64 KiB to 1 MiB, and 32 or 64
+lanes, were within the noise of each other.
+
+**The limit of the exchange** was 8 KiB at first. At 3 x 8 an all-reduce took 81 at 8 KiB and 228 at 16 KiB, so the limit
+went to the largest inject, where it takes 112.
+
+**Buffered sends.** A send that waits for its delivery ACK makes the receiver pay for a packet with nothing else in it.
+Copying messages of up to 64 KiB took a 64 KiB broadcast at 3 x 8 from 159 to 131, and an all-reduce from 258 to 227. It
+made the all-to-all of 64 KiB blocks slower, 3,405 against 2,862, since that copies 1 MiB a call. So a call copies only so
+much. A buffered send can fail after its call has returned, while its receiver has not yet posted a receive and so never
+notices. That is why the runtime looks once a second while any is outstanding, and keeps the last few groups after their
+removal.
+
+**Bundling in the all-to-all**, at 3 x 8: 167 against 290 directly for blocks of 512 bytes, 255 against 296 at 1 KiB, and 792
+against 410 at 4 KiB. The boundary is 2 KiB.
+
+**No gain:** starting the data before the exchange and not after it.
+
+**A rank that talked to 1,149 others.** The simulator showed this at 8,000 ranks. In a reduce-scatter of 8-byte blocks, one
+segment had 1,024 owners. Segments now have at most 128, on average.
+
