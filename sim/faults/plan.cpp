@@ -6,6 +6,8 @@
 #include <array>
 #include <bit>
 
+#include "faults/hub_plan.hpp"
+
 namespace sennit::sim {
 namespace {
 
@@ -169,6 +171,7 @@ Plan Plan::draw(std::uint64_t seed) {
     plan.topology.hosts = std::max(plan.topology.hosts, 3U);
     plan.topology.path_faults = {.broken_flows = pick(random, {0.0, 0.0, 0.1, 0.3}), .seed = seed};
   }
+  if (has_hubs(seed)) reshape_for_hubs(plan.topology, random);
   plan.climate = draw_climate(random, plan.topology);
   plan.climate_lasts = random.chance(0.5);
   plan.mix = draw_mix(random);
@@ -187,6 +190,7 @@ Plan Plan::draw(std::uint64_t seed) {
   }
   plan.faults = draw_faults(random, plan.start, plan.topology.nodes());
   plan.flurries = draw_flurries(random, plan);
+  if (has_hubs(seed)) add_hubs(plan, random);
   plan.healed = plan.start;
   for (const Fault& fault : plan.faults)
     plan.healed = std::max(plan.healed, fault.end == kNever ? fault.begin : fault.end);
@@ -213,6 +217,11 @@ std::string Plan::describe() const {
         limits.burst_packets, limits.packet_bytes, limits.burst_pieces, limits.send_depth, limits.receive_bytes,
         settings.send_queue, settings.receive_queue, settings.eager_bytes, settings.unexpected_bytes,
         settings.unexpected_messages, settings.reorder_bytes);
+  }
+  if (processes[0].shares_liveness) {
+    text += fmt::format("hubs: a job of {}, in which n1 has {} peers; {} s a packet, {} s for a core\n",
+                        processes[0].library.job_size, processes[1].library.phantom_peers,
+                        to_seconds(topology.tunnel_time), to_seconds(processes[0].core_wait));
   }
   for (const Fault& fault : faults) {
     text += fmt::format("{} of n{}{} from {:.6f} {}\n", kFaultNames[static_cast<int>(fault.kind)], fault.node,

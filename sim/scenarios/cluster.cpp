@@ -21,6 +21,7 @@ ProcessOptions process_options(const ScenarioOptions& scenario) {
   ProcessOptions options;
   Settings& settings = options.library.settings = scenario.settings;
   options.socket.limits.receive_bytes = scenario.socket_bytes;
+  options.shares_liveness = true;
   options.core_wait = scenario.core_wait;
   if (scenario.naive) {
     settings.send_queue = settings.receive_queue = settings.unexpected_messages = 1 << 24;
@@ -78,7 +79,7 @@ void Member::completed(Completion& completion, PeerIndex peer, Counter*, bool) {
 void Member::peer_changed(PeerEvent&, PeerIndex) { ++cluster_.failures_; }
 
 Cluster::Cluster(const ScenarioOptions& options, Node nodes)
-    : Shards(with_room_for(options.topology, nodes), options.seed), hosts_(topology().hosts) {
+    : Shards(with_room_for(options.topology, nodes), options.seed) {
   set_climate({.loss = options.loss});
   ProcessOptions process = process_options(options);
   // The ranks of a real job hold everybody's address. Here they learn one when they need it, to save memory.
@@ -87,7 +88,6 @@ Cluster::Cluster(const ScenarioOptions& options, Node nodes)
     Random host(options.seed + topology().host_of(node));
     process.socket.clock = {now(), host.between({}, std::chrono::hours(1000)),
                             (2 * host.fraction() - 1) * Clock::kMostDrift};
-    process.library.open_shared_liveness = [this, host = topology().host_of(node)] { return hosts_[host].open(); };
     members_.push_back(std::make_unique<Member>(*this, world_of(node), node, process));
   }
 }

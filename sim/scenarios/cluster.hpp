@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "scenarios/scenario.hpp"
-#include "world/host_memory.hpp"
 #include "world/process.hpp"
 #include "world/shards.hpp"
 
@@ -80,7 +79,6 @@ class Cluster : public Shards {
  private:
   friend Member;
 
-  std::vector<HostMemory> hosts_;
   std::vector<std::unique_ptr<Member>> members_;
   std::atomic<Node> working_ = 0;
   std::atomic<std::uint64_t> failures_ = 0;

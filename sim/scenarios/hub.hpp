@@ -8,12 +8,17 @@ namespace sennit::sim {
 struct HubOptions {
   enum class Fault : std::uint8_t {
     pause,
-    cut,   ///< No packet gets through anywhere.
-    kill,  ///< The hub stops for good, and nothing on its machine says so.
+    cut,         ///< No packet gets through anywhere.
+    cut_in,      ///< None reaches the hub.
+    cut_out,     ///< None leaves it.
+    narrow,      ///< Only those reach it that are too small for data.
+    kill,        ///< The hub stops for good, and nothing on its machine says so.
+    neighbours,  ///< All waiters of each machine but one are paused.
   };
 
   std::uint32_t waiters = 7999;
   Fault fault = Fault::pause;
+  /// Under 5 s, nothing may fail. Over 10 s, all that the fault touches must, in time, and nothing else.
   Duration length = std::chrono::milliseconds(4900);
   /// The waiters wait in sends that the hub has not matched, so it must watch them too. Otherwise they wait in
   /// receives.

@@ -27,6 +27,8 @@ struct Climate {
 
 /// Packets from one node to another are lost for a while: all of them, or only those above a size.
 struct Cut {
+  static constexpr Node kAnyone = ~0U;
+
   Node from = 0, to = 0;
   Time begin, end;
   std::size_t above_bytes = 0;

@@ -23,10 +23,16 @@ std::unique_ptr<Socket> open_socket(World& world, Node node, const ProcessOption
   return std::make_unique<Socket>(world, node, options.socket);
 }
 
-reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDirectory& directory, Random& random) {
+reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDirectory& directory, World& world,
+                                      Node node) {
   reliable::Options options = process.library;
+  if (process.shares_liveness) {
+    options.open_shared_liveness = [&world, node] {
+      return world.host_memories[world.topology().host_of(node)].open();
+    };
+  }
   Digest incarnation;
-  for (std::byte& byte : incarnation) byte = std::byte(random.next());
+  for (std::byte& byte : incarnation) byte = std::byte(world.random.next());
   options.incarnation_secret = Secret(incarnation);
   options.directory = &directory;
   options.job_key =
@@ -46,7 +52,7 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       messenger_(options.library.settings, statistics_, regions_, *this, options.most_expanded_peers),
       socket_(open_socket(world, node, options)),
       transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
-                                          for_new_incarnation(options, directory_, world.random))) {
+                                          for_new_incarnation(options, directory_, world, node))) {
   socket_->set_owner(*this);
   messenger_.attach(*transport_);
 }

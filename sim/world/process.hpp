@@ -31,7 +31,8 @@ struct ProcessOptions {
   SocketOptions socket;
   std::optional<DeviceOptions> device;
   Duration wake_delay = std::chrono::microseconds(2);  ///< From a packet's arrival to the turn that takes it.
-  Duration core_wait{};  ///< If not 0, a process that a packet wakes first waits up to so long for its core.
+  bool shares_liveness = false;  ///< With the other processes of its host, which must have the same clock.
+  Duration core_wait{};          ///< If not 0, a process that a packet wakes first waits up to so long for its core.
 };
 
 class Process final : private Event, private Socket::Owner, private messaging::Sink {

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <cstdio>
+#include <map>
 
 #include "base/assert.hpp"
+#include "world/host_memory.hpp"
 #include "world/network.hpp"
 #include "world/scheduler.hpp"
 #include "world/trace.hpp"
@@ -28,6 +30,7 @@ struct World {
   Scheduler scheduler;
   Trace trace;
   Network network;
+  std::map<std::uint32_t, HostMemory> host_memories;
 };
 
 }  // namespace sennit::sim

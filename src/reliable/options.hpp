@@ -33,6 +33,8 @@ struct Options {
   std::size_t most_waiters = 8192;
   /// For the rate contract, if the job has more processes than this endpoint knows the addresses of.
   std::uint32_t job_size = 0;
+  /// Counted as if they had sessions here. With it, the simulator puts a hub in a run of a few processes.
+  std::uint32_t phantom_peers = 0;
   /// Opens what the processes of this machine share about their peers. It is called at most once, and may return null.
   std::function<SharedLiveness*()> open_shared_liveness{};
   std::optional<FixedPolicy> fixed_policy{};

@@ -29,6 +29,7 @@ SharedState::SharedState(DatagramProvider& provider, TransportClient& client, Pe
       liveness(options.settings.peer_timeout, network.random.next(),
                {.peers = &peers,
                 .job_size = options.job_size,
+                .phantom_peers = options.phantom_peers,
                 .own_port = provider.address().port,
                 .own_incarnation = sessions.incarnation(),
                 .incarnation_of = [this](PeerIndex peer) { return incarnation_in(sessions[peer]); },

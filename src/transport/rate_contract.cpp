@@ -19,9 +19,11 @@ constexpr Duration kGapOfDoubling = std::chrono::seconds(4);
 // answer is not missed any sooner.
 constexpr int kSpeedOfFastPeer = 1000;
 
-// How many tries must fit in the part of the deadline that a harmless outage leaves: 5 without loss, and more with it,
+// How many tries must fit in the part of the deadline that a harmless outage leaves: 3 without loss, and more with it,
 // so that all of them fail about once in a hundred million.
-constexpr double kLeastTries = 5, kTriesPerLoss = 120, kMostTries = 28;
+constexpr double kLeastTries = 3, kTriesPerLoss = 120, kMostTries = 28;
+// Unanswered probes cost a peer no answers, and stop at its first, so it can bear more of them than the gap allows.
+constexpr int kRetriesInGap = 5;
 constexpr float kLossGain = 1.0F / 32;
 
 // A process spreads its own keepalives so that it sends at most one in this time.
@@ -84,7 +86,8 @@ bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now)
   const bool backed_off = overdue && now - machine >= scaled(now - std::max(since, answered), share);
   // A neighbour's later packet has been answered, so ours is lost, and only we can make up for it.
   const bool overtaken = answered > own && now - own >= proof_interval();
-  if (!backed_off && !overtaken && now < turn_at(own, advertised, std::max(machine, own), retry_interval()))
+  if (!backed_off && !overtaken &&
+      now < turn_at(own, advertised / kRetriesInGap, std::max(machine, own), retry_interval()))
     return false;
   note_asked(peer, shared, now);
   return true;
@@ -92,25 +95,27 @@ bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now)
 
 Time RateContract::keepalive_due(PeerIndex peer, const Evidence& evidence, std::size_t watched, Time now) {
   const Time own = std::max(last_asked(peer, now), evidence.own_proof);
-  const Time machine = std::max(last_asked_about(peer, evidence, now), evidence.proof);
+  const Question last = last_question(peer, evidence, now);
+  const Time machine = std::max(last.asked, evidence.proof);
   const Duration affordable = std::min(kTimePerKeepalive * static_cast<Duration::rep>(watched), proof_interval());
-  if (machine <= evidence.proof + kProofResolution) {
+  if (!last.unanswered && evidence.silence < last_resort()) {
     // Where answers lag, the machines are short of time, and every keepalive wakes two processes.
     const Duration unhurried = std::min(least_keepalive_interval() + kLagsInInterval * lag_, proof_interval());
     const Duration least = std::max(unhurried, affordable);
-    return std::max(turn_at(own, gap(peer), machine, proof_interval()), own + least);
+    return std::min(std::max(turn_at(own, gap(peer), machine, proof_interval()), own + least),
+                    now + last_resort() - evidence.silence);
   }
   const Time soonest = std::max(machine + deadline_ / 128, own + affordable);
-  const Time usual = turn_at(own, gap(peer), machine, retry_interval());
+  const Time usual = turn_at(own, gap(peer) / kRetriesInGap, machine, retry_interval());
   return std::max(soonest, std::min(usual, now + last_resort() - evidence.silence));
 }
 
 void RateContract::sent_keepalive(PeerIndex peer, const Evidence& evidence, Time now) {
-  const bool retry = last_asked_about(peer, evidence, now) > evidence.proof + kProofResolution;
+  const bool retry = last_question(peer, evidence, now).unanswered;
   note_asked(peer, shared_for(peer, evidence), now);
-  if (RemoteMachine* machine = machine_of(peer)) machine->asked = now;
-  records_[peer].keepalive_unanswered = true;
-  records_[peer].keepalive_was_retry = retry;
+  if (RemoteMachine* machine = machine_of(peer)) *machine = {now, machine->proof, true};
+  records_[peer].by_keepalive = true;
+  records_[peer].as_retry = retry;
 }
 
 void RateContract::proved_alive(PeerIndex peer, Time then, bool padded, Time now) {
@@ -118,18 +123,20 @@ void RateContract::proved_alive(PeerIndex peer, Time then, bool padded, Time now
     const Address& address = setting_.peers->address_of(peer);
     shared->note_proof(address, SharedLiveness::kAnyIncarnation, then);
     if (padded) shared->note_proof(address, setting_.incarnation_of(peer), then);
+    if (padded) shared->note_answer(address, now);
   }
   Record& record = records_[peer];
-  if (!record.keepalive_unanswered || then < last_asked(peer, now)) return;
-  record.keepalive_unanswered = false;
+  record.unanswered = false;
+  if (!record.by_keepalive || then < last_asked(peer, now)) return;
+  record.by_keepalive = false;
   // A slow answer draws retries although nothing is lost. A silence of any length counts as one loss.
   if (now - then > deadline_ / 128) return;
-  own_loss_ = loss() + kLossGain * ((record.keepalive_was_retry ? 1.0F : 0.0F) - loss());
+  own_loss_ = loss() + kLossGain * ((record.as_retry ? 1.0F : 0.0F) - loss());
   if (shared_ != nullptr) shared_->set_loss(own_loss_);
 }
 
 void RateContract::machine_answered(PeerIndex peer, Time then) {
-  if (RemoteMachine* machine = machine_of(peer)) machine->answered = std::max(machine->answered, then + Ticks(1));
+  if (RemoteMachine* machine = machine_of(peer)) *machine = {machine->asked, std::max(machine->proof, then), false};
 }
 
 RateContract::RemoteMachine* RateContract::machine_of(PeerIndex peer) {
@@ -163,13 +170,22 @@ Time RateContract::neighbours_proof(PeerIndex peer, Time now) {
   return shared->last_proof(setting_.peers->address_of(peer), setting_.incarnation_of(peer), now);
 }
 
-Time RateContract::last_asked_about(PeerIndex peer, const Evidence& evidence, Time now) {
-  const Time asked = machine_last_asked(peer, shared_for(peer, evidence), now);
+RateContract::Question RateContract::last_question(PeerIndex peer, const Evidence& evidence, Time now) {
+  Question last{last_asked(peer, now), records_[peer].unanswered != 0};
+  if (const SharedLiveness* shared = shared_for(peer, evidence)) {
+    const Address& address = setting_.peers->address_of(peer);
+    const Time neighbours = shared->last_probe(address, now);
+    if (neighbours > last.asked + Ticks(1)) last = {neighbours, true};
+    if (shared->last_answer(address, now) > last.asked) last.unanswered = false;
+  }
   const RemoteMachine* machine = may_be_vouched(peer, evidence) ? machine_of(peer) : nullptr;
-  if (machine == nullptr || evidence.silence >= last_resort()) return asked;
   // Asking its machine does not help a peer that the machine's last answer left out.
-  const bool left_out = machine->answered > evidence.proof + least_keepalive_interval() * 9 / 8;
-  return left_out || machine->asked <= machine->answered ? asked : std::max(asked, machine->asked);
+  if (machine != nullptr && machine->asked >= last.asked && evidence.silence < last_resort() &&
+      machine->proof <= evidence.proof + least_keepalive_interval() * 9 / 8) {
+    last = {machine->asked, machine->unanswered};
+  }
+  last.unanswered &= last.asked > evidence.proof + kProofResolution;
+  return last;
 }
 
 // Rounded down, so that it is never later than the timestamp of the packet.
@@ -185,6 +201,7 @@ Time RateContract::machine_last_asked(PeerIndex peer, const SharedLiveness* shar
 
 void RateContract::note_asked(PeerIndex peer, SharedLiveness* shared, Time now) {
   records_[peer].asked = ticks_of(now) % (1U << kTickBits);
+  records_[peer].unanswered = true;
   if (shared != nullptr) shared->note_probe(setting_.peers->address_of(peer), now);
 }
 

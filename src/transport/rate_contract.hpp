@@ -37,6 +37,7 @@ class RateContract {
   struct Setting {
     const PeerTable* peers = nullptr;
     std::uint32_t job_size = 0;  ///< If the job has more processes than `peers` holds.
+    std::uint32_t phantom_peers = 0;
     std::uint16_t own_port = 0;
     std::uint64_t own_incarnation = 0;
     /// That of the peer's open session, or `kAnyIncarnation`.
@@ -98,19 +99,28 @@ class RateContract {
  private:
   static constexpr Duration kGapPerPeer = std::chrono::microseconds(2500);
 
-  static constexpr int kTickBits = 21;
+  static constexpr int kTickBits = 20;
 
   struct Record {
-    std::uint32_t asked : kTickBits = 0;  ///< When this process last did, in ticks that wrap after 18 minutes.
+    std::uint32_t asked : kTickBits = 0;  ///< When this process last did, in ticks that wrap after 9 minutes.
     std::uint32_t gap_root : 8 = 0;       ///< The square root of the advertised milliseconds, rounded up; else 0.
     std::uint32_t met : 1 = 0;
-    std::uint32_t keepalive_unanswered : 1 = 0;
-    std::uint32_t keepalive_was_retry : 1 = 0;
+    std::uint32_t unanswered : 1 = 0;  ///< No proof has arrived since it asked.
+    std::uint32_t by_keepalive : 1 = 0;
+    std::uint32_t as_retry : 1 = 0;
   };
 
   struct RemoteMachine {
     Time asked = SharedLiveness::kUnknown;
-    Time answered = SharedLiveness::kUnknown;
+    Time proof = SharedLiveness::kUnknown;
+    bool unanswered = false;
+  };
+
+  /// The last packet whose answer may prove a peer alive.
+  struct Question {
+    Time asked;
+    /// No answer has arrived since. One to an earlier question will do: it shows that the peer is slow and not gone.
+    bool unanswered = false;
   };
 
   Duration peers_gap(PeerIndex peer);
@@ -120,8 +130,7 @@ class RateContract {
   SharedLiveness* shared_for(PeerIndex peer, const Evidence& evidence);
   /// Null unless this process has too many peers to ask each for itself, and not far fewer than the peer has.
   RemoteMachine* machine_of(PeerIndex peer);
-  /// When anything was last sent whose answer may prove the peer alive.
-  Time last_asked_about(PeerIndex peer, const Evidence& evidence, Time now);
+  Question last_question(PeerIndex peer, const Evidence& evidence, Time now);
   Time last_asked(PeerIndex peer, Time now);
   Time machine_last_asked(PeerIndex peer, const SharedLiveness* shared, Time now);
   void note_asked(PeerIndex peer, SharedLiveness* shared, Time now);
@@ -139,7 +148,7 @@ class RateContract {
   SharedLiveness* shared_ = nullptr;
   PerPeer<Record> records_;
   std::map<decltype(Address::ip), RemoteMachine> machines_;
-  std::uint32_t peers_met_ = 0;
+  std::uint32_t peers_met_ = setting_.phantom_peers;
   float own_loss_ = 0;
   Duration lag_{};
 };

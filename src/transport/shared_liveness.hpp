@@ -46,6 +46,9 @@ class SharedLiveness {
   void note_probe(const Address& peer, Time now) { write(key_of(peer, kProbe), now); }
   Time last_probe(const Address& peer, Time now) const { return read(key_of(peer, kProbe), now); }
 
+  void note_answer(const Address& peer, Time now) { write(key_of(peer, kAnswer), now); }
+  Time last_answer(const Address& peer, Time now) const { return read(key_of(peer, kAnswer), now); }
+
   void note_proof(const Address& peer, std::uint64_t incarnation, Time then) { write(key_of(peer, incarnation), then); }
   Time last_proof(const Address& peer, std::uint64_t incarnation, Time now) const {
     return read(key_of(peer, incarnation), now);
@@ -61,7 +64,7 @@ class SharedLiveness {
 
  private:
   static constexpr std::size_t kMostNeighbours = 512;
-  static constexpr std::uint64_t kProbe = ~kAnyIncarnation;
+  static constexpr std::uint64_t kProbe = ~kAnyIncarnation, kAnswer = kProbe - 1;
 
   static std::uint64_t key_of(const Address& peer, std::uint64_t topic);
   std::atomic_ref<std::uint64_t> word_of(std::uint64_t key) const;

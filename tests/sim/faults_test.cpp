@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "faults/hub_plan.hpp"
 #include "faults/plan.hpp"
 #include "faults/seed_sweep.hpp"
 
@@ -21,6 +22,7 @@ TEST_P(Seeds, BreakNoPromise) { expect_clean({.first_seed = GetParam(), .runs = 
 
 INSTANTIATE_TEST_SUITE_P(Faults, Seeds, testing::Values(1, 1001, 2001, 3001));
 INSTANTIATE_TEST_SUITE_P(WithDetours, Seeds, testing::Values(kFirstSeedWithDetours, kFirstSeedWithDetours + 1000));
+INSTANTIATE_TEST_SUITE_P(Hubs, Seeds, testing::Values(kFirstHubSeed));
 
 // Each of these once found a bug: journal/simulator.md.
 TEST(Faults, SeedsThatOnceFailed) {

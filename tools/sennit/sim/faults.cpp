@@ -66,7 +66,8 @@ void print_text(const Arguments& arguments, const sim::SeedSweepResult& result) 
 
 void define_sweep(CLI::App& command, const std::shared_ptr<Arguments>& arguments) {
   sim::SeedSweepOptions& sweep = arguments->sweep;
-  command.add_option("--seed", sweep.first_seed, "The first run's seed; the others follow it");
+  command.add_option("--seed", sweep.first_seed,
+                     "The first run's seed; the others follow it. From 1000000000 on, runs have hubs");
   auto* runs = command.add_option("--runs", sweep.runs, "How many runs");
   command.add_option("--jobs", sweep.jobs, "Worker processes")->check(CLI::Range(1, 256));
   command.add_option("--violations", sweep.most_violations, "Stop after so many")->check(CLI::Range(1, 1000));

@@ -183,7 +183,9 @@ void define_hub(CLI::App& command) {
   using enum sim::HubOptions::Fault;
   const auto options = std::make_shared<sim::HubOptions>();
   add_count(command, "--waiters", options->waiters, "How many");
-  const std::map<std::string, sim::HubOptions::Fault> faults{{"pause", pause}, {"cut", cut}, {"kill", kill}};
+  const std::map<std::string, sim::HubOptions::Fault> faults{
+      {"pause", pause},   {"cut", cut},   {"cut-in", cut_in},        {"cut-out", cut_out},
+      {"narrow", narrow}, {"kill", kill}, {"neighbours", neighbours}};
   command.add_option("--fault", options->fault, "What happens to the hub")->transform(CLI::CheckedTransformer(faults));
   add_duration<std::milli>(command, "--fault-ms", options->length, "For how long; 4900 by default");
   command.add_flag("--sending", options->sending, "They wait in sends that the hub has not matched, not in receives");
