@@ -98,16 +98,16 @@ Time RateContract::keepalive_due(PeerIndex peer, const Evidence& evidence, std::
   const Question last = last_question(peer, evidence, now);
   const Time machine = std::max(last.asked, evidence.proof);
   const Duration affordable = std::min(kTimePerKeepalive * static_cast<Duration::rep>(watched), proof_interval());
-  if (!last.unanswered && evidence.silence < last_resort()) {
+  const Time last_resort_at = last.lagging ? kNever : now + last_resort() - evidence.silence;
+  if (!last.unanswered && now < last_resort_at) {
     // Where answers lag, the machines are short of time, and every keepalive wakes two processes.
     const Duration unhurried = std::min(least_keepalive_interval() + kLagsInInterval * lag_, proof_interval());
     const Duration least = std::max(unhurried, affordable);
-    return std::min(std::max(turn_at(own, gap(peer), machine, proof_interval()), own + least),
-                    now + last_resort() - evidence.silence);
+    return std::min(std::max(turn_at(own, gap(peer), machine, proof_interval()), own + least), last_resort_at);
   }
   const Time soonest = std::max(machine + deadline_ / 128, own + affordable);
   const Time usual = turn_at(own, gap(peer) / kRetriesInGap, machine, retry_interval());
-  return std::max(soonest, std::min(usual, now + last_resort() - evidence.silence));
+  return std::max(soonest, std::min(usual, last_resort_at));
 }
 
 void RateContract::sent_keepalive(PeerIndex peer, const Evidence& evidence, Time now) {
@@ -118,16 +118,23 @@ void RateContract::sent_keepalive(PeerIndex peer, const Evidence& evidence, Time
   records_[peer].as_retry = retry;
 }
 
+void RateContract::heard(PeerIndex peer, Time then, Time now) {
+  SharedLiveness* shared = shared_for(peer);
+  if (shared == nullptr) return;
+  const Address& address = setting_.peers->address_of(peer);
+  if (then - kProofResolution <= shared->last_proof(address, SharedLiveness::kAnyIncarnation, now)) return;
+  shared->note_proof(address, SharedLiveness::kAnyIncarnation, then);
+  shared->note_answer(address, now);
+}
+
 void RateContract::proved_alive(PeerIndex peer, Time then, bool padded, Time now) {
-  if (SharedLiveness* shared = shared_for(peer)) {
-    const Address& address = setting_.peers->address_of(peer);
-    shared->note_proof(address, SharedLiveness::kAnyIncarnation, then);
-    if (padded) shared->note_proof(address, setting_.incarnation_of(peer), then);
-    if (padded) shared->note_answer(address, now);
+  heard(peer, then, now);
+  if (SharedLiveness* shared = padded ? shared_for(peer) : nullptr) {
+    shared->note_proof(setting_.peers->address_of(peer), setting_.incarnation_of(peer), then);
   }
   Record& record = records_[peer];
   record.unanswered = false;
-  if (!record.by_keepalive || then < last_asked(peer, now)) return;
+  if (!record.by_keepalive || !padded || then < last_asked(peer, now)) return;
   record.by_keepalive = false;
   // A slow answer draws retries although nothing is lost. A silence of any length counts as one loss.
   if (now - then > deadline_ / 128) return;
@@ -176,7 +183,12 @@ RateContract::Question RateContract::last_question(PeerIndex peer, const Evidenc
     const Address& address = setting_.peers->address_of(peer);
     const Time neighbours = shared->last_probe(address, now);
     if (neighbours > last.asked + Ticks(1)) last = {neighbours, true};
-    if (shared->last_answer(address, now) > last.asked) last.unanswered = false;
+    // An answer is not missed until twice as long has passed as the last one took.
+    const Time answer = shared->last_answer(address, now);
+    const Time question = shared->last_proof(address, SharedLiveness::kAnyIncarnation, now);
+    const Duration latency = question != SharedLiveness::kUnknown && answer > question ? answer - question : Duration{};
+    last.lagging = answer > now - 2 * latency;
+    if (answer > last.asked || last.lagging) last.unanswered = false;
   }
   const RemoteMachine* machine = may_be_vouched(peer, evidence) ? machine_of(peer) : nullptr;
   // Asking its machine does not help a peer that the machine's last answer left out.

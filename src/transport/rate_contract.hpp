@@ -74,9 +74,11 @@ class RateContract {
   Time keepalive_due(PeerIndex peer, const Evidence& evidence, std::size_t watched, Time now);
   void sent_keepalive(PeerIndex peer, const Evidence& evidence, Time now);
   /// Whether the keepalive that was last sent follows one that went unanswered.
-  bool keepalive_is_retry(PeerIndex peer) { return records_[peer].keepalive_was_retry; }
+  bool keepalive_is_retry(PeerIndex peer) { return records_[peer].as_retry; }
   /// The peer has answered what we sent `then`. `padded`: in packets large enough to prove that data can pass.
   void proved_alive(PeerIndex peer, Time then, bool padded, Time now);
+  /// The same for an answer that is no proof of life, but shows how far the peer has got with its packets.
+  void heard(PeerIndex peer, Time then, Time now);
   /// The peer has answered what we sent `then` for its whole machine.
   void machine_answered(PeerIndex peer, Time then);
   /// No peer is watched any more.
@@ -121,6 +123,7 @@ class RateContract {
     Time asked;
     /// No answer has arrived since. One to an earlier question will do: it shows that the peer is slow and not gone.
     bool unanswered = false;
+    bool lagging = false;  ///< Answers are coming, and late. Asking faster would make them later.
   };
 
   Duration peers_gap(PeerIndex peer);

@@ -117,6 +117,9 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
     shared_.liveness.answered(active_.peer, asked, ack.padded_answer, now_);
     if (ack.padded_answer) take_roll_call(shared_, active_.peer, ack.padding, asked);
   }
+  if (!proves_life && newest && ack.echo) {
+    shared_.liveness.contract().heard(active_.peer, std::min(wire::time_of(*ack.echo), now_), now_);
+  }
   if (!proves_life && active_.out.idle() && active_.in.stuck_for(now_) == Duration::zero()) {
     // Data that has passed both ways is as good as padding.
     shared_.liveness.alive_at(active_.peer, std::min(active_.full_size_sent_at, active_.full_size_arrived_at));
