@@ -40,6 +40,13 @@ std::uint32_t ticks_of(Time time) {
 
 Duration scaled(Duration span, double factor) { return std::chrono::duration_cast<Duration>(span * factor); }
 
+/// An answer is not missed until twice as long has passed as the last one to this machine took.
+Duration patience(const SharedLiveness& shared, const Address& peer, Time now) {
+  const Time answer = shared.last_answer(peer, now);
+  const Time question = shared.last_proof(peer, SharedLiveness::kAnyIncarnation, now);
+  return question != SharedLiveness::kUnknown && answer > question ? 2 * (answer - question) : Duration::zero();
+}
+
 /// When (t - own) / gap + (t - machine) / interval reaches 1.
 Time turn_at(Time own, Duration gap, Time machine, Duration interval) {
   return own + scaled(machine + interval - own, 1.0 * gap / (gap + interval));
@@ -79,6 +86,8 @@ bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now)
   const Time answered = shared != nullptr
                             ? shared->last_proof(setting_.peers->address_of(peer), SharedLiveness::kAnyIncarnation, now)
                             : since;
+  const bool lagging = shared != nullptr && now - own < patience(*shared, setting_.peers->address_of(peer), now);
+  if (lagging && !lossy && answered <= own && now - own < proof_interval()) return false;
   // Waiting for a fixed share of the time that has already passed is a geometric back-off.
   const Duration advertised = gap(peer);
   const double share = std::min(1.0 * advertised / (advertised + kGapOfDoubling), lossy ? 0.25 : 0.75);
@@ -183,11 +192,8 @@ RateContract::Question RateContract::last_question(PeerIndex peer, const Evidenc
     const Address& address = setting_.peers->address_of(peer);
     const Time neighbours = shared->last_probe(address, now);
     if (neighbours > last.asked + Ticks(1)) last = {neighbours, true};
-    // An answer is not missed until twice as long has passed as the last one took.
     const Time answer = shared->last_answer(address, now);
-    const Time question = shared->last_proof(address, SharedLiveness::kAnyIncarnation, now);
-    const Duration latency = question != SharedLiveness::kUnknown && answer > question ? answer - question : Duration{};
-    last.lagging = answer > now - 2 * latency;
+    last.lagging = answer > now - patience(*shared, address, now);
     if (answer > last.asked || last.lagging) last.unanswered = false;
   }
   const RemoteMachine* machine = may_be_vouched(peer, evidence) ? machine_of(peer) : nullptr;

@@ -92,6 +92,8 @@ Credit* GrantScheduler::grant_next(Time now) {
     write_off_at_ = kNever;
 
     std::uint64_t bytes = std::min(worth, free);
+    // The slack beyond the demand is not in flight, and without it the last few bytes would need a grant of their own.
+    if (credit.limit + bytes >= credit.demand) bytes = worth;
     if (credit.limit + bytes < credit.demand && bytes > packet_) bytes -= bytes % packet_;
     credit.limit += bytes;
     granted_ += bytes;

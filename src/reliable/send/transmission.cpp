@@ -1,5 +1,6 @@
 #include "reliable/send/transmission.hpp"
 
+#include "reliable/session/keepalive.hpp"
 #include "reliable/session/roll_call.hpp"
 
 namespace sennit::reliable {
@@ -32,10 +33,12 @@ bool Transmission::run(std::size_t most_packets) {
   choose_path(out_.must_probe());
   send_retransmissions();
   send_new_data();
+  const bool requests = backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull();
+  // A request is answered anyway, so it may as well earn a proof of life.
+  if (requests && !sent_ack_ && long_silent(shared_, active_.peer, now_)) active_.owes_padded_probe = true;
   if (active_.owes_padded_probe || active_.owes_padded_answer) [[unlikely]] {
     send_padded_ack();
   }
-  const bool requests = backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull();
   if (!sent_ack_ && (sent_new_data_ || requests || out_.must_probe() || active_.in.urgency() >= AckUrgency::soon)) {
     send_lone_ack();
   }
