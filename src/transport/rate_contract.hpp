@@ -70,6 +70,8 @@ class RateContract {
   /// Whether a timer may probe now for what has been unanswered `since` then. If so, the probe is counted as sent.
   /// `lossy`: packets have lately been lost, so loss is a likelier cause than overload.
   bool admit_probe(PeerIndex peer, Time since, bool lossy, Time now);
+  /// A packet that had to go anyway serves as a probe too.
+  void sent_probe(PeerIndex peer, Time now) { note_asked(peer, shared_for(peer), now); }
   /// `watched` is how many peers this process sends keepalives to.
   Time keepalive_due(PeerIndex peer, const Evidence& evidence, std::size_t watched, Time now);
   void sent_keepalive(PeerIndex peer, const Evidence& evidence, Time now);

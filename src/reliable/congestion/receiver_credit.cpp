@@ -108,7 +108,8 @@ Credit* GrantScheduler::grant_next(Time now) {
 wire::Offset GrantScheduler::announce(Credit& credit) const {
   if (credit.active && !credit.wants_more()) {
     const std::uint64_t share = cwnd_.window() / senders_ / (queue_.empty() ? 1 : 2);
-    credit.limit = std::max(credit.demand, std::min(credit.ceiling, credit.demand + (share < packet_ ? 0 : share)));
+    const wire::Offset granted = std::min(credit.limit, credit.demand + 2 * kLeastUsefulGrant);
+    credit.limit = std::max(granted, std::min(credit.ceiling, credit.demand + (share < packet_ ? 0 : share)));
   }
   return credit.limit;
 }

@@ -104,6 +104,8 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       break;
     case Sessions::Verdict::reconfirm:
       if (session.active != nullptr) session.active->echo_in_hellos(hello);
+      // A second answer to our first hellos shows only that the peer is behind with its reading.
+      if (hello.echo == session.nonce && session.active != nullptr && session.active->shaking_hands()) break;
       send(peer, shared_.sessions.hello_to(peer, hello.timestamp, now), hello.padded, now);
       break;
   }
