@@ -6,8 +6,9 @@ namespace sennit::sim {
 
 bool NetworkFaults::is_cut(Node from, Node to, std::size_t size_bytes, Time now) const {
   return std::ranges::any_of(cuts_, [&](const Cut& cut) {
-    return (from - cut.from < cut.width || cut.from == Cut::kAnyone) && (to - cut.to < cut.width || cut.to == Cut::kAnyone) &&
-           cut.begin <= now && now < cut.end && size_bytes > cut.above_bytes;
+    return (from - cut.from < cut.width || cut.from == Cut::kAnyone) &&
+           (to - cut.to < cut.width || cut.to == Cut::kAnyone) && cut.begin <= now && now < cut.end &&
+           size_bytes > cut.above_bytes;
   });
 }
 

@@ -96,7 +96,7 @@ bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now)
   // A neighbour's later packet has been answered, so ours is lost, and only we can make up for it.
   const bool overtaken = answered > own && now - own >= proof_interval();
   if (!backed_off && !overtaken &&
-      now < turn_at(own, advertised / kRetriesInGap, std::max(machine, own), retry_interval()))
+      now < turn_at(std::max(own, answered), advertised / kRetriesInGap, std::max(machine, own), retry_interval()))
     return false;
   note_asked(peer, shared, now);
   return true;
@@ -115,7 +115,7 @@ Time RateContract::keepalive_due(PeerIndex peer, const Evidence& evidence, std::
     return std::min(std::max(turn_at(own, gap(peer), machine, proof_interval()), own + least), last_resort_at);
   }
   const Time soonest = std::max(machine + deadline_ / 128, own + affordable);
-  const Time usual = turn_at(own, gap(peer) / kRetriesInGap, machine, retry_interval());
+  const Time usual = turn_at(std::max(own, evidence.proof), gap(peer) / kRetriesInGap, machine, retry_interval());
   return std::max(soonest, std::min(usual, last_resort_at));
 }
 
@@ -193,7 +193,8 @@ RateContract::Question RateContract::last_question(PeerIndex peer, const Evidenc
     const Time neighbours = shared->last_probe(address, now);
     if (neighbours > last.asked + Ticks(1)) last = {neighbours, true};
     const Time answer = shared->last_answer(address, now);
-    last.lagging = answer > now - patience(*shared, address, now);
+    const Duration wait = patience(*shared, address, now);
+    last.lagging = answer > now - wait;
     if (answer > last.asked || last.lagging) last.unanswered = false;
   }
   const RemoteMachine* machine = may_be_vouched(peer, evidence) ? machine_of(peer) : nullptr;
