@@ -83,6 +83,33 @@ One more guess was wrong. After a frame the reader looks at the next line of the
 completion. Prefetching that line a message ahead gained nothing in a ping-pong (0.771 against 0.748 µs), and slowed streams by 6 to
 14%. It was not kept.
 
+## Where that leaves it
+
+On an idle AMD machine, before [the sender's veto on a single copy](shm-large-payloads.md) was added. `bench/one-host-sweep -r 9`, against the
+better of Open MPI's own shared memory and UCX. Half a round trip of 8 bytes, with 55 ns for a cache line, takes 0.39 µs natively and 0.60 through
+the plug-in (1.65 before), against 0.18. With 222 ns it takes 0.77 natively against 0.43. The aim of 1.3 times is missed: a message still takes some
+3,000 instructions over both sides, and the largest function has a tenth of the time. Natively, the speed against the better baseline is:
+
+| | 1K | 4K | 8K | 16K | 32K | 64K | 256K | 1M |
+|---|---|---|---|---|---|---|---|---|
+| ping-pong, fresh | 0.65 | 0.79 | 0.78 | 0.89 | 0.89 | 1.17 | 1.41 | 1.27 |
+| exchange, fresh | 0.33 | 0.50 | 0.46 | 1.52 | 1.54 | 1.42 | 1.10 | 0.80 |
+| stream, fresh | 0.71 | 1.20 | 1.10 | 2.64 | 2.07 | 1.66 | 1.42 | 0.78 |
+| streams both ways, fresh | 0.99 | 1.06 | 0.88 | 1.43 | 1.28 | 0.99 | 0.96 | 0.79 |
+| ping-pong, unchanged | 0.73 | 0.95 | 0.89 | 0.88 | 0.71 | 0.83 | 0.90 | 0.83 |
+| exchange, unchanged | 0.64 | 0.78 | 0.68 | 0.81 | 0.51 | 0.64 | 0.80 | 0.72 |
+| stream, unchanged | 0.88 | 0.98 | 0.82 | 0.98 | 0.83 | 0.84 | 0.91 | 0.85 |
+| streams both ways, unchanged | 1.03 | 1.11 | 0.90 | 0.70 | 0.81 | 0.85 | 0.89 | 0.83 |
+
+A cache line took 56 ns between the cores for the fresh rows, and 225 ns for the others.
+
+Before, the unchanged rows from 64 KB up were 0.26 to 0.53. An exchange of small messages needs two crossings where the baselines need one,
+since each send waits for its delivery ACK.
+
+`bench/mpi collectives -s 1x4`, through the plug-in: 0.19 to 0.33 of Open MPI's speed at 8 bytes, 0.43 to 0.50 at 1 KB, and 0.69 to 1.97 from 16 KB.
+With `FI_SENNIT_COMPLETION=inject` the first two are 0.28 to 0.40 and 0.47 to 0.77. The small ones did not gain from the changes above, and at 1 KB
+and 16 KB most were 10 to 35% slower than before in that run. A round takes about 1.8 µs, where the ping-pong suggests 1.2; the rest is not explained.
+
 ## Earlier tables, from runs that did not take turns
 
 Two processes pinned to two cores, with default settings, at `88afee6` on an idle AMD machine: medians and ranges of 3

@@ -98,3 +98,6 @@ That cost exists only if the buffer is written again, which the sender can see a
 words of each large payload. It allows a single copy while most payloads repeat a fingerprint, and for 16 payloads after the bounce pool has run
 out, which covers transfers too large for any cache and peers that are slow to read. The receiver's timing still has the last word. Unchanged
 buffers are what the usual benchmarks send, and programs seldom do, so the sweep has both kinds.
+
+The night's share of bytes that go by a single copy fell from 11-15% to 2-3% (five runs each). Its time with the veto has not been measured on an
+idle machine. At 3 x 8 a single copy had made no difference: 0.724 s with it and 0.729 without.

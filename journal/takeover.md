@@ -34,6 +34,7 @@ kernel keeps from real-time tasks. The emulated adapter spins, so it always take
 With 64 ranks of the night on 2 cores, the progress threads took 13 to 14% of all CPU time, nearly all of it in waking and going back to
 sleep. A caller that has offered its core, or was preempted with the lock held, is overdue but will go on by itself. Each look that finds one
 now doubles the gap to the next, up to 64 ms, and any other look halves it. With a limit of 16 ms the share fell to 9.5%.
+On an idle machine, 15 steps of 100 ranks on 4 cores took 0.95 to 1.0 s, against 1.14 to 1.34 some commits earlier; that includes other changes.
 
 Doubling whenever the caller is found yielding, overdue or not, would be wrong: on a pinned rank the progress thread often runs just because its
 caller has yielded, and the next hand-off would be late on a machine with cores to spare.
