@@ -2,9 +2,9 @@
 
 #include <pthread.h>
 
+#include <array>
 #include <mutex>
 #include <new>
-#include <vector>
 
 #include "base/library_thread.hpp"
 
@@ -12,6 +12,9 @@ namespace sennit::shm {
 namespace {
 
 constexpr std::size_t kMostThreads = 32;
+// No connection is made or accepted long before this, so only the descriptors that a holder of the key passes can reach
+// it.
+constexpr std::size_t kMostWaiting = 4096;
 
 class Closers {
  public:
@@ -27,7 +30,8 @@ class Closers {
 
   void add(int file) {
     const std::scoped_lock locked(mutex_);
-    waiting_.push_back(file);
+    if (count_ == waiting_.size()) return;  // It stays open, which is better than blocking.
+    waiting_[count_++] = file;
     if (threads_ == kMostThreads) return;
     start_library_thread("sennit-close", [this] { run(); }).detach();
     ++threads_;
@@ -35,15 +39,14 @@ class Closers {
 
   bool backlogged() {
     const std::scoped_lock locked(mutex_);
-    return waiting_.size() >= kMostThreads;
+    return count_ >= kMostThreads;
   }
 
  private:
   void run() {
     std::unique_lock locked(mutex_);
-    while (!waiting_.empty()) {
-      const int file = waiting_.back();
-      waiting_.pop_back();
+    while (count_ != 0) {
+      const int file = waiting_[--count_];
       locked.unlock();
       ::close(file);
       locked.lock();
@@ -52,7 +55,8 @@ class Closers {
   }
 
   std::mutex mutex_;
-  std::vector<int> waiting_;
+  std::array<int, kMostWaiting> waiting_{};
+  std::size_t count_ = 0;
   std::size_t threads_ = 0;
 };
 
@@ -62,7 +66,7 @@ void close_in_background(FileDescriptor file) noexcept try {
   const int number = file.release();
   Closers::of_process().add(number);
 } catch (const std::exception&) {
-  // Without a thread it waits for the next one, and without memory it stays open. Either is better than blocking.
+  // No thread could be started, so it waits for the next one.
 }
 
 bool background_close_is_backlogged() { return Closers::of_process().backlogged(); }
