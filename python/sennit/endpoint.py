@@ -83,7 +83,9 @@ class Endpoint:
         def post() -> _core.Request:
             return core.peek(number, tag, ignore, claim)
 
-        return ClaimingPeek(core, post(), post) if claim else Request(core, post())
+        if claim:
+            return ClaimingPeek(core, post(), post)
+        return Request(core, post())
 
     def receive_claimed(self, claimed: Completion, buffer: Buffer) -> Request[Completion]:
         return Receive(self._core, self._core.receive_claimed(claimed, buffer),
@@ -170,5 +172,5 @@ class Endpoint:
     def __enter__(self: _Self) -> _Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, exception: object, *_: object) -> None:
         self.close()
