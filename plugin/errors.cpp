@@ -67,10 +67,12 @@ int to_fi_errno(Errc code) {
     case Errc::peer_restarted:
     case Errc::session_reset:    return FI_ECONNRESET;
     case Errc::peer_closed:      return FI_ESHUTDOWN;
-    case Errc::peer_refused:     return FI_ECONNREFUSED;
+    case Errc::peer_refused:
     case Errc::version_mismatch: return FI_ECONNREFUSED;
     case Errc::protocol_error:   return FI_EREMOTEIO;
     case Errc::timed_out:        return FI_ETIMEDOUT;
+    case Errc::revoked:
+    case Errc::written_off:      return FI_ECONNABORTED;
     case Errc::closed:           return FI_EOPBADSTATE;
     case Errc::out_of_resources: return FI_ENOMEM;
     case Errc::system:           return FI_EIO;
