@@ -68,3 +68,45 @@ against 410 at 4 KiB. The boundary is 2 KiB.
 **A rank that talked to 1,149 others.** The simulator showed this at 8,000 ranks. In a reduce-scatter of 8-byte blocks, one
 segment had 1,024 owners. Segments now have at most 128, on average.
 
+## Against Open MPI
+
+`bench/collectives --seconds 0.08` at 8e06a00, against Open MPI's own collectives over tuned TCP. Each cell gives the medians
+of Sennit and Open MPI and their ratio, over five runs on `clean` and three on `lossy`. The all-to-all's 64 KB is for each
+pair, and its 16 MB for each rank. The aim was 1.0 on `clean` and 2.0 on `lossy`; misses are in bold.
+
+| | `clean`, 4 x 2 | `clean`, 3 x 8 | `lossy`, 4 x 2 | `lossy`, 3 x 8 |
+|---|---|---|---|---|
+| barrier | 38 / 41, 1.08 | 33 / 70, 2.13 | 59 / 155, 2.65 | 50 |
+| all-reduce 8 B | 39 / 38, **0.97** | 30 / 47, 1.56 | 61 / 117, **1.92** | 48 |
+| all-reduce 64 KB | 179 / 206, 1.15 | 207 / 380, 1.84 | 427 / 778, **1.82** | 332 |
+| all-reduce 16 MB | 25,249 / 28,652, 1.13 | 42,627 / 56,484, 1.33 | 42,665 / 98,939, 2.32 | 44,916 |
+| broadcast 8 B | 39 / 29, **0.75** | 31 / 40, 1.33 | 59 / 465, 7.85 | 50 |
+| broadcast 64 KB | 135 / 119, **0.88** | 135 / 154, 1.14 | 288 / 1,339, 4.65 | 200 |
+| broadcast 16 MB | 10,522 / 16,432, 1.56 | 18,890 / 29,563, 1.57 | 24,545 / 132,671, 5.41 | 20,299 |
+| all-to-all 8 B | 34 / 85, 2.53 | 54 / 83, 1.54 | 64 / 405, 6.35 | 69 |
+| all-to-all 64 KB | 515 / 376, **0.73** | 2,403 / 2,113, **0.88** | 1,484 / 4,474, 3.02 | 9,658 |
+| all-to-all 16 MB | 12,908 / 10,878, **0.84** | 23,300 / 27,599, 1.18 | 40,486 / 180,614, 4.46 | 88,636 |
+
+The last column has no ratios, because none of Open MPI's three runs finished within the 25 s that they were given, while
+Sennit's did. In one run on a busy machine its ratios were from 1.8 to 53, which is only a hint.
+
+The broadcasts lose what the exchange costs. The large all-to-all sends the same messages as Open MPI's, so we take its gap
+to be the cost of a message in the transports, though no profile has shown that. Sending to only four peers at a time was
+about 18% faster at 64 KB in both shapes, but the plain version varied by more than that from run to run, and so it was not
+kept. Windows of two, and exchanges in pairs, were no better.
+
+On one machine small collectives were far behind: a barrier of 8 ranks took 6.7 against 1.6, and a 64 KB all-to-all 222
+against 124. That was measured before shared memory was made faster. All ranks of a machine report to one, which handles 14
+messages in turn; a flag in a shared segment would avoid that, but the public interface has none.
+
+## Checks
+
+- Between real processes over UDP at 5% loss, on uneven machines, `tests/programs/collectives_rank reference` compared every
+  byte of every collective: each number of ranks from 1 to 65 at 0 to 300,000 bytes, 65 ranks at 16 MiB, and 5 ranks at 1 GiB.
+- Simulated: `sennit sim collectives --ranks 8000 --size 128K --loss 5 --threads 4` got nothing wrong with two seeds. In the
+  second, no rank talked to more than 283 others. It needs 18 GB.
+- In that second run the reduce-scatter of 8-byte blocks took 338 simulated ms, where the first, with 8 larger segments, took
+  13. The seed and the transport had changed too, and the cause was not looked for. Reducing to one rank and scattering down
+  the tree would probably serve such small blocks better.
+- `tests/collectives/faults_test.cpp` pauses ranks beyond the deadline amid calls. 6,000 seeds (`COLLECTIVES_SEEDS=6000`) gave
+  no hang and no wrong result.
