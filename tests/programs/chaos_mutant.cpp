@@ -112,7 +112,8 @@ class Mutation final : public Library {
     SendOptions options;
   };
 
-  bool strikes(std::string_view bug) { return bug == bug_ && ++chances_ % (bug == "buffers-sends" ? 1 : 100) == 0; }
+  /// One chance in a hundred, beginning with the tenth, so that a worker on a busy machine still gets to one.
+  bool strikes(std::string_view bug) { return bug == bug_ && (bug == "buffers-sends" || ++chances_ % 100 == 10); }
 
   void post(Send send) {
     send.options.copy = true;
