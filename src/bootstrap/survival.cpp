@@ -9,7 +9,6 @@ namespace sennit::bootstrap {
 namespace {
 
 using recovery::Membership;
-using recovery::Phase;
 using recovery::View;
 using recovery::Wish;
 using Standing = Membership::Standing;

@@ -68,7 +68,8 @@ class VectorGcm final : public AesGcm {
 
     SENNIT_GCM_TARGET void add(Vector a, Vector b) {
       low ^= Lanes::template multiply<0x00>(a, b);
-      middle ^= Lanes::template multiply<0x01>(a, b) ^ Lanes::template multiply<0x10>(a, b);
+      middle ^= Lanes::template multiply<0x01>(a, b);
+      middle ^= Lanes::template multiply<0x10>(a, b);
       high ^= Lanes::template multiply<0x11>(a, b);
     }
     /// Montgomery reduction, 64 bits at a time, and the sum over the lanes.
