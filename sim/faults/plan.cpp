@@ -170,6 +170,8 @@ Plan Plan::draw(std::uint64_t seed) {
   if (plan.detours) {
     plan.topology.hosts = std::max(plan.topology.hosts, 3U);
     plan.topology.path_faults = {.broken_flows = pick(random, {0.0, 0.0, 0.1, 0.3}), .seed = seed};
+    plan.topology.rails = pick(random, {1, 1, 2});
+    if (random.chance(0.5)) plan.topology.path_faults.unplugged_rail = 1;
   }
   if (has_hubs(seed)) reshape_for_hubs(plan.topology, random);
   plan.climate = draw_climate(random, plan.topology);
@@ -206,7 +208,7 @@ std::string Plan::describe() const {
       topology.hosts, topology.nodes_per_host, topology.link_gbit, topology.hosts_behind_trunk ? " and a trunk" : "",
       to_seconds(topology.round_trip), topology.queue_bytes, climate.loss, climate.bad_link_loss, climate.burst,
       climate.duplication, climate.corruption, climate.reordering, climate.replay);
-  if (detours) text += fmt::format("detours on, {} of flows broken\n", topology.path_faults.broken_flows);
+  if (detours) text += fmt::format("detours on, {} of flows broken, {} rails\n", topology.path_faults.broken_flows, topology.rails);
   for (Node node = 0; node < processes.size(); ++node) {
     const ProviderLimits& limits = processes[node].socket.limits;
     const Settings& settings = processes[node].library.settings;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <unordered_map>
 
 #include "sennit/time.hpp"
@@ -14,7 +15,9 @@ struct PathFaults {
   double broken_flows = 0;  ///< The share of flows that lose every packet. A flow has one direction.
   double cut_pairs = 0;     ///< The share of pairs of hosts that cannot reach each other.
   bool one_way = false;     ///< Such a pair is cut only from the lower host to the higher.
-  Duration after{};         ///< The two faults above begin so long after the start.
+  std::optional<std::uint8_t> unplugged_rail{};  ///< Host 0's adapter on it loses every packet.
+  Duration after{};         ///< The faults above begin so long after the start,
+  Duration last_for = kForever;  ///< and heal so much later.
   /// If not 0, packets between two hosts are held until the path opens, at a random time up to so long after its
   /// first use by either.
   Duration longest_opening{};
@@ -27,7 +30,7 @@ class BrokenPaths {
   BrokenPaths(const PathFaults& faults, Time start) : faults_(faults), begin_(start + faults.after) {}
 
   /// `flow` is any number that differs between the flows from one host to the other.
-  bool drops(std::uint32_t from_host, std::uint32_t to_host, std::uint64_t flow, Time now) const;
+  bool drops(std::uint32_t from_host, std::uint32_t to_host, std::uint8_t rail, std::uint64_t flow, Time now) const;
   /// `host` sends to `other` or receives from it. Returns when the path between them is open.
   Time use(std::uint32_t host, std::uint32_t other, Time now);
 

@@ -26,7 +26,7 @@ std::size_t Device::send(std::span<const Burst> bursts) {
     check_limits(burst);
     for (const BurstPiece& piece : burst.pieces) check_registered(piece);
     ring_.push_back(
-        {burst.to, {burst.pieces.begin(), burst.pieces.end()}, burst.packet_bytes, burst.flow, joined(burst.pieces)});
+        {burst.to, {burst.pieces.begin(), burst.pieces.end()}, burst.packet_bytes, burst.flow, burst.adapter, joined(burst.pieces)});
     if (ring_.size() == 1) schedule_next();
   }
   return accepted;
@@ -44,14 +44,14 @@ void Device::fire() {
     throw Violation("device-memory", "bytes changed while the device of {} held them", address().to_string());
   }
   for (const BurstPiece& piece : oldest.pieces) check_registered(piece);
-  if (!sent_early_) emit({oldest.to, oldest.pieces, oldest.packet_bytes, oldest.flow});
+  if (!sent_early_) emit({oldest.to, oldest.pieces, oldest.packet_bytes, oldest.flow, oldest.adapter});
   ring_.pop_front();
   schedule_next();
 }
 
 void Device::schedule_next() {
   sent_early_ = !ring_.empty() && world_.random.chance(kChanceOfLateReport);
-  if (sent_early_) emit({ring_.front().to, ring_.front().pieces, ring_.front().packet_bytes, ring_.front().flow});
+  if (sent_early_) emit({ring_.front().to, ring_.front().pieces, ring_.front().packet_bytes, ring_.front().flow, ring_.front().adapter});
   world_.scheduler.schedule(*this, ring_.empty() ? kNever : world_.now() + world_.random.between({}, options_.latency));
 }
 

@@ -31,7 +31,7 @@ class Device final : public Socket, private Event {
     Address to;
     std::vector<BurstPiece> pieces;
     std::size_t packet_bytes;
-    std::uint8_t flow;
+    std::uint8_t flow, adapter;
     std::vector<std::byte> bytes_when_accepted;
   };
 

@@ -18,6 +18,12 @@ std::uint64_t fingerprint(const std::vector<std::byte>& bytes) {
          load<std::uint64_t>(bytes.data() + bytes.size() - 8);
 }
 
+std::vector<Link> make_links(const Topology& topology) {
+  std::vector<Link> links(topology.hosts, Link(topology.link_gbit));
+  links.resize(topology.hosts * topology.rails, Link(topology.other_rails_gbit != 0 ? topology.other_rails_gbit : topology.link_gbit));
+  return links;
+}
+
 }  // namespace
 
 Traffic& Traffic::operator+=(const Traffic& other) {
@@ -46,7 +52,7 @@ Network::Network(Scheduler& scheduler, Trace& trace, const Topology& topology, s
       topology_(topology),
       network_faults_(seed),
       broken_paths_(topology.path_faults, scheduler.now()),
-      adapters_(topology.hosts, Link(topology.link_gbit)),
+      adapters_(make_links(topology)),
       ports_(adapters_),
       trunk_{Link(topology.trunk_gbit), Link(topology.trunk_gbit)},
       tunnels_(topology.tunnel_time == Duration::zero() ? 0 : topology.hosts, Tunnel(topology.tunnel_time)),
@@ -54,12 +60,13 @@ Network::Network(Scheduler& scheduler, Trace& trace, const Topology& topology, s
       exports_(topology.shards),
       sealed_exports_(exports_) {}
 
-Packet& Network::new_packet(Node from, Node to, std::uint8_t flow) {
+Packet& Network::new_packet(Node from, Node to, std::uint8_t flow, std::uint8_t rail) {
   Packet& packet = packets_.take();
   packet.network = this;
   packet.from = from;
   packet.to = to;
   packet.flow = flow;
+  packet.rail = rail;
   packet.bounced = false;
   packet.ecn_marked = false;
   packet.bytes.clear();
@@ -75,9 +82,9 @@ void Network::send(Packet& packet) {
     return forward(packet, Packet::Stop::socket, scheduler_.now() + kSameHostDelay);
   }
   const Time now = scheduler_.now();
-  const Time sent = tunnels_.empty() ? adapters_[host].carry(packet.bytes.size(), now) : tunnels_[host].carry_out(now);
-  const std::uint64_t flow = (std::uint64_t{packet.from} << 24 | packet.to) << 8 | packet.flow;
-  if (broken_paths_.drops(host, topology_.host_of(packet.to), flow, now)) {
+  const Time sent = tunnels_.empty() ? adapters_[link_of(host, packet.rail)].carry(packet.bytes.size(), now) : tunnels_[host].carry_out(now);
+  const std::uint64_t flow = (std::uint64_t{packet.from} << 24 | packet.to) << 8 | packet.rail << 4 | packet.flow;
+  if (broken_paths_.drops(host, topology_.host_of(packet.to), packet.rail, flow, now)) {
     return drop(packet, traffic_.lost, "the path is broken");
   }
   broken_paths_.use(host, topology_.host_of(packet.to), now);
@@ -119,14 +126,14 @@ void Network::enter_trunk(Packet& packet) {
 void Network::enter_port(Packet& packet) {
   const Time now = scheduler_.now();
   const std::uint32_t host = topology_.host_of(packet.to);
-  const std::size_t queued = tunnels_.empty() ? ports_[host].queued_bytes(now) : tunnels_[host].queued_bytes(now);
+  const std::size_t queued = tunnels_.empty() ? ports_[link_of(host, packet.rail)].queued_bytes(now) : tunnels_[host].queued_bytes(now);
   if (!enqueue(packet, queued)) return drop(packet, traffic_.queue_drops, "the port's queue is full");
-  const Time through = tunnels_.empty() ? ports_[host].carry(packet.bytes.size(), now) : tunnels_[host].carry(now);
+  const Time through = tunnels_.empty() ? ports_[link_of(host, packet.rail)].carry(packet.bytes.size(), now) : tunnels_[host].carry(now);
   // The weather strikes behind the queue, so that a lost packet has used up its share of the link.
   const Time due = std::max(through, path_opens(packet)) + topology_.hop();
   const NetworkFaults::Fate fate = network_faults_.draw_fate(topology_.host_of(packet.from), host, now);
   if (fate.copy_delay != kForever) {
-    Packet& copy = new_packet(packet.from, packet.to, packet.flow);
+    Packet& copy = new_packet(packet.from, packet.to, packet.flow, packet.rail);
     copy.bytes = packet.bytes;
     copy.bounced = packet.bounced;
     forward(copy, Packet::Stop::socket, due + fate.copy_delay);

@@ -26,7 +26,7 @@ struct Packet final : Event {
   void fire() override;
 
   Stop next_stop = Stop::port;
-  std::uint8_t flow = 0;
+  std::uint8_t flow = 0, rail = 0;
   bool ecn_marked = false;
   Node from = 0, to = 0;
   bool bounced = false;  ///< It is on its way back from a port where nobody listens.
@@ -65,13 +65,13 @@ class Network {
   void enable_bounces() { bounces_ = true; }
   /// Null: nobody is there.
   void listen(Node node, Listener* listener) { listeners_[node] = listener; }
-  std::size_t adapter_backlog_bytes(Node node) const {
+  std::size_t adapter_backlog_bytes(Node node, std::uint8_t rail) const {
     const std::uint32_t host = topology_.host_of(node);
     const Time now = scheduler_.now();
-    return tunnels_.empty() ? adapters_[host].queued_bytes(now) : tunnels_[host].outgoing_bytes(now);
+    return tunnels_.empty() ? adapters_[link_of(host, rail)].queued_bytes(now) : tunnels_[host].outgoing_bytes(now);
   }
   /// An empty packet, to fill and `send`.
-  Packet& new_packet(Node from, Node to, std::uint8_t flow = 0);
+  Packet& new_packet(Node from, Node to, std::uint8_t flow = 0, std::uint8_t rail = 0);
   void send(Packet& packet);
   void recycle(Packet& packet) { packets_.give_back(packet); }
   /// Sets aside what was sent to other shards since the last call, and returns when the first of it is due. No shard
@@ -84,6 +84,7 @@ class Network {
   friend Packet;
 
   bool behind_trunk(Node node) const { return topology_.host_of(node) < topology_.hosts_behind_trunk; }
+  std::size_t link_of(std::uint32_t host, std::uint8_t rail) const { return rail * topology_.hosts + host; }
   void forward(Packet& packet, Packet::Stop stop, Time when);
   void enter_trunk(Packet& packet);
   void enter_port(Packet& packet);
@@ -102,7 +103,7 @@ class Network {
   bool bounces_ = false;
   Traffic traffic_;
   Pool<Packet> packets_;
-  std::vector<Link> adapters_, ports_;  ///< For each host: towards the switch, and back.
+  std::vector<Link> adapters_, ports_;  ///< For each rail and host: towards the switch, and back.
   std::array<Link, 2> trunk_;           ///< One for each direction.
   std::vector<Tunnel> tunnels_;         ///< If hosts have them, in place of adapters and ports.
   std::vector<Listener*> listeners_;

@@ -15,9 +15,15 @@ Socket::~Socket() {
   for (Packet* packet : packets_) world_.network.recycle(*packet);
 }
 
+std::vector<Address> Socket::adapters() const {
+  std::vector<Address> addresses(world_.topology().rails);
+  for (std::size_t rail = 0; rail < addresses.size(); ++rail) addresses[rail] = world_.topology().address_of(node_, 0, rail);
+  return addresses;
+}
+
 std::size_t Socket::send(std::span<const Burst> bursts) {
   std::size_t accepted = 0;
-  while (accepted < bursts.size() && world_.network.adapter_backlog_bytes(node_) < options_.send_bytes) {
+  while (accepted < bursts.size() && world_.network.adapter_backlog_bytes(node_, bursts[accepted].adapter) < options_.send_bytes) {
     check_limits(bursts[accepted]);
     emit(bursts[accepted++]);
   }
@@ -36,12 +42,12 @@ void Socket::check_limits(const Burst& burst) const {
 }
 
 void Socket::emit(const Burst& burst) {
-  if (!world_.topology().has_node_at(burst.to)) return;
+  if (!world_.topology().has_node_at(burst.to, burst.adapter)) return;
   const Node to = world_.topology().node_at(burst.to);
   Packet* packet = nullptr;
   for (const BurstPiece& piece : burst.pieces) {
     for (ConstBytes rest = piece.bytes; !rest.empty();) {
-      if (packet == nullptr) packet = &world_.network.new_packet(node_, to, burst.flow);
+      if (packet == nullptr) packet = &world_.network.new_packet(node_, to, burst.flow, burst.adapter);
       const ConstBytes part = rest.first(std::min(rest.size(), burst.packet_bytes - packet->bytes.size()));
       packet->bytes.insert(packet->bytes.end(), part.begin(), part.end());
       rest = rest.subspan(part.size());
@@ -71,17 +77,18 @@ Arrival Socket::next_arrival() {
   Packet& first = take();
   const std::size_t packet_bytes = first.bytes.size();
   const auto continues = [&](const Packet& next) {
-    return next.from == first.from && next.flow == first.flow && next.ecn_marked == first.ecn_marked &&
+    return next.from == first.from && next.flow == first.flow && next.rail == first.rail && next.ecn_marked == first.ecn_marked &&
            !first.bounced && !next.bounced && !next.bytes.empty() && next.bytes.size() <= packet_bytes &&
            packets_[taken_ - 1]->bytes.size() == packet_bytes && taken_ - start < options_.limits.burst_packets;
   };
   while (options_.merges && has_waiting() && continues(*packets_[taken_])) take();
-  return {.from = world_.topology().address_of(first.from, first.flow),
+  return {.from = world_.topology().address_of(first.from, first.flow, first.rail),
           .bytes = taken_ - start == 1 ? first.bytes : merge(std::span(packets_).subspan(start, taken_ - start)),
           .packet_bytes = packet_bytes,
           .at = options_.stamps ? std::optional(options_.clock.read(first.arrived)) : std::nullopt,
           .bounced = first.bounced,
-          .ecn_marked = first.ecn_marked};
+          .ecn_marked = first.ecn_marked,
+.adapter = first.rail};
 }
 
 // Not into the first packet: in time every packet of the network's pool would have grown to a whole burst.

@@ -33,6 +33,7 @@ class Socket : public DatagramProvider, private Listener {
   void set_owner(Owner& owner) { owner_ = &owner; }
 
   Address address() const override { return world_.topology().address_of(node_); }
+  std::vector<Address> adapters() const override;
   ProviderLimits limits() const override { return options_.limits; }
   std::size_t send(std::span<const Burst> bursts) override;
   std::size_t receive(std::span<Arrival> arrivals) override;

@@ -21,6 +21,9 @@ struct Topology {
   std::uint32_t hosts = 2;
   std::uint32_t nodes_per_host = 1;
   double link_gbit = 10;
+  /// Each host has an adapter on each of so many networks, between which nothing passes.
+  std::uint32_t rails = 1;
+  double other_rails_gbit = 0;  ///< If not 0, the rate of all but the first.
   Duration round_trip = std::chrono::microseconds(50);  ///< With empty queues and packets of no length.
   std::size_t queue_bytes = 128 << 10;                  ///< In front of each switch port, and of the trunk.
   /// If not 0, a packet that finds more than this in such a queue is marked with ECN.
@@ -43,12 +46,12 @@ struct Topology {
   Duration hop() const { return round_trip / 4; }
 
   /// Each further flow has a port after those of all the host's nodes.
-  Address address_of(Node node, std::uint8_t flow = 0) const {
+  Address address_of(Node node, std::uint8_t flow = 0, std::uint8_t rail = 0) const {
     const std::uint32_t port = kFirstPort + flow * nodes_per_host + node % nodes_per_host;
-    return Address::ipv4(kFirstHost + host_of(node), static_cast<std::uint16_t>(port));
+    return Address::ipv4(kFirstHost + (rail << 24) + host_of(node), static_cast<std::uint16_t>(port));
   }
-  bool has_node_at(const Address& address) const {
-    return node_at(address) < nodes() && address_of(node_at(address)) == address;
+  bool has_node_at(const Address& address, std::uint8_t rail = 0) const {
+    return node_at(address) < nodes() && address_of(node_at(address), 0, rail) == address;
   }
   Node node_at(const Address& address) const {
     const std::uint32_t host = address.ip[13] << 16 | address.ip[14] << 8 | address.ip[15];

@@ -72,6 +72,8 @@ void add_path_faults(CLI::App& command, sim::PathFaults& faults) {
   add_share(command, "--blackhole", faults.broken_flows, "Percent of flows that lose every packet");
   add_share(command, "--cut-pairs", faults.cut_pairs, "Percent of pairs of hosts that cannot reach each other");
   command.add_flag("--one-way", faults.one_way, "Those pairs are cut in one direction only");
+  command.add_option_function<int>("--unplug", [&faults](int rail) { faults.unplugged_rail = rail; }, "The rail on which host 0's adapter loses every packet")->check(CLI::Range(0, 7));
+  add_duration<std::milli>(command, "--heal-after-ms", faults.last_for, "How long flows, pairs and that adapter stay broken");
   add_duration<std::milli>(command, "--break-after-ms", faults.after,
                            "When flows and pairs break; at the start by default");
   add_duration<std::milli>(command, "--open-within-ms", faults.longest_opening,
@@ -91,6 +93,8 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
   options.topology.nodes_per_host = processes_per_host;
   add_count(command, "--per-host", options.topology.nodes_per_host, "Processes on each host");
   command.add_option("--gbit", options.topology.link_gbit, "Each link's rate")->check(CLI::PositiveNumber);
+  command.add_option("--rails", options.topology.rails, "Adapters of each host")->check(CLI::Range(1, 8));
+  command.add_option("--other-rails-gbit", options.topology.other_rails_gbit, "The rate of all rails but the first");
   command.add_option("--round-trip-us", arguments->rtt_us, "With empty queues")->check(CLI::Range(1.0, 1e6));
   add_size(command, "--queue", options.topology.queue_bytes, "Each switch port's queue");
   add_size(command, "--ecn", options.topology.ecn_threshold_bytes, "Mark packets that find more than this in a queue");
