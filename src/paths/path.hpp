@@ -30,6 +30,7 @@ struct Departure {
   std::uint8_t adapter = 0;
   std::uint8_t flow = 0;
   ConstBytes envelope{};  ///< Goes in front of each packet, and counts in its size. Valid until the next departure.
+  std::uint8_t lane = 0;  ///< Not 0 for a burst that is striped onto another path than the peer's main one.
 };
 
 /// Stands for an IP address. The processes of a machine share their cuts, their tunnels and their neighbour entries.

@@ -30,11 +30,12 @@ Departure Paths::choose_departure(const Address& peer, const Turn& turn, Time no
     update_deadline();
     return shared_.wrap(peer, *trial, now, Step::challenge);
   }
-  if (turn.bulk_bytes != 0 && shared_.adapter_pairs.has_several(peer)) {
+  if (turn.is_bulk && shared_.adapter_pairs.has_several(peer)) {
     route = shared_.routes.find_or_add(peer, now);
-    if (route != nullptr && !route->path.relayed) return bare(path_for_bulk(peer, *route, turn.bulk_bytes, now));
+    if (route != nullptr && !route->path.relayed) return depart_striped(peer, *route, turn.bytes, now);
   }
   if (route == nullptr) return {.to = peer};
+  if (route->stripe) route->stripe->charge(0, turn.bytes);
   const Path& path = route->path;
   if (path.relayed) shared_.relay_pool->in_use(now);
   const bool hides_source = path.adapter != 0 || path.flow != 0;
@@ -52,11 +53,12 @@ std::optional<Path> Paths::choose_trial(const Address& peer, Route* route, const
   return silent ? search_.next_trial(peer, *route, turn.silence, now) : search_.first_detour(peer, *route, now);
 }
 
-const Path& Paths::path_for_bulk(const Address& peer, Route& route, std::size_t bytes, Time now) {
+Departure Paths::depart_striped(const Address& peer, Route& route, std::size_t bytes, Time now) {
   if (!route.stripe) route.stripe = std::make_unique<Stripe>(shared_.adapter_pairs.paths_to(peer), route.path);
-  const Path& path = route.stripe->next(bytes, now);
+  const std::uint8_t lane = route.stripe->next(bytes, now);
+  const Path& path = route.stripe->path_of(lane);
   if (!path.same_ends({.next_hop = peer})) shared_.statistics.bytes_striped += bytes;
-  return path;
+  return {path.next_hop, path.adapter, path.flow, {}, lane};
 }
 
 void Paths::session_opened(const Address& peer, Time now) {

@@ -17,8 +17,8 @@ namespace sennit::paths {
 /// What reliability is about to send to one peer.
 struct Turn {
   Silence silence{};  ///< If it is a probe, the earlier ones that are unanswered.
-  /// Its size if it is bulk, which may go by any adapter. Otherwise 0.
-  std::size_t bulk_bytes = 0;
+  std::size_t bytes = 0;
+  bool is_bulk = false;  ///< It may go by any adapter.
   bool first_contact = false;
   /// The peer will know it only by where it comes from.
   bool needs_source = false;
@@ -54,6 +54,8 @@ class Paths {
       take_answer(peer, now);
     }
   }
+  /// Whether the peer's bulk may come by several adapters, and so out of order.
+  bool may_stripe(const Address& peer) const { return engaged_ && shared_.adapter_pairs.has_several(peer); }
   bool on_detour(const Address& peer) const {
     const Route* route = shared_.routes.find(peer);
     return route != nullptr && route->path.relayed;
@@ -80,7 +82,7 @@ class Paths {
  private:
   [[gnu::noinline]] Departure choose_departure(const Address& peer, const Turn& turn, Time now);
   std::optional<Path> choose_trial(const Address& peer, Route* route, const Turn& turn, Time now);
-  const Path& path_for_bulk(const Address& peer, Route& route, std::size_t bytes, Time now);
+  Departure depart_striped(const Address& peer, Route& route, std::size_t bytes, Time now);
   [[gnu::noinline]] void take_answer(const Address& peer, Time now);
   const wire::Envelope* open(ConstBytes bytes);
   void take_adapter_list(const wire::Envelope& envelope, ConstBytes list, Time now);

@@ -15,6 +15,7 @@ constexpr Duration kLongestRound = 250ms;
 constexpr Duration kPingOfLongDownLane = 500ms;
 constexpr int kMissesUntilLongDown = 8;
 constexpr Duration kLongerQueue = 250us;
+constexpr double kMostDebt = 64 << 10;
 constexpr double kWeightStep = 1.0 / 16, kLeastWeight = 1.0 / 32;
 
 }  // namespace
@@ -33,11 +34,14 @@ Stripe::Lane& Stripe::least_loaded() {
   return *best;
 }
 
-const Path& Stripe::next(std::size_t bytes, Time now) {
+std::uint8_t Stripe::next(std::size_t bytes, Time now) {
   used_at_ = now;
-  Lane& lane = least_loaded();
-  lane.virtual_bytes += static_cast<double>(bytes) / lane.weight;
-  return lane.path;
+  const auto lane = static_cast<std::uint8_t>(&least_loaded() - lanes_.data());
+  charge(lane, bytes);
+  // Small messages alone must not run up a debt that keeps bulk off the first lane for long.
+  Lane& first = lanes_.front();
+  first.virtual_bytes = std::min(first.virtual_bytes, lanes_[lane].virtual_bytes + kMostDebt / first.weight);
+  return lane;
 }
 
 void Stripe::run(Time now, std::size_t flows, const std::function<void(const Path&)>& ping) {

@@ -19,8 +19,10 @@ class Stripe {
   /// `working` is known to work, and stands in for the candidate with the same ends.
   Stripe(const std::vector<Path>& candidates, const Path& working);
 
-  /// The path for a burst of this size.
-  const Path& next(std::size_t bytes, Time now);
+  /// Chooses and charges the lane for a burst of this size. Lane 0 is `working`.
+  std::uint8_t next(std::size_t bytes, Time now);
+  void charge(std::uint8_t lane, std::size_t bytes) { lanes_[lane].virtual_bytes += static_cast<double>(bytes) / lanes_[lane].weight; }
+  const Path& path_of(std::uint8_t lane) const { return lanes_[lane].path; }
   /// Begins a round if one is due, by calling `ping` for some paths. A pair that is down tries the next of its `flows`.
   void run(Time now, std::size_t flows, const std::function<void(const Path&)>& ping);
   /// The ping that left at `sent` has come back on this path.

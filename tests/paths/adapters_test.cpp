@@ -48,7 +48,7 @@ class TwoLinks : public testing::Test {
         if (plugged_[path.adapter]) pongs_.insert({std::max(idle_at_[path.adapter], now_) + 50us, {path, now_}});
       });
       if (std::ranges::max(idle_at_) - now_ > kLongestQueue) continue;
-      const std::uint8_t link = stripe_.next(kBurst, now_).adapter;
+      const std::uint8_t link = stripe_.next(kBurst, now_);
       idle_at_[link] = std::max(idle_at_[link], now_) + kBurst * 8ns / gbit_[link];
       bytes[link] += kBurst;
     }

@@ -76,6 +76,8 @@ void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp t
     if (!packet.header.retransmission) active_.in.saw_reordered(timestamp, arrived_);  // By its own retransmission.
   } else if (kept == Reassembly::Kept::no_room) {
     ++shared_.statistics.dropped_no_room;
+  } else if ((offset != highest || packet.header.retransmission || active_.in.striped) && is_striped()) {
+    take_striped(packet.header, offset < highest, timestamp);
   } else if (offset > highest) {
     note_gap(active_.in.widen_gap(highest, offset));
     shared_.trace(TraceEvent::gap, active_, offset - highest);
@@ -91,6 +93,23 @@ void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp t
   if (wire::wraps({offset, offset + packet.data.size()})) ++shared_.statistics.offset_wraps;
 }
 
+bool PacketInput::is_striped() {
+  active_.in.striped = active_.in.striped || shared_.paths.may_stripe(shared_.peers.address_of(active_.peer));
+  return active_.in.striped;
+}
+
+// Gaps open and close all the time as lanes overtake each other, so a loss is counted when it has been retransmitted.
+void PacketInput::take_striped(const wire::Header& header, bool overtaken, wire::Timestamp timestamp) {
+  if (header.retransmission) {
+    sample_.longest_gap = ++sample_.missing;
+    sample_.filled_gap = true;
+    shared_.network.saw_loss();
+  } else if (overtaken) {
+    ++sample_.leading;
+    active_.in.saw_reordered(timestamp, arrived_);
+  }
+}
+
 void PacketInput::note_gap(std::uint64_t bytes) {
   const std::size_t payload = shared_.payload_in(active_.session->packet_bytes);
   const std::size_t packets = (bytes + payload - 1) / payload;
@@ -100,6 +119,7 @@ void PacketInput::note_gap(std::uint64_t bytes) {
 
 void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp) {
   reader_.finish();
+  saw_ack_frame_ = true;
   const bool newest = active_.in.is_newest_ack(timestamp);
   const bool proves_life = ack.padded_answer || !in_doubt(shared_, active_, now_);
   const wire::Timestamp echoed = active_.out.highest_echo();
@@ -135,7 +155,8 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
     // The end of what it has sent is missing.
     const wire::Offset highest = active_.in.reassembly.highest();
     if (ack.sent > highest) {
-      note_gap(active_.in.widen_gap(highest, ack.sent));
+      const std::uint64_t bytes = active_.in.widen_gap(highest, ack.sent);
+      if (!is_striped()) note_gap(bytes);
       schedule_ack(AckUrgency::now);
     }
   }
@@ -199,7 +220,9 @@ void PacketInput::finish() {
 
   judge_congestion();
   // While there is a gap, every arrival is evidence that the sender needs: its retransmission may be lost too.
-  if (!active_.in.reassembly.ranges().empty() && urgency_ != AckUrgency::none) schedule_ack(AckUrgency::now);
+  // Where lanes make gaps of their own, the end of each burst is.
+  const bool is_evidence = !active_.in.striped || saw_ack_frame_;
+  if (!active_.in.reassembly.ranges().empty() && urgency_ != AckUrgency::none && is_evidence) schedule_ack(AckUrgency::now);
 
   active_.in.schedule_ack(urgency_, now_);
   active_.in.time_gap(now_);

@@ -30,6 +30,8 @@ class PacketInput {
   void obey(wire::AckRequest ack_request);
   /// Tells congestion control about the run's delay, gaps and marks.
   void judge_congestion();
+  bool is_striped();
+  void take_striped(const wire::Header& header, bool overtaken, wire::Timestamp timestamp);
   void note_gap(std::uint64_t bytes);
   void schedule_ack(AckUrgency urgency) { urgency_ = std::max(urgency_, urgency); }
 
@@ -44,6 +46,7 @@ class PacketInput {
   CongestionSample sample_;  ///< Of the packets that were sound.
   wire::Timestamp last_timestamp_ = 0;
   AckUrgency urgency_ = AckUrgency::none;
+  bool saw_ack_frame_ = false;
 };
 
 }  // namespace sennit::reliable

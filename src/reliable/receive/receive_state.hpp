@@ -28,6 +28,7 @@ class ReceiveState {
   Credit credit;
   /// A gap in this stream looked like a full queue. It counts as one when a retransmission proves it to be loss.
   bool suspects_overflow = false;
+  bool striped = false;  ///< It comes by several adapters.
 
   /// Notes a packet's timestamp, and returns it widened.
   wire::Timestamp saw_timestamp(wire::Timestamp short_timestamp, Time arrived);

@@ -20,23 +20,31 @@ void LossDetector::sent(wire::Range range, wire::Timestamp timestamp) {
 }
 
 bool LossDetector::acknowledge(const wire::AckFrame& ack) {
-  if (ack.echo) newest_arrived_ = std::max(newest_arrived_, {*ack.echo, 0});
-  bool any = false;
-  std::size_t at = remove({0, ack.cumulative_ack}, 0, ack.echo, any);
+  Progress progress{ack.echo};
+  if (ack.echo) note_arrival({*ack.echo, 0}, progress);
+  std::size_t at = remove({0, ack.cumulative_ack}, 0, progress);
   for (const wire::Range& range : ack.sack_blocks) {
-    if (sent_ranges_.size() < kMostSentRanges) at = remove(range, at, ack.echo, any);
+    if (sent_ranges_.size() < kMostSentRanges) at = remove(range, at, progress);
   }
 
   const std::size_t reported = ack.more_sack_blocks ? at : sent_ranges_.size();
   for (SentRange& sent_range : std::span(sent_ranges_).first(reported)) {
-    const bool overtaken = std::pair(sent_range.timestamp, sent_range.range.end) <= newest_arrived_;
-    if (overtaken && sent_range.state == State::in_flight) sent_range.state = State::within_reordering_window;
+    const Position position(sent_range.timestamp, sent_range.range.end);
+    if (position > newest_arrived_ || sent_range.state >= State::within_reordering_window) continue;
+    const bool on_its_lane = !striped_ || position <= progress.newest_on_lane[sent_range.timestamp % kLanes];
+    sent_range.state = on_its_lane ? State::within_reordering_window : State::behind_other_lane;
   }
   if (lost_runs_ != 0) lost_runs_ = std::ranges::count(sent_ranges_, State::lost, &SentRange::state);
-  return any;
+  return progress.any;
 }
 
-std::size_t LossDetector::remove(wire::Range arrived, std::size_t at, std::optional<wire::Timestamp> echo, bool& any) {
+void LossDetector::note_arrival(Position position, Progress& progress) {
+  newest_arrived_ = std::max(newest_arrived_, position);
+  Position& on_lane = progress.newest_on_lane[position.first % kLanes];
+  on_lane = std::max(on_lane, position);
+}
+
+std::size_t LossDetector::remove(wire::Range arrived, std::size_t at, Progress& progress) {
   while (at < sent_ranges_.size() && sent_ranges_[at].range.end <= arrived.begin) ++at;
   if (at < sent_ranges_.size() && sent_ranges_[at].range.begin < arrived.begin) {
     SentRange before = sent_ranges_[at];
@@ -46,10 +54,10 @@ std::size_t LossDetector::remove(wire::Range arrived, std::size_t at, std::optio
   auto first = sent_ranges_.begin() + static_cast<std::ptrdiff_t>(at);
   auto last = first;
   for (; last != sent_ranges_.end() && last->range.begin < arrived.end; ++last) {
-    any = true;
+    progress.any = true;
     // Under a later timestamp than the peer has seen, it was an earlier copy that arrived.
-    if (echo && last->timestamp <= *echo) {
-      newest_arrived_ = std::max(newest_arrived_, {last->timestamp, std::min(last->range.end, arrived.end)});
+    if (progress.echo && last->timestamp <= *progress.echo) {
+      note_arrival({last->timestamp, std::min(last->range.end, arrived.end)}, progress);
     }
     if (last->range.end > arrived.end) {
       last->range.begin = arrived.end;
@@ -60,12 +68,13 @@ std::size_t LossDetector::remove(wire::Range arrived, std::size_t at, std::optio
   return at;
 }
 
-Time LossDetector::detect_lost(Time now, Duration reordering_window) {
+Time LossDetector::detect_lost(Time now, Duration reordering_window, Duration skew_window) {
   Time next = kNever;
   for (SentRange& sent_range : sent_ranges_) {
-    if (sent_range.state != State::within_reordering_window) continue;
-    const Time due = wire::time_of(sent_range.timestamp) + reordering_window;
-    if (reordering_window == Duration::zero() || due <= now) {
+    if (sent_range.state == State::in_flight || sent_range.state == State::lost) continue;
+    const Duration window = sent_range.state == State::behind_other_lane ? skew_window : reordering_window;
+    const Time due = wire::time_of(sent_range.timestamp) + window;
+    if (window == Duration::zero() || due <= now) {
       sent_range.state = State::lost;
       ++lost_runs_;
     } else {

@@ -4,8 +4,12 @@
 // run is lost once the peer has seen something that left after it: a higher timestamp, or a higher offset under the
 // same timestamp. If the path reorders packets, it is first given that much longer. A timeout alone never declares a
 // window lost; it sends a probe, and the answer to the probe is such later evidence.
+//
+// Bursts that are striped over several adapters overtake each other all the time. Such a session writes each burst's
+// lane into the low bits of its timestamps, and only something later on the same lane is prompt evidence of loss.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -15,12 +19,19 @@ namespace sennit::reliable {
 
 class LossDetector {
  public:
+  static constexpr wire::Timestamp kLanes = 4;
+
+  /// From now on, a timestamp's remainder by `kLanes` is its lane.
+  void begin_striping() { striped_ = true; }
+  bool striped() const { return striped_; }
+
   void sent(wire::Range range, wire::Timestamp timestamp);
 
   /// Forgets what the block acknowledges, and suspects what it has overtaken. Returns whether anything was news.
   bool acknowledge(const wire::AckFrame& ack);
-  /// Declares lost the suspects that left at least `reordering_window` ago. Returns when to call again.
-  Time detect_lost(Time now, Duration reordering_window);
+  /// Declares lost the suspects that left at least `reordering_window` ago, or `skew_window` ago if they were overtaken
+  /// only on other lanes. Returns when to call again.
+  Time detect_lost(Time now, Duration reordering_window, Duration skew_window = {});
   /// If all that is in flight spans at most `most_bytes` and left by `sent_by`, declares it lost.
   bool declare_tail_lost(std::size_t most_bytes, Time sent_by);
 
@@ -37,20 +48,31 @@ class LossDetector {
   }
 
  private:
-  enum class State : std::uint8_t { in_flight, within_reordering_window, lost };
+  enum class State : std::uint8_t { in_flight, behind_other_lane, within_reordering_window, lost };
   struct SentRange {
     wire::Range range;
     wire::Timestamp timestamp = 0;
     State state = State::in_flight;
   };
 
+  /// When something left, and where it ended.
+  using Position = std::pair<wire::Timestamp, wire::Offset>;
+  /// What one ACK frame has shown.
+  struct Progress {
+    std::optional<wire::Timestamp> echo;
+    std::array<Position, kLanes> newest_on_lane{};
+    bool any = false;
+  };
+
   /// Takes the range out of the flights from `at` on. Returns the first flight beyond it.
-  std::size_t remove(wire::Range arrived, std::size_t at, std::optional<wire::Timestamp> echo, bool& any);
+  std::size_t remove(wire::Range arrived, std::size_t at, Progress& progress);
+  void note_arrival(Position position, Progress& progress);
 
   std::vector<SentRange> sent_ranges_;  ///< In order of offset, and disjoint.
   std::uint32_t lost_runs_ = 0;
   /// The latest to leave of all that is known to have arrived.
-  std::pair<wire::Timestamp, wire::Offset> newest_arrived_{};
+  Position newest_arrived_{};
+  bool striped_ = false;
 };
 
 }  // namespace sennit::reliable

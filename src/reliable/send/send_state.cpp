@@ -8,6 +8,9 @@ namespace {
 // At 30% loss, a lull of two seconds between outages must still hold so many retransmissions that one gets through.
 constexpr Duration kMostRetransmissionDelay = std::chrono::milliseconds(40);
 
+// What one lane's queue may hold beyond another's before anything has shown it. See journal/adapters.md.
+constexpr Duration kLeastSkew = std::chrono::microseconds(1000);
+
 }  // namespace
 
 SendState::SendState(wire::Offset start, const NetworkEstimates& network, Time now)
@@ -37,8 +40,11 @@ bool SendState::must_retransmit() const {
          (!retransmissions_keep_failing() || loss_detector.first_loss().begin == stream.acknowledged());
 }
 
-wire::Timestamp SendState::next_timestamp(Time now) {
-  return timestamp_ = std::max(timestamp_ + 1, wire::timestamp_of(now));
+wire::Timestamp SendState::next_timestamp(Time now, std::uint8_t lane) {
+  timestamp_ = std::max(timestamp_ + 1, wire::timestamp_of(now));
+  if (lane != 0) loss_detector.begin_striping();
+  if (loss_detector.striped()) timestamp_ += (lane - timestamp_) % LossDetector::kLanes;
+  return timestamp_;
 }
 
 void SendState::sent_new(std::size_t bytes, wire::Timestamp timestamp) {
@@ -140,7 +146,9 @@ void SendState::detect_lost(Time now, NetworkEstimates& network) {
   const Duration reordering_window =
       reordering_ == Duration::zero() ? reordering_ : rtt_.srtt() + reordering_ * 5 / 4 + network.time_to_answer();
   const bool had_losses = loss_detector.has_losses();
-  loss_time_ = loss_detector.detect_lost(now, reordering_window);
+  // In a striped session, the reordering that the peer reports is the skew between the lanes.
+  loss_time_ = loss_detector.striped() ? loss_detector.detect_lost(now, {}, reordering_window + rtt_.pto() + kLeastSkew)
+                                       : loss_detector.detect_lost(now, reordering_window);
   if (loss_detector.has_losses() && !had_losses) network.saw_loss();
 }
 

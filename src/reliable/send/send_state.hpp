@@ -38,7 +38,7 @@ class SendState {
   /// Whether the ACK frame just described carries a request for a grant.
   bool requesting() const { return request_timestamp_ == timestamp_; }
 
-  wire::Timestamp next_timestamp(Time now);
+  wire::Timestamp next_timestamp(Time now, std::uint8_t lane = 0);
   void sent_new(std::size_t bytes, wire::Timestamp timestamp);
   void sent_retransmission(std::size_t bytes, wire::Timestamp timestamp);
   /// Fills in our half of an ACK frame. `stopping`: nothing more can be sent until the peer or the client acts.

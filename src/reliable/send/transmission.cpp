@@ -70,7 +70,8 @@ void Transmission::choose_path(bool is_probe) {
   const bool is_bulk = new_bytes > kMostPacketsOfSmallTurn * payload_ && !out_.must_retransmit();
   const paths::Turn turn{
       .silence = is_probe ? active_.silence.probed(shared_.network.ack_latency.allowance(), now_) : paths::Silence{},
-      .bulk_bytes = is_bulk ? new_bytes : 0};
+      .bytes = new_bytes,
+.is_bulk = is_bulk};
   departure_ = shared_.paths.depart(shared_.peers.address_of(active_.peer), turn, now_);
   payload_ -= departure_.envelope.size();
 }
@@ -159,7 +160,7 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
   }
   ++packets_;
   // Only now: turns that find no room come faster than the clock ticks, and would carry the timestamps into the future.
-  if (timestamp_ == 0) timestamp_ = out_.next_timestamp(now_);
+  if (timestamp_ == 0) timestamp_ = out_.next_timestamp(now_, departure_.lane);
   if (range.size() >= ProviderLimits::least_packet_bytes) active_.full_size_sent_at = now_;
   if (carries == Carries::retransmission) {
     out_.sent_retransmission(range.size(), timestamp_);
