@@ -208,7 +208,9 @@ std::string Plan::describe() const {
       topology.hosts, topology.nodes_per_host, topology.link_gbit, topology.hosts_behind_trunk ? " and a trunk" : "",
       to_seconds(topology.round_trip), topology.queue_bytes, climate.loss, climate.bad_link_loss, climate.burst,
       climate.duplication, climate.corruption, climate.reordering, climate.replay);
-  if (detours) text += fmt::format("detours on, {} of flows broken, {} rails\n", topology.path_faults.broken_flows, topology.rails);
+  if (detours)
+    text +=
+        fmt::format("detours on, {} of flows broken, {} rails\n", topology.path_faults.broken_flows, topology.rails);
   for (Node node = 0; node < processes.size(); ++node) {
     const ProviderLimits& limits = processes[node].socket.limits;
     const Settings& settings = processes[node].library.settings;

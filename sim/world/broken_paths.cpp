@@ -17,7 +17,8 @@ double BrokenPaths::draw(std::uint64_t purpose, std::uint32_t first_host, std::u
   return Random(mix(mix(faults_.seed) + purpose) ^ joined(first_host, second_host)).fraction();
 }
 
-bool BrokenPaths::drops(std::uint32_t from_host, std::uint32_t to_host, std::uint8_t rail, std::uint64_t flow, Time now) const {
+bool BrokenPaths::drops(std::uint32_t from_host, std::uint32_t to_host, std::uint8_t rail, std::uint64_t flow,
+                        Time now) const {
   if (now < begin_ || now - begin_ >= faults_.last_for) return false;
   if (faults_.unplugged_rail == rail && (from_host == 0 || to_host == 0)) return true;
   if (faults_.broken_flows > 0 && draw(first_flow + flow, from_host, to_host) < faults_.broken_flows) return true;

@@ -16,8 +16,8 @@ struct PathFaults {
   double cut_pairs = 0;     ///< The share of pairs of hosts that cannot reach each other.
   bool one_way = false;     ///< Such a pair is cut only from the lower host to the higher.
   std::optional<std::uint8_t> unplugged_rail{};  ///< Host 0's adapter on it loses every packet.
-  Duration after{};         ///< The faults above begin so long after the start,
-  Duration last_for = kForever;  ///< and heal so much later.
+  Duration after{};                              ///< The faults above begin so long after the start,
+  Duration last_for = kForever;                  ///< and heal so much later.
   /// If not 0, packets between two hosts are held until the path opens, at a random time up to so long after its
   /// first use by either.
   Duration longest_opening{};

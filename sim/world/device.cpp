@@ -25,8 +25,12 @@ std::size_t Device::send(std::span<const Burst> bursts) {
   for (const Burst& burst : bursts.first(accepted)) {
     check_limits(burst);
     for (const BurstPiece& piece : burst.pieces) check_registered(piece);
-    ring_.push_back(
-        {burst.to, {burst.pieces.begin(), burst.pieces.end()}, burst.packet_bytes, burst.flow, burst.adapter, joined(burst.pieces)});
+    ring_.push_back({burst.to,
+                     {burst.pieces.begin(), burst.pieces.end()},
+                     burst.packet_bytes,
+                     burst.flow,
+                     burst.adapter,
+                     joined(burst.pieces)});
     if (ring_.size() == 1) schedule_next();
   }
   return accepted;
@@ -51,7 +55,9 @@ void Device::fire() {
 
 void Device::schedule_next() {
   sent_early_ = !ring_.empty() && world_.random.chance(kChanceOfLateReport);
-  if (sent_early_) emit({ring_.front().to, ring_.front().pieces, ring_.front().packet_bytes, ring_.front().flow, ring_.front().adapter});
+  if (sent_early_)
+    emit({ring_.front().to, ring_.front().pieces, ring_.front().packet_bytes, ring_.front().flow,
+          ring_.front().adapter});
   world_.scheduler.schedule(*this, ring_.empty() ? kNever : world_.now() + world_.random.between({}, options_.latency));
 }
 

@@ -20,7 +20,8 @@ std::uint64_t fingerprint(const std::vector<std::byte>& bytes) {
 
 std::vector<Link> make_links(const Topology& topology) {
   std::vector<Link> links(topology.hosts, Link(topology.link_gbit));
-  links.resize(topology.hosts * topology.rails, Link(topology.other_rails_gbit != 0 ? topology.other_rails_gbit : topology.link_gbit));
+  links.resize(topology.hosts * topology.rails,
+               Link(topology.other_rails_gbit != 0 ? topology.other_rails_gbit : topology.link_gbit));
   return links;
 }
 
@@ -82,7 +83,8 @@ void Network::send(Packet& packet) {
     return forward(packet, Packet::Stop::socket, scheduler_.now() + kSameHostDelay);
   }
   const Time now = scheduler_.now();
-  const Time sent = tunnels_.empty() ? adapters_[link_of(host, packet.rail)].carry(packet.bytes.size(), now) : tunnels_[host].carry_out(now);
+  const Time sent = tunnels_.empty() ? adapters_[link_of(host, packet.rail)].carry(packet.bytes.size(), now)
+                                     : tunnels_[host].carry_out(now);
   const std::uint64_t flow = (std::uint64_t{packet.from} << 24 | packet.to) << 8 | packet.rail << 4 | packet.flow;
   if (broken_paths_.drops(host, topology_.host_of(packet.to), packet.rail, flow, now)) {
     return drop(packet, traffic_.lost, "the path is broken");
@@ -126,9 +128,11 @@ void Network::enter_trunk(Packet& packet) {
 void Network::enter_port(Packet& packet) {
   const Time now = scheduler_.now();
   const std::uint32_t host = topology_.host_of(packet.to);
-  const std::size_t queued = tunnels_.empty() ? ports_[link_of(host, packet.rail)].queued_bytes(now) : tunnels_[host].queued_bytes(now);
+  const std::size_t queued =
+      tunnels_.empty() ? ports_[link_of(host, packet.rail)].queued_bytes(now) : tunnels_[host].queued_bytes(now);
   if (!enqueue(packet, queued)) return drop(packet, traffic_.queue_drops, "the port's queue is full");
-  const Time through = tunnels_.empty() ? ports_[link_of(host, packet.rail)].carry(packet.bytes.size(), now) : tunnels_[host].carry(now);
+  const Time through =
+      tunnels_.empty() ? ports_[link_of(host, packet.rail)].carry(packet.bytes.size(), now) : tunnels_[host].carry(now);
   // The weather strikes behind the queue, so that a lost packet has used up its share of the link.
   const Time due = std::max(through, path_opens(packet)) + topology_.hop();
   const NetworkFaults::Fate fate = network_faults_.draw_fate(topology_.host_of(packet.from), host, now);

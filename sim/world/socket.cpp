@@ -17,13 +17,15 @@ Socket::~Socket() {
 
 std::vector<Address> Socket::adapters() const {
   std::vector<Address> addresses(world_.topology().rails);
-  for (std::size_t rail = 0; rail < addresses.size(); ++rail) addresses[rail] = world_.topology().address_of(node_, 0, rail);
+  for (std::size_t rail = 0; rail < addresses.size(); ++rail)
+    addresses[rail] = world_.topology().address_of(node_, 0, rail);
   return addresses;
 }
 
 std::size_t Socket::send(std::span<const Burst> bursts) {
   std::size_t accepted = 0;
-  while (accepted < bursts.size() && world_.network.adapter_backlog_bytes(node_, bursts[accepted].adapter) < options_.send_bytes) {
+  while (accepted < bursts.size() &&
+         world_.network.adapter_backlog_bytes(node_, bursts[accepted].adapter) < options_.send_bytes) {
     check_limits(bursts[accepted]);
     emit(bursts[accepted++]);
   }
@@ -77,9 +79,10 @@ Arrival Socket::next_arrival() {
   Packet& first = take();
   const std::size_t packet_bytes = first.bytes.size();
   const auto continues = [&](const Packet& next) {
-    return next.from == first.from && next.flow == first.flow && next.rail == first.rail && next.ecn_marked == first.ecn_marked &&
-           !first.bounced && !next.bounced && !next.bytes.empty() && next.bytes.size() <= packet_bytes &&
-           packets_[taken_ - 1]->bytes.size() == packet_bytes && taken_ - start < options_.limits.burst_packets;
+    return next.from == first.from && next.flow == first.flow && next.rail == first.rail &&
+           next.ecn_marked == first.ecn_marked && !first.bounced && !next.bounced && !next.bytes.empty() &&
+           next.bytes.size() <= packet_bytes && packets_[taken_ - 1]->bytes.size() == packet_bytes &&
+           taken_ - start < options_.limits.burst_packets;
   };
   while (options_.merges && has_waiting() && continues(*packets_[taken_])) take();
   return {.from = world_.topology().address_of(first.from, first.flow, first.rail),
@@ -88,7 +91,7 @@ Arrival Socket::next_arrival() {
           .at = options_.stamps ? std::optional(options_.clock.read(first.arrived)) : std::nullopt,
           .bounced = first.bounced,
           .ecn_marked = first.ecn_marked,
-.adapter = first.rail};
+          .adapter = first.rail};
 }
 
 // Not into the first packet: in time every packet of the network's pool would have grown to a whole burst.

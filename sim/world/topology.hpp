@@ -23,7 +23,7 @@ struct Topology {
   double link_gbit = 10;
   /// Each host has an adapter on each of so many networks, between which nothing passes.
   std::uint32_t rails = 1;
-  double other_rails_gbit = 0;  ///< If not 0, the rate of all but the first.
+  double other_rails_gbit = 0;                          ///< If not 0, the rate of all but the first.
   Duration round_trip = std::chrono::microseconds(50);  ///< With empty queues and packets of no length.
   std::size_t queue_bytes = 128 << 10;                  ///< In front of each switch port, and of the trunk.
   /// If not 0, a packet that finds more than this in such a queue is marked with ECN.

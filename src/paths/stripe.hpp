@@ -21,7 +21,9 @@ class Stripe {
 
   /// Chooses and charges the lane for a burst of this size. Lane 0 is `working`.
   std::uint8_t next(std::size_t bytes, Time now);
-  void charge(std::uint8_t lane, std::size_t bytes) { lanes_[lane].virtual_bytes += static_cast<double>(bytes) / lanes_[lane].weight; }
+  void charge(std::uint8_t lane, std::size_t bytes) {
+    lanes_[lane].virtual_bytes += static_cast<double>(bytes) / lanes_[lane].weight;
+  }
   const Path& path_of(std::uint8_t lane) const { return lanes_[lane].path; }
   /// Begins a round if one is due, by calling `ping` for some paths. A pair that is down tries the next of its `flows`.
   void run(Time now, std::size_t flows, const std::function<void(const Path&)>& ping);

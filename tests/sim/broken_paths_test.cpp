@@ -24,6 +24,25 @@ INSTANTIATE_TEST_SUITE_P(Broken, MidNight,
                                          PathFaults{.cut_pairs = 0.25},
                                          PathFaults{.cut_pairs = 0.25, .one_way = true}));
 
+Figures night_on_rails(std::uint32_t rails, const PathFaults& faults = {}) {
+  return run_night({.topology = {.nodes_per_host = 2, .link_gbit = 1, .rails = rails, .path_faults = faults}},
+                   {.steps = 20}, 8);
+}
+
+TEST(TwoAdapters, TheNightIsNearlyTwiceAsFastAndRetransmitsLittle) {
+  const Figures two = night_on_rails(2);
+  EXPECT_GE(night_on_rails(1)["time_ms"] / two["time_ms"], 1.7);
+  EXPECT_LT(two["retransmitted_percent"], 1.5);
+}
+
+TEST(TwoAdapters, UnpluggingEitherStallsNoStepFor200ms) {
+  for (const std::uint8_t rail : {0, 1}) {
+    const Figures figures = night_on_rails(2, {.unplugged_rail = rail, .after = 70ms});
+    ASSERT_TRUE(figures.all_right());
+    EXPECT_LT(figures["slowest_step_ms"], 200);
+  }
+}
+
 TEST(OverloadedNetwork, TakesNoDetourWhereNoPathIsBroken) {
   const ScenarioOptions scenario{.topology = {.nodes_per_host = 16, .round_trip = 1ms, .queue_bytes = 256 << 10},
                                  .loss = 0.03,

@@ -222,7 +222,8 @@ void PacketInput::finish() {
   // While there is a gap, every arrival is evidence that the sender needs: its retransmission may be lost too.
   // Where lanes make gaps of their own, the end of each burst is.
   const bool is_evidence = !active_.in.striped || saw_ack_frame_;
-  if (!active_.in.reassembly.ranges().empty() && urgency_ != AckUrgency::none && is_evidence) schedule_ack(AckUrgency::now);
+  if (!active_.in.reassembly.ranges().empty() && urgency_ != AckUrgency::none && is_evidence)
+    schedule_ack(AckUrgency::now);
 
   active_.in.schedule_ack(urgency_, now_);
   active_.in.time_gap(now_);

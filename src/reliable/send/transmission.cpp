@@ -71,7 +71,7 @@ void Transmission::choose_path(bool is_probe) {
   const paths::Turn turn{
       .silence = is_probe ? active_.silence.probed(shared_.network.ack_latency.allowance(), now_) : paths::Silence{},
       .bytes = new_bytes,
-.is_bulk = is_bulk};
+      .is_bulk = is_bulk};
   departure_ = shared_.paths.depart(shared_.peers.address_of(active_.peer), turn, now_);
   payload_ -= departure_.envelope.size();
 }

@@ -12,7 +12,9 @@ constexpr int kSessionsInSlice = 48;
 constexpr Duration kDeviceRetry = std::chrono::microseconds(50);
 
 std::size_t packets_in_turn(const ActiveSession& active) {
-  return ProviderLimits::most_burst_bytes / active.packet_bytes;
+  // Smaller bursts keep the queues of several adapters level. See journal/adapters.md.
+  const std::size_t parts = active.out.loss_detector.striped() ? 2 : 1;
+  return std::max<std::size_t>(ProviderLimits::most_burst_bytes / active.packet_bytes / parts, 1);
 }
 
 }  // namespace

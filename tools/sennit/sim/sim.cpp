@@ -72,8 +72,13 @@ void add_path_faults(CLI::App& command, sim::PathFaults& faults) {
   add_share(command, "--blackhole", faults.broken_flows, "Percent of flows that lose every packet");
   add_share(command, "--cut-pairs", faults.cut_pairs, "Percent of pairs of hosts that cannot reach each other");
   command.add_flag("--one-way", faults.one_way, "Those pairs are cut in one direction only");
-  command.add_option_function<int>("--unplug", [&faults](int rail) { faults.unplugged_rail = rail; }, "The rail on which host 0's adapter loses every packet")->check(CLI::Range(0, 7));
-  add_duration<std::milli>(command, "--heal-after-ms", faults.last_for, "How long flows, pairs and that adapter stay broken");
+  command
+      .add_option_function<int>(
+          "--unplug", [&faults](int rail) { faults.unplugged_rail = rail; },
+          "The rail on which host 0's adapter loses every packet")
+      ->check(CLI::Range(0, 7));
+  add_duration<std::milli>(command, "--heal-after-ms", faults.last_for,
+                           "How long flows, pairs and that adapter stay broken");
   add_duration<std::milli>(command, "--break-after-ms", faults.after,
                            "When flows and pairs break; at the start by default");
   add_duration<std::milli>(command, "--open-within-ms", faults.longest_opening,
