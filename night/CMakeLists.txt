@@ -1,4 +1,4 @@
-# It takes a few headers from the library and none of its code, so the rivals' programs can link it too.
+# It takes a few headers from the library and none of its code, so the baselines' programs can link it too.
 sennit_sources(sources .)
 add_library(sennit_night STATIC ${sources})
 target_include_directories(sennit_night PUBLIC ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include

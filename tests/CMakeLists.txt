@@ -49,7 +49,7 @@ sennit_test_folder(wire)
 sennit_test_folder(conformance example_provider sennit)
 sennit_test_folder(faults sennit)
 sennit_test_folder(out_of_memory test_allocator)
-sennit_test_folder(security bench_stranger)
+sennit_test_folder(security bench_attacker)
 
 # What lies beside it.
 sennit_test_folder(bench)

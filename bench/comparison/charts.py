@@ -24,7 +24,7 @@ def draw_bars(axes, results):
     for row, runs in enumerate(everyone):
         wall = runs.spread("wall_s")
         if wall:
-            colour = "tab:blue" if runs.label.startswith("sennit") else "darkgray" if runs.is_fair_rival else "gainsboro"
+            colour = "tab:blue" if runs.label.startswith("sennit") else "darkgray" if runs.is_fair_baseline else "gainsboro"
             axes.barh(row, wall[0], xerr=whiskers([wall]), color=colour, capsize=2)
         text = ", ".join(filter(None, [wall and number(wall[0]), runs.failures()]))
         axes.text(1.01, row, text, va="center", fontsize=8, transform=axes.get_yaxis_transform())

@@ -44,7 +44,7 @@ RECIPES = {
     "ofi-rxd": (["night-libfabric", "--provider=udp;ofi_rxd"], RXD),
 }
 OVER_TCP = ["mpi-tcp", "mpi-ucx", "ofi-rxm", "ofi-net", "ofi-net-rxm"]
-GROUPS = {"rivals": OVER_TCP, "stock": [name + ":tcp=stock" for name in OVER_TCP]}
+GROUPS = {"baselines": OVER_TCP, "rivals": OVER_TCP, "stock": [name + ":tcp=stock" for name in OVER_TCP]}
 GROUPS["all"] = ["sennit", "sennit-plugin", *OVER_TCP, "ofi-rxd", *GROUPS["stock"]]
 NAMES = [*RECIPES, *GROUPS]
 
@@ -69,8 +69,8 @@ class Contender:
         return self.arguments[0] == "night-mpi"
 
     @property
-    def is_fair_rival(self):
-        """Stock TCP under loss mostly measures a 200 ms timer, so it never counts as the best rival."""
+    def is_fair_baseline(self):
+        """Stock TCP under loss mostly measures a 200 ms timer, so it never counts as the best baseline."""
         return not self.label.startswith("sennit") and self.tcp != "stock"
 
     def can_run(self, pattern):

@@ -12,7 +12,7 @@ class Network:
 
     @property
     def best_tcp(self):
-        """The congestion control with which the rivals are fastest here: journal/rivals.md."""
+        """The congestion control with which the baselines are fastest here: journal/rivals.md."""
         if self.name.startswith(LOSS_PREFIX):
             return "bbr" if float(self.name.removeprefix(LOSS_PREFIX)) >= 1 else "cubic"
         return "bbr" if self.name in ("lossy", "bad-link", "rtt-1ms") else "cubic"

@@ -15,7 +15,7 @@ class Runs:
     def __init__(self, results):
         self.results = results
         self.label = results[0]["contender"]
-        self.is_fair_rival = results[0]["rival"]
+        self.is_fair_baseline = results[0]["baseline"]
         self.good = [result for result in results if result["outcome"] == "ok"]
 
     def spread(self, field):

@@ -28,9 +28,9 @@ def packets_per_operation(runs):
     return number(sum(result["offered_packets"] for result in runs.good) / operations) if operations else ""
 
 
-def row(runs, best_rival_s, more_fields):
+def row(runs, best_baseline_s, more_fields):
     wall = runs.spread("wall_s")
-    return [runs.label, spread_text(wall), f"{best_rival_s / wall[0]:.2f}x" if wall and best_rival_s else "",
+    return [runs.label, spread_text(wall), f"{best_baseline_s / wall[0]:.2f}x" if wall and best_baseline_s else "",
             spread_text(runs.spread("p99_step_ms")), spread_text(runs.spread("cpu_s_per_gb")),
             percent_text(runs.percent("queue_drops", "offered_packets")),
             percent_text(runs.percent("retransmissions", "packets_sent")),
@@ -47,14 +47,14 @@ def table(header, rows):
 
 def case_text(results, more_fields):
     everyone = by_contender(results)
-    best_rival_s = min((runs.spread("wall_s")[0] for runs in everyone if runs.is_fair_rival and runs.good), default=0)
-    header = ["contender", "wall, s", "speed against best rival", "p99 step, ms", "CPU s/GB", "queue drops", "resent",
+    best_baseline_s = min((runs.spread("wall_s")[0] for runs in everyone if runs.is_fair_baseline and runs.good), default=0)
+    header = ["contender", "wall, s", "speed against best baseline", "p99 step, ms", "CPU s/GB", "queue drops", "resent",
               "packets an operation", *more_fields, "good runs"]
     title = "**{network}**, {shape}, {pattern}".format(**results[0])
     bounds = [runs.spread("line_rate_s") for runs in everyone if runs.spread("line_rate_s")]
     if bounds and results[0]["network"] == "shallow":
         title += f"; the busiest ports need {number(bounds[0][0])} s at 1 Gbit/s"
-    return title + "\n\n" + table(header, [row(runs, best_rival_s, more_fields) for runs in everyone])
+    return title + "\n\n" + table(header, [row(runs, best_baseline_s, more_fields) for runs in everyone])
 
 
 def markdown(results, more_fields):

@@ -127,13 +127,13 @@ class PathChecker {
     for (const auto& [begin, end] : path_.peer_computing) {
       if (!in_session(begin)) accounted.add({begin, end});
     }
-    const Span lull = accounted.longest_gap({digest_.totals.facts.ready, digest_.totals.facts.last_sign});
+    const Span interval = accounted.longest_gap({digest_.totals.facts.ready, digest_.totals.facts.last_sign});
     if (digest_.totals.facts.ready == 0) return;
-    figures_.longest_lull = std::max(figures_.longest_lull, lull.length());
-    if (lull.length() <= kDeadline) return;
+    figures_.longest_interval = std::max(figures_.longest_interval, interval.length());
+    if (interval.length() <= kDeadline) return;
     verdict_.violation(Check::progress, "incarnation {}: no {} to rank {} succeeded for {:.3f} untroubled s from {}",
                        incarnation_text(digest_.incarnation()), accesses ? "access" : "send", rank_,
-                       seconds(lull.length()), time_text(lull.begin));
+                       seconds(interval.length()), time_text(interval.begin));
   }
 
   // What a dead incarnation has left with us is gone within the deadline, even if nothing waited for it and we were

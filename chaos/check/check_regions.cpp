@@ -43,7 +43,7 @@ void check_region(const History& history, const Digest& owner, Verdict& verdict)
       }
     }
     const bool recorded = !history.has_lost_incarnation(rank);
-    check_sum(owner, fmt::format("seat {}'s", rank), {remains.counter, remains.counter}, own, recorded, verdict);
+    check_sum(owner, fmt::format("rank {}'s", rank), {remains.counter, remains.counter}, own, recorded, verdict);
     all_recorded &= recorded;
   }
   check_sum(owner, "a shared", owner.totals.shared, shared, all_recorded, verdict);

@@ -11,7 +11,7 @@ struct Figures {
   std::array<Instant, kKinds> longest_to_error{};
   Instant longest_half_received = 0;
   Instant longest_undisturbed = 0;  ///< The same with nothing taken off, among owners that ran throughout.
-  Instant longest_lull = 0;         ///< Without a success on an untroubled path.
+  Instant longest_interval = 0;     ///< Without a success on an untroubled path.
   std::uint64_t failed_by_death = 0, failed_by_silence = 0, half_received = 0, timed_sends = 0, tiny_after_death = 0;
 };
 

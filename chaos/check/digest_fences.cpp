@@ -6,7 +6,7 @@
 namespace sennit::chaos {
 namespace {
 
-/// A briefer hold explains no lull.
+/// A briefer hold explains no interval.
 constexpr Instant kLongHold = 500 * kMillisecond;
 
 /// The operations to one rank so far.

@@ -51,7 +51,7 @@ void print_operations(const History& history, const Figures& figures, Verdict& v
   fmt::print("longest time to an error: {:.3f} s ({:.3f} s where the owner ran throughout, {:.3f} s half received)\n",
              seconds(std::ranges::max(figures.longest_to_error)), seconds(figures.longest_undisturbed),
              seconds(figures.longest_half_received));
-  fmt::print("longest lull on an untroubled path: {:.3f} s\n", seconds(figures.longest_lull));
+  fmt::print("longest interval on an untroubled path: {:.3f} s\n", seconds(figures.longest_interval));
   for (const Kind kind : {Kind::send, Kind::write, Kind::read, Kind::fetch_add}) {
     if (sum.succeeded[static_cast<std::size_t>(kind)] == 0)
       verdict.violation(Check::progress, "no {} succeeded", name(kind));

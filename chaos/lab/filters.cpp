@@ -6,7 +6,8 @@ namespace sennit::chaos {
 namespace {
 
 // One limit lets the smaller packets that the protocol falls back to through, and the other none of them.
-// Two packets in a thousand and every handshake go through the weather. The rules match TCP too, for the rivals.
+// Two packets in a thousand and every handshake go through the fault injector. The rules match TCP too, for the
+// baselines.
 constexpr std::string_view kDrops = R"(nft -f - <<'RULES'
 table bridge chaos {{
 {sets}
@@ -50,7 +51,7 @@ table bridge chaos {{
 RULES)";
 
 constexpr std::string_view kDetour = R"(
-table netdev weather{0} {{
+table netdev faults{0} {{
   chain detour {{ type filter hook egress device p{0} priority 0; meta mark 2 fwd to w{0}; }}
   chain back {{ type filter hook ingress device w{0} priority 0; fwd to p{0}; }}
 }})";
@@ -92,7 +93,7 @@ Filters::Filters(const Lab& lab, const LabOptions& options) : lab_(lab) {
     marks[options.host_of(rank)] += fmt::format("meta skgid {} ip ttl set {};", kFirstPort + rank, kFirstMark + rank);
   }
   for (int host = 0; host < lab.hosts(); ++host) lab.on_host(host, fmt::format(kMarking, marks[host]));
-  if (options.calm) return;
+  if (options.no_network_faults) return;
   network_faults_.emplace(lab, options.seed);
   std::string detours;
   for (int host = 0; host < lab.hosts(); ++host) detours += fmt::format(kDetour, host);

@@ -19,10 +19,10 @@ class Filters {
   static bool is_marked(Rank rank);
 
   /// The sets are mute (what it sends is dropped), deaf (what it is sent), narrow and narrower (large packets either
-  /// way), lossy (30% either way), stormy (half its packets go through the weather), blackhole (30% of its flows),
-  /// apart (all to and from one other host), and first_unplugged and second_unplugged (all on one rail).
+  /// way), lossy (30% either way), stormy (half its packets go through the fault injector), blackhole (30% of its
+  /// flows), apart (all to and from one other host), and first_unplugged and second_unplugged (all on one rail).
   void put(Rank rank, const std::vector<std::string_view>& sets, bool in) const;
-  std::string summary() const { return network_faults_ ? network_faults_->summary() : "calm"; }
+  std::string summary() const { return network_faults_ ? network_faults_->summary() : "none"; }
 
  private:
   const Lab& lab_;

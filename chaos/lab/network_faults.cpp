@@ -69,7 +69,7 @@ void NetworkFaults::blow(const std::stop_token& stop) {
     }
     for (; !held_.empty() && held_.begin()->first <= now; held_.erase(held_.begin())) {
       const Frame& frame = held_.begin()->second;
-      if (write(frame.tap, frame.bytes.data(), frame.bytes.size()) < 0) std::perror("weather");
+      if (write(frame.tap, frame.bytes.data(), frame.bytes.size()) < 0) std::perror("fault injector");
     }
   }
 }

@@ -14,13 +14,13 @@ struct LabOptions {
   int faults = 16;
   int bystanders = 0;               ///< Further addresses that each worker inserts, and never contacts.
   std::vector<std::string> kinds;   ///< Empty: all.
-  std::vector<std::string> script;  ///< Faults as WORKER:KIND:CALM:LENGTH, in place of those that the seed draws.
+  std::vector<std::string> script;  ///< Faults as WORKER:KIND:WAIT:LENGTH, in place of those that the seed draws.
   double gap_seconds = 8;           ///< The mean time for which a worker is left alone between faults.
   double seconds = 0;               ///< The least length of the run.
   double late_start_seconds = 0;    ///< The first worker computes for so long before it posts anything.
   double loss_percent = 0.3;
   double rate = 0;
-  bool calm = false;
+  bool no_network_faults = false;
   bool lose_host = false;
   bool keep = false;
   std::string folder, netlab, worker;

@@ -51,13 +51,13 @@ std::vector<Blow> scripted(const std::vector<std::string>& script, int worker) {
     std::ranges::replace(line, ':', ' ');
     int victim = 0;
     std::string kind;
-    double calm = 0, length = 0;
-    if (!(std::istringstream(line) >> victim >> kind >> calm >> length)) {
-      throw std::invalid_argument("not WORKER:KIND:CALM:LENGTH: " + line);
+    double wait = 0, length = 0;
+    if (!(std::istringstream(line) >> victim >> kind >> wait >> length)) {
+      throw std::invalid_argument("not WORKER:KIND:WAIT:LENGTH: " + line);
     }
     if (victim != worker) continue;
     Blow& blow = blows.emplace_back(menu({kind}, false).front());
-    blow.calm = static_cast<Instant>(calm * kSecond);
+    blow.wait = static_cast<Instant>(wait * kSecond);
     blow.length = static_cast<Instant>(length * kSecond);
   }
   return blows;
@@ -85,7 +85,7 @@ std::vector<Blow> schedule_for(const LabOptions& options, int worker) {
     const auto gap = static_cast<Instant>(options.gap_seconds * kSecond);
     // Some blows fall on an incarnation that is still opening its sessions, or on a path that is still healing.
     const bool at_once = blows.size() > 1 && prng.one_in(8);
-    blow.calm = at_once ? prng.between(0, 200 * kMillisecond) : prng.between(gap / 2, 3 * gap / 2);
+    blow.wait = at_once ? prng.between(0, 200 * kMillisecond) : prng.between(gap / 2, 3 * gap / 2);
     blow.length = draw_length(prng, blow.ends_incarnation());
     blow.new_address = prng.one_in(4);
     blow.clock_set_back = prng.one_in(2);

@@ -5,11 +5,11 @@
 
 namespace sennit::chaos {
 
-/// One fault, and the calm before it.
+/// One fault, and the wait before it.
 struct Blow {
   std::string_view kind;
   std::vector<std::string_view> sets;  ///< Of `Filters`, for faults of the network.
-  Instant calm = 0;
+  Instant wait = 0;
   Instant length = 0;  ///< For a kill or a close, until the restart.
   bool new_address = false;
   bool clock_set_back = false;

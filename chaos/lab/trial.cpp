@@ -56,7 +56,7 @@ Instant run_workers(const LabOptions& options) {
   }
   if (options.faults > 0 || options.lose_host) std::this_thread::sleep_for(kAftermath);
   for_each_at_once(victims, [](Victim& victim, int) { victim.close(); });
-  fmt::print("weather: {}\n", filters.summary());
+  fmt::print("network faults: {}\n", filters.summary());
   return over;
 }
 

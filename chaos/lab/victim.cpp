@@ -116,7 +116,7 @@ void Victim::shrink_record() {
 }
 
 void Victim::suffer(const Blow& blow) {
-  rest(blow.calm);
+  rest(blow.wait);
   if (blow.ends_incarnation()) {
     const Span ended = end_incarnation(blow.kind == "kill" ? SIGKILL : SIGTERM);
     shrink_record();

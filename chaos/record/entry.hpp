@@ -36,9 +36,9 @@ inline bool uses_fences(IncarnationId incarnation) { return (incarnation >> 16) 
 
 enum class Kind : std::uint8_t {
   send,
-  greeting,   ///< A send that tells a peer who we are.
-  oversized,  ///< A send that is too large for its receive.
-  inject,     ///< Ends with the flush that follows it.
+  introduction,  ///< A send that tells a peer who we are.
+  oversized,     ///< A send that is too large for its receive.
+  inject,        ///< Ends with the flush that follows it.
   receive,
   receive_any,
   multi_receive,  ///< The buffer. Each message in it is also recorded as a `receive`.
@@ -59,10 +59,10 @@ enum class Kind : std::uint8_t {
   landing,   ///< A peer's write with immediate data.
 };
 inline constexpr std::array<std::string_view, 22> kKindNames = {
-    "send",          "greeting",   "oversized send", "inject",      "named receive", "any-source receive",
-    "multi-receive", "peek",       "discard",        "write",       "read",          "swap",
-    "fetch-add",     "add",        "vector add",     "slate write", "slate read",    "slate atomic",
-    "annex write",   "annex read", "trespass",       "landing"};
+    "send",          "introduction", "oversized send", "inject",      "named receive", "any-source receive",
+    "multi-receive", "peek",         "discard",        "write",       "read",          "swap",
+    "fetch-add",     "add",          "vector add",     "slate write", "slate read",    "slate atomic",
+    "annex write",   "annex read",   "trespass",       "landing"};
 inline constexpr std::size_t kKinds = kKindNames.size();
 
 inline std::string_view name(Kind kind) { return kKindNames[static_cast<std::size_t>(kind)]; }
@@ -92,7 +92,7 @@ struct Entry {
   Instant posted = 0;
   Instant ended = 0;  ///< 0 while pending. It rises with each completion, so it also gives their order.
   IncarnationId incarnation =
-      0;  ///< The sender of what was received; else the incarnation that we believed to be at `seat`.
+      0;  ///< The sender of what was received; else the incarnation that we believed to be at `rank`.
   /// Atomics: what was fetched. Receives: the buffer's offset while pending, and then when the message was posted.
   std::uint64_t value = 0;
   std::uint32_t sequence = 0;  ///< Of the message or write.

@@ -18,7 +18,7 @@ inline constexpr std::size_t kMediumPayload = 8 << 10;
 inline constexpr std::size_t kTooSmallReceive = 64;
 
 /// A lane is a tag. One sequence numbers the messages to a rank in all lanes but `kOversized`.
-enum Lane : std::uint8_t { kLeft, kRight, kUntagged, kPeeked, kOversized, kGreeting, kLanes };
+enum Lane : std::uint8_t { kLeft, kRight, kUntagged, kPeeked, kOversized, kIntroduction, kLanes };
 inline Tag tag_of(std::uint8_t lane) { return Tag{lane} << 56; }
 /// Peeked messages carry their sequence number here, and their sender's incarnation as immediate data.
 inline constexpr Tag kSequenceBits = 0xffffffff;
@@ -30,7 +30,7 @@ struct Role {
   bool any_source = false;
   std::size_t capacity = kHugePayload;
 
-  bool takes_tiny() const { return lane == kLeft || lane == kRight || lane == kGreeting; }
+  bool takes_tiny() const { return lane == kLeft || lane == kRight || lane == kIntroduction; }
   bool takes(std::uint8_t other) const { return other == lane || (either_side && other == kRight); }
 };
 inline constexpr std::array<Role, 11> kRoles = {{{kLeft},
@@ -43,7 +43,7 @@ inline constexpr std::array<Role, 11> kRoles = {{{kLeft},
                                                  {kUntagged},
                                                  {kPeeked},
                                                  {kOversized, false, false, kTooSmallReceive},
-                                                 {kGreeting, false, true, kMediumPayload}}};
+                                                 {kIntroduction, false, true, kMediumPayload}}};
 inline constexpr std::uint8_t kUntaggedSlot = 7;
 static_assert(kRoles[kUntaggedSlot].lane == kUntagged);
 /// For half of the neighbours that slot is a multi-receive.

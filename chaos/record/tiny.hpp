@@ -13,7 +13,7 @@ using TinyBytes = std::array<std::byte, kSmallestPayload>;
 
 inline constexpr std::size_t kShortNameBytes = 8;
 
-/// What the message with this number must be, if it is tiny. A greeting keeps its own lane.
+/// What the message with this number must be, if it is tiny. An introduction keeps its own lane.
 std::optional<Stamp> tiny_stamp(IncarnationId incarnation, std::uint32_t sequence);
 TinyBytes tiny_bytes(const Stamp& stamp, Rank to);
 /// The stamp, if the buffer holds a tiny message from the completion's peer of which every byte is right. It has a

@@ -32,7 +32,7 @@ void Doorkeeper::turn_if_due(Instant now) {
   due_ = now + shop_.prng.between(0, open_ ? kLongestOpen : kLongestClosed);
 }
 
-bool Visitor::visit() {
+bool AnnexClient::visit() {
   if (pending_ || !shop_.library.has_annex()) return false;
   // Only one that takes many packets can be caught half way.
   const auto size =
@@ -50,7 +50,7 @@ bool Visitor::visit() {
   return pending_;
 }
 
-void Visitor::complete(Entry& entry, const Completion& done) {
+void AnnexClient::complete(Entry& entry, const Completion& done) {
   if (done.status.ok() && std::ranges::count(buffer_.first(entry.size), kClosed) != 0) entry.flaw = Flaw::not_refused;
   shop_.end(entry, done.status);
   pending_ = false;

@@ -21,9 +21,10 @@ class Doorkeeper {
 };
 
 /// Reads and writes one neighbour's annex, and sees that no read succeeds with what it held while closed.
-class Visitor {
+class AnnexClient {
  public:
-  Visitor(Workshop& shop, const Contact& contact, Desk& desk) : shop_(shop), contact_(contact), buffer_(desk.visit) {}
+  AnnexClient(Workshop& shop, const Contact& contact, Desk& desk)
+      : shop_(shop), contact_(contact), buffer_(desk.visit) {}
 
   /// Returns false if one is pending.
   bool visit();

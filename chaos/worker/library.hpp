@@ -8,7 +8,7 @@
 
 namespace sennit::chaos {
 
-/// The library on trial: Sennit, a rival, or a wrapper that plants a bug. Each call means what `Endpoint`'s does.
+/// The library on trial: Sennit, a baseline, or a wrapper that adds a bug. Each call means what `Endpoint`'s does.
 class Library {
  public:
   virtual ~Library() = default;

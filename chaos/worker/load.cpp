@@ -22,7 +22,7 @@ void Load::post(Instant now) {
   last_post_ = now;
   for (Partner& partner : partners_) {
     partner.receiver.post_what_is_due(now);
-    partner.sender.greet_if_due(now);
+    partner.sender.introduce_if_due(now);
   }
   if (shop_.prng.one_in(200)) any_partner().receiver.cancel_one();
   add_locally();
@@ -38,7 +38,7 @@ void Load::post(Instant now) {
 bool Load::start_one(Partner& partner) {
   if (!partner.contact.reachable || partner.contact.incarnation == 0) return false;
   if (shop_.prng.one_in(12) && partner.scribe.step()) return true;
-  if (shop_.prng.one_in(24) && partner.visitor.visit()) return true;
+  if (shop_.prng.one_in(24) && partner.annex_client.visit()) return true;
   const std::uint64_t draw = shop_.prng.below(4);
   return (draw == 0 && partner.accessor.count()) || (draw == 1 && partner.accessor.advance_a_cell()) ||
          partner.sender.send() || partner.accessor.advance_a_cell() || partner.accessor.count();
@@ -95,13 +95,13 @@ void Load::complete(const Completion& done) {
   } else if (is_on_slate(entry.kind)) {
     partner.scribe.complete(entry, done);
   } else if (is_on_annex(entry.kind)) {
-    partner.visitor.complete(entry, done);
+    partner.annex_client.complete(entry, done);
   } else if (is_access(entry.kind)) {
     partner.accessor.complete(entry, done);
   } else {
     if (blames_sender) entry.rank = static_cast<Rank>(done.peer);
     partner.receiver.complete(entry, done);
-    if (entry.lane == kGreeting && entry.incarnation != 0 && entry.size >= kSmallestPayload)
+    if (entry.lane == kIntroduction && entry.incarnation != 0 && entry.size >= kSmallestPayload)
       meet(entry.incarnation, RegionKey(done.data));
   }
 }
@@ -109,7 +109,7 @@ void Load::complete(const Completion& done) {
 void Load::meet(IncarnationId incarnation, RegionKey key) {
   Partner& partner = *by_rank_.at(rank_of(incarnation));
   if (incarnation < partner.contact.incarnation) return;
-  if (incarnation > partner.contact.incarnation) partner.sender.greet_soon();
+  if (incarnation > partner.contact.incarnation) partner.sender.introduce_soon();
   partner.contact.incarnation = incarnation;
   partner.contact.key = key;
   partner.contact.reachable = true;

@@ -31,7 +31,7 @@ class Load {
           receiver(shop, contact, desk),
           accessor(shop, contact, desk),
           scribe(shop, contact, desk),
-          visitor(shop, contact, desk),
+          annex_client(shop, contact, desk),
           plot(its_plot) {}
 
     Contact contact;
@@ -39,7 +39,7 @@ class Load {
     Receiver receiver;
     Accessor accessor;
     Scribe scribe;
-    Visitor visitor;
+    AnnexClient annex_client;
     const Plot& plot;
   };
 

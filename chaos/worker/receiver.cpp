@@ -104,7 +104,7 @@ Instant Receiver::inspect(Entry& entry, const Completion& done) const {
     entry.incarnation = 0;
     return 0;
   }
-  if (tiny && role.lane == kGreeting) stamp->lane = kGreeting;
+  if (tiny && role.lane == kIntroduction) stamp->lane = kIntroduction;
   const bool as_asked =
       role.takes(stamp->lane) && (role.any_source || rank_of(stamp->incarnation) == entry.rank) &&
       (role.lane != kPeeked || (stamp->incarnation == entry.incarnation && stamp->sequence == entry.sequence));

@@ -8,7 +8,7 @@
 namespace sennit::chaos {
 namespace {
 
-constexpr Instant kGreetingInterval = 200 * kMillisecond;
+constexpr Instant kIntroductionInterval = 200 * kMillisecond;
 constexpr std::uint64_t kHugeOneIn = 1500;
 
 }  // namespace
@@ -17,11 +17,11 @@ Sender::Sender(Workshop& shop, Contact& contact, Desk& desk) : shop_(shop), cont
   for (std::uint8_t slot = kInjectSlot + 1; slot < kSendSlots; ++slot) free_slots_.push_back(slot);
 }
 
-void Sender::greet_if_due(Instant now) {
-  if (greeting_ || now < next_greeting_) return;
+void Sender::introduce_if_due(Instant now) {
+  if (introduction_ || now < next_introduction_) return;
   // A tiny one does not bring the key, so another follows it.
-  if (!tiny_stamp(shop_.incarnation(), contact_.next_sequence)) next_greeting_ = now + kGreetingInterval;
-  greeting_ = post(Kind::greeting, kGreeting, kGreetingSlot, kSmallestPayload) != nullptr;
+  if (!tiny_stamp(shop_.incarnation(), contact_.next_sequence)) next_introduction_ = now + kIntroductionInterval;
+  introduction_ = post(Kind::introduction, kIntroduction, kIntroductionSlot, kSmallestPayload) != nullptr;
 }
 
 bool Sender::send() {
@@ -52,7 +52,7 @@ Entry* Sender::post(Kind kind, Lane lane, std::uint8_t slot, std::uint32_t size)
                   .lane = lane};
   if (const auto tiny = tiny_stamp(shop_.incarnation(), operation.sequence); tiny && kind != Kind::oversized) {
     operation.size = tiny->size;
-    if (lane != kGreeting) operation.lane = tiny->lane;
+    if (lane != kIntroduction) operation.lane = tiny->lane;
   }
   Entry* entry = shop_.post(operation, [this](Entry& recorded) { return call(recorded); });
   if (entry != nullptr && kind != Kind::oversized) ++contact_.next_sequence;
@@ -68,7 +68,7 @@ std::optional<std::uint64_t> Sender::fill(std::byte* buffer, const Entry& entry)
   }
   write_payload(buffer, {shop_.incarnation(), entry.posted, entry.sequence, entry.size, entry.lane}, entry.rank);
   if (entry.lane == kPeeked) return shop_.incarnation();
-  if (entry.lane == kGreeting) return static_cast<std::uint64_t>(shop_.library.key());
+  if (entry.lane == kIntroduction) return static_cast<std::uint64_t>(shop_.library.key());
   return std::nullopt;
 }
 
@@ -77,7 +77,7 @@ Status Sender::call(Entry& entry) {
   const Pieces<const std::byte> pieces(buffer, entry.size, shop_.prng);
   const Tag tag = tag_of(entry.lane) | (entry.lane == kPeeked ? entry.sequence : 0);
 
-  SendOptions options = entry.kind == Kind::greeting ? SendOptions{.context = &entry} : shop_.draw_options(entry);
+  SendOptions options = entry.kind == Kind::introduction ? SendOptions{.context = &entry} : shop_.draw_options(entry);
   options.untagged = entry.lane == kUntagged;
   options.copy = entry.kind == Kind::inject || (entry.size <= Limits::inject_bytes && shop_.prng.one_in(16));
   options.data = fill(buffer, entry);
@@ -92,10 +92,10 @@ void Sender::complete(Entry& entry, const Completion& done) {
   if (entry.kind == Kind::oversized && done.status.ok()) entry.flaw = Flaw::not_truncated;
   shop_.end(entry, done.status);
   if (entry.kind == Kind::inject) return;
-  // If the library reads the buffer after this, somebody receives nonsense.
+  // If the library reads the buffer after this, somebody receives garbage.
   clear({desk_.sends[entry.slot].data(), entry.size});
-  if (entry.kind != Kind::greeting) return free_slots_.push_back(entry.slot);
-  greeting_ = false;
+  if (entry.kind != Kind::introduction) return free_slots_.push_back(entry.slot);
+  introduction_ = false;
   if (done.status.ok()) contact_.reachable = true;
 }
 

@@ -7,20 +7,20 @@
 
 namespace sennit::chaos {
 
-/// Sends to one neighbour: a full window of messages while it is reachable, and greetings always.
+/// Sends to one neighbour: a full window of messages while it is reachable, and introductions always.
 class Sender {
  public:
   Sender(Workshop& shop, Contact& contact, Desk& desk);
 
-  void greet_if_due(Instant now);
-  void greet_soon() { next_greeting_ = 0; }
+  void introduce_if_due(Instant now);
+  void introduce_soon() { next_introduction_ = 0; }
   /// Returns false if the window is full.
   bool send();
   Entry* inject();
   void complete(Entry& entry, const Completion& done);
 
  private:
-  static constexpr std::uint8_t kGreetingSlot = 0;
+  static constexpr std::uint8_t kIntroductionSlot = 0;
   static constexpr std::uint8_t kInjectSlot = 1;
   static constexpr std::uint8_t kFirstLargeSlot = kSendSlots - 8;
 
@@ -33,8 +33,8 @@ class Sender {
   Contact& contact_;
   Desk& desk_;
   std::vector<std::uint8_t> free_slots_;
-  Instant next_greeting_ = 0;
-  bool greeting_ = false;
+  Instant next_introduction_ = 0;
+  bool introduction_ = false;
 };
 
 }  // namespace sennit::chaos

@@ -14,9 +14,9 @@ inline constexpr Instant kRestAfterFailure = 300 * kMillisecond;
 struct Contact {
   Rank rank = 0;
   std::size_t plot = 0;           ///< Ours, in its region.
-  IncarnationId incarnation = 0;  ///< The latest that greeted us.
+  IncarnationId incarnation = 0;  ///< The latest that introduced itself.
   RegionKey key{};
-  bool reachable = false;  ///< Nothing has failed since a greeting got through.
+  bool reachable = false;  ///< Nothing has failed since an introduction got through.
   std::uint32_t next_sequence = 0;
 
   Peer peer() const { return Peer(rank); }

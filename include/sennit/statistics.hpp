@@ -44,7 +44,7 @@ namespace sennit {
   X(cwnd_reductions, "times that congestion reduced the congestion window")                                \
   X(packets_ecn_marked, "packets that a switch had marked as having met congestion")                \
   X(packets_reordered, "packets that came late without being lost")                                \
-  X(mtu_reductions, "times that packets were made smaller because large ones vanished")            \
+  X(mtu_reductions, "times that packets were made smaller because large ones were dropped")            \
   X(path_trials, "probes sent on a path that is being tried")                                      \
   X(paths_changed, "times that a peer moved to another flow, adapter or relay")                    \
   X(detours_taken, "of those, moves to a relay")                                                   \

@@ -48,7 +48,7 @@ class Aftermath {
   }
 
   /// Long after the faults, everyone reaches everyone at the first try, once told who has restarted.
-  void greet_everyone() {
+  void contact_everyone() {
     world_.scheduler.run_for(kLongAfter);
     for (const auto& from : actors_) {
       for (const auto& to : actors_) {
@@ -137,7 +137,7 @@ class Aftermath {
 void demand_progress(World& world, Ledger& ledger, Actors& actors, Workload& workload) {
   Aftermath aftermath(world, ledger, actors, workload);
   aftermath.drain();
-  aftermath.greet_everyone();
+  aftermath.contact_everyone();
 }
 
 }  // namespace sennit::sim

@@ -58,9 +58,9 @@ class FaultRun {
       if (fault.ends_incarnation() && fault.end != kNever)
         script.emplace(fault.end, [this, &fault] { restart(fault.node); });
     }
-    for (const Flurry& flurry : plan_.flurries) {
-      script.emplace(flurry.at, [this, &flurry] {
-        if (Actor* actor = actors_[flurry.node].get()) actor->soon([this, actor] { workload_.flurry(*actor); });
+    for (const PostBurst& post_burst : plan_.post_bursts) {
+      script.emplace(post_burst.at, [this, &post_burst] {
+        if (Actor* actor = actors_[post_burst.node].get()) actor->soon([this, actor] { workload_.post_burst(*actor); });
       });
     }
     for (const auto& [when, act] : script) {

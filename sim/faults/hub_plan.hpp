@@ -1,8 +1,8 @@
 // Fault runs in which the processes are a sample of a large job.
 //
 // Some of them are hubs: they count thousands of peers that the run does not have, and so advertise long gaps. The
-// processes of a host share a clock and their proofs of life, hosts may be slow and answers may lag. Faults of the path
-// strike a pair of hosts, not a pair of ports.
+// processes of a host share a clock and their proof of liveness, hosts may be slow and answers may lag. Faults of the
+// path strike a pair of hosts, not a pair of ports.
 #pragma once
 
 #include "faults/plan.hpp"

@@ -1,4 +1,4 @@
-// Marks prove that a campaign reached a rare branch.
+// Marks prove that a seed sweep reached a rare branch.
 #pragma once
 
 #include <cstdint>

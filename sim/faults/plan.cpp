@@ -61,10 +61,10 @@ Settings draw_settings(Random& random) {
 ProcessOptions draw_process(Random& random, std::size_t packet_bytes) {
   ProcessOptions options;
   options.library.settings = draw_settings(random);
-  const double crowding = random.fraction();  // Each limit alone, and both together.
-  if (crowding < 0.2) options.library.most_waiters = 1;
-  if (crowding >= 0.1 && crowding < 0.3) options.most_expanded_peers = 0;
-  if (crowding >= 0.97) options.library.job_size = 8000;
+  const double scarcity = random.fraction();  // Each limit alone, and both together.
+  if (scarcity < 0.2) options.library.most_waiters = 1;
+  if (scarcity >= 0.1 && scarcity < 0.3) options.most_expanded_peers = 0;
+  if (scarcity >= 0.97) options.library.job_size = 8000;
   options.wake_delay = pick<Duration>(random, {1us, 1us, 20us, 500us});
   options.socket.merges = random.chance(0.5);
   options.socket.stamps = random.chance(0.7);
@@ -134,9 +134,9 @@ std::vector<Fault> draw_faults(Random& random, Time start, Node nodes) {
 }
 
 /// Most operations are posted just before something changes, so that it catches them half-way.
-std::vector<Flurry> draw_flurries(Random& random, const Plan& plan) {
-  std::vector<Flurry> flurries;
-  const auto add = [&](Node node, Time at) { flurries.push_back({node, std::max(at, plan.start)}); };
+std::vector<PostBurst> draw_post_bursts(Random& random, const Plan& plan) {
+  std::vector<PostBurst> post_bursts;
+  const auto add = [&](Node node, Time at) { post_bursts.push_back({node, std::max(at, plan.start)}); };
   const auto add_anywhere = [&](Time at) { add(static_cast<Node>(random.below(plan.topology.nodes())), at); };
   const auto near = [&] {
     const Duration extra = any_magnitude(random, 10ms);
@@ -151,7 +151,7 @@ std::vector<Flurry> draw_flurries(Random& random, const Plan& plan) {
     const Time after = fault.end + near();
     add(pick(random, {fault.node, fault.other}), after);
   }
-  return flurries;
+  return post_bursts;
 }
 
 }  // namespace
@@ -191,7 +191,7 @@ Plan Plan::draw(std::uint64_t seed) {
         .drift = (2 * random.fraction() - 1) * Clock::kMostDrift};
   }
   plan.faults = draw_faults(random, plan.start, plan.topology.nodes());
-  plan.flurries = draw_flurries(random, plan);
+  plan.post_bursts = draw_post_bursts(random, plan);
   if (has_hubs(seed)) add_hubs(plan, random);
   plan.healed = plan.start;
   for (const Fault& fault : plan.faults)

@@ -48,7 +48,7 @@ struct Mix {
 };
 
 /// A moment when one process posts several operations.
-struct Flurry {
+struct PostBurst {
   Node node = 0;
   Time at;
 };
@@ -70,7 +70,7 @@ struct Plan {
   bool climate_lasts = false;             ///< Beyond `healed`.
   std::vector<ProcessOptions> processes;  ///< For each node.
   std::vector<Fault> faults;              ///< By `begin`.
-  std::vector<Flurry> flurries;
+  std::vector<PostBurst> post_bursts;
   Mix mix;
 };
 

@@ -9,7 +9,7 @@ constexpr Tag kIdBits = ~Tag{0} << 32;
 
 }  // namespace
 
-void Workload::flurry(Actor& actor) {
+void Workload::post_burst(Actor& actor) {
   Node peer = draw_peer(actor);
   for (std::uint64_t left = 1 + random_.below(mix_.most_at_once); left > 0; --left) {
     if (random_.chance(0.3)) peer = draw_peer(actor);

@@ -17,7 +17,7 @@ class Workload {
       : world_(world), random_(world.random), ledger_(ledger), mix_(ledger.plan.mix), actors_(actors) {}
 
   /// From one of the actor's tasks: posts several operations, and has other actors answer some of them.
-  void flurry(Actor& actor);
+  void post_burst(Actor& actor);
   /// Posts a receive or peek that could match the message, or returns null if the library says to try again.
   Op* seek(Actor& actor, const Op& message, Operation kind);
 

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLimit = 600s;
 constexpr RegionKey kWindow{1};
-/// When the application has been away for this long, the helper thread takes over.
+/// When the application has been away for this long, the progress thread takes over.
 constexpr Duration kHelperDelay = 1ms;
 
 class SimulatedRank final : public night::Backend {

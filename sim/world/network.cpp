@@ -133,7 +133,7 @@ void Network::enter_port(Packet& packet) {
   if (!enqueue(packet, queued)) return drop(packet, traffic_.queue_drops, "the port's queue is full");
   const Time through =
       tunnels_.empty() ? ports_[link_of(host, packet.rail)].carry(packet.bytes.size(), now) : tunnels_[host].carry(now);
-  // The weather strikes behind the queue, so that a lost packet has used up its share of the link.
+  // Network faults strike behind the queue, so that a lost packet has used up its share of the link.
   const Time due = std::max(through, path_opens(packet)) + topology_.hop();
   const NetworkFaults::Fate fate = network_faults_.draw_fate(topology_.host_of(packet.from), host, now);
   if (fate.copy_delay != kForever) {

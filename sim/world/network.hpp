@@ -1,4 +1,4 @@
-// A packet's way:  sender's adapter -> [trunk] -> switch port of the receiving host -> weather -> socket.
+// A packet's way:  sender's adapter -> [trunk] -> switch port of the receiving host -> faults -> socket.
 // The processes of a host share its adapter and its port. Between them, packets take a short cut that loses nothing.
 #pragma once
 
@@ -47,7 +47,7 @@ struct Traffic {
   std::uint64_t wire_bytes = 0;
   std::uint64_t queue_drops = 0;   ///< At a full switch queue.
   std::uint64_t socket_drops = 0;  ///< At a full socket buffer.
-  std::uint64_t lost = 0;          ///< To weather and cuts.
+  std::uint64_t lost = 0;          ///< To network faults and cuts.
 
   Traffic& operator+=(const Traffic& other);
 };

@@ -1,5 +1,6 @@
 // The meeting place of a job: one endpoint at an address that all ranks know. It only trades addresses. Being an
-// ordinary Sennit endpoint, it admits only holders of the key, repairs losses, and needs no descriptor for a peer.
+// ordinary Sennit endpoint, it admits only holders of the key, retransmits what is lost, and needs no descriptor for a
+// peer.
 #pragma once
 
 #include <atomic>

@@ -1,5 +1,5 @@
 // Tells a restart from a mistake. A process that joins a running job as a rank that is taken already asks the rank's
-// holder for a sign of life. It takes the rank over only if none comes, so a holder that is paused or cut off is
+// holder for a sign of liveness. It takes the rank over only if none comes, so a holder that is paused or cut off is
 // replaced.
 #pragma once
 

@@ -38,7 +38,7 @@ int hand_out(const Completion& completion, sennit_completion* out) {
   return converted.error;
 }
 
-/// C's requests as one list, for as long as this lives.
+/// C's requests as one list, for as long as this exists.
 class Borrowed {
  public:
   Borrowed(sennit_request** requests, int count) : owners_(requests, std::max(count, 0)), list_(owners_.size()) {

@@ -121,16 +121,16 @@ void Call::check(const Completion& completion, Rank peer) {
     if (code == Errc::ok && completion.data == arguments_.signature.bits()) return;
     const bool same_call = completion.data == arguments_.signature.bits();
     return fail({.culprit_call = Signature(completion.data),
-                 .witness_call = arguments_.signature,
+                 .reporter_call = arguments_.signature,
                  .culprit = peer,
-                 .witness = rank(),
+                 .reporter = rank(),
                  .code = Errc::invalid_argument,
                  .cause = same_call ? Failure::Cause::uneven_counts : Failure::Cause::disagreement});
   }
   if (code == Errc::canceled || code == Errc::closed) return fail({.culprit = rank(), .code = Errc::closed});
   if (code == Errc::revoked) return fail({.culprit = rank(), .code = code});
   if (code == Errc::out_of_resources) return fail({.culprit = rank(), .code = code, .cause = Failure::Cause::local});
-  fail({.culprit = peer, .witness = rank(), .code = code, .cause = Failure::Cause::peer});
+  fail({.culprit = peer, .reporter = rank(), .code = code, .cause = Failure::Cause::peer});
 }
 
 Batch::Batch(Call& call, Lane lane) : call_(call), lane_(lane), index_(call.first_free_batch_) {

@@ -176,7 +176,7 @@ class Scratch {
 };
 
 struct Task::promise_type {
-  struct Handover {
+  struct ResumeCaller {
     bool await_ready() const noexcept { return false; }
     std::coroutine_handle<> await_suspend(Handle self) const noexcept {
       return self.promise().call.stopped() ? std::noop_coroutine() : self.promise().waiter;
@@ -189,7 +189,7 @@ struct Task::promise_type {
 
   Task get_return_object() { return Task(Handle::from_promise(*this)); }
   std::suspend_never initial_suspend() const { return {}; }
-  Handover final_suspend() const noexcept { return {}; }
+  ResumeCaller final_suspend() const noexcept { return {}; }
   void return_void() const {}
   void unhandled_exception() { call.fail_with(std::current_exception()); }
 

@@ -39,7 +39,7 @@ void Communicator::send_was_lost(const Completion& completion) {
   if (!may_come_back(completion.status.code())) return;
   fail({.sequence = sequence_of(completion.tag, next_sequence_),
         .culprit = Call::peer_of(completion),
-        .witness = rank_,
+        .reporter = rank_,
         .code = completion.status.code(),
         .cause = Failure::Cause::peer});
 }

@@ -14,7 +14,7 @@ Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> l
   if (!added) throw Error(Errc::out_of_resources, "two groups drew the same context; split again");
   if (std::optional<Failure> failure = notices_.heard_about(context)) {
     failure->sequence = 0;  // The messages of earlier calls have been refused meanwhile.
-    if (std::max(failure->culprit, failure->witness) >= entry->second.layout().size()) failure = {.culprit = rank};
+    if (std::max(failure->culprit, failure->reporter) >= entry->second.layout().size()) failure = {.culprit = rank};
     fail(entry->second, *failure);
   }
   return entry->second;

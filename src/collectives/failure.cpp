@@ -12,8 +12,8 @@ std::string Failure::describe(const std::function<int(Rank)>& number_of) const {
     case Cause::disagreement:
       return fmt::format(
           "ranks {0} and {1} {2}: in call {3} of their group, rank {0} called {4} and rank {1} called {5}", blamed,
-          number_of(witness), culprit_call.difference_from(witness_call), sequence + 1, culprit_call.describe(),
-          witness_call.describe());
+          number_of(reporter), culprit_call.difference_from(reporter_call), sequence + 1, culprit_call.describe(),
+          reporter_call.describe());
     case Cause::uneven_counts:
       return fmt::format(
           "the ranks gave different numbers of bytes to a collective: in call {} of their group, an all_to_all, some "

@@ -13,15 +13,15 @@ namespace sennit::collectives {
 struct Failure {
   enum class Cause : std::uint8_t {
     peer,           ///< A transfer with `culprit` failed.
-    disagreement,   ///< `culprit` and `witness` made different calls.
+    disagreement,   ///< `culprit` and `reporter` made different calls.
     uneven_counts,  ///< In an all-to-all, some rank expects another size than it is sent.
     local,          ///< `culprit` could not do its part: its arguments were wrong, or its operation threw.
     aborted,        ///< `culprit` aborted the group, or closed its endpoint.
   };
 
   Sequence sequence = 0;  ///< The first call that fails. Earlier ones may still succeed.
-  Signature culprit_call{}, witness_call{};
-  Rank culprit = 0, witness = 0;
+  Signature culprit_call{}, reporter_call{};
+  Rank culprit = 0, reporter = 0;
   Errc code = Errc::canceled;
   Cause cause = Cause::aborted;
   std::array<std::uint8_t, 6> padding{};

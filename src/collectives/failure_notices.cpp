@@ -18,9 +18,9 @@ bool endpoint_has_stopped(Status status) {
 }  // namespace
 
 FailureNotices::FailureNotices(Engine& engine, PostQueue& posts) : engine_(engine), posts_(posts) {
-  for (Inbox& inbox : inboxes_) {
-    inbox.owner = this;
-    inbox.post();
+  for (NoticeReceive& notice_receive : receives_) {
+    notice_receive.owner = this;
+    notice_receive.post();
   }
 }
 
@@ -57,7 +57,7 @@ void FailureNotices::received(const Notice& notice) {
   if (notice.bounced != 0) {
     if (known != nullptr && known->layout && notice.to < known->layout->size()) bypass(*known, notice.to);
   } else if (Communicator* communicator = engine_.find(notice.context)) {
-    if (std::max(notice.failure.culprit, notice.failure.witness) < communicator->layout().size()) {
+    if (std::max(notice.failure.culprit, notice.failure.reporter) < communicator->layout().size()) {
       communicator->fail(notice.failure);
     }
   } else {
@@ -113,7 +113,7 @@ void FailureNotices::retry() {
   }
 }
 
-void FailureNotices::Inbox::post() {
+void FailureNotices::NoticeReceive::post() {
   owner->posts_.post({.kind = Transfer::Kind::receive,
                       .tag = kFailureNoticeTag,
                       .bytes = bytes_of(notice),
@@ -121,7 +121,7 @@ void FailureNotices::Inbox::post() {
                       .background = true});
 }
 
-void FailureNotices::Inbox::completed(const Completion& completion) {
+void FailureNotices::NoticeReceive::completed(const Completion& completion) {
   if (endpoint_has_stopped(completion.status)) return;
   const Notice copy = notice;
   post();

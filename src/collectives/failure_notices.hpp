@@ -49,7 +49,7 @@ class FailureNotices {
   };
 
   /// A receive that is posted again whenever it ends, until the endpoint closes.
-  struct Inbox final : Listener {
+  struct NoticeReceive final : Listener {
     void post();
     void completed(const Completion& completion) override;
 
@@ -90,7 +90,7 @@ class FailureNotices {
 
   Engine& engine_;
   PostQueue& posts_;
-  std::array<Inbox, 4> inboxes_;
+  std::array<NoticeReceive, 4> receives_;
   std::list<FailedGroup> groups_;  ///< The oldest first.
   std::list<Outgoing> outgoing_;
 };

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kWorstPeers = 8;
 constexpr std::size_t kOldestOfAKind = 16;
-/// No repair takes this long on a path that works.
+/// No retransmission takes this long on a path that works.
 constexpr Duration kStalled = 500ms;
 
 /// Both what the transport knows of a peer now, and what has happened with it.
@@ -47,7 +47,7 @@ std::string trouble_of(const Standing& standing) {
   }
   if (path.reduced_mtu != 0) {
     add(fmt::format(
-        "large packets vanish, so ours are cut to {} bytes: set SENNIT_MTU to what `sennit doctor HOST` finds",
+        "large packets are dropped, so ours are cut to {} bytes: set SENNIT_MTU to what `sennit doctor HOST` finds",
         path.reduced_mtu));
   }
   if (const Errc failure = standing.history.last_failure; failure != Errc::ok) {

@@ -120,7 +120,7 @@ CloseReport Stack::close(Duration linger) {
   try {
     messenger_.begin_close();
     progress.posted();
-    // A send that is never matched must leave time for the goodbyes.
+    // A send that is never matched must leave time for the FINs.
     progress.wait([&] { return stopped() || messenger_.settled(); }, linger * 9 / 10);
     if (polled_shm_) polled_shm_->noted().begin_close();
     if (polled_datagrams_) polled_datagrams_->noted().begin_close();

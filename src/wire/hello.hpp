@@ -17,7 +17,7 @@ struct Hello {
   static constexpr std::size_t kPaddedBytes = 512;
 
   std::uint64_t nonce = 0;       ///< The sender's half of the session.
-  std::uint64_t echo = 0;        ///< The receiver's half, or 0 in a first greeting.
+  std::uint64_t echo = 0;        ///< The receiver's half, or 0 in a first hello.
   std::uint64_t next_nonce = 0;  ///< Not 0 if the sender holds this session open: its half of the one after.
   std::uint64_t incarnation = 0;
   Timestamp timestamp = 0;

@@ -1,4 +1,4 @@
-// bench/compare, and through it the rivals' back ends. Only that they are right is tested, never how fast.
+// bench/compare, and through it the baselines' back ends. Only that they are right is tested, never how fast.
 #include <gmock/gmock.h>
 
 #include <filesystem>
@@ -30,7 +30,7 @@ class Compare : public testing::Test {
 };
 
 TEST_F(Compare, EveryBackEndRunsARightNight) {
-  const std::string output = table("--networks clean --contenders sennit sennit-plugin rivals");
+  const std::string output = table("--networks clean --contenders sennit sennit-plugin baselines");
   for (const std::string name : {"sennit", "sennit-plugin", "mpi-tcp", "mpi-ucx", "ofi-rxm"}) {
     EXPECT_THAT(output, ContainsRegex("\\| " + name + " [^\n]*\\| 1 of 1"));
   }

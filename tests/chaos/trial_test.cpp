@@ -29,7 +29,7 @@ TEST_F(Trial, EveryPromiseHoldsWithEncryption) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
-// Amid loss a crowd behaves as a small job does, so the network is clean.
+// Amid loss a large job behaves as a small job does, so the network is clean.
 TEST_F(Trial, EveryPromiseHoldsInACrowd) {
   const ShellResult result =
       trial("", "--seed 4 --hosts 2 --faults 8 --gap 3 --rate 2000 --bystanders 1100 --loss 0 --calm");
@@ -87,20 +87,20 @@ TEST_F(Trial, TheMessagesOfADeadPeerGoThoughNobodyWaitsForIt) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
-struct Plant {
+struct Mutant {
   std::string bug, check, arguments, variables;
 
-  friend std::ostream& operator<<(std::ostream& out, const Plant& plant) { return out << plant.bug; }
+  friend std::ostream& operator<<(std::ostream& out, const Mutant& mutant) { return out << mutant.bug; }
 };
 
-class Mutation : public Trial, public testing::WithParamInterface<Plant> {};
+class Mutation : public Trial, public testing::WithParamInterface<Mutant> {};
 
 TEST_P(Mutation, IsCaught) {
-  const Plant& plant = GetParam();
-  const ShellResult result = trial(plant.variables + " CHAOS_BUG=" + plant.bug,
-                                   "--worker $(which chaos_mutant) --hosts 2 --per-host 1 --calm " + plant.arguments);
+  const Mutant& mutant = GetParam();
+  const ShellResult result = trial(mutant.variables + " CHAOS_BUG=" + mutant.bug,
+                                   "--worker $(which chaos_mutant) --hosts 2 --per-host 1 --calm " + mutant.arguments);
   EXPECT_EQ(result.status, 1) << result;
-  EXPECT_THAT(result.output, ContainsRegex(plant.check + " +VIOLATED"));
+  EXPECT_THAT(result.output, ContainsRegex(mutant.check + " +VIOLATED"));
 }
 
 const std::string kNoFaults = "--faults 0 --seconds 3 --rate 5000";
@@ -110,28 +110,29 @@ const std::string kOneRestart = "--script 0:kill:8:3 --rate 2000";
 INSTANTIATE_TEST_SUITE_P(
     , Mutation,
     testing::Values(
-        Plant{"loses-a-message", "P1-delivered", kNoFaults}, Plant{"buffers-sends", "P1-delivered", kNoFaults},
-        Plant{"corrupts", "P1-delivered", kNoFaults}, Plant{"sends-twice", "P1-not-twice", kNoFaults},
-        Plant{"reorders", "P2-ordered", kNoFaults}, Plant{"ignores-fences", "P2-ordered", kNoFaults},
-        Plant{"adds-twice", "P3-once", kNoFaults}, Plant{"loses-an-addition", "P3-once", kNoFaults},
-        Plant{"loses-a-write", "P3-visible", kNoFaults},
-        Plant{"reports-death-late", "P4-bounded", "--script 0:kill:2:15 --rate 2000"},
-        Plant{"keeps-old-messages", "P5-fresh", kOneRestart}, Plant{"resends-to-new-life", "P5-fresh", kOneRestart},
-        Plant{"hides-a-restart", "P5-fresh", kOneRestart}, Plant{"completes-twice", "one-completion", kNoFaults},
-        Plant{"forgets-a-send", "one-completion", kNoFaults}, Plant{"writes-late", "buffers-untouched", kNoFaults},
-        Plant{"denies-a-send", "true-reports", kNoFaults},
-        Plant{"fails-everything", "no-needless-failure", "--faults 0 --seconds 10 --rate 2000"},
-        Plant{"gives-up-soon", "no-needless-failure", "--script 0:pause:8:3.5 --rate 2000", "SENNIT_PEER_TIMEOUT=2s"},
-        Plant{"tries-for-ever", "progress", "--faults 0 --seconds 20 --rate 2000"},
-        Plant{"crashes", "no-crash", kNoFaults}, Plant{"exits", "no-crash", kNoFaults},
-        Plant{"loses-its-record", "P1-delivered", kNoFaults}, Plant{"corrupts-tiny", "P1-delivered", kNoFaults},
-        Plant{"loses-empty-messages", "P1-delivered", kOneRestart},
-        Plant{"sends-tiny-twice", "P1-not-twice", kNoFaults}, Plant{"reorders-tiny", "P2-ordered", kNoFaults},
-        Plant{"corrupts-huge", "P1-delivered", kFullLoad}, Plant{"overruns-huge", "buffers-untouched", kFullLoad},
-        Plant{"cuts-huge-writes", "P3-visible", kFullLoad}, Plant{"loses-a-tiny-write", "P3-visible", kFullLoad},
-        Plant{"compares-unsigned", "P3-once", kFullLoad},
-        Plant{"leaves-a-region-open", "buffers-untouched +VIOLATED.*true-reports", kNoFaults}),
-    [](const testing::TestParamInfo<Plant>& info) {
+        Mutant{"loses-a-message", "P1-delivered", kNoFaults}, Mutant{"buffers-sends", "P1-delivered", kNoFaults},
+        Mutant{"corrupts", "P1-delivered", kNoFaults}, Mutant{"sends-twice", "P1-not-twice", kNoFaults},
+        Mutant{"reorders", "P2-ordered", kNoFaults}, Mutant{"ignores-fences", "P2-ordered", kNoFaults},
+        Mutant{"adds-twice", "P3-once", kNoFaults}, Mutant{"loses-an-addition", "P3-once", kNoFaults},
+        Mutant{"loses-a-write", "P3-visible", kNoFaults},
+        Mutant{"reports-death-late", "P4-bounded", "--script 0:kill:2:15 --rate 2000"},
+        Mutant{"keeps-old-messages", "P5-fresh", kOneRestart},
+        Mutant{"resends-to-new-incarnation", "P5-fresh", kOneRestart},
+        Mutant{"hides-a-restart", "P5-fresh", kOneRestart}, Mutant{"completes-twice", "one-completion", kNoFaults},
+        Mutant{"forgets-a-send", "one-completion", kNoFaults}, Mutant{"writes-late", "buffers-untouched", kNoFaults},
+        Mutant{"denies-a-send", "true-reports", kNoFaults},
+        Mutant{"fails-everything", "no-needless-failure", "--faults 0 --seconds 10 --rate 2000"},
+        Mutant{"gives-up-soon", "no-needless-failure", "--script 0:pause:8:3.5 --rate 2000", "SENNIT_PEER_TIMEOUT=2s"},
+        Mutant{"tries-for-ever", "progress", "--faults 0 --seconds 20 --rate 2000"},
+        Mutant{"crashes", "no-crash", kNoFaults}, Mutant{"exits", "no-crash", kNoFaults},
+        Mutant{"loses-its-record", "P1-delivered", kNoFaults}, Mutant{"corrupts-tiny", "P1-delivered", kNoFaults},
+        Mutant{"loses-empty-messages", "P1-delivered", kOneRestart},
+        Mutant{"sends-tiny-twice", "P1-not-twice", kNoFaults}, Mutant{"reorders-tiny", "P2-ordered", kNoFaults},
+        Mutant{"corrupts-huge", "P1-delivered", kFullLoad}, Mutant{"overruns-huge", "buffers-untouched", kFullLoad},
+        Mutant{"cuts-huge-writes", "P3-visible", kFullLoad}, Mutant{"loses-a-tiny-write", "P3-visible", kFullLoad},
+        Mutant{"compares-unsigned", "P3-once", kFullLoad},
+        Mutant{"leaves-a-region-open", "buffers-untouched +VIOLATED.*true-reports", kNoFaults}),
+    [](const testing::TestParamInfo<Mutant>& info) {
       std::string name = info.param.bug;
       std::ranges::replace(name, '-', '_');
       return name;

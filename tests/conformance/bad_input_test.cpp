@@ -120,10 +120,10 @@ TEST_P(Conformance, AnotherJobsEndpointIsRefusedAndHearsNothing) {
   run(1, [](Rank& rank) {
     Settings other_job = rank.fabric.settings();
     other_job.key += " and more";
-    Node stranger(other_job, {}, add_outside_provider);
+    Node attacker(other_job, {}, add_outside_provider);
     rank.endpoint.receive(kAnyPeer, 0, {}, {.ignore = kAnyTag}).check();
-    const Peer target = stranger.peers.insert(rank.endpoint.address());
-    EXPECT_EQ(stranger.outcome(stranger.endpoint.send(target, 1, {})), Errc::peer_refused);
+    const Peer target = attacker.peers.insert(rank.endpoint.address());
+    EXPECT_EQ(attacker.outcome(attacker.endpoint.send(target, 1, {})), Errc::peer_refused);
     EXPECT_TRUE(rank.stays_quiet());
     EXPECT_EQ(rank.endpoint.next_event(), std::nullopt);
   });
@@ -135,13 +135,13 @@ void throw_garbage_at(const Address& address) {
   const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_DGRAM};
   addrinfo* target = nullptr;
   ASSERT_EQ(getaddrinfo(host.c_str(), std::to_string(address.port).c_str(), &hints, &target), 0);
-  const int stranger = socket(target->ai_family, SOCK_DGRAM, 0);
+  const int attacker = socket(target->ai_family, SOCK_DGRAM, 0);
   for (std::size_t i = 0; i < 1024; ++i) {
     Buffer garbage = pattern(i * i % 1400, i);
     if (!garbage.empty()) garbage[0] = static_cast<std::byte>(i);
-    sendto(stranger, garbage.data(), garbage.size(), 0, target->ai_addr, target->ai_addrlen);
+    sendto(attacker, garbage.data(), garbage.size(), 0, target->ai_addr, target->ai_addrlen);
   }
-  close(stranger);
+  close(attacker);
   freeaddrinfo(target);
 }
 

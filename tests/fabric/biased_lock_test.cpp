@@ -41,7 +41,7 @@ TEST(BiasedLock, AHolderThatStaysLetsOthersIn) {
     for (int i = 0; i < streak; ++i) const std::scoped_lock locked(lock);
     bool visited = false;
     lock.lock();
-    const std::jthread visitor([&] {
+    const std::jthread other_thread([&] {
       const std::scoped_lock locked(lock);
       visited = true;
     });

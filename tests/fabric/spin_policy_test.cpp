@@ -9,22 +9,22 @@ using namespace std::chrono_literals;
 
 struct Waiter {
   /// Waits so long on a virtual clock, and returns how much of that was spent spinning.
-  Duration wait(Duration length, bool crowded) {
+  Duration wait(Duration length, bool oversubscribed) {
     const Time start = now;
     policy.wait_began(now);
     Duration spun{};
     for (; now < start + length && policy.next_step(now) != SpinPolicy::Step::sleep; now += 1us, spun += 1us) {
       if (policy.next_step(now) != SpinPolicy::Step::offer_core) continue;
       const Time offered = now;
-      policy.offered_core(offered, now += crowded ? 20us : 0us);
+      policy.offered_core(offered, now += oversubscribed ? 20us : 0us);
     }
     policy.wait_ended(now = start + length, true);
     return spun;
   }
 
-  Duration wait_often(int times, Duration length, bool crowded) {
+  Duration wait_often(int times, Duration length, bool oversubscribed) {
     Duration spun{};
-    for (int i = 0; i < times; ++i) spun += wait(length, crowded);
+    for (int i = 0; i < times; ++i) spun += wait(length, oversubscribed);
     return spun;
   }
 

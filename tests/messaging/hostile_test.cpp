@@ -1,4 +1,4 @@
-// A peer that holds the job's key but sends nonsense. These say most under the address sanitizer.
+// A peer that holds the job's key but sends malformed records. These say most under the address sanitizer.
 #include "fixture.hpp"
 #include "messaging/records.hpp"
 

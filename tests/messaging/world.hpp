@@ -1,4 +1,4 @@
-// Messengers joined by an in-memory transport that is as awkward as the seam allows: it offers any room, cuts
+// Messengers joined by an in-memory transport that is as awkward as the interface allows: it offers any room, cuts
 // payloads anywhere, reads them late, and returns loans in any order. One seed decides it all.
 #pragma once
 

@@ -14,8 +14,8 @@ foreach(bug ${bugs})
   if(NOT EXISTS ${source})
     set(source ${bug})
   endif()
-  add_custom_command(OUTPUT ${name}.cpp DEPENDS ${bug} ${source} plant.cmake
-    COMMAND ${CMAKE_COMMAND} -DBUG=${bug} -DSOURCE=${source} -DCOPY=${name}.cpp -P ${CMAKE_CURRENT_SOURCE_DIR}/plant.cmake)
+  add_custom_command(OUTPUT ${name}.cpp DEPENDS ${bug} ${source} mutate.cmake
+    COMMAND ${CMAKE_COMMAND} -DBUG=${bug} -DSOURCE=${source} -DCOPY=${name}.cpp -P ${CMAKE_CURRENT_SOURCE_DIR}/mutate.cmake)
   add_executable(mutant_${name} ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
   target_link_libraries(mutant_${name} PRIVATE mutant_main)
   target_compile_options(mutant_${name} PRIVATE -w)

@@ -77,7 +77,7 @@ TEST(Relay, KeepsWithinItsBudget) {
   EXPECT_EQ(sent_by_relay(datagram, {.detours = false}), 0U);
 }
 
-TEST(Session, IsNotDivertedByAStrangerWhoKnowsItsClock) {
+TEST(Session, IsNotDivertedByAnAttackerWhoKnowsItsClock) {
   Mesh mesh(3);
   ASSERT_TRUE(mesh.transfer(1000, 1s));
   mesh.passes = [](Datagram& packet) {

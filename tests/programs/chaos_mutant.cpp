@@ -1,4 +1,4 @@
-// A worker for `sennit chaos --worker`, with the bug that CHAOS_BUG names planted between it and the library.
+// A worker for `sennit chaos --worker`, with the bug that CHAOS_BUG names put between it and the library.
 #include <cstdlib>
 #include <deque>
 #include <map>
@@ -36,7 +36,7 @@ class Mutation final : public Library {
     if (tiny && strikes("sends-tiny-twice")) unreported(copy);
     if (tiny && !held_ && strikes("reorders-tiny")) return held_ = copy, Status();
     if (small && !held_ && strikes("reorders")) return held_ = copy, Status();
-    if (small && (bug_ == "resends-to-new-life" || bug_ == "hides-a-restart")) kept_[options.context] = copy;
+    if (small && (bug_ == "resends-to-new-incarnation" || bug_ == "hides-a-restart")) kept_[options.context] = copy;
     const Status status = real_->send(to, tag, data, options);
     if (held_ && held_->to == to && held_->tag == tag) post(*std::exchange(held_, std::nullopt));
     return status;

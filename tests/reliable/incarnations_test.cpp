@@ -20,12 +20,12 @@ struct Incarnations : ::testing::Test {
 };
 
 TEST_F(Incarnations, AnotherKeyIsRefusedAndAllocatesNothing) {
-  Side stranger{2, "s", "another key"};
-  a.send_to(stranger, 10);
-  ASSERT_TRUE(wire.run(a, stranger, 1s, [&] { return !a.endings.empty(); }));
+  Side attacker{2, "s", "another key"};
+  a.send_to(attacker, 10);
+  ASSERT_TRUE(wire.run(a, attacker, 1s, [&] { return !a.endings.empty(); }));
   EXPECT_EQ(a.endings[0], Errc::peer_refused);
-  EXPECT_EQ(stranger.peers.size(), 0U);
-  EXPECT_LT(stranger.statistics.bytes_sent, stranger.statistics.bytes_received);
+  EXPECT_EQ(attacker.peers.size(), 0U);
+  EXPECT_LT(attacker.statistics.bytes_sent, attacker.statistics.bytes_received);
 }
 
 TEST_F(Incarnations, ARefusalByAnotherWireVersionSaysSo) {

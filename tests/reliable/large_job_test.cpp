@@ -1,4 +1,4 @@
-// In a crowd, a peer that seems overloaded is spared probes. Outages under 5 s must fail nothing there either.
+// In a large job, a peer that seems overloaded is spared probes. Outages under 5 s must fail nothing there either.
 #include "reliable/pair.hpp"
 
 namespace sennit::reliable::testing {
@@ -8,8 +8,8 @@ constexpr std::uint32_t kBystanders = 1100;
 constexpr int kSessions = 100;
 constexpr Duration kCut = 4900ms, kPrompt = 1ms, kLagging = 20ms;
 
-/// How many sessions in a crowd fail, if their path is cut once for each of `lulls` and then works for so long.
-int failures(Duration round_trip, std::initializer_list<Duration> lulls) {
+/// How many sessions in a large job fail, if their path is cut once for each of `intervals` and then works for so long.
+int failures(Duration round_trip, std::initializer_list<Duration> intervals) {
   int failed = 0;
   for (int session = 0; session < kSessions; ++session) {
     Side a{1, "a" + std::to_string(session)}, b{2, "b" + std::to_string(session)};
@@ -24,11 +24,11 @@ int failures(Duration round_trip, std::initializer_list<Duration> lulls) {
     a.waiting = true;
     wire.run(a, b, session * 23ms);
     a.send_to(b, 100);
-    for (const Duration lull : lulls) {
+    for (const Duration interval : intervals) {
       cut = true;
       wire.run(a, b, kCut);
       cut = false;
-      wire.run(a, b, lull);
+      wire.run(a, b, interval);
     }
     failed += !a.endings.empty() || !b.endings.empty();
   }
@@ -40,17 +40,20 @@ TEST(LargeJob, AShortCutFailsNothing) {
   EXPECT_EQ(failures(kLagging, {10s}), 0);
 }
 
-TEST(LargeJob, NorDoTwoWithALullBetween) {
-  for (const Duration lull : {1100ms, 2000ms, 3000ms}) EXPECT_EQ(failures(kPrompt, {lull, 10s}), 0) << lull / 1ms;
+TEST(LargeJob, NorDoTwoWithAIntervalBetween) {
+  for (const Duration interval : {1100ms, 2000ms, 3000ms})
+    EXPECT_EQ(failures(kPrompt, {interval, 10s}), 0) << interval / 1ms;
 }
 
 TEST(LargeJob, NorWhereAnswersLag) {
-  for (const Duration lull : {1100ms, 2000ms, 3000ms}) EXPECT_EQ(failures(kLagging, {lull, 10s}), 0) << lull / 1ms;
+  for (const Duration interval : {1100ms, 2000ms, 3000ms})
+    EXPECT_EQ(failures(kLagging, {interval, 10s}), 0) << interval / 1ms;
 }
 
-// Once a probe fell in the lull, and yet the data stayed unacknowledged until the deadline.
+// Once a probe fell in the interval, and yet the data stayed unacknowledged until the deadline.
 TEST(LargeJob, NorWhereTheyLagMore) {
-  for (const Duration lull : {1000ms, 1100ms, 1500ms}) EXPECT_EQ(failures(100ms, {lull, 10s}), 0) << lull / 1ms;
+  for (const Duration interval : {1000ms, 1100ms, 1500ms})
+    EXPECT_EQ(failures(100ms, {interval, 10s}), 0) << interval / 1ms;
 }
 
 TEST(LargeJob, NorWhereTheyLagMost) { EXPECT_EQ(failures(300ms, {1s, 10s}), 0); }

@@ -1,6 +1,6 @@
 // Found by `sennit chaos --seed 4114 --hosts 12 --per-host 1 --faults 240 --gap 3 --rate 10000 --kinds narrow narrower
-// storm cut-in cut-out pause`: large packets began to vanish while the peer was paused. It woke, acknowledged what had
-// waited in its socket, and later fell silent again. The deadline then counted from its waking.
+// storm cut-in cut-out pause`: large packets began to be dropped while the peer was paused. It woke, acknowledged what
+// had waited in its socket, and later fell silent again. The deadline then counted from its waking.
 #include "reliable/pair.hpp"
 
 namespace sennit::reliable::testing {

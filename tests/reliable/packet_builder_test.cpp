@@ -9,7 +9,7 @@ namespace {
 
 TEST(PacketBuilder, DataThatFillsItLeavesRoomForATrailingPacket) {
   for (const std::size_t packet_bytes : {512, 1200, 1472}) {
-    Side device(1, "life");
+    Side device(1, "incarnation");
     device.device_stalled = true;
     PacketBuilder packet_builder(device, device.statistics);
     const Packet data(packet_bytes, std::byte{1}), last(ProviderLimits::least_packet_bytes - 1, std::byte{2});

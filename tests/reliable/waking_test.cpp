@@ -1,5 +1,5 @@
 // Found by `sennit chaos --seed 4117 --hosts 16 --per-host 1 --faults 440 --gap 2 --rate 8000 --kinds narrower cut-in
-// cut-out pause loss`: large packets vanished all along, yet the deadline counted from when a paused peer woke.
+// cut-out pause loss`: large packets were dropped all along, yet the deadline counted from when a paused peer woke.
 #include "reliable/pair.hpp"
 
 namespace sennit::reliable::testing {

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <thread>
 
+#include "attacker.hpp"
 #include "security/tap.hpp"
 #include "security/victim.hpp"
 #include "sennit/limits.hpp"
-#include "stranger.hpp"
 #include "wire/hello.hpp"
 
 namespace sennit::test {
@@ -52,7 +52,7 @@ TEST(Insider, CannotMakeUpPeersWithoutEnd) {
   settings.unlisted_peers = 100;
   Victim victim(settings);
   Process([&](const Channel&) {
-    bench::Stranger socket(victim.address());
+    bench::Attacker socket(victim.address());
     for (std::uint32_t host = 0; host < 50'000; ++host) {
       const wire::Hello hello{
           .nonce = 1, .from = Address::ipv4(0x7f010000 + host, 9), .to = victim.address(), .packet_bytes = 1472};

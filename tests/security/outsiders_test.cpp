@@ -1,4 +1,4 @@
-// Those without the job's key: a stranger on the network, another job, and another user of the machine.
+// Those without the job's key: an attacker on the network, another job, and another user of the machine.
 #include <fcntl.h>
 #include <fmt/core.h>
 
@@ -8,16 +8,16 @@
 #include <set>
 #include <thread>
 
+#include "attacker.hpp"
 #include "providers/shm/local_socket.hpp"
 #include "security/victim.hpp"
-#include "stranger.hpp"
 #include "wire/packet.hpp"
 
 namespace sennit::test {
 namespace {
 
 using namespace std::chrono_literals;
-using bench::Stranger;
+using bench::Attacker;
 
 class Outsider : public testing::TestWithParam<std::tuple<const char*, bool>> {
  protected:
@@ -27,21 +27,21 @@ class Outsider : public testing::TestWithParam<std::tuple<const char*, bool>> {
 INSTANTIATE_TEST_SUITE_P(Over, Outsider,
                          testing::Combine(testing::Values("udp", "direct", "shm", "shm,udp"), testing::Bool()));
 
-TEST_P(Outsider, AStrangersFloodDoesNoHarmAndDrawsLittle) {
+TEST_P(Outsider, AnAttackersFloodDoesNoHarmAndDrawsLittle) {
   Victim victim(settings);
   Process([&](const Channel&) {
-    Stranger stranger(victim.address());
+    Attacker attacker(victim.address());
     std::size_t answered = 0;
     for (int i = 0; i < 100'000; ++i) {
-      stranger.send(Stranger::Trick(i % 4));
+      attacker.send(Attacker::Trick(i % 4));
       if (i % 100 != 0) continue;
       std::this_thread::sleep_for(200us);
-      for (const std::size_t size : stranger.take_answers()) {
+      for (const std::size_t size : attacker.take_answers()) {
         EXPECT_EQ(size, wire::kPrefixBytes);
         answered += size;
       }
     }
-    EXPECT_LT(answered, stranger.bytes_sent() / 1000);
+    EXPECT_LT(answered, attacker.bytes_sent() / 1000);
     EXPECT_TRUE(answered > 0 || settings.providers == "shm") << "the victim's answers were not recognised";
   }).join();
   const Statistics seen = victim.expect_unharmed();

@@ -38,13 +38,13 @@ void speak_for_the_dead(const Address& dead, const Address& mourner, const Chann
 TEST(Squatter, CannotTakeOverTheSessionOfTheDead) {
   Settings settings = private_settings("udp");
   settings.peer_timeout = 3s;
-  Process doomed([&](const Channel& test) {
+  Process to_be_killed([&](const Channel& test) {
     Node node(settings);
     node.endpoint.receive(kAnyPeer, 0, {}).check();
     test.put(node.endpoint.address());
     test.get();
   });
-  const auto dead = doomed.channel().get<Address>();
+  const auto dead = to_be_killed.channel().get<Address>();
   Process mourner([&](const Channel& test) {
     Node node(settings);
     const Peer peer = node.peers.insert(dead);
@@ -55,7 +55,7 @@ TEST(Squatter, CannotTakeOverTheSessionOfTheDead) {
     EXPECT_EQ(node.endpoint.statistics().dropped_no_session, 3U);
   });
   const auto address = mourner.channel().get<Address>();
-  doomed.kill();
+  to_be_killed.kill();
   Process squatter([&](const Channel& test) { speak_for_the_dead(dead, address, test); });
   squatter.channel().get();
   mourner.channel().put();
@@ -64,7 +64,7 @@ TEST(Squatter, CannotTakeOverTheSessionOfTheDead) {
   squatter.join();
 }
 
-/// Takes a call meant for `address`, makes way for its owner, and passes the greetings on. Returns the memory it got.
+/// Takes a call meant for `address`, makes way for its owner, and passes the hellos on. Returns the memory it got.
 std::size_t relay_a_call(const Address& address, const Channel& test) {
   const auto name = shm::SocketName::listener(address);
   FileDescriptor listener = shm::bind_local_socket(SOCK_SEQPACKET, name);

@@ -8,16 +8,16 @@ namespace {
 constexpr std::size_t kRegionBytes = 1 << 20;
 // What the honest peer's own traffic may add to pools that had yet to reach their size.
 constexpr std::ptrdiff_t kHeapSlack = 64 << 10;
-constexpr std::ptrdiff_t kMostStrangersLines = 16;
+constexpr std::ptrdiff_t kMostAttackersLines = 16;
 
 void be_victim(const Settings& settings, const EndpointOptions& options, const Channel& test) {
   const Buffer original = pattern(kRegionBytes, 1);
-  Buffer guessable = original, for_peers(kRegionBytes), inbox(100);
+  Buffer guessable = original, for_peers(kRegionBytes), received(100);
   Node node(settings, options);
   // A peer with the job's key may read this, and so must fail to write.
   const MemoryRegion first(node.domain, guessable, {.rights = Rights::read, .key = Victim::kGuessable.key});
   const MemoryRegion second(node.domain, for_peers, {.key = Victim::kForPeers.key});
-  node.endpoint.receive(kAnyPeer, 0, inbox, {.ignore = kAnyTag}).check();
+  node.endpoint.receive(kAnyPeer, 0, received, {.ignore = kAnyTag}).check();
   test.put(node.endpoint.address());
 
   test.get();
@@ -81,7 +81,7 @@ Statistics Victim::expect_unharmed() {
   EXPECT_FALSE(harm.memory_touched);
   EXPECT_EQ(harm.sessions_opened + harm.sessions_failed, 0U);
   EXPECT_LE(harm.heap_growth, kHeapSlack);
-  EXPECT_LE(harm.descriptor_growth, kMostStrangersLines);
+  EXPECT_LE(harm.descriptor_growth, kMostAttackersLines);
   return harm.statistics;
 }
 

@@ -3,9 +3,9 @@
 #include <atomic>
 #include <set>
 
+#include "attacker.hpp"
 #include "security/tap.hpp"
 #include "security/victim.hpp"
-#include "stranger.hpp"
 #include "wire/cipher.hpp"
 #include "wire/packet.hpp"
 
@@ -32,13 +32,13 @@ std::uint64_t do_business(Node& node, Peer victim) {
 }
 
 void replay(const std::vector<Packet>& recorded, const Address& victim) {
-  bench::Stranger stranger(victim);
+  bench::Attacker attacker(victim);
   Random random(1);
   for (Packet packet : recorded) {
-    stranger.send(packet);
+    attacker.send(packet);
     packet[wire::kChecksumBytes + random.below(packet.size() - wire::kChecksumBytes)] ^= std::byte{1};
     wire::add_checksum(packet);
-    stranger.send(packet);
+    attacker.send(packet);
   }
 }
 

@@ -161,19 +161,19 @@ TEST(Night, OneFlippedBitFailsTheRun) {
   EXPECT_FALSE(run_night({}, {.steps = 10, .flip_bit = true}, 4).all_right());
 }
 
-ScenarioOptions crowded_cores() {
+ScenarioOptions oversubscribed_cores() {
   return {.topology = {.nodes_per_host = 8, .round_trip = std::chrono::milliseconds(1), .queue_bytes = 4 << 20},
           .core_wait = std::chrono::milliseconds(40)};
 }
 
 TEST(Night, RanksThatWaitForTheirCoreAreSeldomProbed) {
-  const Figures figures = run_night(crowded_cores(), {.steps = 30}, 64);
+  const Figures figures = run_night(oversubscribed_cores(), {.steps = 30}, 64);
   EXPECT_EQ(figures["finished"], 1);
   EXPECT_LT(figures["probes_percent"], 0.3);  // 0.67 without `Lag`.
 }
 
 TEST(Night, FirstPacketsThatTakeSecondsFailNothing) {
-  ScenarioOptions scenario = crowded_cores();
+  ScenarioOptions scenario = oversubscribed_cores();
   scenario.topology.path_setup = std::chrono::milliseconds(2400);  // Each way.
   const Figures figures = run_night(scenario, {.steps = 3, .step_bytes = 200'000}, 64);
   EXPECT_EQ(figures["finished"], 1);

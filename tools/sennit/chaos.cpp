@@ -52,15 +52,15 @@ void define(CLI::App& command) {
   command.add_option("--kinds", options->kinds,
                      "Only these: kill close pause cut cut-in cut-out narrow narrower loss storm; "
                      "or, which are never drawn by default: blackhole apart unplug unplug-second");
-  command.add_option("--script", options->script, "These faults instead, each as WORKER:KIND:CALM:LENGTH in seconds");
+  command.add_option("--script", options->script, "These faults instead, each as WORKER:KIND:WAIT:LENGTH in seconds");
   command.add_option("--gap", options->gap_seconds, "Mean seconds between one worker's faults");
   command.add_option("--seconds", options->seconds, "Run for at least so long");
   command.add_option("--loss", options->loss_percent, "Percent of all packets lost");
   command.add_option("--late-start", options->late_start_seconds, "Worker 0 posts nothing for so many seconds");
-  command.add_flag("--calm", options->calm, "No delayed, repeated or damaged packets");
+  command.add_flag("--calm", options->no_network_faults, "No delayed, repeated or damaged packets");
   command.add_option("--rate", options->rate, "Each worker's sends and accesses a second; 0 is as many as can be");
   command.add_option("--bystanders", options->bystanders,
-                     "Further addresses that each worker inserts and never contacts; 1,024 make a crowd");
+                     "Further addresses that each worker inserts and never contacts; 1,024 make a large job");
   command.add_flag("--lose-host", options->lose_host, "Kill host 0 at the end, and compare the others' latency");
   command.add_option("--worker", options->worker, "Another program in place of `sennit chaos worker`");
   command.add_option("--folder", options->folder, "A new folder for the records; by default in /dev/shm");

@@ -1,5 +1,5 @@
 // A library could keep every promise by failing everything. So each failure needs a cause: the end of the peer's
-// incarnation, or 5 s of pause or cut, that the pair has not got over since. Loss and the rest of the weather are no
+// incarnation, or 5 s of pause or cut, that the pair has not got over since. Loss and other network faults are no
 // excuse. One of the two must have been awake for those 5 s: pauses in turn, or together, do not add up.
 #include <algorithm>
 

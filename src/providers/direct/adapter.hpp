@@ -1,7 +1,7 @@
 // An emulated direct-access adapter, as unforgiving as the hardware. The host posts descriptors to small rings and
 // rings a doorbell; the device, a thread of its own, owns each buffer until it posts the completion. It checks every
-// buffer against its key when it comes to use it, drops packets that find no buffer, and repairs nothing. Its port is
-// a kernel socket, so the wire carries ordinary UDP.
+// buffer against its key when it comes to use it, drops packets that find no buffer, and retransmits nothing. Its port
+// is a kernel socket, so the wire carries ordinary UDP.
 #pragma once
 
 #include <atomic>

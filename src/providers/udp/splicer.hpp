@@ -6,7 +6,7 @@
 // `splice` never says. So the borrower does: the peer has acknowledged the bytes. journal/bulk.md has the measurements.
 //
 // Invariant: the pages of a burst that was not acknowledged are never written again. They may still lie in a socket of
-// this machine, such as that of a stranger who has taken a dead peer's port, and would show it our later packets.
+// this machine, such as that of another user who has taken a dead peer's port, and would show it our later packets.
 #pragma once
 
 #include <sys/socket.h>

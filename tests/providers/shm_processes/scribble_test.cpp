@@ -1,4 +1,4 @@
-// A peer that holds the key writes nonsense all over the memory that it shares.
+// A peer that holds the key writes garbage all over the memory that it shares.
 #include <gtest/gtest.h>
 
 #include <cstring>
@@ -36,7 +36,7 @@ TEST(CorruptedSharedMemory, HarmsOnlyThePeerThatCorruptsIt) {
              }});
   ASSERT_TRUE(crew.all_advance(kHonest, 1));
   const std::uint64_t failed_while_starting = crew.total(kHonest, &Ledger::Pair::failed);
-  // New incarnations, because nonsense soon leaves the scribbler's operations waiting for each other.
+  // New incarnations, because garbage soon leaves the scribbler's operations waiting for each other.
   for (int incarnation = 0; incarnation < 40; ++incarnation) {
     std::this_thread::sleep_for(100ms);
     crew.kill(kHonest);

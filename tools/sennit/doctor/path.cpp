@@ -71,7 +71,8 @@ class PathExamination {
     if (!times.empty()) text += fmt::format("; the median took {:.0f} us", times[times.size() / 2].count() / 1e3);
     if (percent < kNotableLossPercent) return {"path loss", Grade::ok, text};
     return {"path loss", percent < kHeavyLossPercent ? Grade::note : Grade::problem, text,
-            "losses are repaired, but cost time: look for errors in `ip -s link` on both machines, and at the switch"};
+            "lost packets are retransmitted, but cost time: look for errors in `ip -s link` on both machines, and at "
+            "the switch"};
   }
 
   std::size_t largest_packet() {
@@ -88,7 +89,7 @@ class PathExamination {
     if (mtu == wanted) return {"path MTU", Grade::ok, fmt::format("packets of {} bytes pass", mtu)};
     return {
         "path MTU", Grade::problem,
-        fmt::format("packets of {} bytes pass, but larger ones vanish, though the MTU here is {}", mtu, wanted),
+        fmt::format("packets of {} bytes pass, but larger ones are dropped, though the MTU here is {}", mtu, wanted),
         fmt::format("set SENNIT_MTU={} on both machines, or raise the MTU of the switch or tunnel between them", mtu)};
   }
 

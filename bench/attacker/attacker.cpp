@@ -1,4 +1,4 @@
-#include "stranger.hpp"
+#include "attacker.hpp"
 
 #include "providers/udp/socket_address.hpp"
 #include "wire/hello.hpp"
@@ -10,7 +10,7 @@ constexpr std::size_t kPacketBytes = 1472;
 
 }  // namespace
 
-Stranger::Stranger(const Address& victim, std::optional<Address> source)
+Attacker::Attacker(const Address& victim, std::optional<Address> source)
     : victim_(victim), socket_(own_or_throw(socket(AF_INET, SOCK_DGRAM, 0), "open a UDP socket")) {
   if (!source) return;
   const int on = 1;
@@ -21,7 +21,7 @@ Stranger::Stranger(const Address& victim, std::optional<Address> source)
   }
 }
 
-void Stranger::send(Trick trick) {
+void Attacker::send(Trick trick) {
   if (trick == Trick::hellos) {
     static const Secret key = Secret::from_text("not the job's key");
     const Address from = Address::ipv4(static_cast<std::uint32_t>(random_.next()), 1);
@@ -40,12 +40,12 @@ void Stranger::send(Trick trick) {
   send(packet);
 }
 
-void Stranger::send(ConstBytes packet) {
+void Attacker::send(ConstBytes packet) {
   const auto to = udp::SocketAddress::from(victim_);
   if (sendto(socket_.get(), packet.data(), packet.size(), 0, &to.generic, to.size()) >= 0) bytes_sent_ += packet.size();
 }
 
-std::vector<std::size_t> Stranger::take_answers() {
+std::vector<std::size_t> Attacker::take_answers() {
   std::vector<std::size_t> sizes;
   for (;;) {
     udp::SocketAddress from{};

@@ -4,7 +4,7 @@
 
 namespace sennit::night {
 
-/// What `sennit bench` measures, over a rival's library and two ranks, for bench/two-hosts. Rank 0 prints a line of
+/// What `sennit bench` measures, over a baseline's library and two ranks, for bench/two-hosts. Rank 0 prints a line of
 /// JSON as each figure is done, so a library that hangs or crashes keeps its earlier ones. Returns the exit status.
 int print_pair_figures(Library& library);
 

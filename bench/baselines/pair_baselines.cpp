@@ -1,6 +1,6 @@
 // `sennit bench latency|rate|bandwidth` over MPI and over libfabric's shm provider, for bench/one-host.
 //
-//   mpirun -n 2 pair-rivals mpi|libfabric BYTES BUFFERS     BUFFERS 0: ping-pong; else a stream through so many
+//   mpirun -n 2 pair-baselines mpi|libfabric BYTES BUFFERS     BUFFERS 0: ping-pong; else a stream through so many
 //
 // It prints one number: microseconds for half a round trip, or messages a second. MPI also starts the libfabric run.
 #include <mpi.h>
@@ -142,7 +142,7 @@ struct Test {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 4) return std::fputs("usage: mpirun -n 2 pair-rivals mpi|libfabric BYTES BUFFERS\n", stderr), 2;
+  if (argc != 4) return std::fputs("usage: mpirun -n 2 pair-baselines mpi|libfabric BYTES BUFFERS\n", stderr), 2;
   MPI_Init(&argc, &argv);
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);

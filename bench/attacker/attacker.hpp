@@ -10,7 +10,7 @@
 
 namespace sennit::bench {
 
-class Stranger {
+class Attacker {
  public:
   enum class Trick : std::uint8_t {
     junk,      ///< Random bytes, of any length.
@@ -20,7 +20,7 @@ class Stranger {
   };
 
   /// With `source`, it sends from there, even if that address is not this machine's (which takes root).
-  explicit Stranger(const Address& victim, std::optional<Address> source = {});
+  explicit Attacker(const Address& victim, std::optional<Address> source = {});
 
   void send(Trick trick);
   void send(ConstBytes packet);

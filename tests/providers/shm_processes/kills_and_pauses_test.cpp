@@ -18,9 +18,9 @@ using namespace std::chrono_literals;
 constexpr int kWorkers = 6, kMostPaused = 3;
 constexpr Duration kPeerTimeout = 400ms;
 
-class Storm {
+class RandomFaults {
  public:
-  explicit Storm(Crew& crew) : crew_(crew) {}
+  explicit RandomFaults(Crew& crew) : crew_(crew) {}
 
   void strike() {
     int victim = 0;
@@ -62,23 +62,23 @@ class Storm {
   int kills_ = 0, short_pauses_ = 0, long_pauses_ = 0;
 };
 
-void weather(int faults) {
+void run_faults(int faults) {
   const bool own_dev_shm = test::use_tiny_dev_shm();
   {
     Crew crew({.workers = kWorkers, .peer_timeout = kPeerTimeout, .prepare = [](int rank) {
                  if (rank % 2 == 1) forbid_cross_memory_attach();
                }});
     ASSERT_TRUE(crew.all_advance(kWorkers, 1));
-    Storm storm(crew);
-    for (int fault = 0; fault < faults; ++fault) storm.strike();
-    storm.resume_due(kNever);
+    RandomFaults injector(crew);
+    for (int fault = 0; fault < faults; ++fault) injector.strike();
+    injector.resume_due(kNever);
 
     EXPECT_TRUE(crew.all_advance(kWorkers, 10)) << "a survivor is wedged";
     EXPECT_EQ(crew.total(kWorkers, &Ledger::Pair::wrong_bytes), 0U);
     EXPECT_EQ(crew.total(kWorkers, &Ledger::Row::late_writes), 0U);
     EXPECT_EQ(crew.total(kWorkers, &Ledger::Row::overdue), 0U);
     EXPECT_EQ(crew.ledger().of[1].fetched_bytes, 0U);
-    fmt::print("{}: {} messages and {} writes checked, {} MB; {} operations failed\n", storm.summary(),
+    fmt::print("{}: {} messages and {} writes checked, {} MB; {} operations failed\n", injector.summary(),
                crew.total(kWorkers, &Ledger::Pair::received), crew.total(kWorkers, &Ledger::Pair::read_back),
                crew.total(kWorkers, &Ledger::Row::bytes) / 1'000'000, crew.total(kWorkers, &Ledger::Pair::failed));
   }
@@ -87,11 +87,11 @@ void weather(int faults) {
   }
 }
 
-TEST(Storm, AHundredKillsAndPauses) { weather(100); }
+TEST(RandomFaults, AHundredKillsAndPauses) { run_faults(100); }
 
 // About a minute:
 // build/tests/test_providers_shm_processes --gtest_also_run_disabled_tests --gtest_filter='*Thousand*'
-TEST(Storm, DISABLED_AThousandKillsAndPauses) { weather(1000); }
+TEST(RandomFaults, DISABLED_AThousandKillsAndPauses) { run_faults(1000); }
 
 }  // namespace
 }  // namespace sennit::shm
