@@ -101,7 +101,7 @@ TEST(MemoryRegion, RefusesACounterOfAnotherDomain) {
   Node node(private_settings("udp")), other(private_settings("udp"));
   Counter counter(other.domain);
   std::uint64_t cell = 0;
-  EXPECT_THROW(MemoryRegion(node.domain, bytes_of(cell), {.write_counter = &counter}), Error);
+  EXPECT_THROW(const MemoryRegion region(node.domain, bytes_of(cell), {.write_counter = &counter}), Error);
   EXPECT_THROW(MemoryRegion(node.domain, bytes_of(cell)).set_write_counter(&counter), Error);
 }
 
