@@ -49,6 +49,7 @@ class Aftermath {
 
   /// Long after the faults, everyone reaches everyone at the first try, once told who has restarted.
   void contact_everyone() {
+    cancel_receives();  // In a slow run, the workload may have posted some during the last wait.
     world_.scheduler.run_for(kLongAfter);
     for (const auto& from : actors_) {
       for (const auto& to : actors_) {
@@ -66,7 +67,8 @@ class Aftermath {
  private:
   /// Runs until `complaint` returns no text.
   void demand(const std::function<std::string()>& complaint) {
-    const Time limit = world_.now() + kPatience;
+    // The runs with hubs have round trips, with the waits for a core, of up to ten times the others'.
+    const Time limit = world_.now() + kPatience * (ledger_.plan.processes[0].shares_liveness ? 10 : 1);
     for (Duration step = 1ms;; step = std::min<Duration>(step * 2, 1s)) {
       world_.scheduler.run_for(step);
       const std::string text = complaint();

@@ -19,9 +19,9 @@ constexpr Duration kGapOfDoubling = std::chrono::seconds(4);
 // answer is not missed any sooner.
 constexpr int kSpeedOfFastPeer = 1000;
 
-// How many tries must fit in the part of the deadline that a harmless outage leaves: 3 without loss, and more with it,
+// How many tries must fit in the part of the deadline that a harmless outage leaves: 6 without loss, and more with it,
 // so that all of them fail about once in a hundred million.
-constexpr double kLeastTries = 3, kTriesPerLoss = 120, kMostTries = 28;
+constexpr double kLeastTries = 6, kTriesPerLoss = 120, kMostTries = 28;
 // Unanswered probes cost a peer no answers, and stop at its first, so it can bear more of them than the gap allows.
 constexpr int kRetriesInGap = 5;
 constexpr float kLossGain = 1.0F / 32;
@@ -76,7 +76,7 @@ Duration RateContract::peers_gap(PeerIndex peer) {
 }
 
 Duration RateContract::retry_interval() const {
-  return scaled(deadline_ * 2 / 5, 1 / std::min(kLeastTries + kTriesPerLoss * loss(), kMostTries));
+  return scaled(deadline_ * 2 / 5, 1 / (heavy_loss_ ? kMostTries : std::min(kLeastTries + kTriesPerLoss * loss(), kMostTries)));
 }
 
 bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now) {

@@ -65,8 +65,8 @@ class RateContract {
   // As a sender.
 
   void take_advertised(PeerIndex peer, Duration gap);
-  /// Answers to this endpoint have lately taken so much longer than on idle machines.
-  void set_lag(Duration lag) { lag_ = lag; }
+  /// What the endpoint's data has shown: answers take `lag` longer than on idle machines, and much is lost at random.
+  void set_conditions(Duration lag, bool heavy_loss) { lag_ = lag, heavy_loss_ = heavy_loss; }
   /// Whether a timer may probe now for what has been unanswered `since` then. If so, the probe is counted as sent.
   /// `lossy`: packets have lately been lost, so loss is a likelier cause than overload.
   bool admit_probe(PeerIndex peer, Time since, bool lossy, Time now);
@@ -156,6 +156,7 @@ class RateContract {
   std::uint32_t peers_met_ = setting_.phantom_peers;
   float own_loss_ = 0;
   Duration lag_{};
+  bool heavy_loss_ = false;
 };
 
 }  // namespace sennit

@@ -11,7 +11,7 @@ constexpr int kSessionsInSlice = 64;
 }  // namespace
 
 void SessionTimers::run_timers(Time now) {
-  shared_.liveness.contract().set_lag(shared_.network.ack_latency.allowance());
+  shared_.liveness.contract().set_conditions(shared_.network.ack_latency.allowance(), shared_.network.high_random_loss);
   shared_.liveness.run(now, keepalive_);
   ActiveSession* active = nullptr;
   for (int i = 0; i < kSessionsInSlice && (active = active_sessions_.next_due(now)); ++i) on_timeout(*active, now);
