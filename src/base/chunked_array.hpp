@@ -39,7 +39,8 @@ class ChunkedArray {
     return *find(index);
   }
 
-  static constexpr std::size_t kChunk = 64;
+  // A chunk has 24 bytes of overhead, so small elements come in larger ones.
+  static constexpr std::size_t kChunk = sizeof(T) <= 8 ? 256 : 64;
   std::vector<std::unique_ptr<std::array<T, kChunk>>> chunks_;
 };
 

@@ -10,8 +10,8 @@ namespace sennit::observe {
 /// What has gone wrong with one peer so far.
 struct History {
   std::uint32_t retransmissions = 0;
-  std::uint32_t probes = 0;
-  std::uint16_t sessions_failed = 0;
+  std::uint16_t probes = 0;
+  std::uint8_t sessions_failed = 0;
   Errc last_failure = Errc::ok;  ///< Ok once a session has opened since.
 };
 
