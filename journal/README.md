@@ -27,6 +27,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 
 ## Reliability
 
+- [rate-contract.md](rate-contract.md): bounded control traffic at any size, liveness by the machine, and one deadline.
 - [lives.md](lives.md): the handshake, incarnations, and when a deadline starts.
 - [restarts.md](restarts.md): being told of a restart, and sessions that lapse while idle.
 - [crashes.md](crashes.md): reporting a crashed process at once, on evidence that a stranger cannot forge.

@@ -75,7 +75,8 @@ std::vector<std::string> Victim::command(bool clock_set_back) {
                 fmt::format("--seed={}", prng_.below(1'000'000'000))});
   if (options_.bystanders != 0) words.push_back(fmt::format("--bystanders={}", options_.bystanders));
   if (options_.lose_host) words.emplace_back("--steady");
-  if (rank_ == 0) words.push_back(fmt::format("--late-start={}", options_.late_start_seconds));
+  if (rank_ == 0 && options_.late_start_seconds > 0)
+    words.push_back(fmt::format("--late-start={}", options_.late_start_seconds));
   return words;
 }
 

@@ -58,12 +58,15 @@ Figures run_hub(const ScenarioOptions& scenario, const HubOptions& options) {
     spared += is_spared(cluster, first_waiter + waiter) ? 1 : 0;
   }
   cluster.run_for(kBetweenArrivals * options.waiters + kSettling);
-  cluster.take_traffic();
+  const Statistics& hub = cluster[0].process().statistics();
+  const std::uint64_t before = hub.packets_sent + hub.packets_received;
   cluster.run_for(kMeasuring);
 
   Figures figures;
   figures.add("waiters", options.waiters);
-  figures.add("undisturbed_packets_per_second", cluster.take_traffic().packets / to_seconds(kMeasuring));
+  figures.add("undisturbed_packets_per_second",
+              (hub.packets_sent + hub.packets_received - before) / to_seconds(kMeasuring));
+  cluster.take_traffic();
   figures.expect("failures_before_the_fault", cluster.failures(), 0);
   strike(cluster, options);
   cluster.run_for(kPromisedBound);

@@ -207,7 +207,7 @@ class ReliableTransport final : public Transport {
     }
     shared_.liveness.watch(peer, now);
     if (session.state == Session::State::connecting) {
-      // The root of a gather only listens. Its thousands of first hellos would cross its senders', and crowd out
+      // The root of a gather only listens. Its thousands of first hellos would cross its senders', and delay its
       // answers.
       if (session.active == nullptr && (has_backlog || !active_sessions_.many()))
         handshake_.repeat(active_sessions_.of(peer, now), now);

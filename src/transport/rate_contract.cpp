@@ -20,7 +20,7 @@ constexpr Duration kGapOfDoubling = std::chrono::seconds(4);
 constexpr int kSpeedOfFastPeer = 1000;
 
 // How many tries must fit in the part of the deadline that a harmless outage leaves: 6 without loss, and more with it,
-// so that all of them fail about once in a hundred million.
+// so that they hardly ever all fail.
 constexpr double kLeastTries = 6, kTriesPerLoss = 120, kMostTries = 28;
 // Unanswered probes cost a peer no answers, and stop at its first, so it can bear more of them than the gap allows.
 constexpr int kRetriesInGap = 5;
@@ -75,9 +75,13 @@ Duration RateContract::peers_gap(PeerIndex peer) {
   return kGapPerPeer * std::max(setting_.job_size, setting_.peers != nullptr ? setting_.peers->size() : 0);
 }
 
-Duration RateContract::retry_interval() const {
-  return scaled(deadline_ * 2 / 5, 1 / (heavy_loss_ ? kMostTries : std::min(kLeastTries + kTriesPerLoss * loss(), kMostTries)));
+double RateContract::tries_needed() const {
+  return heavy_loss_ ? kMostTries : std::min(kLeastTries + kTriesPerLoss * loss(), kMostTries);
 }
+
+Duration RateContract::retry_interval() const { return scaled(deadline_ * 2 / 5, 1 / tries_needed()); }
+
+Duration RateContract::longest_patience() const { return scaled(deadline_, std::pow(kLeastTries / tries_needed(), 2)); }
 
 bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now) {
   SharedLiveness* shared = shared_for(peer);
@@ -111,8 +115,10 @@ Time RateContract::keepalive_due(PeerIndex peer, const Evidence& evidence, std::
   if (!last.unanswered && now < last_resort_at) {
     // Where answers lag, the machines are short of time, and every keepalive wakes two processes.
     const Duration unhurried = std::min(least_keepalive_interval() + kLagsInInterval * lag_, proof_interval());
+    const bool behind = last.asked > evidence.proof + kProofResolution;
+    const Duration interval = behind ? std::min(proof_interval(), longest_patience()) : proof_interval();
     const Duration least = std::max(unhurried, affordable);
-    return std::min(std::max(turn_at(own, gap(peer), machine, proof_interval()), own + least), last_resort_at);
+    return std::min(std::max(turn_at(own, gap(peer), machine, interval), own + least), last_resort_at);
   }
   const Time soonest = std::max(machine + deadline_ / 128, own + affordable);
   const Time usual = turn_at(std::max(own, evidence.proof), gap(peer) / kRetriesInGap, machine, retry_interval());
@@ -193,7 +199,7 @@ RateContract::Question RateContract::last_question(PeerIndex peer, const Evidenc
     const Time neighbours = shared->last_probe(address, now);
     if (neighbours > last.asked + Ticks(1)) last = {neighbours, true};
     const Time answer = shared->last_answer(address, now);
-    const Duration wait = patience(*shared, address, now);
+    const Duration wait = std::min(patience(*shared, address, now), longest_patience());
     last.lagging = answer > now - wait;
     if (answer > last.asked || last.lagging) last.unanswered = false;
   }

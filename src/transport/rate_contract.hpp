@@ -2,7 +2,7 @@
 //
 // Silence cannot tell a partition from a peer that is buried under questions, so no sender can choose its own pace. The
 // receiver chooses it. In every ACK frame it advertises a *gap* that grows with the number of its peers, so that all of
-// them together, each asking once in a gap, send it a few hundred packets a second. RTCP scales its report interval
+// them together, each asking once in a gap, send it 400 packets a second. RTCP scales its report interval
 // with the size of the group for the same reason (RFC 3550, section 6.2). Until a peer has advertised a gap, we assume
 // the one that it would advertise if the whole job were talking to it.
 //
@@ -144,6 +144,9 @@ class RateContract {
   /// What P4 needs of a machine: while its keepalives are answered, and when one is not.
   Duration proof_interval() const { return deadline_ / 6; }
   Duration retry_interval() const;
+  /// Late answers slow the retries down. The more is lost, the less time there is to spare for that.
+  Duration longest_patience() const;
+  double tries_needed() const;
   /// Loss that has only just begun is not in the estimate. A machine that has been trying for this long has either met
   /// that or has nothing more to lose, and asks as fast as in a small job.
   Duration last_resort() const { return deadline_ * 7 / 8; }

@@ -29,8 +29,8 @@ TEST_F(Trial, EveryPromiseHoldsWithEncryption) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
-// Amid loss a large job behaves as a small job does, so the network is clean.
-TEST_F(Trial, EveryPromiseHoldsInACrowd) {
+// Amid loss, probes back off as in a small job, so the network is clean.
+TEST_F(Trial, EveryPromiseHoldsInALargeJob) {
   const ShellResult result =
       trial("", "--seed 4 --hosts 2 --faults 8 --gap 3 --rate 2000 --bystanders 1100 --loss 0 --calm");
   EXPECT_EQ(result.status, 0) << result;

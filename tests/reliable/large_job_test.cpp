@@ -1,4 +1,4 @@
-// In a large job, a peer that seems overloaded is spared probes. Outages under 5 s must fail nothing there either.
+// In a large job, a peer is spared probes until it has advertised its own gap. Outages under 5 s must fail nothing.
 #include "reliable/pair.hpp"
 
 namespace sennit::reliable::testing {

@@ -51,6 +51,13 @@ TEST_F(Waking, ForAMomentDoesNotPutOffTheVerdict) {
   EXPECT_TRUE(fails_within(10s));
 }
 
+TEST_F(Waking, ForLessThanARoundTripDoesNotPutOffTheVerdict) {
+  open_session();
+  schedule(4500ms, 30us, 1h, kLargestThatPasses);
+  a.send_to(b, kMuch);
+  EXPECT_TRUE(fails_within(10s));
+}
+
 TEST_F(Waking, ForAMomentOnAGoodPathFailsNothing) {
   open_session();
   schedule(4900ms, 40ms, 4900ms, kAnySize);
@@ -68,7 +75,7 @@ TEST_F(Waking, WithAnAnswerThatIsStuckDoesNotPutOffTheVerdict) {
 TEST_F(Waking, NorInASessionThatOpensThen) { expect_failure_for_stuck_answer(); }
 
 // Found by `sennit sim faults --seed 9376719`: a first hello counted only from the birth of the incarnation that
-// answered it. It still fails: docs/promises.md, "Where P4 is known to fail".
+// answered it.
 TEST_F(Waking, NorDoesAnIncarnationThatStartsLate) {
   Side late{2, "late", "key", false, wire.now + 7s};
   wire.state = [this, born = wire.now + 7s](const Side&, Packet& packet) -> std::optional<Duration> {

@@ -3,6 +3,7 @@
 
 #include "scenarios/all_to_all.hpp"
 #include "scenarios/flood.hpp"
+#include "scenarios/hub.hpp"
 #include "scenarios/incast.hpp"
 #include "scenarios/night.hpp"
 #include "scenarios/peers.hpp"
@@ -103,6 +104,34 @@ TEST(Incast, CollapsesUnderTheNaivePolicy) {
   const Figures figures = run_incast({.naive = true}, {.senders = 200});
   EXPECT_LT(figures["goodput_percent"], 10);
   EXPECT_GT(figures["dropped_percent"], 30);
+}
+
+/// A quarter of the lab's size, on hosts that are slow.
+Figures hub(HubOptions options) {
+  ScenarioOptions scenario{.loss = 0.01, .socket_bytes = 8 << 20};
+  scenario.topology.nodes_per_host = 8;
+  scenario.topology.round_trip = std::chrono::milliseconds(1);
+  scenario.topology.queue_bytes = 4 << 20;
+  scenario.topology.tunnel_time = std::chrono::microseconds(100);
+  options.waiters = 2000;
+  return run_hub(scenario, options);
+}
+
+class Hub : public testing::TestWithParam<HubOptions::Fault> {};
+INSTANTIATE_TEST_SUITE_P(, Hub,
+                         testing::Values(HubOptions::Fault::pause, HubOptions::Fault::cut_in,
+                                         HubOptions::Fault::cut_out, HubOptions::Fault::narrow,
+                                         HubOptions::Fault::neighbours));
+
+TEST_P(Hub, AFaultOfUnderFiveSecondsFailsNoWaiter) {
+  const Figures figures = hub({.fault = GetParam()});
+  EXPECT_TRUE(figures.all_right());
+  EXPECT_LE(figures["undisturbed_packets_per_second"], 2500);
+  EXPECT_TRUE(hub({.fault = GetParam(), .sending = true}).all_right());
+}
+
+TEST_P(Hub, ALongFaultFailsInTimeExactlyThoseThatItTouches) {
+  EXPECT_TRUE(hub({.fault = GetParam(), .length = std::chrono::seconds(15), .sending = true}).all_right());
 }
 
 TEST(Flood, IsPushedBackAndThenArrivesInOrder) {

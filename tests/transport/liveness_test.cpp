@@ -51,7 +51,7 @@ TEST_F(Watch, ASilentPeerIsProbedOftenAndGivenUpAtTheDeadline) {
 TEST_F(Watch, APeerThatAdvertisesALongGapIsProbedOnlyAsOftenAsTheDeadlineNeeds) {
   liveness.contract().take_advertised(kPeer, 20s);
   run_for(7s);
-  EXPECT_LE(probes, 9);
+  EXPECT_LE(probes, 12);  // One after 1.4 s, and then one every half second.
   run_for(1min);
   EXPECT_GT(probes, 20);
   EXPECT_NEAR((given_up.value() - start) / 1ms, kDeadline / 1ms, 100);

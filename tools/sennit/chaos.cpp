@@ -60,7 +60,7 @@ void define(CLI::App& command) {
   command.add_flag("--calm", options->no_network_faults, "No delayed, repeated or damaged packets");
   command.add_option("--rate", options->rate, "Each worker's sends and accesses a second; 0 is as many as can be");
   command.add_option("--bystanders", options->bystanders,
-                     "Further addresses that each worker inserts and never contacts; 1,024 make a large job");
+                     "Further addresses that each worker inserts and never contacts, as in a large job");
   command.add_flag("--lose-host", options->lose_host, "Kill host 0 at the end, and compare the others' latency");
   command.add_option("--worker", options->worker, "Another program in place of `sennit chaos worker`");
   command.add_option("--folder", options->folder, "A new folder for the records; by default in /dev/shm");

@@ -5,8 +5,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// An active session that is kept keeps its standing grant, so the next step of a job starts at once. Of a crowd, few
-// will be back.
+// An active session that is kept keeps its pre-granted credit, so the next step of a job starts at once. Of hundreds,
+// few will be back.
 constexpr Duration kLinger = milliseconds(50);
 constexpr int kLagsInStep = 8;  // Where answers lag, so do steps.
 constexpr Duration kLingerAmongMany = milliseconds(2);

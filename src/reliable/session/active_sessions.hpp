@@ -8,16 +8,18 @@
 
 namespace sennit::reliable {
 
-/// Lends active sessions to sessions and takes them back, keeps their timers, and ends sessions.
+/// The pool of working state. A session borrows an `ActiveSession` with its first packet and returns it once it has
+/// been idle for a while, so memory follows the number of busy peers and not of known ones. This class also keeps their
+/// timers, and ends sessions. Invariant: every active session that is lent has an entry among the timers.
 class ActiveSessions {
  public:
   explicit ActiveSessions(SharedState& shared) : shared_(shared) {}
 
   /// The peer's active session, lent now if it had none.
   ActiveSession& of(PeerIndex peer, Time now);
-  /// Whether so many are lent that their peers are a crowd.
+  /// Whether so many are lent that this endpoint is the centre of a gather or the like.
   bool many() const { return pool_.lent() > shared_.options.most_waiters / 32; }
-  /// Whether sending to one more peer should wait. Active sessions that wait for our grants do not count: two crowded
+  /// Whether sending to one more peer should wait. Active sessions that wait for our grants do not count: two busy
   /// endpoints would otherwise wait for each other.
   bool scarce() const { return pool_.lent() > shared_.grants.waiting() + shared_.options.most_waiters / 4; }
   /// Whether a packet from this peer may be taken in. When far too many active sessions are lent, new ones are lent at
@@ -65,8 +67,8 @@ class ActiveSessions {
   Pool<ActiveSession> pool_;
   TimerHeap<PeerIndex> timers_;
   std::vector<PeerIndex> aborted_;
-  PerPeer<std::uint32_t>
-      last_heard_;  ///< In wrapping hundredths of a second. Written when an active session is taken back.
+  /// In wrapping hundredths of a second. Written when an active session is taken back.
+  PerPeer<std::uint32_t> last_heard_;
   RateLimit beyond_limit_{std::chrono::microseconds(50), 64};
 };
 

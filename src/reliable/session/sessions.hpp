@@ -10,6 +10,7 @@
 //     B -> A   hello(b, echo a)         an answer: A opens, and may send data at once
 //     A -> B   hello(a, echo b, next)   a confirmation: B opens. Repeated until B is heard in the session.
 //
+// This is TCP's three-way handshake with the state of SYN cookies, that is none, and with simultaneous open.
 // The rules are the same on both sides, so two first hellos that cross open one session. A side that doubts its session
 // sends the confirmation again; a peer that does not hold the session answers `next`, which replaces it.
 #pragma once
@@ -44,8 +45,8 @@ struct Session {
   std::uint32_t epoch = 0;
   std::uint16_t packet_bytes = 0;
   State state = State::closed;
-  Errc close_reason =
-      Errc::ok;  ///< If set, the session is about to be ended for this reason, and carries nothing more.
+  /// If set, the session is about to be ended for this reason, and carries nothing more.
+  Errc close_reason = Errc::ok;
 
   bool usable() const { return state == State::open && close_reason == Errc::ok; }
 };
@@ -76,7 +77,7 @@ class Sessions {
   /// Whose open session an arriving packet belongs to.
   std::optional<PeerIndex> addressed_by(std::uint64_t session_id) const;
   SessionIds ids_of(const Session& session) const;
-  /// Whom we are first hello with this nonce.
+  /// To whom we are sending first hellos with this nonce.
   std::optional<PeerIndex> connecting_with(std::uint64_t nonce) const;
   wire::KeyName outgoing_key(const Session& session) const;
   wire::KeyName incoming_key(const Session& session) const;

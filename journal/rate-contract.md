@@ -1,0 +1,94 @@
+# A rate contract, liveness by the machine, and one deadline
+
+Figures are simulated unless they say otherwise. `hub` stands for `sennit sim hub --round-trip-us 1000 --socket 8M`: 7,999 waiters, 8 to
+a host. `gather` stands for `sennit sim incast --senders 7999 --size 4K --first-contact --per-host 8 --round-trip-us 1000 --queue 64M
+--socket 8M`. "100 µs" is `--tunnel-us 100`, what a packet costs a host, in or out.
+
+## The problem
+
+Every process probed for itself, and faster the longer it heard nothing. 7,999 idle waiters cost a hub 15,000 packets a second, and at
+50 µs a pause of half a second failed them all. [Eight rounds of rules](gathers.md) for jobs of over 1,024 peers had moved that cliff. They
+are gone: the flags for crowds and busy peers, three kinds of overload, four rates of back-off, and the record of past silences.
+
+## Only time that we were awake
+
+The old rule took any late timer for a pause, and gave 1.4 s of grace after it. So an overloaded process never reported anything, and
+two pauses of 4.5 s in turn added up. Now lateness counts from the last run of the timers, and all of it beyond a quarter of a second is
+taken off every deadline. The stricter checker at once found a sibling (seeds 1544, 2683, 4204): after two overlapping pauses a
+confirmation was too old to open its session, and the answer to it reset the other side. It is now simply sent afresh.
+
+The new checks of `sennit chaos` both fire on the first version, through its plug-in: `--script 0:pause:6:4.6 1:pause:10.5:4.6` and
+`--late-start 14 --script 1:kill:2:14`. The simulator's fire on the mutations `counts_own_pauses` and `unwatched_senders`.
+
+## What the receiver advertises
+
+| option | why not, or why |
+|---|---|
+| 4N/C, with the capacity C measured | An idle hub cannot see its own C. Packet spacing gives it in the simulator, and gives a microsecond on a real host with 50 ranks to a core. Not built. |
+| Raise the gap when overloaded | The gap matters during a pause or cut, when nothing can be advertised. It has to be known beforehand. Not built. |
+| The gap as a floor under every probe | At 1% loss, 3 of 8,000 ranks lose two tails in a row in every step, and would wait seconds. By arithmetic; not built. |
+| **2.5 ms for each peer met, as the ceiling of the back-off** | No measurement, and first probes stay fast. The burst before the ceiling is bounded because the back-off steepens with the gap. |
+
+Counting only recent peers would give the night's ordinary ranks shorter gaps, but a root that is paused just before a gather would then
+have advertised too little.
+
+## Taking turns without roles
+
+A keepalive is due when *own wait / gap + machine's wait / 1.4 s* reaches 1. That needs no count of local waiters and no threshold: with
+26 peers the first term rules, with 8,000 and 8 to a machine a machine asks every 0.9 s, and whoever has waited longest goes first.
+Undisturbed, `hub` costs 2,150 packets a second.
+
+The shared memory had to leave nothing behind and need no live process to hand it over. A file in `/dev/shm` outlives SIGKILL, and a
+descriptor must be passed by somebody who may be paused. A System V segment that is already marked for removal does neither.
+
+Watching the senders of unexpected messages made the hub of a gather probe all 8,000: `hub --sending` cost 17,500 packets a second. With
+the roll call in the padding of answers, it costs 3,800. At 200 µs that is still too much while 500 new senders a second arrive.
+
+## Loss decides the number of tries
+
+My first plan kept a burst of tries for the end of the deadline. That is half of the need. At 30% loss half of all tries fail, and the
+cut may begin late, after a run of bad luck, so there must be about 25 tries in *any* 3.5 s. A thousand machines that do that send
+9,000 packets a second, which a hub at 200 µs cannot bear, and no sender knows which kind of hub it has. So the machine measures how many
+keepalives need a retry, and makes 6 to 28 tries accordingly.
+
+That leaves a hole, which the fault runs with hubs show: a machine that has only just started, 30% loss, and outages that take up most
+of the deadline. 5 of 60,000 such runs failed (seeds 1000204210, 1000213081, 1000253394, 1000258621, 1000259111), all at 30% loss. With 3
+tries it was 6 of 27,000. Assuming heavy loss from the start would close it, and bring the collapse back.
+
+## What went wrong on the way
+
+| what | seen as | cure |
+|---|---|---|
+| A process that had never probed had "waited for hours" | 2.4 repeated hellos a sender; `hub` at 200 µs collapsed before any fault | Its wait counts from its first unanswered packet: 0.4 |
+| I deleted the queue of hellos | the root dropped its answers when its socket was full | A plain queue, for every size of job |
+| Retries drew answers, whose lag drew retries | `gather` at 100 µs and 1% loss delivered 623 of 7,999 | No retries while answers are coming late |
+| That patience, after a pause | at 30% loss, 3 to 5 machines of 1,000 ran out of tries | It shrinks with the measured loss |
+| All 8 processes had saved up a retry | bursts of 8 at each lost keepalive | Their waits count from the machine's last proof |
+| Announcing a grant took back its slack | every 4 KB message needed a second grant for its last 108 bytes | It is kept. The first version had this too |
+
+I also blamed a small congestion window for the 21 s that `gather` took at 100 µs. A census of packets showed that the hub was saturated.
+
+**The first-contact gather misses its aim** of 7 packets at the hub for each sender. Seven is now the floor: a hello, a confirmation, a
+request, three of data and the last ACK. Putting the request in the confirmation's datagram would save one, and was not built.
+
+On real machines a busy phase left 200 ms in every timer, and all ranks then idled while one waited. While packets are being lost, timers
+now allow 20 ms at most. Keepalives at 0.6 s had also multiplied there (36,000 to 237,000 in 14 steps of 2,000 ranks), so they stretch to
+1.4 s where answers lag, and full-size data in both directions stands in for them.
+
+## One deadline
+
+Stuck data had a deadline of its own, and four rules about which earlier silence counted towards it ([lives.md](lives.md)). All of them
+patched one flaw: a small answer proved life on a path that could carry no data. Now, in doubt, only a padded exchange does. The second
+deadline, the record of silences, the age in hellos and the dropping of stragglers all went, and the late incarnation and the peer that
+wakes for less than a round trip fail in time with no rule of their own. Data no longer has to get through in the lull between two cuts:
+one probe does.
+
+## Between real processes
+
+`bench/gather`, on one idle machine of 32 cores, 8 ranks to a host, 1% loss:
+
+| ranks | median step | slowest step |
+|---|---|---|
+| 512 | 0.66 s | 0.98 s |
+| 1,000, two runs | 1.32 and 1.95 s | 2.44 and 5.53 s, the first |
+| 2,000 | 4.19 s | 7.13 s, the first |
