@@ -62,7 +62,7 @@ tries it was 6 of 27,000. Assuming heavy loss from the start would close it, and
 | A process that had never probed had "waited for hours" | 2.4 repeated hellos a sender; `hub` at 200 µs collapsed before any fault | Its wait counts from its first unanswered packet: 0.4 |
 | I deleted the queue of hellos | the root dropped its answers when its socket was full | A plain queue, for every size of job |
 | Retries drew answers, whose lag drew retries | `gather` at 100 µs and 1% loss delivered 623 of 7,999 | No retries while answers are coming late |
-| That patience, after a pause | at 30% loss, 3 to 5 machines of 1,000 ran out of tries | It shrinks with the measured loss |
+| That allowance, after a pause | at 30% loss, 3 to 5 machines of 1,000 ran out of tries | It shrinks with the measured loss |
 | All 8 processes had saved up a retry | bursts of 8 at each lost keepalive | Their waits count from the machine's last proof |
 | Announcing a grant took back its slack | every 4 KB message needed a second grant for its last 108 bytes | It is kept. The first version had this too |
 

@@ -41,7 +41,7 @@ std::uint32_t ticks_of(Time time) {
 Duration scaled(Duration span, double factor) { return std::chrono::duration_cast<Duration>(span * factor); }
 
 /// An answer is not missed until twice as long has passed as the last one to this machine took.
-Duration patience(const SharedLiveness& shared, const Address& peer, Time now) {
+Duration lag_allowance(const SharedLiveness& shared, const Address& peer, Time now) {
   const Time answer = shared.last_answer(peer, now);
   const Time question = shared.last_proof(peer, SharedLiveness::kAnyIncarnation, now);
   return question != SharedLiveness::kUnknown && answer > question ? 2 * (answer - question) : Duration::zero();
@@ -81,7 +81,9 @@ double RateContract::tries_needed() const {
 
 Duration RateContract::retry_interval() const { return scaled(deadline_ * 2 / 5, 1 / tries_needed()); }
 
-Duration RateContract::longest_patience() const { return scaled(deadline_, std::pow(kLeastTries / tries_needed(), 2)); }
+Duration RateContract::most_lag_allowance() const {
+  return scaled(deadline_, std::pow(kLeastTries / tries_needed(), 2));
+}
 
 bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now) {
   SharedLiveness* shared = shared_for(peer);
@@ -90,7 +92,7 @@ bool RateContract::admit_probe(PeerIndex peer, Time since, bool lossy, Time now)
   const Time answered = shared != nullptr
                             ? shared->last_proof(setting_.peers->address_of(peer), SharedLiveness::kAnyIncarnation, now)
                             : since;
-  const bool lagging = shared != nullptr && now - own < patience(*shared, setting_.peers->address_of(peer), now);
+  const bool lagging = shared != nullptr && now - own < lag_allowance(*shared, setting_.peers->address_of(peer), now);
   if (lagging && !lossy && answered <= own && now - own < proof_interval()) return false;
   // Waiting for a fixed share of the time that has already passed is a geometric back-off.
   const Duration advertised = gap(peer);
@@ -116,7 +118,7 @@ Time RateContract::keepalive_due(PeerIndex peer, const Evidence& evidence, std::
     // Where answers lag, the machines are short of time, and every keepalive wakes two processes.
     const Duration unhurried = std::min(least_keepalive_interval() + kLagsInInterval * lag_, proof_interval());
     const bool behind = last.asked > evidence.proof + kProofResolution;
-    const Duration interval = behind ? std::min(proof_interval(), longest_patience()) : proof_interval();
+    const Duration interval = behind ? std::min(proof_interval(), most_lag_allowance()) : proof_interval();
     const Duration least = std::max(unhurried, affordable);
     return std::min(std::max(turn_at(own, gap(peer), machine, interval), own + least), last_resort_at);
   }
@@ -199,7 +201,7 @@ RateContract::Question RateContract::last_question(PeerIndex peer, const Evidenc
     const Time neighbours = shared->last_probe(address, now);
     if (neighbours > last.asked + Ticks(1)) last = {neighbours, true};
     const Time answer = shared->last_answer(address, now);
-    const Duration wait = std::min(patience(*shared, address, now), longest_patience());
+    const Duration wait = std::min(lag_allowance(*shared, address, now), most_lag_allowance());
     last.lagging = answer > now - wait;
     if (answer > last.asked || last.lagging) last.unanswered = false;
   }

@@ -145,7 +145,7 @@ class RateContract {
   Duration proof_interval() const { return deadline_ / 6; }
   Duration retry_interval() const;
   /// Late answers slow the retries down. The more is lost, the less time there is to spare for that.
-  Duration longest_patience() const;
+  Duration most_lag_allowance() const;
   double tries_needed() const;
   /// Loss that has only just begun is not in the estimate. A machine that has been trying for this long has either met
   /// that or has nothing more to lose, and asks as fast as in a small job.

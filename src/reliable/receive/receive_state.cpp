@@ -126,7 +126,7 @@ void ReceiveState::expect(bool afresh, Duration pto, Time now, NetworkEstimates&
   } else if (afresh || !grant_timer_.running()) {
     // The sender's own probe is the quicker remedy for all but a lost grant, so this waits for two.
     grant_timer_.start(now,
-                       2 * (pto + network.patience_for(network.ack_latency.allowance())) +
+                       2 * (pto + network.allowance_for(network.ack_latency.allowance())) +
                            (network.lossy() ? Duration::zero() : NetworkEstimates::kDelayedAckWait),
                        network.random);
   }

@@ -32,10 +32,10 @@ class NetworkEstimates {
     typical_hold_ += (std::min(held, 4 * typical_hold_ + kHoldStep) - typical_hold_) / 16;
   }
   /// Probing a peer that is merely busy makes it busier, so timers allow this much beyond the round trip.
-  Duration time_to_answer() const { return patience_for(std::max(typical_hold_ * 3 / 2, ack_latency.allowance())); }
+  Duration time_to_answer() const { return allowance_for(std::max(typical_hold_ * 3 / 2, ack_latency.allowance())); }
   /// How much of a delay that was seen before a timer allows for. While packets are being lost it is little: what was
   /// learnt in a busy phase of a job outlasts it, and then all ranks idle while one waits for its timer.
-  Duration patience_for(Duration delay) const { return lossy() ? std::min(delay, kPatienceAmidLoss) : delay; }
+  Duration allowance_for(Duration delay) const { return lossy() ? std::min(delay, kMostAllowanceAmidLoss) : delay; }
 
   Statistics& statistics;
   Random random;
@@ -48,8 +48,8 @@ class NetworkEstimates {
  private:
   static constexpr std::uint64_t kPacketsOfRecentLoss = 32768;  // journal/tail-loss.md
 
-  static constexpr Duration kPatienceAmidLoss = std::chrono::milliseconds(20);  // journal/rate-contract.md
-  static constexpr Duration kHoldStep = std::chrono::microseconds(100);         // One long pause says little.
+  static constexpr Duration kMostAllowanceAmidLoss = std::chrono::milliseconds(20);  // journal/rate-contract.md
+  static constexpr Duration kHoldStep = std::chrono::microseconds(100);              // One long pause says little.
 
   std::uint64_t packets() const { return statistics.packets_sent + statistics.packets_received; }
 

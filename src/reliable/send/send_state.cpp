@@ -33,7 +33,7 @@ bool SendState::may_overdraw(std::size_t packet_payload) const {
   return !withheld_ && stream.end() < std::max(limit_, stream.acknowledged()) + packet_payload;
 }
 
-// If the oldest bytes are lost again and again, our other retransmissions may be what crowds them out: they then go
+// If the oldest bytes are lost again and again, our other retransmissions may be what displaces them: they then go
 // alone.
 bool SendState::must_retransmit() const {
   return loss_detector.has_losses() &&

@@ -39,7 +39,8 @@ void Handshake::repeat(ActiveSession& active, Time now) {
 
 void Handshake::time_repeat(ActiveSession& active, Time now) {
   active.handshake_timer.start(
-      now, active.out.rtt().pto() + shared_.network.patience_for(shared_.network.ack_latency.allowance()) + kAnswerTime,
+      now,
+      active.out.rtt().pto() + shared_.network.allowance_for(shared_.network.ack_latency.allowance()) + kAnswerTime,
       shared_.network.random);
   active_sessions_.arm(active, now);
 }
@@ -149,7 +150,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   if (hello.holds_open()) {
     confirmed(active, now);
   } else {
-    active.out.handshake_took(shared_.network.patience_for(rtt));
+    active.out.handshake_took(shared_.network.allowance_for(rtt));
     repeat(active, now);
   }
   shared_.paths.session_opened(hello.from, now);
