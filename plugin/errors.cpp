@@ -64,6 +64,8 @@ int to_fi_errno(Errc code) {
     case Errc::peer_unreachable:
     case Errc::peer_exited:
     case Errc::path_drops_data:  return FI_EHOSTUNREACH;
+    case Errc::revoked:
+    case Errc::written_off:
     case Errc::peer_restarted:
     case Errc::session_reset:    return FI_ECONNRESET;
     case Errc::peer_closed:      return FI_ESHUTDOWN;

@@ -175,7 +175,7 @@ class SurvivalRun {
     if (standing == Standing::written_off && harmless_)
       throw Violation("survival-no-needless-failure", "{} was written off", rank.process->name());
     later({}, [this, self, standing] {
-      if (Rank* leaving = find(self)) end(*leaving, standing == Standing::written_off);
+      if (Rank* leaving = find(self)) end(*leaving, standing == Standing::written_off || standing == Standing::stranded);
     });
   }
 

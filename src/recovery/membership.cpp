@@ -88,6 +88,7 @@ void Membership::enter(View view, Change change) {
 
   if (!is_next) suspicions_ = {};
   suspicions_.forget_all_but(*view_);
+  silent_ = suspicions_.silent();
   only_exits_ = !suspicions_.any() || (only_exits_ && !suspicions_.any_silent());
   revoked_ = view_->phase == Phase::halted || standing_ != Standing::member ||
              (view_->phase == Phase::running && suspicions_.any());
@@ -136,6 +137,7 @@ void Membership::take_from_candidate(const Report& report, Time now) {
 
 void Membership::contact_failed(const Member& contact, Errc reason, Time now) {
   notice_pause(now);
+  if (reason == Errc::session_reset) become_unsure(now);
   if (!means_exit(reason) && !means_silence(reason)) return;
   if (candidates_.erase(contact) + introducers_.erase(contact) != 0) ++gossip_version_;
   if (!participates() || !view_ || view_->phase == Phase::finished || !view_->contains(contact)) return;
@@ -152,8 +154,10 @@ void Membership::note_exit(Slot slot, Time now) {
 
 void Membership::suspicions_changed(Time now) {
   ++gossip_version_;
+  const std::vector<Suspicions::Entry> silent_before = std::exchange(silent_, suspicions_.silent());
+  if (!std::ranges::includes(silent_before, silent_)) grace_ends_ = now + peer_timeout_ / kGracesInTimeout;
   if (standing_ != Standing::member) return;
-  if (suspicions_.any_silent() || now < unsure_until_) only_exits_ = false;
+  if (!silent_.empty() || now < unsure_until_) only_exits_ = false;
   if (suspicions_.exited(self_.slot)) standing_ = Standing::written_off;  // A firewall has spoken for us.
   if (suspicions_.refute(self_.slot)) ++vote_version_;
   revoked_ = true;
@@ -162,8 +166,13 @@ void Membership::suspicions_changed(Time now) {
 void Membership::notice_pause(Time now) {
   const Time previous = std::exchange(last_run_, now);
   if (previous == Time{} || now - previous < 2 * peer_timeout_ / kRunsInTimeout) return;
-  unsure_until_ = now + peer_timeout_;
+  become_unsure(now);
   ++gossip_version_;
+}
+
+// By then our neighbours have either told us, or fallen silent.
+void Membership::become_unsure(Time now) {
+  unsure_until_ = now + peer_timeout_ + peer_timeout_ / kGracesInTimeout;
 }
 
 void Membership::run(Time now) {
@@ -186,6 +195,7 @@ void Membership::decide() {
     const Agreement::Situation situation{*view_, suspicions_, revoked_, only_exits_, ready};
     if (!only_exits_ && Agreement::hopeless(situation)) standing_ = Standing::stranded;
     if (standing_ != Standing::member || leader() != self_) return;
+    if (!silent_.empty() && last_run_ < grace_ends_) return;
 
     const Vote before = agreement_.vote();
     std::optional<Change> change = agreement_.lead(situation);

@@ -10,6 +10,7 @@
 // behind, and every member sees every view.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -57,7 +58,9 @@ class Membership {
   void contact_failed(const Member& contact, Errc reason, Time now);
   /// Acts on all that has come in. Call it after each batch of the above, and by `next_deadline`.
   void run(Time now);
-  Time next_deadline() const { return last_run_ + peer_timeout_ / kRunsInTimeout; }
+  Time next_deadline() const {
+    return std::min(last_run_ + peer_timeout_ / kRunsInTimeout, grace_ends_ > last_run_ ? grace_ends_ : kNever);
+  }
 
   const Member& self() const { return self_; }
   Standing standing() const { return standing_; }
@@ -79,6 +82,9 @@ class Membership {
  private:
   /// A process that does not run this often has been paused.
   static constexpr int kRunsInTimeout = 16;
+  /// A silent member is written off only when its suspicion has stood for this part of the timeout. That is longer than
+  /// the gap between keepalives, so by then it has missed us too, and knows that it may have been written off.
+  static constexpr int kGracesInTimeout = 5;
 
   struct Candidate {
     std::optional<std::uint32_t> view_number;
@@ -97,6 +103,7 @@ class Membership {
   void note_exit(Slot slot, Time now);
   void suspicions_changed(Time now);
   void notice_pause(Time now);
+  void become_unsure(Time now);
   void decide();
   void add_neighbours(Contacts& contacts) const;
   void say_all_again();
@@ -117,7 +124,9 @@ class Membership {
   std::map<Member, bool> replies_;
   std::uint64_t gossip_version_ = 0, vote_version_ = 0, sequence_ = 0;
   Time last_run_{}, next_repeat_{};
-  Time unsure_until_{};  ///< We were paused, and the others may have given us up without our knowing yet.
+  Time unsure_until_{};  ///< The others may have written us off without our knowing yet.
+  std::vector<Suspicions::Entry> silent_;
+  Time grace_ends_{};  ///< For the latest of them.
 };
 
 }  // namespace sennit::recovery

@@ -4,9 +4,10 @@
 
 namespace sennit::recovery {
 
-bool Suspicions::any_silent() const {
-  return std::ranges::any_of(counters_,
-                             [](const auto& entry) { return entry.second % 2 == 1 && entry.second != kExited; });
+std::vector<Suspicions::Entry> Suspicions::silent() const {
+  std::vector<Entry> found = entries();
+  std::erase_if(found, [](const Entry& entry) { return entry.counter % 2 == 0 || entry.counter == kExited; });
+  return found;
 }
 
 bool Suspicions::any() const {

@@ -18,13 +18,14 @@ class Suspicions {
     Slot slot = 0;
     std::uint32_t counter = 0;
 
-    bool operator==(const Entry&) const = default;
+    auto operator<=>(const Entry&) const = default;
   };
 
   bool suspected(Slot slot) const { return counter(slot) % 2 == 1; }
   bool exited(Slot slot) const { return counter(slot) == kExited; }
-  /// Whether any member is suspected for its silence alone.
-  bool any_silent() const;
+  /// The members that are suspected for their silence alone.
+  std::vector<Entry> silent() const;
+  bool any_silent() const { return !silent().empty(); }
   bool any() const;
 
   // Each of these returns whether anything changed.

@@ -132,9 +132,14 @@ class Mutation final : public Library {
 
   /// Returns whether to pass it on now.
   bool tamper(Completion& done) {
-    if (auto kept = kept_.extract(done.context); kept && is_peer_failure(done.status.code())) {
-      return post(kept.mapped()), false;
+    // Again and again, since sends fail at once for as long as the peer is dead.
+    if (const auto kept = kept_.find(done.context); kept != kept_.end() && is_peer_failure(done.status.code())) {
+      return post(kept->second), false;
     }
+    if (auto kept = kept_.extract(done.context); kept && !failed_) last_sent_ = std::move(kept.mapped());
+    // No send need be pending at the moment of the kill, so the last one before it goes to the new incarnation too.
+    failed_ |= is_peer_failure(done.status.code());
+    if (failed_ && last_sent_ && done.status.ok()) unreported(*std::exchange(last_sent_, std::nullopt));
     if (bug_ == "hides-a-restart" && is_peer_failure(done.status.code())) return false;
     if (bug_ == "reports-death-late" && is_peer_failure(done.status.code())) {
       const Instant delay = (done.status == Errc::peer_exited ? 11 : 5) * kSecond;
@@ -174,7 +179,8 @@ class Mutation final : public Library {
   std::uint64_t chances_ = 0;
   std::deque<Completion> ready_;
   std::deque<std::pair<Instant, Completion>> delayed_;
-  std::optional<Send> held_;
+  std::optional<Send> held_, last_sent_;
+  bool failed_ = false;
   std::map<void*, Send> kept_;
   std::map<Peer, Completion> old_;
   std::byte* last_buffer_ = nullptr;

@@ -8,12 +8,15 @@ import sennit
 
 with sennit.join(survive=True) as job:
     if job.epoch == 0:
-        job.barrier()
         if job.rank == 1:
+            for other in (0, 2):
+                job.receive(other, 3, bytearray()).wait()
             os._exit(1)
         unheeded = job.receive(job.rank, 2, np.empty(1))
+        awaited = job.receive(job.rank, 1, np.empty(1))
+        job.inject(1, 3, b"")
         try:
-            job.receive(2 - job.rank, 1, np.empty(1)).wait()
+            awaited.wait()
         except sennit.PeerFailed as error:
             assert error.code == "revoked", error
             recovery = job.recover(0 if sys.argv[1:] else None)
