@@ -41,3 +41,6 @@ Operations do not move to a new *incarnation* unless the application was told: t
 In the simulator, some processes are told of each restart, and `P5-fresh` fences the old incarnation from then on. Ten
 seconds after the last fault, every first send must succeed. The planted bugs `ignores_news_of_restart` and
 `trusts_dormant_session` each put the old behaviour back, and are caught.
+
+Between real processes, `sennit chaos idle` checks the same. Its worker uses only calls that cb1e891 had, and built on that commit it
+fails all three checks.

@@ -12,8 +12,8 @@ std::uint64_t busiest_port_bytes(const Options& options, std::span<const int> ho
   const int hosts = std::ranges::max(host_of_rank) + 1;
   if (hosts == 1) return 0;
 
-  Desk desk(options, {0, ranks});
-  const Activities activities = make_activities(desk);
+  RankContext context(options, {0, ranks});
+  const Activities activities = make_activities(context);
   std::uint64_t total = 0;
   for (std::uint32_t step = options.warmup_steps; step < options.warmup_steps + options.steps; ++step) {
     std::vector<std::uint64_t> arriving(hosts);

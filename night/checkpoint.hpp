@@ -8,7 +8,7 @@
 
 namespace sennit::night {
 
-/// Where a night can begin again. All data follows from the seed and the step, so only the books need keeping.
+/// Where a night can begin again. All data follows from the seed and the step, so only times and counts need keeping.
 struct Checkpoint {
   std::uint32_t step = 0;       ///< Every rank has checked every byte of the steps before it.
   std::vector<Duration> times;  ///< Of those steps, after the warm-up.

@@ -11,12 +11,12 @@ namespace sennit::night {
 class Rank::Steps {
  public:
   Steps(const Options& options, Place place, Backend& backend, const Checkpoint& from)
-      : desk_(options, place, from.step, from.tally),
-        sum_(desk_),
-        activities_(make_activities(desk_)),
+      : context_(options, place, from.step, from.tally),
+        sum_(context_),
+        activities_(make_activities(context_)),
         step_began_(from.began),
         times_(from.times) {
-    desk_.open(backend);
+    context_.open(backend);
     for (const auto& activity : activities_) activity->publish(from.step);
     times_.reserve(options.steps);
   }
@@ -27,23 +27,23 @@ class Rank::Steps {
   }
 
   void complete(Token token, std::size_t size_bytes, Time now) {
-    --desk_.pending;
-    dispatch(Desk::channel_of(token), Desk::index_of(token), size_bytes);
+    --context_.pending;
+    dispatch(RankContext::channel_of(token), RankContext::index_of(token), size_bytes);
     if (over()) return;
-    if (!sum_.contributed() && desk_.pending == sum_.listening()) sum_.contribute();
+    if (!sum_.contributed() && context_.pending == sum_.listening()) sum_.contribute();
     if (sum_.finished()) end_step(now);
   }
 
-  bool over() const { return desk_.step() == desk_.options.warmup_steps + desk_.options.steps; }
-  const Desk& desk() const { return desk_; }
+  bool over() const { return context_.step() == context_.options.warmup_steps + context_.options.steps; }
+  const RankContext& context() const { return context_; }
   const std::vector<Duration>& times() const { return times_; }
 
   // Others check a step's images after its all-reduce. Only the next all-reduce shows that they have.
   void update(Checkpoint& checkpoint) const {
-    checkpoint.tally = desk_.tally();
+    checkpoint.tally = context_.tally();
     checkpoint.began = last_step_began_ ? last_step_began_ : step_began_;
     if (!last_step_began_) return;
-    checkpoint.step = desk_.step() - 1;
+    checkpoint.step = context_.step() - 1;
     checkpoint.times.assign(times_.begin(), times_.end() - (times_.empty() ? 0 : 1));
   }
 
@@ -51,8 +51,8 @@ class Rank::Steps {
   void begin_step() {
     sum_.prepare();
     for (const auto& activity : activities_) activity->prepare();
-    for (const auto& activity : activities_) activity->publish(desk_.step() + 1);
-    desk_.compute(computing_time(desk_.options, desk_.place.rank, desk_.step()), Desk::token(Channel::computing, 0));
+    for (const auto& activity : activities_) activity->publish(context_.step() + 1);
+    context_.compute(computing_time(context_.options, context_.place.rank, context_.step()), RankContext::token(Channel::computing, 0));
   }
 
   void dispatch(Channel channel, std::size_t index, std::size_t size_bytes) {
@@ -67,12 +67,12 @@ class Rank::Steps {
     for (const auto& activity : activities_) activity->settle();
     last_step_began_ = std::exchange(step_began_, now);
     const Duration took = now - *last_step_began_;
-    if (desk_.step() >= desk_.options.warmup_steps) times_.push_back(took);
-    desk_.next_step();
+    if (context_.step() >= context_.options.warmup_steps) times_.push_back(took);
+    context_.next_step();
     if (!over()) begin_step();
   }
 
-  Desk desk_;
+  RankContext context_;
   AllReduce sum_;
   Activities activities_;
   std::optional<Time> step_began_, last_step_began_;
@@ -85,9 +85,9 @@ Rank::~Rank() = default;
 
 void Rank::start(Time now) { steps_->start(now); }
 void Rank::complete(Token token, std::size_t size_bytes, Time now) { steps_->complete(token, size_bytes, now); }
-bool Rank::done() const { return steps_->over() && steps_->desk().pending == 0; }
-std::uint32_t Rank::steps_done() const { return steps_->desk().step(); }
-const Tally& Rank::tally() const { return steps_->desk().tally(); }
+bool Rank::done() const { return steps_->over() && steps_->context().pending == 0; }
+std::uint32_t Rank::steps_done() const { return steps_->context().step(); }
+const Tally& Rank::tally() const { return steps_->context().tally(); }
 const std::vector<Duration>& Rank::step_times() const { return steps_->times(); }
 void Rank::update(Checkpoint& checkpoint) const { steps_->update(checkpoint); }
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <functional>
 
-#include "night/traffic/desk.hpp"
+#include "night/traffic/rank_context.hpp"
 
 namespace sennit::night {
 
@@ -14,7 +14,7 @@ class Activity {
  public:
   using Arrival = std::function<void(int from, std::size_t size_bytes)>;
 
-  Activity(Desk& desk, Channel channel) : desk_(desk), channel_(channel) {}
+  Activity(RankContext& context, Channel channel) : context_(context), channel_(channel) {}
   virtual ~Activity() = default;
 
   Channel channel() const { return channel_; }
@@ -31,21 +31,21 @@ class Activity {
   virtual void for_each_arrival(int rank, std::uint32_t step, const Arrival& visit) const = 0;
 
  protected:
-  Token token(std::size_t index) const { return Desk::token(channel_, index); }
-  int rank() const { return desk_.place.rank; }
-  int ranks() const { return desk_.place.ranks; }
+  Token token(std::size_t index) const { return RankContext::token(channel_, index); }
+  int rank() const { return context_.place.rank; }
+  int ranks() const { return context_.place.ranks; }
 
   void send(int to, Bytes data, std::size_t index, int tag_detail = 0) {
-    desk_.post({Request::Kind::send, to, desk_.tag(channel_, tag_detail), 0, data, token(index)});
+    context_.post({Request::Kind::send, to, context_.tag(channel_, tag_detail), 0, data, token(index)});
   }
   void receive(int from, Bytes buffer, std::size_t index, int tag_detail = 0) {
-    desk_.post({Request::Kind::receive, from, desk_.tag(channel_, tag_detail), 0, buffer, token(index)});
+    context_.post({Request::Kind::receive, from, context_.tag(channel_, tag_detail), 0, buffer, token(index)});
   }
   void access(Request::Kind kind, int peer, std::size_t offset, Bytes buffer, std::size_t index) {
-    desk_.post({kind, peer, 0, offset, buffer, token(index)});
+    context_.post({kind, peer, 0, offset, buffer, token(index)});
   }
 
-  Desk& desk_;
+  RankContext& context_;
 
  private:
   Channel channel_;

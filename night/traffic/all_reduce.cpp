@@ -7,16 +7,16 @@
 
 namespace sennit::night {
 
-AllReduce::AllReduce(Desk& desk)
-    : desk_(desk),
-      tree_(desk.place),
-      buffers_(desk.reserve_buffers(kFirstChild + tree_.children.size(), sizeof(Words))) {}
+AllReduce::AllReduce(RankContext& context)
+    : context_(context),
+      tree_(context.place),
+      buffers_(context.reserve_buffers(kFirstChild + tree_.children.size(), sizeof(Words))) {}
 
 void AllReduce::prepare() {
   contributed_ = finished_ = false;
   missing_children_ = tree_.children.size();
   for (std::size_t slot = kFirstChild; int child : tree_.children) {
-    post(Request::Kind::receive, child, desk_.buffer(buffers_, slot), slot);
+    post(Request::Kind::receive, child, context_.buffer(buffers_, slot), slot);
     ++slot;
   }
   awaiting_parent_ = tree_.parent.has_value();
@@ -30,19 +30,19 @@ void AllReduce::contribute() {
 
 void AllReduce::complete(std::size_t index, std::size_t size_bytes) {
   const bool from_child = index >= kFirstChild && index < kFirstChild + tree_.children.size();
-  if (from_child || index == kResult) desk_.expect(size_bytes == sizeof(Words));
+  if (from_child || index == kResult) context_.expect(size_bytes == sizeof(Words));
   if (from_child && --missing_children_ == 0 && contributed_) climb();
   if (index == kResult) descend();
 }
 
 void AllReduce::climb() {
-  Words sum = terms(desk_.place.rank, desk_.place.rank + 1);
-  sum[0] = std::exchange(desk_.ticket_balance, 0) + (desk_.take_bad_news() ? 1 : 0);
+  Words sum = terms(context_.place.rank, context_.place.rank + 1);
+  sum[0] = std::exchange(context_.ticket_balance, 0) + (context_.take_bad_news() ? 1 : 0);
   for (std::size_t child = 0; child < tree_.children.size(); ++child) {
-    const Bytes words = desk_.buffer(buffers_, kFirstChild + child);
+    const Bytes words = context_.buffer(buffers_, kFirstChild + child);
     for (std::size_t word = 0; word < sum.size(); ++word) sum[word] += first_word(words.subspan(word * sizeof sum[0]));
   }
-  const Bytes outgoing = tree_.parent ? desk_.buffer(buffers_, kPartial) : result();
+  const Bytes outgoing = tree_.parent ? context_.buffer(buffers_, kPartial) : result();
   std::memcpy(outgoing.data(), sum.data(), sizeof sum);
   if (!tree_.parent) return descend();
   post(Request::Kind::send, *tree_.parent, outgoing, kPartial);
@@ -52,7 +52,7 @@ void AllReduce::descend() {
   for (std::size_t index = kFirstChild + tree_.children.size(); int child : tree_.children) {
     post(Request::Kind::send, child, result(), index++);
   }
-  desk_.expect(std::memcmp(result().data(), terms(0, desk_.place.ranks).data(), sizeof(Words)) == 0);
+  context_.expect(std::memcmp(result().data(), terms(0, context_.place.ranks).data(), sizeof(Words)) == 0);
   awaiting_parent_ = false;
   finished_ = true;
 }
@@ -61,13 +61,13 @@ AllReduce::Words AllReduce::terms(int first_rank, int end_rank) const {
   Words words{};
   for (std::size_t word = 1; word < words.size(); ++word) {
     words[word] =
-        desk_.prng(Draw::sum, desk_.step(), word, end_rank) - desk_.prng(Draw::sum, desk_.step(), word, first_rank);
+        context_.prng(Draw::sum, context_.step(), word, end_rank) - context_.prng(Draw::sum, context_.step(), word, first_rank);
   }
   return words;
 }
 
 void AllReduce::post(Request::Kind kind, int peer, Bytes buffer, std::size_t index) {
-  desk_.post({kind, peer, desk_.tag(Channel::sum), 0, buffer, Desk::token(Channel::sum, index)});
+  context_.post({kind, peer, context_.tag(Channel::sum), 0, buffer, RankContext::token(Channel::sum, index)});
 }
 
 }  // namespace sennit::night

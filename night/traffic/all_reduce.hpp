@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "night/plan/tree.hpp"
-#include "night/traffic/desk.hpp"
+#include "night/traffic/rank_context.hpp"
 
 namespace sennit::night {
 
@@ -13,7 +13,7 @@ namespace sennit::night {
 /// rank knows what the sum must be.
 class AllReduce {
  public:
-  explicit AllReduce(Desk& desk);
+  explicit AllReduce(RankContext& context);
 
   /// Posts the step's receives.
   void prepare();
@@ -35,10 +35,10 @@ class AllReduce {
   void climb();
   void descend();
   Words terms(int first_rank, int end_rank) const;
-  Bytes result() const { return desk_.buffer(buffers_, kResult + desk_.step() % 2); }
+  Bytes result() const { return context_.buffer(buffers_, kResult + context_.step() % 2); }
   void post(Request::Kind kind, int peer, Bytes buffer, std::size_t index);
 
-  Desk& desk_;
+  RankContext& context_;
   Tree tree_;
   Slots buffers_;
   std::size_t missing_children_ = 0;

@@ -8,7 +8,7 @@ namespace sennit::night {
 /// over a factor of 256, and each step has one destination whose blocks are three times as large.
 class AllToAll : public Activity {
  public:
-  explicit AllToAll(Desk& desk);
+  explicit AllToAll(RankContext& context);
 
   void prepare() override;
   void exchange() override;

@@ -4,15 +4,15 @@
 
 namespace sennit::night {
 
-Chain::Chain(Desk& desk)
-    : Activity(desk, Channel::chain),
-      tickets_(desk, kLinks),
-      records_(desk.reserve_window(2 * kLinks, kRecordBytes)),
-      fetched_(desk.reserve_buffers(1, kRecordBytes)) {}
+Chain::Chain(RankContext& context)
+    : Activity(context, Channel::chain),
+      tickets_(context, kLinks),
+      records_(context.reserve_window(2 * kLinks, kRecordBytes)),
+      fetched_(context.reserve_buffers(1, kRecordBytes)) {}
 
 void Chain::publish(std::uint32_t step) {
   for (std::size_t record = 0; record < kLinks; ++record) {
-    fill(desk_.window(records_, window_slot(step, record)), desk_.prng(Draw::record, step, rank(), record));
+    fill(context_.window(records_, window_slot(step, record)), context_.prng(Draw::record, step, rank(), record));
   }
 }
 
@@ -23,18 +23,18 @@ void Chain::exchange() {
 }
 
 void Chain::take_ticket() {
-  access(Request::Kind::fetch_add, owner(rank(), desk_.step(), link_), tickets_.offset(),
-         desk_.buffer(fetched_, 0).first(sizeof(std::uint64_t)), kTicket);
+  access(Request::Kind::fetch_add, owner(rank(), context_.step(), link_), tickets_.offset(),
+         context_.buffer(fetched_, 0).first(sizeof(std::uint64_t)), kTicket);
 }
 
 void Chain::complete(std::size_t index, std::size_t) {
-  const int peer = owner(rank(), desk_.step(), link_);
-  const Bytes fetched = desk_.buffer(fetched_, 0);
+  const int peer = owner(rank(), context_.step(), link_);
+  const Bytes fetched = context_.buffer(fetched_, 0);
   if (index == kTicket) {
     record_ = tickets_.redeem(peer, fetched);
-    return access(Request::Kind::read, peer, records_.offset(window_slot(desk_.step(), record_)), fetched, kRecord);
+    return access(Request::Kind::read, peer, records_.offset(window_slot(context_.step(), record_)), fetched, kRecord);
   }
-  desk_.check(fetched, kRecordBytes, desk_.prng(Draw::record, desk_.step(), peer, record_));
+  context_.check(fetched, kRecordBytes, context_.prng(Draw::record, context_.step(), peer, record_));
   if (++link_ < kLinks) take_ticket();
 }
 

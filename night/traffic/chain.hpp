@@ -10,7 +10,7 @@ namespace sennit::night {
 /// time: it takes a ticket from a random rank, and reads the record that the ticket names.
 class Chain : public Activity {
  public:
-  explicit Chain(Desk& desk);
+  explicit Chain(RankContext& context);
 
   void publish(std::uint32_t step) override;
   void exchange() override;
@@ -24,7 +24,7 @@ class Chain : public Activity {
 
   void take_ticket();
   int owner(int rank, std::uint32_t step, std::size_t link) const {
-    return Shuffle(ranks(), desk_.prng(Draw::link_owners, step, link)).at(rank);
+    return Shuffle(ranks(), context_.prng(Draw::link_owners, step, link)).at(rank);
   }
   static std::size_t window_slot(std::uint32_t step, std::size_t record) { return step % 2 * kLinks + record; }
 

@@ -11,7 +11,7 @@ namespace sennit::night {
 class Halos : public Activity {
  public:
   /// Calls `on_received` in each step once all 26 are in.
-  Halos(Desk& desk, std::function<void()> on_received);
+  Halos(RankContext& context, std::function<void()> on_received);
 
   void prepare() override;
   void exchange() override;

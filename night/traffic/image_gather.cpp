@@ -12,25 +12,25 @@ bool gathers(std::uint32_t step) { return (step + 1) % Mix::kGatherPeriod == 0; 
 
 }  // namespace
 
-ImageGather::ImageGather(Desk& desk)
-    : Activity(desk, Channel::gather),
-      shares_(desk.reserve_buffers(rank() == kRoot ? ranks() : 1, Mix(desk.options, ranks()).share_bytes)) {}
+ImageGather::ImageGather(RankContext& context)
+    : Activity(context, Channel::gather),
+      shares_(context.reserve_buffers(rank() == kRoot ? ranks() : 1, Mix(context.options, ranks()).share_bytes)) {}
 
 void ImageGather::prepare() {
-  if (rank() != kRoot || !gathers(desk_.step())) return;
-  for (int from = 1; from < ranks(); ++from) receive(from, desk_.buffer(shares_, from), from);
+  if (rank() != kRoot || !gathers(context_.step())) return;
+  for (int from = 1; from < ranks(); ++from) receive(from, context_.buffer(shares_, from), from);
 }
 
 void ImageGather::exchange() {
-  if (!gathers(desk_.step())) return;
-  const Bytes share = desk_.buffer(shares_, 0);
-  fill(share, desk_.prng(Draw::share, desk_.step(), rank()));
+  if (!gathers(context_.step())) return;
+  const Bytes share = context_.buffer(shares_, 0);
+  fill(share, context_.prng(Draw::share, context_.step(), rank()));
   if (rank() != kRoot) send(kRoot, share, 0);
 }
 
 void ImageGather::complete(std::size_t index, std::size_t size_bytes) {
   if (rank() != kRoot) return;
-  desk_.check(desk_.buffer(shares_, index), size_bytes, desk_.prng(Draw::share, desk_.step(), index));
+  context_.check(context_.buffer(shares_, index), size_bytes, context_.prng(Draw::share, context_.step(), index));
 }
 
 void ImageGather::for_each_arrival(int rank, std::uint32_t step, const Arrival& visit) const {

@@ -7,7 +7,7 @@ namespace sennit::night {
 /// Every tenth step, each rank sends its share of one image straight to rank 0: the night's incast.
 class ImageGather : public Activity {
  public:
-  explicit ImageGather(Desk& desk);
+  explicit ImageGather(RankContext& context);
 
   void prepare() override;
   void exchange() override;

@@ -6,32 +6,32 @@
 
 namespace sennit::night {
 
-Notes::Notes(Desk& desk)
-    : Activity(desk, Channel::notes),
-      plan_(desk.options, ranks()),
+Notes::Notes(RankContext& context)
+    : Activity(context, Channel::notes),
+      plan_(context.options, ranks()),
       first_send_(plan_.most_received()),
-      buffers_(desk.reserve_buffers(first_send_ + plan_.most_sent(), NotePlan::kLargestBytes)) {}
+      buffers_(context.reserve_buffers(first_send_ + plan_.most_sent(), NotePlan::kLargestBytes)) {}
 
 void Notes::exchange() {
   std::size_t slot = first_send_;
-  for (const Note& note : plan_.sent_by(rank(), desk_.step())) {
-    const Bytes data = desk_.buffer(buffers_, slot).first(note.size_bytes);
+  for (const Note& note : plan_.sent_by(rank(), context_.step())) {
+    const Bytes data = context_.buffer(buffers_, slot).first(note.size_bytes);
     fill(data, note.key);
     send(note.to, data, slot++);
   }
 }
 
 void Notes::post_receives() {
-  awaited_ = plan_.sent_to(rank(), desk_.step());
-  for (std::size_t slot = 0; slot < awaited_.size(); ++slot) receive(kAnyRank, desk_.buffer(buffers_, slot), slot);
+  awaited_ = plan_.sent_to(rank(), context_.step());
+  for (std::size_t slot = 0; slot < awaited_.size(); ++slot) receive(kAnyRank, context_.buffer(buffers_, slot), slot);
 }
 
 void Notes::complete(std::size_t index, std::size_t size_bytes) {
   if (index >= first_send_) return;
-  const Bytes data = desk_.buffer(buffers_, index);
+  const Bytes data = context_.buffer(buffers_, index);
   const auto note = std::ranges::find(awaited_, first_word(data), &Note::key);
-  if (note == awaited_.end()) return desk_.expect(false);  // Damaged, or delivered twice.
-  desk_.check(data.first(size_bytes), note->size_bytes, note->key);
+  if (note == awaited_.end()) return context_.expect(false);  // Damaged, or delivered twice.
+  context_.check(data.first(size_bytes), note->size_bytes, note->key);
   awaited_.erase(note);
 }
 

@@ -10,7 +10,7 @@ namespace sennit::night {
 /// The small messages. They are sent first in a step and received last, from any source, so most arrive early.
 class Notes : public Activity {
  public:
-  explicit Notes(Desk& desk);
+  explicit Notes(RankContext& context);
 
   void exchange() override;
   void post_receives();

@@ -12,30 +12,30 @@ namespace sennit::night {
 namespace {
 
 template <class Kind, class... Arguments>
-Kind& add(Activities& activities, Desk& desk, Arguments... arguments) {
-  return static_cast<Kind&>(*activities.emplace_back(std::make_unique<Kind>(desk, arguments...)));
+Kind& add(Activities& activities, RankContext& context, Arguments... arguments) {
+  return static_cast<Kind&>(*activities.emplace_back(std::make_unique<Kind>(context, arguments...)));
 }
 
 }  // namespace
 
-Activities make_activities(Desk& desk) {
+Activities make_activities(RankContext& context) {
   Activities activities;
-  switch (desk.options.pattern) {
+  switch (context.options.pattern) {
     case PatternKind::night: {
-      add<Tasks>(activities, desk);
-      Notes& notes = add<Notes>(activities, desk);
-      add<Halos>(activities, desk, [&notes] { notes.post_receives(); });
-      add<ImageGather>(activities, desk);
+      add<Tasks>(activities, context);
+      Notes& notes = add<Notes>(activities, context);
+      add<Halos>(activities, context, [&notes] { notes.post_receives(); });
+      add<ImageGather>(activities, context);
       break;
     }
     case PatternKind::all_to_all:
-      add<AllToAll>(activities, desk);
+      add<AllToAll>(activities, context);
       break;
     case PatternKind::chain:
-      add<Chain>(activities, desk);
+      add<Chain>(activities, context);
       break;
     case PatternKind::phases:
-      add<Phases>(activities, desk);
+      add<Phases>(activities, context);
       break;
   }
   return activities;

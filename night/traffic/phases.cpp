@@ -4,13 +4,13 @@
 
 namespace sennit::night {
 
-Phases::Phases(Desk& desk)
-    : Activity(desk, Channel::phases),
-      plan_(desk.options, ranks()),
-      buffers_(desk.reserve_buffers(PhasePlan::kSlots, plan_.largest_bytes())) {}
+Phases::Phases(RankContext& context)
+    : Activity(context, Channel::phases),
+      plan_(context.options, ranks()),
+      buffers_(context.reserve_buffers(PhasePlan::kSlots, plan_.largest_bytes())) {}
 
 void Phases::exchange() {
-  script_ = plan_.script(rank(), desk_.step());
+  script_ = plan_.script(rank(), context_.step());
   next_ = 0;
   follow_script();
 }
@@ -29,7 +29,7 @@ void Phases::follow_script() {
         ++transfers_pending_;
         break;
       case Action::Kind::compute:
-        desk_.compute(action.duration, token(next_));
+        context_.compute(action.duration, token(next_));
         computing_ = true;
         break;
       case Action::Kind::wait:
@@ -46,7 +46,7 @@ void Phases::complete(std::size_t index, std::size_t size_bytes) {
     --transfers_pending_;
   }
   if (action.kind == Action::Kind::receive) {
-    desk_.check(buffer_of(index).first(size_bytes), action.size_bytes, action.key);
+    context_.check(buffer_of(index).first(size_bytes), action.size_bytes, action.key);
   }
   follow_script();
 }

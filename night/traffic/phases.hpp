@@ -11,7 +11,7 @@ namespace sennit::night {
 /// follows the script that `PhasePlan` gives it for the step.
 class Phases : public Activity {
  public:
-  explicit Phases(Desk& desk);
+  explicit Phases(RankContext& context);
 
   void exchange() override;
   void complete(std::size_t index, std::size_t size_bytes) override;
@@ -19,7 +19,7 @@ class Phases : public Activity {
 
  private:
   void follow_script();
-  Bytes buffer_of(std::size_t action) const { return desk_.buffer(buffers_, script_[action].slot); }
+  Bytes buffer_of(std::size_t action) const { return context_.buffer(buffers_, script_[action].slot); }
 
   PhasePlan plan_;
   Slots buffers_;

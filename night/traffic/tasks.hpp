@@ -14,7 +14,7 @@ namespace sennit::night {
 /// Tiles and images change with each step, so the window holds two sets that take turns.
 class Tasks : public Activity {
  public:
-  explicit Tasks(Desk& desk);
+  explicit Tasks(RankContext& context);
 
   void publish(std::uint32_t step) override;
   void exchange() override;
@@ -34,7 +34,7 @@ class Tasks : public Activity {
 
   void read_tile(std::size_t lane);
   void write_image(std::size_t lane);
-  Shuffle owners(Draw what, std::uint32_t step, int layer) const { return {ranks(), desk_.prng(what, step, layer)}; }
+  Shuffle owners(Draw what, std::uint32_t step, int layer) const { return {ranks(), context_.prng(what, step, layer)}; }
   static std::size_t window_slot(std::uint32_t step, int layer) { return step % 2 * Mix::kTasks + layer; }
 
   Mix mix_;

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "night/contents.hpp"
-#include "night/traffic/desk.hpp"
+#include "night/traffic/rank_context.hpp"
 
 namespace sennit::night {
 
@@ -12,29 +12,29 @@ namespace sennit::night {
 /// Its owner enters them all in the ticket balance and each taker strikes out its own; the all-reduce does the rest.
 class Tickets {
  public:
-  Tickets(Desk& desk, std::size_t per_step)
-      : desk_(desk), per_step_(per_step), counter_(desk.reserve_counter(per_step)) {}
+  Tickets(RankContext& context, std::size_t per_step)
+      : context_(context), per_step_(per_step), counter_(context.reserve_counter(per_step)) {}
 
   std::size_t offset() const { return counter_.start; }
 
   /// The owner calls this once in each step.
   void issue() {
     for (std::size_t place = 0; place < per_step_; ++place) {
-      desk_.ticket_balance -= desk_.prng(Draw::ticket, desk_.place.rank, first() + place);
+      context_.ticket_balance -= context_.prng(Draw::ticket, context_.place.rank, first() + place);
     }
   }
 
-  /// Books a fetched ticket, and returns its place among those of the step.
+  /// Records a fetched ticket, and returns its place among those of the step.
   std::size_t redeem(int owner, ConstBytes fetched) {
     const std::uint64_t ticket = first_word(fetched);
-    desk_.ticket_balance += desk_.prng(Draw::ticket, owner, ticket);
+    context_.ticket_balance += context_.prng(Draw::ticket, owner, ticket);
     return (ticket - first()) % per_step_;  // Even a wrong ticket must lead somewhere.
   }
 
  private:
-  std::uint64_t first() const { return desk_.step() * per_step_; }
+  std::uint64_t first() const { return context_.step() * per_step_; }
 
-  Desk& desk_;
+  RankContext& context_;
   std::size_t per_step_;
   Slots counter_;
 };

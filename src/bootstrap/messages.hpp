@@ -41,7 +41,7 @@ struct Member {
 struct Request {
   enum class Kind : std::uint8_t {
     arrive,    ///< Answered, through the tree of ranks, once all have arrived.
-    rejoin,    ///< A restarted rank takes this rank address.
+    rejoin,    ///< A restarted rank takes its place with these addresses.
     give_up,   ///< The member has waited long enough, and asks who is missing.
     refresh,   ///< Who has rejoined since `epoch`?
     announce,  ///< A job that survives failures is running, and these are some of its members. None: it has finished.

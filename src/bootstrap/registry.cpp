@@ -53,7 +53,7 @@ Answer Registry::referral() const {
 
 void Registry::admit(const Member& member, std::vector<Reply>& replies) {
   const RankAddress& earlier = rank_addresses_[member.rank];
-  if (!seated(member.rank)) {
+  if (!registered(member.rank)) {
     ++arrived_;
   } else if (earlier.control() != member.rank_address.control()) {
     // If this is a restart, nobody hears it. If it is a mistake, the earlier process must not wait for ever.
@@ -92,7 +92,7 @@ std::vector<Registry::Reply> Registry::abandon() {
                                                      missing_ranks(), arrived_, rank_addresses_.size())};
   std::vector<Reply> replies;
   for (Rank rank = 0; rank < rank_addresses_.size(); ++rank) {
-    if (seated(rank)) replies.push_back({rank_addresses_[rank].control(), refusal});
+    if (registered(rank)) replies.push_back({rank_addresses_[rank].control(), refusal});
   }
   *this = Registry(rank_addresses_.size());
   return replies;
@@ -101,14 +101,14 @@ std::vector<Registry::Reply> Registry::abandon() {
 std::string Registry::missing_ranks() const {
   std::string list;
   for (Rank first = 0; first < rank_addresses_.size(); ++first) {
-    if (seated(first)) continue;
+    if (registered(first)) continue;
     if (!list.empty()) list += ", ";
     if (list.size() > kMissingListLetters) {
       list += "...";
       break;
     }
     Rank last = first;
-    while (last + 1 < rank_addresses_.size() && !seated(last + 1)) ++last;
+    while (last + 1 < rank_addresses_.size() && !registered(last + 1)) ++last;
     list += first == last ? fmt::format("{}", first) : fmt::format("{}-{}", first, last);
     first = last;
   }

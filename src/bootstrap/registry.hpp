@@ -27,7 +27,7 @@ class Registry {
 
  private:
   bool started() const { return arrived_ == rank_addresses_.size(); }
-  bool seated(Rank rank) const { return rank_addresses_[rank] != RankAddress{}; }
+  bool registered(Rank rank) const { return rank_addresses_[rank] != RankAddress{}; }
   std::vector<Reply> take_announcement(const Request& request);
   Answer referral() const;
   void admit(const Member& member, std::vector<Reply>& replies);

@@ -87,6 +87,11 @@ TEST_F(Trial, TheMessagesOfADeadPeerGoThoughNobodyWaitsForIt) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+TEST_F(Trial, IdleSessionsOutliveRestartsAndAPartition) {
+  const ShellResult result = shell("sennit chaos idle --restarts 4");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 struct Mutant {
   std::string bug, check, arguments, variables;
 

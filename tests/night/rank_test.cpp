@@ -5,7 +5,7 @@
 
 #include "night/busiest_port.hpp"
 #include "night/model_job.hpp"
-#include "night/traffic/desk.hpp"
+#include "night/traffic/rank_context.hpp"
 
 namespace sennit::night {
 namespace {
@@ -39,8 +39,8 @@ TEST(Rank, APercentOfTheNightHasTheMixOfTheBrief) {
   std::map<std::pair<Channel, Request::Kind>, double> share;
   std::size_t notes = 0;
   job.on_transfer = [&](int, const Request& request, Bytes landed) {
-    share[{Desk::channel_of(request.token), request.kind}] += landed.size() / (0.01 * kNightBytes * kRanks);
-    notes += Desk::channel_of(request.token) == Channel::notes;
+    share[{RankContext::channel_of(request.token), request.kind}] += landed.size() / (0.01 * kNightBytes * kRanks);
+    notes += RankContext::channel_of(request.token) == Channel::notes;
   };
   ASSERT_TRUE(job.run());
 
@@ -92,7 +92,7 @@ TEST(BusiestPort, AgreesWithTheTrafficOfARun) {
   std::vector<std::array<std::uint64_t, 4>> arriving(options.steps + 1);
   std::size_t sums = 0;
   job.on_transfer = [&](int initiator, const Request& request, Bytes landed) {
-    sums += Desk::channel_of(request.token) == Channel::sum && request.peer == 0;
+    sums += RankContext::channel_of(request.token) == Channel::sum && request.peer == 0;
     if (hosts[initiator] == hosts[request.peer]) return;
     arriving[sums / 4][hosts[request.kind == read ? initiator : request.peer]] +=
         landed.size();  // Rank 0 has 4 children.

@@ -7,7 +7,7 @@
 namespace sennit::tool {
 
 SennitLibrary::SennitLibrary(bool survive) : job_(Job::join({.survive = survive})) {
-  if (!survive) alarm_.emplace(job_);
+  if (!survive) failure_broadcast_.emplace(job_);
   Statistics().for_each([&](const char*, const char*, std::uint64_t) { earlier_statistics_.push_back(0); });
 }
 
@@ -44,7 +44,7 @@ void SennitLibrary::post(const night::Request& request) {
 
 // Pending operations must end before the exception frees their buffers.
 void SennitLibrary::fail(const Error& error) {
-  if (!alarm_) job_.revoke();
+  if (!failure_broadcast_) job_.revoke();
   throw error;
 }
 
@@ -76,7 +76,7 @@ void SennitLibrary::wait(std::vector<Finished>& finished) {
 
 void SennitLibrary::collect(std::vector<Finished>& finished) {
   const auto completions = std::span(batch_).first(job_.queue().wait(batch_));
-  if (alarm_) alarm_->inspect(completions);
+  if (failure_broadcast_) failure_broadcast_->inspect(completions);
   for (const Completion& completion : completions) {
     if (!completion.status.ok()) fail({completion.status.code(), completion.describe()});
     finished.push_back({completion.label, completion.size});

@@ -8,7 +8,7 @@ namespace sennit::tool {
 namespace {
 
 /// All that a replacement needs besides the step times. Clocks differ between machines, so it carries no `Time`.
-struct Books {
+struct Progress {
   std::uint64_t step = 0, times = 0;
   Duration step_age{};
   Duration took{};  ///< This recovery, from when the night last moved.
@@ -43,24 +43,24 @@ class Survival {
     const auto keeper = static_cast<int>(world.all_reduce(claim, ReduceOp::max) & UINT32_MAX);
 
     const Time asked = now(), began = checkpoint_.began.value_or(asked);
-    Books books{checkpoint_.step, checkpoint_.times.size(), asked - began, asked - std::max(resumed_, began),
+    Progress progress{checkpoint_.step, checkpoint_.times.size(), asked - began, asked - std::max(resumed_, began),
                 recoveries_};
-    books.recoveries.count = job_.epoch();
-    books.recoveries.total += books.took;
-    books.recoveries.longest = std::max(books.recoveries.longest, books.took);
-    world.broadcast(bytes_of(books), keeper);
+    progress.recoveries.count = job_.epoch();
+    progress.recoveries.total += progress.took;
+    progress.recoveries.longest = std::max(progress.recoveries.longest, progress.took);
+    world.broadcast(bytes_of(progress), keeper);
     std::vector<Duration> times = checkpoint_.times;
-    times.resize(books.times);
+    times.resize(progress.times);
     world.broadcast(std::as_writable_bytes(std::span(times)), keeper);
 
     if (job_.rank() == 0) {
       fmt::print(stderr, "night: recovery {} took {:.2f} s; going on from step {}\n", job_.epoch(),
-                 to_seconds(books.took), books.step);
+                 to_seconds(progress.took), progress.step);
     }
-    checkpoint_.step = static_cast<std::uint32_t>(books.step);
+    checkpoint_.step = static_cast<std::uint32_t>(progress.step);
     checkpoint_.times = std::move(times);
-    checkpoint_.began = asked - books.step_age;
-    recoveries_ = books.recoveries;
+    checkpoint_.began = asked - progress.step_age;
+    recoveries_ = progress.recoveries;
     resumed_ = asked;
   }
 

@@ -9,12 +9,12 @@ namespace sennit::tool {
 /// Ends a lock-step job when a rank dies. The library tells only those that had something pending with it. Each of
 /// them passes its name to their neighbours in the grid, who do the same, so that all name the rank that died and not
 /// one that merely left before them.
-class Alarm {
+class FailureBroadcast {
  public:
   /// Starts listening, with a receive of label 0 on the job's endpoint.
-  explicit Alarm(Job& job);
+  explicit FailureBroadcast(Job& job);
 
-  /// If one of these has failed or is the alarm: passes it on, closes the endpoint, and throws `Error`.
+  /// If one of these has failed or is the notice of a failure: passes it on, closes the endpoint, and throws `Error`.
   void inspect(std::span<const Completion> completions);
 
  private:

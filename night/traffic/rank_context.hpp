@@ -24,10 +24,10 @@ struct Slots {
   std::size_t offset(std::size_t slot) const { return start + slot * stride_bytes; }
 };
 
-/// What the parts of one rank share: its memory, its back end, the current step, and the books.
-class Desk {
+/// What the parts of one rank share: its memory, its back end, the current step, and its tally.
+class RankContext {
  public:
-  Desk(const Options& options, Place place, std::uint32_t first_step = 0, const Tally& so_far = {})
+  RankContext(const Options& options, Place place, std::uint32_t first_step = 0, const Tally& so_far = {})
       : options(options), place(place), prng(options.seed), step_(first_step), tally_(so_far) {}
 
   const Options options;

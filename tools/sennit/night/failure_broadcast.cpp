@@ -1,4 +1,4 @@
-#include "alarm.hpp"
+#include "failure_broadcast.hpp"
 
 #include <fmt/core.h>
 
@@ -13,41 +13,41 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Tag kAlarmTag = night::kTagLimit;
+constexpr Tag kNoticeTag = night::kTagLimit;
 // The library takes up to 8.5 s to give a peer up, and everyone must be gone after 10.
 constexpr Duration kPassingOn = 300ms;
 constexpr Duration kLinger = 200ms;
 constexpr Duration kPatience = 1s;
 
-bool is_alarm(const Completion& completion) { return completion.label == 0 && completion.status.ok(); }
+bool is_notice(const Completion& completion) { return completion.label == 0 && completion.status.ok(); }
 
 }  // namespace
 
-Alarm::Alarm(Job& job) : job_(job) { job.endpoint().receive(kAnyPeer, kAlarmTag, bytes_of(heard_)).check(); }
+FailureBroadcast::FailureBroadcast(Job& job) : job_(job) { job.endpoint().receive(kAnyPeer, kNoticeTag, bytes_of(heard_)).check(); }
 
-void Alarm::inspect(std::span<const Completion> completions) {
+void FailureBroadcast::inspect(std::span<const Completion> completions) {
   const auto failed = std::ranges::find_if(completions, [](const Completion& each) { return !each.status.ok(); });
-  // A peer that closed in good order has heard the alarm, which is then on its way here too.
-  if (std::ranges::any_of(completions, is_alarm) ||
+  // A peer that closed in good order has had the notice, which is then on its way here too.
+  if (std::ranges::any_of(completions, is_notice) ||
       (failed != completions.end() && failed->status == Errc::peer_closed && hear_within(kPatience))) {
     raise(heard_, std::string(explain(heard_.reason)));
   }
   if (failed != completions.end()) raise({failed->peer, failed->status.code()}, failed->describe());
 }
 
-bool Alarm::hear_within(Duration patience) {
+bool FailureBroadcast::hear_within(Duration patience) {
   for (const Time deadline = now() + patience; now() < deadline;) {
     const std::optional<Completion> completion = job_.queue().next(deadline - now());
-    if (completion && is_alarm(*completion)) return true;
+    if (completion && is_notice(*completion)) return true;
   }
   return false;
 }
 
-void Alarm::raise(const Notice notice, const std::string& details) {
+void FailureBroadcast::raise(const Notice notice, const std::string& details) {
   Endpoint& endpoint = job_.endpoint();
   // Failures change nothing from here on: a neighbour may have left already.
   for (const int neighbour : night::Grid(job_.size()).others_around(job_.rank())) {
-    if (Peer(neighbour) != notice.rank) (void)endpoint.inject(Peer(neighbour), kAlarmTag, bytes_of(notice));
+    if (Peer(neighbour) != notice.rank) (void)endpoint.inject(Peer(neighbour), kNoticeTag, bytes_of(notice));
   }
   (void)endpoint.flush(kPassingOn);
   endpoint.close(kLinger);

@@ -1,4 +1,4 @@
-#include "night/traffic/desk.hpp"
+#include "night/traffic/rank_context.hpp"
 
 #include <algorithm>
 #include <cstring>
@@ -15,40 +15,40 @@ static_assert((static_cast<std::uint32_t>(Channel::phases) + 1) * kStepsTold * k
 
 }  // namespace
 
-Slots Desk::reserve(std::size_t& used_bytes, std::size_t count, std::size_t size_bytes) {
+Slots RankContext::reserve(std::size_t& used_bytes, std::size_t count, std::size_t size_bytes) {
   const Slots slots{used_bytes, size_bytes, (size_bytes + kCacheLineBytes - 1) / kCacheLineBytes * kCacheLineBytes};
   used_bytes = slots.offset(count);
   return slots;
 }
 
-Slots Desk::reserve_counter(std::uint64_t per_step) {
+Slots RankContext::reserve_counter(std::uint64_t per_step) {
   return counters_.emplace_back(reserve_window(1, sizeof per_step), step_ * per_step).first;
 }
 
-void Desk::open(Backend& backend) {
+void RankContext::open(Backend& backend) {
   backend_ = &backend;
   window_ = backend.allocate_window(std::max(window_bytes_, kCacheLineBytes));
   buffers_ = backend.allocate_buffers(buffer_bytes_);
   for (const auto& [counter, value] : counters_) std::memcpy(window(counter, 0).data(), &value, sizeof value);
 }
 
-Bytes Desk::window(const Slots& slots, std::size_t slot) const {
+Bytes RankContext::window(const Slots& slots, std::size_t slot) const {
   return window_.subspan(slots.offset(slot), slots.size_bytes);
 }
 
-Bytes Desk::buffer(const Slots& slots, std::size_t slot) const {
+Bytes RankContext::buffer(const Slots& slots, std::size_t slot) const {
   return buffers_.subspan(slots.offset(slot), slots.size_bytes);
 }
 
-void Desk::next_step() {
+void RankContext::next_step() {
   if (++step_ == options.warmup_steps) tally_ = {.wrong = tally_.wrong};
 }
 
-std::uint32_t Desk::tag(Channel channel, int detail) const {
+std::uint32_t RankContext::tag(Channel channel, int detail) const {
   return (static_cast<std::uint32_t>(channel) * kStepsTold + step_ % kStepsTold) * kDetails + detail;
 }
 
-void Desk::post(const Request& request) {
+void RankContext::post(const Request& request) {
   using enum Request::Kind;
   if (request.kind != receive) tally_.bytes += request.buffer.size();
   tally_.messages += request.kind == send;
@@ -59,13 +59,13 @@ void Desk::post(const Request& request) {
   backend_->post(request);
 }
 
-void Desk::compute(Duration duration, Token token) {
+void RankContext::compute(Duration duration, Token token) {
   tally_.computing += duration;
   ++pending;
   backend_->compute(duration, token);
 }
 
-void Desk::check(Bytes received, std::size_t expected_bytes, std::uint64_t key) {
+void RankContext::check(Bytes received, std::size_t expected_bytes, std::uint64_t key) {
   if (options.flip_bit && !bit_flipped_ && place.rank == place.ranks - 1 && step_ >= options.steps / 2) {
     received[key % received.size()] ^= std::byte{1} << (key >> 61);
     bit_flipped_ = true;
