@@ -1,5 +1,7 @@
 #include "bootstrap/monitor.hpp"
 
+#include <poll.h>
+
 #include <array>
 
 #include "base/library_thread.hpp"
@@ -29,6 +31,8 @@ Monitor::Monitor(Fabric& fabric, Options options)
       membership_(complete(options_, mailbox_.address()), fabric.settings().peer_timeout),
       contacts_(channel_, membership_, options_.slots) {
   if (options_.root) contact_points_.emplace(fabric, mailbox_, membership_, *options_.root, options_.slots);
+  mailbox_.queue().descriptor();  // Opening these can fail, which the thread could not report.
+  wake_.descriptor();
   thread_ = start_library_thread("sennit-monitor", [this] { run(); });
 }
 
@@ -71,8 +75,17 @@ void Monitor::run() {
     lock.unlock();
     if (revoked) options_.on_revoked(epoch);
     changed_.notify_all();
-    count = mailbox_.queue().wait(completions, std::max(next - now(), Duration::zero()));
+    sleep_until(next);
+    count = mailbox_.queue().poll(completions);
   }
+}
+
+// Waiting on the queue would spin first, on a core that the application needs.
+void Monitor::sleep_until(Time deadline) {
+  std::array<pollfd, 2> watched{{{mailbox_.queue().descriptor(), POLLIN, 0}, {wake_.descriptor(), POLLIN, 0}}};
+  const timespec timeout = to_timespec(std::max(deadline - now(), Duration::zero()));
+  if (mailbox_.queue().prepare_to_sleep()) ::ppoll(watched.data(), watched.size(), &timeout, nullptr);
+  if (watched[1].revents != 0) wake_.value();  // Makes its descriptor unreadable again.
 }
 
 Time Monitor::take_turn(std::span<const Completion> completions) {

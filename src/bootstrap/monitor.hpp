@@ -36,7 +36,7 @@ class Monitor {
   template <class Action>
   auto with_membership(Action action) {
     const std::scoped_lock lock(mutex_);
-    mailbox_.interrupt();
+    wake_.add(1);
     return action(membership_);
   }
   /// Returns whether the condition held in time.
@@ -46,14 +46,15 @@ class Monitor {
 
  private:
   void run();
+  void sleep_until(Time deadline);
   /// Returns when to take the next turn.
   Time take_turn(std::span<const Completion> completions);
 
   Options options_;
   Domain domain_;
-  Counter unused_{domain_};
+  Counter wake_{domain_};
   Mailbox mailbox_;
-  collectives::EndpointChannel channel_{mailbox_.endpoint(), mailbox_.peers(), unused_};
+  collectives::EndpointChannel channel_{mailbox_.endpoint(), mailbox_.peers(), wake_};
 
   std::mutex mutex_;
   std::condition_variable changed_;
