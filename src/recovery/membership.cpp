@@ -95,6 +95,7 @@ void Membership::enter(View view, Change change) {
   agreement_.restart();
   if (epoch_changes || agreement_.vote().wish == Wish::finish) agreement_.set_wish(Wish::none);
   std::erase_if(candidates_, [&](const auto& entry) { return view_->contains(entry.first); });
+  if (standing_ == Standing::candidate) look_for_predecessor(self_);
   say_all_again();
 }
 
@@ -124,15 +125,22 @@ void Membership::take_from_candidate(const Report& report, Time now) {
   if (candidate.view_number != view_->number) {
     replies_[report.sender] = !candidate.view_number || *candidate.view_number + 1 < view_->number;
   }
+  const bool same_view = report.job != 0 && report.view_number == view_->number && view_->phase != Phase::finished;
+  // A candidate may be cut off, so it accuses nobody of silence. But an exit is certain, whoever saw it.
+  if (same_view && suspicions_.merge(Suspicions::exits_among(report.suspicions), *view_)) suspicions_changed(now);
   if (!is_new) return;
   ++gossip_version_;
-  // A replacement is a hint that its predecessor is gone, and any packet will find out.
-  if (const Member* predecessor = view_->find(report.sender.slot); predecessor != nullptr && *predecessor != self_) {
-    replies_.try_emplace(*predecessor, false);
-  }
+  look_for_predecessor(report.sender);
   for (const Member& member : view_->members) {
     if (member.monitor == report.sender.monitor && member != self_) note_exit(member.slot, now);
   }
+}
+
+// A replacement is a hint that its predecessor is gone, and any packet will find out. The replacement's own does so best:
+// it is often on the same machine, where the kernel's answers are not rate-limited.
+void Membership::look_for_predecessor(const Member& candidate) {
+  const Member* predecessor = view_->find(candidate.slot);
+  if (predecessor != nullptr && predecessor->monitor != self_.monitor) replies_.try_emplace(*predecessor, false);
 }
 
 void Membership::contact_failed(const Member& contact, Errc reason, Time now) {

@@ -20,6 +20,11 @@ bool Suspicions::merge(const std::vector<Entry>& entries, const View& view) {
   return changed;
 }
 
+std::vector<Suspicions::Entry> Suspicions::exits_among(std::vector<Entry> entries) {
+  std::erase_if(entries, [](const Entry& entry) { return entry.counter != kExited; });
+  return entries;
+}
+
 void Suspicions::forget_all_but(const View& view) {
   std::erase_if(counters_, [&](const auto& entry) { return view.find(entry.first) == nullptr; });
 }

@@ -34,6 +34,7 @@ class Suspicions {
   bool refute(Slot self) { return suspected(self) && !exited(self) && raise(self, counter(self) + 1); }
   bool merge(const std::vector<Entry>& entries, const View& view);
 
+  static std::vector<Entry> exits_among(std::vector<Entry> entries);
   void forget_all_but(const View& view);
   std::vector<Entry> entries() const;
 
