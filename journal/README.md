@@ -29,6 +29,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 
 - [rate-contract.md](rate-contract.md): bounded control traffic at any size, liveness by the machine, and one deadline.
 - [lives.md](lives.md): the handshake, incarnations, and when a deadline starts.
+- [recovery.md](recovery.md): a job that goes on after a failure: epochs, agreement, and the quorum that was wrong twice.
 - [restarts.md](restarts.md): being told of a restart, and sessions that lapse while idle.
 - [crashes.md](crashes.md): reporting a crashed process at once, on evidence that a stranger cannot forge.
 - [tail-loss.md](tail-loss.md): finding a lost last packet without pestering a busy peer.

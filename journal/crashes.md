@@ -25,6 +25,8 @@ Shared memory already had its evidence, a doorbell that no longer exists. It now
 ## What it does not do
 
 The evidence is drawn by a packet, so the time to the report is the gap between keepalives. Linux sends one machine six such
-errors at once and then one a second, so when many processes of one machine wait for the dead, some learn later. A host's
+errors at once and then one a second. That would leave most of 24 waiters on one machine to the timeout, so whoever gets one
+notes it in the machine's shared memory, where the others look when a keepalive goes unanswered. That note ends sessions, so it is three
+hashed words and not one. When many processes of a machine die together the limit still delays some reports. A host's
 firewall that rejects packets sends the very same message as a closed port; a router's differs by its source, and is ignored.
 Under encryption an eavesdropper could forge the message, so it is not used.

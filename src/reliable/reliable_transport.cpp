@@ -134,7 +134,7 @@ class ReliableTransport final : public Transport {
 
   void take(const Arrival& arrival, Time now) {
     if (arrival.bounced) [[unlikely]] {
-      return handshake_.take_bounce(arrival.from, wire::without_envelope(arrival.bytes));
+      return handshake_.take_bounce(arrival.from, wire::without_envelope(arrival.bytes), now);
     }
     const Time arrived = std::min(arrival.at.value_or(now), now);
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();

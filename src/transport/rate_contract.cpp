@@ -170,8 +170,23 @@ RateContract::RemoteMachine* RateContract::machine_of(PeerIndex peer) {
 
 SharedLiveness* RateContract::shared_for(PeerIndex peer) {
   if (peers_gap(peer) <= proof_interval()) return nullptr;
-  if (setting_.open_shared) shared_ = std::exchange(setting_.open_shared, nullptr)();
-  return shared_;
+  return shared_ = open_shared();
+}
+
+SharedLiveness* RateContract::open_shared() {
+  if (setting_.open_shared) opened_ = std::exchange(setting_.open_shared, nullptr)();
+  return opened_;
+}
+
+void RateContract::share_exit(PeerIndex peer, Time now) {
+  if (SharedLiveness* shared = open_shared()) {
+    shared->note_exit(setting_.peers->address_of(peer), setting_.incarnation_of(peer), now);
+  }
+}
+
+bool RateContract::neighbour_saw_exit(PeerIndex peer, Time now) {
+  const SharedLiveness* shared = open_shared();
+  return shared != nullptr && shared->has_exited(setting_.peers->address_of(peer), setting_.incarnation_of(peer), now);
 }
 
 bool RateContract::may_be_vouched(PeerIndex peer, const Evidence& evidence) {

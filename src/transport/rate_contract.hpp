@@ -42,7 +42,7 @@ class RateContract {
     std::uint64_t own_incarnation = 0;
     /// That of the peer's open session, or `kAnyIncarnation`.
     std::function<std::uint64_t(PeerIndex)> incarnation_of;
-    /// Called once, when a gap is first long enough for sharing to matter. It may return null.
+    /// Called once, when sharing first matters. It may return null.
     std::function<SharedLiveness*()> open_shared;
   };
 
@@ -92,6 +92,9 @@ class RateContract {
   SharedLiveness* shared_for(PeerIndex peer);
   /// Tells neighbours that this process is awake, if they may have to answer the peer for it. Returns whether so.
   bool mark_awake(PeerIndex peer, Time now);
+  /// The peer's machine says that it has exited. It says so only a few times a second to all of our machine together.
+  void share_exit(PeerIndex peer, Time now);
+  bool neighbour_saw_exit(PeerIndex peer, Time now);
   Time neighbours_proof(PeerIndex peer, Time now);
   /// A path can fail for one port alone. So others' word stands in for our own proof only until then, which is up to
   /// two gaps later. Where the gap is short, it never does.
@@ -128,6 +131,7 @@ class RateContract {
     bool lagging = false;  ///< Answers are coming, and late. Asking faster would make them later.
   };
 
+  SharedLiveness* open_shared();
   Duration peers_gap(PeerIndex peer);
   Duration gap(PeerIndex peer) { return std::max(peers_gap(peer), advertised_gap()); }
   /// Once others' word no longer counts for a peer, this process neither waits for their turns nor makes them wait.
@@ -153,7 +157,8 @@ class RateContract {
 
   Duration deadline_;
   Setting setting_;
-  SharedLiveness* shared_ = nullptr;
+  SharedLiveness* opened_ = nullptr;
+  SharedLiveness* shared_ = nullptr;  ///< The same, once keepalives are shared.
   PerPeer<Record> records_;
   std::map<decltype(Address::ip), RemoteMachine> machines_;
   std::uint32_t peers_met_ = setting_.phantom_peers;

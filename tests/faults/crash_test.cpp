@@ -1,4 +1,6 @@
 // A process that is gone from a machine that is still up is reported as such.
+#include <deque>
+
 #include "faults/scene.hpp"
 
 namespace sennit::test {
@@ -46,6 +48,45 @@ TEST_P(Crash, AKilledPeerFailsPendingAndLaterOperationsAsExited) {
   victim.kill();
   survivor.channel().put(killed);
   survivor.join();
+}
+
+TEST(CrashSeenFromAnotherMachine, ReachesAllOfItsProcessesThoughTheKernelAnswersOnlyAFew) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  constexpr int kWaiters = 24;  // At one answer a second, most would wait for the timeout.
+  const Netlab lab(2);
+  Settings settings = private_settings("udp");
+  settings.interface = "eth0";
+  Process victim([&](const Channel& test) {
+    lab.enter(1);
+    Node node(settings);
+    for (int i = 0; i < kWaiters; ++i) node.endpoint.receive(kAnyPeer, 1, {}).check();
+    test.put(node.endpoint.address());
+    test.get();
+  });
+  const auto address = victim.channel().get<Address>();
+  std::deque<Process> waiters;
+  for (int i = 0; i < kWaiters; ++i) {
+    waiters.emplace_back([&, i](const Channel& test) {
+      lab.enter(0);
+      Node node(settings);
+      node.finish(node.endpoint.send(node.peers.insert(address), 1, {}));
+      node.endpoint.receive(kOther, 2, {}).check();
+      test.put();
+      const auto killed = test.get<Time>();
+      if (i % 2 == 0) node.endpoint.send(kOther, 2, {}).check();
+      EXPECT_EQ(node.next().status, Errc::peer_exited);
+      test.put<Duration>(Clock::now() - killed);
+      test.get();
+    });
+    waiters.back().channel().get();
+  }
+  const Time killed = Clock::now();
+  victim.kill();
+  for (const Process& waiter : waiters) waiter.channel().put(killed);
+  Duration longest{};
+  for (const Process& waiter : waiters) longest = std::max(longest, waiter.channel().get<Duration>());
+  std::printf("the last learned %.3f s after the kill\n", std::chrono::duration<double>(longest).count());
+  for (Process& waiter : waiters) waiter.channel().put(), waiter.join();
 }
 
 class DatagramCrash : public Crash {};

@@ -1,0 +1,62 @@
+# Surviving a failure
+
+In eight hours on 1,000 machines one will fail. The library reported that within 10 s and the night then exited. The task was to let a
+job go on: every survivor is told, all agree on who is gone, and they go on with replacements or without. ULFM was the model.
+
+## Ending an epoch
+
+| option | verdict |
+|---|---|
+| An epoch in every tag, as ULFM's context ids | Takes bits from the application, and does nothing for writes and atomics in flight, or for a send that nobody will match. |
+| Epochs in the messaging layer | Every mechanism would have to know how to drop part of its state. |
+| New endpoints on new ports | Clean, but 8,000 new addresses must be agreed on, and an old port can be given out again. |
+| **New endpoints on the same ports, under a key derived from the epoch** | Chosen. Aborting the old one ends every kind of operation by a path that exists already, a written-off rank is refused like a stranger, and a change of view is a few bytes. |
+
+The core gained two small things, `Endpoint::abort` and `EndpointOptions::epoch`. The price is that sessions open afresh after a recovery.
+
+ULFM leaves revoking to the application, and needs five or six calls to get back to full size. Here a failure always revokes, and `recover` is
+the one call. `finish` is the second, and cannot be done without: whether the job is over must be agreed like anything else.
+
+## Noticing
+
+A tree would notice a lost rack one level at a time, 8.5 s for each. So every member is watched by up to eight others at geometric
+distances, and all the lost are missed together. A watch is only a receive that names its peer.
+
+## Agreeing
+
+Each change of view is one round of Paxos, in a star round the lowest live member. A tree would spare that member 8,000 small exchanges, but must be repaired
+when its own nodes fail in mid-round, and recoveries are rare. There is one message, the sender's whole state, so a lost session needs no
+reasoning about what was lost.
+
+Losing members and admitting replacements are separate changes. A survivor thus hears at once that it is written off, and the quorum shrinks with
+the job while it waits.
+
+## The quorum, and the wrong guesses
+
+A plain majority would leave a job of two stuck after one kill. The first guess was to leave ranks that have *certainly* exited out of the
+count. That is wrong: a rank that is written off during a pause wakes after the job has ended, finds all the others gone, and goes on alone. So a
+minority may count exits only if it has been neither paused nor met silence.
+
+The second guess was that this sufficed, since both sides of a cut time out together. The simulator showed otherwise in the first 10,000
+seeds (9909). Under a one-way cut, one side's reset started the other's deadline afresh; the first wrote it off and finished, the cut healed, and
+the second took the empty port for a crash. Now a reset makes a rank as unsure as a pause does, and a silent member is written off only
+after a further fifth of the timeout, which is longer than the gap between keepalives. That made a silent machine cost 10.2 s in place of 8.5.
+The mutations `woken_rank_goes_on_alone` and `minority_goes_on` show that the simulator finds such errors.
+
+The third was that a machine's kernel would report its killed processes promptly. It answers each other machine once a second, and of 33 such faults several took
+the whole timeout. A replacement now tries its predecessor's port itself, over loopback, where there is no limit.
+
+## Finding the job
+
+The bootstrap server dies with machine 0. Every machine therefore keeps a contact point on the same port. A restarted machine knows only a dead address, and
+has nobody to ask, so the job also calls on the machines of its vacant slots.
+
+## Results
+
+RESULTS
+
+## Left undone
+
+- A job that loses its majority to silence stops, and is not started again from a checkpoint on disk.
+- A lasting cut between the leader and one member, which the others can both reach and no detour mends, holds a recovery up until it heals.
+- Nothing larger than 300 processes has been recovered.
