@@ -43,7 +43,11 @@ the second took the empty port for a crash. Now a reset makes a rank as unsure a
 after a further fifth of the timeout, which is longer than the gap between keepalives. That made a silent machine cost 10.2 s in place of 8.5.
 The mutations `woken_rank_goes_on_alone` and `minority_goes_on` show that the simulator finds such errors.
 
-The third was that a machine's kernel would report its killed processes promptly. It answers each other machine once a second, and of 33 such faults several took
+Of the next 75,000 seeds six failed, for two reasons. The same reset kept a rank from learning of a one-way cut within 10 s, so a reset now
+revokes too. And a replacement that died as it was admitted could leave its port to its own successor, which then answered the watches
+meant for it, for ever. A process now declares that whoever had its port before has exited.
+
+The third guess was that a machine's kernel would report its killed processes promptly. It answers each other machine once a second, and of 33 such faults several took
 the whole timeout. A replacement now tries its predecessor's port itself, over loopback, where there is no limit.
 
 ## Finding the job
@@ -53,7 +57,7 @@ has nobody to ask, so the job also calls on the machines of its vacant slots.
 
 ## Results
 
-RESULTS
+`bench/survive` ran the night on 8 hosts of 3 ranks at 1% loss through 200 random faults. It finished after 196 recoveries with `wrong` 0.
 
 ## Left undone
 

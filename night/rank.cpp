@@ -52,7 +52,8 @@ class Rank::Steps {
     sum_.prepare();
     for (const auto& activity : activities_) activity->prepare();
     for (const auto& activity : activities_) activity->publish(context_.step() + 1);
-    context_.compute(computing_time(context_.options, context_.place.rank, context_.step()), RankContext::token(Channel::computing, 0));
+    context_.compute(computing_time(context_.options, context_.place.rank, context_.step()),
+                     RankContext::token(Channel::computing, 0));
   }
 
   void dispatch(Channel channel, std::size_t index, std::size_t size_bytes) {

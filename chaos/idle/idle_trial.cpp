@@ -35,7 +35,22 @@ class IdleTrial {
     const std::string key = fmt::format("SENNIT_KEY={:x}{:x}", std::random_device()(), std::random_device()());
     const std::string restarts = std::to_string(options.restarts);
     for (const int host : {0, 1}) {
-      std::vector<std::string> command{"env", key, "SENNIT_INTERFACE=eth0", options.launcher, "run", "-n", std::to_string(kRanks), "--nodes", "2", "--node-rank", std::to_string(host), "--root", Lab::ip_of(0) + ":7000", "--restart", restarts, "--"};
+      std::vector<std::string> command{"env",
+                                       key,
+                                       "SENNIT_INTERFACE=eth0",
+                                       options.launcher,
+                                       "run",
+                                       "-n",
+                                       std::to_string(kRanks),
+                                       "--nodes",
+                                       "2",
+                                       "--node-rank",
+                                       std::to_string(host),
+                                       "--root",
+                                       Lab::ip_of(0) + ":7000",
+                                       "--restart",
+                                       restarts,
+                                       "--"};
       if (options.worker.empty()) command.insert(command.end(), {options.launcher, "chaos", "idle", "--as-worker"});
       if (!options.worker.empty()) command.push_back(options.worker);
       command.insert(command.end(), {"--seed", std::to_string(options.seed), "--restarts", restarts});
@@ -60,9 +75,11 @@ class IdleTrial {
       await([this] { return lines_with("finished").size() == kRanks; });
     }
     std::vector<std::string> violations = lines_with("VIOLATION");
-    if (lines_with("finished").size() != kRanks) violations.emplace_back("VIOLATION of progress: the job did not finish");
+    if (lines_with("finished").size() != kRanks)
+      violations.emplace_back("VIOLATION of progress: the job did not finish");
     for (const std::string& line : violations) fmt::print("{}\n", line);
-    fmt::print("{} restarts and a partition, {} violations\n", lines_with("sennit run: rank").size(), violations.size());
+    fmt::print("{} restarts and a partition, {} violations\n", lines_with("sennit run: rank").size(),
+               violations.size());
     return violations.empty();
   }
 
@@ -71,9 +88,11 @@ class IdleTrial {
   template <class Condition>
   bool await(Condition condition) const {
     std::size_t lines = 0;
-    for (auto deadline = std::chrono::steady_clock::now() + kPatience; !condition(); std::this_thread::sleep_for(20ms)) {
+    for (auto deadline = std::chrono::steady_clock::now() + kPatience; !condition();
+         std::this_thread::sleep_for(20ms)) {
       const auto now = std::chrono::steady_clock::now();
-      if (const std::size_t count = lines_with("").size(); std::exchange(lines, count) != count) deadline = now + kPatience;
+      if (const std::size_t count = lines_with("").size(); std::exchange(lines, count) != count)
+        deadline = now + kPatience;
       if (now > deadline) return false;
     }
     return true;

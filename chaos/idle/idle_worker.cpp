@@ -70,7 +70,8 @@ class IdleWorker {
     constexpr std::string_view kWhen = "after refresh() had named the rank";
     if (job_.rank() % 2 == 0) expect_success(job_.endpoint().send(Peer(victim), kTag, {}), kWhen);
     expect_success(job_.endpoint().receive(Peer(victim), kTag, bytes_of(mark)), kWhen);
-    if (mark == old_mark) say(fmt::format("VIOLATION of P5-fresh: a message of the old rank {} came {}", victim, kWhen));
+    if (mark == old_mark)
+      say(fmt::format("VIOLATION of P5-fresh: a message of the old rank {} came {}", victim, kWhen));
     job_.barrier();
   }
 

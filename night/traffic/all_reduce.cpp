@@ -60,8 +60,8 @@ void AllReduce::descend() {
 AllReduce::Words AllReduce::terms(int first_rank, int end_rank) const {
   Words words{};
   for (std::size_t word = 1; word < words.size(); ++word) {
-    words[word] =
-        context_.prng(Draw::sum, context_.step(), word, end_rank) - context_.prng(Draw::sum, context_.step(), word, first_rank);
+    words[word] = context_.prng(Draw::sum, context_.step(), word, end_rank) -
+                  context_.prng(Draw::sum, context_.step(), word, first_rank);
   }
   return words;
 }

@@ -44,7 +44,7 @@ void AllToAll::complete(std::size_t index, std::size_t size_bytes) {
   const int from = static_cast<int>(index);
   if (from >= ranks()) return;
   context_.check(context_.buffer(blocks_, from).first(size_bytes), block_bytes(context_.step(), from, rank()),
-              context_.prng(Draw::block, context_.step(), from, rank()));
+                 context_.prng(Draw::block, context_.step(), from, rank()));
 }
 
 void AllToAll::for_each_arrival(int rank, std::uint32_t step, const Arrival& visit) const {

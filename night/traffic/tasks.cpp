@@ -48,7 +48,8 @@ void Tasks::write_image(std::size_t lane) {
   const std::uint32_t step = context_.step();
   const Task task = lanes_[lane];
   const int holder = owners(Draw::tile_owners, step, task.layer).at(task.position);
-  context_.check(context_.buffer(fetched_tiles_, lane), mix_.tile_bytes, context_.prng(Draw::tile, step, task.layer, holder));
+  context_.check(context_.buffer(fetched_tiles_, lane), mix_.tile_bytes,
+                 context_.prng(Draw::tile, step, task.layer, holder));
 
   const int stacker = owners(Draw::image_owners, step, task.layer).at(task.position);
   const Bytes image = context_.buffer(made_images_, lane);
@@ -60,7 +61,7 @@ void Tasks::write_image(std::size_t lane) {
 void Tasks::settle() {
   for (int layer = 0; layer < Mix::kTasks; ++layer) {
     context_.check(context_.window(held_images_, window_slot(context_.step(), layer)), mix_.image_bytes,
-                context_.prng(Draw::image, context_.step(), layer, rank()));
+                   context_.prng(Draw::image, context_.step(), layer, rank()));
   }
 }
 

@@ -175,7 +175,8 @@ class SurvivalRun {
     if (standing == Standing::written_off && harmless_)
       throw Violation("survival-no-needless-failure", "{} was written off", rank.process->name());
     later({}, [this, self, standing] {
-      if (Rank* leaving = find(self)) end(*leaving, standing == Standing::written_off || standing == Standing::stranded);
+      if (Rank* leaving = find(self))
+        end(*leaving, standing == Standing::written_off || standing == Standing::stranded);
     });
   }
 
@@ -205,6 +206,15 @@ class SurvivalRun {
   }
 
   void check_nobody_waits() const {
+    for (const Rank& rank : ranks_) {
+      const recovery::Report report = Membership(rank.process->membership()).report(false);
+      std::string suspicions;
+      for (const auto& [slot, counter] : report.suspicions) suspicions += fmt::format(" {}:{}", slot, counter);
+      world_.trace.say("{} is left in view {}, revoked {}, wish {}, promised {}.{}, accepted {}.{}, suspicions{}",
+                       rank.process->name(), report.view_number, report.revoked, int(report.vote.wish),
+                       report.vote.promised.round, report.vote.promised.leader, report.vote.accepted.round,
+                       report.vote.accepted.leader, suspicions);
+    }
     for (const Rank& rank : ranks_) {
       const Membership& membership = rank.process->membership();
       if (membership.standing() != Standing::member) continue;

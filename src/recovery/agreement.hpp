@@ -9,8 +9,8 @@
 // (Jajodia and Mutchler, 1990). So of the sides of a partition at most one goes on.
 //
 // A minority may go on too if all the others have certainly exited, provided that `only_exits` holds: none of them has
-// seen a member fall silent, or has been paused or given up itself. Without that proviso, a member that was written off during a
-// pause would wake after the job has ended, find everybody gone, and go on alone.
+// seen a member fall silent, or has been paused or given up itself. Without that proviso, a member that was written off
+// during a pause would wake after the job has ended, find everybody gone, and go on alone.
 #pragma once
 
 #include <map>

@@ -88,6 +88,10 @@ void Membership::enter(View view, Change change) {
 
   if (!is_next) suspicions_ = {};
   suspicions_.forget_all_but(*view_);
+  // Whoever had our port before us has exited, and since we answer for it nobody else could ever tell.
+  for (const Member& member : view_->members) {
+    if (member.monitor == self_.monitor && member != self_) suspicions_.note_exit(member.slot);
+  }
   silent_ = suspicions_.silent();
   only_exits_ = !suspicions_.any() || (only_exits_ && !suspicions_.any_silent());
   revoked_ = view_->phase == Phase::halted || standing_ != Standing::member ||
@@ -131,13 +135,10 @@ void Membership::take_from_candidate(const Report& report, Time now) {
   if (!is_new) return;
   ++gossip_version_;
   look_for_predecessor(report.sender);
-  for (const Member& member : view_->members) {
-    if (member.monitor == report.sender.monitor && member != self_) note_exit(member.slot, now);
-  }
 }
 
-// A replacement is a hint that its predecessor is gone, and any packet will find out. The replacement's own does so best:
-// it is often on the same machine, where the kernel's answers are not rate-limited.
+// A replacement is a hint that its predecessor is gone, and any packet will find out. The replacement's own does so
+// best: it is often on the same machine, where the kernel's answers are not rate-limited.
 void Membership::look_for_predecessor(const Member& candidate) {
   const Member* predecessor = view_->find(candidate.slot);
   if (predecessor != nullptr && predecessor->monitor != self_.monitor) replies_.try_emplace(*predecessor, false);
@@ -145,19 +146,19 @@ void Membership::look_for_predecessor(const Member& candidate) {
 
 void Membership::contact_failed(const Member& contact, Errc reason, Time now) {
   notice_pause(now);
-  if (reason == Errc::session_reset) become_unsure(now);
+  // The contact has given us up, and under a one-way cut its accusation cannot reach us in any other form.
+  if (reason == Errc::session_reset && view_ && view_->phase != Phase::finished && view_->contains(contact)) {
+    become_unsure(now);
+    revoke();
+  }
   if (!means_exit(reason) && !means_silence(reason)) return;
   if (candidates_.erase(contact) + introducers_.erase(contact) != 0) ++gossip_version_;
   if (!participates() || !view_ || view_->phase == Phase::finished || !view_->contains(contact)) return;
   if (means_exit(reason)) {
-    note_exit(contact.slot, now);
+    if (suspicions_.note_exit(contact.slot)) suspicions_changed(now);
   } else if (standing_ == Standing::member && suspicions_.note_silence(contact.slot)) {
     suspicions_changed(now);
   }
-}
-
-void Membership::note_exit(Slot slot, Time now) {
-  if (suspicions_.note_exit(slot)) suspicions_changed(now);
 }
 
 void Membership::suspicions_changed(Time now) {
@@ -179,9 +180,7 @@ void Membership::notice_pause(Time now) {
 }
 
 // By then our neighbours have either told us, or fallen silent.
-void Membership::become_unsure(Time now) {
-  unsure_until_ = now + peer_timeout_ + peer_timeout_ / kGracesInTimeout;
-}
+void Membership::become_unsure(Time now) { unsure_until_ = now + peer_timeout_ + peer_timeout_ / kGracesInTimeout; }
 
 void Membership::run(Time now) {
   notice_pause(now);

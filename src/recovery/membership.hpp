@@ -101,7 +101,6 @@ class Membership {
   void take_from_member(const Report& report, Time now);
   void take_from_candidate(const Report& report, Time now);
   void look_for_predecessor(const Member& candidate);
-  void note_exit(Slot slot, Time now);
   void suspicions_changed(Time now);
   void notice_pause(Time now);
   void become_unsure(Time now);

@@ -12,6 +12,12 @@ TEST(Survival, SurvivorsNeitherDisagreeNorHangUnderAnyFault) {
   result.marks.for_each_of_survival([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
 }
 
+TEST(Survival, SeedsThatOnceFailedPass) {
+  for (const std::uint64_t seed : {9909, 15875, 19353, 25404, 32600, 67648, 75857}) {
+    EXPECT_EQ(run_survival(seed).violation, "") << "seed " << seed;
+  }
+}
+
 TEST(Survival, ARunReplaysFromItsSeed) { EXPECT_EQ(run_survival(7).trace_hash, run_survival(7).trace_hash); }
 
 }  // namespace

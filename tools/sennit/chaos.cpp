@@ -69,7 +69,8 @@ void define(CLI::App& command) {
   command.add_option("--netlab", options->netlab, "bench/netlab, if the sources have moved");
   chaos::define_worker(*command.add_subcommand("worker", "Be one incarnation of one worker, on any machine"),
                        chaos::open_sennit);
-  chaos::define_idle_trial(*command.add_subcommand("idle", "Check restarts and a partition between ranks whose sessions lie idle"));
+  chaos::define_idle_trial(
+      *command.add_subcommand("idle", "Check restarts and a partition between ranks whose sessions lie idle"));
   define_digest(*command.add_subcommand("digest", "Reduce ended workers' records to what `check` needs"));
   define_check(*command.add_subcommand("check", "Hold the digests of a run against each promise"));
   define_show(*command.add_subcommand("show", "Print each operation of a record"));

@@ -23,7 +23,9 @@ bool is_notice(const Completion& completion) { return completion.label == 0 && c
 
 }  // namespace
 
-FailureBroadcast::FailureBroadcast(Job& job) : job_(job) { job.endpoint().receive(kAnyPeer, kNoticeTag, bytes_of(heard_)).check(); }
+FailureBroadcast::FailureBroadcast(Job& job) : job_(job) {
+  job.endpoint().receive(kAnyPeer, kNoticeTag, bytes_of(heard_)).check();
+}
 
 void FailureBroadcast::inspect(std::span<const Completion> completions) {
   const auto failed = std::ranges::find_if(completions, [](const Completion& each) { return !each.status.ok(); });

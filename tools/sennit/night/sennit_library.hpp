@@ -35,7 +35,8 @@ class SennitLibrary : public night::Library {
 
   Job job_;
   Endpoint& endpoint_ = job_.endpoint();
-  std::optional<FailureBroadcast> failure_broadcast_;                     ///< A job that survives failures tells every rank of them by itself.
+  std::optional<FailureBroadcast>
+      failure_broadcast_;                          ///< A job that survives failures tells every rank of them by itself.
   std::vector<std::uint64_t> earlier_statistics_;  ///< Of the endpoints of past epochs.
   std::optional<MemoryRegion> window_, buffers_;
   std::vector<RemoteAddress> windows_;

@@ -44,7 +44,7 @@ class Survival {
 
     const Time asked = now(), began = checkpoint_.began.value_or(asked);
     Progress progress{checkpoint_.step, checkpoint_.times.size(), asked - began, asked - std::max(resumed_, began),
-                recoveries_};
+                      recoveries_};
     progress.recoveries.count = job_.epoch();
     progress.recoveries.total += progress.took;
     progress.recoveries.longest = std::max(progress.recoveries.longest, progress.took);
