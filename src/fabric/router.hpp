@@ -54,8 +54,8 @@ class Router final : public TransportNotes {
     return record != nullptr && record->route != Route::none;
   }
   /// For a peer that we are not in contact with: a handshake that it began before now will open no session.
-  void void_handshakes(PeerIndex peer) {
-    if (polled_datagrams_ != nullptr) dismiss(peer, Route::datagram);
+  void void_handshakes(PeerIndex peer, Time now) {
+    if (polled_datagrams_ != nullptr) polled_datagrams_->noted().void_handshakes(peer, now);
   }
 
  private:

@@ -44,6 +44,7 @@ class ReliableTransport final : public Transport {
   }
 
   void abort(PeerIndex peer, Errc reason) override { active_sessions_.abort(peer, reason); }
+  void void_handshakes(PeerIndex peer, Time now) override { shared_.sessions.void_challenges(peer, now); }
 
   [[gnu::flatten]] bool receive(Time now) override {
     shared_.autocork.called(now, false);

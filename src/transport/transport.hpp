@@ -110,6 +110,9 @@ class TransportNotes {
   virtual void watch(PeerIndex peer) = 0;
   /// End the session. No more of its records are delivered or pulled, and `session_ended` follows with this reason.
   virtual void abort(PeerIndex peer, Errc reason) = 0;
+  /// No handshake that the peer has begun so far opens a session, unless it shows itself alive after `now`. Only a
+  /// transport whose handshakes can be delayed needs this.
+  virtual void void_handshakes(PeerIndex /*peer*/, Time /*now*/) {}
 };
 
 /// How the network is treating one peer.

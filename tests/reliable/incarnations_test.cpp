@@ -103,6 +103,40 @@ TEST_F(Incarnations, ReplayingAnOldIncarnationNeitherDeliversNorEvictsTheNewOne)
   EXPECT_EQ(reborn.received, 0U);
 }
 
+TEST_F(Incarnations, VoidingTheHandshakeOfALivePeerFailsNothingEvenIfOurAnswerIsOvertaken) {
+  for (Duration answer_takes = 10us; answer_takes < 200us; answer_takes += 5us) {
+    Side caller{1, "caller"}, told{2, "told"};
+    Wire link;
+    bool answered = false;
+    link.state = [&](const Side& from, Packet&) {
+      return &from == &told && !std::exchange(answered, true) ? answer_takes : 20us;
+    };
+    caller.send_to(told, 100);
+    ASSERT_TRUE(link.run(caller, told, 1s, [&] { return answered; }));
+    told.transport->void_handshakes(told.peers.intern(caller.address()), link.now += 1us);
+    told.send_to(caller, 100);
+    EXPECT_TRUE(link.run(caller, told, 1s, [&] { return caller.received == 100 && told.received == 100; }));
+    EXPECT_TRUE(caller.endings.empty() && told.endings.empty()) << answer_takes.count();
+  }
+}
+
+TEST_F(Incarnations, ADeadPeersDelayedConfirmationOpensNothingOnceItsHandshakeIsVoid) {
+  std::vector<Packet> delayed;
+  wire.state = [&](const Side& from, Packet& packet) -> std::optional<Duration> {
+    if (&from == &b || a.statistics.sessions_opened == 0) return 20us;
+    delayed.push_back(packet);
+    return std::nullopt;
+  };
+  a.send_to(b, 100);
+  ASSERT_TRUE(wire.run(a, b, 1s, [&] { return !delayed.empty(); }));
+  cut();
+  b.transport->void_handshakes(b.peers.intern(a.address()), wire.now);
+  b.incoming.assign(delayed.begin(), delayed.end());
+  wire.run(a, b, 1s);
+  EXPECT_EQ(b.statistics.sessions_opened, 0U);
+  EXPECT_EQ(b.received, 0U);
+}
+
 TEST_F(Incarnations, ClosingDeliversWhatIsLeftAtThirtyPercentLoss) {
   Random random(3);
   wire.state = [&](const Side&, Packet&) { return random.chance(0.3) ? std::nullopt : std::optional(20us); };

@@ -85,7 +85,9 @@ Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time
   if (session.state == Session::State::open && still_offered) return Verdict::reconfirm;
 
   const Time challenged = challenged_at(hello, now);
-  const bool recent = challenged <= now && now - challenged < options_.settings.peer_timeout;
+  const Time* voided_until = voided_until_.find(peer);
+  const bool recent = challenged <= now && now - challenged < options_.settings.peer_timeout &&
+                      (voided_until == nullptr || challenged >= *voided_until);
   if (recent && hello.echo == next_nonce(peer, session)) return Verdict::open;
 
   if (session.state == Session::State::open) {

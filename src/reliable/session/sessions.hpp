@@ -91,6 +91,9 @@ class Sessions {
   /// After the verdict `open`.
   void open(PeerIndex peer, const wire::Hello& hello);
   void close(PeerIndex peer);
+  /// Makes answers to what we sent before `now` too old to open a session. Our nonce stays: if it changed, a live peer
+  /// could open a session with the old one while we open another with the new one, and both would fail.
+  void void_challenges(PeerIndex peer, Time now) { voided_until_[peer] = wire::time_of(wire::timestamp_of(now)); }
 
   /// A first hello, or in an open session a confirmation, which echoes `peer_timestamp`.
   wire::Hello hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, Time now);
@@ -114,6 +117,7 @@ class Sessions {
   SipHash id_hash_;
   PerPeer<Session> sessions_;
   PerPeer<std::uint64_t> replay_floors_;  ///< Takes no memory without encryption.
+  PerPeer<Time> voided_until_;  ///< Takes no memory until the application reports a restart.
   std::size_t live_ = 0;
 };
 
