@@ -47,14 +47,18 @@ class Aftermath {
     }
   }
 
-  /// Long after the faults, everyone reaches everyone at the first try, once told who has restarted.
+  /// Long after the faults, everyone reaches everyone at the first try, once told who has restarted. Half of the
+  /// pairs are not told, and may spend one message on finding that out.
   void contact_everyone() {
     cancel_receives();  // In a slow run, the workload may have posted some during the last wait.
     world_.scheduler.run_for(kLongAfter);
     for (const auto& from : actors_) {
       for (const auto& to : actors_) {
         if (!from || !to || from == to) continue;
-        if (to->incarnation().number >= actors_.size()) {
+        const bool restarted = to->incarnation().number >= actors_.size();
+        if (restarted && (from->node() + to->node()) % 2 == 1) {
+          if (greet(*from, *to)) continue;
+        } else if (restarted) {
           perform(*from, [&] { from->tell_of(to->incarnation()); });
           demand([&] { return from->telling() ? from->incarnation().name() + " is stuck in a ping" : ""; });
         }

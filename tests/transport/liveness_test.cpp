@@ -29,6 +29,8 @@ class Watch : public testing::Test, Liveness::Subject {
   const Time start{1h};
   Time now = start;
   bool needed = true, answers = false;
+  double loss = 0;
+  Random random{1};
   int probes = 0;
   std::optional<Time> given_up;
 
@@ -36,7 +38,7 @@ class Watch : public testing::Test, Liveness::Subject {
   bool needs(PeerIndex) const override { return needed; }
   void probe(PeerIndex peer, Time when) override {
     ++probes;
-    if (answers) liveness.alive_at(peer, when);
+    if (answers && !random.chance(loss)) liveness.alive_at(peer, when);
   }
   void give_up(PeerIndex, Time when) override { given_up = when; }
 };
@@ -64,6 +66,21 @@ TEST_F(Watch, AnOverloadedPeerSurvivesACutOfFiveSecondsAtAnyMoment) {
     run_for(4s + i * 13ms);
     answers = false;
     run_for(5s);
+  }
+  EXPECT_FALSE(given_up);
+}
+
+TEST_F(Watch, APeerThatAdvertisesALongGapSurvivesHeavyLossThatBeginsAfterACut) {
+  liveness.contract().take_advertised(kPeer, 20s);
+  for (int i = 0; i < 200; ++i) {
+    answers = true;
+    loss = 0;
+    run_for(30s + i * 13ms);
+    answers = false;
+    run_for(5s);
+    answers = true;
+    loss = 0.5;  // Of round trips, so 30% each way.
+    run_for(4s);
   }
   EXPECT_FALSE(given_up);
 }
