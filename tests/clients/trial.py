@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs the clients of this folder on bench/netlab, harms them, and has judge.py check what they recorded. Needs root.
+"""Runs the clients in tests/programs/clients on bench/netlab, harms them, and has judge.py check what they recorded. Needs root.
 
 One schedule harms processes while another harms the network. SENNIT_* variables are passed on to the clients.
 """
@@ -18,7 +18,8 @@ import threading
 import time
 from pathlib import Path
 
-import judge
+sys.dont_write_bytecode = True
+import judge  # noqa: E402
 
 HERE = Path(__file__).resolve().parent
 PROCESS_FAULTS = ["kill", "close", "pause"]
@@ -46,7 +47,7 @@ class Trial:
     def start(self, rank):
         number = 1 + sum(earlier["rank"] == rank for earlier in self.incarnations)
         kind, everyone = self.kinds[rank], [other for other in self.ranks if other != rank]
-        program = ([sys.executable, HERE / "python_client.py"] if kind == "python"
+        program = ([sys.executable, HERE / "../programs/clients/python_client.py"] if kind == "python"
                    else [f"{self.options.build}/tests/{kind}_client"])
         peers = [0] if self.options.hub and rank else everyone
         addresses = [f"10.201.0.{self.host(other) + 1}:{7000 + other}" for other in self.ranks]

@@ -117,7 +117,7 @@ class Sessions {
   SipHash id_hash_;
   PerPeer<Session> sessions_;
   PerPeer<std::uint64_t> replay_floors_;  ///< Takes no memory without encryption.
-  PerPeer<Time> voided_until_;  ///< Takes no memory until the application reports a restart.
+  PerPeer<Time> voided_until_;            ///< Takes no memory until the application reports a restart.
   std::size_t live_ = 0;
 };
 

@@ -13,7 +13,8 @@ using Words = std::vector<std::uint64_t>;
 
 class Step {
  public:
-  Step(Job& job, Group& group, std::uint64_t number) : group_(group), stamp_(std::uint64_t{job.epoch()} << 32 | number) {}
+  Step(Job& job, Group& group, std::uint64_t number)
+      : group_(group), stamp_(std::uint64_t{job.epoch()} << 32 | number) {}
 
   bool run(std::size_t largest) {
     std::mt19937_64 draw(stamp_);
@@ -66,7 +67,8 @@ class Step {
 
   Words sum(int to) const {
     Words total(count_);
-    for (int rank = 0; rank < group_.size(); ++rank) std::ranges::transform(total, block(rank, to), total.begin(), std::plus());
+    for (int rank = 0; rank < group_.size(); ++rank)
+      std::ranges::transform(total, block(rank, to), total.begin(), std::plus());
     return total;
   }
 
@@ -77,7 +79,8 @@ class Step {
 
 void run_epoch(Job& job, const Arguments& arguments) {
   std::uint64_t roster = 0;
-  for (const std::uint64_t member : job.all_gather(arguments.incarnation << 16 | arguments.rank)) roster = roster * 1000003 + member;
+  for (const std::uint64_t member : job.all_gather(arguments.incarnation << 16 | arguments.rank))
+    roster = roster * 1000003 + member;
   record("roster %u %d %" PRIu64, job.epoch(), job.size(), roster);
   Group half = job.world().split(job.rank() % 2);
   for (std::uint64_t number = 0; job.world().all_reduce(int{closing}) == 0; ++number) {
@@ -85,7 +88,8 @@ void run_epoch(Job& job, const Arguments& arguments) {
     std::uint64_t passed = 0;
     const Peer next{static_cast<std::uint32_t>((job.rank() + 1) % job.size())};
     job.endpoint().inject(next, 1, bytes_of(stamp)).check();
-    if (!Step(job, number % 3 == 0 ? half : job.world(), number).run(arguments.largest)) record("wrong the result of a collective");
+    if (!Step(job, number % 3 == 0 ? half : job.world(), number).run(arguments.largest))
+      record("wrong the result of a collective");
     job.endpoint().async_receive(kAnyPeer, 1, bytes_of(passed)).wait().check();
     if (passed != stamp) record("wrong a message of another step or epoch");
     record("step %u %" PRIu64, job.epoch(), number);

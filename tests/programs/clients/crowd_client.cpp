@@ -54,7 +54,8 @@ int main(int count, char** words) {
   const bool is_hub = arguments.rank == 0;
   for (int index = 0; index < kEndpoints; ++index) {
     if (!is_hub || index == 0) {
-      endpoints.emplace_back(domain, peers, queue, EndpointOptions{.address = address_of(arguments, arguments.rank, index)});
+      endpoints.emplace_back(domain, peers, queue,
+                             EndpointOptions{.address = address_of(arguments, arguments.rank, index)});
     }
     for (const int rank : std::span(arguments.peers, arguments.peer_count)) {
       pairs.push_back({endpoints.back(), peers.insert(address_of(arguments, rank, is_hub ? index : 0)), rank, index});

@@ -106,7 +106,8 @@ int main(int count, char** words) {
   for (int i = 0; i < slot_count; ++i) {
     if (requests[i] != NULL) sennit_request_cancel(requests[i]);
   }
-  while (take(0.005)) {}
+  while (take(0.005)) {
+  }
   if (counted < taken || counted > successes) record("wrong the counter is out of step with the requests");
   record("counter %" PRIu64 " %" PRIu64 " %" PRIu64 " %" PRIu64, sennit_counter_value(counter), successes,
          sennit_counter_errors(counter), errors);

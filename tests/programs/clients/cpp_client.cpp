@@ -39,7 +39,8 @@ class Client {
     }
     for (const int peer : std::span(arguments.peers, arguments.peer_count)) {
       for (int i = 0; i < kWindow; ++i) {
-        for (const auto use : {Slot::Use::send, Slot::Use::receive}) slots_.push_back({use, peer, allocate(cell_bytes_)});
+        for (const auto use : {Slot::Use::send, Slot::Use::receive})
+          slots_.push_back({use, peer, allocate(cell_bytes_)});
       }
       slots_.push_back({Slot::Use::atomic, peer, allocate(8)});
       slots_.push_back({Slot::Use::memory, peer, allocate(cell_bytes_)});
@@ -68,8 +69,10 @@ class Client {
     const std::uint64_t id = record_post("close", -1, 0, 0);
     const CloseReport report = endpoint_.close();
     record_done(id, report.undelivered_injects == 0 ? "ok" : "undelivered", 0, 0, 0, 1);
-    while (take(Duration::zero())) {}
-    record("counter %" PRIu64 " %" PRIu64 " %" PRIu64 " %" PRIu64, counter_.value(), successes_, counter_.errors(), errors_);
+    while (take(Duration::zero())) {
+    }
+    record("counter %" PRIu64 " %" PRIu64 " %" PRIu64 " %" PRIu64, counter_.value(), successes_, counter_.errors(),
+           errors_);
     record("closed");
   }
 
@@ -128,8 +131,9 @@ class Client {
     const Peer peer{static_cast<std::uint32_t>(slot.peer)};
     const std::uint64_t id = record_post(inject ? "inject" : "buffered", slot.peer, slot.tag, slot.size);
     if (!inject) slot.id = id;
-    const Status status = inject ? endpoint_.inject(peer, slot.tag, {slot.words, slot.size})
-                                 : endpoint_.send(peer, slot.tag, {slot.words, slot.size}, {.context = &slot, .buffered = true});
+    const Status status =
+        inject ? endpoint_.inject(peer, slot.tag, {slot.words, slot.size})
+               : endpoint_.send(peer, slot.tag, {slot.words, slot.size}, {.context = &slot, .buffered = true});
     if (!status.ok()) {
       record("refused %" PRIu64 " %s", id, name(status.code()).data());
       slot.id = 0;
@@ -190,7 +194,8 @@ class Client {
         const std::uint64_t latest = announced_incarnation(&arguments_, rank);
         if (std::exchange(known[rank], latest) == latest) continue;
         const Peer peer{static_cast<std::uint32_t>(rank)};
-        if (peers_.restarted(peer, peers_.address_of(peer).value_or(Address{})).ok()) record("told %d %" PRIu64, rank, latest);
+        if (peers_.restarted(peer, peers_.address_of(peer).value_or(Address{})).ok())
+          record("told %d %" PRIu64, rank, latest);
       }
     }
     --helpers_;

@@ -1,4 +1,5 @@
-/* A client of libfabric, for the plug-in. It fences some sends, and calls fi_av_insert again when a peer has restarted. */
+/* A client of libfabric, for the plug-in. It fences some sends, and calls fi_av_insert again when a peer has restarted.
+ */
 #include <arpa/inet.h>
 #include <rdma/fabric.h>
 #include <rdma/fi_atomic.h>
@@ -129,7 +130,9 @@ static int take(int milliseconds) {
                 !received || holds(slot->words, entry.len, entry.tag));
   } else if (result == -FI_EAVAIL && fi_cq_readerr(queue, &failure, 0) == 1) {
     const char* text = fi_cq_strerror(queue, failure.prov_errno, failure.err_data, NULL, 0);
-    const char* status = failure.err == FI_ECANCELED ? "canceled" : failure.err == FI_EKEYREJECTED ? "bad_key" : "failed";
+    const char* status = failure.err == FI_ECANCELED      ? "canceled"
+                         : failure.err == FI_EKEYREJECTED ? "bad_key"
+                                                          : "failed";
     slot = failure.op_context;
     record_done(slot->id, status, strstr(text, "did not happen") != NULL ? 1 : 2, 0, 0, 1);
   } else {
@@ -158,7 +161,8 @@ int main(int count, char** words) {
   pthread_join(listener, NULL);
   record_post("close", -1, 0, 0);
   require(fi_close(&endpoint->fid));
-  while (take(0)) {}
+  while (take(0)) {
+  }
   record("ended"); /* libfabric lets fi_close drop what is pending without a completion. */
   return 0;
 }
