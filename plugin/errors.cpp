@@ -73,8 +73,6 @@ int to_fi_errno(Errc code) {
     case Errc::version_mismatch: return FI_ECONNREFUSED;
     case Errc::protocol_error:   return FI_EREMOTEIO;
     case Errc::timed_out:        return FI_ETIMEDOUT;
-    case Errc::revoked:
-    case Errc::written_off:      return FI_ECONNABORTED;
     case Errc::closed:           return FI_EOPBADSTATE;
     case Errc::out_of_resources: return FI_ENOMEM;
     case Errc::system:           return FI_EIO;
