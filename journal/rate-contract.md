@@ -69,11 +69,24 @@ tries it was 6 of 27,000. Assuming heavy loss from the start would close it, and
 I also blamed a small congestion window for the 21 s that `gather` took at 100 µs. A census of packets showed that the hub was saturated.
 
 **The first-contact gather misses its aim** of 7 packets at the hub for each sender. Seven is now the floor: a hello, a confirmation, a
-request, three of data and the last ACK. Putting the request in the confirmation's datagram would save one, and was not built.
+request, three of data and the last ACK. Putting the request in the confirmation's datagram would save one, and was not built. All 7,999
+are delivered in every case:
+
+| packets at the hub for each sender, and seconds | no loss | 1% loss |
+|---|---|---|
+| 50 µs | 7.8, 5.0 | 8.8, 6.4 |
+| 100 µs | 11.6, 15.2 | 14.1, 20.2 |
+| 100 µs, when a machine made 3 tries and not 6 | 9.4, 12.3 | 11.0, 16.0 |
+
+I chose the tries over the packets. At 200 µs the gather's own packets queue for longer than the deadline, and it fails.
 
 On real machines a busy phase left 200 ms in every timer, and all ranks then idled while one waited. While packets are being lost, timers
 now allow 20 ms at most. Keepalives at 0.6 s had also multiplied there (36,000 to 237,000 in 14 steps of 2,000 ranks), so they stretch to
 1.4 s where answers lag, and full-size data in both directions stands in for them.
+
+**One port alone.** A neighbour's proof says nothing of our own port, so it counts for at most two gaps. Keeping 10 s for such a fault
+would take a proof for each process every 2.5 s, which for 8,000 is 6,400 packets a second. An independent check measured 12.9 s at a
+hub of 1,920.
 
 ## One deadline
 
