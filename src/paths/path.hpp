@@ -6,6 +6,7 @@
 #include "base/random.hpp"
 #include "sennit/address.hpp"
 #include "sennit/buffers.hpp"
+#include "wire/envelope.hpp"
 
 namespace sennit::paths {
 
@@ -31,6 +32,7 @@ struct Departure {
   std::uint8_t flow = 0;
   ConstBytes envelope{};  ///< Goes in front of each packet, and counts in its size. Valid until the next departure.
   std::uint8_t lane = 0;  ///< Not 0 for a burst that is striped onto another path than the peer's main one.
+  const wire::EnvelopeKey* mask_key = nullptr;  ///< On the way to a relay, it must mask each packet.
 };
 
 /// Stands for an IP address. The processes of a machine share their cuts, their tunnels and their neighbour entries.

@@ -125,6 +125,7 @@ std::optional<Unwrapped> Paths::take(Bytes bytes, std::uint8_t adapter, Time arr
       if (!body.empty()) unwrapped = {source, body};
       break;
     case Purpose::forward:
+      shared_.key.toggle_mask(bytes);
       relay_.forward(*envelope, bytes, now);
       note_relaying(now);
       break;

@@ -15,6 +15,7 @@ constexpr Duration kFilterLife = 100ms;
 constexpr std::size_t kMostMachines = 4096;
 constexpr std::size_t kLeastFilterBytes = 32, kFilterBytesPerMachine = 2;
 constexpr int kHashes = 3;
+static_assert(Reachability::kMostFilterBytes <= wire::Envelope::kMostBodyBytes);
 
 struct Bit {
   std::size_t index;

@@ -9,9 +9,13 @@ namespace {
 
 constexpr std::size_t kSignedFrom = kPrefixBytes - 1;
 
+SipHash hash_for(std::string_view purpose, const Secret& job_key) {
+  return SipHash(load<SipHash::Key>(job_key.sign(purpose, {}).data()));
+}
+
 }  // namespace
 
-EnvelopeKey::EnvelopeKey(const Secret& job_key) : hash_(load<SipHash::Key>(job_key.sign("sennit path 1", {}).data())) {}
+EnvelopeKey::EnvelopeKey(const Secret& job_key) : hash_(hash_for("sennit path 1", job_key)), mask_hash_(hash_for("sennit path mask 1", job_key)) {}
 
 // A chain of keyed hashes, one for each word. It begins with the length, so no message is the prefix of another.
 std::uint64_t EnvelopeKey::tag_of(ConstBytes sealed, const Address& receiver, ConstBytes body) const {
@@ -62,7 +66,20 @@ std::optional<Envelope> EnvelopeKey::open(ConstBytes bytes, const Address& recei
   if (envelope.purpose > Envelope::Purpose::adapter_list || envelope.step > Envelope::Step::pong) return std::nullopt;
 
   const ConstBytes body = envelope.carries_packet() ? ConstBytes{} : bytes.subspan(Envelope::kBytes);
+  if (body.size() > Envelope::kMostBodyBytes) return std::nullopt;
   return tag_of(sealed, receiver, body) == id_of(sealed) ? std::optional(envelope) : std::nullopt;
+}
+
+// The mask depends on the envelope and on the packet's kind and offset. So a hello, whose nonce is no secret, does not
+// give away the mask of a data packet, and a masked id is of no use at another offset.
+void EnvelopeKey::toggle_mask(Bytes envelope_and_packet) const {
+  const Bytes packet = envelope_and_packet.subspan(Envelope::kBytes);
+  if (packet.size() < kPrefixBytes) return;
+  std::uint64_t sample = 0;
+  std::memcpy(&sample, &packet[kSignedFrom], std::min(packet.size() - kSignedFrom, sizeof sample));
+  const std::uint64_t tag = id_of(envelope_and_packet);
+  store(packet.data(), load<std::uint32_t>(packet.data()) ^ static_cast<std::uint32_t>(mask_hash_(~tag, sample)));
+  store(&packet[kChecksumBytes], id_of(packet) ^ mask_hash_(tag, sample));
 }
 
 }  // namespace sennit::wire

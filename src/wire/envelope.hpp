@@ -16,6 +16,8 @@ namespace sennit::wire {
 
 struct Envelope {
   static constexpr std::size_t kBytes = 61;
+  /// A body of its own fits the smallest packet, with the envelope.
+  static constexpr std::size_t kMostBodyBytes = 512 - kBytes;
   using Sealed = std::array<std::byte, kBytes>;
 
   enum class Purpose : std::uint8_t {
@@ -64,11 +66,15 @@ class EnvelopeKey {
   Envelope::Sealed seal(const Envelope& envelope, const Address& receiver, ConstBytes body = {}) const;
   /// Nothing, unless the bytes begin with an envelope that was sealed for this receiver.
   std::optional<Envelope> open(ConstBytes bytes, const Address& receiver) const;
+  /// Masks or unmasks the checksum and the id of the packet that follows a `forward` envelope, after QUIC's header
+  /// protection (RFC 9001, section 5.4). Whoever takes the port of a relay that has exited is sent packets of sessions
+  /// that live on, and could speak in them if it learnt their ids. The packet's header is enough to pass.
+  void toggle_mask(Bytes envelope_and_packet) const;
 
  private:
   std::uint64_t tag_of(ConstBytes sealed, const Address& receiver, ConstBytes body) const;
 
-  SipHash hash_;
+  SipHash hash_, mask_hash_;
 };
 
 }  // namespace sennit::wire

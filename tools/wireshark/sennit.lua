@@ -10,7 +10,7 @@ local SESSION, HELLO, ENVELOPE = 0, 1, 8
 
 local KINDS = { [0] = "session", "hello", "no-session", "refusal", [ENVELOPE] = "envelope" }
 local PURPOSES = { [0] = "deliver", "forward", "relayed", "relay query", "relay report", "adapter list" }
-local LAST_PURPOSE_WITH_PACKET = 2
+local FORWARD, LAST_PURPOSE_WITH_PACKET = 1, 2
 local ASKS = { [0] = "nothing", "acknowledge soon", "acknowledge now", "FIN", "reset" }
 
 -- A layout lists fields as name:bytes. One with a question mark is there only with immediate data.
@@ -316,8 +316,10 @@ function sennit.dissector(tvb, pinfo, root)
   while tvb:len() - at >= PREFIX_BYTES do
     local size, state = first_packet(tvb(at):tvb())
     summaries[#summaries + 1] = add_packet(root, tvb(at, size):tvb(), pinfo, state)
-    local has_own_body = is_envelope(tvb(at):tvb()) and purpose_of(tvb(at):tvb()) > LAST_PURPOSE_WITH_PACKET
-    at = has_own_body and tvb:len() or at + size
+    -- A packet on its way to a relay has its checksum and id masked, so it is left undecoded.
+    local purpose = is_envelope(tvb(at):tvb()) and purpose_of(tvb(at):tvb())
+    local rest_is_opaque = purpose and (purpose == FORWARD or purpose > LAST_PURPOSE_WITH_PACKET)
+    at = rest_is_opaque and tvb:len() or at + size
   end
   pinfo.cols.protocol = "Sennit"
   pinfo.cols.info = #summaries == 1 and summaries[1]

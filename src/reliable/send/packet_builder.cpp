@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "sennit/status.hpp"
-#include "wire/packet.hpp"
+#include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -54,13 +54,13 @@ bool PacketBuilder::begin_packet(const paths::Departure& departure, std::size_t 
     }
     begin_burst(departure, packet_bytes);
   }
-  start_packet(departure.envelope);
+  start_packet(departure);
   return true;
 }
 
 void PacketBuilder::begin_trailing_packet(const paths::Departure& departure, std::size_t packet_bytes) {
   if (!joins_last_burst(departure, packet_bytes)) begin_burst(departure, packet_bytes);
-  start_packet(departure.envelope);
+  start_packet(departure);
 }
 
 bool PacketBuilder::joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const {
@@ -98,10 +98,11 @@ void PacketBuilder::return_to_ring() {
   if (!waiting_.empty()) waiting_.back().closed = true;
 }
 
-void PacketBuilder::start_packet(ConstBytes envelope) {
-  envelope_size_ = envelope.size();
-  if (!envelope.empty()) [[unlikely]] {
-    add_plain(envelope);
+void PacketBuilder::start_packet(const paths::Departure& departure) {
+  envelope_size_ = departure.envelope.size();
+  mask_key_ = departure.mask_key;
+  if (envelope_size_ != 0) [[unlikely]] {
+    add_plain(departure.envelope);
   }
   packet_ = &stage_[head_];
   packet_size_ = 0;
@@ -164,6 +165,13 @@ void PacketBuilder::end_packet() {
   sum_staged();
   store(packet_, checksum_.value());
   end_plain_packet();
+  mask_header();
+}
+
+void PacketBuilder::mask_header() {
+  if (mask_key_ != nullptr) [[unlikely]] {
+    mask_key_->toggle_mask({packet_ - envelope_size_, envelope_size_ + std::min(packet_size_, wire::Header::kBytes)});
+  }
 }
 
 Bytes PacketBuilder::end_plain_packet() {
@@ -178,6 +186,7 @@ bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes p
   if (!begin_packet(departure, limits_.packet_bytes)) return false;
   if (!packet.empty()) add_plain(packet);
   end_plain_packet();
+  mask_header();
   return true;
 }
 

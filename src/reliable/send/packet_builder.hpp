@@ -50,8 +50,10 @@ class PacketBuilder {
   void add(ConstBytes bytes, std::optional<MemoryKey> key);
   /// Ends the packet with its checksum.
   void end_packet();
-  /// Ends a packet of plain bytes, and returns it for the caller to seal.
+  /// Ends a packet of plain bytes, and returns it for the caller to seal and then to `mask_header`.
   Bytes end_plain_packet();
+  /// Masks the packet that has just ended, if its departure asks for that.
+  void mask_header();
   /// Sends a finished packet, or returns false if there is no room. One that is too large is dropped.
   bool send_or_drop(const paths::Departure& departure, ConstBytes packet);
 
@@ -85,7 +87,7 @@ class PacketBuilder {
   bool joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const;
   bool has_room_for_burst();
   void begin_burst(const paths::Departure& departure, std::size_t packet_bytes);
-  void start_packet(ConstBytes envelope);
+  void start_packet(const paths::Departure& departure);
   void return_to_ring();
   void sum_staged();
   void note_finished();
@@ -115,6 +117,7 @@ class PacketBuilder {
   // The packet being built.
   std::byte* packet_ = nullptr;  ///< After its envelope.
   std::size_t envelope_size_ = 0;
+  const wire::EnvelopeKey* mask_key_ = nullptr;
   wire::Checksum checksum_;
   std::size_t unsummed_ = 0;  ///< Where the staged bytes begin that `checksum_` has yet to take in.
   std::size_t packet_size_ = 0;

@@ -123,6 +123,8 @@ void Transmission::send_retransmissions() {
 }
 
 void Transmission::borrow_send_buffer() {
+  // The peer's acknowledgement does not show that whoever holds a relay's port has let go of the pages.
+  if (departure_.mask_key != nullptr) return;
   if (out_.stream.end() - out_.sent() < kLeastBytesInSendBuffer || out_.stream.last()->send_buffer != nullptr) return;
   // All that the burst holds is acknowledged once its last record is.
   out_.stream.last()->send_buffer = shared_.provider.borrow_send_buffer();
@@ -196,6 +198,7 @@ void Transmission::end_encrypted(wire::Range range, bool with_ack) {
   packet_builder.extend(wire::Cipher::kTrailerBytes);
   shared_.cipher->encrypt(shared_.sessions.outgoing_key(*active_.session), active_.next_packet_number++,
                           packet_builder.end_plain_packet(), body);
+  packet_builder.mask_header();
 }
 
 void Transmission::add_ack(wire::Offset offset, bool padded) {

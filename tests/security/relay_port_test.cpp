@@ -1,0 +1,93 @@
+// Somebody without the key who takes the port of a relay that has exited, and so is sent packets of live sessions.
+#include "paths/mesh.hpp"
+#include "wire/session_packet.hpp"
+
+namespace sennit::paths::testing {
+namespace {
+
+constexpr std::size_t kRelay = 2;
+
+/// What machine 0 sends to the relay during a transfer to machine 1, which it cannot reach directly.
+std::vector<Datagram> overhear_detour(Mesh& mesh) {
+  std::vector<Datagram> heard;
+  mesh.passes = [](Datagram& packet) { return !packet.between(0, 1); };
+  EXPECT_TRUE(mesh.transfer(1000, 5s));
+  mesh.passes = [&](Datagram& packet) {
+    if (packet.from == 0 && packet.to == kRelay && packet.in_envelope()) heard.push_back(packet);
+    return !packet.between(0, 1);
+  };
+  EXPECT_TRUE(mesh.transfer(100'000, 5s));
+  mesh.passes = [](Datagram& packet) { return !packet.between(0, 1); };
+  std::erase_if(heard, [](const Datagram& each) {
+    return each.bytes.size() < wire::Envelope::kBytes + wire::Header::kBytes ||
+           wire::kind_of(wire::without_envelope(each.bytes)) != wire::Kind::session;
+  });
+  return heard;
+}
+
+TEST(RelayPort, ItsHolderCannotSpeakInTheSessionsThatPassThroughIt) {
+  Mesh mesh(3);
+  const std::vector<Datagram> heard = overhear_detour(mesh);
+  ASSERT_FALSE(heard.empty());
+  for (const Datagram& datagram : heard) {
+    const ConstBytes packet = wire::without_envelope(datagram.bytes);
+    Packet reset(wire::Header::kBytes + wire::AckFrame::kFixedBytes);
+    wire::write_header(reset.data(), {.session_id = wire::id_of(packet), .has_ack = true});
+    wire::write_ack(&reset[wire::Header::kBytes], {.ack_request = wire::AckRequest::reset}, 0);
+    wire::add_checksum(reset);
+    mesh.inject({.from = kRelay, .to = 1, .bytes = reset});
+  }
+  mesh.run(10ms);
+  EXPECT_EQ(mesh[1].client.statistics.sessions_failed, 0U);
+  EXPECT_EQ(mesh[1].client.statistics.dropped_no_session, heard.size());
+}
+
+// A checksum is linear, so a visible one would give away 32 bits of the id.
+TEST(RelayPort, ItsHolderCannotTestAGuessAtTheIdAgainstTheChecksum) {
+  Mesh mesh(3);
+  const std::vector<Datagram> heard = overhear_detour(mesh);
+  std::uint64_t id = 0;
+  mesh.passes = [&](Datagram& packet) {
+    const ConstBytes inner = wire::without_envelope(packet.bytes);
+    if (packet.from == kRelay && packet.to == 1 && inner.size() > 1000) id = wire::id_of(inner);
+    return !packet.between(0, 1);
+  };
+  ASSERT_TRUE(mesh.transfer(10'000, 5s));
+  ASSERT_NE(id, 0U);
+  for (const Datagram& datagram : heard) {
+    Packet packet(datagram.bytes.begin() + wire::Envelope::kBytes, datagram.bytes.end());
+    store(&packet[wire::kChecksumBytes], id);
+    ASSERT_FALSE(wire::checksum_holds(packet));
+  }
+}
+
+TEST(RelayPort, MaskedHeadersPassUnderEncryptionToo) {
+  Mesh mesh(3, {.encrypt = true});
+  EXPECT_FALSE(overhear_detour(mesh).empty());
+  EXPECT_EQ(mesh[1].client.statistics.dropped_corrupt, 0U);
+}
+
+// The kernel may still hold the pages of a burst for that port after its retransmission has been acknowledged.
+TEST(RelayPort, IsSentNothingFromBuffersThatAreUsedAgain) {
+  Mesh mesh(3);
+  ASSERT_TRUE(mesh.transfer(1'000'000, 5s));
+  ASSERT_NE(mesh[0].buffers_asked_for, 0U);
+  overhear_detour(mesh);
+  mesh[0].buffers_asked_for = 0;
+  ASSERT_TRUE(mesh.transfer(1'000'000, 5s));
+  EXPECT_EQ(mesh[0].buffers_asked_for, 0U);
+}
+
+// Checking the tag takes a hash for each word, so a large body would cost us far more than it costs its sender.
+TEST(Envelope, ABodyLargerThanAnyOfOursIsRefused) {
+  const wire::EnvelopeKey key(Secret::from_text("key"));
+  for (const std::size_t size : {ProviderLimits::least_packet_bytes, ProviderLimits::least_packet_bytes + 1}) {
+    Packet bytes(size);
+    const ConstBytes body = ConstBytes(bytes).subspan(wire::Envelope::kBytes);
+    std::ranges::copy(key.seal({.purpose = wire::Envelope::Purpose::relay_report}, address_of(0), body), bytes.begin());
+    EXPECT_EQ(key.open(bytes, address_of(0)).has_value(), size == ProviderLimits::least_packet_bytes);
+  }
+}
+
+}  // namespace
+}  // namespace sennit::paths::testing
