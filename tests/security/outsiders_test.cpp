@@ -1,6 +1,7 @@
 // Those without the job's key: an attacker on the network, another job, and another user of the machine.
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -115,6 +116,36 @@ TEST(AnotherUser, GetsNoMemoryAndDoesNoHarm) {
     }
   }).join();
   victim.expect_unharmed();
+}
+
+TEST(AnotherUser, CannotMakeAPeerLookLocalWithNamesCopiedFromItsMachine) {
+  const Settings settings = private_settings("shm,udp");
+  const Address address = Address::parse(settings.interface + ":4000").value();
+  const Process on_its_machine([&](const Channel& test) {
+    const bool apart = unshare(CLONE_NEWNET) == 0 && std::system("ip link set lo up") == 0;
+    test.put(apart);
+    if (!apart) return;
+    const Node node(settings, {address});
+    for (const std::string& name : socket_names(getpid())) test.put_bytes(name);
+    test.hang_up();
+  });
+  if (!on_its_machine.channel().get()) GTEST_SKIP() << "needs a network namespace";
+  std::vector<FileDescriptor> copies;
+  while (const auto name = on_its_machine.channel().get_bytes()) {
+    sockaddr_un copy{.sun_family = AF_UNIX};
+    name->copy(copy.sun_path + 1, sizeof copy.sun_path - 1);
+    const auto size = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + name->size());
+    ASSERT_EQ(bind(copies.emplace_back(shm::open_local_socket(SOCK_DGRAM)).get(), reinterpret_cast<sockaddr*>(&copy), size), 0);
+  }
+  ASSERT_GE(copies.size(), 3U);
+
+  Process([&](const Channel&) {
+    Settings network_only = settings;
+    network_only.providers = "udp";
+    Node remote(network_only, {address}), node(settings);
+    remote.endpoint.receive(kAnyPeer, 0, {}).check();
+    EXPECT_EQ(node.outcome(node.endpoint.send(node.peers.insert(address), 0, {})), Errc::ok);
+  }).join();
 }
 
 }  // namespace

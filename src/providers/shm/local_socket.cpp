@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <cerrno>
 #include <cstring>
+#include <fstream>
 
 #include "base/byte_order.hpp"
 #include "providers/shm/background_close.hpp"
@@ -69,6 +71,14 @@ SocketName SocketName::marker(const Address& address, const Secret& key, bool in
 
 SocketName SocketName::doorbell(Incarnation incarnation) {
   return SocketName(fmt::format("sennit/life/{:016x}", static_cast<std::uint64_t>(incarnation)));
+}
+
+Secret marker_key(const Secret& job_key) {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  struct stat network{};
+  stat("/proc/thread-self/ns/net", &network);
+  return Secret(job_key.sign("shm marker key", {bytes_of(network.st_ino), std::as_bytes(std::span(boot))}));
 }
 
 FileDescriptor open_local_socket(int type) {

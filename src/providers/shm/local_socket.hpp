@@ -25,8 +25,9 @@ class SocketName {
  public:
   /// Where the endpoint at an address accepts connections.
   static SocketName listener(const Address& address);
-  /// Exists while an endpoint with this key is at the address. A process without the key cannot work it out, and so
-  /// cannot make a remote peer look local. It also tells whether the endpoint is in a user namespace.
+  /// Exists while an endpoint of the job is at the address. `key` is the `marker_key`, so a process without the job's
+  /// key can neither work the name out nor copy it from another machine, to make a remote peer look local. It also
+  /// tells whether the endpoint is in a user namespace.
   static SocketName marker(const Address& address, const Secret& key, bool in_user_namespace);
   /// Wakes one incarnation, and exists exactly as long as it.
   static SocketName doorbell(Incarnation incarnation);
@@ -40,6 +41,9 @@ class SocketName {
   sockaddr_un address_{};
   socklen_t size_;
 };
+
+/// A key of this job that differs between machines, and between the network namespaces of one.
+Secret marker_key(const Secret& job_key);
 
 /// Non-blocking. Empty on failure, with `errno` set.
 FileDescriptor open_local_socket(int type);

@@ -48,10 +48,11 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         statistics_(statistics),
         most_unlisted_(settings.unlisted_peers),
         sweep_interval_(std::min(kSweepInterval, settings.peer_timeout / 2)),
+        marker_key_(marker_key(key)),
         doorbell_(incarnation, doorbell_token(key, incarnation)),
         self_{self, incarnation, key, settings.attach, doorbell_.bitmap_file(), bounce_pool_.file()},
         connections_(self_, std::move(listener), doorbell_.socket(), peers, *this),
-        marker_(make_marker(SocketName::marker(self, key, in_user_namespace_))),
+        marker_(make_marker(SocketName::marker(self, marker_key_, in_user_namespace_))),
         liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {}
 
   ~ShmTransport() override {
@@ -63,7 +64,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   Presence locate(PeerIndex peer) override {
     const Address& address = peers_.address_of(peer);
     const auto marked = [&](bool in_user_namespace) {
-      return notifier_.exists(SocketName::marker(address, self_.key, in_user_namespace));
+      return notifier_.exists(SocketName::marker(address, marker_key_, in_user_namespace));
     };
     if (!in_user_namespace_ && marked(false)) return Presence::ours;
     const UntrustedSocket socket = connect_local_socket(SocketName::listener(address));
@@ -395,6 +396,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   const std::size_t most_unlisted_;
   const Duration sweep_interval_;
   const bool in_user_namespace_ = in_user_namespace();
+  const Secret marker_key_;
   BouncePool bounce_pool_;
   Doorbell doorbell_;
   Notifier notifier_;
