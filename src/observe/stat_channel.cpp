@@ -29,7 +29,26 @@ constexpr int kRestPerWork = 20;
 
 std::string contents_of(const fs::path& path) { return (std::ostringstream() << std::ifstream(path).rdbuf()).str(); }
 
-std::string visit(const fs::path& report_file, const fs::path& request_path, Time deadline) {
+/// One of another process's descriptors, pinned so that it cannot be swapped, but not yet opened. Opening it would use
+/// our rights, and root must not be led to read or write a file of that process's choosing.
+class PinnedDescriptor {
+ public:
+  PinnedDescriptor(const fs::path& link, std::string_view expected_kind)
+      : pinned_(own_or_throw(open(link.c_str(), O_PATH | O_CLOEXEC), "open " + link.string())) {
+    if (!fs::read_symlink(path()).string().starts_with(expected_kind)) {
+      throw Error(Errc::invalid_argument, fmt::format("{} does not belong to a Sennit domain", link.string()));
+    }
+  }
+
+  fs::path path() const { return fmt::format("/proc/self/fd/{}", pinned_.get()); }
+
+ private:
+  FileDescriptor pinned_;
+};
+
+std::string visit(const fs::path& report_link, const fs::path& request_link, Time deadline) {
+  const PinnedDescriptor report(report_link, "/memfd:"), request(request_link, "pipe:");
+  const fs::path report_file = report.path(), request_path = request.path();
   // With the reading end too, a process that dies meanwhile sends us no SIGPIPE.
   const FileDescriptor request_pipe =
       own_or_throw(open(request_path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "open " + request_path.string());

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "base/clock.hpp"
 #include "base/naming.hpp"
@@ -46,10 +47,21 @@ class Appender {
   off_t at_;
 };
 
+// Whoever can open the file can hold its lock, and so keep an endpoint from closing.
+FileDescriptor open_private(const std::string& path) {
+  FileDescriptor file = own_or_throw(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, S_IRUSR | S_IWUSR),
+                                     "open SENNIT_TRACE=" + path);
+  struct stat facts{};
+  if (fstat(file.get(), &facts) != 0 || (facts.st_uid != geteuid() && facts.st_uid != 0)) {
+    throw Error(Errc::bad_setting, fmt::format("SENNIT_TRACE={}: the file is another user's; name another", path));
+  }
+  return file;
+}
+
 }  // namespace
 
 Trace::Trace(const std::string& path)
-    : file_(own_or_throw(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666), "open SENNIT_TRACE=" + path)),
+    : file_(open_private(path)),
       to_wall_clock_(std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch()) {
   if (!Appender(file_.get()).holds_trace()) {
     throw Error(Errc::bad_setting, fmt::format("SENNIT_TRACE={}: the file is not a trace; name another", path));

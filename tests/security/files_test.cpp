@@ -1,0 +1,85 @@
+// Files through which another user of the machine could reach a process or the `sennit` command.
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "base/file_descriptor.hpp"
+#include "observe/stat_channel.hpp"
+#include "support/node.hpp"
+#include "support/process.hpp"
+
+namespace sennit::test {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+class SharedFolder : public testing::Test {
+ protected:
+  SharedFolder() {
+    fs::create_directory(folder);
+    fs::permissions(folder, fs::perms::all);
+    settings.trace = file;
+  }
+  ~SharedFolder() override { fs::remove_all(folder); }
+
+  void SetUp() override {
+    if (geteuid() != 0) GTEST_SKIP() << "needs root, to become another user";
+  }
+
+  const fs::path folder = fmt::format("/tmp/sennit-test-{}", getpid()), file = folder / "file";
+  Settings settings = private_settings("udp");
+};
+
+TEST_F(SharedFolder, AnotherUserCannotHoldTheLockOfATrace) {
+  Process owner([&](const Channel& test) {
+    umask(022);
+    const Node node(settings);
+    test.put();
+    test.get();
+  });
+  owner.channel().get();
+  Process([&](const Channel&) {
+    ASSERT_TRUE(setgid(kNobody) == 0 && setuid(kNobody) == 0);
+    const FileDescriptor trace(open(file.c_str(), O_RDONLY));
+    EXPECT_NE(flock(trace.get(), LOCK_EX), 0) << "closing the endpoint would wait for as long as we like";
+  }).join();
+  owner.channel().put();
+  owner.join();
+}
+
+TEST_F(SharedFolder, ATraceGoesNeitherToAnotherUsersFileNorThroughALink) {
+  std::ofstream(file).close();
+  ASSERT_EQ(chown(file.c_str(), kNobody, kNobody), 0);
+  Process([&](const Channel&) { EXPECT_THROW(Node{settings}, Error); }).join();
+  fs::remove(file);
+  fs::create_symlink(folder / "elsewhere", file);
+  Process([&](const Channel&) { EXPECT_THROW(Node{settings}, Error); }).join();
+  EXPECT_FALSE(fs::exists(folder / "elsewhere"));
+}
+
+TEST_F(SharedFolder, StatWritesToNoFileThatAProcessPassesOffAsItsPipe) {
+  std::ofstream(file) << "precious";
+  fs::permissions(file, fs::perms(0644));
+  Process impostor([&](const Channel& test) {
+    ASSERT_TRUE(setgid(kNobody) == 0 && setuid(kNobody) == 0);
+    const FileDescriptor readable(open(file.c_str(), O_RDONLY));
+    const FileDescriptor report(memfd_create(fmt::format("sennit-stat:{}", readable.get()).c_str(), 0));
+    test.put();
+    test.get();
+  });
+  impostor.channel().get();
+  EXPECT_THROW(observe::query_stat_channels(impostor.id(), 300ms), Error);
+  std::string text;
+  std::ifstream(file) >> text;
+  EXPECT_EQ(text, "precious");
+}
+
+}  // namespace
+}  // namespace sennit::test
