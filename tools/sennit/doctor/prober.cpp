@@ -82,7 +82,7 @@ void Prober::listen(Duration duration) {
     pollfd watched{provider_->wait_descriptor(), POLLIN, 0};
     if (provider_->prepare_to_sleep()) ::poll(&watched, 1, 1);
     for (const Arrival& arrival : std::span(arrivals).first(provider_->receive(arrivals))) {
-      if (arrival.from != other_ || arrival.packet_bytes < sizeof(Header)) continue;
+      if (arrival.bounced || arrival.from != other_ || arrival.packet_bytes < sizeof(Header)) continue;
       for (std::size_t at = 0; at + sizeof(Header) <= arrival.bytes.size(); at += arrival.packet_bytes) {
         handle(load<Header>(&arrival.bytes[at]), arrival.at.value_or(now()));
       }
