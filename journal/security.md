@@ -74,6 +74,46 @@ late. There are two fixes, since there were two faults.
 | A replay window (RFC 6479) | It needs consecutive numbers for each session, and a counter for each peer would cost 8 bytes for good. So a session that wakes starts at the highest number that any session has used. The receiver keeps 8 bytes for an idle peer, and only when it encrypts. |
 | Widening timestamps forwards | The same fault needed no attacker: a job that was suspended for 40 hours with data in flight saw its peers' clocks step back. A peer's timestamp is now taken as earlier only if it is within two minutes. |
 
+## A second review, after detours, bounces and shared liveness
+
+A reader who had written none of the code went through every socket, name and file that can be reached without the key.
+Each finding was first shown by a test that failed (`tests/security/{relay_port,files,outsiders}_test.cpp`).
+
+**A dead relay's port.** The first review accepted that whoever takes a dead process's port reads what is sent there,
+because those sessions are dead too. Detours broke that argument: a relay is sent packets of sessions between two *live*
+processes, and ranks exit all the time. One such packet gave away the session's id, and so every forgery.
+
+| option | |
+|---|---|
+| Let the envelope's tag cover the packet | It protects the way through the relay, but the forger sends straight to the receiver. |
+| Encrypt on detours | Every job would need a cipher and replay state, and the payload size would change with the path. |
+| Mask the id | A CRC is linear, so the checksum gives 32 of its bits back. |
+| **Mask the id and the checksum on the way to the relay** | Two SipHashes for each packet at each end of that hop, and no bytes. It is QUIC's header protection. |
+
+The mask is made from the envelope's tag and the packet's kind and offset, so the nonce in a hello does not unmask a data
+packet. What is left: the holder of the port reads the payloads, and if the relay restarts *on the same port* it can send
+altered copies of what it saw through it. The dissector no longer decodes this hop.
+
+**Spliced pages, by the same mistake.** A send buffer is used again once its bytes are acknowledged, on the argument that
+the receiver has then read them. On a detour the acknowledgement may be for a retransmission, while the first copy lies
+unread at the relay's port, in a container on the same kernel, and shows our later packets. Detours now copy. Left as it
+is: a burst that waits in a device queue until its retransmission by another flow is acknowledged leaves with newer
+bytes, for a holder of the key. Discarding the pages after every loss would close that, at the price of page faults on
+every lossy network.
+
+**The marker could be copied.** Its name was a keyed hash of the address, which nobody can work out, but which everybody
+can read in `/proc/net/unix`. A user with an account on two machines copied it from one to the other, and the remote peer
+then seemed local and was reported as `peer_exited`. The name now also depends on the boot id and the network namespace.
+
+**`sennit stat` as root wrote to any file.** It opened `/proc/PID/fd/N` for writing, for an N that the process named. The
+process needed only to hold a file open for reading. The descriptor is now pinned with `O_PATH` and must be an anonymous pipe.
+
+**The trace's lock.** The file was made with mode 0666 less the umask, and `flock` needs only a descriptor that reads. So
+any user could keep an endpoint in `close`, with the domain's lock held.
+
+Smaller ones: a forged envelope with a 64 KB body cost 8,000 SipHashes before it was refused; and `sennit doctor` took its
+own probes, returned by ICMP, for the other side's, and so for proof that the keys match (found by reading; it has no test).
+
 ## Encryption's cost
 
 `build/bin/micro-cipher`, one packet encrypted and then decrypted:
@@ -86,7 +126,35 @@ late. There are two fixes, since there were two faults.
 The guess was that deriving the key anew at each change of peer would be the cost to remove. It is 0.4 µs a side, once
 for each burst, beside a system call of several, so no cache of keys was built. What the night pays for is bulk: OpenSSL
 3.0 does 4.2 GB/s here (`openssl speed -evp aes-256-gcm`), its per-packet calls nearly halve that, and the payload can no
-longer be sent from where it lies. SECURITY.md has the night's figures.
+longer be sent from where it lies. The night's figures follow.
+
+## The night under encryption and under a flood
+
+These figures are from before the vector AES code ([encryption.md](encryption.md)).
+
+The night on 4 hosts of 2 ranks, in network namespaces on one machine that was busy with other work (load 60 to 160 on 32
+cores, so under `chrt -f 1`). Medians of 5 runs of 300 steps, in seconds, with their ranges.
+
+`bench/compare -c sennit sennit:SENNIT_ENCRYPT=1 -n clean wire lossy -r 5 --steps 300`, at eb377a4:
+
+| network | plain | encrypted | time |
+|---|---|---|---|
+| clean | 0.272 (0.236-0.285) | 0.517 (0.490-0.548) | 1.90x |
+| wire | 0.584 (0.577-0.694) | 0.779 (0.765-0.851) | 1.33x |
+| lossy | 0.709 (0.686-0.796) | 1.02 (0.912-1.21) | 1.44x |
+| shallow (3 runs of 100 steps) | 1.69 (1.66-1.70) | 1.69 (1.66-1.71) | 1.00x |
+
+`bench/flood`, at 6b3b8d5: a stranger aims 50,000 packets a second at rank 0. In bold, the speed that is kept.
+
+| flood | clean | lossy |
+|---|---|---|
+| none | 0.284 (0.231-0.300) | 0.667 (0.620-0.814) |
+| random bytes | 0.294 (0.265-0.300) **96%** | 0.801 (0.686-0.839) **83%** |
+| hellos with a wrong key | 0.267 (0.232-0.275) **106%** | 0.713 (0.678-0.999) **94%** |
+| the same, from forged addresses | 0.285 (0.254-0.313) **99%** | 0.718 (0.623-0.770) **93%** |
+| full packets with guessed ids | 0.293 (0.271-0.300) **97%** | 0.699 (0.595-0.832) **95%** |
+
+The ranges overlap, so differences of 10% here are noise.
 
 ## The fuzzers
 

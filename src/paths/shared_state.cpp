@@ -41,7 +41,11 @@ Departure SharedState::wrap(const Address& peer, const Path& path, Time now, Ste
                                 .echo = echo};
   sealed_ = key.seal(envelope, path.relayed ? path.next_hop : peer);
   const Path first_hop = path.relayed ? direct_path_to(path.next_hop, now) : path;
-  return {.to = first_hop.next_hop, .adapter = first_hop.adapter, .flow = first_hop.flow, .envelope = sealed_, .mask_key = path.relayed ? &key : nullptr};
+  return {.to = first_hop.next_hop,
+          .adapter = first_hop.adapter,
+          .flow = first_hop.flow,
+          .envelope = sealed_,
+          .mask_key = path.relayed ? &key : nullptr};
 }
 
 void SharedState::send_message(const Address& peer, Purpose purpose, Time now, ConstBytes body, Step step) {

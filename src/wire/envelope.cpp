@@ -15,7 +15,8 @@ SipHash hash_for(std::string_view purpose, const Secret& job_key) {
 
 }  // namespace
 
-EnvelopeKey::EnvelopeKey(const Secret& job_key) : hash_(hash_for("sennit path 1", job_key)), mask_hash_(hash_for("sennit path mask 1", job_key)) {}
+EnvelopeKey::EnvelopeKey(const Secret& job_key)
+    : hash_(hash_for("sennit path 1", job_key)), mask_hash_(hash_for("sennit path mask 1", job_key)) {}
 
 // A chain of keyed hashes, one for each word. It begins with the length, so no message is the prefix of another.
 std::uint64_t EnvelopeKey::tag_of(ConstBytes sealed, const Address& receiver, ConstBytes body) const {

@@ -135,7 +135,9 @@ TEST(AnotherUser, CannotMakeAPeerLookLocalWithNamesCopiedFromItsMachine) {
     sockaddr_un copy{.sun_family = AF_UNIX};
     name->copy(copy.sun_path + 1, sizeof copy.sun_path - 1);
     const auto size = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + name->size());
-    ASSERT_EQ(bind(copies.emplace_back(shm::open_local_socket(SOCK_DGRAM)).get(), reinterpret_cast<sockaddr*>(&copy), size), 0);
+    ASSERT_EQ(
+        bind(copies.emplace_back(shm::open_local_socket(SOCK_DGRAM)).get(), reinterpret_cast<sockaddr*>(&copy), size),
+        0);
   }
   ASSERT_GE(copies.size(), 3U);
 
