@@ -110,7 +110,7 @@ put one process in 30 in a crowd, and they refuted each rule that went by silenc
 
 My first test had senders that had just started, at 50 µs. When it failed I gave them a warm-up, as the real job had, and kept
 the first case at 30 µs. The independent review refused that as a replacement, rightly: the case was not wrong. It is back, disabled,
-and [listed as a known failure](../docs/promises.md#where-p4-is-known-to-fail).
+and listed as a known failure.
 
 On a fast network the gather takes 35 ms as before, but a first contact at 5% loss took 279 ms against 105 (at `7b278a1`).
 While a peer does count as swamped, a lost probe followed by a cut of nearly 5 s can fail its session. For such
