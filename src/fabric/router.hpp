@@ -54,7 +54,7 @@ class Router final : public TransportNotes {
     return record != nullptr && record->route != Route::none;
   }
   /// For a peer that we are not in contact with: a handshake that it began before now will open no session.
-  void void_handshakes(PeerIndex peer, Time now) {
+  void void_handshakes(PeerIndex peer, Time now) override {
     if (polled_datagrams_ != nullptr) polled_datagrams_->noted().void_handshakes(peer, now);
   }
 

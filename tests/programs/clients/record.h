@@ -63,7 +63,8 @@ static inline void record_done(uint64_t id, const char* status, int outcome, uin
 
 /* Writes down when this process did not run, so that starvation is known and not guessed. */
 static inline void* record_stalls(void* unused) {
-  for (double before = now(); unused == NULL;) {
+  (void)unused;
+  for (double before = now();;) {
     usleep(50000);
     const double after = now();
     if (after - before > 0.2) record("stall %.6f", before);
