@@ -37,6 +37,8 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [incast.md](incast.md): what thousands of simulated senders changed in grants and congestion.
 - [packing.md](packing.md): what may wait to share a packet.
 - [fewer-sends.md](fewer-sends.md): where a step's time goes, a way to measure 1%, and some thirty ideas of which four paid.
+- [coalescing.md](coalescing.md): one rule in place of three predictors of the caller's habits.
+- [ack-policy.md](ack-policy.md): from two or three packets for each small message to about 1.3.
 - [checksum.md](checksum.md): the CRC's real cost, and copying while summing.
 
 ## Providers

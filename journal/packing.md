@@ -1,5 +1,7 @@
 # What may wait for company
 
+[coalescing.md](coalescing.md) has since replaced rules 1 to 3.
+
 **The problem.** A packet costs the sender 4 to 6 µs of kernel time and the receiver 2, whatever it carries. In a step of
 the night a rank made 47 sends, of which 25 were small: receipts, and the ends of messages. P1 makes it worse than for the
 rivals, since every message needs a receipt. But a lone message must never wait, and what is held when the application goes

@@ -60,7 +60,10 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
 Process::~Process() { world_.scheduler.cancel(*this); }
 
 void Process::posted() {
-  if (messenger_.take_transmit_due()) transport_->transmit(clock_.read(world_.now()), Moment::posting);
+  if (!messenger_.take_transmit_due()) return;
+  const Time local = clock_.read(world_.now());
+  transport_->transmit(local, Moment::posting);
+  transport_->caller_left(local);
 }
 
 void Process::open_region(RegionKey key, Bytes memory, const RegionOptions& options) {
@@ -101,7 +104,10 @@ void Process::fire() {
   const Time local = clock_.read(now);
   ++turns_;
   bool busy = transport_->receive(local);
-  if (has_news_) busy |= transport_->transmit(local, Moment::returning);
+  if (has_news_) {
+    busy |= transport_->transmit(local, Moment::returning);
+    transport_->caller_left(local);
+  }
   has_news_ = false;
   const Time program_due = program_.run(now);
   continue_closing(now);

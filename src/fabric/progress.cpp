@@ -50,9 +50,15 @@ void Progress::poll(WaitPredicate predicate) {
     // A caller that spins in a loop of its own, as MPI does, yields its core as one that waits does, though it never
     // sleeps.
     const SpinPolicy::Step step = spin_.polled_in_vain(now);
-    rest(step);
+    // It may be doing a little work between its polls, so it is not made to idle. It is spared system calls instead.
+    if (step == SpinPolicy::Step::relax) {
+      poller_.rest_sockets(now);
+    } else {
+      rest(step);
+    }
     // Looking at memory alone is over so soon that the clock would take as long again.
-    return spin_.poll_ended(step == SpinPolicy::Step::spin && !poller_.made_system_call() ? now : poller_.read_clock());
+    return spin_.poll_ended(step != SpinPolicy::Step::offer_core && !poller_.made_system_call() ? now
+                                                                                                : poller_.read_clock());
   }
 }
 

@@ -72,6 +72,7 @@ class Router final : public TransportNotes {
    public:
     Gate(Router& router, Route route) : router_(router), client_(router.client_), route_(route) {}
 
+    CallerState caller_state() const override { return client_.caller_state(); }
     Backlog backlog(PeerIndex peer) const override { return serves(peer) ? client_.backlog(peer) : Backlog{}; }
     bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) override {
       return serves(peer) && client_.next_record(peer, payload_room, record);

@@ -24,6 +24,8 @@ constexpr int kQuietPerPoll = 256;
 constexpr Duration kLongestPollGap = 200us;
 constexpr std::size_t kMostAlwaysPolled = 8;
 constexpr int kSpinPolls = 16;
+// Hundreds of small messages. The rest is left to the next call, or to the progress thread.
+constexpr int kMostSlicesBeforeLeaving = 16;
 constexpr int kMostWakesPerPass = 64;
 
 }  // namespace
@@ -90,7 +92,8 @@ bool TransportPoller::receive(Time now) {
   for_each_awake([&](PolledTransport& polled) {
     const bool cheap = polled.cost_ == PolledTransport::Cost::memory;
     const Duration quiet = now - polled.last_traffic_;
-    polled.polled_ = cheap || quiet < kQuietAfter || all_quiet || (full_pass && now >= polled.next_poll_);
+    const bool due = quiet < kQuietAfter || all_quiet || (full_pass && now >= polled.next_poll_);
+    polled.polled_ = cheap || (due && now >= sockets_rest_until_);
     if (polled.polled_ && !cheap) {
       polled.next_poll_ = all_quiet ? now : now + std::min(quiet / kQuietPerPoll, kLongestPollGap);
       made_system_call_ = true;
@@ -128,9 +131,22 @@ bool TransportPoller::transmit(Time now, Moment moment) {
     // Datagrams carry timestamps, and taking in a batch of them takes a while.
     if (polled.cost_ == PolledTransport::Cost::system_call && polled.last_traffic_ >= clock_) now = read_clock();
     polled.polled_ = true;
-    if (!polled.transport_.transmit(now, moment)) return;
+    polled.holding_ = false;
+    const bool leaving = moment != Moment::waiting && polled.cost_ == PolledTransport::Cost::system_call;
+    if (!(leaving ? transmit_and_leave(polled, now, moment) : polled.transport_.transmit(now, moment))) return;
     more = polled.noted_ = true;
   });
+  return more;
+}
+
+bool TransportPoller::transmit_and_leave(PolledTransport& polled, Time now, Moment moment) {
+  bool more = true;
+  for (int slices = 0; more && slices < kMostSlicesBeforeLeaving; ++slices) {
+    more = polled.transport_.transmit(now, moment);
+    now = read_clock();
+  }
+  polled.transport_.caller_left(now);
+  polled.holding_ = polled.transport_.next_deadline() <= now;
   return more;
 }
 
@@ -146,11 +162,14 @@ bool TransportPoller::transmit_posted() {
   posts_waiting_ = 0;
   bool left = false;
   for_each_awake([&](PolledTransport& polled) {
-    if (!std::exchange(polled.noted_, false)) return;
+    // What a transport holds back for the caller's next step depends on every post, also on those to other transports.
+    if (!std::exchange(polled.noted_, false) && !polled.holding_) return;
     const bool cheap = polled.cost_ == PolledTransport::Cost::memory;
     const Time now = cheap ? clock_ : read_clock();
     if (!cheap) polled.last_traffic_ = now;  // An answer is on its way.
-    left |= polled.transport_.transmit(now, Moment::posting) || polled.transport_.next_deadline() <= now;
+    const bool more =
+        cheap ? polled.transport_.transmit(now, Moment::posting) : transmit_and_leave(polled, now, Moment::posting);
+    left |= more || polled.transport_.next_deadline() <= now;
   });
   return left;
 }

@@ -78,7 +78,8 @@ class PolledTransport {
   bool awake_ = false;
   bool noted_ = false;
   bool broken_ = false;
-  bool polled_ = false;  ///< In this pass.
+  bool holding_ = false;  ///< It held something back when the caller last left.
+  bool polled_ = false;   ///< In this pass.
   Time last_traffic_{};
   Time next_poll_{};
   Time alarm_ = kNever;  ///< Its earliest entry among the set's alarms.
@@ -117,6 +118,11 @@ class TransportPoller {
     for (const auto& [descriptor, polled] : by_descriptor_) visit(*polled);
   }
 
+  /// After a pass that found nothing: the passes of the next moment leave out the transports that cost a system call.
+  void rest_sockets(Time now) {
+    if (now >= sockets_rest_until_) sockets_rest_until_ = now + kSocketRest;
+  }
+
   /// A fresh reading of the clock.
   Time read_clock();
   /// The last reading, unless that is more than a few milliseconds old. It is several times cheaper.
@@ -127,10 +133,13 @@ class TransportPoller {
  private:
   friend PolledTransport;
 
+  static constexpr Duration kSocketRest = std::chrono::microseconds(2);  // A few times what an empty read costs.
   static constexpr unsigned kMostPostsWaiting = 16;
   static constexpr unsigned kPostsWorthASystemCall = 2 * kMostPostsWaiting;  ///< Once in a run.
 
   void transmit_early();
+  /// Lets a transport send what must not wait for the caller's return. Returns whether it would have gone on.
+  bool transmit_and_leave(PolledTransport& polled, Time now, Moment moment);
   void wake(PolledTransport& polled);
   void unpark_ready(Time now);
   void park_quiet(Time now, Duration quiet_for);
@@ -144,6 +153,7 @@ class TransportPoller {
   Time clock_{};
   Time busy_until_{};  ///< Until then, some transport counts as busy.
   Time next_full_pass_{};
+  Time sockets_rest_until_{};
   PolledTransport* last_busy_ = nullptr;
   unsigned posts_waiting_ = 0;
   bool made_system_call_ = false;

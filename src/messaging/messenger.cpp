@@ -130,6 +130,13 @@ void Messenger::measure(Gauges& gauges) const {
 
 std::vector<Pending> Messenger::pending(std::size_t limit) const { return list_pending(*parts_, limit); }
 
+CallerState Messenger::caller_state() const {
+  return {.posted_bytes = parts_->requests.posted_bytes(),
+          .posts = parts_->requests.posts(),
+          .awaited_sends = parts_->requests.signaled(),
+          .receives = static_cast<std::uint32_t>(parts_->matcher.receives().all().lent())};
+}
+
 [[gnu::flatten]] Backlog Messenger::backlog(PeerIndex peer) const {
   return parts_->shared.peer_states.inspect(peer, [](const PeerState& peer_state) { return backlog_of(peer_state); });
 }

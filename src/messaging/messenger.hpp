@@ -97,6 +97,7 @@ class Messenger final : public TransportClient {
 
   // For the transport.
 
+  CallerState caller_state() const override;
   Backlog backlog(PeerIndex peer) const override;
   bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) override;
   void released(std::uint64_t loan) override;

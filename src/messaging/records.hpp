@@ -175,12 +175,18 @@ struct Flush {
 
 #pragma pack(pop)
 
+constexpr bool draws_response(RecordKind kind) {
+  using enum RecordKind;
+  return kind == message || kind == message_head || (kind >= read && kind <= rma_more);
+}
+
 inline void begin_header(OutRecord& record, RecordKind kind, std::uint8_t flags = 0) {
   record.header[0] = static_cast<std::byte>(static_cast<std::uint8_t>(kind) | flags);
   record.header_size = 1;
   record.payload = {};
   record.loan = 0;
   record.changing = false;
+  record.draws_response = draws_response(kind);
 }
 
 template <class Fields>

@@ -29,7 +29,7 @@ void PathClient::send(const paths::Departure& departure, ConstBytes body) {
 
 bool PathClient::owes_answer(const Address& peer) const {
   const ActiveSession* active = active_session_with(shared_, shared_.peers.find(peer));
-  return active != nullptr && active->in.urgency() != AckUrgency::none;
+  return active != nullptr && active->in.acks.urgency() != AckUrgency::none;
 }
 
 bool PathClient::knows(const Address& peer) const { return shared_.peers.find(peer).has_value(); }

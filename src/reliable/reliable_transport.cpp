@@ -47,7 +47,7 @@ class ReliableTransport final : public Transport {
   void void_handshakes(PeerIndex peer, Time now) override { shared_.sessions.void_challenges(peer, now); }
 
   [[gnu::flatten]] bool receive(Time now) override {
-    shared_.autocork.called(now, false);
+    shared_.coalescing.polling(now);
     const Statistics& totals = shared_.statistics;
     const std::uint64_t most_packets = totals.packets_received + kPacketsWhenFarBehind;
     const std::uint64_t enough_bytes = totals.bytes_received + kBytesWorthAnswering;
@@ -74,6 +74,8 @@ class ReliableTransport final : public Transport {
     if (handshake_.has_unsent()) handshake_.send_unsent(now);
     return tx_scheduler_.run(now, moment, arrivals_flowing) || !wanted_.empty() || can_send_hellos();
   }
+
+  void caller_left(Time now) override { shared_.coalescing.caller_left(now); }
 
   Time next_deadline() const override {
     if (!wanted_.empty() || can_send_hellos()) return Time{};
@@ -140,8 +142,7 @@ class ReliableTransport final : public Transport {
     const Time arrived = std::min(arrival.at.value_or(now), now);
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
     shared_.statistics.bytes_received += arrival.bytes.size();
-    if (arrival.bytes.size() > 2 * packet_bytes) shared_.autocork.saw_bulk(now);
-    shared_.autocork.saw_backlog(now - arrived);
+    tx_scheduler_.saw_arrival_wait(now - arrived);
     std::optional<PacketInput> input;
     std::uint64_t input_id = 0;
     for (Bytes rest = arrival.bytes; !rest.empty();) {

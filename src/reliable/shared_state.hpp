@@ -6,7 +6,7 @@
 #include "reliable/congestion/receiver_credit.hpp"
 #include "reliable/path_client.hpp"
 #include "reliable/recovery/network_estimates.hpp"
-#include "reliable/send/autocork.hpp"
+#include "reliable/send/coalescing.hpp"
 #include "reliable/send/device_buffers.hpp"
 #include "reliable/send/packet_builder.hpp"
 #include "reliable/send/ready_list.hpp"
@@ -53,7 +53,7 @@ struct SharedState {
   CongestionControl congestion;
   GrantScheduler grants;
   ReadyList ready_list;
-  Autocork autocork;
+  Coalescing coalescing;
   Pool<SentRecord> records;
   PagePool pages;
   PathClient path_client{*this};

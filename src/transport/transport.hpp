@@ -37,6 +37,8 @@ struct OutRecord {
   std::uint64_t loan = 0;
   /// The payload lies in a region that may be written meanwhile: copy it before checksumming, and never lend it on.
   bool changing = false;
+  /// The peer's client will send a record in response as soon as it can, on which an acknowledgement can ride.
+  bool draws_response = false;
 };
 
 /// What the client could send to one peer now, given room.
@@ -57,10 +59,19 @@ struct Landing {
   bool scratch = false;
 };
 
+/// What the application has pending, by which a transport can tell one place in a program from another.
+struct CallerState {
+  std::uint64_t posted_bytes = 0;   ///< The payload of sends and writes so far.
+  std::uint32_t posts = 0;          ///< Sends, reads, writes and atomics so far. It wraps.
+  std::uint32_t awaited_sends = 0;  ///< Those of them that are pending, and will have a completion.
+  std::uint32_t receives = 0;
+};
+
 class TransportClient {
  public:
   virtual ~TransportClient() = default;
 
+  virtual CallerState caller_state() const { return {}; }
   virtual Backlog backlog(PeerIndex peer) const = 0;
   /// Fills in the next record, with at most `payload_room` bytes of payload, or returns false. With no room, only
   /// urgent records that have no payload are given: delivery ACKs, pulls, requests. Called only in an open session.
@@ -133,8 +144,10 @@ class Transport : public TransportNotes {
 
   /// Takes in what has arrived. Returns whether there was anything.
   virtual bool receive(Time now) = 0;
-  /// Runs timers, and sends. Returns whether more could be sent at once.
+  /// Runs timers, and sends. Returns whether it should be called again at once, even if the caller is about to leave.
   virtual bool transmit(Time now, Moment moment) = 0;
+  /// After the last `transmit` of a post, or before completions are returned: the application has control from now on.
+  virtual void caller_left(Time /*now*/) {}
   /// When `transmit(…, waiting)` is next needed if nothing arrives; in the past if something is held back.
   virtual Time next_deadline() const = 0;
 

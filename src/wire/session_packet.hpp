@@ -37,14 +37,16 @@ struct Header {
 
 /// What an ACK frame asks of its reader.
 enum class AckRequest : std::uint8_t {
-  nothing,   ///< Acknowledge within `kMaxAckDelay`.
-  ack_soon,  ///< Acknowledge once you have nothing better to do.
+  nothing,      ///< Acknowledge within `kMaxAckDelay`.
+  ack_shortly,  ///< Acknowledge within `kShortAckDelay`.
+  ack_soon,     ///< Acknowledge once you have nothing better to do.
   ack_now,
   fin,    ///< I am closing, and have all that I need. End the session.
   reset,  ///< I have given this session up.
 };
 
 inline constexpr Duration kMaxAckDelay = std::chrono::milliseconds(2);
+inline constexpr Duration kShortAckDelay = std::chrono::microseconds(100);  // journal/ack-policy.md
 
 struct AckFrame {
   static constexpr std::size_t kFixedBytes = 30;

@@ -16,8 +16,8 @@ TEST(SendState, StopsProbingOnceAnyCopyOfItsRequestIsAnswered) {
   const auto request = [&] {
     const wire::Timestamp timestamp = out.next_timestamp(now);
     wire::AckFrame ack;
-    out.describe(ack, 100'000, true, network);
-    out.arm_pto(true, now, network);
+    out.describe(ack, 100'000, TurnEnd{}, network);
+    out.arm_pto(wire::AckRequest::ack_soon, now, network);
     return timestamp;
   };
   wire::AckFrame answer;

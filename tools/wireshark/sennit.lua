@@ -11,7 +11,7 @@ local SESSION, HELLO, ENVELOPE = 0, 1, 8
 local KINDS = { [0] = "session", "hello", "no-session", "refusal", [ENVELOPE] = "envelope" }
 local PURPOSES = { [0] = "deliver", "forward", "relayed", "relay query", "relay report", "adapter list" }
 local FORWARD, LAST_PURPOSE_WITH_PACKET = 1, 2
-local ASKS = { [0] = "nothing", "acknowledge soon", "acknowledge now", "FIN", "reset" }
+local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "acknowledge now", "FIN", "reset" }
 
 -- A layout lists fields as name:bytes. One with a question mark is there only with immediate data.
 local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 from:16 from_port:2 to:16 to_port:2 "

@@ -63,6 +63,7 @@ struct Request {
   };
 
   Envelope envelope() const { return {tag, peer, untagged}; }
+  bool is_signaled() const { return !injected && !quiet; }
   bool is_rma() const { return operation != Operation::send; }
   /// The size as the application sees it.
   std::uint64_t size() const { return operation == Operation::atomic ? count * size_of(type) : buffer.size; }

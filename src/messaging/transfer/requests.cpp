@@ -80,6 +80,8 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
       !options.fence && peer_state.requests[Stage::fenced].empty()) {
     unawaited_.add(*request);
   }
+  ++posts_;
+  signaled_ += request->is_signaled() ? 1 : 0;
   admitted = request;
   return Errc::ok;
 }
@@ -205,6 +207,7 @@ void Requests::complete(Request& request) {
       shared_.report(completion, request.peer, request.counter, request.quiet);
     }
   }
+  signaled_ -= request.is_signaled() ? 1 : 0;
   places_.give_back(1);
   copies_.give_back(copied_bytes(request));
   shared_.buffers.release(request.buffer);

@@ -43,6 +43,7 @@ class Requests {
       return refusal;
     }
     describe(*request);
+    posted_bytes_ += request->until;
     start_or_fence(*peer_state, *request);
     return {};
   }
@@ -97,6 +98,10 @@ class Requests {
 
   std::size_t pings() const { return pings_; }
   const Slab<Request>& all() const { return slab_; }
+  std::uint64_t posted_bytes() const { return posted_bytes_; }
+  std::uint32_t posts() const { return posts_; }
+  /// How many of the pending requests will put their success in a completion queue.
+  std::uint32_t signaled() const { return signaled_; }
   InjectLedger& injects() { return injects_; }
 
  private:
@@ -112,6 +117,9 @@ class Requests {
   Quota places_;
   Quota copies_;
   InjectLedger injects_;
+  std::uint64_t posted_bytes_ = 0;
+  std::uint32_t posts_ = 0;
+  std::uint32_t signaled_ = 0;
   UnawaitedSends unawaited_{slab_};
   std::size_t pings_ = 0;
 };

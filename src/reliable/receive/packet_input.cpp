@@ -160,6 +160,8 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
       schedule_ack(AckUrgency::now);
     }
   }
+  const bool prompt = ack.ack_request == wire::AckRequest::ack_shortly || ack.ack_request == wire::AckRequest::ack_soon;
+  if (prompt && sample_.new_bytes != 0) active_.in.acks.peer_started_timer(arrived_);
   obey(ack.ack_request);
 }
 
@@ -174,6 +176,9 @@ void PacketInput::note_path_works() {
 void PacketInput::obey(wire::AckRequest ack_request) {
   switch (ack_request) {
     case wire::AckRequest::nothing:
+      break;
+    case wire::AckRequest::ack_shortly:
+      schedule_ack(AckUrgency::shortly);
       break;
     case wire::AckRequest::ack_soon:
       schedule_ack(AckUrgency::soon);
@@ -225,7 +230,7 @@ void PacketInput::finish() {
   if (!active_.in.reassembly.ranges().empty() && urgency_ != AckUrgency::none && is_evidence)
     schedule_ack(AckUrgency::now);
 
-  active_.in.schedule_ack(urgency_, now_);
+  active_.in.acks.schedule(urgency_, now_);
   active_.in.time_gap(now_);
   if (shared_.grants.waiting() >= shared_.options.most_waiters && active_.in.turn_away())
     ++shared_.statistics.requests_turned_away;

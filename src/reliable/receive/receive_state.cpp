@@ -96,11 +96,6 @@ void ReceiveState::time_gap(Time now) {
   }
 }
 
-void ReceiveState::schedule_ack(AckUrgency urgency, Time now) {
-  if (urgency_ == AckUrgency::none && urgency == AckUrgency::delayed) ack_due_ = now + wire::kMaxAckDelay;
-  urgency_ = std::max(urgency_, urgency);
-}
-
 std::span<const wire::Range> ReceiveState::blocks_to_report() const {
   return reassembly.ranges().first(
       std::min(reassembly.ranges().size(), credit.stalled ? kFewSackBlocks : kMostSackBlocks));
@@ -116,8 +111,7 @@ void ReceiveState::describe(AckFrame& ack, const GrantScheduler& grants, Time no
   ack.echo = timestamp_;
   ack.ack_delay = timestamp_ ? std::max(now - timestamp_arrived_, Duration::zero()) : Duration::zero();
   ack.reordering = reordering_;
-  urgency_ = AckUrgency::none;
-  ack_due_ = kNever;
+  acks.sent();
 }
 
 void ReceiveState::expect(bool afresh, Duration pto, Time now, NetworkEstimates& network) {
@@ -133,10 +127,7 @@ void ReceiveState::expect(bool afresh, Duration pto, Time now, NetworkEstimates&
 }
 
 bool ReceiveState::run_timers(Time now, GrantScheduler& grants, NetworkEstimates& network) {
-  if (now >= ack_due_) {
-    ack_due_ = kNever;
-    urgency_ = AckUrgency::now;
-  }
+  acks.run_timer(now);
   // The unluckiest of a thousand senders ends an incast, so in a storm only one wait in four is made longer.
   const bool steady = network.high_random_loss && credit.stalled && network.random.chance(0.75);
   if (!grant_timer_.expire(now, !steady)) return false;
@@ -150,7 +141,7 @@ bool ReceiveState::run_timers(Time now, GrantScheduler& grants, NetworkEstimates
 }
 
 bool ReceiveState::idle() const {
-  return urgency_ == AckUrgency::none && reassembly.ranges().empty() && position.between_records() &&
+  return acks.urgency() == AckUrgency::none && reassembly.ranges().empty() && position.between_records() &&
          credit.demand <= credit.arrived;
 }
 

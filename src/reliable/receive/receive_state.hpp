@@ -3,18 +3,11 @@
 #include "reliable/congestion/receiver_credit.hpp"
 #include "reliable/receive/reassembly.hpp"
 #include "reliable/receive/record_reader.hpp"
+#include "reliable/recovery/ack_policy.hpp"
 #include "reliable/recovery/network_estimates.hpp"
 #include "reliable/recovery/probe_timeout.hpp"
 
 namespace sennit::reliable {
-
-/// How soon a peer is to hear what we have received.
-enum class AckUrgency : std::uint8_t {
-  none,
-  delayed,  ///< With the next packet, or after `kMaxAckDelay`.
-  soon,     ///< With the next packet, or when we have nothing better to do.
-  now,
-};
 
 /// The receiving half of an active session: what has arrived, what the peer was granted, and what it has yet to be
 /// told.
@@ -26,6 +19,7 @@ class ReceiveState {
   Reassembly reassembly;
   RecordPosition position;
   Credit credit;
+  AckSchedule acks;
   /// A gap in this stream looked like a full queue. It counts as one when a retransmission proves it to be loss.
   bool suspects_overflow = false;
   bool striped = false;  ///< It comes by several adapters.
@@ -56,8 +50,6 @@ class ReceiveState {
   /// How long the stream's next byte is known to have been sent, and has not come.
   Duration stuck_for(Time now) const { return stuck_since_ == kNever ? Duration::zero() : now - stuck_since_; }
 
-  void schedule_ack(AckUrgency urgency, Time now);
-  AckUrgency urgency() const { return urgency_; }
   /// Fills in our half of an ACK frame.
   void describe(wire::AckFrame& ack, const GrantScheduler& grants, Time now);
   std::size_t ack_bytes() const;
@@ -66,7 +58,7 @@ class ReceiveState {
   void expect(bool afresh, Duration pto, Time now, NetworkEstimates& network);
   /// Returns whether the peer should be asked where its bytes are.
   bool run_timers(Time now, GrantScheduler& grants, NetworkEstimates& network);
-  Time next_deadline() const { return std::min(ack_due_, grant_timer_.deadline()); }
+  Time next_deadline() const { return std::min(acks.deadline(), grant_timer_.deadline()); }
 
   ProbeTimeout& grant_timeout() { return grant_timer_; }
 
@@ -86,9 +78,8 @@ class ReceiveState {
   wire::Offset stuck_at_ = 0;
   Time stuck_since_ = kNever;
   Duration reordering_{};
-  Time ack_due_ = kNever;
+
   ProbeTimeout grant_timer_;
-  AckUrgency urgency_ = AckUrgency::none;
 };
 
 }  // namespace sennit::reliable

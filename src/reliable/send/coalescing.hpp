@@ -1,55 +1,48 @@
+// Decides what may be held back, so that it shares a packet with what follows.
+//
+// A send costs the kernel about ten microseconds whatever it carries, so an exchange of many messages with few peers
+// is far cheaper if each peer's leave together. Nagle's algorithm and Linux's autocorking wait for an event of the
+// network to release what they hold. Here the release is the application's next call, which may be a long time coming.
+//
+// So there is one rule: hold only while the delay that this is expected to cause is less than the time that sending
+// each thing at once would have taken. The caller would have spent that time in the kernel anyway, so the last message
+// of a run leaves no later than it would have. Otherwise every small thing that a peer waits for is sent before the
+// caller leaves, and a post that is likely to be alone never waits. journal/coalescing.md has the measurements.
 #pragma once
 
-#include <cstdint>
-
-#include "reliable/send/post_batch.hpp"
-#include "transport/transport.hpp"
+#include "reliable/send/absence_estimator.hpp"
 
 namespace sennit::reliable {
 
-/// Decides for one active session what is worth holding back for a moment, because a packet costs microseconds of
-/// kernel time whatever it carries. Three things are: an acknowledgement that nobody is blocked on; a delivery ACK, if
-/// this peer's messages have lately drawn an immediate reply that it can ride on; and the second and later messages of
-/// a run of posts. A lone message never waits, and nothing does once the caller has time on its hands.
 class Coalescing {
  public:
-  static constexpr Duration kLongestHold = std::chrono::microseconds(100);
+  static constexpr Duration kLongestHold = AbsenceEstimator::kLongest;
 
-  /// `burst_bytes` is as much as one system call can take.
-  bool holds(const Backlog& backlog, Moment moment, const PostBatch& run, std::size_t burst_bytes, Time now) {
-    const bool held_before = held_since_ != kNever;
-    if (!held_before) held_since_ = now;
-    learn(backlog, moment, held_before, now);
-    if (moment == Moment::waiting || now - held_since_ >= kLongestHold) return false;
-    if (backlog.bytes == 0) return true;
-    if (backlog.only_delivery_acks && prompt_replies_ >= kRepliesToTrust) return true;
-    return moment == Moment::posting && run.extend(latest_post_, now) && backlog.bytes < burst_bytes;
+  enum class Plan : std::uint8_t {
+    send_all,         ///< The caller is idle, or is leaving for long.
+    hold_acks,        ///< Send data, but hold acknowledgements and delivery ACKs for data to ride on.
+    hold_everything,  ///< More posts are coming.
+  };
+
+  void polling(Time now) { absence_.polling(now); }
+  void caller_left(Time now) { absence_.left(now); }
+
+  /// For a caller that is about to leave. `sends` is how many it would take to send all that is ready or held.
+  Plan leaving(const CallerState& state, Moment moment, std::size_t sends, Time now);
+  /// For a caller that stays. While it is `occupied` with reading or with bulk, more is likely to join an ACK.
+  Plan waiting(bool occupied) {
+    posts_held_ = 0;
+    return occupied ? Plan::hold_acks : Plan::send_all;
   }
-
-  void sent() { held_since_ = kNever; }
-  Time held_since() const { return held_since_; }
 
  private:
-  static constexpr Duration kPromptReply = std::chrono::microseconds(30);
-  static constexpr std::uint8_t kRepliesToTrust = 2;
+  AbsenceEstimator absence_;
+  std::uint64_t posted_bytes_ = 0;  ///< As `CallerState` last gave it.
 
-  void learn(const Backlog& backlog, Moment moment, bool held_before, Time now) {
-    if (backlog.bytes == 0) return;
-    if (backlog.only_delivery_acks) {
-      const bool no_reply_came = delivery_ack_at_ != kNever && (!held_before || moment == Moment::waiting);
-      if (no_reply_came) prompt_replies_ = 0;
-      if (!held_before || delivery_ack_at_ == kNever) delivery_ack_at_ = now;
-    } else if (delivery_ack_at_ != kNever) {
-      const bool prompt = moment == Moment::posting && now - delivery_ack_at_ < kPromptReply;
-      prompt_replies_ = prompt ? prompt_replies_ + (prompt_replies_ < kRepliesToTrust ? 1 : 0) : 0;
-      delivery_ack_at_ = kNever;
-    }
-  }
-
-  Time held_since_ = kNever;
-  Time delivery_ack_at_ = kNever;  ///< When a delivery ACK was ready that no reply has followed yet.
-  PostBatch::Latest latest_post_;
-  std::uint8_t prompt_replies_ = 0;  ///< In a row.
+  // The run of posts that is being held.
+  std::size_t posts_held_ = 0;
+  std::uint64_t bytes_held_ = 0;
+  Time first_post_at_{};
 };
 
 }  // namespace sennit::reliable

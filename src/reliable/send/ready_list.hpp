@@ -11,41 +11,64 @@ class ReadyList {
   /// The active session may have something new.
   void mark_ready(ActiveSession& active) {
     if (active.held) drop_quick(active);
-    if (!active.quick_hook.linked()) quick_.push_back(active);
+    if (active.quick_hook.linked()) return;
+    quick_.push_back(active);
+    ++small_;
   }
   void hold(ActiveSession& active) {
     active.held = true;
     held_.push_back(active);
+    ++small_;
   }
   void add_bulk(ActiveSession& active) {
-    if (!active.bulk_hook.linked()) bulk_.push_back(active);
+    if (active.bulk_hook.linked()) return;
+    bulk_.push_back(active);
+    ++large_;
   }
   void release_held() {
     while (!held_.empty()) mark_ready(*held_.front());
   }
   void forget(ActiveSession& active) {
     drop_quick(active);
-    if (active.bulk_hook.linked()) bulk_.remove(active);
+    if (active.bulk_hook.linked()) drop_bulk(active);
   }
 
-  ActiveSession* next_quick() { return quick_.pop_front(); }
-  ActiveSession* next_bulk() { return bulk_.pop_front(); }
+  ActiveSession* next_quick() {
+    ActiveSession* active = quick_.front();
+    if (active) drop_quick(*active);
+    return active;
+  }
+  ActiveSession* next_bulk() {
+    ActiveSession* active = bulk_.front();
+    if (active) drop_bulk(*active);
+    return active;
+  }
   const ActiveSession* first_held() const { return held_.front(); }
   /// Whether the active session would get the next turn for bulk.
   bool is_next(const ActiveSession& active) const { return bulk_.empty() || bulk_.front() == &active; }
+  /// Sessions that are ready or held, and those with bulk.
+  std::size_t small() const { return small_; }
+  std::size_t large() const { return large_; }
+  bool has_quick() const { return !quick_.empty(); }
   bool has_bulk() const { return !bulk_.empty(); }
   bool has_work() const { return !quick_.empty() || !bulk_.empty(); }
   static bool lists(const ActiveSession& active) { return active.quick_hook.linked() || active.bulk_hook.linked(); }
 
  private:
   void drop_quick(ActiveSession& active) {
-    if (active.quick_hook.linked()) (active.held ? held_ : quick_).remove(active);
-    active.held = false;
+    if (!active.quick_hook.linked()) return;
+    (std::exchange(active.held, false) ? held_ : quick_).remove(active);
+    --small_;
+  }
+  void drop_bulk(ActiveSession& active) {
+    bulk_.remove(active);
+    --large_;
   }
 
   IntrusiveList<ActiveSession, &ActiveSession::quick_hook> quick_;
   IntrusiveList<ActiveSession, &ActiveSession::quick_hook> held_;
   IntrusiveList<ActiveSession, &ActiveSession::bulk_hook> bulk_;
+  std::size_t small_ = 0, large_ = 0;
 };
 
 }  // namespace sennit::reliable

@@ -58,7 +58,8 @@ void SendState::sent_retransmission(std::size_t bytes, wire::Timestamp timestamp
   loss_detector.retransmitted(bytes, timestamp);
 }
 
-void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, bool stopping, const NetworkEstimates& network) {
+void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, const std::optional<TurnEnd>& end,
+                         const NetworkEstimates& network) {
   ack.sent = sent_;
   ack.backlog = stream.end() - sent_ + backlog;
   const wire::Offset demand = ack.sent + ack.backlog;
@@ -68,17 +69,22 @@ void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, bool stoppi
   if (requests && (must_request() || request_timestamp_ == 0)) request_timestamp_ = timestamp_;
   told_demand_ = starved ? demand : 0;
 
-  const bool wants_prompt_ack = network.lossy() || echoed_ == 0;
-  if (must_probe_) {
+  if (std::exchange(must_probe_, false)) {
     ack.ack_request = wire::AckRequest::ack_now;
-  } else if (stopping && (requests || (wants_prompt_ack && !idle()))) {
+  } else if (end && (requests || (echoed_ == 0 && end->has_data))) {
     ack.ack_request = wire::AckRequest::ack_soon;
+  } else if (end && network.lossy()) {
+    ack.ack_request = ack_request_under_loss(*end, network);
   }
-  must_probe_ = false;
 }
 
-void SendState::arm_pto(bool prompt, Time gone, NetworkEstimates& network) {
-  prompt_timestamp_ = prompt ? timestamp_ : 0;
+void SendState::arm_pto(wire::AckRequest request, Time gone, NetworkEstimates& network) {
+  // An earlier request stays in force until it is answered.
+  if (request != wire::AckRequest::nothing) {
+    prompt_timestamp_ = timestamp_;
+    prompt_end_ = sent_;
+    prompt_delay_ = request == wire::AckRequest::ack_shortly ? wire::kShortAckDelay : Duration::zero();
+  }
   restart_timer(gone, network);
 }
 
@@ -93,7 +99,7 @@ void SendState::restart_timer(Time now, NetworkEstimates& network) {
     const bool wants_prompt_ack = prompt_timestamp_ != 0 && (network.lossy() || (echoed_ == 0 && probe_.level() > 0));
     probe_.start(now,
                  rtt_.pto() + network.time_to_answer() + retransmission_delay +
-                     (wants_prompt_ack ? Duration::zero() : NetworkEstimates::kDelayedAckWait),
+                     (wants_prompt_ack ? prompt_delay_ : NetworkEstimates::kDelayedAckWait),
                  network.random);
   } else {
     // A peer that has our request repeats a grant that is lost. In case it has forgotten us, keepalives repeat the
@@ -123,7 +129,8 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
     if (ack.ack_delay) {
       const Duration sample = std::max(arrived - wire::time_of(echoed_) - *ack.ack_delay, Duration::zero());
       sample_ = sample;
-      if (echoed_ == prompt_timestamp_) network.saw_answer_held(*ack.ack_delay);
+      if (echoed_ == prompt_timestamp_)
+        network.saw_answer_held(std::max(*ack.ack_delay - prompt_delay_, Duration::zero()));
       rtt_.add(sample);
       network.typical_rtt.add(sample);
       network.min_rtt = std::min(network.min_rtt, sample);
@@ -133,6 +140,7 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
     progressed_at_ = now;
     failed_retransmissions_ = 0;
   }
+  if (ack.cumulative_ack >= prompt_end_ && request_timestamp_ == 0) prompt_timestamp_ = 0;
   const bool news = ack.cumulative_ack >= stream.acknowledged() && loss_detector.acknowledge(ack);
   detect_lost(now, network);
   if (answers || news) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "reliable/recovery/ack_policy.hpp"
 #include "reliable/recovery/loss_detector.hpp"
 #include "reliable/recovery/network_estimates.hpp"
 #include "reliable/recovery/probe_timeout.hpp"
@@ -41,10 +42,11 @@ class SendState {
   wire::Timestamp next_timestamp(Time now, std::uint8_t lane = 0);
   void sent_new(std::size_t bytes, wire::Timestamp timestamp);
   void sent_retransmission(std::size_t bytes, wire::Timestamp timestamp);
-  /// Fills in our half of an ACK frame. `stopping`: nothing more can be sent until the peer or the client acts.
-  void describe(wire::AckFrame& ack, std::uint64_t backlog, bool stopping, const NetworkEstimates& network);
-  /// Starts the timer for a transmission that leaves by `gone`.
-  void arm_pto(bool prompt, Time gone, NetworkEstimates& network);
+  /// Fills in our half of an ACK frame. `end` is set if nothing more can be sent until the peer or the client acts.
+  void describe(wire::AckFrame& ack, std::uint64_t backlog, const std::optional<TurnEnd>& end,
+                const NetworkEstimates& network);
+  /// Starts the timer for a transmission that leaves by `gone`, and that has asked for this.
+  void arm_pto(wire::AckRequest request, Time gone, NetworkEstimates& network);
 
   /// Takes in the peer's half of an ACK frame. `newest`: no later block has come. Returns false if it is malformed.
   bool take(const wire::AckFrame& ack, bool newest, Time arrived, Time now, NetworkEstimates& network);
@@ -82,7 +84,9 @@ class SendState {
   wire::Timestamp timestamp_ = 0;          ///< The last that we used.
   wire::Timestamp request_timestamp_ = 0;  ///< Of a request for a grant that the peer is not known to have; else 0.
   wire::Timestamp echoed_ = 0;             ///< The highest that has come back; 0 before any.
-  wire::Timestamp prompt_timestamp_ = 0;   ///< Of the last transmission, if it asked to be answered promptly; else 0.
+  wire::Timestamp prompt_timestamp_ = 0;   ///< Of the last request for a prompt ACK, until that has come; else 0.
+  wire::Offset prompt_end_ = 0;            ///< What had been sent by then.
+  Duration prompt_delay_{};                ///< How long that request lets the peer wait.
   Time progressed_at_{};
   Time loss_time_ = kNever;
   Duration reordering_{};

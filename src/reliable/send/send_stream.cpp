@@ -27,6 +27,7 @@ SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_
   record.payload = out.payload;
   record.loan = out.loan;
   record.changing = out.changing;
+  record.draws_response = out.draws_response;
   record.key.reset();
   record.send_buffer = nullptr;
   record.lent = false;

@@ -24,6 +24,7 @@ struct SentRecord {
   std::optional<MemoryKey> key;           ///< Set if the device may read the payload where it is.
   std::byte* send_buffer = nullptr;       ///< The provider's, if it holds the burst that this record ends.
   bool lent = false;                      ///< It has had a key.
+  bool draws_response = false;
   bool changing = false;
   std::uint8_t head_size = 0;
   std::array<std::byte, wire::kRecordPrefixBytes + kMaxRecordHeader> head;

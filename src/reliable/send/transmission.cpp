@@ -42,7 +42,8 @@ bool Transmission::run(std::size_t most_packets) {
   if (active_.owes_padded_probe || active_.owes_padded_answer) [[unlikely]] {
     send_padded_ack();
   }
-  if (!sent_ack_ && (sent_new_data_ || requests || out_.must_probe() || active_.in.urgency() >= AckUrgency::soon)) {
+  if (!sent_ack_ &&
+      (sent_new_data_ || requests || out_.must_probe() || active_.in.acks.urgency() >= AckUrgency::soon)) {
     send_lone_ack();
   }
   shared_.packet_builder.leave_buffer();
@@ -51,7 +52,7 @@ bool Transmission::run(std::size_t most_packets) {
   if (sent_new_data_ || sent_retransmission_ || ack_request_ != wire::AckRequest::nothing) {
     // A turn's packets leave one after another, and the answer's clock starts with the last.
     const std::size_t ahead = shared_.packet_builder.waiting_bytes() / active_.packet_bytes;
-    out_.arm_pto(sent_retransmission_ || ack_request_ != wire::AckRequest::nothing,
+    out_.arm_pto(sent_retransmission_ ? wire::AckRequest::ack_soon : ack_request_,
                  now_ + static_cast<int>(ahead) * kTimePerPacket, shared_.network);
   }
   active_.in.expect(false, out_.rtt().pto(), now_, shared_.network);
@@ -88,8 +89,10 @@ bool Transmission::can_go_on() const {
 
 void Transmission::fill_stream(std::size_t room) {
   TransportClient& client = shared_.client;
-  backlog_ = client.backlog(active_.peer).bytes;
+  const Backlog backlog = client.backlog(active_.peer);
+  backlog_ = backlog.bytes;
   if (backlog_ == 0) return;
+  end_.deferrable = backlog.deferrable;
   const std::size_t lone_payload = shared_.lone_payload(active_);
   const wire::Offset granted_end = out_.stream.end() + out_.credit(backlog_, lone_payload);
   const wire::Offset end = std::min(granted_end, out_.sent() + room);
@@ -102,6 +105,7 @@ void Transmission::fill_stream(std::size_t room) {
     const std::size_t payload_room = has_room ? end - out_.stream.end() - (kLeastUsefulGrant - 1) : 0;
     SentRecord* record = out_.stream.pull(client, active_.peer, payload_room, shared_.records);
     if (record == nullptr) break;
+    end_.draws_response |= record->draws_response;
     if (record->changing || shared_.cipher) continue;
     record->key = shared_.device_buffers.key_for(record->payload);
     record->lent = record->key.has_value();
@@ -176,7 +180,7 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
                       .timestamp = timestamp_,
                       .has_ack = with_ack,
                       .retransmission = carries == Carries::retransmission});
-  if (with_ack) add_ack(range.begin, carries == Carries::padding);
+  if (with_ack) add_ack(range.begin, carries);
   if (shared_.cipher) {
     end_encrypted(range, with_ack);
   } else {
@@ -201,17 +205,19 @@ void Transmission::end_encrypted(wire::Range range, bool with_ack) {
   packet_builder.mask_header();
 }
 
-void Transmission::add_ack(wire::Offset offset, bool padded) {
+void Transmission::add_ack(wire::Offset offset, Carries carries) {
+  const bool padded = carries == Carries::padding;
   wire::AckFrame ack;
   ack.probe_gap = shared_.liveness.contract().advertised_gap();
   ack.padded_probe = padded && std::exchange(active_.owes_padded_probe, false);
   ack.padded_answer = padded && std::exchange(active_.owes_padded_answer, false);
+  end_.has_data = packets_ > 1 || offset != out_.sent();
+  end_.lone_packet = packets_ == 1 && carries == Carries::new_data;
+  // In an incast the senders' timers are held back by the rate contract.
+  end_.peer_times_it = active_.in.acks.peer_times_next_packet(now_) && !shared_.grants.incast();
   active_.in.describe(ack, shared_.grants, now_);
-  out_.describe(ack, backlog_, !can_go_on(), shared_.network);
-  // A bare acknowledgement asks for none, or two idle peers would go on for ever.
-  const bool bare =
-      packets_ == 1 && offset == out_.sent() && ack.ack_request == wire::AckRequest::ack_soon && !out_.requesting();
-  ack_request_ = ack.ack_request = std::max(ack_request_, bare ? wire::AckRequest::nothing : ack.ack_request);
+  out_.describe(ack, backlog_, can_go_on() ? std::nullopt : std::optional(end_), shared_.network);
+  ack_request_ = ack.ack_request = std::max(ack_request_, ack.ack_request);
   wire::write_ack(shared_.packet_builder.extend(ack_bytes_), ack, offset);
   if (padded) {
     const std::size_t padding =

@@ -34,7 +34,7 @@ class Transmission {
   bool send_packet(wire::Range range, Carries carries, bool with_ack);
   /// Adds the stream bytes to the packet, and encrypts it.
   void end_encrypted(wire::Range range, bool with_ack);
-  void add_ack(wire::Offset offset, bool padded);
+  void add_ack(wire::Offset offset, Carries carries);
 
   SharedState& shared_;
   ActiveSession& active_;
@@ -46,6 +46,7 @@ class Transmission {
   std::size_t ack_bytes_;          ///< Of our ACK frame.
   std::uint64_t backlog_ = 0;      ///< What the client has left.
   std::size_t packets_ = 0;
+  TurnEnd end_;
   wire::AckRequest ack_request_ = wire::AckRequest::nothing;
   bool sent_retransmission_ = false;
   bool sent_new_data_ = false;

@@ -9,6 +9,9 @@ namespace {
 constexpr std::size_t kQuickPackets = 4;
 constexpr std::size_t kSliceBytes = 16 << 10;
 constexpr int kSessionsInSlice = 48;
+// A burst costs the kernel about as much as this many small sends.
+constexpr std::size_t kSendsInBurst = 3;
+constexpr Duration kLongestWaitBehind = std::chrono::milliseconds(1);
 constexpr Duration kDeviceRetry = std::chrono::microseconds(50);
 
 std::size_t packets_in_turn(const ActiveSession& active) {
@@ -19,47 +22,49 @@ std::size_t packets_in_turn(const ActiveSession& active) {
 
 }  // namespace
 
+Coalescing::Plan TxScheduler::make_plan(Time now, Moment moment, bool arrivals_flowing) {
+  const ReadyList& ready_list = shared_.ready_list;
+  if (moment == Moment::waiting) return shared_.coalescing.waiting(arrivals_flowing || ready_list.has_bulk());
+  const std::size_t sends = ready_list.small() + kSendsInBurst * ready_list.large();
+  return shared_.coalescing.leaving(shared_.client.caller_state(), moment, sends, now);
+}
+
 bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
+  using Plan = Coalescing::Plan;
   ReadyList& ready_list = shared_.ready_list;
-  Autocork& autocork = shared_.autocork;
-  autocork.called(now, moment == Moment::posting);
-  if (moment != Moment::posting) {
-    post_batch_.end();
-  } else if (ready_list.has_work() && autocork.defers_post(post_batch_, now)) {
-    return false;
-  }
-  const bool occupied = moment != Moment::waiting || arrivals_flowing || ready_list.has_bulk();
+  const Plan plan = make_plan(now, moment, arrivals_flowing);
+  if (plan == Plan::hold_everything) return false;
+  // Under heavy loss most packets draw a probe, and the acknowledgement is what the sender is waiting for.
+  holding_acks_ = plan == Plan::hold_acks && !shared_.network.high_random_loss;
   behind_ = arrivals_flowing && moment == Moment::waiting;
-  // In a storm most packets draw a probe, and the answer is what the sender is waiting for.
-  in_bulk_burst_ = occupied && autocork.in_bulk_burst(now) && !shared_.network.high_random_loss;
   const ActiveSession* held = ready_list.first_held();
-  if (held && (moment != Moment::posting || now - held->coalescing.held_since() >= Coalescing::kLongestHold)) {
-    ready_list.release_held();
-  }
+  const bool keeps_holding =
+      held && holding_acks_ && moment == Moment::posting && now - held->held_since < Coalescing::kLongestHold;
+  if (!keeps_holding) ready_list.release_held();
   issue_grants(now);
 
   // Nothing new is built while the provider refuses the old: it would be stale by the time it left.
-  const std::uint64_t sent_before = shared_.statistics.packets_sent;
+
   jammed_ = jammed_ && !shared_.packet_builder.flush();
-  serve_ready_list(now, moment);
+  serve_ready_list(now);
   jammed_ = !shared_.packet_builder.flush();
-  autocork.worked_for(static_cast<int>(shared_.statistics.packets_sent - sent_before) * kTimePerPacket);
+
   shared_.device_buffers.settle();
   retry_at_ = jammed_ || shared_.device_buffers.waiting() ? now + kDeviceRetry : kNever;
-  if (!ready_list.has_work()) autocork.caught_up(now);
-  return !jammed_ && (ready_list.has_work() || (moment == Moment::waiting && ready_list.first_held()));
+  // Bulk is not finished before the caller leaves, since nothing would be read meanwhile.
+  if (moment != Moment::waiting) return !jammed_ && plan == Plan::send_all && ready_list.has_quick();
+  return !jammed_ && (ready_list.has_work() || ready_list.first_held());
 }
 
-void TxScheduler::serve_ready_list(Time now, Moment moment) {
+void TxScheduler::serve_ready_list(Time now) {
   ReadyList& ready_list = shared_.ready_list;
   ActiveSession* active = nullptr;
   for (int i = 0; i < kSessionsInSlice && has_room() && (active = ready_list.next_quick()); ++i)
-    serve_quick(*active, now, moment);
+    serve_quick(*active, now);
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
   for (int i = 0; i < kSessionsInSlice && (i == 0 ? !blocked() : has_room()) && (active = ready_list.next_bulk());
        ++i) {
     give_turn(*active, packets_in_turn(*active), now);
-    shared_.autocork.sent_bulk(now, moment == Moment::posting);
   }
 }
 
@@ -74,30 +79,25 @@ bool TxScheduler::has_room() const { return !blocked() && shared_.packet_builder
 void TxScheduler::issue_grants(Time now) {
   while (const Credit* credit = shared_.grants.grant_next(now)) {
     ActiveSession& active = active_sessions_.of(credit->peer, now);
-    active.in.schedule_ack(AckUrgency::now, now);
+    active.in.acks.schedule(AckUrgency::now, now);
     shared_.ready_list.mark_ready(active);
     ++shared_.statistics.grants;
   }
 }
 
-void TxScheduler::serve_quick(ActiveSession& active, Time now, Moment moment) {
+void TxScheduler::serve_quick(ActiveSession& active, Time now) {
   if (!active.session->usable()) return;
   Backlog backlog = shared_.client.backlog(active.peer);
   if (backlog.deferrable) {  // It leaves with the next packet, which is the delayed ACK at the latest.
-    active.in.schedule_ack(AckUrgency::delayed, now);
+    active.in.acks.schedule(AckUrgency::delayed, now);
     active_sessions_.arm(active, now);
     backlog = {};
   }
   const bool urgent = active.is_urgent();
-  if (!urgent && backlog.bytes == 0 && active.in.urgency() != AckUrgency::soon) return;
+  if (!urgent && backlog.bytes == 0 && active.in.acks.urgency() != AckUrgency::soon) return;
 
   const std::size_t payload = shared_.payload_in(active.packet_bytes);
-  // A little short of a whole burst, so that the message that crosses the line still fits in it.
-  if (active.coalescing.holds(backlog, moment, post_batch_, packets_in_turn(active) * payload * 7 / 8, now) &&
-      !urgent) {
-    shared_.ready_list.hold(active);
-  } else if (answer_can_wait(active, backlog, now)) {
-    shared_.autocork.defer();
+  if (acks_can_wait(active, backlog, now)) {
     shared_.ready_list.hold(active);
   } else if (backlog.bytes <= kQuickPackets * payload) {
     if (backlog.reply_bytes >= payload && !shared_.grants.incast()) {
@@ -112,17 +112,17 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now, Moment moment) {
   }
 }
 
-bool TxScheduler::answer_can_wait(const ActiveSession& active, const Backlog& backlog, Time now) const {
+bool TxScheduler::acks_can_wait(ActiveSession& active, const Backlog& backlog, Time now) const {
   if ((backlog.bytes != 0 && !backlog.only_delivery_acks) || active.out.must_retransmit()) return false;
-  if (in_bulk_burst_ && !active.is_urgent() && now - active.coalescing.held_since() < Autocork::kLongestDelay)
-    return true;
+  active.held_since = std::min(active.held_since, now);
+  if (holding_acks_ && !active.is_urgent() && now - active.held_since < Coalescing::kLongestHold) return true;
   // While packets queue for us, we are the bottleneck, and what an answer sets off would only join that queue.
-  return behind_ && now - active.turn_at < shared_.autocork.backlog_age();
+  return behind_ && now - active.turn_at < std::min(arrival_wait_, kLongestWaitBehind);
 }
 
 [[gnu::flatten]] void TxScheduler::give_turn(ActiveSession& active, std::size_t most_packets, Time now) {
   if (!active.session->usable()) return;
-  active.coalescing.sent();
+  active.held_since = kNever;
   active.turn_at = now;
   if (Transmission(shared_, active, now).run(most_packets)) shared_.ready_list.add_bulk(active);
   active_sessions_.arm(active, now);

@@ -13,6 +13,8 @@ class TxScheduler {
 
   /// Returns whether more could be sent at once.
   bool run(Time now, Moment moment, bool arrivals_flowing);
+  /// The last packet had waited this long for us to read it.
+  void saw_arrival_wait(Duration wait) { arrival_wait_ = wait; }
   /// When `run` is next needed.
   Time next_deadline() const;
   /// The provider refuses packets for now.
@@ -20,21 +22,21 @@ class TxScheduler {
 
  private:
   void issue_grants(Time now);
-  void serve_ready_list(Time now, Moment moment);
-  void serve_quick(ActiveSession& active, Time now, Moment moment);
-  /// Whether all that the active session has is acknowledgements, grants and delivery ACKs, and they are better sent
-  /// later.
-  bool answer_can_wait(const ActiveSession& active, const Backlog& backlog, Time now) const;
+  Coalescing::Plan make_plan(Time now, Moment moment, bool arrivals_flowing);
+  void serve_ready_list(Time now);
+  void serve_quick(ActiveSession& active, Time now);
+  /// Whether all that the session has is acknowledgements, grants and delivery ACKs, and they are better sent later.
+  bool acks_can_wait(ActiveSession& active, const Backlog& backlog, Time now) const;
   [[gnu::noinline]] void give_turn(ActiveSession& active, std::size_t most_packets, Time now);
   bool blocked() const { return jammed_ || shared_.packet_builder.full(); }
   bool has_room() const;
 
   SharedState& shared_;
   ActiveSessions& active_sessions_;
-  PostBatch post_batch_;
-  Time retry_at_ = kNever;      ///< Set while the provider has no room, or holds memory that is wanted back.
-  bool in_bulk_burst_ = false;  ///< During this `run`.
-  bool behind_ = false;         ///< Likewise: more has probably arrived, and the caller will look at once.
+  Duration arrival_wait_{};
+  Time retry_at_ = kNever;     ///< Set while the provider has no room, or holds memory that is wanted back.
+  bool holding_acks_ = false;  ///< During this `run`.
+  bool behind_ = false;        ///< Likewise: more has probably arrived, and the caller will look at once.
   bool jammed_ = false;
 };
 

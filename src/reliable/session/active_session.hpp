@@ -2,7 +2,6 @@
 
 #include "paths/silence.hpp"
 #include "reliable/receive/receive_state.hpp"
-#include "reliable/send/coalescing.hpp"
 #include "reliable/send/send_state.hpp"
 #include "reliable/session/sessions.hpp"
 #include "wire/replay_window.hpp"
@@ -26,7 +25,6 @@ struct ActiveSession {
 
   SendState out;
   ReceiveState in;
-  Coalescing coalescing;
 
   // See session/keepalive.hpp.
   Time full_size_sent_at{},
@@ -42,10 +40,11 @@ struct ActiveSession {
   wire::Timestamp hello_timestamp = 0;  ///< The peer's, for our confirmation to echo.
 
   paths::SilenceTracker silence;
-  Time turn_at{};          ///< When it last sent.
-  Time last_packet_at{};   ///< Of the last packet either way.
-  Time keep_until{};       ///< Set when packets shrink, so that it is not learned anew for every message.
-  Time timer_at = kNever;  ///< Its earliest entry among the timers.
+  Time turn_at{};            ///< When it last sent.
+  Time held_since = kNever;  ///< When an acknowledgement that has yet to leave was first held back.
+  Time last_packet_at{};     ///< Of the last packet either way.
+  Time keep_until{};         ///< Set when packets shrink, so that it is not learned anew for every message.
+  Time timer_at = kNever;    ///< Its earliest entry among the timers.
   ListHook<ActiveSession> quick_hook;
   ListHook<ActiveSession> bulk_hook;
 
@@ -57,7 +56,7 @@ struct ActiveSession {
   }
   /// Whether it has something to send that somebody is blocked on.
   bool is_urgent() const {
-    return in.urgency() == AckUrgency::now || out.must_probe() || out.must_retransmit() || owes_padded_probe;
+    return in.acks.urgency() == AckUrgency::now || out.must_probe() || out.must_retransmit() || owes_padded_probe;
   }
 };
 

@@ -162,7 +162,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
 void Handshake::confirmed(ActiveSession& active, Time now) {
   if (active.fins_left == 0) active.handshake_timer = {};
   active.silence.answered();
-  active.in.schedule_ack(AckUrgency::soon, now);
+  active.in.acks.schedule(AckUrgency::soon, now);
   shared_.ready_list.mark_ready(active);
 }
 

@@ -52,7 +52,8 @@ void SessionTimers::run_stream_timers(ActiveSession& active, Time now) {
     shared_.trace(TraceEvent::probe, active);
   if (active.in.run_timers(now, shared_.grants, shared_.network)) active.out.request_immediate_ack();
   if (active.out.must_probe() && in_doubt(shared_, active, now)) active.owes_padded_probe = true;
-  if (active.is_urgent() && !active.shaking_hands()) shared_.ready_list.mark_ready(active);
+  const bool must_send = active.is_urgent() || active.in.acks.urgency() == AckUrgency::soon;
+  if (must_send && !active.shaking_hands()) shared_.ready_list.mark_ready(active);
 }
 
 void SessionTimers::obey_contract(ProbeTimeout& timer, PeerIndex peer, Time now) {

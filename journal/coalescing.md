@@ -1,0 +1,53 @@
+# One rule for what may be held back
+
+**The problem.** Three predictors and a dozen constants decided what could wait to share a packet ([packing.md](packing.md),
+[fewer-sends.md](fewer-sends.md)). All were fitted to the night. On a job with another rhythm (`--pattern phases`) we had 0.70 of the
+best rival's speed. One cause: any absence under 200 µs counted as a prompt return, so a rank that computed for 150 µs kept its peers
+waiting for their delivery ACKs every time, and never learned.
+
+**The options.**
+
+| | |
+|---|---|
+| Hold nothing when the caller leaves | It needs no guess at all. But the night then sends 1.69 packets an operation, not 0.69, and on a loaded machine was a third slower. |
+| Hold always, and let the progress thread take over after 50 or 60 µs | Twice as slow on both patterns, on a loaded machine. Each hand-over stalls the caller. |
+| Let an idle sender wake its peer's progress thread with a second packet | Not built. The wake-up takes about as long as the computing that it would overlap. |
+| Estimate each absence, and compare it with what holding saves | Chosen. |
+
+So one guess remains, since no cheap timer exists that could release what is held. It is a single estimator, and the rule that
+uses it has two constants, which are both costs of the kernel.
+
+**What tells places in a program apart** is the number of receives pending, with the number of posts since the last poll, or else with
+the number of sends pending.
+
+**The mean was the wrong statistic.** At first we compared the mean absence with the saving. A place that is followed by computing one time in
+seven still had a mean of 27 µs, and was held. But with eight ranks in lock step, somebody then loses in nearly every step. We counted holds that
+outlasted 60 µs, in 200 steps of `phases` at 4 x 2:
+
+| | posts held too long | ACKs held too long |
+|---|---|---|
+| mean; counts rounded to powers of two | 437 | 90 |
+| mean; exact counts, modulo 8 | 94 | 45 |
+| an average that rises by a half and decays by a sixteenth | 25 | 9 |
+| the same, decaying by an eighth (chosen) | 35 | 12 |
+
+The slower decay cost the night 7% more packets. Leaving the bytes of held posts out of the saving cost it 3% more.
+
+**More patience lost.** With the first estimator, on an idle machine, seconds for 300 steps at 4 x 2 and 200 at 3 x 8:
+
+| | night, 4 x 2 | night, 3 x 8 | phases, 4 x 2 | phases, 3 x 8 |
+|---|---|---|---|---|
+| the three predictors | 0.358 | 0.483 | 0.580 | 0.515 |
+| the rule, at 10 µs a send | 0.361 | 0.489 | 0.552 | 0.440 |
+| at 20 µs | 0.367 | 0.484 | 0.595 | 0.484 |
+| ACKs may wait 80 µs more while packets arrive | 0.377 | 0.509 | 0.613 | 0.508 |
+| bulk is not drained before a long absence | 0.371 | | 0.545 | |
+| `tcp;ofi_rxm` | 0.473 | 0.625 | 0.473 | 0.428 |
+
+Medians of 3 or 4 runs, whose ranges are about 5% either way. The trials were switches in a scratch build, which was not kept.
+
+**Two more ideas that lost.** Sending all bulk before a long absence gained `phases` nothing. With the final estimator it went with a night
+that was 8% slower at 4 x 2, probably because nothing is read meanwhile and the ticket that starts a task lies unread; it was removed.
+Handing over to the progress thread at once, whenever the estimate was 120 µs or more, took `phases` from 0.545 s to 0.693 at 4 x 2, and
+from 0.420 to 0.990 at 3 x 8. So a peer that computes for 200 µs still answers nothing meanwhile. What has changed is that it answers
+everything before it goes.
