@@ -139,6 +139,8 @@ class SENNIT_API Endpoint {
   int event_descriptor();
   /// The name of the provider that reaches the peer, or nothing if no allowed one does.
   std::optional<std::string> route(Peer peer);
+  /// How a peer with an open session over the network is reached. For any other peer it is `direct`.
+  PeerPath path(Peer peer);
   Statistics statistics() const;
   /// What `sennit stat` shows. It holds the domain's lock for a time in proportion to the peers and the queues.
   Inspection inspect() const;

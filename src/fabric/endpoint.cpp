@@ -87,6 +87,8 @@ bool Endpoint::is_open() const { return state_->is_open(); }
 
 std::optional<std::string> Endpoint::route(Peer peer) { return state_->route(peer); }
 
+PeerPath Endpoint::path(Peer peer) { return state_->path(peer); }
+
 Statistics Endpoint::statistics() const { return state_->statistics(); }
 
 Inspection Endpoint::inspect() const {

@@ -60,6 +60,13 @@ std::optional<std::string> EndpointState::route(Peer peer) {
   return route == Route::shm ? std::string(kShmName) : port_.provider_name();
 }
 
+PeerPath EndpointState::path(Peer peer) {
+  const auto locked = lock();
+  const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().index_of(peer) : std::nullopt;
+  if (!index || stack_->datagrams() == nullptr) return {};
+  return stack_->datagrams()->path_to(*index, progress().poller().read_clock()).path;
+}
+
 Statistics EndpointState::statistics() {
   const auto locked = lock();
   return stack_ ? stack_->statistics() : Statistics{};

@@ -65,6 +65,7 @@ class EndpointState : public InDomain {
   int event_descriptor();
   bool is_open() const;
   std::optional<std::string> route(Peer peer);
+  PeerPath path(Peer peer);
   Statistics statistics();
   Inspection inspect();
   CloseReport close(Duration linger);

@@ -69,7 +69,7 @@ Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, 
     pool.want(silence.length, now);
     const bool detour_likely =
         route.path.relayed || shared_.opening_window.holds(machine, now) ||
-        (silence.warrants_detour() && !shared_.reachability.hears(machine, now) && pool.knows_way_to(machine, now));
+        (trial != 0 && silence.warrants_detour() && !shared_.reachability.hears(machine, now) && pool.knows_way_to(machine, now));
     const bool detours_turn = detour_likely && trial < kTrialsOnAHint ? (trial + 1) % kTrialsPerDirectOneIfUnheard != 0
                                                                       : silence.warrants_detour() && trial % 2 != 0;
     if (const std::optional<Path> path = detours_turn ? detour(peer, route, now) : std::nullopt) return *path;
@@ -88,9 +88,11 @@ Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, 
   return route.direct_trials / period % 2 != 0 ? Path{.next_hop = peer} : usual;
 }
 
-bool PathSearch::should_try_candidate(const Route& route, Silence silence) {
-  if (!route.candidate || route.candidate->tried_again) return false;
-  return silence.probes >= (route.candidate->path.relayed ? 2U : 1U) && silence.length > route.candidate->round_trip;
+bool PathSearch::should_try_candidate(Route::Candidate& candidate, Silence silence) {
+  if (silence.probes == 0) return false;
+  if (candidate.probes_left == 0) return silence.length > candidate.round_trip;
+  --candidate.probes_left;
+  return false;
 }
 
 bool PathSearch::should_start_on_detour(const Address& peer, Time now) const {

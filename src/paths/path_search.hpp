@@ -23,7 +23,7 @@ class PathSearch {
   /// The path for the next probe of a peer that is silent.
   Path next_trial(const Address& peer, Route& route, Silence silence, Time now);
   /// Whether the present path has been silent for long enough again, since a candidate answered.
-  static bool should_try_candidate(const Route& route, Silence silence);
+  static bool should_try_candidate(Route::Candidate& candidate, Silence silence);
 
   /// Whether a first contact should not be made directly, because that path is known to be slow to open or too many
   /// others are opening.

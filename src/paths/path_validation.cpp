@@ -15,6 +15,9 @@ constexpr Duration kReplyOwedFor = std::chrono::seconds(2);
 
 constexpr Duration kOneBatch = std::chrono::milliseconds(2);
 
+// How many repeated probes the present path gets to clear itself.
+constexpr int kProbesAgainstOtherPath = 1, kProbesAgainstDetour = 2;
+
 /// Direct is better than relayed, and the first adapters are better than others.
 int merit(const Address& peer, const Path& path) {
   if (path.relayed) return 0;
@@ -87,7 +90,7 @@ void PathValidation::take_response(const wire::Envelope& envelope, const Path& p
     const bool known_broken = path.relayed && shared_.opening_window.holds(machine_of(peer), now);
     const bool second_time = route->candidate && route->candidate->tried_again;
     if (!known_broken && !second_time && path != route->path) {
-      route->candidate = {path, now - sent};
+      route->candidate = {path, now - sent, path.relayed ? kProbesAgainstDetour : kProbesAgainstOtherPath};
       route->searching_since = kNever;
       return;
     }

@@ -25,6 +25,7 @@ struct Route {
   struct Candidate {
     Path path;
     Duration round_trip{};
+    int probes_left = 0;  ///< That must still go unanswered on the present path before it is tried again.
     bool tried_again = false;
   };
 

@@ -26,7 +26,7 @@ INSTANTIATE_TEST_SUITE_P(Broken, MidNight,
 
 Figures night_on_rails(std::uint32_t rails, const PathFaults& faults = {}) {
   return run_night({.topology = {.nodes_per_host = 2, .link_gbit = 1, .rails = rails, .path_faults = faults}},
-                   {.steps = 20}, 8);
+                   {.steps = 20, .warmup_steps = 10}, 8);
 }
 
 TEST(TwoAdapters, TheNightIsNearlyTwiceAsFastAndRetransmitsLittle) {
@@ -37,7 +37,7 @@ TEST(TwoAdapters, TheNightIsNearlyTwiceAsFastAndRetransmitsLittle) {
 
 TEST(TwoAdapters, UnpluggingEitherStallsNoStepFor200ms) {
   for (const std::uint8_t rail : {0, 1}) {
-    const Figures figures = night_on_rails(2, {.unplugged_rail = rail, .after = 70ms});
+    const Figures figures = night_on_rails(2, {.unplugged_rail = rail, .after = 170ms});
     ASSERT_TRUE(figures.all_right());
     EXPECT_LT(figures["slowest_step_ms"], 200);
   }

@@ -31,6 +31,33 @@ TEST(Doctor, ExplainsMistypedSettings) {
   EXPECT_THAT(value.output, HasSubstr("lo (127.0.0.1)"));
 }
 
+/// The survey of five machines, after these netlab commands.
+ShellResult survey_after(const std::vector<std::string>& faults) {
+  const Netlab lab(5);
+  for (const std::string& fault : faults) lab.run(fault);
+  return shell(lab.preamble() + R"(
+    export SENNIT_KEY=right
+    job() { $lab on $1 sennit run -n 5 --nodes 5 --node-rank $1 --root h0:7000 -- sennit doctor --survey; }
+    for host in 1 2 3 4; do job $host >/dev/null 2>&1 & done
+    job 0; status=$?; wait; exit $status)");
+}
+
+TEST(DoctorSurvey, FindsNoProblemOnASoundNetwork) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  const ShellResult result = survey_after({});
+  EXPECT_EQ(result.status, 0) << result;
+  EXPECT_THAT(result.output, HasSubstr("10 pairs of 5 machines")) << result;
+}
+
+TEST(DoctorSurvey, NamesTheMachineThatTwoOthersCannotReach) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  const ShellResult result = survey_after({"cut 3 1", "cut-one-way 2 3"});
+  EXPECT_EQ(result.status, 1) << result;
+  EXPECT_THAT(result.output, ContainsRegex("PROBLEM +10.201.0.4 +no direct path to 2 of 4")) << result;
+  EXPECT_THAT(result.output, HasSubstr("a detour by way of")) << result;
+  EXPECT_THAT(result.output, Not(ContainsRegex("PROBLEM +10.201.0.[^4]"))) << result;
+}
+
 class DoctorOnAPath : public testing::Test {
  protected:
   void SetUp() override { SENNIT_SKIP_WITHOUT_NETLAB(); }

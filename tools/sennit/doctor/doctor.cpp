@@ -9,6 +9,7 @@
 #include "command.hpp"
 #include "doctor/machine.hpp"
 #include "doctor/path.hpp"
+#include "doctor/survey.hpp"
 #include "providers/udp/interface.hpp"
 #include "sennit/status.hpp"
 
@@ -20,6 +21,7 @@ struct Options {
   std::uint16_t port = 7470;
   unsigned wait_seconds = 30;
   bool json = false;
+  bool survey = false;
 };
 
 const char* name_of(Grade grade) { return grade == Grade::ok ? "ok" : grade == Grade::note ? "note" : "PROBLEM"; }
@@ -51,6 +53,7 @@ Findings examine(const Options& options) {
   } catch (const Error& error) {
     return {{"settings", Grade::problem, error.what(), "correct or unset it; `sennit info` then lists all settings"}};
   }
+  if (options.survey) return survey_job(settings);
   Findings findings = examine_machine(settings);
   if (!options.host.empty()) std::ranges::move(examine_path_to_host(options, settings), std::back_inserter(findings));
   return findings;
@@ -81,10 +84,12 @@ const Command kDoctor("doctor", "Check this machine, or the path to another, and
       ->check(CLI::Range(1, 65535))
       ->capture_default_str();
   app.add_option("--wait", options->wait_seconds, "Seconds to wait for the other side")->capture_default_str();
+  app.add_flag("--survey", options->survey, "As every rank of a job: try all pairs of machines, and name the bad ones")->excludes("host");
   app.add_flag("--json", options->json, "Print JSON");
   app.footer("The exit status is 1 if there is a PROBLEM. A note does not stop jobs from running.");
   app.callback([options] {
     const Findings findings = examine(*options);
+    if (findings.empty()) return;
     options->json ? print_json(findings) : print_text(findings);
     if (std::ranges::count(findings, Grade::problem, &Finding::grade) > 0) throw CLI::RuntimeError(1);
   });

@@ -1,0 +1,64 @@
+# Routing around broken paths
+
+## The problem
+
+On real machines, what most often ended the night was two live machines that could not reach each other for minutes
+([real-machines.md](real-machines.md)). At 1,000 machines 28% of pairs were silent. One such pair failed the job.
+
+## A probe is the trial
+
+The usual design, as in QUIC, validates paths with packets of their own. But silence cannot tell a broken path from a hub
+that thousands are waiting for, and the rate contract exists because extra probes bury such a hub. So a search sends the
+peer nothing: reliability's own probe is wrapped and sent another way, the answer carries the response, and the next
+packet carries the confirmation. The first version did send the confirmation alone, asked more relays whenever all had failed,
+and rechecked after a fixed 4 ms. Both simulated gathers of 7,999 at a slow root then failed. They passed once those three were
+changed and the rate contract had come; the causes were not measured apart.
+
+A provider that wraps another was the first idea for the layer. It would have needed its own staging memory, registration and
+completion order, and a second copy of each packet. Instead the packet builder asks for a *departure* once for each turn, and
+writes the envelope itself.
+
+## When to move
+
+| rule | what went wrong |
+|---|---|
+| Try another path after 3 ms of unanswered probes, take a detour after 10 ms, and move on the first response | At 30% random loss, sessions took detours, where they lost 51%. An incast of 999 fell from 78% of the link to 70% (simulated, 10 seeds). One lost hello moved a session to another flow, which cost a hub 12 bytes for each idle peer. |
+| Also count probes: two before a flow, seven before a detour, or 50 ms | The incast was back at 77-80%. But on real machines with 30 ranks a core and no broken path, 2,000 ranks made 219,000 moves in 11 steps, 159,000 of them to detours, and sent 40% more packets. |
+| Move only when the path has been silent twice; discount twice the usual lag of answers; ask no relay while the peer's neighbours answer | 96 ranks on two cores at 3% loss: 12 moves where there had been 130, and 2-4 detours for 54. A simulated overloaded night still took 3-8 detours. |
+| After the first response the present path gets one or two probes to itself, and the first trial is never a detour on a relay's word | This is what is built. |
+
+My wrong guess was that order protects a slow peer: its answer to the ordinary probe comes first, and ends the search. It
+does, but two lost packets in a row are common among a million exchanges, and a trial that is sent later has an unfair
+advantage because the congestion has passed. The real figure was never reproduced on one machine. The likely cause of its size is that
+false detours filled the opening window, after which every first contact started on a detour. That now needs openings that have hung for a second.
+
+## A pool of relays, not a grid
+
+A grid, in which each machine keeps paths to its row and its column, needs 62 paths for 1,000 machines. But two machines
+then share only two neighbours. With 28% of pairs dead, each serves with a chance of 0.52, so 23% of the broken pairs have no relay. That
+was enough not to build it. A pool of 64 that is the same for all costs as many paths and gives every pair 64 candidates. The price is that
+the pool's machines have 1,000 paths each, and carry all relayed traffic.
+
+Asking relays about each peer would take about 3 million packets a second in a cold start of 8,000 (an estimate). A relay instead reports all that it hears in one Bloom
+filter, which also lets a first contact start on a detour without a round trip. Having the relay ping the peer, as SWIM does, was
+ruled out: it is more packets for a silent peer.
+
+## What the simulator found
+
+Seeds from 10^12 on run with detours, broken flows and two rails. The first 2,729 had ten needless failures:
+
+- Repeated confirmations of the handshake never counted as probes, since their timer is stopped while it is handled.
+- Keepalives never did either. The count lived in the active session, which is given back between two of them.
+- A relay forgot the flow that it had found to a peer, because forwarding did not count as using it.
+- Two sides that searched at once went through 64 pairs of flows, where each could tell the other its half.
+
+After those, one run in 20,000 failed (seed 1000000011396 at 7881f76, before rails changed the draws). It had 30% of flows broken and 30% loss on one link. That
+is a known limit: the contract allows too few probes for both.
+
+A test with a relay that passes probes and drops data showed that answered probes must not end a search while data is stuck on a detour.
+
+## Not done
+
+- Relays are always asked on the flow that a session uses, or on the first. Where flows are broken, half of the pool therefore seems dead.
+- The processes of a machine do not share what they learn about a cut, so each finds it for itself.
+- A further flow takes an ephemeral port, which may be that of a dead process that is about to restart. The chance is 7 in 28,000 for each process that has opened all of its flows.
