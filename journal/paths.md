@@ -52,8 +52,9 @@ Seeds from 10^12 on run with detours, broken flows and two rails. The first 2,72
 - A relay forgot the flow that it had found to a peer, because forwarding did not count as using it.
 - Two sides that searched at once went through 64 pairs of flows, where each could tell the other its half.
 
-After those, one run in 20,000 failed (seed 1000000011396 at 7881f76, before rails changed the draws). It had 30% of flows broken and 30% loss on one link. That
-is a known limit: the contract allows too few probes for both.
+After those, one run in 20,000 failed. Making a session move only after a second silence raised that to 4 in 4,000: a path that had answered
+was forgotten if its second trial was lost. Searches now return to it every other time. Of the first 8,000 seeds, four still fail needlessly
+(1000000002462, ...5042, ...6612 and ...6699), all with broken flows and lost packets together. That is a known limit: the contract allows too few probes for both.
 
 A test with a relay that passes probes and drops data showed that answered probes must not end a search while data is stuck on a detour.
 

@@ -59,6 +59,7 @@ Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, 
     if (silence.is_one_loss() && !route.candidate) return route.path;
   }
   if (route.candidate && !std::exchange(route.candidate->tried_again, true)) return route.candidate->path;
+  if (route.last_to_answer && ++route.turns_with_hint % 2 == 0) return *route.last_to_answer;
   const unsigned trial = route.trials++;
   if (trial == 0) {
     shared_.reachability.lost(machine, now);
@@ -67,9 +68,9 @@ Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, 
   if (wants_relay(peer, route, silence)) {
     RelayPool& pool = *shared_.relay_pool;
     pool.want(silence.length, now);
-    const bool detour_likely =
-        route.path.relayed || shared_.opening_window.holds(machine, now) ||
-        (trial != 0 && silence.warrants_detour() && !shared_.reachability.hears(machine, now) && pool.knows_way_to(machine, now));
+    const bool detour_likely = route.path.relayed || shared_.opening_window.holds(machine, now) ||
+                               (trial != 0 && silence.warrants_detour() && !shared_.reachability.hears(machine, now) &&
+                                pool.knows_way_to(machine, now));
     const bool detours_turn = detour_likely && trial < kTrialsOnAHint ? (trial + 1) % kTrialsPerDirectOneIfUnheard != 0
                                                                       : silence.warrants_detour() && trial % 2 != 0;
     if (const std::optional<Path> path = detours_turn ? detour(peer, route, now) : std::nullopt) return *path;
@@ -81,7 +82,8 @@ Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, 
   if (++route.direct_trials % period != 0) {
     Path path = direct_trial(peer, usual, ++route.others_tried);
     // If the peer is searching too, its half of the answer is known.
-    if (const auto flow = std::exchange(route.flow_that_arrives, std::nullopt)) path.reply_flow = *flow;
+    // It may have broken since, so one trial in three goes without it.
+    if (route.flow_that_arrives && route.others_tried % 3 != 0) path.reply_flow = *route.flow_that_arrives;
     return path;
   }
   // Only the default path brings back the peer machine's word that the process has exited.

@@ -91,6 +91,7 @@ void PathValidation::take_response(const wire::Envelope& envelope, const Path& p
     const bool second_time = route->candidate && route->candidate->tried_again;
     if (!known_broken && !second_time && path != route->path) {
       route->candidate = {path, now - sent, path.relayed ? kProbesAgainstDetour : kProbesAgainstOtherPath};
+      route->last_to_answer = path;
       route->searching_since = kNever;
       return;
     }
@@ -114,6 +115,7 @@ void PathValidation::take_confirm(const Address& peer, const Path& path, Time se
 void PathValidation::move(const Address& peer, Route& route, const Path& path, Time now) {
   route.searching_since = kNever;
   route.candidate.reset();
+  route.last_to_answer.reset();
   route.trials = route.direct_trials = route.others_tried = 0;
   if (route.reply.step != Step::response) route.reply = {.echo = route.reply.echo, .since = route.reply.since};
   route.changed_at = now + wire::kTick;  // So that a copy of this envelope is too old.

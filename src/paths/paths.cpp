@@ -44,7 +44,8 @@ Departure Paths::choose_departure(const Address& peer, const Turn& turn, Time no
 
 std::optional<Path> Paths::choose_trial(const Address& peer, Route* route, const Turn& turn, Time now) {
   const bool on_probation = route != nullptr && route->candidate && !route->candidate->tried_again;
-  const bool silent = on_probation ? PathSearch::should_try_candidate(*route->candidate, turn.silence) : turn.silence.warrants_other_flow();
+  const bool silent = on_probation ? PathSearch::should_try_candidate(*route->candidate, turn.silence)
+                                   : turn.silence.warrants_other_flow();
   if (silent ? !search_.has_alternatives(peer) : !turn.first_contact || !search_.should_start_on_detour(peer, now)) {
     return std::nullopt;
   }

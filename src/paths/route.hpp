@@ -35,10 +35,12 @@ struct Route {
 
   std::optional<Candidate> candidate;  ///< Until the present path answers.
   Time trial_arrived_at{};             ///< Of the peer's latest challenge or response, whose packet took another path.
+  std::optional<Path> last_to_answer;  ///< The latest candidate. Loss may hide that it works, so searches return to it.
   Time searching_since = kNever;
   std::uint32_t trials = 0;                       ///< In this search.
   std::optional<std::uint8_t> flow_that_arrives;  ///< The peer's, on which its latest challenge came.
   // These count since the path last changed, so that each search goes on where the last ended.
+  std::uint8_t turns_with_hint = 0;
   std::uint16_t direct_trials = 0;
   std::uint16_t others_tried = 0;  ///< Direct paths but the usual one.
   RelayPool::Tried tried_relays =

@@ -84,7 +84,8 @@ const Command kDoctor("doctor", "Check this machine, or the path to another, and
       ->check(CLI::Range(1, 65535))
       ->capture_default_str();
   app.add_option("--wait", options->wait_seconds, "Seconds to wait for the other side")->capture_default_str();
-  app.add_flag("--survey", options->survey, "As every rank of a job: try all pairs of machines, and name the bad ones")->excludes("host");
+  app.add_flag("--survey", options->survey, "As every rank of a job: try all pairs of machines, and name the bad ones")
+      ->excludes("host");
   app.add_flag("--json", options->json, "Print JSON");
   app.footer("The exit status is 1 if there is a PROBLEM. A note does not stop jobs from running.");
   app.callback([options] {

@@ -76,7 +76,8 @@ class Surveyor {
         continue;
       }
       exchanges_left.erase(ended.peer);
-      const Pair pair{static_cast<std::uint32_t>(*own_), static_cast<std::uint32_t>(ended.peer), endpoint_.path(ended.peer), ended.status.code()};
+      const Pair pair{static_cast<std::uint32_t>(*own_), static_cast<std::uint32_t>(ended.peer),
+                      endpoint_.path(ended.peer), ended.status.code()};
       if (pair.broken() || pair.path.kind != PeerPath::Kind::direct) found.push_back(pair);
     }
     return found;
@@ -122,15 +123,19 @@ Findings report(std::vector<Pair> pairs, const std::vector<Card>& machines) {
   for (const Card& card : machines) names.push_back(udp::host_text(card.address));
   const std::size_t all = names.size() * (names.size() - 1) / 2;
   Findings findings{{"survey", pairs.empty() ? Grade::ok : Grade::note,
-                     fmt::format("{} pairs of {} machines tried, of which {} answer on the direct path", all, names.size(), all - pairs.size()),
+                     fmt::format("{} pairs of {} machines tried, of which {} answer on the direct path", all,
+                                 names.size(), all - pairs.size()),
                      pairs.empty() ? "" : "jobs route around broken paths, but more slowly"}};
   std::ranges::move(name_bad_machines(pairs, names), std::back_inserter(findings));
-  std::ranges::stable_sort(pairs, std::greater{}, [](const Pair& pair) { return std::pair(pair.failure != Errc::ok, pair.path.kind); });
+  std::ranges::stable_sort(pairs, std::greater{},
+                           [](const Pair& pair) { return std::pair(pair.failure != Errc::ok, pair.path.kind); });
   for (const Pair& pair : std::span(pairs).first(std::min(pairs.size(), kPairsListed))) {
-    const std::string how = pair.failure != Errc::ok ? fmt::format("cannot reach {}: {}", names[pair.second], explain(pair.failure))
-                                                     : fmt::format("reaches {} by {}", names[pair.second], pair.path.describe());
+    const std::string how = pair.failure != Errc::ok
+                                ? fmt::format("cannot reach {}: {}", names[pair.second], explain(pair.failure))
+                                : fmt::format("reaches {} by {}", names[pair.second], pair.path.describe());
     findings.push_back({names[pair.first], Grade::note, how,
-                        fmt::format("run `sennit doctor {}` there, and `sennit doctor {}` on the other", names[pair.second], names[pair.first])});
+                        fmt::format("run `sennit doctor {}` there, and `sennit doctor {}` on the other",
+                                    names[pair.second], names[pair.first])});
   }
   return findings;
 }
