@@ -20,8 +20,8 @@ namespace sennit {
   X(unexpected_matched_in_flight, "unexpected messages matched while their eager parts were arriving")       \
   X(unexpected_purged, "unexpected messages dropped with their session")                                     \
   X(match_requests_sent, "receives and peeks told to senders that hold messages")                           \
-  X(candidates_accepted, "held messages that answered a want")                                         \
-  X(candidates_declined, "held messages offered for a want, in vain")                                  \
+  X(candidates_accepted, "held messages that answered a match request")                            \
+  X(candidates_declined, "held messages proposed for a match request and declined")                \
   X(held_headers_resent, "held messages announced again when there was room")                            \
   X(held_bypassed, "messages matched at once although their sender held earlier ones")             \
   X(peeks_deferred, "peeks that had to ask senders that hold messages")                            \
@@ -60,10 +60,10 @@ namespace sennit {
   X(sessions_replaced, "open sessions replaced by a newer one")                                    \
   X(dropped_corrupt, "packets with a bad checksum or tag")                                         \
   X(dropped_replayed, "encrypted packets that had arrived before, or were behind the window")      \
-  X(dropped_malformed, "packets that made no sense")                                               \
+  X(dropped_malformed, "packets that were malformed")                                              \
   X(dropped_foreign, "hellos without the job's key, or at odds about encryption")                  \
   X(dropped_stale_hello, "hellos that answered no current challenge")                              \
-  X(unlisted_turned_away, "calls from new addresses beyond SENNIT_UNLISTED_PEERS")                 \
+  X(unlisted_turned_away, "handshakes from new addresses beyond SENNIT_UNLISTED_PEERS")            \
   X(dropped_no_session, "packets for no open session, as from an old incarnation")                        \
   X(dropped_duplicate, "packets whose data had arrived before")                                    \
   X(dropped_no_room, "packets ahead of a loss for which there was no room")                        \

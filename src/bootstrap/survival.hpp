@@ -1,9 +1,10 @@
 // The application's side of a job that survives failures: joining, `revoke`, `recover` and `finish`.
 //
-// An epoch is the life of two endpoints, the application's and the collectives'. Revoking it aborts both, which ends
-// every operation whoever it waits for, and opens those of the next epoch on the same ports. Endpoints of different
-// epochs refuse each other. So nothing from before a recovery can match, land or be applied after it, and neither the
-// messaging layer nor the collectives need to know of epochs. ULFM's MPI_Comm_revoke and MPI_Comm_shrink are the model.
+// An epoch is the lifetime of two endpoints, the application's and the collectives'. Revoking it aborts both, which
+// ends every operation whoever it waits for, and opens those of the next epoch on the same ports. Endpoints of
+// different epochs refuse each other. So nothing from before a recovery can match, land or be applied after it, and
+// neither the messaging layer nor the collectives need to know of epochs. ULFM's MPI_Comm_revoke and MPI_Comm_shrink
+// are the model.
 #pragma once
 
 #include "bootstrap/job_state.hpp"

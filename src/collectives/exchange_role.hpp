@@ -1,4 +1,4 @@
-// A rank's place in the tree exchange (algorithms/tree_exchange.hpp), which is fixed for the life of a group.
+// A rank's place in the tree exchange (algorithms/tree_exchange.hpp), which is fixed for the lifetime of a group.
 //
 // The tree is the hierarchy with each node represented by its first rank. If the root has few children, it is left out,
 // and their representatives exchange directly with each other, which saves a hop. A packet costs its sender far more

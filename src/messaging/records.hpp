@@ -13,7 +13,7 @@
 
 namespace sennit::messaging {
 
-/// A payload up to this size rides in the header. Such a message still fits one cache line with its framing.
+/// A payload up to this size is inlined in the header. Such a message still fits one cache line with its framing.
 inline constexpr std::size_t kInlineBytes = 40;
 /// The most payload in one record, and so the most by which one transfer delays another.
 inline constexpr std::size_t kChunkBytes = 256 << 10;

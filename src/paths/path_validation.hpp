@@ -11,9 +11,9 @@
 // first response only makes its path a candidate. We move if the present path then stays silent again and another
 // answers again. Any answer on the present path clears the matter.
 //
-// A challenge that came on a probe is answered by the packet that answers the probe, and the confirmation rides on the
-// next, so the exchange adds nothing to the load of a busy endpoint. A challenge is ignored if an answer is owed
-// already: the old path has then just worked, and we were only slow.
+// A challenge that came on a probe is answered by the packet that answers the probe, and the confirmation is
+// piggybacked on the next, so the exchange adds nothing to the load of a busy endpoint. A challenge is ignored if an
+// answer is owed already: the old path has then just worked, and we were only slow.
 #pragma once
 
 #include "paths/shared_state.hpp"

@@ -13,7 +13,7 @@ namespace sennit::paths {
 
 /// What is kept of a peer that is off its default path, is being searched for, or is sent bulk over several adapters.
 struct Route {
-  /// A response or a confirmation that is to ride on the next packet that goes to the peer anyway.
+  /// A response or a confirmation that is to be piggybacked on the next packet that goes to the peer anyway.
   struct Reply {
     Path path;
     wire::Envelope::Step step = wire::Envelope::Step::none;  ///< None once it has left.

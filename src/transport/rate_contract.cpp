@@ -19,16 +19,17 @@ constexpr Duration kGapOfDoubling = std::chrono::seconds(4);
 // answer is not missed any sooner.
 constexpr int kSpeedOfFastPeer = 1000;
 
-// How many tries must fit in the part of the deadline that a harmless outage leaves: 6 without loss, and more with it,
-// so that they hardly ever all fail.
+// How many tries must fit in the part of the deadline that is left after an outage that P4 must survive: 6 without
+// loss, and more with it, so that they hardly ever all fail.
 constexpr double kLeastTries = 6, kTriesPerLoss = 120, kMostTries = 28;
-// Unanswered probes cost a peer no answers, and stop at its first, so it can bear more of them than the gap allows.
+// Retries may come this many times in a gap: a lost probe costs the peer nothing, and retries stop at its first answer.
 constexpr int kRetriesInGap = 5;
 constexpr float kLossGain = 1.0F / 32;
 
 // A process spreads its own keepalives so that it sends at most one in this time.
 constexpr Duration kTimePerKeepalive = std::chrono::microseconds(100);
 
+// The least keepalive interval grows by this multiple of the extra time that answers take on busy machines.
 constexpr int kLagsInInterval = 8;
 
 // Proofs are kept in whole milliseconds.

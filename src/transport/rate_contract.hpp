@@ -1,17 +1,22 @@
 // Decides when a peer is next asked for anything: a repeated hello, a probe timeout, a repeated grant or a keepalive.
 //
-// Silence cannot tell a partition from a peer that is buried under questions, so no sender can choose its own pace. The
-// receiver chooses it. In every ACK frame it advertises a *gap* that grows with the number of its peers, so that all of
-// them together, each asking once in a gap, send it 400 packets a second. RTCP scales its report interval
-// with the size of the group for the same reason (RFC 3550, section 6.2). Until a peer has advertised a gap, we assume
-// the one that it would advertise if the whole job were talking to it.
+// A timeout cannot tell a partition from a peer that is overloaded with probes, so no sender can choose its own pace.
+// The receiver chooses it. In every ACK frame it advertises a *gap* that grows with the number of its peers, so that
+// all of them together, each asking once in a gap, send it 400 packets a second. RTCP scales its report interval with
+// the size of the group for the same reason (RFC 3550, section 6.2). Until a peer has advertised a gap, we assume the
+// one that it would advertise if the whole job were talking to it.
+//
+// To *ask* is to send any of these ACK-eliciting packets. A *proof* is the time at which we sent a packet that the peer
+// has answered, so the peer was alive after it. *Neighbours* are the other processes on this machine, and one *vouches*
+// for a peer by sharing its proof. The *deadline* is the silence after which `Liveness` declares a peer dead.
 //
 // Two things may come sooner than the gap, and each is bounded whatever the size of the job.
 //
 // - A packet that has just gone unanswered was probably lost. Its probes back off geometrically towards the gap, and
 //   the more steeply the longer the gap is.
-// - P4 needs a proof of life every second or two, and a few tries for it on either side of a partition, more of them
-//   the more is lost. That need belongs to the machine and not to each process. So a keepalive is due when
+// - Promise P4 (docs/promises.md) is that operations with a dead peer fail within 10 s, and that an outage shorter than
+//   5 s fails nothing. It needs a proof every second or two, and a few tries for it on either side of a partition, more
+//   of them the more is lost. That need belongs to the machine and not to each process. So a keepalive is due when
 //
 //       (time since this process asked) / gap  +  (time since this machine asked) / (what P4 needs)  reaches 1.
 //
@@ -36,8 +41,8 @@ class RateContract {
   /// What is known of the job. The default, for a transport that needs no contract, leaves every gap at zero.
   struct Setting {
     const PeerTable* peers = nullptr;
-    std::uint32_t job_size = 0;  ///< If the job has more processes than `peers` holds.
-    std::uint32_t phantom_peers = 0;
+    std::uint32_t job_size = 0;       ///< If the job has more processes than `peers` holds.
+    std::uint32_t phantom_peers = 0;  ///< Added to the number of peers from which the advertised gap is computed.
     std::uint16_t own_port = 0;
     std::uint64_t own_incarnation = 0;
     /// That of the peer's open session, or `kAnyIncarnation`.
@@ -46,7 +51,7 @@ class RateContract {
     std::function<SharedLiveness*()> open_shared;
   };
 
-  /// What is known of a watched peer's life.
+  /// When a peer that the failure detector watches was last known to be alive.
   struct Evidence {
     Time own_proof;    ///< From an answer to this process.
     Time proof;        ///< The latest of that and of what neighbours have vouched.
@@ -79,7 +84,7 @@ class RateContract {
   bool keepalive_is_retry(PeerIndex peer) { return records_[peer].as_retry; }
   /// The peer has answered what we sent `then`. `padded`: in packets large enough to prove that data can pass.
   void proved_alive(PeerIndex peer, Time then, bool padded, Time now);
-  /// The same for an answer that is no proof of life, but shows how far the peer has got with its packets.
+  /// The same for an answer that does not prove liveness, but shows how far the peer has got with its packets.
   void heard(PeerIndex peer, Time then, Time now);
   /// The peer has answered what we sent `then` for its whole machine.
   void machine_answered(PeerIndex peer, Time then);
@@ -109,12 +114,12 @@ class RateContract {
   static constexpr int kTickBits = 20;
 
   struct Record {
-    std::uint32_t asked : kTickBits = 0;  ///< When this process last did, in ticks that wrap after 9 minutes.
+    std::uint32_t asked : kTickBits = 0;  ///< When this process last asked, in ticks that wrap after 9 minutes.
     std::uint32_t gap_root : 8 = 0;       ///< The square root of the advertised milliseconds, rounded up; else 0.
-    std::uint32_t met : 1 = 0;
-    std::uint32_t unanswered : 1 = 0;  ///< No proof has arrived since it asked.
-    std::uint32_t by_keepalive : 1 = 0;
-    std::uint32_t as_retry : 1 = 0;
+    std::uint32_t met : 1 = 0;            ///< The peer counts towards the gap that we advertise.
+    std::uint32_t unanswered : 1 = 0;     ///< No proof has arrived since it asked.
+    std::uint32_t by_keepalive : 1 = 0;   ///< A keepalive awaits its answer, which may be a sample of the loss rate.
+    std::uint32_t as_retry : 1 = 0;       ///< That keepalive followed an unanswered packet.
   };
 
   struct RemoteMachine {
@@ -151,8 +156,8 @@ class RateContract {
   /// Late answers slow the retries down. The more is lost, the less time there is to spare for that.
   Duration most_lag_allowance() const;
   double tries_needed() const;
-  /// Loss that has only just begun is not in the estimate. A machine that has been trying for this long has either met
-  /// that or has nothing more to lose, and asks as fast as in a small job.
+  /// After this much silence, keepalives are sent as fast as in a small job. Either loss has begun too recently to be
+  /// in the estimate, or the peer is about to be declared dead anyway.
   Duration last_resort() const { return deadline_ * 7 / 8; }
 
   Duration deadline_;

@@ -1,6 +1,6 @@
-// The upper seam. A transport gives each peer a session, and in it an ordered stream of records in each direction:
-// every record arrives intact, once and in order, or else the session ends. A record is a short header, which only
-// the client understands, and a payload of up to 16 MiB.
+// The interface between messaging and the transports. A transport gives each peer a session, and in it an ordered
+// stream of records in each direction: every record arrives intact, once and in order, or else the session ends. A
+// record is a short header, which only the client understands, and a payload of up to 16 MiB.
 //
 // The transport pulls. It has no send queue: it asks its client for the next record when it can send one at once,
 // and says how much payload fits. So priorities, packing and backpressure are decided once, above every transport, at
@@ -37,14 +37,14 @@ struct OutRecord {
   std::uint64_t loan = 0;
   /// The payload lies in a region that may be written meanwhile: copy it before checksumming, and never lend it on.
   bool changing = false;
-  /// The peer's client will send a record in response as soon as it can, on which an acknowledgement can ride.
+  /// The peer's client will send a record in response as soon as it can, on which an ACK can be piggybacked.
   bool draws_response = false;
 };
 
 /// What the client could send to one peer now, given room.
 struct Backlog {
   std::uint64_t bytes = 0;          ///< Headers and payloads, roughly; 0 exactly when there is nothing.
-  bool only_delivery_acks = false;  ///< Nothing but word that messages were placed, which may ride on a prompt reply.
+  bool only_delivery_acks = false;  ///< Only delivery ACKs, which may be piggybacked on a prompt reply.
   std::uint32_t reply_bytes = 0;    ///< What the peer will send back as soon as it has this, if known: a read's size.
   /// Nobody is waiting for any of it: it is the delivery ACKs of injects. It should go with the next record, or else
   /// within a millisecond or two. The client calls `request_send` again when this stops being true.
@@ -165,8 +165,8 @@ class Transport : public TransportNotes {
 
   // Closing.
 
-  /// Opens no more sessions. Sends what the client still has, waits until peers have it, and says goodbye to each,
-  /// which ends the session on both sides with `peer_closed` there and `closed` here.
+  /// Opens no more sessions. Sends what the client still has, waits until peers have it, and announces the close to
+  /// each, which ends the session on both sides with `peer_closed` there and `closed` here.
   virtual void begin_close() = 0;
   /// After `begin_close`: how many peers are still owed something. The transport may be destroyed at any time, and
   /// then touches no payload again; it does not call the client from its destructor.

@@ -11,7 +11,7 @@ namespace sennit::messaging {
 
 /// The sends whose delivery ACKs may be deferred, because nobody can see when they complete: injects, and quiet sends
 /// without a counter. Each says so in its header, much as an unsignaled RDMA send leaves AckReq clear. The receiver
-/// then lets the ACK ride on its next record, which halves the packets of an exchange of injects.
+/// then piggybacks the ACK on its next record, which halves the packets of an exchange of injects.
 ///
 /// Somebody may begin to wait later, in a flush, a fence or a close. So this remembers the sends, for those occasions
 /// to tell their receivers. Invariant: every pending request whose `awaited` is false is listed here.

@@ -7,8 +7,8 @@
 namespace sennit::reliable {
 namespace {
 
-// A waiter's place is the clock plus its size, up to a point, times a weight. So the largest is passed by at most
-// their product in bytes of later, smaller ones.
+// SRPT with ageing: a waiter's place is `granted_ + min(ungranted backlog, kLargestSizeRanked) * kSizeWeight`, and the
+// lowest is served first. So a sender that joins after another 16 MiB have been granted cannot overtake it.
 constexpr std::uint64_t kLargestSizeRanked = 1 << 20;
 constexpr std::uint64_t kSizeWeight = 16;
 constexpr std::uint64_t kLargestQuantum = 256 << 10;

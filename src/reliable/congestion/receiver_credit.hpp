@@ -4,9 +4,11 @@
 // hold queue here, shortest remaining first (SRPT), and are served as granted bytes arrive. Unlike in Homa, waiting
 // ages a place in the queue, so nobody starves; and in place of a fixed unscheduled allowance, a sender that has been
 // active lately is pre-granted an equal share of the window, so that the next step of a lock-step job starts without a
-// round trip. With a thousand senders that share is nothing.
+// round trip. A share of less than one packet, as with a thousand senders, is not pre-granted.
 //
-// Invariant: no grant is issued while the bytes that are granted, wanted and not yet here fill the window.
+// Invariant: no waiting sender is served while the bytes in flight fill the window. Bytes are in flight if they are
+// granted, within the reported backlog and not yet received. Two kinds do not count: those of a stalled sender, and
+// those that are written off because they have blocked every grant for a second.
 #pragma once
 
 #include <cstdint>
@@ -23,17 +25,17 @@ inline constexpr std::uint64_t kLeastUsefulGrant = 128;
 
 /// What one sender has been allowed. It must stay in place until `GrantScheduler` has forgotten every credit.
 struct Credit {
-  wire::Offset limit = 0;
+  wire::Offset limit = 0;     ///< The grant: the offset up to which the sender may send.
   wire::Offset demand = 0;    ///< Where the sender's stream would end if it sent all that it has.
   wire::Offset arrived = 0;   ///< The stream's start plus all bytes received, in order or not.
-  wire::Offset ceiling = 0;   ///< The limit's own limit.
-  std::uint64_t place = 0;    ///< In the queue; 0 if not there.
+  wire::Offset ceiling = 0;   ///< The end of the reassembly window, beyond which nothing is granted.
+  std::uint64_t place = 0;    ///< Its priority in the queue, lowest first; 0 if it is not queued.
   std::uint32_t counted = 0;  ///< Its part of the bytes in flight.
   PeerIndex peer{};
   bool active = false;   ///< It has sent or asked, and so has a share.
   bool stalled = false;  ///< It has left its grant unused, which then no longer counts.
 
-  /// Granted, wanted and not yet here.
+  /// The bytes that are granted, within the reported backlog and not yet received.
   std::uint64_t expected() const;
   bool wants_more() const { return demand > limit; }
 };
@@ -46,7 +48,8 @@ class GrantScheduler {
   void update(Credit& credit);
   /// Raises the limit of the next sender in the queue, if the window allows, and returns its credit.
   Credit* grant_next(Time now);
-  /// The limit to tell the sender now.
+  /// Returns the limit to tell the sender now. For an active sender whose backlog is covered, first resets the
+  /// pre-granted part to its current share, which may lower the limit.
   wire::Offset announce(Credit& credit) const;
   void forget(Credit& credit);
 
@@ -66,7 +69,9 @@ class GrantScheduler {
   std::uint64_t worth_granting(const Credit& credit) const;
   /// The most that one sender may hold while others wait.
   std::uint64_t contested_share() const;
+  /// The smallest grant that is issued to a sender that needs at least as much.
   std::uint64_t quantum() const;
+  /// The window less the bytes in flight. Writes those off first if `write_off_at_` has passed.
   std::uint64_t free_window(Time now);
   void leave_queue();
 
@@ -75,7 +80,7 @@ class GrantScheduler {
   std::vector<Waiter> queue_;  ///< A heap. An entry whose place is not its credit's is stale.
   std::uint64_t granted_ = 1;  ///< All bytes ever granted: the clock by which waiters age.
   std::size_t in_flight_ = 0;
-  std::size_t written_off_ = 0;  ///< The part of that which has held everyone up, and no longer counts.
+  std::size_t written_off_ = 0;  ///< The part of `in_flight_` that blocked all grants for too long.
   Time write_off_at_ = kNever;   ///< Set while somebody waits and nothing can be granted.
   std::size_t senders_ = 0;      ///< Active credits.
 };

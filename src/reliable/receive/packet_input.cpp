@@ -147,7 +147,8 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
   if (ack.padded_probe) {
     active_.owes_padded_answer = true;
     schedule_ack(AckUrgency::soon);
-    // If we need a proof too, our probe rides on the answer: a packet less, and one more try under heavy loss.
+    // If we need a proof too, our probe is piggybacked on the answer. That saves a packet, and gives one more try under
+    // heavy loss.
     active_.owes_padded_probe |= !ack.padded_answer && long_silent(shared_, active_.peer, now_);
   }
   if (newest) {

@@ -128,7 +128,8 @@ void ReceiveState::expect(bool afresh, Duration pto, Time now, NetworkEstimates&
 
 bool ReceiveState::run_timers(Time now, GrantScheduler& grants, NetworkEstimates& network) {
   acks.run_timer(now);
-  // The unluckiest of a thousand senders ends an incast, so in a storm only one wait in four is made longer.
+  // An incast lasts until its slowest sender finishes. So under high random loss, the grant timer of a stalled sender
+  // backs off on only one expiry in four.
   const bool steady = network.high_random_loss && credit.stalled && network.random.chance(0.75);
   if (!grant_timer_.expire(now, !steady)) return false;
   ++network.statistics.grants_repeated;

@@ -1,6 +1,6 @@
-// When packets are acknowledged. An ACK frame rides on every transmission for nothing, but one that travels alone costs
-// as much as a message. So, as in QUIC's ACK frequency extension, the sender says how long the receiver may wait for a
-// ride, and sets its probe timeout to match.
+// When packets are acknowledged. An ACK frame is piggybacked on every transmission for free, but one that travels alone
+// costs as much as a message. So, as in QUIC's ACK frequency extension, the sender says how long the receiver may wait
+// to piggyback an ACK, and sets its probe timeout to match.
 //
 // While nothing is being lost it asks for nothing, and an ACK waits up to 2 ms. After a loss it must notice the next
 // one sooner, but that need not cost a packet for each message. A request is acknowledged by its response. A prompt

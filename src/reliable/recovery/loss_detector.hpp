@@ -1,12 +1,13 @@
-// Which of the bytes sent to one peer are still on their way, and which are lost.
+// Time-based loss detection for the bytes sent to one peer, in the manner of RACK (RFC 8985).
 //
 // It keeps one entry for each run of unacknowledged bytes that left together, so a burst costs what a packet does. A
 // run is lost once the peer has seen something that left after it: a higher timestamp, or a higher offset under the
-// same timestamp. If the path reorders packets, it is first given that much longer. A timeout alone never declares a
-// window lost; it sends a probe, and the answer to the probe is such later evidence.
+// same timestamp. If the path reorders packets, the run must also have left at least a reordering window ago. A timeout
+// alone never declares a window lost; it sends a probe, and the answer to the probe is such later evidence.
 //
 // Bursts that are striped over several adapters overtake each other all the time. Such a session writes each burst's
-// lane into the low bits of its timestamps, and only something later on the same lane is prompt evidence of loss.
+// *lane*, which stands for the adapter that it leaves by, into the low bits of its timestamps, and only something later
+// on the same lane is prompt evidence of loss.
 #pragma once
 
 #include <array>
@@ -27,10 +28,11 @@ class LossDetector {
 
   void sent(wire::Range range, wire::Timestamp timestamp);
 
-  /// Forgets what the block acknowledges, and suspects what it has overtaken. Returns whether anything was news.
+  /// Forgets the ranges that the frame acknowledges, and marks as overtaken those that left before something that has
+  /// arrived. Returns whether any bytes were newly acknowledged.
   bool acknowledge(const wire::AckFrame& ack);
-  /// Declares lost the suspects that left at least `reordering_window` ago, or `skew_window` ago if they were overtaken
-  /// only on other lanes. Returns when to call again.
+  /// Declares lost the overtaken ranges that left at least `reordering_window` ago, or `skew_window` ago if they were
+  /// overtaken only on other lanes. Returns when to call again.
   Time detect_lost(Time now, Duration reordering_window, Duration skew_window = {});
   /// If all that is in flight spans at most `most_bytes` and left by `sent_by`, declares it lost.
   bool declare_tail_lost(std::size_t most_bytes, Time sent_by);
@@ -64,7 +66,7 @@ class LossDetector {
     bool any = false;
   };
 
-  /// Takes the range out of the flights from `at` on. Returns the first flight beyond it.
+  /// Removes `arrived` from `sent_ranges_`, searching from index `at`. Returns the index of the first entry beyond it.
   std::size_t remove(wire::Range arrived, std::size_t at, Progress& progress);
   void note_arrival(Position position, Progress& progress);
 

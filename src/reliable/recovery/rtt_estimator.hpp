@@ -7,6 +7,8 @@
 namespace sennit::reliable {
 
 /// The smoothed round trip through the network alone: the time that either side sat on a packet is left out.
+/// The gains are those of RFC 6298. Unlike in RFC 9002, section 6.2.1, the probe timeout adds twice RTTVAR, not four
+/// times, and the caller adds the ACK delay.
 class RttEstimator {
  public:
   void add(Duration sample) {

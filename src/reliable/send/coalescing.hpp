@@ -20,7 +20,7 @@ class Coalescing {
 
   enum class Plan : std::uint8_t {
     send_all,         ///< The caller is idle, or is leaving for long.
-    hold_acks,        ///< Send data, but hold acknowledgements and delivery ACKs for data to ride on.
+    hold_acks,        ///< Send data, but hold acknowledgements and delivery ACKs to piggyback them on later data.
     hold_everything,  ///< More posts are coming.
   };
 

@@ -5,7 +5,7 @@
 namespace sennit::reliable {
 namespace {
 
-// At 30% loss, a lull of two seconds between outages must still hold so many retransmissions that one gets through.
+// At 30% loss, two seconds between outages must still allow enough retransmissions for one to get through.
 constexpr Duration kMostRetransmissionDelay = std::chrono::milliseconds(40);
 
 // What one lane's queue may hold beyond another's before anything has shown it. See journal/adapters.md.
@@ -95,7 +95,7 @@ void SendState::restart_timer(Time now, NetworkEstimates& network) {
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
     const Duration retransmission_delay =
         failed_retransmissions_ > 2 ? std::min(stuck_for(now) / 8, kMostRetransmissionDelay) : Duration::zero();
-    // A first packet that goes unanswered on a calm network is likelier one of an incast than lost by chance.
+    // Without recent loss, an unanswered first packet is more likely to be part of an incast than lost at random.
     const bool wants_prompt_ack = prompt_timestamp_ != 0 && (network.lossy() || (echoed_ == 0 && probe_.level() > 0));
     probe_.start(now,
                  rtt_.pto() + network.time_to_answer() + retransmission_delay +

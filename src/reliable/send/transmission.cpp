@@ -34,7 +34,7 @@ bool Transmission::run(std::size_t most_packets) {
   send_retransmissions();
   send_new_data();
   const bool requests = backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull();
-  // A request is answered anyway, so it may as well earn a proof of life.
+  // A request for a grant is answered anyway, so it may as well serve as a keepalive.
   if (requests && !sent_ack_ && long_silent(shared_, active_.peer, now_)) {
     active_.owes_padded_probe = true;
     shared_.liveness.contract().sent_probe(active_.peer, now_);

@@ -199,7 +199,8 @@ void Handshake::take_stateless_reset(const Address& from, std::uint64_t session_
   }
 }
 
-// A hello that echoes a padded one is padded too, so that its echo of any time in doubt is a full proof of life.
+// A hello that echoes a padded one is padded too, so that it proves liveness even to a peer whose session is in doubt
+// (see keepalive.hpp).
 void Handshake::send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now, const paths::Turn& turn) {
   hello.padded = echoes_padded || long_silent(shared_, peer, now);
   if (unsent_.size() < kMostUnsent) unsent_.emplace_back(hello, turn);

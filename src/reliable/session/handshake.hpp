@@ -7,7 +7,7 @@
 namespace sennit::reliable {
 
 /// Carries out the handshake that `Sessions` judges, and deals with every packet that belongs to no open session.
-/// A stranger's packet allocates nothing, and draws at most a rejection: a smaller packet, at a bounded rate.
+/// An unauthenticated packet allocates nothing, and draws at most a rejection: a smaller packet, at a bounded rate.
 class Handshake {
  public:
   Handshake(SharedState& shared, ActiveSessions& active_sessions)
@@ -19,7 +19,7 @@ class Handshake {
   [[gnu::noinline]] void repeat(ActiveSession& active, Time now);
   [[gnu::noinline]] void take(const Address& from, ConstBytes packet, Time now);
   /// The machine of `to` has returned a packet of ours, because nothing listens there. That ends the session, or the
-  /// attempt, whose secret id it quotes. Under encryption it ends nothing, since strangers may then read ids.
+  /// attempt, whose secret id it quotes. Under encryption it ends nothing, since eavesdroppers may then read ids.
   [[gnu::noinline]] void take_bounce(const Address& to, ConstBytes quoted, Time now);
   /// Sends a first hello, or in an open session the confirmation, once.
   void send_hello(PeerIndex peer, Time now);

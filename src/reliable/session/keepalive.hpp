@@ -3,7 +3,7 @@
 // A path can carry small packets and drop all that hold data, so a small answer alone does not show that a peer is
 // within reach. A session is *in doubt* once the peer has been silent, or either stream has been stuck, for a fraction
 // of a second. While it is in doubt, probes and hellos are padded to the least size in which data can travel, the peer
-// pads its answers to them, and only such an answer, or data of that size both ways, is a proof of life. QUIC pads its
+// pads its answers to them, and only such an answer, or data of that size both ways, proves liveness. QUIC pads its
 // Initial and PATH_CHALLENGE packets for the same reason (RFC 9000, sections 8.2 and 14.1).
 //
 // Invariant: a session whose path cannot carry data both ways gains no proof later than a second into the trouble,
