@@ -100,8 +100,13 @@ one probe does.
 
 `bench/gather`, on one idle machine of 32 cores, 8 ranks to a host, 1% loss:
 
-| ranks | median step | slowest step |
-|---|---|---|
-| 512 | 0.66 s | 0.98 s |
-| 1,000, two runs | 1.32 and 1.95 s | 2.44 and 5.53 s, the first |
-| 2,000 | 4.19 s | 7.13 s, the first |
+| ranks | library | finished | median step | slowest step |
+|---|---|---|---|---|
+| 512 | 7468aac | 2 of 2 | 0.37 to 0.41 s | 0.40 to 0.53 s |
+| 1,000 | 7468aac | 5 of 5 | 1.2 to 1.6 s | 1.3 to 3.3 s, always the first |
+| 2,000 | 9b10f28 | 1 of 1 | 4.2 s | 7.1 s, the first |
+| 2,000 | 7468aac | **0 of 1** | | |
+
+**The last run failed, and its cause has not been found.** Several ranks got `FI_ECONNRESET`, so some peer had given them up. My guess is
+rank 0, which has a sixtieth of a core there: between the two commits retries were doubled, and its own keepalives to 2,000 senders are
+not slowed by lag as theirs to it are.
