@@ -51,3 +51,21 @@ that was 8% slower at 4 x 2, probably because nothing is read meanwhile and the 
 Handing over to the progress thread at once, whenever the estimate was 120 µs or more, took `phases` from 0.545 s to 0.693 at 4 x 2, and
 from 0.420 to 0.990 at 3 x 8. So a peer that computes for 200 µs still answers nothing meanwhile. What has changed is that it answers
 everything before it goes.
+
+## As landed
+
+From `59d73b5` to `4224a3f`, in turn on an idle AMD machine: `bench/compare -c sennit:build=OLD sennit ofi-rxm ofi-net`. Seconds.
+
+| | before | after | baseline |
+|---|---|---|---|
+| night, `clean`, 4 x 2 (7 runs of 500 steps) | 0.560 (0.536-0.570) | 0.581 (0.527-0.616) | 0.743, `tcp;ofi_rxm` |
+| the same, 3 x 8 (3 runs) | 1.22 (1.03-1.26) | 1.05 (1.03-1.13) | 1.38 |
+| night, `lossy`, 4 x 2 (3 of 150) | 0.438 (0.430-0.445) | 0.462 (0.452-0.474) | 2.86 |
+| night, `wire`, 4 x 2 | 0.364 (0.355-0.398) | 0.361 (0.351-0.371) | |
+| `phases`, `clean`, 4 x 2 (3 of 200) | 0.383 (0.383-0.388) | 0.321 (0.314-0.338) | 0.275, `net` |
+| the same, 3 x 8 | 0.465 (0.459-0.471) | 0.385 (0.375-0.387) | 0.321 |
+
+So the other rhythm takes a sixth less time and still loses. The night at 4 x 2 sends 6% more packets, and was 4 to 5% slower in this
+run, with a 99th-percentile step of 2.06 ms for 1.77. The likely cause is that one long absence stops the holding at that place for a
+dozen steps. A stream of 4 KiB messages fell from 0.668 (0.454-0.699) to 0.545 (0.494-0.572) million a second; sending a burst as soon as
+it is full, as the old rules did, is the first thing to try.
