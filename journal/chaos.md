@@ -312,3 +312,57 @@ With 100 bytes and a lull of 1.5 s, 0, 8 and 31 failed. With only a receive pend
 
 In 144 of the 149 failures with 100 bytes and a lull of 1 s, the first cut was *short*, under 2.7 s. The likely cause, which was not traced: that lull is
 over, or nearly, when the new probes begin. `Crowd.DISABLED_NorWhereTheyLagMost` keeps one of the rarer cases after a long cut: 1 of 100 fails at 300 ms.
+
+## A seventh reading, with clients of its own
+
+Six readings stayed within `sennit chaos`, and missed defects that any new program would have met. So this one wrote
+[new clients and a second judge](../docs/chaos.md#recording-clients), from the documents and the public headers alone. To see that the
+judge can fail, a real record was altered by hand: a swap, a repeat, a loss and a repeated atomic were each caught.
+
+### What it found
+
+1. **A needless failure, mended.** A new process reported its peers with `AddressVector::restarted`, and its sessions with two of them
+   ended in `session_reset` on both sides, 13 ms after they opened (seed 991470, at 679ce36). The call voided old handshakes by moving our nonce on. If our
+   answer with the old nonce was then overtaken by our first hello with the new one, as on a detour, each side opened a different session.
+   That cause was inferred from the record, and then reproduced on virtual time. The nonce now stays, and answers to older timestamps
+   are refused. `Incarnations.VoidingTheHandshakeOfALivePeerFailsNothingEvenIfOurAnswerIsOvertaken` fails the old way.
+2. **A late error, not mended.** With 1,920 peers at a hub, a process whose own port was blocked kept a receive pending for 12.9 s,
+   because its neighbours' proofs stood in for its own:
+   `trial.py --clients crowd --hub --per-host 4 --kinds port --shortest 22 --seconds 60 --seed 7113`. A proof for every process
+   would cost a hub of 8,000 more than twice its budget of packets. [The promises](../docs/promises.md#what-p4-needs) list it.
+3. **A needless failure, not explained for certain.** In `sennit chaos --seed 88655` one session failed after its peer had been dead, then
+   reachable for 2 s, and then behind a path that dropped large packets. In those 2 s no handshake got through. Other pairs' handshakes
+   took 3 to 5 s just then too. All of them pass through one process of the lab, and workers waited up to 7.8 s for a core in that run, so that
+   process was probably starved. It does not record its own delays, and should.
+
+Three workers of that run, and one client in each of two trials, died while paused, with the shell that had started them gone. The clients' status
+says SIGHUP, and the three were exactly the workers that were stopped at that moment. Clients now get a session of their own. In two
+trials, clients that stopped receiving before their own sends had ended waited for each other at the end, as P1 says they must. They now go on receiving.
+
+### Runs
+
+Each was made once, with a new seed, on 32 cores at load averages of 80 to 150. No run showed a wrong, lost, repeated or reordered message or atomic.
+
+| library | run | faults | violations |
+|---|---|---|---|
+| 679ce36 | `sennit chaos --seed 88655 --hosts 6 --per-host 2 --faults 300 --rate 1500` | 300 | finding 3, and the three hangups |
+| 679ce36 | five trials: mixed clients and a job, each with and without encryption, and a hub of 47 | 133 | finding 1, and the clients' own deadlock |
+| 18bcd75 | four trials: mixed clients, and three at the hub of 1,920 | 88 | finding 2 |
+| 18bcd75 | three trials of quick restarts, which did not meet finding 1 | 30 | none |
+| about 2edfba9 | `sennit chaos --seed 120049`, with the same options | 300 | none |
+| a275e29 | `tests/clients/campaign 180` | 380 | none |
+| 59d73b5 | `tests/clients/campaign 130 --loss 2` | 286 | none |
+| 59d73b5 | `SENNIT_ENCRYPT=1 sennit chaos --seed 158861 ... --faults 150 --kinds blackhole apart unplug kill pause cut narrow` | 150 | none |
+| 4224a3f | `tests/clients/campaign 110 --loss 1` | 237 | none |
+
+The three campaigns checked 3.5 million deliveries, 5,408 of them over 8 MiB, and 76 epochs of a surviving job. The longest time to an error was 9.5 s.
+
+### Changed tests, reviewed
+
+Three changes had lost something, which is now back. The simulator's last step had begun to tell every process of every restart, so that nothing checked
+that a restarted peer is reached without that. The test of a long gap no longer showed that its last tries outlast heavy loss. And the test of
+unplugging an adapter had moved out of a job's first steps when a speed test beside it got a warm-up.
+
+Two are looser, with reason. Fault runs with hubs wait 600 s and not 60 s for a transfer, since one that was not stuck needed about a minute. Demanding that some operation
+end in every 60 s was tried, and fails that same transfer; a count of delivered bytes would do. And a peer with a long gap may be probed 12 times in 7 s,
+where it was 5, while `tests/sim` holds the hub's total to its budget.

@@ -43,6 +43,16 @@ TEST(TwoAdapters, UnpluggingEitherStallsNoStepFor200ms) {
   }
 }
 
+TEST(TwoAdapters, NorDoesUnpluggingEitherInTheFirstSteps) {
+  for (const std::uint8_t rail : {0, 1}) {
+    const PathFaults faults{.unplugged_rail = rail, .after = 70ms};
+    const Figures figures = run_night(
+        {.topology = {.nodes_per_host = 2, .link_gbit = 1, .rails = 2, .path_faults = faults}}, {.steps = 20}, 8);
+    ASSERT_TRUE(figures.all_right());
+    EXPECT_LT(figures["slowest_step_ms"], 200);
+  }
+}
+
 TEST(OverloadedNetwork, TakesNoDetourWhereNoPathIsBroken) {
   const ScenarioOptions scenario{.topology = {.nodes_per_host = 16, .round_trip = 1ms, .queue_bytes = 256 << 10},
                                  .loss = 0.03,
