@@ -57,7 +57,29 @@ has nobody to ask, so the job also calls on the machines of its vacant slots.
 
 ## Results
 
-`bench/survive` ran the night on 8 hosts of 3 ranks at 1% loss through 200 random faults. It finished after 196 recoveries with `wrong` 0.
+`bench/survive --faults 200 --gap 0.25 --step-bytes 100KB --seed 559670981` ran the night on 8 hosts of 3 ranks at 1% loss, on a machine that was
+busy with other work. It finished after 193 recoveries with `wrong` 0. The times include starting the replacements. For pauses and partitions they
+count from the end of the fault. An earlier run, before the last three changes above, also finished with `wrong` 0.
+
+| fault | count | median | worst | worst in the earlier run |
+|---|---|---|---|---|
+| a rank killed | 77 | 0.24 s | 0.93 s | 0.70 s |
+| a second killed during the recovery | 31 | 0.22 s | 0.53 s | 0.80 s |
+| a machine's processes killed | 31 | 0.37 s | 2.50 s | 8.66 s |
+| a machine silent, and replaced on another | 20 | 10.05 s | 10.46 s | 8.67 s |
+| that, and a rank killed meanwhile | 7 | 10.04 s | 10.44 s | 8.63 s |
+| a pause of 10 to 12 s | 10 | 0.36 s | 0.49 s | 2.68 s |
+| a partition of 10 to 12 s | 14 | 0.69 s | 1.14 s | 1.10 s |
+| a pause of under 5 s | 10 | no recovery | | |
+
+Without a fault, on an idle machine, 12 runs each with and without `--survive` in turn:
+
+| hosts x ranks, network, steps | plain, mean and range | `--survive` | |
+|---|---|---|---|
+| 3 x 8, clean, 1,000 | 2.22 s (2.03 to 2.49) | 2.19 s (2.06 to 2.34) | -1.5% |
+| 4 x 2, lossy, 800 | 2.63 s (2.39 to 3.08) | 2.65 s (2.40 to 2.92) | +0.6% |
+
+Both differences are within the noise, which is 2 to 3% for such a mean.
 
 ## Left undone
 

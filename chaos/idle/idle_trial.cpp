@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr int kRanks = 6;
-constexpr auto kCut = 11s, kSinceHealing = 3s, kPatience = 30s;
+constexpr auto kCut = 11s, kSinceHealing = 3s, kTimeout = 30s;
 
 struct Options {
   std::uint64_t seed = 1;
@@ -67,11 +67,11 @@ class IdleTrial {
   bool run() {
     if (await([this] { return fs::exists(folder_ / kReadyForCutFile); })) {
       lab_.on_switch("nft add rule bridge lab cut drop");
-      std::ofstream{folder_ / kCutFile};
+      std::ofstream(folder_ / kCutFile).close();
       std::this_thread::sleep_for(kCut);
       lab_.on_switch("nft flush chain bridge lab cut");
       std::this_thread::sleep_for(kSinceHealing);
-      std::ofstream{folder_ / kLongHealedFile};
+      std::ofstream(folder_ / kLongHealedFile).close();
       await([this] { return lines_with("finished").size() == kRanks; });
     }
     std::vector<std::string> violations = lines_with("VIOLATION");
@@ -88,11 +88,10 @@ class IdleTrial {
   template <class Condition>
   bool await(Condition condition) const {
     std::size_t lines = 0;
-    for (auto deadline = std::chrono::steady_clock::now() + kPatience; !condition();
-         std::this_thread::sleep_for(20ms)) {
+    for (auto deadline = std::chrono::steady_clock::now() + kTimeout; !condition(); std::this_thread::sleep_for(20ms)) {
       const auto now = std::chrono::steady_clock::now();
       if (const std::size_t count = lines_with("").size(); std::exchange(lines, count) != count)
-        deadline = now + kPatience;
+        deadline = now + kTimeout;
       if (now > deadline) return false;
     }
     return true;

@@ -96,7 +96,7 @@ class IdleWorker {
     };
     exchange("before a partition");
     job_.barrier();
-    if (job_.rank() == 0) std::ofstream{kReadyForCutFile};
+    if (job_.rank() == 0) std::ofstream(kReadyForCutFile).close();
     await_file(kCutFile);
     if (waits) outcome(job_.endpoint().receive(other, kNeverSent, {}));
     await_file(kLongHealedFile);

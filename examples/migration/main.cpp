@@ -19,7 +19,7 @@ namespace migration {
 namespace {
 
 constexpr int kTeamMembers = 3, kShotsPerTeamAndCheckpoint = 4;
-constexpr std::chrono::seconds kReplacementPatience{3};
+constexpr std::chrono::seconds kReplacementTimeout{3};
 constexpr int kSteps = 900, kStepsPerSnapshot = 5;
 constexpr double kSourceHertz = 18;
 
@@ -121,7 +121,7 @@ void run(const std::string& name, int shots) {
       job.finish();
       break;
     } catch (const sennit::Error&) {
-      const sennit::Recovery recovery = job.recover({.wait_for_replacements = kReplacementPatience});
+      const sennit::Recovery recovery = job.recover({.wait_for_replacements = kReplacementTimeout});
       if (job.rank() == 0)
         std::cout << "lost " << recovery.lost.size() << " ranks; going on with " << job.size() << std::endl;
     }

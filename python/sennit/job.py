@@ -20,7 +20,7 @@ T = TypeVar("T")
 
 def join(timeout: float | None = 120.0, *, survive: bool = False, **settings: object) -> Job:
     """Joins the job that a launcher started, or makes a job of one. `providers="udp"` is as SENNIT_PROVIDERS=udp.
-    With `survive`, the job can go on when ranks fail: see `Job.recover`."""
+    With `survive`, the job can go on when ranks fail: see `Job.recover`. End such a job with `finish`, or use `with`."""
     return Job(_core.Endpoint.join(setting_texts(settings), seconds(timeout), survive), survive)
 
 

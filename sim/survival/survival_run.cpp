@@ -17,7 +17,7 @@ using recovery::View;
 using Standing = Membership::Standing;
 
 constexpr Duration kHarmless = 5s, kNotice = 10s, kLongestFault = 25s;
-constexpr Duration kPatience = 120s;  // After the last fault, for all that is left of the job's work.
+constexpr Duration kTimeout = 120s;  // After the last fault, for all that is left of the job's work.
 constexpr Duration kInquiryGap = 300ms;
 constexpr std::uint32_t kNodesForRank = 8;  // Room for a few processes, with two endpoints each.
 
@@ -44,7 +44,7 @@ class SurvivalRun {
     RunResult result;
     try {
       begin();
-      while (!ranks_.empty() && world_.now() < healed_ + kPatience) advance();
+      while (!ranks_.empty() && world_.now() < healed_ + kTimeout) advance();
       check_nobody_waits();
     } catch (const Violation& violation) {
       result.checker = violation.checker();
@@ -87,7 +87,7 @@ class SurvivalRun {
   }
 
   void advance() {
-    const Time until = std::min(script_.empty() ? kNever : script_.begin()->first, healed_ + kPatience);
+    const Time until = std::min(script_.empty() ? kNever : script_.begin()->first, healed_ + kTimeout);
     script_changed_ = false;
     if (world_.scheduler.run_until(until, [this] { return script_changed_; })) return;
     if (!script_.empty() && script_.begin()->first <= until) script_.extract(script_.begin()).mapped()();

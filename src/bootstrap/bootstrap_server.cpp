@@ -7,7 +7,7 @@ namespace sennit::bootstrap {
 namespace {
 
 constexpr int kPostedReceives = 32;
-constexpr Duration kLastWordsPatience = std::chrono::seconds(2);
+constexpr Duration kLastWordsTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -36,7 +36,7 @@ void BootstrapServer::serve() {
     if (const auto request = decode_request(*transfer->message)) send(registry_.handle(*request));
   }
   send(registry_.abandon());
-  mailbox_.finish_sending(now() + kLastWordsPatience);
+  mailbox_.finish_sending(now() + kLastWordsTimeout);
 }
 
 void BootstrapServer::send(const std::vector<Registry::Reply>& replies) {

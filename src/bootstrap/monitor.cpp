@@ -13,7 +13,7 @@ namespace {
 using recovery::Membership;
 
 // Neighbours that have left already may be silent, so the news of the end is not pressed on them for long.
-constexpr Duration kFarewellPatience = std::chrono::seconds(1);
+constexpr Duration kFarewellTimeout = std::chrono::seconds(1);
 constexpr Duration kLinger = std::chrono::milliseconds(200);
 
 recovery::Member complete(Monitor::Options& options, const Address& monitor) {
@@ -40,7 +40,7 @@ Monitor::~Monitor() {
   const auto told = [this](const Membership& membership) {
     return !membership.finished() || (!contacts_.sending() && !(contact_points_ && contact_points_->sending()));
   };
-  wait_until(told, now() + kFarewellPatience);
+  wait_until(told, now() + kFarewellTimeout);
   with_membership([this](Membership&) { stopping_ = true; });
   thread_.join();
   mailbox_.endpoint().close(kLinger);

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRelayPeriod = 20ms;
 constexpr Duration kRetryPause = 100ms;
 // A live peer takes a message, and the library gives up on a dead one, within this time.
-constexpr Duration kPeerPatience = 10s;
+constexpr Duration kPeerTimeout = 10s;
 
 template <class Expected>
 Expected open_answer(const TransferResult& transfer) {
@@ -49,7 +49,7 @@ AddressTable Registration::run(const JoinWait& wait) {
   if (auto address_table = work_until(wait.deadline(), wait)) return std::move(*address_table);
   if (std::ranges::count(unreported_, self_) > 0) throw_unanswered();
   mailbox_.send(root_, kRequestTag, encode(Request{.kind = Request::Kind::give_up, .members = {self_}}));
-  if (auto address_table = work_until(now() + kPeerPatience, wait)) return std::move(*address_table);
+  if (auto address_table = work_until(now() + kPeerTimeout, wait)) return std::move(*address_table);
   throw_unanswered();
 }
 
@@ -132,7 +132,7 @@ void Registration::pass_on(const AddressTable& address_table, const std::shared_
       unserved[address_table.rank_addresses[child].control()] = child;
       mailbox_.send(address_table.rank_addresses[child].control(), kAnswerTag, encoded);
     }
-    deadline = now() + kPeerPatience;
+    deadline = now() + kPeerTimeout;
   };
   for (serve_children_of(self_.rank); !unserved.empty() && now() < deadline;) {
     const auto transfer = mailbox_.next(deadline);

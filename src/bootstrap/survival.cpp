@@ -209,10 +209,10 @@ Recovery Survival::recover(const RecoveryOptions& options) {
   revoke();
   discard_completions();
 
-  const Time patience_ends = deadline_after(began, options.wait_for_replacements);
+  const Time waiting_ends = deadline_after(began, options.wait_for_replacements);
   wish_for(options.wait_for_replacements <= Duration::zero() ? Wish::shrink : Wish::replace_all);
-  if (options.wait_for_replacements > Duration::zero() && patience_ends < deadline &&
-      !wait(over, patience_ends, options.on_wait))
+  if (options.wait_for_replacements > Duration::zero() && waiting_ends < deadline &&
+      !wait(over, waiting_ends, options.on_wait))
     wish_for(Wish::replace_some);
   if (!wait(over, deadline, options.on_wait)) {
     throw Error(Errc::timed_out,

@@ -60,7 +60,7 @@ void later_epoch(Job& job) {
 
 int main() try {
   Job job = Job::join({.timeout = std::chrono::seconds(number_in("JOIN_SECONDS", 60)), .survive = true});
-  const int patience = number_in("WAIT_SECONDS", -1);
+  const int timeout = number_in("WAIT_SECONDS", -1);
   while (true) {
     try {
       job.epoch() == 0 ? first_epoch(job) : later_epoch(job);
@@ -68,7 +68,7 @@ int main() try {
       break;
     } catch (const Error&) {
       const Recovery recovery =
-          job.recover({.wait_for_replacements = patience < 0 ? kForever : std::chrono::seconds(patience)});
+          job.recover({.wait_for_replacements = timeout < 0 ? kForever : std::chrono::seconds(timeout)});
       fmt::print(stderr, "lost [{}] new [{}]\n", fmt::join(recovery.lost, " "), fmt::join(recovery.replacements, " "));
     }
   }

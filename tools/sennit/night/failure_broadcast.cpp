@@ -17,7 +17,7 @@ constexpr Tag kNoticeTag = night::kTagLimit;
 // The library takes up to 8.5 s to give a peer up, and everyone must be gone after 10.
 constexpr Duration kPassingOn = 300ms;
 constexpr Duration kLinger = 200ms;
-constexpr Duration kPatience = 1s;
+constexpr Duration kTimeout = 1s;
 
 bool is_notice(const Completion& completion) { return completion.label == 0 && completion.status.ok(); }
 
@@ -31,14 +31,14 @@ void FailureBroadcast::inspect(std::span<const Completion> completions) {
   const auto failed = std::ranges::find_if(completions, [](const Completion& each) { return !each.status.ok(); });
   // A peer that closed in good order has had the notice, which is then on its way here too.
   if (std::ranges::any_of(completions, is_notice) ||
-      (failed != completions.end() && failed->status == Errc::peer_closed && hear_within(kPatience))) {
+      (failed != completions.end() && failed->status == Errc::peer_closed && hear_within(kTimeout))) {
     raise(heard_, std::string(explain(heard_.reason)));
   }
   if (failed != completions.end()) raise({failed->peer, failed->status.code()}, failed->describe());
 }
 
-bool FailureBroadcast::hear_within(Duration patience) {
-  for (const Time deadline = now() + patience; now() < deadline;) {
+bool FailureBroadcast::hear_within(Duration timeout) {
+  for (const Time deadline = now() + timeout; now() < deadline;) {
     const std::optional<Completion> completion = job_.queue().next(deadline - now());
     if (completion && is_notice(*completion)) return true;
   }

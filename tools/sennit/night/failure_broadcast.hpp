@@ -23,7 +23,7 @@ class FailureBroadcast {
     Errc reason = Errc::ok;
   };
 
-  bool hear_within(Duration patience);
+  bool hear_within(Duration timeout);
   [[noreturn]] void raise(Notice notice, const std::string& details);
 
   Job& job_;

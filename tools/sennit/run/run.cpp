@@ -12,7 +12,7 @@
 namespace sennit::tool {
 namespace {
 
-constexpr Duration kLookupPatience = std::chrono::seconds(30);
+constexpr Duration kLookupTimeout = std::chrono::seconds(30);
 
 struct RunOptions {
   int ranks = 1;
@@ -61,7 +61,7 @@ Address bootstrap_server_address(const RunOptions& options, Fabric& fabric) {
   Domain domain(fabric);
   const Address own{Endpoint(domain).address().ip};
   if (options.root.empty()) return own;
-  const Address root = bootstrap::resolve_root(options.root, own, now() + kLookupPatience);
+  const Address root = bootstrap::resolve_root(options.root, own, now() + kLookupTimeout);
   if (!bootstrap::is_this_machine(root)) {
     throw CLI::ValidationError(fmt::format("--root {} is not this machine, which has --node-rank 0", options.root));
   }
