@@ -72,6 +72,10 @@ count from the end of the fault. An earlier run, before the last three changes a
 | a partition of 10 to 12 s | 14 | 0.69 s | 1.14 s | 1.10 s |
 | a pause of under 5 s | 10 | no recovery | | |
 
+Simulated, `sennit sim survival --runs 100000` had 61,527 recoveries among 2.4 million collectives, and no disagreement. One run, 18539, waited for
+ever, through a fault of the model: its replacement gave up at its first inquiry, where a real one tries for two minutes. In a tenth of the runs a
+majority was lost to silence or pauses, and the job ended with `written_off`.
+
 Without a fault, on an idle machine, 12 runs each with and without `--survive` in turn:
 
 | hosts x ranks, network, steps | plain, mean and range | `--survive` | |

@@ -140,8 +140,8 @@ class SurvivalRun {
     });
   }
 
-  /// What the contact points do. A replacement that finds no job gives up.
-  void inquire(const recovery::Member& candidate) {
+  /// What the contact points do. A replacement that finds no job for a while gives up.
+  void inquire(const recovery::Member& candidate, int in_vain = 0) {
     Rank* rank = find(candidate);
     if (rank == nullptr || rank->process->membership().standing() != Standing::candidate) return;
     std::vector<recovery::Member> members;
@@ -149,7 +149,8 @@ class SurvivalRun {
       if (other.process->membership().standing() == Standing::member)
         members.push_back(other.process->membership().self());
     }
-    if (members.empty()) return end(*rank, false);
+    if (members.empty() && in_vain * kInquiryGap > kLongestFault) return end(*rank, false);
+    if (members.empty()) return later(kInquiryGap, [this, candidate, in_vain] { inquire(candidate, in_vain + 1); });
     rank->process->tell(
         [one = members[random_.below(members.size())]](Membership& membership) { membership.introduce_to({one}); });
     later(kInquiryGap, [this, candidate] { inquire(candidate); });

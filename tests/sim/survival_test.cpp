@@ -13,7 +13,7 @@ TEST(Survival, SurvivorsNeitherDisagreeNorHangUnderAnyFault) {
 }
 
 TEST(Survival, SeedsThatOnceFailedPass) {
-  for (const std::uint64_t seed : {9909, 15875, 19353, 25404, 32600, 67648, 75857}) {
+  for (const std::uint64_t seed : {9909, 15875, 18539, 19353, 25404, 32600, 67648, 75857}) {
     EXPECT_EQ(run_survival(seed).violation, "") << "seed " << seed;
   }
 }
