@@ -161,7 +161,7 @@ class ReliableTransport final : public Transport {
         from = &unwrapped_->source;
         packet = unwrapped_->packet;
       }
-      const bool in_session = packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::session;
+      const bool in_session = wire::belongs_to_session(packet);
       if (input && (!in_session || wire::id_of(packet) != input_id)) {
         input->finish();
         input.reset();

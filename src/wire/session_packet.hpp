@@ -67,6 +67,7 @@ struct AckFrame {
   std::optional<Timestamp> echo;       ///< The highest timestamp seen.
   std::optional<Duration> ack_delay;   ///< How long ago that arrived, unless it was seconds.
   Duration reordering{};               ///< How far packets have lately been overtaken.
+  bool wants_parity = false;  ///< Packets are being lost at random, so start each burst with a parity packet.
 
   // About the writer's stream.
   Offset sent = 0;
@@ -96,6 +97,7 @@ struct SessionPacket {
 /// Returns false if the packet is malformed. The ACK frame's ranges are kept in `storage`.
 bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out);
 
+bool is_retransmission(ConstBytes packet);
 /// Whether a packet, not yet verified, claims to hold stream bytes from this offset on and no ACK frame.
 bool is_only_data_at(ConstBytes packet, Offset offset);
 /// Copies all that follows the header, and returns whether the packet's checksum holds.

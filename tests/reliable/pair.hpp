@@ -115,6 +115,8 @@ class Wire {
  public:
   /// Returns the packet's delay, or nothing to drop it.
   std::function<std::optional<Duration>(const Side& from, Packet&)> state = [](const Side&, Packet&) { return 20us; };
+  /// How often the next packet arrives, if it does.
+  std::function<int()> copies = [] { return 1; };
   Time now{1h};
 
   /// Runs both sides until the condition holds or the time is up. Returns the condition.
@@ -142,7 +144,8 @@ class Wire {
     while (side.transport->transmit(now, Moment::waiting)) {
     }
     for (Packet& packet : std::exchange(side.outgoing, {})) {
-      if (const auto delay = state(side, packet)) flying_.insert({now + *delay, {other.address(), packet}});
+      const auto delay = state(side, packet);
+      for (int left = delay ? copies() : 0; left > 0; --left) flying_.insert({now + *delay, {other.address(), packet}});
     }
   }
 

@@ -19,12 +19,16 @@ class PacketInput {
   void finish();
 
  private:
+  void take_parity(ConstBytes packet);
+  /// Takes in the one packet that the last burst lacks, if its parity packet allows that.
+  void rebuild_missing();
+  void take_verified(ConstBytes packet, std::byte* destination, bool rebuilt);
   /// Where the packet's bytes belong if it is sound, provided that they may be put there before that is known; else
   /// null.
   std::byte* destination_of(ConstBytes packet);
   /// Verifies the packet, and in the same pass copies its bytes to `destination` if there is one.
   bool unseal(Bytes& packet, std::byte* destination);
-  void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
+  void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp, bool rebuilt);
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp);
   void note_path_works();
   void obey(wire::AckRequest ack_request);
@@ -39,6 +43,7 @@ class PacketInput {
   ActiveSessions& active_sessions_;
   ActiveSession& active_;
   RecordReader reader_;
+  wire::ParityDecoder& parity_;
   std::vector<wire::Range>& range_storage_;
   Time arrived_;
   Time now_;
@@ -47,6 +52,7 @@ class PacketInput {
   wire::Timestamp last_timestamp_ = 0;
   AckUrgency urgency_ = AckUrgency::none;
   bool saw_ack_frame_ = false;
+  bool in_protected_burst_ = false;  ///< The last packet went into `parity_`.
 };
 
 }  // namespace sennit::reliable

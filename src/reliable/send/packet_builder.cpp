@@ -95,7 +95,7 @@ void PacketBuilder::return_to_ring() {
   if (stage_ == staging_.get()) return;
   stage_ = staging_.get();
   head_ = ring_head_;
-  if (!waiting_.empty()) waiting_.back().closed = true;
+  end_burst();
 }
 
 void PacketBuilder::start_packet(const paths::Departure& departure) {
@@ -161,11 +161,12 @@ void PacketBuilder::sum_staged() {
   unsummed_ = head_;
 }
 
-void PacketBuilder::end_packet() {
+Bytes PacketBuilder::end_packet() {
   sum_staged();
   store(packet_, checksum_.value());
-  end_plain_packet();
+  const Bytes packet = end_plain_packet();
   mask_header();
+  return packet;
 }
 
 void PacketBuilder::mask_header() {

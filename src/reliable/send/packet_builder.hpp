@@ -31,6 +31,8 @@ class PacketBuilder {
 
   const ProviderLimits& limits() const { return limits_; }
 
+  /// Has the next packet start a burst.
+  void end_burst() { if (!waiting_.empty()) waiting_.back().closed = true; }
   /// Has the next packet start a burst in this buffer of the provider's, and not in the ring.
   void use_buffer(std::byte* buffer) { next_buffer_ = buffer; }
   /// No later packet goes into that buffer.
@@ -48,8 +50,8 @@ class PacketBuilder {
   void add_plain(ConstBytes bytes) { std::memcpy(extend(bytes.size()), bytes.data(), bytes.size()); }
   /// Adds bytes, without a copy if they have a key and that pays. All before them must have been filled in.
   void add(ConstBytes bytes, std::optional<MemoryKey> key);
-  /// Ends the packet with its checksum.
-  void end_packet();
+  /// Ends the packet with its checksum. Returns it, which is of use only if no piece of it had a key.
+  Bytes end_packet();
   /// Ends a packet of plain bytes, and returns it for the caller to seal and then to `mask_header`.
   Bytes end_plain_packet();
   /// Masks the packet that has just ended, if its departure asks for that.
