@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "base/cache_line.hpp"
 #include "sennit/buffers.hpp"
@@ -13,13 +14,28 @@ inline void prefetch(const void* address) {
   asm volatile("");  // Else g++ takes a function that only prefetches for one without effect, and drops its calls.
 }
 
-/// For a walk through `rest` that is about to use its first `step` bytes: asks the cache for as many, a page further
-/// on. The processor's own prefetcher stops at each page's end, which is every third packet (journal/kernel-udp.md).
-/// It is always inlined, or g++ would drop its calls as above.
+/// Starts to take a cache line away from other cores, so that a store to it will not stall. Any address will do.
+[[gnu::always_inline]] inline void prefetch_for_write(const void* address) {
+#ifdef __x86_64__
+  asm volatile("prefetchw (%0)" : : "r"(address));  // The built-in asks only to read, unless the target is raised.
+#else
+  __builtin_prefetch(address, 1);
+#endif
+}
+
+/// The processor's own prefetcher stops at each page's end, which is every third packet (journal/kernel-udp.md).
+inline constexpr std::size_t kPrefetchDistance = 4096;
+
+/// For a loop that is reading `at`, which need not be a page from its buffer's end. These functions are always inlined,
+/// or g++ would drop their calls as above.
+[[gnu::always_inline]] inline void prefetch_next_page(const std::byte* at) {
+  __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(at) + kPrefetchDistance), 0, 2);
+}
+
+/// For a walk through `rest` that is about to use its first `step` bytes: asks the cache for as many, a page further on.
 [[gnu::always_inline]] inline void prefetch_ahead(ConstBytes rest, std::size_t step) {
-  constexpr std::size_t kDistance = 4096;
-  const std::size_t end = std::min(rest.size(), kDistance + step);
-  for (std::size_t at = kDistance; at < end; at += kCacheLine) __builtin_prefetch(rest.data() + at, 0, 2);
+  const std::size_t end = std::min(rest.size(), kPrefetchDistance + step);
+  for (std::size_t at = kPrefetchDistance; at < end; at += kCacheLine) __builtin_prefetch(rest.data() + at, 0, 2);
 }
 
 }  // namespace sennit

@@ -42,10 +42,12 @@ TEST(Checksum, SumsAndCopiesEverySizeAtEveryAlignmentAndTouchesNothingElse) {
     ASSERT_EQ(Checksum().add(lead).add_copy(bytes, &copy[at]).value(), bit_by_bit(whole)) << size;
     ASSERT_EQ(copy, expected) << size;
     for (const Crc32c& way : Crc32c::available()) {
-      std::ranges::fill(copy, std::byte{0});
       ASSERT_EQ(~way.sum(~0U, bytes.data(), size), bit_by_bit(bytes)) << size;
-      ASSERT_EQ(~way.sum_and_copy(~0U, bytes.data(), size, &copy[at]), bit_by_bit(bytes)) << size;
-      ASSERT_EQ(copy, expected) << size;
+      for (const auto sum_and_copy : {way.sum_and_copy, way.sum_and_stream}) {
+        std::ranges::fill(copy, std::byte{0});
+        ASSERT_EQ(~sum_and_copy(~0U, bytes.data(), size, &copy[at]), bit_by_bit(bytes)) << size;
+        ASSERT_EQ(copy, expected) << size;
+      }
     }
   }
 }

@@ -4,19 +4,11 @@
 
 #include <cstring>
 
+#include "base/prefetch.hpp"
 #include "providers/shm/layout.hpp"
 #include "sennit/buffers.hpp"
 
 namespace sennit::shm {
-
-/// Harmless at any address.
-[[gnu::always_inline]] inline void prefetch_for_write(const std::byte* line) {
-#ifdef __x86_64__
-  asm volatile("prefetchw (%0)" : : "r"(line));  // The built-in asks only to read, unless the target is raised.
-#else
-  __builtin_prefetch(line, 1);
-#endif
-}
 
 /// Also prefetches the lines that follow the copy, for the next one.
 inline void copy_with_prefetch(std::byte* to, ConstBytes from) {

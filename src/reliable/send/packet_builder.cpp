@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.hpp"
+#include "base/non_temporal.hpp"
 #include "sennit/status.hpp"
 #include "wire/session_packet.hpp"
 
@@ -82,6 +84,7 @@ void PacketBuilder::begin_burst(const paths::Departure& departure, std::size_t p
   if (next_buffer_ != nullptr) {
     stage_ = std::exchange(next_buffer_, nullptr);
     ring_head_ = std::exchange(head_, 0);
+    streaming_ = true;
   }
   pieces_.push_back({{&stage_[head_], 0}, staging_key_});
 }
@@ -95,6 +98,8 @@ void PacketBuilder::return_to_ring() {
   if (stage_ == staging_.get()) return;
   stage_ = staging_.get();
   head_ = ring_head_;
+  streaming_ = false;
+  finish_streaming();
   end_burst();
 }
 
@@ -105,6 +110,10 @@ void PacketBuilder::start_packet(const paths::Departure& departure) {
     add_plain(departure.envelope);
   }
   packet_ = &stage_[head_];
+  if (streaming_) {
+    // A header's line is written in parts, so it does go through the cache. The next packet's is too near to help.
+    prefetch_for_write(stage_ + std::min(head_ + 2 * waiting_.back().packet_bytes, ProviderLimits::most_burst_bytes));
+  }
   packet_size_ = 0;
   checksum_ = {};
   unsummed_ = head_ + wire::kChecksumBytes;
@@ -149,7 +158,8 @@ void PacketBuilder::add(ConstBytes bytes, std::optional<MemoryKey> key) {
     packet_size_ += bytes.size();
   } else if (bytes.size() >= kLeastSummedAsCopied) {
     sum_staged();
-    checksum_.add_copy(bytes, extend(bytes.size()));
+    std::byte* const to = extend(bytes.size());
+    streaming_ ? checksum_.add_streamed(bytes, to) : checksum_.add_copy(bytes, to);
     unsummed_ = head_;
   } else {
     add_plain(bytes);

@@ -35,6 +35,8 @@ class PacketBuilder {
   void end_burst() { if (!waiting_.empty()) waiting_.back().closed = true; }
   /// Has the next packet start a burst in this buffer of the provider's, and not in the ring.
   void use_buffer(std::byte* buffer) { next_buffer_ = buffer; }
+  /// Call after beginning a burst in that buffer whose packets will be read back. Others are written around the cache.
+  void stop_streaming() { streaming_ = false; }
   /// No later packet goes into that buffer.
   void leave_buffer();
 
@@ -103,6 +105,7 @@ class PacketBuilder {
   AlignedBytes staging_;
   MemoryKey staging_key_{};
   std::byte* next_buffer_ = nullptr;
+  bool streaming_ = false;
   std::byte* stage_ = staging_.get();   ///< The ring, or the provider's buffer.
   std::size_t ring_head_ = 0;           ///< Keeps `head_` while that counts in the provider's buffer.
   std::size_t head_ = 0;                ///< Where the next staged byte goes.

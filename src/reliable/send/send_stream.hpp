@@ -7,7 +7,6 @@
 
 #include "base/intrusive_list.hpp"
 #include "base/pool.hpp"
-#include "base/prefetch.hpp"
 #include "sennit/datagram_provider.hpp"
 #include "transport/transport.hpp"
 #include "wire/session_packet.hpp"
@@ -59,7 +58,6 @@ class SendStream {
       const ConstBytes rest = in_head ? ConstBytes(cursor_->head).first(cursor_->head_size).subspan(skip)
                                       : cursor_->payload.subspan(skip - cursor_->head_size);
       const ConstBytes piece = rest.first(std::min<std::uint64_t>(rest.size(), range.size()));
-      prefetch_ahead(rest, piece.size());
       take(piece, in_head ? std::nullopt : cursor_->key);
       range.begin += piece.size();
     }

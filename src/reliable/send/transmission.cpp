@@ -150,6 +150,7 @@ void Transmission::begin_parity() {
   packet_builder.end_burst();  // All must share one burst, or the parity packet could leave unfinished.
   jammed_ = !packet_builder.begin_packet(departure_, active_.packet_bytes);
   if (jammed_) return;
+  packet_builder.stop_streaming();
   packet_builder.extend(active_.packet_bytes - departure_.envelope.size());
   parity_.emplace(packet_builder.end_plain_packet());
   ++shared_.statistics.parity_packets;

@@ -17,6 +17,7 @@
 #include <cstring>
 
 #include "base/byte_order.hpp"
+#include "base/prefetch.hpp"
 #include "wire/aes_gcm/aes_gcm.hpp"
 
 #ifndef SENNIT_GCM_TARGET
@@ -147,6 +148,7 @@ class VectorGcm final : public AesGcm {
     for (std::size_t i = 0; i < kChunkVectors; ++i) {
       const Vector input = Lanes::load(from + i * sizeof(Vector)), output = input ^ stream[i];
       Lanes::store(to + i * sizeof(Vector), output);
+      if (Encrypting && i * sizeof(Vector) % kCacheLine == 0) prefetch_next_page(from + i * sizeof(Vector));
       absorb(products, hash, Encrypting ? output : input, i, kChunkBlocks);
     }
     return products.reduce();

@@ -9,6 +9,8 @@
 #include <immintrin.h>
 
 #include "base/byte_order.hpp"
+#include "base/prefetch.hpp"
+#include "base/non_temporal.hpp"
 #include "wire/crc32c/crc32c.hpp"
 
 #ifndef SENNIT_CRC_TARGET
@@ -22,12 +24,13 @@ class Folding {
  public:
   static Crc32c functions() {
     return {[](std::uint32_t state, const std::byte* from, std::size_t size) {
-              return sum<false>(state, from, size, nullptr);
+              return sum<Mode::read>(state, from, size, nullptr);
             },
-            sum<true>};
+            sum<Mode::copy>, sum<Mode::stream>};
   }
 
  private:
+  enum class Mode : std::uint8_t { read, copy, stream };
   using Vector = decltype(Lanes::load(nullptr));
   static constexpr int kWidth = sizeof(Vector);
   static constexpr std::size_t kLeastFoldedBytes = 192;
@@ -46,7 +49,7 @@ class Folding {
   }
 
   /// Walks the source, reading each byte once.
-  template <bool Copy>
+  template <Mode M>
   struct Source {
     const std::byte* from;
     std::byte* to;
@@ -54,9 +57,10 @@ class Folding {
 
     SENNIT_CRC_TARGET Vector block() {
       Vector value = Lanes::load(from);
-      if constexpr (Copy) {
+      if constexpr (M != Mode::read) {
         asm("" : "+v"(value));  // The compiler must not read the source a second time.
-        Lanes::store(to, value);
+        M == Mode::stream ? Lanes::stream(to, value) : Lanes::store(to, value);
+        prefetch_next_page(from);
       }
       advance(sizeof value);
       return value;
@@ -64,7 +68,7 @@ class Folding {
     template <class Word>
     Word word() {
       Word value = load<Word>(from);
-      if constexpr (Copy) {
+      if constexpr (M != Mode::read) {
         asm("" : "+r"(value));
         store(to, value);
       }
@@ -73,13 +77,13 @@ class Folding {
     }
     void advance(std::size_t size) {
       from += size;
-      if constexpr (Copy) to += size;
+      if constexpr (M != Mode::read) to += size;
       left -= size;
     }
   };
 
-  template <bool Copy>
-  SENNIT_CRC_TARGET static std::uint32_t sum_blocks(std::uint32_t state, Source<Copy>& source) {
+  template <Mode M>
+  SENNIT_CRC_TARGET static std::uint32_t sum_blocks(std::uint32_t state, Source<M>& source) {
     Vector sum = source.block() ^ Vector { state };
     if (source.left >= 3 * kWidth) {
       Vector second = source.block(), third = source.block(), fourth = source.block();
@@ -97,17 +101,27 @@ class Folding {
     return _mm_crc32_u64(_mm_crc32_u64(0, sum[0]), sum[1]);
   }
 
-  /// The odd bytes go first: a full packet ends on a cache line, and so then do all its blocks.
-  template <bool Copy>
+  template <Mode M>
+  SENNIT_CRC_TARGET static std::uint32_t sum_words(std::uint32_t state, Source<M>& source, std::size_t size) {
+    if ((size & 1) != 0) state = _mm_crc32_u8(state, source.template word<std::uint8_t>());
+    if ((size & 2) != 0) state = _mm_crc32_u16(state, source.template word<std::uint16_t>());
+    if ((size & 4) != 0) state = _mm_crc32_u32(state, source.template word<std::uint32_t>());
+    for (; size >= 8; size -= 8) state = _mm_crc32_u64(state, source.template word<std::uint64_t>());
+    return state;
+  }
+
+  /// The odd bytes go first, since a full packet ends on a cache line. A non-temporal store must write whole lines, so
+  /// for those the odd bytes are at both ends.
+  template <Mode M>
   [[gnu::flatten]] SENNIT_CRC_TARGET static std::uint32_t sum(std::uint32_t state, const std::byte* from,
                                                               std::size_t size, std::byte* to) {
-    Source<Copy> source{from, to, size};
-    const std::size_t folded = source.left >= kLeastFoldedBytes ? source.left / kWidth * kWidth : 0;
-    if ((source.left & 1) != 0) state = _mm_crc32_u8(state, source.template word<std::uint8_t>());
-    if ((source.left & 2) != 0) state = _mm_crc32_u16(state, source.template word<std::uint16_t>());
-    if ((source.left & 4) != 0) state = _mm_crc32_u32(state, source.template word<std::uint32_t>());
-    while (source.left != folded) state = _mm_crc32_u64(state, source.template word<std::uint64_t>());
-    return folded != 0 ? sum_blocks(state, source) : state;
+    Source<M> source{from, to, size};
+    if (size < kLeastFoldedBytes) return sum_words(state, source, size);
+    state = sum_words(state, source, M == Mode::stream ? bytes_to_next_line(to) : size % kWidth);
+    const std::size_t after = M == Mode::stream ? source.left % kCacheLine : 0;
+    source.left -= after;
+    state = sum_blocks(state, source);
+    return sum_words(state, source, after);
   }
 };
 
