@@ -94,18 +94,6 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
 
 bool is_retransmission(ConstBytes packet) { return (Reader(&packet[kPrefixBytes - 1]).get<1>() & kRetransmission) != 0; }
 
-bool is_only_data_at(ConstBytes packet, Offset offset) {
-  if (packet.size() <= Header::kBytes) return false;
-  Reader reader(&packet[kPrefixBytes - 1]);
-  return (reader.get<1>() & kHasAck) == 0 && reader.get<kOffsetBytes>() == (offset & kMostIn<kOffsetBytes>);
-}
-
-bool copy_checked(ConstBytes packet, std::byte* to) {
-  Checksum checksum;
-  checksum.add(packet.first(Header::kBytes).subspan(kChecksumBytes)).add_copy(packet.subspan(Header::kBytes), to);
-  return load<std::uint32_t>(packet.data()) == checksum.value();
-}
-
 bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out) {
   if (packet.size() < Header::kBytes) return false;
   Reader reader(&packet[kChecksumBytes]);

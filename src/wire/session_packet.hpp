@@ -98,10 +98,6 @@ struct SessionPacket {
 bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out);
 
 bool is_retransmission(ConstBytes packet);
-/// Whether a packet, not yet verified, claims to hold stream bytes from this offset on and no ACK frame.
-bool is_only_data_at(ConstBytes packet, Offset offset);
-/// Copies all that follows the header, and returns whether the packet's checksum holds.
-bool copy_checked(ConstBytes packet, std::byte* to);
 
 /// In the stream, a record is the size of its header (1 byte), that of its payload (3), the header and the payload.
 inline constexpr std::size_t kRecordPrefixBytes = 4;

@@ -24,9 +24,9 @@ PacketInput::PacketInput(SharedState& shared, ActiveSessions& active_sessions, P
       arrived_(arrived),
       now_(now) {}
 
-bool PacketInput::unseal(Bytes& packet, std::byte* destination) {
+bool PacketInput::unseal(Bytes& packet) {
   if (!shared_.cipher) {
-    if (destination == nullptr ? wire::checksum_holds(packet) : wire::copy_checked(packet, destination)) return true;
+    if (wire::checksum_holds(packet)) return true;
   } else if (const auto number = shared_.cipher->decrypt(shared_.sessions.incoming_key(*active_.session), packet)) {
     packet = packet.first(packet.size() - wire::Cipher::kTrailerBytes);
     if (active_.replay_window.accept(*number)) return true;
@@ -35,11 +35,6 @@ bool PacketInput::unseal(Bytes& packet, std::byte* destination) {
   }
   ++shared_.statistics.dropped_corrupt;
   return false;
-}
-
-std::byte* PacketInput::destination_of(ConstBytes packet) {
-  if (shared_.cipher || !wire::is_only_data_at(packet, active_.in.reassembly.in_order())) return nullptr;
-  return reader_.scratch_for(packet.size() - wire::Header::kBytes);
 }
 
 void PacketInput::take(Bytes packet) {
@@ -56,8 +51,7 @@ void PacketInput::take(Bytes packet) {
     parity_.add(packet);
     in_protected_burst_ = true;
   }
-  std::byte* const destination = destination_of(packet);
-  if (unseal(packet, destination)) take_verified(packet, destination, false);
+  if (unseal(packet)) take_verified(packet, false);
 }
 
 void PacketInput::take_parity(ConstBytes packet) {
@@ -71,20 +65,19 @@ void PacketInput::take_parity(ConstBytes packet) {
 void PacketInput::rebuild_missing() {
   if (!std::exchange(in_protected_burst_, false) || !parity_.can_rebuild() || !active_.session->usable()) return;
   Bytes packet = parity_.rebuild(shared_.cipher.has_value());
-  if (packet.empty() || !unseal(packet, nullptr)) return;
+  if (packet.empty() || !unseal(packet)) return;
   parity_.confirm();
   ++shared_.statistics.packets_rebuilt;
-  take_verified(packet, nullptr, true);
+  take_verified(packet, true);
 }
 
-void PacketInput::take_verified(ConstBytes packet, std::byte* destination, bool rebuilt) {
+void PacketInput::take_verified(ConstBytes packet, bool rebuilt) {
   wire::SessionPacket parsed;
   const wire::ExpectedNumbers expected{active_.in.reassembly.in_order(), active_.out.sent(), wire::timestamp_of(now_)};
   if (!wire::parse(packet, expected, range_storage_, parsed)) {
     ++shared_.statistics.dropped_malformed;
     return;
   }
-  if (destination != nullptr) parsed.data = {destination, parsed.data.size()};
   ++sample_.packets;
   last_timestamp_ = active_.in.saw_timestamp(parsed.header.timestamp, arrived_);
   if (!parsed.data.empty()) take_data(parsed, last_timestamp_, rebuilt);

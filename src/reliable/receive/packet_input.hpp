@@ -22,12 +22,9 @@ class PacketInput {
   void take_parity(ConstBytes packet);
   /// Takes in the one packet that the last burst lacks, if its parity packet allows that.
   void rebuild_missing();
-  void take_verified(ConstBytes packet, std::byte* destination, bool rebuilt);
-  /// Where the packet's bytes belong if it is sound, provided that they may be put there before that is known; else
-  /// null.
-  std::byte* destination_of(ConstBytes packet);
-  /// Verifies the packet, and in the same pass copies its bytes to `destination` if there is one.
-  bool unseal(Bytes& packet, std::byte* destination);
+  void take_verified(ConstBytes packet, bool rebuilt);
+  /// Verifies the packet, and decrypts it if need be.
+  bool unseal(Bytes& packet);
   void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp, bool rebuilt);
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp);
   void note_path_works();

@@ -17,14 +17,6 @@ bool RecordReader::read(ConstBytes bytes) {
   return true;
 }
 
-std::byte* RecordReader::scratch_for(std::size_t size) {
-  if (size > position_.payload_left) return nullptr;
-  if (filled_ == 0) landing_ = client_.landing(peer_);
-  if (!landing_.scratch || landing_.data == nullptr || size > landing_.size - filled_) return nullptr;
-  prefetch_ahead({landing_.data + filled_, landing_.size - filled_}, size);
-  return landing_.data + filled_;
-}
-
 void RecordReader::finish() {
   if (filled_ != 0) client_.landed(peer_, std::exchange(filled_, 0));
 }
@@ -32,7 +24,7 @@ void RecordReader::finish() {
 std::size_t RecordReader::read_payload(ConstBytes bytes) {
   if (filled_ == 0) landing_ = client_.landing(peer_);
   const std::size_t size = std::min({bytes.size(), std::size_t{position_.payload_left}, landing_.size - filled_});
-  if (landing_.data != nullptr && landing_.data + filled_ != bytes.data()) {
+  if (landing_.data != nullptr) {
     prefetch_ahead({landing_.data + filled_, landing_.size - filled_}, size);
     std::memcpy(landing_.data + filled_, bytes.data(), size);
   }

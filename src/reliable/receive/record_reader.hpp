@@ -26,9 +26,6 @@ class RecordReader {
 
   /// Returns false if the bytes are not records.
   bool read(ConstBytes bytes);
-  /// Where the stream's next `size` bytes will go, if they are all payload and may be put there before they are
-  /// verified; else null. Bytes that are then passed to `read` from there are not copied again.
-  std::byte* scratch_for(std::size_t size);
   void finish();
 
  private:
