@@ -50,7 +50,7 @@ class Dissector : public testing::Test {
 
 TEST_F(Dissector, DecodesALossyNightWithAndWithoutOffloads) {
   for (const char* offload : {"SENNIT_OFFLOAD=off", "SENNIT_OFFLOAD=on"}) {
-    expect_decoded(offload, {"sennit.hello.packet_bytes == 1472", "sennit.retransmission == 1", "sennit.range.size", "sennit.parity.members",
+    expect_decoded(offload, {"sennit.hello.packet_bytes == 1472", "sennit.retransmission == 1", "sennit.range.size",
                              "sennit.control.ask == 3", "sennit.record.tag", "sennit.record.kind == 8",
                              "sennit.notice.kind == 0", "sennit.notice.result"});
   }

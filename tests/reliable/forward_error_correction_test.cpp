@@ -22,8 +22,14 @@ TEST_P(ForwardErrorCorrection, ACleanPathCarriesNoParity) {
   EXPECT_EQ(a.statistics.parity_packets, 0U);
 }
 
+TEST_P(ForwardErrorCorrection, AShortRoundTripMakesRetransmissionCheaper) {
+  wire.state = [&](const Side&, Packet&) { return random.chance(0.01) ? std::nullopt : std::optional(5us); };
+  transfer();
+  EXPECT_EQ(a.statistics.parity_packets, 0U);
+}
+
 TEST_P(ForwardErrorCorrection, RandomLossIsMendedFromParityWithoutHarmToTheStream) {
-  wire.state = [&](const Side&, Packet&) { return random.chance(0.01) ? std::nullopt : std::optional(20us); };
+  wire.state = [&](const Side&, Packet&) { return random.chance(0.01) ? std::nullopt : std::optional(200us); };
   transfer();
   EXPECT_GT(b.statistics.packets_rebuilt, 40U);
   EXPECT_LT(a.statistics.parity_packets, a.statistics.packets_sent / 20);
@@ -34,7 +40,7 @@ TEST_P(ForwardErrorCorrection, DuplicatesAndDamageAmidLossNeverYieldWrongBytes) 
   wire.state = [&](const Side& from, Packet& packet) -> std::optional<Duration> {
     if (random.chance(0.03)) return std::nullopt;
     if (random.chance(0.01)) packet[random.below(packet.size())] ^= std::byte{4};
-    return &from == &a && random.chance(0.01) ? 30us : 20us;
+    return &from == &a && random.chance(0.01) ? 210us : 200us;
   };
   wire.copies = [&] { return random.chance(0.02) ? 2 : 1; };
   transfer();

@@ -236,7 +236,7 @@ void Transmission::add_ack(wire::Offset offset, Carries carries) {
   const bool padded = carries == Carries::padding;
   wire::AckFrame ack;
   ack.probe_gap = shared_.liveness.contract().advertised_gap();
-  ack.wants_parity = ForwardErrorCorrection::wanted(shared_.congestion.random_loss(), shared_.grants.incast());
+  ack.wants_parity = ForwardErrorCorrection::wanted(shared_.congestion.random_loss(), shared_.network.min_rtt, shared_.grants.incast());
   ack.padded_probe = padded && std::exchange(active_.owes_padded_probe, false);
   ack.padded_answer = padded && std::exchange(active_.owes_padded_answer, false);
   end_.has_data = packets_ > 1 || offset != out_.sent();

@@ -1,0 +1,51 @@
+# Where bulk's time goes on a clean network
+
+**The problem.** The night on `clean` was 1.15 to 1.2 times as fast as the best rival, and a stream from one buffer 0.6 times. TCP copies each byte once on each side.
+We copied it twice on each side, and checksummed it. On an idle AMD machine (Zen 3, which has no AVX-512), the night's samples at 4 x 2 were: the kernel's copy when sending
+8.4%, the CRC 6.2%, our copies 4.5%, the kernel's copy when receiving 4.4%, and about 29% spinning. Nothing stood out, so this is a list of small things.
+
+## Method
+
+Whole runs differ by 5 to 10% with the cores that ranks happen to get. So, as in [fewer-sends.md](fewer-sends.md), a scratch build made each idea a switch, and all ranks
+threw the switches together every 10 steps, in shuffled order. Figures are the change in the mean step, with the standard error over 5 to 8 runs, on idle AMD machines.
+
+## What was tried
+
+| | night, 4 x 2 | night, 3 x 8 | all-to-all, 4 x 2 | |
+|---|---|---|---|---|
+| CRC by 256-bit folding, copying as it sums, in place of `memcpy` and ISA-L | -4.5% ± 0.6 | -4.9% ± 1.6 | -6.2% ± 0.7 | kept |
+| Splicing bursts from a huge page; two runs | -1.4% ± 0.7, +1.4% ± 0.5 | -3.2% ± 0.9, -0.2% ± 1.1 | -0.7% ± 0.5, -2.8% ± 1.2 | |
+| The same with non-temporal stores, against splicing alone | -2.5% ± 0.7 | -5.2% ± 1.8 | -6.6% ± 1.7 | |
+| And with the header's line prefetched for writing | -4.4% ± 0.9 | -5.2% ± 1.0 | -8.3% ± 1.9 | kept |
+| No run of 23 prefetches before each packet's copy | -1.0% ± 0.3 | -3.2% ± 0.9 | | moved into the loop |
+| Splicing from 6 KB, or from 40 KB, and not 16 | -0.4%, -0.8% ± 0.5 | -0.8%, -0.6% ± 1 | | |
+| Checksumming on the way into the receive; two runs | 0.0% ± 0.7, +0.2% ± 0.7 | +1.2% ± 0.8, +3.1% ± 1.7 | -1.3% ± 0.9, +0.2% ± 1.6 | removed |
+| Reading 3 bursts in a call, and not 8 | +0.9% ± 0.7 | -1.4% ± 0.9 | | |
+| Finishing one peer's backlog before the next | -1.7% ± 0.5 | +0.3% ± 1.0 | -0.1% ± 0.6 | |
+| Peers with remote memory traffic to the front of the bulk queue | +1.1% ± 0.9 | +2.9% ± 1.2 | | |
+| Such peers take their turn at once, with that traffic first; two runs | -1.5% ± 0.8, -2.3% ± 0.4 | -0.9% ± 0.8, -2.2% ± 1.2 | | |
+
+**Splicing alone gained nothing, which we did not expect.** The kernel's copy vanished from the profile, and a 64 KB send took 11 to 16 µs where an empty one takes 9. But that
+copy had never been slow for its own sake. Its pages had just been read by a receiver on another die, and each line had to be taken back before it could be written.
+Splicing only moved that wait into our own copy. A non-temporal store does not wait. It needs whole lines, and a packet of 1,472 bytes is exactly 23, so only the header's line
+goes through the cache. The cipher's output does not start on a line, so an encrypted packet is sealed in a scratch buffer and streamed from there.
+
+**When a buffer is free.** `splice` never says. A buffer comes back when the peer has acknowledged its last record, and bursts are copied by the kernel while all 32 are out. If the session ends
+first, the pages may still lie in a socket on this machine, perhaps a stranger's at a dead peer's port, which could watch our later packets through them. So those pages are dropped with
+`MADV_DONTNEED`. A prototype that began bursts anywhere in a ring failed now and then with `EMSGSIZE`: a packet in the kernel holds 17 fragments. Buffers now start on a page.
+
+**Receiving in one pass** (in 18d45b7) lost for the second time; [checksum.md](checksum.md) has the first. The second pass reads from the first-level cache, and both forms wait for the destination's lines.
+
+## Not built
+
+**Splicing from the application's own pages.** A packet cannot then have a header, since a burst would need 88 fragments, so a burst would be bare payload with one packet of checksums. Three things stopped it.
+A bare packet carries no session id, and a CRC is linear, so a stranger who knew the payload could forge one that passes. The kernel may read the pages after the send has completed, which the library promises
+never to do. And the application's pages are small: the ring, on small pages, was no faster than copying (1,480 µs a step against 1,451, and 1,406 on a huge page; 9 whole runs each).
+
+## What is left
+
+A timeline of every rank shows that the last to finish a step is idle for 4 to 7% of it. A send costs 9 µs before its first byte, and a rank makes 18 in a step. In the gather at 3 x 8, rank 0 is never idle: of
+6.3 ms it spends 1.5 in the kernel's copy, 1.7 verifying and placing, 0.9 in shared memory, 0.9 sending and 1.2 making and checking data. That step is the 99th percentile.
+
+On `wire` and `lossy` half of all time is the kernel's 2 to 3 µs for each packet, and none of the above shows. At 3 x 8 a step takes 7.6 ms on `wire`, against 3 ms for the same packets a rank at 4 x 2. Sixteen senders then
+feed one host's veth, whose ring of 256 packets has one consumer, and overflows. That consumer seems to be the limit: with the congestion window never reduced, a fifth of all packets were dropped and the step took just as long.
