@@ -28,7 +28,9 @@ threw the switches together every 10 steps, in shuffled order. Figures are the c
 **Splicing alone gained nothing, which we did not expect.** The kernel's copy vanished from the profile, and a 64 KB send took 11 to 16 µs where an empty one takes 9. But that
 copy had never been slow for its own sake. Its pages had just been read by a receiver on another die, and each line had to be taken back before it could be written.
 Splicing only moved that wait into our own copy. A non-temporal store does not wait. It needs whole lines, and a packet of 1,472 bytes is exactly 23, so only the header's line
-goes through the cache. The cipher's output does not start on a line, so an encrypted packet is sealed in a scratch buffer and streamed from there.
+goes through the cache. Together, splicing and streaming take 5.9% ± 0.6 off the night at 4 x 2, 7.9% ± 1.1 at 3 x 8, 2.5% ± 1.2 on `wire` and 1.6% ± 0.3 on `lossy`.
+A 1 MiB stream through 64 MiB went from 2.28 GB/s (1.87-2.97) to 3.35 (3.18-3.60); from one hot buffer the ranges overlap, 3.46 (2.62-3.66) before and 3.06 (2.80-3.76) after.
+None of this was measured on an idle Intel machine. The cipher's output does not start on a line. Sealing a packet in a scratch buffer and streaming it from there gained nothing (0.7% ± 1.3).
 
 **When a buffer is free.** `splice` never says. A buffer comes back when the peer has acknowledged its last record, and bursts are copied by the kernel while all 32 are out. If the session ends
 first, the pages may still lie in a socket on this machine, perhaps a stranger's at a dead peer's port, which could watch our later packets through them. So those pages are dropped with

@@ -13,7 +13,9 @@
 
 namespace sennit {
 
-inline std::size_t bytes_to_next_line(const std::byte* at) { return -reinterpret_cast<std::uintptr_t>(at) % kCacheLine; }
+inline std::size_t bytes_to_next_line(const std::byte* at) {
+  return -reinterpret_cast<std::uintptr_t>(at) % kCacheLine;
+}
 
 /// Makes all non-temporal stores until now visible before any later store.
 inline void finish_streaming() {

@@ -32,7 +32,8 @@ inline constexpr std::size_t kPrefetchDistance = 4096;
   __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(at) + kPrefetchDistance), 0, 2);
 }
 
-/// For a walk through `rest` that is about to use its first `step` bytes: asks the cache for as many, a page further on.
+/// For a walk through `rest` that is about to use its first `step` bytes: asks the cache for as many, a page further
+/// on.
 [[gnu::always_inline]] inline void prefetch_ahead(ConstBytes rest, std::size_t step) {
   const std::size_t end = std::min(rest.size(), kPrefetchDistance + step);
   for (std::size_t at = kPrefetchDistance; at < end; at += kCacheLine) __builtin_prefetch(rest.data() + at, 0, 2);

@@ -17,7 +17,7 @@ enum class Kind : std::uint8_t {
   hello,            ///< Opens or confirms a session.
   stateless_reset,  ///< "I hold no session with this id." Only a hint: anyone could send it.
   auth_reject,      ///< "Your hello with this nonce is not signed with my key."
-  parity,  ///< The XOR of the session packets that follow it.
+  parity,           ///< The XOR of the session packets that follow it.
   envelope = 8,     ///< Belongs to the paths layer, and may hold a packet of any other kind.
 };
 

@@ -27,7 +27,8 @@ void xor_into(Bytes sum, ConstBytes packet) {
   const std::byte* const from = packet.data();
   std::size_t at = 0;
 #pragma GCC unroll 4
-  for (; at + sizeof(Line) <= packet.size(); at += sizeof(Line)) store(to + at, load<Line>(to + at) ^ load<Line>(from + at));
+  for (; at + sizeof(Line) <= packet.size(); at += sizeof(Line))
+    store(to + at, load<Line>(to + at) ^ load<Line>(from + at));
   for (; at < packet.size(); ++at) to[at] ^= from[at];
 }
 

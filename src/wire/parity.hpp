@@ -2,8 +2,8 @@
 // RFC 5109. Whoever holds it and all of those packets but one can rebuild that one.
 //
 // It works on packets as they travel, with their checksum or tag, and what it rebuilds is verified like any arrival.
-// But a CRC is linear, so the XOR of any three sound packets has a sound checksum too. The parity packet therefore holds
-// the sum of a hash of its members' checksums, and not their XOR. docs/protocol.md draws the layout.
+// But a CRC is linear, so the XOR of any three sound packets has a sound checksum too. The parity packet therefore
+// holds the sum of a hash of its members' checksums, and not their XOR. docs/protocol.md draws the layout.
 //
 // Invariant: whatever is lost, repeated or damaged, a packet that `rebuild` returns is one that was sent, or else fails
 // verification.

@@ -79,7 +79,8 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
   Writer writer(to);
   writer
       .put<1>(unsigned(ack.ack_request) | (ack.echo ? kHasEcho : 0) | (ack.more_sack_blocks ? kMoreSackBlocks : 0) |
-              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0) | (ack.wants_parity ? kWantsParity : 0))
+              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0) |
+              (ack.wants_parity ? kWantsParity : 0))
       .put<1>(ack.sack_blocks.size())
       .put<kOffsetBytes>(ack.cumulative_ack)
       .put_clamped<3>(ack.limit > ack.cumulative_ack ? ack.limit - ack.cumulative_ack : 0)
@@ -92,7 +93,9 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
   for (const Range& range : ack.sack_blocks) writer.put<3>(range.begin - ack.cumulative_ack).put<3>(range.size());
 }
 
-bool is_retransmission(ConstBytes packet) { return (Reader(&packet[kPrefixBytes - 1]).get<1>() & kRetransmission) != 0; }
+bool is_retransmission(ConstBytes packet) {
+  return (Reader(&packet[kPrefixBytes - 1]).get<1>() & kRetransmission) != 0;
+}
 
 bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out) {
   if (packet.size() < Header::kBytes) return false;

@@ -17,7 +17,8 @@ struct ProtectedBurst {
     for (std::size_t i = 0; i < count; ++i) {
       Packet& packet = members.emplace_back(i + 1 == count ? last_bytes : kPacketBytes);
       for (std::byte& byte : packet) byte = std::byte(random.next());
-      write_header(packet.data(), {.session_id = 7, .offset = i * 576, .timestamp = timestamp, .has_ack = i + 1 == count});
+      write_header(packet.data(),
+                   {.session_id = 7, .offset = i * 576, .timestamp = timestamp, .has_ack = i + 1 == count});
       add_checksum(packet);
       encoder.add(packet);
     }

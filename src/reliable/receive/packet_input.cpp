@@ -99,7 +99,8 @@ void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp t
 
   if (kept == Reassembly::Kept::duplicate) {
     ++shared_.statistics.dropped_duplicate;
-    if (!packet.header.retransmission && !rebuilt) active_.in.saw_reordered(timestamp, arrived_);  // By its own retransmission.
+    if (!packet.header.retransmission && !rebuilt)
+      active_.in.saw_reordered(timestamp, arrived_);  // By its own retransmission.
   } else if (kept == Reassembly::Kept::no_room) {
     ++shared_.statistics.dropped_no_room;
   } else if ((offset != highest || packet.header.retransmission || active_.in.striped) && is_striped()) {

@@ -1,8 +1,8 @@
 // When a burst is sent with a parity packet (wire/parity.hpp), and the receiver's state for using it.
 //
 // At 1% loss a third of all full bursts lose a packet, and then wait a round trip for its retransmission. One more
-// packet in the burst mends four in five of those bursts at once. That pays only where the round trip is long beside the
-// cost of a packet. The receiver asks for parity in its ACK frames, since it is the one that tells random loss from
+// packet in the burst mends four in five of those bursts at once. That pays only where the round trip is long beside
+// the cost of a packet. The receiver asks for parity in its ACK frames, since it is the one that tells random loss from
 // congestion, which parity would make worse. journal/parity.md has the measurements.
 //
 // Invariant: a packet that is rebuilt to fill a gap still counts as lost for congestion control (RFC 9265).

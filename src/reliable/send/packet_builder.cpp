@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/prefetch.hpp"
 #include "base/non_temporal.hpp"
+#include "base/prefetch.hpp"
 #include "sennit/status.hpp"
 #include "wire/session_packet.hpp"
 

@@ -32,7 +32,9 @@ class PacketBuilder {
   const ProviderLimits& limits() const { return limits_; }
 
   /// Has the next packet start a burst.
-  void end_burst() { if (!waiting_.empty()) waiting_.back().closed = true; }
+  void end_burst() {
+    if (!waiting_.empty()) waiting_.back().closed = true;
+  }
   /// Has the next packet start a burst in this buffer of the provider's, and not in the ring.
   void use_buffer(std::byte* buffer) { next_buffer_ = buffer; }
   /// Call after beginning a burst in that buffer whose packets will be read back. Others are written around the cache.

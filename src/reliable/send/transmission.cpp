@@ -138,7 +138,8 @@ void Transmission::borrow_send_buffer() {
 }
 
 bool Transmission::may_protect(std::size_t packets) const {
-  const std::size_t burst_packets = std::min(shared_.packet_builder.limits().burst_packets, wire::ParityEncoder::kMostMembers);
+  const std::size_t burst_packets =
+      std::min(shared_.packet_builder.limits().burst_packets, wire::ParityEncoder::kMostMembers);
   return active_.peer_wants_parity && packets >= ForwardErrorCorrection::kLeastPackets && packets < burst_packets;
 }
 
@@ -236,7 +237,8 @@ void Transmission::add_ack(wire::Offset offset, Carries carries) {
   const bool padded = carries == Carries::padding;
   wire::AckFrame ack;
   ack.probe_gap = shared_.liveness.contract().advertised_gap();
-  ack.wants_parity = ForwardErrorCorrection::wanted(shared_.congestion.random_loss(), shared_.network.min_rtt, shared_.grants.incast());
+  ack.wants_parity = ForwardErrorCorrection::wanted(shared_.congestion.random_loss(), shared_.network.min_rtt,
+                                                    shared_.grants.incast());
   ack.padded_probe = padded && std::exchange(active_.owes_padded_probe, false);
   ack.padded_answer = padded && std::exchange(active_.owes_padded_answer, false);
   end_.has_data = packets_ > 1 || offset != out_.sent();

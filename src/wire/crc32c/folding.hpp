@@ -9,8 +9,8 @@
 #include <immintrin.h>
 
 #include "base/byte_order.hpp"
-#include "base/prefetch.hpp"
 #include "base/non_temporal.hpp"
+#include "base/prefetch.hpp"
 #include "wire/crc32c/crc32c.hpp"
 
 #ifndef SENNIT_CRC_TARGET
