@@ -28,3 +28,15 @@ when a gap opens.
 A lane's weight falls by a sixteenth in each round of pings in which its queue is longer by 250 µs. In a model of a saturating sender, links of 1 and 4 Gbit/s settle at 20% and
 80% within a second (`tests/paths`). The night is not saturating, and a ping often meets no queue on either lane: with rails of 1 and 3 Gbit/s it
 gave the faster only 56% in its first half second.
+
+## Results
+
+`bench/broken-paths --rails 2 -n shallow --steps 150`, on an idle machine at 4b9c16a, with three seeds:
+
+| | one adapter | two | gain |
+|---|---|---|---|
+| 8 hosts of 2 | 3.67-3.69 s | 2.14-2.16 s | 1.71-1.72 |
+| 4 hosts of 2 (`-s 4x2`) | 2.47-2.50 s | 1.38-1.45 s | 1.70-1.80 |
+
+With either of host 0's adapters unplugged in mid-night, nothing failed and the slowest step took 76-87 ms, which is about a gather on one adapter. Plugged in
+again, it carried bulk within 0.15-0.25 s. What the smaller bursts cost where the processor is the limit was not measured.

@@ -58,6 +58,29 @@ was forgotten if its second trial was lost. Searches now return to it every othe
 
 A test with a relay that passes probes and drops data showed that answered probes must not end a search while data is stuck on a detour.
 
+## Results
+
+`bench/broken-paths -n wire --steps 400` and `-n clean --steps 700`: 8 hosts of 2 ranks on an idle machine of 32 cores, at 4b9c16a, with three seeds each. No
+operation failed, and `wrong` was 0. Speed is that of the later half of the steps, against the healthy night.
+
+| fault | speed on `wire` | on `clean` | slowest step of the six runs |
+|---|---|---|---|
+| 10% of flows | 90-94% | 95-104% | 46 ms |
+| 30% of flows | 93-99% | 93-111% | 122 ms |
+| one pair | 81-96% | 97-104% | 97 ms |
+| one pair, one way | 77-97% | 98-111% | 140 ms |
+| a quarter of the pairs | **38, 49 and 60%** | 69-74% | 256 ms |
+
+The aim for a quarter was 50%, which `wire` misses in two runs of three. The cause was not measured. A relay is chosen by a hash and not by its load, and
+on `wire` each packet costs it a whole pass through the kernel, so the busiest relay probably sets the step.
+
+On a healthy network the commit that added the layer (30f9b43) was run against its parent, alternately, 21 times each on `clean`. The night on 4 hosts of 2 took a median of 0.462 s
+(0.426-0.539) against 0.464 (0.435-0.519), and 8 bytes one way 8.73 µs against 8.71. The three batches of seven gave ratios from 1.00 to 1.08, so 2% is near what
+this can resolve.
+
+`sennit sim night --ranks 8000 --steps 5 --step-bytes 100000 --open-within-ms 10000 --close-idle-ms 30000 --cut-pairs 28 --threads 4` finished with `wrong` 0 in 12 s of
+simulated time, with 26% of packets relayed, at 30f9b43 with its first mends. A run of 50 full steps was stopped after an hour of computing, without a result.
+
 ## Not done
 
 - Relays are always asked on the flow that a session uses, or on the first. Where flows are broken, half of the pool therefore seems dead.
