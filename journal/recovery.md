@@ -73,7 +73,7 @@ count from the end of the fault. An earlier run, before the last three changes a
 | a pause of under 5 s | 10 | no recovery | | |
 
 Simulated, `sennit sim survival --runs 100000` had 61,527 recoveries among 2.4 million collectives, and no disagreement. One run, 18539, waited for
-ever, through a fault of the model: its replacement gave up at its first inquiry, where a real one tries for two minutes. In a tenth of the runs a
+ever, through a fault of the model: its replacement gave up at its first inquiry, where a real one tries for two minutes. With that mended, the same 100,000 seeds were clean. In a tenth of the runs a
 majority was lost to silence or pauses, and the job ended with `written_off`.
 
 Without a fault, on an idle machine, 12 runs each with and without `--survive` in turn:
