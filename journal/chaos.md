@@ -328,7 +328,7 @@ judge can fail, a real record was altered by hand: a swap, a repeat, a loss and 
    are refused. `Incarnations.VoidingTheHandshakeOfALivePeerFailsNothingEvenIfOurAnswerIsOvertaken` fails the old way.
 2. **A late error, not mended.** With 1,920 peers at a hub, a process whose own port was blocked kept a receive pending for 12.9 s,
    because its neighbours' proofs stood in for its own:
-   `trial.py --clients crowd --hub --per-host 4 --kinds port --shortest 22 --seconds 60 --seed 7113`. A proof for every process
+   `trial.py --clients many_peers --hub --per-host 4 --kinds port --shortest 22 --seconds 60 --seed 7113`. A proof for every process
    would cost a hub of 8,000 more than twice its budget of packets. [The promises](../docs/promises.md#what-p4-needs) list it.
 3. **A needless failure, not explained for certain.** In `sennit chaos --seed 88655` one session failed after its peer had been dead, then
    reachable for 2 s, and then behind a path that dropped large packets. In those 2 s no handshake got through. Other pairs' handshakes
@@ -350,10 +350,10 @@ Each was made once, with a new seed, on 32 cores at load averages of 80 to 150. 
 | 18bcd75 | four trials: mixed clients, and three at the hub of 1,920 | 88 | finding 2 |
 | 18bcd75 | three trials of quick restarts, which did not meet finding 1 | 30 | none |
 | about 2edfba9 | `sennit chaos --seed 120049`, with the same options | 300 | none |
-| a275e29 | `tests/clients/campaign 180` | 380 | none |
-| 59d73b5 | `tests/clients/campaign 130 --loss 2` | 286 | none |
+| a275e29 | `tests/clients/long-run 180` | 380 | none |
+| 59d73b5 | `tests/clients/long-run 130 --loss 2` | 286 | none |
 | 59d73b5 | `SENNIT_ENCRYPT=1 sennit chaos --seed 158861 ... --faults 150 --kinds blackhole apart unplug kill pause cut narrow` | 150 | none |
-| 4224a3f | `tests/clients/campaign 110 --loss 1` | 237 | none |
+| 4224a3f | `tests/clients/long-run 110 --loss 1` | 237 | none |
 
 The three campaigns checked 3.5 million deliveries, 5,408 of them over 8 MiB, and 76 epochs of a surviving job. The longest time to an error was 9.5 s.
 

@@ -96,7 +96,7 @@ endif()
 
 # Clients that record their operations under faults.
 set(clients cpp c cpp)
-set(client_programs cpp_client.cpp c_client.c job_client.cpp crowd_client.cpp)
+set(client_programs cpp_client.cpp c_client.c job_client.cpp many_peers_client.cpp)
 if(TARGET sennit-fi AND NOT SENNIT_SANITIZE)
   list(APPEND clients fabric)
   list(APPEND client_programs fabric_client.c)

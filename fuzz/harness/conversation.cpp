@@ -32,7 +32,7 @@ const Secret& Conversation::key() {
 }
 
 void Conversation::restart(unsigned side) {
-  options_.incarnation_secret = Secret(options_.incarnation_secret.sign("next life", {}));
+  options_.incarnation_secret = Secret(options_.incarnation_secret.sign("next incarnation", {}));
   parties_[side].emplace(side, options_, trusting_);
 }
 

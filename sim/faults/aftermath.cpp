@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Enough for the largest workload on the slowest link in the worst weather.
+// Enough for the largest workload on the slowest link under the worst network faults.
 constexpr Duration kPatience = 60s;
 constexpr Duration kLongAfter = 10s;
 constexpr Tag kGreeting = 1 << 20;
@@ -57,12 +57,12 @@ class Aftermath {
         if (!from || !to || from == to) continue;
         const bool restarted = to->incarnation().number >= actors_.size();
         if (restarted && (from->node() + to->node()) % 2 == 1) {
-          if (greet(*from, *to)) continue;
+          if (contact(*from, *to)) continue;
         } else if (restarted) {
           perform(*from, [&] { from->tell_of(to->incarnation()); });
           demand([&] { return from->telling() ? from->incarnation().name() + " is stuck in a ping" : ""; });
         }
-        if (greet(*from, *to)) continue;
+        if (contact(*from, *to)) continue;
         throw Violation(kProgress, "{} cannot reach {}", from->incarnation().name(), to->incarnation().name());
       }
     }
@@ -116,7 +116,7 @@ class Aftermath {
     throw Violation(kProgress, "no peek finds {}", message.name());
   }
 
-  bool greet(Actor& from, Actor& to) {
+  bool contact(Actor& from, Actor& to) {
     Op* send = nullptr;
     const auto post = [](Actor& actor, Op& op) {
       op.tag = kGreeting;

@@ -15,7 +15,8 @@ using Options = sennit_collective_options;
 static_assert(SENNIT_F64 == int(DataType::f64) && SENNIT_COMPLEX128 == int(DataType::complex128));
 static_assert(SENNIT_SUM == int(ReduceOp::sum) && SENNIT_BIT_XOR == int(ReduceOp::bit_xor));
 
-/// What all of the calls take. Nonsense is passed on, since the group must refuse it for the other ranks to hear of it.
+/// What all of the calls take. Invalid arguments are passed on, since the group must refuse them for the other ranks to
+/// hear.
 struct Arguments {
   Kind kind;
   const void* in = nullptr;

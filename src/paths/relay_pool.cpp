@@ -105,8 +105,8 @@ void RelayPool::run(Time now, const std::function<void(const Address&)>& query) 
   for (Member& member : std::span(members_).first(width_)) {
     if (member.asked_at != Time{} && now - member.asked_at < (member.unanswered != 0 ? retry : refresh)) continue;
     // A machine that has never answered is likelier to be out of reach than to have lost that one process.
-    const int patience = member.answered_at == Time{} ? 4 * kQueriesForOneProcess : kQueriesForOneProcess;
-    if (member.unanswered != 0 && member.unanswered % patience == 0) ++member.turn;
+    const int queries_each = member.answered_at == Time{} ? 4 * kQueriesForOneProcess : kQueriesForOneProcess;
+    if (member.unanswered != 0 && member.unanswered % queries_each == 0) ++member.turn;
     ++member.unanswered;
     member.asked_at = now;
     query(member.address());

@@ -18,9 +18,9 @@ constexpr Duration kGossipGap = 2ms;
 
 Contacts::Contacts(collectives::Channel& channel, Membership& membership, std::size_t slots)
     : channel_(channel), membership_(membership), report_bytes_(max_report_bytes(slots)) {
-  for (Inbox& inbox : inboxes_) {
-    inbox.owner = this;
-    inbox.buffer = std::make_unique_for_overwrite<std::byte[]>(report_bytes_);
+  for (ReportReceive& slot : receives_) {
+    slot.owner = this;
+    slot.buffer = std::make_unique_for_overwrite<std::byte[]>(report_bytes_);
   }
 }
 
@@ -29,7 +29,7 @@ void Contacts::completed(const Completion& completion, Time now) {
   static_cast<collectives::Listener*>(completion.context)->completed(completion);
 }
 
-void Contacts::Inbox::completed(const Completion& completion) {
+void Contacts::ReportReceive::completed(const Completion& completion) {
   posted = false;
   if (!completion.status.ok()) return;
   if (const auto report = decode_report({buffer.get(), completion.size})) owner->membership_.take(*report, owner->now_);
@@ -136,13 +136,13 @@ void Contacts::serve(Contact& contact) {
 }
 
 void Contacts::listen() {
-  for (Inbox& inbox : inboxes_) {
-    if (inbox.posted) continue;
+  for (ReportReceive& slot : receives_) {
+    if (slot.posted) continue;
     const Transfer receive{.kind = Transfer::Kind::receive,
                            .tag = kReportTag,
-                           .bytes = {inbox.buffer.get(), report_bytes_},
-                           .listener = &inbox};
-    inbox.posted = channel_.post(receive).ok();
+                           .bytes = {slot.buffer.get(), report_bytes_},
+                           .listener = &slot};
+    slot.posted = channel_.post(receive).ok();
   }
 }
 

@@ -34,7 +34,7 @@ class Contacts {
  private:
   using Message = std::shared_ptr<const std::vector<std::byte>>;
 
-  struct Inbox final : collectives::Listener {
+  struct ReportReceive final : collectives::Listener {
     void completed(const Completion& completion) override;
 
     Contacts* owner = nullptr;
@@ -65,7 +65,7 @@ class Contacts {
   collectives::Channel& channel_;
   Membership& membership_;
   const std::size_t report_bytes_;
-  std::array<Inbox, 4> inboxes_;
+  std::array<ReportReceive, 4> receives_;
   std::map<Member, Contact> contacts_;
   std::vector<Member> to_serve_;
   std::array<Message, 2> messages_;  ///< The present report, without the view and with it, once encoded.

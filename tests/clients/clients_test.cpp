@@ -1,4 +1,4 @@
-// Short trials of the recording clients. tests/clients/campaign runs long ones.
+// Short trials of the recording clients. tests/clients/long-run runs long ones.
 #include "support/netlab.hpp"
 #include "support/shell.hpp"
 

@@ -100,7 +100,7 @@ class Judge:
     def blocked_port(self, one, operation):
         """A peer behind a blocked port may be within reach some other way, unless the operation says that it was not."""
         return [(fault.in_force, fault.healing) for fault in self.faults if fault.kind == "port" and operation.status == "peer_unreachable"
-                and fault.rank in (one.rank, operation.peer) and (one.kind != "crowd" or fault.rank == 0 or operation.size == 0)]
+                and fault.rank in (one.rank, operation.peer) and (one.kind != "many_peers" or fault.rank == 0 or operation.size == 0)]
 
     def check_failures(self, one):
         for rank in {operation.peer for operation in one.operations} - {-1}:
@@ -131,7 +131,7 @@ class Judge:
             for time, peer, reason in one.lines["event"]:
                 if int(peer) == rank and not any(first <= time for first, _ in (absences[1:] if reason == "peer_exited" else causes[1:])):
                     self.violated("true events", one, f"{reason} of {peer} at {time}")
-            if one.kind not in ("fabric", "crowd"):
+            if one.kind not in ("fabric", "many_peers"):
                 events = [time for time, peer, _ in one.lines["event"] if int(peer) == rank]
                 for operation in one.operations:
                     if (operation.peer == rank and str(operation.status).startswith("peer_") and operation.done < one.signalled - DEADLINE

@@ -181,8 +181,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build", default=HERE / "../../build")
     parser.add_argument("--clients", nargs="+", default=["cpp", "c", "cpp", "python", "cpp", "fabric"],
-                        choices=["cpp", "c", "python", "fabric", "job", "crowd"],
-                        help="ranks take these in turn; job stands alone, and so does crowd, with --hub")
+                        choices=["cpp", "c", "python", "fabric", "job", "many_peers"],
+                        help="ranks take these in turn; job stands alone, and so does many_peers, with --hub")
     parser.add_argument("--kinds", nargs="*", default=PROCESS_FAULTS + NETWORK_FAULTS, choices=PROCESS_FAULTS + NETWORK_FAULTS)
     parser.add_argument("--hub", action="store_true", help="every rank talks to rank 0 alone")
     parser.add_argument("--network", default="clean", help="a profile of bench/netlab")

@@ -1,4 +1,4 @@
-// Rank 0 is a hub, and every other rank has so many endpoints that the hub's peers must share their proofs of life.
+// Rank 0 is a hub, and every other rank has so many endpoints that the hub's peers must share their proofs of liveness.
 // Each pair waits for the other with a receive that nothing matches, and only seldom exchanges an atomic.
 #include <deque>
 
