@@ -12,7 +12,7 @@ constexpr std::size_t kSignatureBytes = 16;
 constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
 constexpr std::size_t kPaddedInEnvelope = Hello::kPaddedBytes - Envelope::kBytes;
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
-constexpr unsigned kFirstMeeting = 0x20;
+constexpr unsigned kFirstSession = 0x20;
 constexpr unsigned kPadded = 0x40;
 
 // The version is part of what is signed, so a hello of another version is refused.
@@ -27,7 +27,7 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
   std::vector<std::byte> packet(hello.padded ? (in_envelope ? kPaddedInEnvelope : Hello::kPaddedBytes) : Hello::kBytes);
   Writer(&packet[kChecksumBytes])
       .put<8>(hello.nonce)
-      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.first_session ? kFirstMeeting : 0) |
+      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.first_session ? kFirstSession : 0) |
               (hello.padded ? kPadded : 0))
       .put<8>(hello.echo)
       .put<8>(hello.next_nonce)
@@ -54,7 +54,7 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.nonce = reader.get<8>();
   const auto flags = reader.get<1>();
   hello.encrypted = (flags & kEncrypted) != 0;
-  hello.first_session = (flags & kFirstMeeting) != 0;
+  hello.first_session = (flags & kFirstSession) != 0;
   hello.padded = (flags & kPadded) != 0;
   if (hello.padded != padded) return std::nullopt;
   hello.echo = reader.get<8>();

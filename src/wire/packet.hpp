@@ -54,7 +54,7 @@ inline std::array<std::byte, kPrefixBytes> make_rejection(Kind kind, std::uint64
   return packet;
 }
 
-/// The sender's clock in ticks of 256 ns. On one link each transmission has a higher one, so it is a serial number too.
+/// The sender's clock in ticks of 256 ns. Each transmission of a session has a higher one, so it also orders them.
 using Timestamp = std::uint64_t;
 inline constexpr int kTimestampBytes = 5;
 inline constexpr Duration kTick{256};

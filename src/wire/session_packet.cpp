@@ -52,8 +52,8 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.limit = ack.cumulative_ack + reader.get<3>();
   const Timestamp echo = widen_own_timestamp(reader.get<kTimestampBytes>(), expected.now);
   ack.echo = (flags & kHasEcho) != 0 ? std::optional(echo) : std::nullopt;
-  const std::uint64_t held = reader.get<3>();
-  ack.ack_delay = held != kAckDelayTooLong ? std::optional(static_cast<std::int64_t>(held) * kTick) : std::nullopt;
+  const std::uint64_t delay = reader.get<3>();
+  ack.ack_delay = delay != kAckDelayTooLong ? std::optional(static_cast<std::int64_t>(delay) * kTick) : std::nullopt;
   ack.reordering = std::chrono::microseconds(reader.get<2>());
   ack.sent = out.header.offset + reader.get<3>();
   ack.backlog = reader.get<4>();

@@ -96,7 +96,7 @@ TEST_F(Delivery, ShrinksItsPacketsWhenLargeOnesVanish) {
   EXPECT_EQ(a.statistics.mtu_reductions, 2U);
 }
 
-TEST_F(Delivery, ALinkThatIsKeptForItsShrunkPacketsPilesUpNoTimers) {
+TEST_F(Delivery, ASessionThatIsKeptActiveForItsShrunkPacketsPilesUpNoTimers) {
   wire.state = [](const Side&, Packet& packet) { return packet.size() > 1000 ? std::nullopt : std::optional(20us); };
   exchange(a, b);
   const std::ptrdiff_t before = test::heap_bytes();

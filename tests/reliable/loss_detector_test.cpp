@@ -37,7 +37,7 @@ TEST(LossDetector, ARetransmissionIsLostOnlyOnLaterEvidence) {
   EXPECT_EQ(retransmission_all(loss_detector, 5).size(), 1U);
 }
 
-TEST(LossDetector, SaysNothingOfWhatLiesBeyondAShortenedList) {
+TEST(LossDetector, DeclaresNothingLostBeyondATruncatedListOfSackBlocks) {
   LossDetector loss_detector;
   loss_detector.sent({0, 1000}, 1);
   const std::vector<Range> arrived{{200, 300}};

@@ -35,7 +35,7 @@ class Adapter {
   bool post_send(const Burst& burst) { return sends_.post(burst); }
   void ring_doorbell() { doorbell_.raise(); }
   /// One completion for each send, in order.
-  std::optional<Verdict> poll_send() { return sends_.poll(); }
+  std::optional<CompletionStatus> poll_send() { return sends_.poll(); }
 
   /// Returns false if the ring is full. The device looks at it when a packet comes, so it needs no doorbell.
   bool post_receive(const ReceiveDescriptor& descriptor) { return receives_.post(descriptor); }

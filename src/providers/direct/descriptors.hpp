@@ -9,7 +9,7 @@
 namespace sennit::direct {
 
 /// How the adapter dealt with a descriptor.
-enum class Verdict : std::uint8_t {
+enum class CompletionStatus : std::uint8_t {
   ok,
   bad_key,       ///< Never registered, or deregistered since.
   out_of_range,  ///< The buffer does not lie within its key's memory.
@@ -31,9 +31,9 @@ struct ReceiveDescriptor {
 };
 
 struct ReceiveCompletion {
-  Verdict verdict = Verdict::ok;
+  CompletionStatus status = CompletionStatus::ok;
   bool buffer_returned = false;  ///< The adapter is done with the oldest posted buffer.
-  Arrival arrival;               ///< If the verdict is ok.
+  Arrival arrival;               ///< If the status is ok.
 };
 
 }  // namespace sennit::direct

@@ -59,7 +59,7 @@ class Driver final : public DatagramProvider {
     while (count < arrivals.size() && !buffer_lent_) {
       const std::optional<ReceiveCompletion> completion = adapter_.poll_receive();
       if (!completion) break;
-      if (completion->verdict == Verdict::ok) arrivals[count++] = completion->arrival;
+      if (completion->status == CompletionStatus::ok) arrivals[count++] = completion->arrival;
       buffer_lent_ = completion->buffer_returned;
     }
     return count;

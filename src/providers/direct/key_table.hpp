@@ -20,13 +20,13 @@ class KeyTable {
   }
   void remove(MemoryKey key) { ranges_.erase(key); }
 
-  Verdict check(ConstBytes buffer, MemoryKey key) const {
+  CompletionStatus check(ConstBytes buffer, MemoryKey key) const {
     const auto found = ranges_.find(key);
-    if (found == ranges_.end()) return Verdict::bad_key;
+    if (found == ranges_.end()) return CompletionStatus::bad_key;
     const ConstBytes range = found->second;
     const auto offset =
         reinterpret_cast<std::uintptr_t>(buffer.data()) - reinterpret_cast<std::uintptr_t>(range.data());
-    return offset <= range.size() && buffer.size() <= range.size() - offset ? Verdict::ok : Verdict::out_of_range;
+    return offset <= range.size() && buffer.size() <= range.size() - offset ? CompletionStatus::ok : CompletionStatus::out_of_range;
   }
 
  private:

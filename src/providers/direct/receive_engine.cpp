@@ -28,10 +28,10 @@ std::optional<ReceiveCompletion> ReceiveEngine::poll() {
 ReceiveEngine::Outcome ReceiveEngine::run() {
   if (!has_room()) return drop();
   const ReceiveDescriptor* oldest = descriptors_.peek();
-  const Verdict verdict =
-      oldest->buffer.size() < kSmallestBuffer ? Verdict::malformed : keys_.check(oldest->buffer, oldest->key);
-  if (verdict == Verdict::ok) return fill(*oldest);
-  complete({.verdict = verdict, .buffer_returned = true});
+  const CompletionStatus status =
+      oldest->buffer.size() < kSmallestBuffer ? CompletionStatus::malformed : keys_.check(oldest->buffer, oldest->key);
+  if (status == CompletionStatus::ok) return fill(*oldest);
+  complete({.status = status, .buffer_returned = true});
   return Outcome::completed;
 }
 
@@ -51,7 +51,7 @@ ReceiveEngine::Outcome ReceiveEngine::drop() {
   }
   if (has_room()) return run();
   Arrival arrival;
-  if (reader_.read({bin_.get(), udp::kLargestArrival}, {&arrival, 1}) == 0) return Outcome::idle;
+  if (reader_.read({discard_buffer_.get(), udp::kLargestArrival}, {&arrival, 1}) == 0) return Outcome::idle;
   dropped_ += units_for(arrival.bytes.size(), arrival.packet_bytes);
   return Outcome::dropped;
 }

@@ -44,7 +44,7 @@ class ReceiveEngine {
   Ring<ReceiveCompletion> completions_;
   udp::ArrivalReader reader_;
   std::size_t used_bytes_ = 0;  ///< Of the oldest posted buffer.
-  std::unique_ptr<std::byte[]> bin_ = std::make_unique_for_overwrite<std::byte[]>(udp::kLargestArrival);
+  std::unique_ptr<std::byte[]> discard_buffer_ = std::make_unique_for_overwrite<std::byte[]>(udp::kLargestArrival);
   std::atomic<std::uint64_t> dropped_ = 0;
 };
 

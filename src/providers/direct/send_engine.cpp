@@ -25,47 +25,47 @@ bool SendEngine::post(const Burst& burst) {
   return true;
 }
 
-std::optional<Verdict> SendEngine::poll() {
-  const Verdict* completion = completions_.peek();
+std::optional<CompletionStatus> SendEngine::poll() {
+  const CompletionStatus* completion = completions_.peek();
   if (completion == nullptr) return std::nullopt;
-  const Verdict verdict = *completion;
+  const CompletionStatus status = *completion;
   completions_.pop();
   ++credits_;
-  return verdict;
+  return status;
 }
 
 bool SendEngine::run() try {
   batch_.clear();
-  Verdict verdict = Verdict::ok;
+  CompletionStatus status = CompletionStatus::ok;
   for (std::size_t bytes = 0; bytes < kTurnBytes; bytes += size_bytes(batch_.back())) {
     const SendDescriptor* next = descriptors_.peek(batch_.size());
-    if (next == nullptr || (verdict = check(*next)) != Verdict::ok) break;
+    if (next == nullptr || (status = check(*next)) != CompletionStatus::ok) break;
     batch_.push_back({next->to, next->pieces, next->packet_bytes, next->flow});
   }
   const std::size_t sent = sender_.send(batch_);
-  for (std::size_t i = 0; i < sent; ++i) complete(Verdict::ok);
-  const bool refused = sent == batch_.size() && verdict != Verdict::ok;
-  if (refused) complete(verdict);
+  for (std::size_t i = 0; i < sent; ++i) complete(CompletionStatus::ok);
+  const bool refused = sent == batch_.size() && status != CompletionStatus::ok;
+  if (refused) complete(status);
   return sent > 0 || refused;
 } catch (const std::bad_alloc&) {
   return false;  // The descriptors stay posted. Nobody could catch it on the device's thread.
 }
 
-Verdict SendEngine::check(const SendDescriptor& descriptor) const {
+CompletionStatus SendEngine::check(const SendDescriptor& descriptor) const {
   std::size_t bytes = 0;
   for (const BurstPiece& piece : descriptor.pieces) {
-    if (const Verdict verdict = keys_.check(piece.bytes, piece.key); verdict != Verdict::ok) return verdict;
+    if (const CompletionStatus status = keys_.check(piece.bytes, piece.key); status != CompletionStatus::ok) return status;
     bytes += piece.bytes.size();
   }
   const bool within_limits = descriptor.pieces.size() <= limits_.burst_pieces &&
                              descriptor.packet_bytes <= limits_.packet_bytes &&
                              bytes <= descriptor.packet_bytes * limits_.burst_packets;
-  return within_limits ? Verdict::ok : Verdict::malformed;
+  return within_limits ? CompletionStatus::ok : CompletionStatus::malformed;
 }
 
-void SendEngine::complete(Verdict verdict) {
+void SendEngine::complete(CompletionStatus status) {
   descriptors_.pop();
-  completions_.push(verdict);
+  completions_.push(status);
 }
 
 }  // namespace sennit::direct

@@ -13,7 +13,7 @@ class SendEngine {
 
   // For the host.
   bool post(const Burst& burst);
-  std::optional<Verdict> poll();
+  std::optional<CompletionStatus> poll();
   bool has_completion() const { return completions_.peek() != nullptr; }
 
   // For the device.
@@ -22,13 +22,13 @@ class SendEngine {
   bool run();
 
  private:
-  Verdict check(const SendDescriptor& descriptor) const;
-  void complete(Verdict verdict);
+  CompletionStatus check(const SendDescriptor& descriptor) const;
+  void complete(CompletionStatus status);
 
   const KeyTable& keys_;
   ProviderLimits limits_;
   Ring<SendDescriptor> descriptors_;
-  Ring<Verdict> completions_;
+  Ring<CompletionStatus> completions_;
   std::size_t credits_;  ///< The host's: a descriptor's place is free again only once its completion is polled.
   udp::BurstSender sender_;
   std::vector<Burst> batch_;

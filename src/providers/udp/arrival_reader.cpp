@@ -17,7 +17,7 @@ ArrivalReader::ArrivalReader(const Socket& socket) : descriptor_(socket.descript
 
 std::size_t ArrivalReader::read(Bytes space, std::span<Arrival> arrivals) {
   const std::size_t slots = std::min({space.size() / kLargestArrival, arrivals.size(), kBatch});
-  for (std::size_t i = 0; i < slots; ++i) envelopes_[i].slot = {&space[i * kLargestArrival], kLargestArrival};
+  for (std::size_t i = 0; i < slots; ++i) storage_[i].slot = {&space[i * kLargestArrival], kLargestArrival};
   long filled = fill(slots);
   if (filled < 0 && errno != EAGAIN) [[unlikely]] {
     bounces_.suspect();
@@ -52,10 +52,10 @@ long ArrivalReader::fill(std::size_t slots) {
 }
 
 Arrival ArrivalReader::describe(std::size_t index) {
-  const Envelope& envelope = envelopes_[index];
+  const MessageStorage& storage = storage_[index];
   const std::size_t size = messages_[index].msg_len;
-  Arrival arrival{.from = to_address(envelope.from.generic),
-                  .bytes = {static_cast<std::byte*>(envelope.slot.iov_base), size},
+  Arrival arrival{.from = to_address(storage.from.generic),
+                  .bytes = {static_cast<std::byte*>(storage.slot.iov_base), size},
                   .packet_bytes = std::max<std::size_t>(size, 1)};
   msghdr* message = &messages_[index].msg_hdr;
   for (cmsghdr* note = CMSG_FIRSTHDR(message); note != nullptr; note = CMSG_NXTHDR(message, note)) {
@@ -73,14 +73,14 @@ Arrival ArrivalReader::describe(std::size_t index) {
 }
 
 void ArrivalReader::reset(std::size_t index) {
-  Envelope& envelope = envelopes_[index];
+  MessageStorage& storage = storage_[index];
   msghdr& message = messages_[index].msg_hdr;
-  message.msg_name = &envelope.from;
-  message.msg_namelen = sizeof envelope.from;
-  message.msg_iov = &envelope.slot;
+  message.msg_name = &storage.from;
+  message.msg_namelen = sizeof storage.from;
+  message.msg_iov = &storage.slot;
   message.msg_iovlen = 1;
-  message.msg_control = envelope.control;
-  message.msg_controllen = sizeof envelope.control;
+  message.msg_control = storage.control;
+  message.msg_controllen = sizeof storage.control;
 }
 
 }  // namespace sennit::udp

@@ -24,7 +24,7 @@ class ArrivalReader {
 
  private:
   /// What a message points to.
-  struct Envelope {
+  struct MessageStorage {
     SocketAddress from;
     iovec slot;
     alignas(cmsghdr) std::byte control[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
@@ -40,7 +40,7 @@ class ArrivalReader {
   ArrivalClock clock_{wall_clock_offset()};
   Duration wall_tick_{};  ///< When the offset was last looked at.
   std::array<mmsghdr, kBatch> messages_{};
-  std::array<Envelope, kBatch> envelopes_{};
+  std::array<MessageStorage, kBatch> storage_{};
 };
 
 }  // namespace sennit::udp

@@ -32,7 +32,7 @@ int send_one(int descriptor, const msghdr& message) {
 BurstSender::BurstSender(const Socket& socket)
     : tx_socket_(socket), flows_(socket), bounces_(socket.bounces()), segments_(socket.segments()) {
   messages_.reserve(kBatchMessages);
-  envelopes_.reserve(kBatchMessages);
+  storage_.reserve(kBatchMessages);
   pieces_.reserve(kBatchPieces + kBatchMessages);
 }
 
@@ -76,7 +76,7 @@ std::size_t BurstSender::send_spliced(const Burst& burst) {
   const ConstBytes bytes = burst.pieces.front().bytes;
   if (splicer_.send(descriptor_of(burst.flow), message, bytes)) {
     messages_.clear();
-    envelopes_.clear();
+    storage_.clear();
     return 1;
   }
   const bool refused = may_be_refused_offload(errno) || errno == ENOSYS || errno == EPERM;
@@ -110,10 +110,10 @@ std::size_t BurstSender::send_cut(const Burst& burst) {
 }
 
 msghdr& BurstSender::begin_message(const Address& to) {
-  Envelope& envelope = envelopes_.emplace_back(Envelope{SocketAddress::from(to), {}});
+  MessageStorage& storage = storage_.emplace_back(MessageStorage{SocketAddress::from(to), {}});
   msghdr& message = messages_.emplace_back().msg_hdr;
-  message.msg_name = &envelope.to;
-  message.msg_namelen = envelope.to.size();
+  message.msg_name = &storage.to;
+  message.msg_namelen = storage.to.size();
   message.msg_iov = pieces_.data() + pieces_.size();
   return message;
 }
@@ -124,8 +124,8 @@ void BurstSender::add_piece(msghdr& message, ConstBytes bytes) {
 }
 
 void BurstSender::ask_to_segment(msghdr& message, std::size_t packet_bytes) {
-  message.msg_control = envelopes_.back().control;
-  message.msg_controllen = sizeof envelopes_.back().control;
+  message.msg_control = storage_.back().control;
+  message.msg_controllen = sizeof storage_.back().control;
   cmsghdr* header = CMSG_FIRSTHDR(&message);
   header->cmsg_len = CMSG_LEN(sizeof(std::uint16_t));
   header->cmsg_level = SOL_UDP;
@@ -146,7 +146,7 @@ int BurstSender::flush(std::uint8_t flow) {
     if (sent < 0 && errno != EAGAIN && errno != ENOBUFS) sent = send_all();
   }
   messages_.clear();
-  envelopes_.clear();
+  storage_.clear();
   pieces_.clear();
   return sent;
 }

@@ -11,8 +11,8 @@
 
 namespace sennit::udp {
 
-/// Hands bursts to the kernel in as few calls as it can: many bursts to a call, each cut up by the kernel if it will
-/// and here if it will not. The measurements are in journal/kernel-udp.md.
+/// Hands bursts to the kernel in as few calls as it can: many bursts to a call, each segmented by the kernel (UDP
+/// GSO), or here if the kernel refuses. The measurements are in journal/kernel-udp.md.
 class BurstSender {
  public:
   explicit BurstSender(const Socket& socket);
@@ -24,7 +24,7 @@ class BurstSender {
 
  private:
   /// What a message points to, besides its pieces.
-  struct Envelope {
+  struct MessageStorage {
     SocketAddress to;
     alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(std::uint16_t))];
   };
@@ -50,7 +50,7 @@ class BurstSender {
   bool cut_burst_went_whole_ = false;
   // Reserved once and never outgrown, since messages point into them.
   std::vector<mmsghdr> messages_;
-  std::vector<Envelope> envelopes_;
+  std::vector<MessageStorage> storage_;
   std::vector<iovec> pieces_;
 };
 

@@ -115,23 +115,23 @@ std::uint64_t Socket::drops() const {
   return figures[SK_MEMINFO_DROPS];
 }
 
-FileDescriptor Socket::open_twin() const {
-  FileDescriptor twin(open_socket(address_));
+FileDescriptor Socket::open_on_same_port() const {
+  FileDescriptor second(open_socket(address_));
   const SocketAddress local = SocketAddress::from(address_);
   const SocketAddress nobody = SocketAddress::from({address_.ip, kDiscardPort});
   // SO_REUSEPORT shares a port only among the sockets of one user. With SO_REUSEADDR anybody could bind it meanwhile,
   // and would then be given our packets.
   const auto share_port = [&](bool share) {
     return set_option(descriptor(), SOL_SOCKET, SO_REUSEPORT, share) &&
-           set_option(twin.get(), SOL_SOCKET, SO_REUSEPORT, share);
+           set_option(second.get(), SOL_SOCKET, SO_REUSEPORT, share);
   };
   // A connected socket still sends wherever it is told to, but gets no packet from anywhere else.
-  const bool opened = share_port(true) && ::bind(twin.get(), &local.generic, local.size()) == 0 &&
-                      ::connect(twin.get(), &nobody.generic, nobody.size()) == 0;
+  const bool opened = share_port(true) && ::bind(second.get(), &local.generic, local.size()) == 0 &&
+                      ::connect(second.get(), &nobody.generic, nobody.size()) == 0;
   share_port(false);
   // The kernel reports twice the size that was set.
-  set_option(twin.get(), SOL_SOCKET, SO_SNDBUF, read_option(descriptor(), SOL_SOCKET, SO_SNDBUF) / 2);
-  return opened && forbid_fragments(twin.get(), address_) ? std::move(twin) : FileDescriptor();
+  set_option(second.get(), SOL_SOCKET, SO_SNDBUF, read_option(descriptor(), SOL_SOCKET, SO_SNDBUF) / 2);
+  return opened && forbid_fragments(second.get(), address_) ? std::move(second) : FileDescriptor();
 }
 
 FileDescriptor Socket::open_flow() const {

@@ -29,9 +29,9 @@ class Socket {
   const Interface& interface() const { return interface_; }
   const Address& address() const { return address_; }
   const ProviderLimits& limits() const { return limits_; }
-  /// The kernel cuts a burst into packets for us.
+  /// The kernel cuts a burst into packets for us (UDP GSO).
   bool segments() const { return segments_; }
-  /// The kernel joins arriving packets for us.
+  /// The kernel joins arriving packets for us (UDP GRO).
   bool merges() const { return merges_; }
   /// As `DatagramProvider::path_packet_bytes`.
   std::optional<std::size_t> path_packet_bytes(const Address& to) const;
@@ -40,7 +40,7 @@ class Socket {
   std::uint64_t drops() const;
   /// Opens another socket that sends from the same address, with a buffer of its own, and receives nothing. Empty if
   /// the kernel refuses.
-  FileDescriptor open_twin() const;
+  FileDescriptor open_on_same_port() const;
   /// Opens a socket that sends from another port of the same interface, and receives nothing. Empty if the kernel
   /// refuses.
   FileDescriptor open_flow() const;

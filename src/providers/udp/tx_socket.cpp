@@ -32,9 +32,9 @@ bool TxSocket::check_drain() {
     last_change_ = now();
   } else if (now() - last_change_ >= kCloggedAfter) {
     draining_ = false;
-    twin_ = {};  // It would stand in the way. What it holds still leaves, if that machine answers after all.
-    twin_ = socket_.open_twin();
-    descriptor_ = twin_ ? twin_.get() : socket_.descriptor();
+    second_ = {};  // Closed first, to free the port. What it holds still leaves, if that machine answers after all.
+    second_ = socket_.open_on_same_port();
+    descriptor_ = second_ ? second_.get() : socket_.descriptor();
   }
   return !draining_;
 }

@@ -1,9 +1,11 @@
-// The socket that packets leave by.
+// The socket that packets leave by, which is replaced when unreachable machines have filled its buffer.
 //
 // The kernel holds packets for a machine that does not answer ARP for seconds, and counts them against the sender's
-// buffer, so a few dead machines could stop all sending. A buffer that an adapter drains and one that is clogged like
-// that differ in one way: left alone, the first empties. So a full buffer is left alone, and if nothing leaves it,
-// sending moves to a fresh socket on the same port. journal/scale.md has the measurements.
+// buffer, so a few dead machines could stop all sending. Such a buffer differs in one way from one that is full because
+// the link is busy: left alone, it does not empty. So a full buffer is left alone, and if nothing leaves it, sending
+// moves to a fresh socket on the same port. journal/scale.md has the measurements.
+//
+// Invariant: packets always leave from the endpoint's own port, and only its first socket receives.
 #pragma once
 
 #include "providers/udp/socket.hpp"
@@ -26,7 +28,7 @@ class TxSocket {
   int queued_bytes() const;
 
   const Socket& socket_;
-  FileDescriptor twin_;
+  FileDescriptor second_;
   int descriptor_;
   bool draining_ = false;
   int resume_bytes_ = 0;  ///< Sending goes on once no more than this is queued.

@@ -8,7 +8,7 @@
 namespace sennit::reliable {
 namespace {
 
-// Each transmission takes a new timestamp, so in a rush they run a little ahead of the clock.
+// Each transmission takes a new timestamp, so when transmissions come quickly they run a little ahead of the clock.
 constexpr Duration kTimestampLead = std::chrono::milliseconds(100);
 
 }  // namespace

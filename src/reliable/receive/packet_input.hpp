@@ -1,3 +1,10 @@
+// The receive path for a run of packets of one session that arrived together.
+//
+// Each packet is verified, its bytes go through reassembly to the client, and its ACK frame goes to the send side. What
+// needs doing only once for the run, such as congestion control, grants, timers and the ACK, waits for `finish`. That
+// is how a merged burst of 44 packets comes to cost little more than its bytes.
+//
+// Invariant: nothing in a packet reaches the client or the session's state before its checksum or tag has been checked.
 #pragma once
 
 #include <vector>
@@ -6,8 +13,6 @@
 
 namespace sennit::reliable {
 
-/// Takes in a run of packets of one session that arrived together. Each is checked before anything is done with it.
-/// What needs doing only once, such as grants, timers and the acknowledgement, waits for `finish`.
 class PacketInput {
  public:
   PacketInput(SharedState& shared, ActiveSessions& active_sessions, PeerIndex peer,

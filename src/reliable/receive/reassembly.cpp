@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr std::size_t kMaxRanges = 1024;
 }  // namespace
 
 Reassembly::Kept Reassembly::keep(wire::Offset offset, ConstBytes bytes, PagePool& pool) {
+  SENNIT_ASSERT(offset > in_order_ && !bytes.empty());
   // The margin is for the few records that may be sent beyond a grant.
   if (offset - in_order_ > kMaxWindow + kMaxWindow / 8) return Kept::no_room;
   wire::Range range{offset, offset + bytes.size()};

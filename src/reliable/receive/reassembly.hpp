@@ -1,5 +1,10 @@
-// Puts one peer's stream back in order. Bytes that come in order are never copied here. Those that come ahead of a
-// loss wait in pages lent from one capped pool; when it is empty they are dropped unacknowledged, and sent again.
+// Puts one peer's stream back in order, as TCP's out-of-order queue does.
+//
+// Bytes that come in order are never copied here. Those that come ahead of a loss wait, by offset, in pages from one
+// capped pool that all peers share. When that is empty they are dropped unacknowledged, and the sender repeats them.
+//
+// Invariant: each byte is delivered once and in order, and a byte that has been reported in a SACK block is never
+// dropped while the session lasts (there is no reneging).
 #pragma once
 
 #include <array>

@@ -1,3 +1,7 @@
+// Cuts one peer's stream into records for the client, and copies their payloads to where the client says. It asks once
+// for each destination buffer, and not for each packet.
+//
+// Invariant: the client hears of a record only once its whole header has arrived, and of all its payload before the next.
 #pragma once
 
 #include <array>
@@ -16,8 +20,7 @@ struct RecordPosition {
   bool between_records() const { return payload_left == 0 && head_size == 0; }
 };
 
-/// Cuts a run of packets from one peer into records for the client, asking it once for each landing, not for each
-/// packet. Call `finish` before anything else calls the client.
+/// Lasts for one run of packets. Call `finish` before anything else calls the client.
 class RecordReader {
  public:
   /// It stops delivering once `close_reason` is set, which the client can cause.

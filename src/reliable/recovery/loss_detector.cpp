@@ -2,15 +2,18 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
+
 namespace sennit::reliable {
 namespace {
 
-// Bounds what a peer can make us keep by acknowledging every other byte. Ranges that are not heeded are sent again.
+// Bounds what a peer can make us keep by acknowledging every other byte. What is ignored is sent again.
 constexpr std::size_t kMostSentRanges = 8192;
 
 }  // namespace
 
 void LossDetector::sent(wire::Range range, wire::Timestamp timestamp) {
+  SENNIT_ASSERT(sent_ranges_.empty() || sent_ranges_.back().range.end <= range.begin);
   if (!sent_ranges_.empty() && sent_ranges_.back().timestamp == timestamp &&
       sent_ranges_.back().range.end == range.begin) {
     sent_ranges_.back().range.end = range.end;
@@ -34,7 +37,7 @@ bool LossDetector::acknowledge(const wire::AckFrame& ack) {
     const bool on_its_lane = !striped_ || position <= progress.newest_on_lane[sent_range.timestamp % kLanes];
     sent_range.state = on_its_lane ? State::within_reordering_window : State::behind_other_lane;
   }
-  if (lost_runs_ != 0) lost_runs_ = std::ranges::count(sent_ranges_, State::lost, &SentRange::state);
+  if (lost_ranges_ != 0) lost_ranges_ = std::ranges::count(sent_ranges_, State::lost, &SentRange::state);
   return progress.any;
 }
 
@@ -55,7 +58,7 @@ std::size_t LossDetector::remove(wire::Range arrived, std::size_t at, Progress& 
   auto last = first;
   for (; last != sent_ranges_.end() && last->range.begin < arrived.end; ++last) {
     progress.any = true;
-    // Under a later timestamp than the peer has seen, it was an earlier copy that arrived.
+    // If its last transmission is later than any that the peer has seen, an earlier copy arrived, which proves nothing.
     if (progress.echo && last->timestamp <= *progress.echo) {
       note_arrival({last->timestamp, std::min(last->range.end, arrived.end)}, progress);
     }
@@ -76,7 +79,7 @@ Time LossDetector::detect_lost(Time now, Duration reordering_window, Duration sk
     const Time due = wire::time_of(sent_range.timestamp) + window;
     if (window == Duration::zero() || due <= now) {
       sent_range.state = State::lost;
-      ++lost_runs_;
+      ++lost_ranges_;
     } else {
       next = std::min(next, due);
     }
@@ -89,7 +92,7 @@ bool LossDetector::declare_tail_lost(std::size_t most_bytes, Time sent_by) {
   const wire::Range all{sent_ranges_.front().range.begin, sent_ranges_.back().range.end};
   if (all.size() > most_bytes) return false;
   sent_ranges_ = {{all, sent_ranges_.back().timestamp, State::lost}};
-  lost_runs_ = 1;
+  lost_ranges_ = 1;
   return true;
 }
 
@@ -99,10 +102,11 @@ wire::Range LossDetector::first_loss() const {
 
 void LossDetector::retransmitted(std::size_t bytes, wire::Timestamp timestamp) {
   const auto lost = std::ranges::find(sent_ranges_, State::lost, &SentRange::state);
+  SENNIT_ASSERT(lost != sent_ranges_.end() && bytes <= lost->range.size());
   const SentRange retransmission{{lost->range.begin, lost->range.begin + bytes}, timestamp};
   if (retransmission.range == lost->range) {
     *lost = retransmission;
-    --lost_runs_;
+    --lost_ranges_;
     return;
   }
   lost->range.begin = retransmission.range.end;

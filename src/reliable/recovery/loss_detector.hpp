@@ -1,13 +1,11 @@
-// Time-based loss detection for the bytes sent to one peer, in the manner of RACK (RFC 8985).
+// Loss detection for the bytes sent to one peer, by time and not by counting duplicate ACKs, as in RACK (RFC 8985).
 //
-// It keeps one entry for each run of unacknowledged bytes that left together, so a burst costs what a packet does. A
-// run is lost once the peer has seen something that left after it: a higher timestamp, or a higher offset under the
-// same timestamp. If the path reorders packets, the run must also have left at least a reordering window ago. A timeout
-// alone never declares a window lost; it sends a probe, and the answer to the probe is such later evidence.
+// There is one entry for each range of unacknowledged bytes that left together, so a burst costs what a packet does. A
+// range is lost once the peer has seen something that left after it (a higher timestamp, or a higher offset under the
+// same timestamp) and the reordering window has passed. That window is zero until the peer reports reordering. As in
+// QUIC (RFC 9002, 6.2), a timeout declares no window lost: it sends a probe, whose ACK is such later evidence.
 //
-// Bursts that are striped over several adapters overtake each other all the time. Such a session writes each burst's
-// *lane*, which stands for the adapter that it leaves by, into the low bits of its timestamps, and only something later
-// on the same lane is prompt evidence of loss.
+// Invariant: the entries are disjoint and in order of offset, and hold every byte that is sent and not acknowledged.
 #pragma once
 
 #include <array>
@@ -37,8 +35,8 @@ class LossDetector {
   /// If all that is in flight spans at most `most_bytes` and left by `sent_by`, declares it lost.
   bool declare_tail_lost(std::size_t most_bytes, Time sent_by);
 
-  bool has_losses() const { return lost_runs_ != 0; }
-  /// The first lost run. Needs `has_losses`.
+  bool has_losses() const { return lost_ranges_ != 0; }
+  /// The first lost range. Needs `has_losses`.
   wire::Range first_loss() const;
   /// That many bytes at its start have been sent again.
   void retransmitted(std::size_t bytes, wire::Timestamp timestamp);
@@ -71,7 +69,7 @@ class LossDetector {
   void note_arrival(Position position, Progress& progress);
 
   std::vector<SentRange> sent_ranges_;  ///< In order of offset, and disjoint.
-  std::uint32_t lost_runs_ = 0;
+  std::uint32_t lost_ranges_ = 0;
   /// The latest to leave of all that is known to have arrived.
   Position newest_arrived_{};
   bool striped_ = false;

@@ -1,5 +1,9 @@
-// The application's memory while a device may be reading it: which ranges the provider has registered, and which
-// payloads are acknowledged but still in the device's rings, as a needless retransmission can be.
+// Memory that a device may be reading: which of the application's ranges the provider has registered, and what must
+// wait for the device although the stream is done with it. A spurious retransmission, for one, can still be in the
+// device's ring when its payload is acknowledged.
+//
+// Invariant: a payload is released, a key deregistered and a send buffer returned only after the last burst that names
+// it has finished.
 #pragma once
 
 #include <deque>

@@ -7,6 +7,7 @@
 #include "base/prefetch.hpp"
 #include "sennit/status.hpp"
 #include "wire/session_packet.hpp"
+#include "base/assert.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -119,12 +120,12 @@ void PacketBuilder::start_packet(const paths::Departure& departure) {
   unsummed_ = head_ + wire::kChecksumBytes;
 }
 
-// If there is room, it starts at `head_`.
+// If the ring has room, this leaves `head_` at its start.
 bool PacketBuilder::has_room_for_burst() {
   return_to_ring();
   if (waiting_.size() >= kMostWaitingBursts) return false;
   if (unfinished_.empty() && waiting_.empty()) {
-    head_ = 0;  // The start of the ring is what the cache holds.
+    head_ = 0;  // An empty ring starts again from the part that is still in the cache.
     return true;
   }
   const std::size_t tail = unfinished_.empty() ? waiting_.front().staging_start : unfinished_.front();
@@ -186,6 +187,8 @@ void PacketBuilder::mask_header() {
 }
 
 Bytes PacketBuilder::end_plain_packet() {
+  SENNIT_ASSERT(envelope_size_ + packet_size_ <= waiting_.back().packet_bytes);
+  SENNIT_ASSERT(head_ <= (stage_ == staging_.get() ? staging_bytes_ : ProviderLimits::most_burst_bytes));
   ++waiting_.back().packets;
   waiting_.back().bytes += envelope_size_ + packet_size_;
   waiting_bytes_ += envelope_size_ + packet_size_;

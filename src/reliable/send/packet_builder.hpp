@@ -1,6 +1,11 @@
-// Builds packets and hands them to the provider, within whatever limits it declares. Packets for one destination join
-// a burst while they can, and bursts go out together. Bytes are copied into a ring of staging memory, which is
-// registered if the provider needs that; those in a registered region of the application's are lent where they lie.
+// Builds packets and hands them to the provider, within whatever limits it declares.
+//
+// Packets for one destination join a burst while they can, which is what UDP segmentation offload takes, and bursts go
+// out together. A packet's bytes are checksummed as they are copied to one of two places: a buffer that the provider
+// has lent for one large burst, or else a ring of staging memory, which is registered if the provider needs that. Bytes
+// in a registered region of the application's are not copied, but named in the burst's gather list.
+//
+// Invariant: every packet of a burst but the last is full, and no staged byte is overwritten before its burst finishes.
 #pragma once
 
 #include <cstring>

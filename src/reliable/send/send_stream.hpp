@@ -1,3 +1,9 @@
+// The bytes on their way to one peer: records end to end, from the oldest that is unacknowledged.
+//
+// Unlike TCP's send buffer it holds no payload. A send completes only on delivery, so the application's buffer stays
+// valid, and every transmission of a byte, first or repeated, reads it from there.
+//
+// Invariant: the records are contiguous, and together cover every offset from `acknowledged()` to `end()`.
 #pragma once
 
 #include <algorithm>
@@ -10,6 +16,7 @@
 #include "sennit/datagram_provider.hpp"
 #include "transport/transport.hpp"
 #include "wire/session_packet.hpp"
+#include "base/assert.hpp"
 
 namespace sennit::reliable {
 
@@ -22,7 +29,7 @@ struct SentRecord {
   std::unique_ptr<std::byte[]> snapshot;  ///< Holds the payload if its region was closed.
   std::optional<MemoryKey> key;           ///< Set if the device may read the payload where it is.
   std::byte* send_buffer = nullptr;       ///< The provider's, if it holds the burst that this record ends.
-  bool lent = false;                      ///< It has had a key.
+  bool lent = false;                      ///< It has had a key, so the device may still be reading it.
   bool draws_response = false;
   bool changing = false;
   std::uint8_t head_size = 0;
@@ -31,7 +38,6 @@ struct SentRecord {
   wire::Offset end() const { return begin + head_size + payload.size(); }
 };
 
-/// The bytes on their way to one peer: records end to end, from the oldest that is unacknowledged.
 class SendStream {
  public:
   explicit SendStream(wire::Offset start = 0) : acknowledged_(start), end_(start) {}
@@ -49,6 +55,7 @@ class SendStream {
   template <class Take>
   void read(wire::Range range, Take take) {
     if (range.size() == 0) return;
+    SENNIT_ASSERT(records_.front()->begin <= range.begin && range.end <= end_);
     if (cursor_ == nullptr) cursor_ = records_.front();
     while (range.begin < cursor_->begin) cursor_ = cursor_->hook.previous;
     while (range.size() != 0) {

@@ -99,7 +99,7 @@ void Transmission::fill_stream(std::size_t room) {
   const wire::Offset granted_end = out_.stream.end() + out_.credit(backlog_, lone_payload);
   const wire::Offset end = std::min(granted_end, out_.sent() + room);
   while (active_.session->usable() && may_pull()) {
-    // A record's head comes on top of its payload, and is smaller than a crumb.
+    // A record's head comes on top of its payload, and is smaller than the least useful grant.
     const bool has_room = end >= out_.stream.end() + kLeastUsefulGrant;
     const bool has_urgent_room =
         out_.may_overdraw(lone_payload) && out_.stream.end() - out_.sent() < room + lone_payload;
@@ -119,7 +119,7 @@ void Transmission::send_retransmissions() {
   while (out_.must_retransmit() && packets_ < kMostRetransmissionsInTurn) {
     wire::Range range = out_.loss_detector.first_loss();
     range.end = std::min(range.end, range.begin + payload_);
-    // A small tail is repeated in one packet with all else that there is to say.
+    // A small tail shares its packet with the ACK frame.
     const bool alone = range.end == out_.stream.end() && range.size() + ack_bytes_ <= payload_;
     if (!send_packet(range, Carries::retransmission, alone)) return;
     ++shared_.statistics.retransmissions;
@@ -189,7 +189,7 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
     return false;
   }
   ++packets_;
-  // Only now: turns that find no room come faster than the clock ticks, and would carry the timestamps into the future.
+  // Not taken earlier, since turns that find no room come faster than the clock ticks, and would run ahead of it.
   if (timestamp_ == 0) timestamp_ = out_.next_timestamp(now_, departure_.lane);
   if (range.size() >= ProviderLimits::least_packet_bytes) active_.full_size_sent_at = now_;
   if (carries == Carries::retransmission) {

@@ -1,18 +1,23 @@
+// One turn of one active session, like one call of a QUIC stack's packet builder.
+//
+// A turn pulls records from the client as far as the peer's grant allows, and then sends the ranges that were lost, the
+// new data, and an ACK frame. The frame rides in the last packet, where there is usually room for it.
+//
+// Invariant: a turn's data shares one timestamp and leaves in order of offset, and an ACK frame that travels alone after
+// it has a later timestamp. Loss detection relies on both.
 #pragma once
 
 #include "reliable/shared_state.hpp"
 
 namespace sennit::reliable {
 
-/// One turn of one active session: its retransmissions, then as much new data as the turn and the grant allow, and an
-/// ACK frame in the last packet, where there is usually room for it.
 class Transmission {
  public:
   Transmission(SharedState& shared, ActiveSession& active, Time now);
 
   /// Sends at most `most_packets` of new data. Returns whether the active session could send more at once.
   bool run(std::size_t most_packets);
-  /// Sends an ACK frame alone, with these last words.
+  /// Sends an ACK frame alone, with the request that ends the session.
   void send_last(wire::AckRequest last_request);
 
  private:

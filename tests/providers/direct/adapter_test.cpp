@@ -30,7 +30,7 @@ class RawAdapter : public testing::Test {
       }
     }
   }
-  Verdict next_send() {
+  CompletionStatus next_send() {
     return await([&] { return adapter.poll_send(); });
   }
   ReceiveCompletion next_receive() {
@@ -41,7 +41,7 @@ class RawAdapter : public testing::Test {
     const BurstPiece piece{bytes, key};
     return adapter.post_send({peer->address(), {&piece, 1}, packet_bytes});
   }
-  Verdict send(ConstBytes bytes, MemoryKey key, std::size_t packet_bytes = 1472) {
+  CompletionStatus send(ConstBytes bytes, MemoryKey key, std::size_t packet_bytes = 1472) {
     EXPECT_TRUE(post(bytes, key, packet_bytes));
     adapter.ring_doorbell();
     return next_send();
@@ -61,22 +61,22 @@ class RawAdapter : public testing::Test {
 };
 
 TEST_F(RawAdapter, SendsOnlyFromWithinRegisteredMemory) {
-  EXPECT_EQ(send(memory.first(1), MemoryKey{}), Verdict::bad_key);
+  EXPECT_EQ(send(memory.first(1), MemoryKey{}), CompletionStatus::bad_key);
   const MemoryKey old_key = *adapter.register_memory(memory);
   adapter.deregister_memory(old_key);
   const MemoryKey key = *adapter.register_memory(memory.subspan(100, 100));
-  EXPECT_EQ(send(memory.subspan(100, 2), old_key), Verdict::bad_key);
-  EXPECT_EQ(send(memory.subspan(99, 3), key), Verdict::out_of_range);
-  EXPECT_EQ(send(memory.subspan(197, 4), key), Verdict::out_of_range);
-  EXPECT_EQ(send(memory.subspan(300, 1), key), Verdict::out_of_range);
-  EXPECT_EQ(send(memory.subspan(195, 5), key), Verdict::ok);
+  EXPECT_EQ(send(memory.subspan(100, 2), old_key), CompletionStatus::bad_key);
+  EXPECT_EQ(send(memory.subspan(99, 3), key), CompletionStatus::out_of_range);
+  EXPECT_EQ(send(memory.subspan(197, 4), key), CompletionStatus::out_of_range);
+  EXPECT_EQ(send(memory.subspan(300, 1), key), CompletionStatus::out_of_range);
+  EXPECT_EQ(send(memory.subspan(195, 5), key), CompletionStatus::ok);
   EXPECT_THAT(test::collect(*peer, 1), ElementsAre("xxxxx"));
 }
 
 TEST_F(RawAdapter, RefusesBurstsBeyondItsLimits) {
   const MemoryKey key = *adapter.register_memory(memory);
-  EXPECT_EQ(send(memory.first(1473), key, 1473), Verdict::malformed);
-  EXPECT_EQ(send(memory.first(1472 * adapter.port().limits().burst_packets + 1), key), Verdict::malformed);
+  EXPECT_EQ(send(memory.first(1473), key, 1473), CompletionStatus::malformed);
+  EXPECT_EQ(send(memory.first(1472 * adapter.port().limits().burst_packets + 1), key), CompletionStatus::malformed);
 }
 
 TEST_F(RawAdapter, ASendHoldsItsPlaceUntilItsCompletionIsPolled) {
@@ -87,7 +87,7 @@ TEST_F(RawAdapter, ASendHoldsItsPlaceUntilItsCompletionIsPolled) {
   EXPECT_EQ(test::collect(*peer, 7).size(), 7u);
   EXPECT_FALSE(post(memory.first(1), key));
   for (std::size_t i = 0; i < Adapter::kSmallestRing; ++i)
-    EXPECT_EQ(next_send(), i == 3 ? Verdict::bad_key : Verdict::ok);
+    EXPECT_EQ(next_send(), i == 3 ? CompletionStatus::bad_key : CompletionStatus::ok);
   EXPECT_TRUE(post(memory.first(1), key));
 }
 
@@ -116,16 +116,16 @@ TEST_F(RawAdapter, ReceivesOnlyIntoRegisteredMemory) {
   adapter.post_receive({memory, MemoryKey{}});
   adapter.post_receive({memory, key});
   adapter.post_receive({half.first(100), key});
-  for (const Verdict expected : {Verdict::bad_key, Verdict::out_of_range, Verdict::malformed}) {
-    if (expected == Verdict::bad_key) arrive("packet");
-    EXPECT_EQ(next_receive().verdict, expected);
+  for (const CompletionStatus expected : {CompletionStatus::bad_key, CompletionStatus::out_of_range, CompletionStatus::malformed}) {
+    if (expected == CompletionStatus::bad_key) arrive("packet");
+    EXPECT_EQ(next_receive().status, expected);
   }
   await_drops(1);
 
   adapter.post_receive({memory, old_key});
   adapter.deregister_memory(old_key);
   arrive("packet");
-  EXPECT_EQ(next_receive().verdict, Verdict::bad_key);
+  EXPECT_EQ(next_receive().status, CompletionStatus::bad_key);
   await_drops(2);
   EXPECT_THAT(storage, testing::Each(std::byte{'x'}));
 }

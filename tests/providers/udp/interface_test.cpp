@@ -40,7 +40,7 @@ TEST_F(InterfaceChoice, TakesANameAnAddressOrASubnet) {
   EXPECT_EQ(choose("127.3.2.1"), "127.3.2.1");
 }
 
-TEST_F(InterfaceChoice, AMissListsTheChoices) {
+TEST_F(InterfaceChoice, AnUnknownInterfaceIsRefusedWithAListOfTheChoices) {
   for (const char* wanted : {"eth1", "10.0.0.0/16", "10.0.0.0/33", "10.1.2.3/", "10.1.2.4"}) {
     EXPECT_THAT([&] { choose(wanted); }, testing::ThrowsMessage<Error>(testing::HasSubstr("ib0 (10.1.2.3)"))) << wanted;
   }

@@ -49,7 +49,7 @@ TEST(UdpSocket, AnotherUserCannotBindThePortWhileASecondSocketIsOpened) {
     for (const int option : {SO_REUSEADDR, SO_REUSEPORT}) ::setsockopt(own.get(), SOL_SOCKET, option, &on, sizeof on);
     while (!done) ASSERT_NE(::bind(own.get(), &wanted.generic, wanted.size()), 0);
   });
-  for (int round = 0; round < 20'000 && !HasFailure(); ++round) EXPECT_TRUE(socket.open_twin());
+  for (int round = 0; round < 20'000 && !HasFailure(); ++round) EXPECT_TRUE(socket.open_on_same_port());
   done = true;
 }
 
