@@ -23,7 +23,7 @@ threw the switches together every 10 steps, in shuffled order. Figures are the c
 | Reading 3 bursts in a call, and not 8 | +0.9% ± 0.7 | -1.4% ± 0.9 | | |
 | Finishing one peer's backlog before the next | -1.7% ± 0.5 | +0.3% ± 1.0 | -0.1% ± 0.6 | |
 | Peers with remote memory traffic to the front of the bulk queue | +1.1% ± 0.9 | +2.9% ± 1.2 | | |
-| Such peers take their turn at once, with that traffic first; two runs | -1.5% ± 0.8, -2.3% ± 0.4 | -0.9% ± 0.8, -2.2% ± 1.2 | | |
+| Such peers take their turn at once, with that traffic first; two runs | -1.5% ± 0.8, -2.3% ± 0.4 | -0.9% ± 0.8, -2.2% ± 1.2 | | not kept: as tried, it could starve messages |
 
 **Splicing alone gained nothing, which we did not expect.** The kernel's copy vanished from the profile, and a 64 KB send took 11 to 16 µs where an empty one takes 9. But that
 copy had never been slow for its own sake. Its pages had just been read by a receiver on another die, and each line had to be taken back before it could be written.
@@ -48,6 +48,9 @@ never to do. And the application's pages are small: the ring, on small pages, wa
 
 A timeline of every rank shows that the last to finish a step is idle for 4 to 7% of it. A send costs 9 µs before its first byte, and a rank makes 18 in a step. In the gather at 3 x 8, rank 0 is never idle: of
 6.3 ms it spends 1.5 in the kernel's copy, 1.7 verifying and placing, 0.9 in shared memory, 0.9 sending and 1.2 making and checking data. That step is the 99th percentile.
+
+**Loss of 0.01%** cost 12% in one comparison of three whole runs, which is within what the cores that ranks get can do. It is not the lost packets (0.4 a step) that cost. One loss makes timers eager for 32,768 packets, which drew 6 probes
+and 4 needless retransmissions a step: with that switched off inside a run the night was 1.6% ± 0.5 faster, but at 1% loss it is 1.6 times slower. And where loss is so rare, one in three looks like a full queue and reduces the window, which drew 6 grants a step.
 
 On `wire` and `lossy` half of all time is the kernel's 2 to 3 µs for each packet, and none of the above shows. At 3 x 8 a step takes 7.6 ms on `wire`, against 3 ms for the same packets a rank at 4 x 2. Sixteen senders then
 feed one host's veth, whose ring of 256 packets has one consumer, and overflows. That consumer seems to be the limit: with the congestion window never reduced, a fifth of all packets were dropped and the step took just as long.

@@ -19,6 +19,8 @@ One packet on a Sapphire Rapids core, in ns: the best of 3,000 bursts of 44, enc
 | 256-bit registers | 39; 39 | 212; 191 |
 | 512-bit registers | 23; 21 | 163; 135 |
 
+Hashing one chunk between the AES rounds of the next then took encryption from 182 to 156 ns with 256-bit registers, and from 136 to 127 with 512 (in one run, on a quieter machine).
+
 A packet that is one piece of a message is encrypted on its way from the application's buffer, so the cipher replaces the copy and the
 checksum. The wire did not change. Once a packet cost 150 ns, deriving the key again at each change of peer (400 ns) was no longer small, so
 64 expanded keys are cached, in 40 KB. The receiver still decrypts in its own buffer and then copies, so that no unverified byte reaches the application.

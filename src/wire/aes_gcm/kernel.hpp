@@ -116,8 +116,10 @@ class VectorGcm final : public AesGcm {
   }
 
   /// The next vectors of the key stream. The counters are kept byte-reversed, so that they can be added to.
+  /// If `hash` is given, the chunk at `text` is added to it between the rounds, which keeps both kinds of instruction in flight.
   template <std::size_t Count>
-  SENNIT_GCM_TARGET void generate(Vector& counters, Vector (&stream)[Count]) const {
+  SENNIT_GCM_TARGET void generate(Vector& counters, Vector (&stream)[Count], Block* hash = nullptr, const std::byte* text = nullptr) const {
+    Products products;
 #pragma GCC unroll 16
     for (Vector& blocks : stream) {
       blocks = reversed(counters) ^ Lanes::broadcast(round_keys_[0]);
@@ -127,7 +129,12 @@ class VectorGcm final : public AesGcm {
     for (std::size_t round = 1; round < kRounds; ++round) {
 #pragma GCC unroll 16
       for (Vector& blocks : stream) blocks = Lanes::round(blocks, Lanes::broadcast(round_keys_[round]));
+      if (hash != nullptr && round <= kChunkVectors) {
+        absorb(products, *hash, Lanes::load(text + (round - 1) * sizeof(Vector)), round - 1, kChunkBlocks);
+        asm("" : "+v"(products.low), "+v"(products.middle), "+v"(products.high));  // Else g++ puts off the sums, and spills.
+      }
     }
+    if (hash != nullptr) *hash = products.reduce();
 #pragma GCC unroll 16
     for (Vector& blocks : stream) blocks = Lanes::last_round(blocks, Lanes::broadcast(round_keys_[kRounds]));
   }
@@ -139,19 +146,32 @@ class VectorGcm final : public AesGcm {
                  Lanes::load(&powers_[kChunkBlocks - blocks + index * kLanes]));
   }
 
-  template <bool Encrypting>
-  SENNIT_GCM_TARGET Block transform_chunk(Vector& counters, Block hash, const std::byte* from, std::byte* to) const {
+  /// Takes `hash` and `text` as `generate` does.
+  SENNIT_GCM_TARGET void transform_chunk(Vector& counters, const std::byte* from, std::byte* to, Block* hash, const std::byte* text) const {
     Vector stream[kChunkVectors];
-    generate(counters, stream);
-    Products products;
+    generate(counters, stream, hash, text);
 #pragma GCC unroll 16
     for (std::size_t i = 0; i < kChunkVectors; ++i) {
-      const Vector input = Lanes::load(from + i * sizeof(Vector)), output = input ^ stream[i];
-      Lanes::store(to + i * sizeof(Vector), output);
-      if (Encrypting && i * sizeof(Vector) % kCacheLine == 0) prefetch_next_page(from + i * sizeof(Vector));
-      absorb(products, hash, Encrypting ? output : input, i, kChunkBlocks);
+      Lanes::store(to + i * sizeof(Vector), Lanes::load(from + i * sizeof(Vector)) ^ stream[i]);
     }
+  }
+
+  SENNIT_GCM_TARGET Block hash_chunk(Block hash, const std::byte* text) const {
+    Products products;
+#pragma GCC unroll 16
+    for (std::size_t i = 0; i < kChunkVectors; ++i) absorb(products, hash, Lanes::load(text + i * sizeof(Vector)), i, kChunkBlocks);
     return products.reduce();
+  }
+
+  /// For a whole number of chunks, at least one. It is the ciphertext that is hashed, so encryption hashes one chunk behind.
+  template <bool Encrypting>
+  SENNIT_GCM_TARGET Block transform_chunks(Vector& counters, Block hash, ConstBytes chunks, std::byte* to) const {
+    if constexpr (Encrypting) transform_chunk(counters, chunks.data(), to, nullptr, nullptr);
+    for (std::size_t at = Encrypting ? kChunkBytes : 0; at < chunks.size(); at += kChunkBytes) {
+      for (std::size_t line = 0; Encrypting && line < kChunkBytes; line += kCacheLine) prefetch_next_page(&chunks[at + line]);
+      transform_chunk(counters, &chunks[at], to + at, &hash, Encrypting ? to + at - kChunkBytes : &chunks[at]);
+    }
+    return Encrypting ? hash_chunk(hash, to + chunks.size() - kChunkBytes) : hash;
   }
 
   /// For less than a chunk.
@@ -181,10 +201,9 @@ class VectorGcm final : public AesGcm {
     Products header;
     absorb(header, Block{}, Lanes::load_24(associated.data()), 0, 2);
     Block hash = header.reduce();
-    for (; text.size() >= kChunkBytes; text = text.subspan(kChunkBytes), to += kChunkBytes) {
-      hash = transform_chunk<Encrypting>(counters, hash, text.data(), to);
-    }
-    if (!text.empty()) hash = transform_rest<Encrypting>(counters, hash, text, to);
+    const std::size_t whole = text.size() / kChunkBytes * kChunkBytes;
+    if (whole != 0) hash = transform_chunks<Encrypting>(counters, hash, text.first(whole), to);
+    if (whole != text.size()) hash = transform_rest<Encrypting>(counters, hash, text.subspan(whole), to + whole);
 
     Products last;
     last.add(Lanes::in_first_lane(hash ^ lengths), Lanes::in_first_lane(powers_[kChunkBlocks - 1]));
