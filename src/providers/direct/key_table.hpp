@@ -26,7 +26,8 @@ class KeyTable {
     const ConstBytes range = found->second;
     const auto offset =
         reinterpret_cast<std::uintptr_t>(buffer.data()) - reinterpret_cast<std::uintptr_t>(range.data());
-    return offset <= range.size() && buffer.size() <= range.size() - offset ? CompletionStatus::ok : CompletionStatus::out_of_range;
+    return offset <= range.size() && buffer.size() <= range.size() - offset ? CompletionStatus::ok
+                                                                            : CompletionStatus::out_of_range;
   }
 
  private:

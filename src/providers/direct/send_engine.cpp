@@ -54,7 +54,8 @@ bool SendEngine::run() try {
 CompletionStatus SendEngine::check(const SendDescriptor& descriptor) const {
   std::size_t bytes = 0;
   for (const BurstPiece& piece : descriptor.pieces) {
-    if (const CompletionStatus status = keys_.check(piece.bytes, piece.key); status != CompletionStatus::ok) return status;
+    if (const CompletionStatus status = keys_.check(piece.bytes, piece.key); status != CompletionStatus::ok)
+      return status;
     bytes += piece.bytes.size();
   }
   const bool within_limits = descriptor.pieces.size() <= limits_.burst_pieces &&

@@ -1,7 +1,8 @@
 // Cuts one peer's stream into records for the client, and copies their payloads to where the client says. It asks once
 // for each destination buffer, and not for each packet.
 //
-// Invariant: the client hears of a record only once its whole header has arrived, and of all its payload before the next.
+// Invariant: the client hears of a record only once its whole header has arrived, and of all its payload before the
+// next.
 #pragma once
 
 #include <array>

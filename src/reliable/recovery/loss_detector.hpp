@@ -5,6 +5,10 @@
 // same timestamp) and the reordering window has passed. That window is zero until the peer reports reordering. As in
 // QUIC (RFC 9002, 6.2), a timeout declares no window lost: it sends a probe, whose ACK is such later evidence.
 //
+// Bursts that are striped over several adapters overtake each other all the time. Such a session writes each burst's
+// *lane*, which stands for the adapter that it leaves by, into the low bits of its timestamps, and only something later
+// on the same lane is prompt evidence of loss.
+//
 // Invariant: the entries are disjoint and in order of offset, and hold every byte that is sent and not acknowledged.
 #pragma once
 

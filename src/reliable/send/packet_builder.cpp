@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "base/non_temporal.hpp"
 #include "base/prefetch.hpp"
 #include "sennit/status.hpp"
 #include "wire/session_packet.hpp"
-#include "base/assert.hpp"
 
 namespace sennit::reliable {
 namespace {

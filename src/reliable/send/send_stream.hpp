@@ -11,12 +11,12 @@
 #include <memory>
 #include <optional>
 
+#include "base/assert.hpp"
 #include "base/intrusive_list.hpp"
 #include "base/pool.hpp"
 #include "sennit/datagram_provider.hpp"
 #include "transport/transport.hpp"
 #include "wire/session_packet.hpp"
-#include "base/assert.hpp"
 
 namespace sennit::reliable {
 

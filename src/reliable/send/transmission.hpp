@@ -3,8 +3,8 @@
 // A turn pulls records from the client as far as the peer's grant allows, and then sends the ranges that were lost, the
 // new data, and an ACK frame. The frame rides in the last packet, where there is usually room for it.
 //
-// Invariant: a turn's data shares one timestamp and leaves in order of offset, and an ACK frame that travels alone after
-// it has a later timestamp. Loss detection relies on both.
+// Invariant: a turn's data shares one timestamp and leaves in order of offset, and an ACK frame that travels alone
+// after it has a later timestamp. Loss detection relies on both.
 #pragma once
 
 #include "reliable/shared_state.hpp"

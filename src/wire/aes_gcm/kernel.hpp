@@ -116,9 +116,11 @@ class VectorGcm final : public AesGcm {
   }
 
   /// The next vectors of the key stream. The counters are kept byte-reversed, so that they can be added to.
-  /// If `hash` is given, the chunk at `text` is added to it between the rounds, which keeps both kinds of instruction in flight.
+  /// If `hash` is given, the chunk at `text` is added to it between the rounds, which keeps both kinds of instruction
+  /// in flight.
   template <std::size_t Count>
-  SENNIT_GCM_TARGET void generate(Vector& counters, Vector (&stream)[Count], Block* hash = nullptr, const std::byte* text = nullptr) const {
+  SENNIT_GCM_TARGET void generate(Vector& counters, Vector (&stream)[Count], Block* hash = nullptr,
+                                  const std::byte* text = nullptr) const {
     Products products;
 #pragma GCC unroll 16
     for (Vector& blocks : stream) {
@@ -131,7 +133,9 @@ class VectorGcm final : public AesGcm {
       for (Vector& blocks : stream) blocks = Lanes::round(blocks, Lanes::broadcast(round_keys_[round]));
       if (hash != nullptr && round <= kChunkVectors) {
         absorb(products, *hash, Lanes::load(text + (round - 1) * sizeof(Vector)), round - 1, kChunkBlocks);
-        asm("" : "+v"(products.low), "+v"(products.middle), "+v"(products.high));  // Else g++ puts off the sums, and spills.
+        asm(""
+            : "+v"(products.low), "+v"(products.middle),
+              "+v"(products.high));  // Else g++ puts off the sums, and spills.
       }
     }
     if (hash != nullptr) *hash = products.reduce();
@@ -147,7 +151,8 @@ class VectorGcm final : public AesGcm {
   }
 
   /// Takes `hash` and `text` as `generate` does.
-  SENNIT_GCM_TARGET void transform_chunk(Vector& counters, const std::byte* from, std::byte* to, Block* hash, const std::byte* text) const {
+  SENNIT_GCM_TARGET void transform_chunk(Vector& counters, const std::byte* from, std::byte* to, Block* hash,
+                                         const std::byte* text) const {
     Vector stream[kChunkVectors];
     generate(counters, stream, hash, text);
 #pragma GCC unroll 16
@@ -159,16 +164,19 @@ class VectorGcm final : public AesGcm {
   SENNIT_GCM_TARGET Block hash_chunk(Block hash, const std::byte* text) const {
     Products products;
 #pragma GCC unroll 16
-    for (std::size_t i = 0; i < kChunkVectors; ++i) absorb(products, hash, Lanes::load(text + i * sizeof(Vector)), i, kChunkBlocks);
+    for (std::size_t i = 0; i < kChunkVectors; ++i)
+      absorb(products, hash, Lanes::load(text + i * sizeof(Vector)), i, kChunkBlocks);
     return products.reduce();
   }
 
-  /// For a whole number of chunks, at least one. It is the ciphertext that is hashed, so encryption hashes one chunk behind.
+  /// For a whole number of chunks, at least one. It is the ciphertext that is hashed, so encryption hashes one chunk
+  /// behind.
   template <bool Encrypting>
   SENNIT_GCM_TARGET Block transform_chunks(Vector& counters, Block hash, ConstBytes chunks, std::byte* to) const {
     if constexpr (Encrypting) transform_chunk(counters, chunks.data(), to, nullptr, nullptr);
     for (std::size_t at = Encrypting ? kChunkBytes : 0; at < chunks.size(); at += kChunkBytes) {
-      for (std::size_t line = 0; Encrypting && line < kChunkBytes; line += kCacheLine) prefetch_next_page(&chunks[at + line]);
+      for (std::size_t line = 0; Encrypting && line < kChunkBytes; line += kCacheLine)
+        prefetch_next_page(&chunks[at + line]);
       transform_chunk(counters, &chunks[at], to + at, &hash, Encrypting ? to + at - kChunkBytes : &chunks[at]);
     }
     return Encrypting ? hash_chunk(hash, to + chunks.size() - kChunkBytes) : hash;

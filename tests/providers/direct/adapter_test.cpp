@@ -116,7 +116,8 @@ TEST_F(RawAdapter, ReceivesOnlyIntoRegisteredMemory) {
   adapter.post_receive({memory, MemoryKey{}});
   adapter.post_receive({memory, key});
   adapter.post_receive({half.first(100), key});
-  for (const CompletionStatus expected : {CompletionStatus::bad_key, CompletionStatus::out_of_range, CompletionStatus::malformed}) {
+  for (const CompletionStatus expected :
+       {CompletionStatus::bad_key, CompletionStatus::out_of_range, CompletionStatus::malformed}) {
     if (expected == CompletionStatus::bad_key) arrive("packet");
     EXPECT_EQ(next_receive().status, expected);
   }
