@@ -55,6 +55,22 @@ That leaves a hole, which the fault runs with hubs show: a machine that has only
 of the deadline. 5 of 60,000 such runs failed (seeds 1000204210, 1000213081, 1000253394, 1000258621, 1000259111), all at 30% loss. With 3
 tries it was 6 of 27,000. Assuming heavy loss from the start would close it, and bring the collapse back.
 
+**The hole is still open.** Later, the same 60,000 seeds gave 6 failures (run with the rejected change described at the end, and all six
+replayed without it): 1000213081, 1000241032, 1000242694, 1000247178, 1000258621 and 1000259111. Each has a link that loses 30%. Five
+traces were read:
+
+| seed | what happened |
+|---|---|
+| 1000258621, 1000242694 | Every try for 3.5 s or more was lost, at about two a second, and then one outage used up the rest. |
+| 1000259111 | Both sides' hellos, two a second, were lost in the 2 s between two outages. No session had opened. |
+| 1000213081 | Data flowed one way, and small ACKs the other, for 2 s between two outages. Neither is a proof, and few packets were padded. |
+| 1000241032 | Small packets got through between two outages, and the padded tries stopped for 0.9 s of that lull. |
+
+What is missing is that **a silence does not learn from itself**. Loss is sampled only when a keepalive is answered, so the silence in
+which heavy loss first shows is tried at the rate for none. Yet in all five the peer was heard from meanwhile. A prompt small answer, or
+a repeated hello, says that the peer is there and that packets are being lost. That was not built: an overloaded hub is heard from too,
+and more tries there are the collapse again, so it needs all of `bench/hub-matrix` behind it.
+
 ## What went wrong on the way
 
 | what | seen as | cure |
@@ -106,7 +122,16 @@ one probe does.
 | 1,000 | 7468aac | 5 of 5 | 1.2 to 1.6 s | 1.3 to 3.3 s, always the first |
 | 2,000 | 9b10f28 | 1 of 1 | 4.2 s | 7.1 s, the first |
 | 2,000 | 7468aac | **0 of 1** | | |
+| 2,000 | b84f33c | 3 of 3 | 3.9 to 6.1 s | 5.8 to 11.2 s |
+| 2,000 | b84f33c, with slower keepalives | 3 of 3 | 4.3 to 7.2 s | 6.2 to 11.5 s |
 
-**The last run failed, and its cause has not been found.** Several ranks got `FI_ECONNRESET`, so some peer had given them up. My guess is
-rank 0, which has a sixtieth of a core there: between the two commits retries were doubled, and its own keepalives to 2,000 senders are
-not slowed by lag as theirs to it are.
+**One run failed, and its cause has not been found.** Several ranks got `FI_ECONNRESET`, so some peer had given them up. My guess was
+rank 0, which has a sixtieth of a core there: between the first two commits retries were doubled, and its own keepalives to 2,000 senders
+are not slowed by lag as theirs to it are.
+
+The last two rows tested that, alternately, with 3 steps a run and a trace of every peer given up. The change made a process space its
+keepalives by a further 256th of the lag for each peer watched, and allowed for lag before it asked a peer that a roll call had left
+out. Nobody was given up on either side, and the change was no faster and sent no less (2.9 to 7.8 million packets, against 2.9 to 4.2).
+So it was not kept. Six short runs neither confirm the guess nor show that the fault has gone. Two changes to the choice of paths came
+in between (d580359 and e2f1d1b), and false detours under overload are another suspect. The spread in packets is unexplained too. If it
+recurs, `SENNIT_LOG=info bench/gather 2000` names who gave up whom.
