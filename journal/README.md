@@ -65,7 +65,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 
 ## What testing found
 
-- [real-machines.md](real-machines.md): ranks that share a core, a second network, and paths that never open.
+- [real-machines.md](real-machines.md): ranks that share a core, a second network, paths that never open, and 8,000 ranks on 64 machines.
 - [gathers.md](gathers.md): why the night of 8,000 had slowed, and a root that drowns in probes.
 - [simulator.md](simulator.md): bugs in the library, and mistakes in the checkers.
 - [chaos.md](chaos.md): the independent check of the promises, between real processes.

@@ -2,7 +2,7 @@
 
 The machines were virtual, with one core and 4 GB each, 8 ranks on each, a round trip of 1.1 ms and an MTU of 1500.
 Traffic went through a tunnel process that shares the core. Their speed drifted by a quarter within minutes, so only
-figures taken one after another compare. [docs/performance.md](first-version-speed.md#real-machines) has the
+figures taken one after another compare. [first-version-speed.md](first-version-speed.md#real-machines) has the
 results and the commands.
 
 ## The first job never joined
@@ -99,3 +99,82 @@ Its one-second lives were left out of the check, and a second run was made to se
 
 `tcp;ofi_rxm` with the 128 KB buffers that suit it on netlab ran out of memory with 8 ranks in 4 GB. It ran with its
 default of 16 KB, at 118 MB a rank.
+
+## The second version: 8,000 ranks on 64 machines
+
+From here on the machines have 4 cores and 125 ranks each, unless said otherwise. That is the cheap way to 8,000
+processes. Traffic still goes through a tunnel process on the same cores. [docs/real-machines.md](../docs/real-machines.md)
+has the tables and commands. The raw results are [the runs](results/real-machines/runs.json),
+[the chaos report](results/real-machines/chaos.txt) and [the failed surviving night](results/real-machines/surviving-night.txt).
+Of the trials before `4224a3f`, only the figures below were kept.
+
+### What sets the step
+
+The first version took a median of 1.74 s over 21 steps. It retransmitted 3.2%, moved 49 MB/s a machine, and left the
+machines 32% idle. Plain UDP (`udp-mesh`, in `bench/limits`) carried about 215 MB/s a machine there, and 150 on the slowest.
+
+The drops are not the network's. They are in the senders' own device queue of 2,000 packets, which 125 processes fill at the
+start of a step. A step had two parts. For 0.6-1.0 s the bulk moved and the processors were the limit, with a flat profile:
+wake-ups, context switches, polling, and 19% for the tunnel process. Then for 0.3-1.3 s all machines were idle, waiting for
+one rank's backed-off timer.
+
+These trials were on 16 machines, with 7 steps and one run each:
+
+| | wall, s | median step, ms | p99 step, ms | retransmitted |
+|---|---|---|---|---|
+| as it was | 9.05 | 1,182 | 2,302 | 3.4% |
+| no spinning | 8.75 | 986 | 2,099 | 3.2% |
+| one yield | 8.16 | 993 | 1,730 | |
+| no spinning, and the timers' allowance capped at 20 ms | 7.49 | 918 | 1,788 | 2.6% |
+| no spinning, and the window capped at 32 KB | 7.29 | 1,030 | 1,095 | 0.06% |
+| a window of at least 300 packets | 8.3 | 1,158 | 1,537 | 4.4% |
+
+The capped window removes the drops and the tail, at four times the grants. But a cap that fits one site is a fitted
+constant, so it was not kept. What is missing is a limit that the senders of a machine share. It is not built.
+
+### Two new mechanisms that real machines proved wrong
+
+The first rate contract sent 7 times the keepalives there. The first paths layer took slow answers for broken paths: it took
+159,000 detours and sent 40% more packets. Both were mended after those runs.
+
+On 250 machines of one core, at `182395c`, 8,000 ranks ran 12 steps. With detours off the job finished with the default
+deadline, which the first version never did. It took 44 s, with a median step of 2.4 s, a first gather of 13.4 s, 0.08%
+retransmitted and at most 24.9 MB of library memory. With detours on, a live rank was given up in the first step.
+
+On the 64, at `4224a3f`, 12 steps took 18.4 s, with 4.7% retransmitted and still 4,602 needless detours. The gather of 8,000
+finished, at 19.2 s a step.
+
+### The results at `905e65a`
+
+| | aim | found |
+|---|---|---|
+| 1% of the night | three of three, no live peer given up | **met**: 74.3, 71.8 and 73.9 s; the first version took 80 s on other such machines |
+| its retransmissions | under 0.5% | **missed**: 2.8-2.9% |
+| its rate | 80% of plain UDP | **missed**: 57-59 MB/s a machine, which is 27% of the 215 measured earlier |
+| its library memory | 32 MiB in any process, on 250 machines | **above that here**: 50-51 MB at most, and 13.8 MB on average |
+| the busy-polling gather | three of three | **met**: 23.0, 29.6 and 30.6 s a step |
+| 512 ranks against tuned `tcp;ofi_rxm` | | 3.4 and 3.5 s against 8.3 and 7.7; with 1% loss, 5.3 against 64.5 |
+| `sennit chaos`, clocks measured, no record lost | clean | **met**: 17 faults and 32 million operations |
+| the surviving night | `wrong` 0 through four faults | **failed**, see below |
+| 250 machines of one core | three of three | **not run** |
+| 1,000 machines | one attempt | **not run** |
+
+The devices dropped 4.7-4.9 million packets in each night, against 7.2-7.5 million retransmissions, and 2.8-2.9 million
+packets arrived twice. Each night still took 831 to 1,761 detours, with no path known to be broken. The peak of memory was
+28.6 MB after 12 steps at `4224a3f` and 50 MB after 50 here; why it grows was not looked into. The gather was slower in each
+run than in the one before, and that is unexplained too. The rival ran with BBR only; cubic was not tried this time.
+
+The request for 250 machines found none after ten minutes, and no time was left for another. So **the default settings, with
+detours on, have not been seen to pass on 250 machines**; their only run there is the failure above, from before the mend.
+Growing to 1,000 took 40 minutes last time, and was not attempted.
+
+### The surviving night hung
+
+One rank was killed after 12 s, and rank 0 reported a recovery of 10.1 s. A pause of one machine for 3 s showed in no log.
+Another machine was then cut off for 12 s. Its 125 ranks learnt that they were written off 12 s after the cut had healed, and
+were started again. A third was destroyed 33 s after the cut began, and its replacement started 47 s later.
+
+The second recovery never ended. The job was stopped 150 s after the cut began, and 70 s after the last replacements had
+started. All that time the replacements said that they were waiting to be taken in. It was no deadlock: their machines and
+rank 0's were busy, with the monitors' `Suspicions::counter` and `View::position_of` at or near the top of the library's
+profile, while most other machines did little. The run was not repeated.
