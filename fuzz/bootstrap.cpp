@@ -8,11 +8,17 @@ namespace {
 
 using namespace bootstrap;
 
+std::size_t count_subtree(const RankTree& tree, Rank root) {
+  std::size_t count = 1;
+  for (const Rank child : tree.children(root)) count += count_subtree(tree, child);
+  return count;
+}
+
 void read_as_answer(ConstBytes bytes) {
   const auto answer = decode_answer(bytes);
   const auto* address_table = answer ? std::get_if<AddressTable>(&*answer) : nullptr;
   if (address_table == nullptr || address_table->rank_addresses.empty()) return;
-  require(RankTree(address_table->rank_addresses).subtree(0).size() == address_table->rank_addresses.size(),
+  require(count_subtree(RankTree(address_table->rank_addresses), 0) == address_table->rank_addresses.size(),
           "the address table reaches every rank once");
 }
 

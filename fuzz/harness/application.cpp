@@ -10,9 +10,11 @@ using messaging::RecordKind;
 constexpr std::uint64_t kForgedLoan = ~std::uint64_t{0};
 constexpr std::array<std::byte, 1 << 16> kZeroes{};
 
-/// The widths of each record's and each notice's fields, so that a forgery is mostly well-formed.
-constexpr std::string_view kRecordFields[] = {"", "48", "4884", "", "4", "", "4888", "4888", "4881112", "", "4"};
-constexpr std::string_view kNoticeFields[] = {"4", "411", "41", "4448", "1", "4", "4", "1", "8811", "2", "1"};
+/// The widths of each record's and each control message's fields, so that a forgery is mostly well-formed.
+constexpr std::string_view kRecordFields[] = {"",     "48",      "4884", "",  "4",  "",    "4888",
+                                              "4888", "4881112", "",     "4", "48", "4884"};
+constexpr std::string_view kControlMessageFields[] = {"4", "411", "41",   "4448", "1", "4",
+                                                      "4", "1",   "8811", "2",    "1", ""};
 
 void append_fields(Data& header, std::string_view widths, Input& input) {
   for (const char width : widths) {
@@ -25,10 +27,10 @@ Data forge_header(Input& input) {
   const unsigned first = input.get(), kind = first & messaging::kKindMask;
   Data header{std::byte(first)};
   if (kind < std::size(kRecordFields)) append_fields(header, kRecordFields[kind], input);
-  if (RecordKind(kind) == RecordKind::notices) {
-    const unsigned notice = input.below(std::size(kNoticeFields));
-    header.push_back(std::byte(notice));
-    append_fields(header, kNoticeFields[notice], input);
+  if (RecordKind(kind) == RecordKind::control_messages) {
+    const unsigned control_kind = input.below(std::size(kControlMessageFields));
+    header.push_back(std::byte(control_kind));
+    append_fields(header, kControlMessageFields[control_kind], input);
   }
   const unsigned change = input.get();
   if (change >= 192) header.resize(std::clamp<std::size_t>(header.size() + change - 200, 1, kMaxRecordHeader));
