@@ -177,4 +177,4 @@ were started again. A third was destroyed 33 s after the cut began, and its repl
 The second recovery never ended. The job was stopped 150 s after the cut began, and 70 s after the last replacements had
 started. All that time the replacements said that they were waiting to be taken in. It was no deadlock: their machines and
 rank 0's were busy, with the monitors' `Suspicions::counter` and `View::position_of` at or near the top of the library's
-profile, while most other machines did little. The run was not repeated.
+profile, while most other machines did little. The run was not repeated, so no later change to recovery has been tried on real machines.
