@@ -8,6 +8,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [night.md](night.md): designing a job that runs alike over three libraries and in the simulator.
 - [baseline.md](baseline.md): where the night stood before any tuning.
 - [first-version-speed.md](first-version-speed.md), [first-version-scale.md](first-version-scale.md): all that the first version measured.
+- [second-version-speed.md](second-version-speed.md): the second version against the first, the baselines and its targets, with every run.
 - [rivals.md](rivals.md): making Open MPI, UCX and libfabric as fast as they can be.
 - [one-host.md](one-host.md): the whole path between two processes of one machine, step by step.
 - [two-hosts.md](two-hosts.md): where a small message's time goes between two.
