@@ -6,7 +6,7 @@ One session on an idle AMD EPYC machine of 32 cores compared b68cd00 with the fi
 
 ## Against the first version
 
-**The night is hardly faster than it was.** Only for the all-to-all do the ranges not overlap.
+**The night is hardly faster than it was.** Only the all-to-all gained by more than the ranges. On `wire` at 3 x 8 the second version has a single run, which was slower.
 
 | case | first version, s | second, s | speed against the first |
 |---|---|---|---|
@@ -15,7 +15,7 @@ One session on an idle AMD EPYC machine of 32 cores compared b68cd00 with the fi
 | 4x2 wire night | 0.485 (0.484-0.507) | 0.469 (0.458-0.515) | 1.03 |
 | 4x2 lossy night | 0.615 (0.597-0.624) | 0.614 (0.607-0.618) | 1.00 |
 | 4x2 shallow night | 1.62 (1.61-1.63) | 1.63 (1.60-1.64) | 0.99 |
-| 3x8 wire night | 0.678 (0.659-0.697) | 0.721 (0.721-0.721) | 0.94 |
+| 3x8 wire night | 0.678 (0.659-0.697) | 0.721, one run | 0.94 |
 | 3x8 lossy night | 0.768 (0.704-0.770) | 0.760 (0.700-0.785) | 1.01 |
 | 3x8 shallow night | 2.59 (2.57-2.60) | 2.59 (2.59-2.60) | 1.00 |
 | 4x2 clean all-to-all | 0.424 (0.417-0.431) | 0.394 (0.375-0.402) | 1.07 |
