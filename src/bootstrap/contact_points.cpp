@@ -9,6 +9,8 @@ using recovery::Membership;
 
 // How often a replacement inquires, and the job calls for one.
 constexpr Duration kRoundGap = std::chrono::milliseconds(100);
+// A replacement that has the view is kept informed by members. It inquires only in case all that it knows are gone.
+constexpr Duration kInformedRoundGap = std::chrono::seconds(2);
 constexpr std::size_t kMembersAnnounced = 8;
 
 }  // namespace
@@ -51,8 +53,10 @@ Time ContactPoints::run(Time now) {
   const bool round_due = now >= next_round_;
   if (round_due) next_round_ = now + kRoundGap;
   if (membership_.standing() == Membership::Standing::candidate) {
-    if (round_due) inquire(local_);
-    if (round_due && inquires_at_root_) inquire(root_);
+    if (!round_due || now < next_inquiry_) return next_round_;
+    if (membership_.view()) next_inquiry_ = now + kInformedRoundGap;
+    inquire(local_);
+    if (inquires_at_root_) inquire(root_);
     return next_round_;
   }
   if (membership_.standing() != Membership::Standing::member) return kNever;

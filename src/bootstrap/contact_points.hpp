@@ -26,7 +26,7 @@ class ContactPoints {
   /// Until this is called only our own machine is asked, since thousands of ranks may merely be starting the job.
   void inquire_at_root() {
     inquires_at_root_ = true;
-    next_round_ = {};
+    next_round_ = next_inquiry_ = {};
   }
   void take(const TransferResult& transfer);
   /// Returns when to call it again.
@@ -51,7 +51,7 @@ class ContactPoints {
   std::optional<std::uint32_t> announced_view_;
   std::optional<Refusal> refusal_;
   bool inquires_at_root_ = false;
-  Time next_round_{};
+  Time next_round_{}, next_inquiry_{};
 };
 
 }  // namespace sennit::bootstrap

@@ -13,16 +13,14 @@ constexpr Tag kReportTag = Contacts::kFirstTag, kNeverSentTag = Contacts::kFirst
 constexpr Duration kRetryGap = 100ms;
 // When a rack is lost, hundreds of accusations are made within a second. They travel in batches.
 constexpr Duration kGossipGap = 2ms;
+// A run reads one report for each receive, and may cost a leader a pass over all members. So the receives grow with
+// the contacts, and the cost of a report does not.
+constexpr std::size_t kFewestReceives = 4, kContactsPerReceive = 128;
 
 }  // namespace
 
 Contacts::Contacts(collectives::Channel& channel, Membership& membership, std::size_t slots)
-    : channel_(channel), membership_(membership), report_bytes_(max_report_bytes(slots)) {
-  for (ReportReceive& slot : receives_) {
-    slot.owner = this;
-    slot.buffer = std::make_unique_for_overwrite<std::byte[]>(report_bytes_);
-  }
-}
+    : channel_(channel), membership_(membership), report_bytes_(max_report_bytes(slots)) {}
 
 void Contacts::completed(const Completion& completion, Time now) {
   now_ = now;
@@ -136,6 +134,11 @@ void Contacts::serve(Contact& contact) {
 }
 
 void Contacts::listen() {
+  while (receives_.size() < kFewestReceives + contacts_.size() / kContactsPerReceive) {
+    ReportReceive& slot = receives_.emplace_back();
+    slot.owner = this;
+    slot.buffer = std::make_unique_for_overwrite<std::byte[]>(report_bytes_);
+  }
   for (ReportReceive& slot : receives_) {
     if (slot.posted) continue;
     const Transfer receive{.kind = Transfer::Kind::receive,

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -65,7 +66,7 @@ class Contacts {
   collectives::Channel& channel_;
   Membership& membership_;
   const std::size_t report_bytes_;
-  std::array<ReportReceive, 4> receives_;
+  std::deque<ReportReceive> receives_;
   std::map<Member, Contact> contacts_;
   std::vector<Member> to_serve_;
   std::array<Message, 2> messages_;  ///< The present report, without the view and with it, once encoded.

@@ -185,12 +185,26 @@ void Membership::become_unsure(Time now) { unsure_until_ = now + peer_timeout_ +
 void Membership::run(Time now) {
   notice_pause(now);
   if (!participates()) return;
-  // A session can end, and its last messages with it, without a word to their receiver.
-  if (now >= next_repeat_) {
-    next_repeat_ = now + peer_timeout_ / (standing_ == Standing::member ? 2 : kRunsInTimeout);
-    say_all_again();
-  }
+  repeat(now);
   if (standing_ == Standing::member) decide();
+}
+
+// A session can end, and its last messages with it, without a word to their receiver. But all members repeat to one
+// leader, and all candidates to the same few members. So the more there are, the less often each does so, as in RTCP
+// (RFC 3550). Otherwise repeats arrive faster than they are read, and news waits behind them for ever longer.
+void Membership::repeat(Time now) {
+  if (now < next_repeat_) return;
+  const auto gap_among = [this](std::size_t senders, int repeats_in_timeout) {
+    return peer_timeout_ * static_cast<Duration::rep>(senders) / repeats_in_timeout;
+  };
+  const bool is_member = standing_ == Standing::member;
+  const Duration among_candidates = gap_among(view_ ? view_->vacant.size() : 0, kCandidateRepeatsInTimeout);
+  next_repeat_ = now + (is_member ? peer_timeout_ / 2
+                                  : std::clamp(among_candidates, peer_timeout_ / kRunsInTimeout, peer_timeout_ / 2));
+  ++gossip_version_;
+  if (is_member && now < next_vote_repeat_) return;
+  if (is_member) next_vote_repeat_ = now + gap_among(view_->members.size(), kVoteRepeatsInTimeout);
+  ++vote_version_;
 }
 
 void Membership::decide() {

@@ -85,6 +85,8 @@ class Membership {
   /// A silent member is written off only when its suspicion has stood for this part of the timeout. That is longer than
   /// the gap between keepalives, so by then it has missed us too, and knows that it may have been written off.
   static constexpr int kGracesInTimeout = 5;
+  /// How often all members together repeat their votes, and all candidates together their reports.
+  static constexpr int kVoteRepeatsInTimeout = 2048, kCandidateRepeatsInTimeout = 512;
 
   struct Candidate {
     std::optional<std::uint32_t> view_number;
@@ -104,6 +106,7 @@ class Membership {
   void suspicions_changed(Time now);
   void notice_pause(Time now);
   void become_unsure(Time now);
+  void repeat(Time now);
   void decide();
   void add_neighbours(Contacts& contacts) const;
   void say_all_again();
@@ -123,7 +126,7 @@ class Membership {
 
   std::map<Member, bool> replies_;
   std::uint64_t gossip_version_ = 0, vote_version_ = 0, sequence_ = 0;
-  Time last_run_{}, next_repeat_{};
+  Time last_run_{}, next_repeat_{}, next_vote_repeat_{};
   Time unsure_until_{};  ///< The others may have written us off without our knowing yet.
   std::vector<Suspicions::Entry> silent_;
   Time grace_ends_{};  ///< For the latest of them.

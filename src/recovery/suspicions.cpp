@@ -16,7 +16,13 @@ bool Suspicions::any() const {
 
 bool Suspicions::merge(const std::vector<Entry>& entries, const View& view) {
   bool changed = false;
-  for (const Entry& entry : entries) changed |= view.find(entry.slot) != nullptr && raise(entry.slot, entry.counter);
+  auto known = counters_.begin();
+  for (const Entry& entry : entries) {
+    // Most entries are old news, and both lists are in order, so one pass dismisses them.
+    while (known != counters_.end() && known->first < entry.slot) ++known;
+    if (known != counters_.end() && known->first == entry.slot && known->second >= entry.counter) continue;
+    changed |= view.find(entry.slot) != nullptr && raise(entry.slot, entry.counter);
+  }
   return changed;
 }
 
