@@ -50,7 +50,6 @@ Time Contacts::run(Time now) {
   now_ = now;
   membership_.run(now);
   messages_ = {};
-  const auto gossip_waits = [this] { return gossip_version_ != membership_.gossip_version(); };
   if (vote_version_ != membership_.vote_version() || (gossip_waits() && now >= next_gossip_)) update_contacts();
   for (const auto& [member, needs_view] : membership_.take_replies()) {
     Contact& contact = contact_for(member);
@@ -74,7 +73,7 @@ Time Contacts::run(Time now) {
 }
 
 bool Contacts::sending() const {
-  return gossip_version_ != membership_.gossip_version() || std::ranges::any_of(contacts_, [](const auto& entry) {
+  return gossip_waits() || std::ranges::any_of(contacts_, [](const auto& entry) {
            const Contact& contact = entry.second;
            return (contact.due || contact.sending) && contact.resting_until == Time{};
          });
@@ -84,10 +83,15 @@ Contacts::Contact& Contacts::contact_for(const Member& member) {
   return contacts_.try_emplace(member, *this, member).first->second;
 }
 
+bool Contacts::gossip_waits() const {
+  return gossip_version_ != membership_.gossip_version() || contacts_version_ != membership_.contacts_version();
+}
+
 void Contacts::update_contacts() {
+  if (gossip_waits()) next_gossip_ = now_ + kGossipGap;
+  contacts_version_ = membership_.contacts_version();
   const bool gossip = std::exchange(gossip_version_, membership_.gossip_version()) != membership_.gossip_version();
   const bool votes = std::exchange(vote_version_, membership_.vote_version()) != membership_.vote_version();
-  if (gossip) next_gossip_ = now_ + kGossipGap;
   const Membership::Contacts wanted = membership_.contacts();
   for (auto& [member, contact] : contacts_) {
     if (!contact.wanted || wanted.contains(member)) continue;

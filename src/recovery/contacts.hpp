@@ -58,6 +58,7 @@ class Contacts {
   };
 
   Contact& contact_for(const Member& member);
+  bool gossip_waits() const;
   void update_contacts();
   void serve(Contact& contact);
   void listen();
@@ -70,7 +71,7 @@ class Contacts {
   std::map<Member, Contact> contacts_;
   std::vector<Member> to_serve_;
   std::array<Message, 2> messages_;  ///< The present report, without the view and with it, once encoded.
-  std::uint64_t gossip_version_ = 0, vote_version_ = 0;
+  std::uint64_t contacts_version_ = 0, gossip_version_ = 0, vote_version_ = 0;
   Time now_{}, next_gossip_{}, next_retry_ = kNever;
 };
 

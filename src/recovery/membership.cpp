@@ -27,7 +27,7 @@ void Membership::found(View view) {
 void Membership::introduce_to(const std::vector<Member>& members) {
   if (standing_ != Standing::candidate) return;
   for (const Member& member : members) {
-    if (member.monitor != self_.monitor && introducers_.insert(member).second) ++gossip_version_;
+    if (member.monitor != self_.monitor && introducers_.insert(member).second) ++contacts_version_;
   }
 }
 
@@ -133,7 +133,7 @@ void Membership::take_from_candidate(const Report& report, Time now) {
   // A candidate may be cut off, so it accuses nobody of silence. But an exit is certain, whoever saw it.
   if (same_view && suspicions_.merge(Suspicions::exits_among(report.suspicions), *view_)) suspicions_changed(now);
   if (!is_new) return;
-  ++gossip_version_;
+  ++contacts_version_;
   look_for_predecessor(report.sender);
 }
 

@@ -72,8 +72,10 @@ class Membership {
   bool finished() const { return standing_ == Standing::member && view_->phase == Phase::finished; }
 
   Report report(bool with_view);
-  /// It changes only together with one of the two versions.
+  /// It changes only together with one of the three versions.
   Contacts contacts() const;
+  /// Counts new contacts, which are no news to the others.
+  std::uint64_t contacts_version() const { return contacts_version_; }
   std::uint64_t gossip_version() const { return gossip_version_; }
   std::uint64_t vote_version() const { return vote_version_; }
   /// Those that should have one report now, whether they are contacts or not. The flag is `Role::needs_view`.
@@ -125,7 +127,7 @@ class Membership {
   std::set<Member> introducers_;
 
   std::map<Member, bool> replies_;
-  std::uint64_t gossip_version_ = 0, vote_version_ = 0, sequence_ = 0;
+  std::uint64_t contacts_version_ = 0, gossip_version_ = 0, vote_version_ = 0, sequence_ = 0;
   Time last_run_{}, next_repeat_{}, next_vote_repeat_{};
   Time unsure_until_{};  ///< The others may have written us off without our knowing yet.
   std::vector<Suspicions::Entry> silent_;
