@@ -85,8 +85,39 @@ Without a fault, on an idle machine, 12 runs each with and without `--survive` i
 
 Both differences are within the noise, which is 2 to 3% for such a mean.
 
+## The hang at 8,000 ranks
+
+On 64 real machines, a night of 8,000 recovered from one crash in 10 s, and then hung when 250 replacements came at once. The first guess was
+inquiries, since the bootstrap servers were busy. But every replacement had the view within 5 s, and the servers were merely spinning between
+cheap requests. The monitors' time went to merging reports that held no news. The cause below is inferred from that and from the code.
+
+Every waiting member repeated its vote twice in a peer timeout, and every candidate its report 16 times, to up to 33 members. So the leader was
+offered 2,300 reports a second, and sent 1,900. It read four in a run, and a run can cost a pass over all members. Once reports
+come faster than they are read, each step of the agreement waits behind a longer queue than the last.
+
+| change | before | after |
+|---|---|---|
+| Repeats are spaced by the number of senders, as in RTCP. Jobs of up to 1,024 with up to 32 vacancies keep their timing. | 2,300 a second at the leader | 300 |
+| The receives grow with the contacts. | 4 reports for each run of the leader | 66 |
+| A new candidate is no news to the other contacts. | a report to every candidate for each arrival | one report |
+| A candidate that has the view inquires every 2 s. | up to 5,000 inquiries a second | 250 |
+| Old suspicions are dismissed in one pass. | two searches for each | none |
+
+These figures are calculated, and `membership_test.cpp` checks the first. The price is that a vote that is lost without its sender's knowing is
+repeated only after 33 s in a job of 8,000. Forgetting refuted suspicions at a change of view would shorten reports too, but a member that had missed
+the refutation would then accuse again, so they stay.
+
+The hang itself was not reproduced. Killing 250 ranks on 6 cores of an overloaded machine gave, in single runs and without the third change:
+
+| ranks | before | after |
+|---|---|---|
+| 500 | 22.8 s | 16.5 s |
+| 1,000 | not recovered in 36 s | the same |
+
+A second pair of runs of 500, with all changes and under more load, says nothing: neither version had started the job by the time of the kill, or 42 s later.
+
 ## Left undone
 
 - A job that loses its majority to silence stops, and is not started again from a checkpoint on disk.
 - A lasting cut between the leader and one member, which the others can both reach and no detour mends, holds a recovery up until it heals.
-- Nothing larger than 300 processes has been recovered.
+- A job of 8,000 has recovered from the loss of one rank only. The run that lost 250 hung, and has not been repeated since the changes above.
