@@ -97,6 +97,22 @@ class Judge:
             spans.append((old.signalled, min([back + overlap(one.stalls, back - AFTERMATH, back + DEADLINE)] + told)))
         return spans
 
+    def is_first_news(self, one, operation):
+        """Whether the operation brings the first word of a restart that a fault had hidden, so that its session was still the old one."""
+        peers = self.of_rank[operation.peer]
+        for old, new in zip(peers, peers[1:]):
+            back = new.opened + AFTERMATH
+            for fault in sorted(self.faults, key=lambda fault: fault.begin):
+                if fault.begin < back and self.separates(fault, one, new)[0]:
+                    back = max(back, fault.end + AFTERMATH)
+            if operation.status in ("peer_exited", "peer_restarted") and old.end < operation.posted <= back and not any(
+                    other.peer == operation.peer and (one.kind != "many_peers" or other.size == operation.size)
+                    and old.signalled < other.done < operation.posted
+                    and (other.status.startswith("peer_") or (other.status == "ok" and other.kind not in COPIES and other.posted > old.end))
+                    for other in one.operations):
+                return True
+        return False
+
     def blocked_port(self, one, operation):
         """A peer behind a blocked port may be within reach some other way, unless the operation says that it was not."""
         return [(fault.in_force, fault.healing) for fault in self.faults if fault.kind == "port" and operation.status == "peer_unreachable"
@@ -116,7 +132,7 @@ class Judge:
                     excuses = absences if operation.status in ("peer_exited", "peer_restarted", "peer_closed") else causes
                     if operation.status == "session_reset" or operation.status == "peer_restarted":
                         excuses = excuses + [(first, last + DEADLINE) for first, last in causes if operation.posted < last]
-                    if not any(operation.posted <= last and first <= end for first, last in excuses):
+                    if not (any(operation.posted <= last and first <= end for first, last in excuses) or self.is_first_news(one, operation)):
                         self.violated("no needless failure", one, operation)
                 if end - operation.posted < HARMLESS or operation.kind == "attempts":
                     continue
