@@ -6,6 +6,7 @@
 #include <net/if.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -49,23 +50,31 @@ NetworkFaults::~NetworkFaults() {
 }
 
 std::string NetworkFaults::summary() const {
-  return fmt::format("{} packets delayed, {} duplicated, {} damaged, {} replayed", delayed_.load(), duplicated_.load(),
-                     damaged_.load(), replayed_.load());
+  return fmt::format("{} packets delayed, {} duplicated, {} damaged, {} replayed; the injector was at most {:.3f} s behind", delayed_.load(), duplicated_.load(),
+                     damaged_.load(), replayed_.load(), seconds(longest_backlog_.load()));
 }
 
 void NetworkFaults::blow(const std::stop_token& stop) {
+  // Every handshake waits for this thread, which needs a third of a core for 36 workers. With less, it would be an
+  // outage that the check knows nothing of.
+  if (setpriority(PRIO_PROCESS, gettid(), PRIO_MIN) != 0) std::perror("the fault injector's priority");
+  std::vector<Instant> empty_at(taps_.size(), wall_clock());
   std::vector<pollfd> waiting;
   for (const int tap : taps_) waiting.push_back({tap, POLLIN, 0});
   std::array<char, 2048> buffer{};
   while (!stop.stop_requested()) {
     poll(waiting.data(), waiting.size(), 1);
     const Instant now = wall_clock();
-    for (const pollfd& tap : waiting) {
-      for (int frames = 0; tap.revents != 0 && frames < kFramesAtOnce; ++frames) {
+    for (std::size_t host = 0; host < waiting.size(); ++host) {
+      const pollfd& tap = waiting[host];
+      int frames = 0;
+      for (; tap.revents != 0 && frames < kFramesAtOnce; ++frames) {
         const ssize_t size = read(tap.fd, buffer.data(), buffer.size());
         if (size <= static_cast<ssize_t>(kKindAt)) break;
         take({tap.fd, std::string(buffer.data(), size)}, now);
       }
+      longest_backlog_ = std::max(longest_backlog_.load(), now - empty_at[host]);
+      if (frames < kFramesAtOnce) empty_at[host] = now;
     }
     for (; !held_.empty() && held_.begin()->first <= now; held_.erase(held_.begin())) {
       const Frame& frame = held_.begin()->second;

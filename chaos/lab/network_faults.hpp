@@ -38,6 +38,7 @@ class NetworkFaults {
   std::vector<int> taps_;
   std::multimap<Instant, Frame> held_;
   std::atomic<std::uint64_t> delayed_ = 0, duplicated_ = 0, damaged_ = 0, replayed_ = 0;
+  std::atomic<Instant> longest_backlog_ = 0;  ///< The longest time for which a tap was not emptied.
   std::jthread thread_;
 };
 
