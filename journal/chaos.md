@@ -366,3 +366,65 @@ unplugging an adapter had moved out of a job's first steps when a speed test bes
 Two are looser, with reason. Fault runs with hubs wait 600 s and not 60 s for a transfer, since one that was not stuck needed about a minute. Demanding that some operation
 end in every 60 s was tried, and fails that same transfer; a count of delivered bytes would do. And a peer with a long gap may be probed 12 times in 7 s,
 where it was 5, while `tests/sim` holds the hub's total to its budget.
+
+## An eighth reading, after parity and splicing
+
+Three runs raised alarms. In two the records point to a fault of the test, which was mended. The third probably is one too, and is open. No run showed a
+wrong, lost, repeated or reordered message or atomic.
+
+| library | run | faults | checked | violations |
+|---|---|---|---|---|
+| 0baf43f | `tests/clients/long-run 150 --loss 1` | 340 | 1.3 M deliveries, 23 epochs | 14 at the hub: the judge's mistake |
+| 0baf43f | `sennit chaos --seed 131387 --hosts 12 --per-host 3 --faults 1000 --rate 1000`, beside that | 1,000 | 23.8 M operations | 8 of P5, 2 of P4, 299 needless failures: a starved injector |
+| 0baf43f | the same, to diagnose it: no trials beside it, and a probe timing the injector | 1,000 | 25.8 M operations | none |
+| 0baf43f | `trial.py --hosts 3 --per-host 1 --clients cpp --network wire --delay 200 --loss 1 --seconds 120`, seed 93121 | 32 | 43,548 deliveries, 14,029 packets rebuilt | none |
+| 0baf43f | the same, encrypted, seed 72609 | 36 | 43,517 deliveries, 11,946 rebuilt | none |
+| 0baf43f | `sennit chaos --hosts 4 --per-host 1 --faults 60 --loss 1 --rate 3000` with `netlab delay 200`: seed 395735, and 8862 encrypted | 120 | 5.5 M operations, 5 rebuilt | none |
+| ba2f91a | `tests/clients/long-run 150` | 339 | 1.4 M deliveries, 22 epochs | none |
+| ba2f91a | the encrypted trial with delay, seed 143961 | 37 | 43,014 deliveries, 12,173 rebuilt | none |
+| ba2f91a | the chaos run of seed 131387 with the mended injector, beside those two | 1,000 | 24.8 M operations; the injector at most 0.39 s behind | **1 of P5**, probably the worker's clock |
+
+The counts of rebuilt packets are lower bounds, since a killed process does not report its last ones. The chaos workers send too few long bursts to
+exercise parity, so parity has hardly met damaged or replayed packets between real processes. `tests/reliable` does damage and repeat them.
+
+### The judge's clock ran on through a cut
+
+In the hub trial of seed 698164 the hub was killed and restarted, and 0.2 s later a split of 4.2 s began. The judge demanded that everyone know of a
+restart after 3 s. All 14 atomics that it blamed were posted during the split, on pairs whose receives had been pending since before the kill. So
+their sessions were with the dead incarnation, and P5 requires that they fail. Now the first news of a restart may come until 3 s after the
+fault that hid it. The same records then pass. With the split erased from them, or a second failure planted after the first, they do not.
+
+### The injector was an outage that nobody recorded
+
+Every hello and envelope passes through one thread of the lab, which needs 0.36 of a core for 36 workers. Beside the six trials and a build of
+everything, at load averages of up to 165, the time from a worker's start to its first success with a neighbour was:
+
+| | least | median | on its own host, median |
+|---|---|---|---|
+| the worst 20 s | 7.49 s | 13.0 s | 0.05 s |
+| the 20 s after the trials had ended | 0.03 s | 0.07 s | 0.04 s |
+
+All 309 alarms concern the first 170 s, while the trials ran, and none the 240 s after. The check *assumes* a session after 3 untroubled seconds.
+In seven of the eight alarms of P5 nothing had ever passed, either way, between the sender and the old incarnation. In the eighth, their session had failed
+8.5 s before the message was posted. The two of P4 are on two of those seven pairs. The needless failures were not traced one by one, and that run did not record
+the injector's delay, so its starvation is inferred. It is also the likeliest cause of the seventh reading's third finding.
+
+The thread now runs ahead of the workers, and the report says how far behind it fell. No check, limit, fault or seed changed.
+
+### One alarm of P5 is open
+
+In the last run a sender was paused for 11.5 s. Its neighbour in shared memory gave it up, was killed and restarted, and the new incarnation got a
+message of 3.8 MB that was stamped 75 ms before the pause. But the worker takes that stamp *before* it fills the payload, and calls the library after. This was
+its last entry before the pause, and the next one of the same round is stamped at the waking. So the pause fell between those two stamps, where nearly all the work is
+that filling. The sends before it succeeded with the old incarnation, and the receive that was still pending failed with `session_reset`, as it should. Only `src/reliable`
+ever moves operations to a new session, and only with the same incarnation.
+
+So the send was most likely made after the pause, and rightly reached the new incarnation. The record cannot prove that, since it lacks the time of the call itself.
+The check was left as it is, and the run was not repeated. The worker should record when the call returned, and the check should use that time.
+
+### Changed tests, reviewed
+
+The seventh reading's mend of `void_handshakes` is sound: a live peer whose confirmation is refused as too old is answered, and confirms again, and a dead one
+cannot. Its three edits of tests restore what they say. The simulated replacement that now inquires for 25 s is still less patient than a real
+one. The tests of parity moved to a longer round trip because a short one no longer asks for it, and keep their assertions. The dissector's test
+lost its parity field for the same reason, and nothing replaces it.

@@ -50,8 +50,9 @@ NetworkFaults::~NetworkFaults() {
 }
 
 std::string NetworkFaults::summary() const {
-  return fmt::format("{} packets delayed, {} duplicated, {} damaged, {} replayed; the injector was at most {:.3f} s behind", delayed_.load(), duplicated_.load(),
-                     damaged_.load(), replayed_.load(), seconds(longest_backlog_.load()));
+  return fmt::format(
+      "{} packets delayed, {} duplicated, {} damaged, {} replayed; the injector was at most {:.3f} s behind",
+      delayed_.load(), duplicated_.load(), damaged_.load(), replayed_.load(), seconds(longest_backlog_.load()));
 }
 
 void NetworkFaults::blow(const std::stop_token& stop) {
