@@ -86,3 +86,9 @@ simulated time, with 26% of packets relayed, at 30f9b43 with its first mends. A 
 - Relays are always asked on the flow that a session uses, or on the first. Where flows are broken, half of the pool therefore seems dead.
 - The processes of a machine do not share what they learn about a cut, so each finds it for itself.
 - A further flow takes an ephemeral port, which may be that of a dead process that is about to restart. The chance is 7 in 28,000 for each process that has opened all of its flows.
+
+## Fresh seeds on the finished code
+
+`sennit sim faults --seed 1000000500001` with detours gave 20 needless failures in its first 15,998 runs, and no other violation. The five that
+were read (…503406, …504638, …504811, …507175, …508318) all have 30% of flows broken, 15 to 30% loss on the path, and a pause of over 4 s
+from the first milliseconds, before the session has opened. They are not mended.
