@@ -384,6 +384,8 @@ wrong, lost, repeated or reordered message or atomic.
 | ba2f91a | the encrypted trial with delay, seed 143961 | 37 | 43,014 deliveries, 12,173 rebuilt | none |
 | ba2f91a | the chaos run of seed 131387 with the mended injector, beside those two | 1,000 | 24.8 M operations; the injector at most 0.39 s behind | **1 of P5**, probably the worker's clock |
 
+The changes to `src/recovery` and `src/bootstrap` after ba2f91a are not covered. One run on them was void: its build had been interrupted, and no client could start.
+
 The counts of rebuilt packets are lower bounds, since a killed process does not report its last ones. The chaos workers send too few long bursts to
 exercise parity, so parity has hardly met damaged or replayed packets between real processes. `tests/reliable` does damage and repeat them.
 
