@@ -90,6 +90,11 @@ class Trial:
                 parent.send_signal(number)
             return
 
+    def is_stopped(self, rank):
+        """Only a stopped client may be continued: at exit the leak checker waits for a SIGSTOP, which a SIGCONT discards."""
+        status = Path(f"/proc/{self.processes[rank][0].pid}/stat").read_text()
+        return status.rpartition(")")[2].split()[0] == "T"
+
     def end(self, ranks, number):
         for rank in ranks:
             self.processes[rank][1].update(signalled=time.monotonic(), killed=number == signal.SIGKILL)
@@ -99,7 +104,10 @@ class Trial:
             process, incarnation = self.processes[rank]
             while process.poll() is None:
                 incarnation["hung"] = time.monotonic() > deadline
-                self.signal(rank, signal.SIGKILL if incarnation["hung"] else signal.SIGCONT)
+                if incarnation["hung"]:
+                    self.signal(rank, signal.SIGKILL)
+                elif self.is_stopped(rank):
+                    self.signal(rank, signal.SIGCONT)
                 time.sleep(0.02)
             incarnation.update(end=time.monotonic(), status=process.returncode)
 
