@@ -430,3 +430,10 @@ The seventh reading's mend of `void_handshakes` is sound: a live peer whose conf
 cannot. Its three edits of tests restore what they say. The simulated replacement that now inquires for 25 s is still less patient than a real
 one. The tests of parity moved to a longer round trip because a short one no longer asks for it, and keep their assertions. The dissector's test
 lost its parity field for the same reason, and nothing replaces it.
+
+### A client that hung at exit
+
+Once, under AddressSanitizer and at a load average of several hundred, a client of `tests/clients` closed its endpoint, wrote its last line and never exited.
+The trial was sending it SIGCONT every 20 ms. At exit the leak checker attaches to the process and waits for a SIGSTOP, which a SIGCONT discards.
+An empty program hung so in 4 runs of 4 under a stream of SIGCONTs, and in none of 30 without. The trial now continues only a stopped process, and its limit is unchanged.
+No stack was taken of the client itself, so a hang in the library's destructors is not excluded.
