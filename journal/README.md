@@ -18,7 +18,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [the-upper-seam.md](the-upper-seam.md): why a transport is a stream of records, and pulls them.
 - [matching.md](matching.md): matching in constant time, and cheaply when it is easy.
 - [push-back.md](push-back.md): stopping senders without stopping the message that is wanted.
-- [crowds.md](crowds.md): less working state when thousands of peers are busy at once.
+- [busy-peers.md](busy-peers.md): less working state when thousands of peers are busy at once.
 - [routes.md](routes.md): one order of messages for a peer that two transports can reach.
 - [progress.md](progress.md): the lock, the polling and the sleeping.
 - [waiting.md](waiting.md): why a waiter passes its core round before it sleeps.

@@ -29,7 +29,7 @@ samples while everyone sends it 4 KB, and it them, in one instant. Code, stacks 
 | `--peers 100000`, receives that name their peer | 43.6 MiB | 48 MiB |
 
 In the last row only 32,768 receives fit the queue, so two thirds of the messages come early. Nearly every peer then has
-something under way, and its state is folded while it waits: see [journal/crowds.md](crowds.md).
+something under way, and its state is folded while it waits: see [journal/busy-peers.md](busy-peers.md).
 
 ### Whole clusters
 

@@ -67,7 +67,7 @@ efa3085. Only 44784 failed. So no change had hidden a fault, but four had excuse
 | every active peer has a link (b8ddd7e) | 153 MiB | |
 | at most 8,192 wait for a grant; starting to send waits for a link | 141 MiB | 111 MiB |
 | beyond 12,288 links, newcomers' packets are admitted at 20,000 a second | 92 MiB | 51.5 MiB |
-| beyond 9,216 (e66bc8d) | 85.5 MiB; then see [crowds.md](crowds.md) | 47.8 MiB |
+| beyond 9,216 (e66bc8d) | 85.5 MiB; then see [busy-peers.md](busy-peers.md) | 47.8 MiB |
 
 The first remedy did little, against expectation: an overloaded process lends a link to answer each packet, and answers
 queue faster than they leave. Under overload something must be dropped. It cannot be everything, or links held by dead

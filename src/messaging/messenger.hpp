@@ -25,7 +25,7 @@ enum class Posting : std::uint8_t {
   inject,  ///< Its data is copied, it reports to no queue, and `flush` waits for it. Its counter still counts it.
 };
 
-/// With more busy peers than this, the state of the others is compacted (journal/crowds.md).
+/// With more busy peers than this, the state of the others is compacted (journal/busy-peers.md).
 inline constexpr std::size_t kMostExpandedPeers = 2048;
 
 /// One endpoint's messaging. Not thread-safe. A posting call only leaves notes with the transport: its caller then

@@ -10,7 +10,7 @@
 namespace sennit::messaging {
 
 /// Lends each busy peer a `PeerState` from a pool, and tells the transport which peers need its attention. Peer states
-/// beyond `most_expanded` are compacted until they are next needed (journal/crowds.md).
+/// beyond `most_expanded` are compacted until they are next needed (journal/busy-peers.md).
 class PeerStates {
  public:
   explicit PeerStates(std::size_t most_expanded) : most_expanded_(most_expanded) {}

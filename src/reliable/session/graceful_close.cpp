@@ -42,7 +42,7 @@ void GracefulClose::run(Time now) {
       active_sessions_.abort(peer, Errc::closed);
       return true;
     }
-    // A session that has been quiet is owed nothing, and gets a FIN once, as a courtesy.
+    // A session that has been quiet is owed nothing, and gets one FIN that is not retransmitted.
     const bool quiet = session.active == nullptr;
     ActiveSession& active = active_sessions_.of(peer, now);
     if (!active.out.idle()) {
