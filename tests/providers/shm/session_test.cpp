@@ -28,16 +28,7 @@ void fall_asleep(Station& station) {
 TEST(Session, CarriesEverySizeInOrderBothWays) {
   Station a, b;
   Random random(2);
-  std::uint64_t total = 0;
-  for (int i = 0; i < 5000; ++i) {
-    const std::size_t size = random.below(std::size_t{1} << random.below(19));
-    a.send(b.address(), size);
-    b.send(a.address(), size);
-    total += size;
-  }
-  Station::Log &at_a = a.log(b.address()), &at_b = b.log(a.address());
-  ASSERT_TRUE(run_until({&a, &b}, [&] { return at_a.received == total && at_b.received == total; }));
-  EXPECT_EQ(at_a.wrong + at_b.wrong, 0U);
+  ASSERT_NO_FATAL_FAILURE(exchange_both_ways(a, b, [&] { return random.below(std::size_t{1} << random.below(19)); }));
 }
 
 TEST(Session, ReachesItself) {

@@ -1,5 +1,7 @@
 #include "providers/shm/station.hpp"
 
+#include <gtest/gtest.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -110,6 +112,19 @@ bool delivers(Station& from, Station& to, std::size_t size) {
 
 bool ends(Station& station, const Address& peer) {
   return run_until({&station}, [&] { return !station.log(peer).endings.empty(); });
+}
+
+void exchange_both_ways(Station& a, Station& b, const std::function<std::size_t()>& next_size) {
+  std::uint64_t total = 0;
+  for (int i = 0; i < 5000; ++i) {
+    const std::size_t size = next_size();
+    a.send(b.address(), size);
+    b.send(a.address(), size);
+    total += size;
+  }
+  Station::Log &at_a = a.log(b.address()), &at_b = b.log(a.address());
+  ASSERT_TRUE(run_until({&a, &b}, [&] { return at_a.received == total && at_b.received == total; }));
+  EXPECT_EQ(at_a.wrong + at_b.wrong, 0U);
 }
 
 }  // namespace sennit::shm

@@ -85,4 +85,7 @@ bool delivers(Station& from, Station& to, std::size_t size);
 /// Steps the station alone until a session with the peer has ended.
 bool ends(Station& station, const Address& peer);
 
+/// Each sends the other 5,000 records of these sizes. Asserts that all arrive, intact and in order.
+void exchange_both_ways(Station& a, Station& b, const std::function<std::size_t()>& next_size);
+
 }  // namespace sennit::shm
