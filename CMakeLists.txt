@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(Sennit VERSION 0.2.0 LANGUAGES C CXX DESCRIPTION "Reliable messages, remote memory and atomics for clusters")
 
 option(SENNIT_TESTS "Build the tests" ON)
+option(SENNIT_LTO "Optimise the library as a whole, which makes it faster and its links slow" ON)
 set(SENNIT_PLUGIN AUTO CACHE STRING "Build the libfabric provider: ON, OFF, or AUTO, if libfabric is there")
 set(SENNIT_PYTHON AUTO CACHE STRING "Build the Python package: ON, OFF, or AUTO, if its dependencies are there")
 set(SENNIT_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")

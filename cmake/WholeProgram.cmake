@@ -1,7 +1,7 @@
 # A message passes through some sixty small functions in thirty files, so targets with the property
 # SENNIT_WHOLE_PROGRAM optimise the library as a whole (journal/two-hosts.md). Its objects hold plain code too, so that
 # the many test programs still link quickly.
-if(NOT CMAKE_CXX_COMPILER_ID STREQUAL GNU OR NOT CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64
+if(NOT SENNIT_LTO OR NOT CMAKE_CXX_COMPILER_ID STREQUAL GNU OR NOT CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64
    OR NOT CMAKE_BUILD_TYPE STREQUAL Release OR SENNIT_SANITIZE)
   return()
 endif()
