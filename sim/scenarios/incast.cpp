@@ -117,7 +117,7 @@ class Incast {
                                         {"retransmissions", &Statistics::retransmissions}}) {
       figures.add(name, cluster_.total(counter));
     }
-    figures.add("dropped_percent", 100.0 * (traffic.queue_drops + traffic.socket_drops) / packets);
+    figures.add("dropped_percent", 100.0 * traffic.overflows() / packets);
     return figures;
   }
 

@@ -127,10 +127,11 @@ Figures run_night(const ScenarioOptions& scenario, const night::Options& options
   figures.add("slowest_step", std::ranges::max(job.front()->rank().step_times()));
   figures.add("packets_per_process_and_step", 1.0 * traffic.packets / ranks / (options.steps + options.warmup_steps));
   figures.add("probes_percent", 100.0 * cluster.total(&Statistics::probes) / traffic.packets);
-  figures.add("dropped_percent", 100.0 * (traffic.queue_drops + traffic.socket_drops) / traffic.packets);
+  figures.add("dropped_percent", 100.0 * traffic.overflows() / traffic.packets);
   figures.add("retransmitted_percent", 100.0 * cluster.total(&Statistics::retransmissions) / traffic.packets);
   figures.add("striped_percent",
               100.0 * cluster.total(&Statistics::bytes_striped) / cluster.total(&Statistics::bytes_sent));
+  figures.add("path_trials", cluster.total(&Statistics::path_trials));
   figures.add("paths_changed", cluster.total(&Statistics::paths_changed));
   figures.add("detours_taken", cluster.total(&Statistics::detours_taken));
   figures.add("relayed_percent", 100.0 * cluster.total(&Statistics::packets_relayed) / traffic.packets);

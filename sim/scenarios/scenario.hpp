@@ -21,6 +21,9 @@ struct ScenarioOptions {
   bool naive = false;
   Duration naive_timeout = std::chrono::milliseconds(200);  ///< As in stock TCP.
   std::uint64_t seed = 1;
+
+  /// Makes the hosts like the virtual machines of one core on which the night has run (docs/simulator.md).
+  void imitate_real_machines();
 };
 
 class Figures {

@@ -30,6 +30,7 @@ std::vector<Link> make_links(const Topology& topology) {
 Traffic& Traffic::operator+=(const Traffic& other) {
   packets += other.packets;
   wire_bytes += other.wire_bytes;
+  device_drops += other.device_drops;
   queue_drops += other.queue_drops;
   socket_drops += other.socket_drops;
   lost += other.lost;
@@ -83,10 +84,15 @@ void Network::send(Packet& packet) {
     return forward(packet, Packet::Stop::socket, scheduler_.now() + kSameHostDelay);
   }
   const Time now = scheduler_.now();
+  if (topology_.device_queue_bytes != 0 &&
+      adapter_backlog_bytes(packet.from, packet.rail) >= topology_.device_queue_bytes) {
+    return drop(packet, traffic_.device_drops, "the device's queue is full");
+  }
   const Time sent = tunnels_.empty() ? adapters_[link_of(host, packet.rail)].carry(packet.bytes.size(), now)
                                      : tunnels_[host].carry_out(now);
   const std::uint64_t flow = (std::uint64_t{packet.from} << 24 | packet.to) << 8 | packet.rail << 4 | packet.flow;
-  if (broken_paths_.drops(host, topology_.host_of(packet.to), packet.rail, flow, now)) {
+  if (broken_paths_.drops(host, topology_.host_of(packet.to), packet.rail, flow, now) ||
+      (!tunnels_.empty() && tunnels_[host].is_silent(topology_.host_of(packet.to), now))) {
     return drop(packet, traffic_.lost, "the path is broken");
   }
   broken_paths_.use(host, topology_.host_of(packet.to), now);
@@ -130,12 +136,21 @@ void Network::enter_port(Packet& packet) {
   const std::uint32_t host = topology_.host_of(packet.to);
   const std::size_t queued =
       tunnels_.empty() ? ports_[link_of(host, packet.rail)].queued_bytes(now) : tunnels_[host].queued_bytes(now);
-  if (!enqueue(packet, queued)) return drop(packet, traffic_.queue_drops, "the port's queue is full");
+  const std::uint32_t sender = topology_.host_of(packet.from);
+  if (!enqueue(packet, queued)) {
+    if (!tunnels_.empty() && tunnels_[host].overflowed(now) >= topology_.tunnel_silent_after) {
+      tunnels_[host].silence(sender, now + topology_.tunnel_silent_for);
+    }
+    return drop(packet, traffic_.queue_drops, "the port's queue is full");
+  }
   const Time through =
       tunnels_.empty() ? ports_[link_of(host, packet.rail)].carry(packet.bytes.size(), now) : tunnels_[host].carry(now);
+  if (!tunnels_.empty() && tunnels_[host].is_silent(sender, now)) {
+    return drop(packet, traffic_.lost, "the tunnel has fallen silent");
+  }
   // Network faults strike behind the queue, so that a lost packet has used up its share of the link.
   const Time due = std::max(through, path_opens(packet)) + topology_.hop();
-  const NetworkFaults::Fate fate = network_faults_.draw_fate(topology_.host_of(packet.from), host, now);
+  const NetworkFaults::Fate fate = network_faults_.draw_fate(sender, host, now);
   if (fate.copy_delay != kForever) {
     Packet& copy = new_packet(packet.from, packet.to, packet.flow, packet.rail);
     copy.bytes = packet.bytes;

@@ -45,10 +45,12 @@ class Listener {
 struct Traffic {
   std::uint64_t packets = 0;
   std::uint64_t wire_bytes = 0;
+  std::uint64_t device_drops = 0;  ///< At the sender's own full queue.
   std::uint64_t queue_drops = 0;   ///< At a full switch queue.
   std::uint64_t socket_drops = 0;  ///< At a full socket buffer.
   std::uint64_t lost = 0;          ///< To network faults and cuts.
 
+  std::uint64_t overflows() const { return device_drops + queue_drops + socket_drops; }
   Traffic& operator+=(const Traffic& other);
 };
 

@@ -24,8 +24,9 @@ std::vector<Address> Socket::adapters() const {
 
 std::size_t Socket::send(std::span<const Burst> bursts) {
   std::size_t accepted = 0;
-  while (accepted < bursts.size() &&
-         world_.network.adapter_backlog_bytes(node_, bursts[accepted].adapter) < options_.send_bytes) {
+  const bool pushes_back = world_.topology().device_queue_bytes == 0;
+  while (accepted < bursts.size() && (!pushes_back || world_.network.adapter_backlog_bytes(
+                                                          node_, bursts[accepted].adapter) < options_.send_bytes)) {
     check_limits(bursts[accepted]);
     emit(bursts[accepted++]);
   }

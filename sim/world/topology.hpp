@@ -33,6 +33,11 @@ struct Topology {
   PathFaults path_faults{};
   /// If not 0, each host has a `Tunnel` that takes so long for a packet, in place of its link.
   Duration tunnel_time{};
+  /// Once a tunnel's queue has kept overflowing for so long, each host that loses a packet there is cut off from it,
+  Duration tunnel_silent_after = kForever;
+  Duration tunnel_silent_for = std::chrono::seconds(15);  ///< in both directions and for this long.
+  /// If not 0, sockets never push back, and a host silently drops what it sends beyond so many queued bytes.
+  std::size_t device_queue_bytes = 0;
   /// If not 0, the first so many hosts reach the others through a trunk of `trunk_gbit` each way.
   std::uint32_t hosts_behind_trunk = 0;
   double trunk_gbit = 10;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <deque>
+#include <unordered_map>
 
 #include "sennit/time.hpp"
 
@@ -27,12 +29,28 @@ class Tunnel {
     return departures_.emplace_back(carry(now));
   }
 
+  /// Notes that the queue had no room for a packet, and returns for how long that has been happening.
+  Duration overflowed(Time now) {
+    if (now - last_overflow_ > kRespite) first_overflow_ = now;
+    last_overflow_ = now;
+    return now - first_overflow_;
+  }
+  void silence(std::uint32_t other_host, Time until) { silent_until_[other_host] = until; }
+  bool is_silent(std::uint32_t other_host, Time now) const {
+    const auto found = silent_until_.find(other_host);
+    return found != silent_until_.end() && now < found->second;
+  }
+
  private:
+  /// An overload has ended when the queue has not overflowed for this long.
+  static constexpr Duration kRespite = std::chrono::milliseconds(500);
   static constexpr std::size_t kFullBytes = 1500;
 
   Duration packet_time_;
   Time idle_at_{};
   std::deque<Time> departures_;
+  Time first_overflow_{}, last_overflow_{};
+  std::unordered_map<std::uint32_t, Time> silent_until_;
 };
 
 }  // namespace sennit::sim

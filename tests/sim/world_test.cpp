@@ -57,6 +57,41 @@ TEST(Scheduler, FiresInOrderOfTimeWhateverWasMovedOrCanceled) {
   EXPECT_EQ(fired, expected);
 }
 
+TEST(Network, AFullDeviceQueueDropsWhatItsOwnHostSends) {
+  World world({.device_queue_bytes = 100 * 1250}, 1);
+  Tap tap(world, 1);
+  send_packets(world, 0, 1, 300);
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(tap.arrivals.size(), 100U);
+  EXPECT_EQ(world.network.take_traffic().device_drops, 200U);
+}
+
+TEST(Network, ATunnelThatKeepsOverflowingFallsSilentToThoseWhoseTrafficItDrops) {
+  World world({.hosts = 4, .tunnel_time = 100us, .tunnel_silent_after = 1s, .tunnel_silent_for = 5s}, 1);
+  Tap hub(world, 0), flooder(world, 1);
+  const auto passes = [&](Node from, Node to, const Tap& tap) {
+    world.scheduler.run_for(100ms);
+    const std::size_t before = tap.arrivals.size();
+    send_packets(world, from, to, 1);
+    world.scheduler.run_for(100ms);
+    return tap.arrivals.size() > before;
+  };
+  const auto flood = [&](int milliseconds) {
+    for (int i = 0; i < milliseconds; ++i) {
+      for (const Node from : {2, 1}) send_packets(world, from, 0, 9);
+      world.scheduler.run_for(1ms);
+    }
+  };
+  flood(500);
+  EXPECT_TRUE(passes(1, 0, hub));
+  flood(1500);
+  EXPECT_FALSE(passes(1, 0, hub));
+  EXPECT_FALSE(passes(0, 1, flooder));
+  EXPECT_TRUE(passes(3, 0, hub));
+  world.scheduler.run_for(5s);
+  EXPECT_TRUE(passes(1, 0, hub));
+}
+
 TEST(Network, PacketsTakeHalfARoundTripAndLeaveAtTheLinksRate) {
   World world({}, 1);
   Tap tap(world, 1);

@@ -96,6 +96,14 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
   const auto arguments = std::make_shared<Arguments>();
   sim::ScenarioOptions& options = arguments->options;
   options.topology.nodes_per_host = processes_per_host;
+  // It comes first, so that the other flags change what it sets.
+  command.add_flag_callback(
+      "--real-machines",
+      [arguments] {
+        arguments->options.imitate_real_machines();
+        arguments->rtt_us = to_seconds(arguments->options.topology.round_trip) * 1e6;
+      },
+      "Slow hosts, whose tunnels open on demand, drop packets and fall silent under overload");
   add_count(command, "--per-host", options.topology.nodes_per_host, "Processes on each host");
   command.add_option("--gbit", options.topology.link_gbit, "Each link's rate")->check(CLI::PositiveNumber);
   command.add_option("--rails", options.topology.rails, "Adapters of each host")->check(CLI::Range(1, 8));
@@ -113,6 +121,12 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
                            "Delay of first packets between two hosts");
   add_duration<std::micro>(command, "--tunnel-us", options.topology.tunnel_time,
                            "A host's time for any packet, in or out");
+  add_duration<std::milli>(command, "--silent-after-ms", options.topology.tunnel_silent_after,
+                           "When such a host has overflowed for so long, those who lose packets there are cut off");
+  add_duration<std::milli>(command, "--silent-for-ms", options.topology.tunnel_silent_for,
+                           "For how long; 15000 by default");
+  add_size(command, "--device-queue", options.topology.device_queue_bytes,
+           "A host silently drops what it sends beyond this, and its sockets never push back");
   add_path_faults(command, options.topology.path_faults);
   command.add_option("--network-seed", options.seed, "Decides losses and jitter");
   command.add_flag("--json", arguments->json, "Print JSON");
