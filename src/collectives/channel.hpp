@@ -2,6 +2,8 @@
 // endpoint, and the simulator supplies a simulated process.
 #pragma once
 
+#include <optional>
+
 #include "sennit/address.hpp"
 #include "sennit/buffers.hpp"
 #include "sennit/completion.hpp"
@@ -37,11 +39,13 @@ struct Transfer {
   bool background = false;  ///< No caller is waiting for the completion, so it must wake the driver.
 };
 
-/// Both calls mean what they mean on `Endpoint`. Neither delivers a completion before it returns.
+/// The calls mean what they mean on `Endpoint`. None delivers a completion before it returns.
 class Channel {
  public:
   virtual Status post(const Transfer& transfer) = 0;
   virtual bool cancel(Listener& listener) = 0;
+  virtual void leave_last_words(std::uint64_t /*words*/) {}
+  virtual std::optional<std::uint64_t> last_words_of(const Address& /*peer*/) { return std::nullopt; }
 
  protected:
   ~Channel() = default;
