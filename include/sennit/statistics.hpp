@@ -34,8 +34,6 @@ namespace sennit {
   X(bytes_sent, "bytes in packets sent")                                                           \
   X(bytes_received, "bytes in packets received")                                                   \
   X(retransmissions, "packets that repeated data")                                                 \
-  X(parity_packets, "packets sent so that a lost one could be rebuilt")                            \
-  X(packets_rebuilt, "missing packets that were rebuilt from parity")                              \
   X(probes, "probes sent because an answer was overdue")                                           \
   X(keepalives, "probes sent to quiet peers")                                                 \
   X(grants, "grants issued to waiting senders")                                                    \

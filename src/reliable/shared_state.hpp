@@ -5,7 +5,6 @@
 #include "reliable/congestion/congestion_control.hpp"
 #include "reliable/congestion/receiver_credit.hpp"
 #include "reliable/path_client.hpp"
-#include "reliable/recovery/forward_error_correction.hpp"
 #include "reliable/recovery/network_estimates.hpp"
 #include "reliable/send/coalescing.hpp"
 #include "reliable/send/device_buffers.hpp"
@@ -57,7 +56,6 @@ struct SharedState {
   Coalescing coalescing;
   Pool<SentRecord> records;
   PagePool pages;
-  ForwardErrorCorrection fec;
   PathClient path_client{*this};
   paths::Paths paths{path_client, statistics, options.job_key, path_client.options()};
 };

@@ -17,7 +17,6 @@ enum class Kind : std::uint8_t {
   hello,            ///< Opens or confirms a session.
   stateless_reset,  ///< "I hold no session with this id." Only a hint: anyone could send it.
   auth_reject,      ///< "Your hello with this nonce is not signed with my key."
-  parity,           ///< The XOR of the session packets that follow it.
   envelope = 8,     ///< Belongs to the paths layer, and may hold a packet of any other kind.
 };
 
@@ -29,7 +28,7 @@ inline constexpr std::uint8_t kKindMask = 0x0f;
 inline std::uint64_t id_of(ConstBytes packet) { return load<std::uint64_t>(&packet[kChecksumBytes]); }
 inline Kind kind_of(ConstBytes packet) { return Kind(std::to_integer<int>(packet[kPrefixBytes - 1]) & kKindMask); }
 inline bool belongs_to_session(ConstBytes packet) {
-  return packet.size() >= kPrefixBytes && (kind_of(packet) == Kind::session || kind_of(packet) == Kind::parity);
+  return packet.size() >= kPrefixBytes && kind_of(packet) == Kind::session;
 }
 
 inline void add_checksum(Bytes packet) { store(packet.data(), Checksum().add(packet.subspan(kChecksumBytes)).value()); }

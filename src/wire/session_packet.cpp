@@ -18,7 +18,6 @@ constexpr unsigned kHasEcho = 0x08;
 constexpr unsigned kMoreSackBlocks = 0x10;
 constexpr unsigned kPaddedProbe = 0x20;
 constexpr unsigned kPaddedAnswer = 0x40;
-constexpr unsigned kWantsParity = 0x80;
 
 constexpr std::uint64_t kAckDelayTooLong = kMostIn<3>;
 constexpr Duration kLongestProbeGap = std::chrono::minutes(1);
@@ -46,7 +45,6 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.ack_request = AckRequest(flags & kAckRequestMask);
   ack.padded_probe = (flags & kPaddedProbe) != 0;
   ack.padded_answer = (flags & kPaddedAnswer) != 0;
-  ack.wants_parity = (flags & kWantsParity) != 0;
   ack.more_sack_blocks = (flags & kMoreSackBlocks) != 0;
   ack.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
   ack.limit = ack.cumulative_ack + reader.get<3>();
@@ -79,8 +77,7 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
   Writer writer(to);
   writer
       .put<1>(unsigned(ack.ack_request) | (ack.echo ? kHasEcho : 0) | (ack.more_sack_blocks ? kMoreSackBlocks : 0) |
-              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0) |
-              (ack.wants_parity ? kWantsParity : 0))
+              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0))
       .put<1>(ack.sack_blocks.size())
       .put<kOffsetBytes>(ack.cumulative_ack)
       .put_clamped<3>(ack.limit > ack.cumulative_ack ? ack.limit - ack.cumulative_ack : 0)

@@ -67,7 +67,6 @@ struct AckFrame {
   std::optional<Timestamp> echo;       ///< The highest timestamp seen.
   std::optional<Duration> ack_delay;   ///< How long ago that arrived, unless it was seconds.
   Duration reordering{};               ///< How far packets have lately been overtaken.
-  bool wants_parity = false;           ///< Packets are being lost at random, so start each burst with a parity packet.
 
   // About the writer's stream.
   Offset sent = 0;

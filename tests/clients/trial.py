@@ -196,7 +196,7 @@ def main():
     parser.add_argument("--kinds", nargs="*", default=PROCESS_FAULTS + NETWORK_FAULTS, choices=PROCESS_FAULTS + NETWORK_FAULTS)
     parser.add_argument("--hub", action="store_true", help="every rank talks to rank 0 alone")
     parser.add_argument("--network", default="clean", help="a profile of bench/netlab")
-    parser.add_argument("--delay", type=int, default=0, help="microseconds each way; with --network wire, this calls for parity")
+    parser.add_argument("--delay", type=int, default=0, help="microseconds each way")
     for name, default in dict(seed=random.randrange(10**6), hosts=4, per_host=2, largest=24 << 20, seconds=60.0, gap=6.0,
                               shortest=0.0, longest=30.0, calm=5.0, loss=0.3).items():
         parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default)

@@ -6,9 +6,9 @@ local sennit = Proto("sennit", "Sennit")
 local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 30, 101, 24
 local PADDED_BYTES, SIGNATURE_BYTES, ENVELOPE_BYTES = 512, 16, 61
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
-local SESSION, HELLO, PARITY, ENVELOPE = 0, 1, 4, 8
+local SESSION, HELLO, ENVELOPE = 0, 1, 8
 
-local KINDS = { [0] = "session", "hello", "no-session", "refusal", [PARITY] = "parity", [ENVELOPE] = "envelope" }
+local KINDS = { [0] = "session", "hello", "no-session", "refusal", [ENVELOPE] = "envelope" }
 local PURPOSES = { [0] = "deliver", "forward", "relayed", "relay query", "relay report", "adapter list" }
 local FORWARD, LAST_PURPOSE_WITH_PACKET = 1, 2
 local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "acknowledge now", "FIN", "reset" }
@@ -18,7 +18,6 @@ local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 f
   .. "packet_bytes:2"
 local ENVELOPE_LAYOUT = "step:1 flows:1 source:16 source_port:2 via:16 via_port:2 timestamp:5 echo:5"
 local HEADER_LAYOUT = "offset:6 timestamp:5"
-local PARITY_LAYOUT = "offsets:6 timestamp:2 members:1 sizes:2"
 local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 ahead:3 backlog:4 probe_gap_ms:2"
 local RECORDS = {
   [0] = { "notices", "" },
@@ -100,12 +99,11 @@ end
 compile_kinds("record.", RECORDS, 0x0f)
 compile_kinds("notice.", NOTICES)
 local hello_steps, header_steps = compile("hello.", HELLO_LAYOUT), compile("", HEADER_LAYOUT)
-local envelope_steps, parity_steps = compile("envelope.", ENVELOPE_LAYOUT), compile("parity.", PARITY_LAYOUT)
+local envelope_steps = compile("envelope.", ENVELOPE_LAYOUT)
 local control_steps, range_steps = compile("control.", CONTROL_LAYOUT), compile("range.", "distance:3 size:3")
 local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "first_meeting", "padded" })
 local session_flags = compile_flags("", { first = 0x10, "has_control", "retransmission" })
-local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "padded_probe", "padded_answer",
-  "wants_parity" })
+local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "padded_probe", "padded_answer" })
 local record_flags = compile_flags("record.", { first = 0x10, "has_data", "untagged", "offer", "lean" })
 sennit.fields = fields
 
@@ -285,7 +283,6 @@ local function add_packet(root, packet, pinfo, state)
   local sound = KINDS[kind] and packet:len() == PREFIX_BYTES
   if kind == SESSION then sound = add_session(tree, packet, pinfo, summary, state == "sealed") end
   if kind == HELLO then sound = add_hello(tree, packet) end
-  if kind == PARITY then sound = add_fields(tree, parity_steps, packet, PREFIX_BYTES) end
   if kind == ENVELOPE then sound = add_envelope(tree, packet, summary) end
   if not sound then tree:add_proto_expert_info(malformed) end
   return table.concat(summary, ", ")
@@ -299,10 +296,10 @@ for byte = 0, 255 do
 end
 
 -- With offloads, a capture shows many packets as one datagram. The first ends where its checksum holds, or, if it is
--- encrypted or parity and so has none, where its id comes again. Returns its size and state.
+-- encrypted and so has none, where its id comes again. Returns its size and state.
 local function first_packet(tvb, in_envelope)
   local bytes, wanted, crc = tvb:raw(), bit.bnot(tvb(0, 4):le_uint()), -1
-  if wanted == -1 or bit.band(bytes:byte(PREFIX_BYTES), 0x0f) == PARITY then
+  if wanted == -1 then
     local next_id = bytes:find(bytes:sub(5, 12), HEADER_BYTES, true)
     local size = next_id and next_id - 5 or #bytes
     local next_is_wrapped = next_id and in_envelope and size > ENVELOPE_BYTES

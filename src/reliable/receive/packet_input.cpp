@@ -1,7 +1,5 @@
 #include "reliable/receive/packet_input.hpp"
 
-#include <utility>
-
 #include "reliable/session/keepalive.hpp"
 #include "reliable/session/roll_call.hpp"
 
@@ -19,7 +17,6 @@ PacketInput::PacketInput(SharedState& shared, ActiveSessions& active_sessions, P
       active_sessions_(active_sessions),
       active_(active_sessions.of(peer, now)),
       reader_(shared.client, peer, active_.in.position, active_.session->close_reason),
-      parity_(shared.fec.decoder_for(peer)),
       range_storage_(range_storage),
       arrived_(arrived),
       now_(now) {}
@@ -38,40 +35,7 @@ bool PacketInput::unseal(Bytes& packet) {
 }
 
 void PacketInput::take(Bytes packet) {
-  const bool is_parity = wire::kind_of(packet) == wire::Kind::parity;
-  const bool is_protected = !is_parity && parity_.covers(packet);
-  if (!is_protected) rebuild_missing();
-  if (!active_.session->usable()) return;
-  if (is_parity) return take_parity(packet);
-  if (is_protected) {
-    if (parity_.complete()) {
-      ++shared_.statistics.dropped_duplicate;
-      return;
-    }
-    parity_.add(packet);
-    in_protected_burst_ = true;
-  }
-  if (unseal(packet)) take_verified(packet, false);
-}
-
-void PacketInput::take_parity(ConstBytes packet) {
-  if (packet.size() < wire::Header::kBytes || packet.size() > active_.session->packet_bytes) {
-    ++shared_.statistics.dropped_malformed;
-    return;
-  }
-  parity_.start(packet);
-}
-
-void PacketInput::rebuild_missing() {
-  if (!std::exchange(in_protected_burst_, false) || !parity_.can_rebuild() || !active_.session->usable()) return;
-  Bytes packet = parity_.rebuild(shared_.cipher.has_value());
-  if (packet.empty() || !unseal(packet)) return;
-  parity_.confirm();
-  ++shared_.statistics.packets_rebuilt;
-  take_verified(packet, true);
-}
-
-void PacketInput::take_verified(ConstBytes packet, bool rebuilt) {
+  if (!active_.session->usable() || !unseal(packet)) return;
   wire::SessionPacket parsed;
   const wire::ExpectedNumbers expected{active_.in.reassembly.in_order(), active_.out.sent(), wire::timestamp_of(now_)};
   if (!wire::parse(packet, expected, range_storage_, parsed)) {
@@ -80,11 +44,11 @@ void PacketInput::take_verified(ConstBytes packet, bool rebuilt) {
   }
   ++sample_.packets;
   last_timestamp_ = active_.in.saw_timestamp(parsed.header.timestamp, arrived_);
-  if (!parsed.data.empty()) take_data(parsed, last_timestamp_, rebuilt);
+  if (!parsed.data.empty()) take_data(parsed, last_timestamp_);
   if (parsed.header.has_ack) take_ack(parsed.ack, last_timestamp_);
 }
 
-void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp, bool rebuilt) {
+void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp) {
   if (packet.data.size() >= ProviderLimits::least_packet_bytes) active_.full_size_arrived_at = arrived_;
   Reassembly& reassembly = active_.in.reassembly;
   const wire::Offset offset = packet.header.offset;
@@ -99,8 +63,7 @@ void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp t
 
   if (kept == Reassembly::Kept::duplicate) {
     ++shared_.statistics.dropped_duplicate;
-    if (!packet.header.retransmission && !rebuilt)
-      active_.in.saw_reordered(timestamp, arrived_);  // By its own retransmission.
+    if (!packet.header.retransmission) active_.in.saw_reordered(timestamp, arrived_);  // By its own retransmission.
   } else if (kept == Reassembly::Kept::no_room) {
     ++shared_.statistics.dropped_no_room;
   } else if ((offset != highest || packet.header.retransmission || active_.in.striped) && is_striped()) {
@@ -108,7 +71,7 @@ void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp t
   } else if (offset > highest) {
     note_gap(active_.in.widen_gap(highest, offset));
     shared_.trace(TraceEvent::gap, active_, offset - highest);
-  } else if (packet.header.retransmission || (rebuilt && offset < highest)) {
+  } else if (packet.header.retransmission) {
     sample_.filled_gap = true;
     shared_.network.saw_loss();
   } else if (offset < highest) {
@@ -180,7 +143,6 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
   }
   if (newest) {
     active_.in.take(ack);
-    active_.peer_wants_parity = ack.wants_parity;
     // The end of what it has sent is missing.
     const wire::Offset highest = active_.in.reassembly.highest();
     if (ack.sent > highest) {
@@ -245,7 +207,6 @@ void PacketInput::judge_congestion() {
 }
 
 void PacketInput::finish() {
-  rebuild_missing();
   reader_.finish();
   if (sample_.packets == 0 || !active_.session->usable()) return;
   active_.last_packet_at = now_;

@@ -24,13 +24,9 @@ class PacketInput {
   void finish();
 
  private:
-  void take_parity(ConstBytes packet);
-  /// Takes in the one packet that the last burst lacks, if its parity packet allows that.
-  void rebuild_missing();
-  void take_verified(ConstBytes packet, bool rebuilt);
   /// Verifies the packet, and decrypts it if need be.
   bool unseal(Bytes& packet);
-  void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp, bool rebuilt);
+  void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp);
   void note_path_works();
   void obey(wire::AckRequest ack_request);
@@ -45,7 +41,6 @@ class PacketInput {
   ActiveSessions& active_sessions_;
   ActiveSession& active_;
   RecordReader reader_;
-  wire::ParityDecoder& parity_;
   std::vector<wire::Range>& range_storage_;
   Time arrived_;
   Time now_;
@@ -54,7 +49,6 @@ class PacketInput {
   wire::Timestamp last_timestamp_ = 0;
   AckUrgency urgency_ = AckUrgency::none;
   bool saw_ack_frame_ = false;
-  bool in_protected_burst_ = false;  ///< The last packet went into `parity_`.
 };
 
 }  // namespace sennit::reliable

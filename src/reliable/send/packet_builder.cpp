@@ -85,7 +85,6 @@ void PacketBuilder::begin_burst(const paths::Departure& departure, std::size_t p
   if (next_buffer_ != nullptr) {
     stage_ = std::exchange(next_buffer_, nullptr);
     ring_head_ = std::exchange(head_, 0);
-    streaming_ = true;
   }
   pieces_.push_back({{&stage_[head_], 0}, staging_key_});
 }
@@ -99,9 +98,8 @@ void PacketBuilder::return_to_ring() {
   if (stage_ == staging_.get()) return;
   stage_ = staging_.get();
   head_ = ring_head_;
-  streaming_ = false;
   finish_streaming();
-  end_burst();
+  if (!waiting_.empty()) waiting_.back().closed = true;
 }
 
 void PacketBuilder::start_packet(const paths::Departure& departure) {
@@ -111,7 +109,7 @@ void PacketBuilder::start_packet(const paths::Departure& departure) {
     add_plain(departure.envelope);
   }
   packet_ = &stage_[head_];
-  if (streaming_) {
+  if (streaming()) {
     // A header's line is written in parts, so it does go through the cache. The next packet's is too near to help.
     prefetch_for_write(stage_ + std::min(head_ + 2 * waiting_.back().packet_bytes, ProviderLimits::most_burst_bytes));
   }
@@ -160,7 +158,7 @@ void PacketBuilder::add(ConstBytes bytes, std::optional<MemoryKey> key) {
   } else if (bytes.size() >= kLeastSummedAsCopied) {
     sum_staged();
     std::byte* const to = extend(bytes.size());
-    streaming_ ? checksum_.add_streamed(bytes, to) : checksum_.add_copy(bytes, to);
+    streaming() ? checksum_.add_streamed(bytes, to) : checksum_.add_copy(bytes, to);
     unsummed_ = head_;
   } else {
     add_plain(bytes);
@@ -172,12 +170,11 @@ void PacketBuilder::sum_staged() {
   unsummed_ = head_;
 }
 
-Bytes PacketBuilder::end_packet() {
+void PacketBuilder::end_packet() {
   sum_staged();
   store(packet_, checksum_.value());
-  const Bytes packet = end_plain_packet();
+  end_plain_packet();
   mask_header();
-  return packet;
 }
 
 void PacketBuilder::mask_header() {

@@ -36,14 +36,8 @@ class PacketBuilder {
 
   const ProviderLimits& limits() const { return limits_; }
 
-  /// Has the next packet start a burst.
-  void end_burst() {
-    if (!waiting_.empty()) waiting_.back().closed = true;
-  }
   /// Has the next packet start a burst in this buffer of the provider's, and not in the ring.
   void use_buffer(std::byte* buffer) { next_buffer_ = buffer; }
-  /// Call after beginning a burst in that buffer whose packets will be read back. Others are written around the cache.
-  void stop_streaming() { streaming_ = false; }
   /// No later packet goes into that buffer.
   void leave_buffer();
 
@@ -59,8 +53,8 @@ class PacketBuilder {
   void add_plain(ConstBytes bytes) { std::memcpy(extend(bytes.size()), bytes.data(), bytes.size()); }
   /// Adds bytes, without a copy if they have a key and that pays. All before them must have been filled in.
   void add(ConstBytes bytes, std::optional<MemoryKey> key);
-  /// Ends the packet with its checksum. Returns it, which is of use only if no piece of it had a key.
-  Bytes end_packet();
+  /// Ends the packet with its checksum.
+  void end_packet();
   /// Ends a packet of plain bytes, and returns it for the caller to seal and then to `mask_header`.
   Bytes end_plain_packet();
   /// Masks the packet that has just ended, if its departure asks for that.
@@ -96,6 +90,8 @@ class PacketBuilder {
   };
 
   bool joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const;
+  /// Whether the burst is in a buffer of the provider's, which is written around the cache.
+  bool streaming() const { return stage_ != staging_.get(); }
   bool has_room_for_burst();
   void begin_burst(const paths::Departure& departure, std::size_t packet_bytes);
   void start_packet(const paths::Departure& departure);
@@ -112,7 +108,6 @@ class PacketBuilder {
   AlignedBytes staging_;
   MemoryKey staging_key_{};
   std::byte* next_buffer_ = nullptr;
-  bool streaming_ = false;
   std::byte* stage_ = staging_.get();   ///< The ring, or the provider's buffer.
   std::size_t ring_head_ = 0;           ///< Keeps `head_` while that counts in the provider's buffer.
   std::size_t head_ = 0;                ///< Where the next staged byte goes.

@@ -27,8 +27,6 @@ Transmission::Transmission(SharedState& shared, ActiveSession& active, Time now)
       ack_bytes_(active.in.ack_bytes()) {}
 
 bool Transmission::run(std::size_t most_packets) {
-  // A full turn leaves room in its burst for the parity packet.
-  if (!may_protect(most_packets) && most_packets != 0 && may_protect(most_packets - 1)) --most_packets;
   fill_stream(most_packets == 0 ? 0 : most_packets * payload_ - std::min(ack_bytes_, payload_ / 2));
   // Only an acknowledgement frees records.
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.request_immediate_ack();
@@ -137,36 +135,14 @@ void Transmission::borrow_send_buffer() {
   shared_.packet_builder.use_buffer(out_.stream.last()->send_buffer);
 }
 
-bool Transmission::may_protect(std::size_t packets) const {
-  const std::size_t burst_packets =
-      std::min(shared_.packet_builder.limits().burst_packets, wire::ParityEncoder::kMostMembers);
-  return active_.peer_wants_parity && packets >= ForwardErrorCorrection::kLeastPackets && packets < burst_packets;
-}
-
-void Transmission::begin_parity() {
-  // On the way to a relay the members' headers are masked, and the parity packet would give them away.
-  if (departure_.mask_key != nullptr) return;
-  if (jammed_ || !may_protect((out_.stream.end() - out_.sent() + payload_ - 1) / payload_)) return;
-  PacketBuilder& packet_builder = shared_.packet_builder;
-  packet_builder.end_burst();  // All must share one burst, or the parity packet could leave unfinished.
-  jammed_ = !packet_builder.begin_packet(departure_, active_.packet_bytes);
-  if (jammed_) return;
-  packet_builder.stop_streaming();
-  packet_builder.extend(active_.packet_bytes - departure_.envelope.size());
-  parity_.emplace(packet_builder.end_plain_packet());
-  ++shared_.statistics.parity_packets;
-}
-
 void Transmission::send_new_data() {
   borrow_send_buffer();
-  begin_parity();
   while (out_.sent() < out_.stream.end()) {
     const wire::Range range{out_.sent(), std::min(out_.stream.end(), out_.sent() + payload_)};
     const bool ends_turn = range.end == out_.stream.end() && range.size() + ack_bytes_ <= payload_;
     if (!send_packet(range, Carries::new_data, ends_turn)) return;
     sent_new_data_ = true;
   }
-  parity_.reset();
 }
 
 void Transmission::send_lone_ack() {
@@ -205,19 +181,17 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
                       .has_ack = with_ack,
                       .retransmission = carries == Carries::retransmission});
   if (with_ack) add_ack(range.begin, carries);
-  const Bytes packet = shared_.cipher ? end_encrypted(range, with_ack) : end_checksummed(range);
-  if (parity_) parity_->add(packet);
+  shared_.cipher ? end_encrypted(range, with_ack) : end_checksummed(range);
   return true;
 }
 
-Bytes Transmission::end_checksummed(wire::Range range) {
-  out_.stream.read(range, [&](ConstBytes bytes, std::optional<MemoryKey> key) {
-    shared_.packet_builder.add(bytes, parity_ ? std::nullopt : key);
-  });
-  return shared_.packet_builder.end_packet();
+void Transmission::end_checksummed(wire::Range range) {
+  out_.stream.read(range,
+                   [&](ConstBytes bytes, std::optional<MemoryKey> key) { shared_.packet_builder.add(bytes, key); });
+  shared_.packet_builder.end_packet();
 }
 
-Bytes Transmission::end_encrypted(wire::Range range, bool with_ack) {
+void Transmission::end_encrypted(wire::Range range, bool with_ack) {
   PacketBuilder& packet_builder = shared_.packet_builder;
   // Nearly every packet of a large message is one piece of it and nothing else. The cipher then does the copying.
   const std::byte* body = nullptr;
@@ -230,15 +204,12 @@ Bytes Transmission::end_encrypted(wire::Range range, bool with_ack) {
   const Bytes packet = packet_builder.end_plain_packet();
   shared_.cipher->encrypt(shared_.sessions.outgoing_key(*active_.session), active_.next_packet_number++, packet, body);
   packet_builder.mask_header();
-  return packet;
 }
 
 void Transmission::add_ack(wire::Offset offset, Carries carries) {
   const bool padded = carries == Carries::padding;
   wire::AckFrame ack;
   ack.probe_gap = shared_.liveness.contract().advertised_gap();
-  ack.wants_parity = ForwardErrorCorrection::wanted(shared_.congestion.random_loss(), shared_.network.min_rtt,
-                                                    shared_.grants.incast());
   ack.padded_probe = padded && std::exchange(active_.owes_padded_probe, false);
   ack.padded_answer = padded && std::exchange(active_.owes_padded_answer, false);
   end_.has_data = packets_ > 1 || offset != out_.sent();

@@ -33,17 +33,13 @@ class Transmission {
   /// Has a large burst built where the provider need not copy it.
   void borrow_send_buffer();
   void send_new_data();
-  /// Whether the peer and the provider allow a parity packet in a burst of so many others.
-  bool may_protect(std::size_t packets) const;
-  /// Starts the burst of new data with a parity packet, if that pays. Its members fill it in.
-  void begin_parity();
   void send_lone_ack();
   void send_padded_ack();
   /// False if the packet builder is full.
   bool send_packet(wire::Range range, Carries carries, bool with_ack);
-  // Each adds the stream bytes to the packet, and returns it as it will travel.
-  Bytes end_checksummed(wire::Range range);
-  Bytes end_encrypted(wire::Range range, bool with_ack);
+  // Each adds the stream bytes to the packet, and seals it.
+  void end_checksummed(wire::Range range);
+  void end_encrypted(wire::Range range, bool with_ack);
   void add_ack(wire::Offset offset, Carries carries);
 
   SharedState& shared_;
@@ -58,7 +54,6 @@ class Transmission {
   std::size_t packets_ = 0;
   TurnEnd end_;
   wire::AckRequest ack_request_ = wire::AckRequest::nothing;
-  std::optional<wire::ParityEncoder> parity_;
   bool sent_retransmission_ = false;
   bool sent_new_data_ = false;
   bool sent_ack_ = false;

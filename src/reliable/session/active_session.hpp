@@ -16,7 +16,6 @@ struct ActiveSession {
   bool final_ack_requested = false;  ///< We are closing, and have asked for its last acknowledgement.
   bool held = false;                 ///< Which list `quick_hook` is in.
   bool heard = false;                ///< A packet of the peer's has arrived since the active session was lent.
-  bool peer_wants_parity = false;
   Session* session = nullptr;
   SessionIds ids;  ///< Kept here, because each costs a keyed hash.
 

@@ -47,10 +47,6 @@ void Handshake::time_repeat(ActiveSession& active, Time now) {
 
 void Handshake::take(const Address& from, ConstBytes packet, Time now) {
   Statistics& statistics = shared_.statistics;
-  if (packet.size() >= wire::Header::kBytes && wire::kind_of(packet) == Kind::parity) {
-    ++statistics.dropped_no_session;
-    return;
-  }
   if (packet.size() < wire::kPrefixBytes || wire::kind_of(packet) > Kind::auth_reject) {
     ++statistics.dropped_malformed;
     return;

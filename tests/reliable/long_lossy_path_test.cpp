@@ -6,7 +6,7 @@ namespace {
 constexpr std::uint64_t kBytes = 20 << 20;
 
 /// The parameter says whether to encrypt.
-struct ForwardErrorCorrection : ::testing::TestWithParam<bool> {
+struct LongLossyPath : ::testing::TestWithParam<bool> {
   void transfer() {
     a.send_to(b, kBytes);
     ASSERT_TRUE(wire.run(a, b, 20s, [&] { return b.received == kBytes; }));
@@ -17,26 +17,13 @@ struct ForwardErrorCorrection : ::testing::TestWithParam<bool> {
   Random random{1};
 };
 
-TEST_P(ForwardErrorCorrection, ACleanPathCarriesNoParity) {
-  transfer();
-  EXPECT_EQ(a.statistics.parity_packets, 0U);
-}
-
-TEST_P(ForwardErrorCorrection, AShortRoundTripMakesRetransmissionCheaper) {
-  wire.state = [&](const Side&, Packet&) { return random.chance(0.01) ? std::nullopt : std::optional(5us); };
-  transfer();
-  EXPECT_EQ(a.statistics.parity_packets, 0U);
-}
-
-TEST_P(ForwardErrorCorrection, RandomLossIsMendedFromParityWithoutHarmToTheStream) {
+TEST_P(LongLossyPath, RandomLossIsMendedWithoutHarmToTheStream) {
   wire.state = [&](const Side&, Packet&) { return random.chance(0.01) ? std::nullopt : std::optional(200us); };
   transfer();
-  EXPECT_GT(b.statistics.packets_rebuilt, 40U);
-  EXPECT_LT(a.statistics.parity_packets, a.statistics.packets_sent / 20);
   EXPECT_EQ(b.statistics.dropped_corrupt + b.statistics.dropped_malformed, 0U);
 }
 
-TEST_P(ForwardErrorCorrection, DuplicatesAndDamageAmidLossNeverYieldWrongBytes) {
+TEST_P(LongLossyPath, DuplicatesAndDamageAmidLossNeverYieldWrongBytes) {
   wire.state = [&](const Side& from, Packet& packet) -> std::optional<Duration> {
     if (random.chance(0.03)) return std::nullopt;
     if (random.chance(0.01)) packet[random.below(packet.size())] ^= std::byte{4};
@@ -44,10 +31,9 @@ TEST_P(ForwardErrorCorrection, DuplicatesAndDamageAmidLossNeverYieldWrongBytes) 
   };
   wire.copies = [&] { return random.chance(0.02) ? 2 : 1; };
   transfer();
-  EXPECT_GT(a.statistics.parity_packets, 0U);
 }
 
-INSTANTIATE_TEST_SUITE_P(PlainAndEncrypted, ForwardErrorCorrection, ::testing::Bool());
+INSTANTIATE_TEST_SUITE_P(PlainAndEncrypted, LongLossyPath, ::testing::Bool());
 
 }  // namespace
 }  // namespace sennit::reliable::testing
