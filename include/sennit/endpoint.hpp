@@ -26,7 +26,7 @@ struct EndpointOptions {
   /// Every address that is used was bound before it was inserted. So if nothing listens there, the peer has exited, and
   /// operations fail at once. Otherwise a peer that was never met has the peer timeout in which to start.
   bool peers_have_started = false;
-  /// Only endpoints of the same epoch talk to each other. Any other is refused, as if it held another key.
+  /// Only endpoints of the same epoch talk to each other. To any other they are silent. See `successor`.
   std::uint32_t epoch = 0;
 };
 
@@ -150,9 +150,16 @@ class SENNIT_API Endpoint {
   CloseReport close(Duration linger = std::chrono::seconds(10));
   /// Closes at once, as a crash would. Everything that is pending fails with `reason`, and so does every later call.
   void abort(Errc reason = Errc::closed);
+  /// As `abort`, but the address stays bound, on every adapter, until `successor` takes it or this is destroyed.
+  void end_epoch(Errc reason = Errc::revoked);
+  /// Ends this endpoint's epoch, and returns an endpoint of a later one that has its sockets and nothing else of it. If
+  /// it throws `Error`, the sockets stay here for another try. An endpoint that was closed or aborted has given its
+  /// address up, so its successor has to bind that again.
+  [[nodiscard]] Endpoint successor(AddressVector& peers, CompletionQueue& queue, std::uint32_t epoch);
 
  private:
   friend fabric::Access;
+  explicit Endpoint(std::shared_ptr<fabric::EndpointState> state);
   std::shared_ptr<fabric::EndpointState> state_;
 };
 

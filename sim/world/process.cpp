@@ -35,6 +35,7 @@ reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDi
   for (std::byte& byte : incarnation) byte = std::byte(world.random.next());
   options.incarnation_secret = Secret(incarnation);
   options.directory = &directory;
+  options.epoch = process.epoch;
   options.job_key =
       Secret::from_text(process.epoch == 0 ? "the simulated job" : fmt::format("epoch {}", process.epoch));
   return options;

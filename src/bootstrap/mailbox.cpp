@@ -10,10 +10,13 @@ constexpr Duration kLingerAfterFailure = std::chrono::milliseconds(500);
 
 }  // namespace
 
-Mailbox::Mailbox(Domain& domain, const Address& address, std::uint32_t epoch)
+Mailbox::Mailbox(Domain& domain, const Address& address)
     : peers_(domain),
       queue_(domain),
-      endpoint_(domain, peers_, queue_, {.address = address, .peers_have_started = true, .epoch = epoch}) {}
+      endpoint_(domain, peers_, queue_, {.address = address, .peers_have_started = true}) {}
+
+Mailbox::Mailbox(Domain& domain, Mailbox& predecessor, std::uint32_t epoch)
+    : peers_(domain), queue_(domain), endpoint_(predecessor.endpoint_.successor(peers_, queue_, epoch)) {}
 
 Mailbox::~Mailbox() {
   while (const auto completion = queue_.next(Duration::zero())) complete(*completion);

@@ -30,7 +30,9 @@ struct TransferResult {
 /// from them, as by an exception.
 class Mailbox {
  public:
-  Mailbox(Domain& domain, const Address& address, std::uint32_t epoch = 0);
+  Mailbox(Domain& domain, const Address& address);
+  /// Takes the other's sockets over, as `Endpoint::successor` does.
+  Mailbox(Domain& domain, Mailbox& predecessor, std::uint32_t epoch);
   ~Mailbox();
 
   Address address() const { return endpoint_.address(); }

@@ -42,10 +42,9 @@ Recovery difference(const View& before, const View& after) {
 
 Survival::Survival(JobState& job)
     : job_(job),
-      control_port_(job.control->address().port),
       monitor_(job.fabric, {.slot = job.rank,
                             .slots = job.size,
-                            .rank_address = {job.address, control_port_},
+                            .rank_address = {job.address, job.control->address().port},
                             .root = job.size > 1 ? std::optional(job.root) : std::nullopt,
                             .on_revoked = [this](std::uint32_t epoch) {
                               try {
@@ -57,10 +56,7 @@ Survival::Survival(JobState& job)
 
 void Survival::join(const JoinWait& wait) {
   const bool founder = register_rank(wait);
-  {
-    const std::scoped_lock lock(mutex_);
-    joined_ = true;
-  }
+  joined_ = true;
   if (!founder) await_admission(wait);
   enter_epoch();
 }
@@ -128,22 +124,7 @@ void Survival::await_admission(const JoinWait& wait) {
 }
 
 void Survival::prepare(std::uint32_t epoch) {
-  const std::scoped_lock lock(mutex_);
-  if (!joined_ || (next_ ? next_->epoch : open_epoch_) >= epoch) return;
-  // So that a thread that waits on the queue with nothing pending, as for remote writes, is told too.
-  (void)job_.endpoint.receive(kAnyPeer, ~Tag{0}, {});
-  job_.endpoint.abort(Errc::revoked);
-  job_.control->endpoint().abort(Errc::revoked);
-  if (next_) {
-    next_->endpoint.abort();
-    next_->control->endpoint().abort();
-    next_.reset();
-  }
-  AddressVector peers(job_.domain);
-  Endpoint endpoint(job_.domain, peers, job_.queue,
-                    {.address = job_.address, .peers_have_started = true, .epoch = epoch});
-  auto control = std::make_unique<Mailbox>(job_.domain, Address{job_.address.ip, control_port_}, epoch);
-  next_ = {epoch, std::move(peers), std::move(endpoint), std::move(control)};
+  if (joined_) endpoints_.prepare(epoch);
 }
 
 void Survival::discard_completions() {
@@ -157,18 +138,7 @@ void Survival::enter_epoch() {
     slot = membership.self().slot;
   });
   if (job_.collectives) job_.collectives->close();
-  if (view_.epoch != 0) {
-    const std::scoped_lock lock(mutex_);
-    job_.peers = AddressVector(job_.domain);
-    // If this epoch is over already, the aborted endpoints stay, and the application finds that out from them.
-    if (next_ && next_->epoch == view_.epoch) {
-      job_.endpoint = std::move(next_->endpoint);
-      job_.peers = std::move(next_->peers);
-      job_.control = std::move(next_->control);
-      open_epoch_ = view_.epoch;
-      next_.reset();
-    }
-  }
+  if (view_.epoch != 0) endpoints_.enter(view_.epoch);
   job_.rank = static_cast<Rank>(view_.position_of(slot));
   job_.size = static_cast<std::uint32_t>(view_.members.size());
   std::vector<Address> controls;

@@ -1,13 +1,15 @@
 // The application's side of a job that survives failures: joining, `revoke`, `recover` and `finish`.
 //
-// An epoch is the lifetime of two endpoints, the application's and the collectives'. Revoking it aborts both, which
-// ends every operation whoever it waits for, and opens those of the next epoch on the same ports. Endpoints of
-// different epochs refuse each other. So nothing from before a recovery can match, land or be applied after it, and
+// An epoch is the lifetime of two endpoints, the application's and the collectives'. Revoking it ends both, and
+// hands their sockets to those of the next epoch (see epoch_endpoints.hpp). Endpoints of different epochs do not answer
+// each other. So nothing from before a recovery can match, land or be applied after it, and
 // neither the messaging layer nor the collectives need to know of epochs. ULFM's MPI_Comm_revoke and MPI_Comm_shrink
 // are the model.
 #pragma once
 
-#include "bootstrap/job_state.hpp"
+#include <atomic>
+
+#include "bootstrap/epoch_endpoints.hpp"
 #include "bootstrap/join_wait.hpp"
 #include "bootstrap/monitor.hpp"
 #include "sennit/job.hpp"
@@ -29,13 +31,6 @@ class Survival {
   std::uint32_t epoch() const { return view_.epoch; }
 
  private:
-  struct Endpoints {
-    std::uint32_t epoch;
-    AddressVector peers;
-    Endpoint endpoint;
-    std::unique_ptr<Mailbox> control;
-  };
-
   /// Returns whether this process is among those that the job starts with.
   bool register_rank(const JoinWait& wait);
   void await_admission(const JoinWait& wait);
@@ -48,13 +43,9 @@ class Survival {
   void throw_unless_member();
 
   JobState& job_;
-  const std::uint16_t control_port_;
-  recovery::View view_;  ///< As the application knows it.
-
-  std::mutex mutex_;  ///< Over the job's two endpoint handles and the three members below.
-  bool joined_ = false;
-  std::uint32_t open_epoch_ = 0;
-  std::optional<Endpoints> next_;
+  recovery::View view_;               ///< As the application knows it.
+  std::atomic<bool> joined_ = false;  ///< Until then, the control endpoint is needed for registering.
+  EpochEndpoints endpoints_{job_};
 
   Monitor monitor_;  ///< Last, because its thread uses the rest.
 };

@@ -16,6 +16,8 @@ Endpoint::Endpoint(Domain& domain, AddressVector& peers, CompletionQueue& queue,
   enable(peers, {.send_queue = &queue, .receive_queue = &queue});
 }
 
+Endpoint::Endpoint(std::shared_ptr<fabric::EndpointState> state) : state_(std::move(state)) {}
+
 void Endpoint::enable(AddressVector& peers, const Bindings& bindings) {
   fabric::setting_up([&] { state_->enable(Access::state(peers), bindings); });
 }
@@ -96,6 +98,13 @@ Inspection Endpoint::inspect() const {
 }
 
 void Endpoint::abort(Errc reason) { state_->abort(reason == Errc::ok ? Errc::closed : reason); }
+
+void Endpoint::end_epoch(Errc reason) { state_->end_epoch(reason == Errc::ok ? Errc::revoked : reason); }
+
+Endpoint Endpoint::successor(AddressVector& peers, CompletionQueue& queue, std::uint32_t epoch) {
+  return Endpoint(fabric::setting_up(
+      [&] { return state_->successor(Access::state(peers), {.send_queue = &queue, .receive_queue = &queue}, epoch); }));
+}
 
 CloseReport Endpoint::close(Duration linger) { return state_->close(linger); }
 

@@ -5,10 +5,17 @@ namespace sennit::fabric {
 EndpointState::EndpointState(std::shared_ptr<DomainState> owner, const EndpointOptions& options)
     : InDomain(std::move(owner)), port_(*domain().fabric, options) {}
 
+EndpointState::EndpointState(const EndpointState& predecessor, std::uint32_t epoch)
+    : InDomain(predecessor.shared_domain()), port_(*domain().fabric, predecessor.port_, epoch) {}
+
 EndpointState::~EndpointState() { close(kForever); }
 
 void EndpointState::enable(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings) {
   const auto locked = lock();
+  start(std::move(peers), bindings);
+}
+
+void EndpointState::start(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings) {
   if (stack_ || closed_unused_) throw Error(Errc::invalid_argument, "the endpoint was enabled or closed before");
   if (&peers->domain() != &domain()) {
     throw Error(Errc::invalid_argument, "an endpoint's address vector must belong to its own domain");
@@ -79,9 +86,35 @@ Inspection EndpointState::inspect() {
 
 void EndpointState::abort(Errc reason) {
   const auto locked = lock();
+  stop(reason);
+}
+
+void EndpointState::stop(Errc reason) {
   if (stack_) return stack_->stop(reason);
   closed_unused_ = true;
   port_.release();
+}
+
+void EndpointState::end_epoch(Errc reason) {
+  const auto locked = lock();
+  port_.keep_sockets();
+  stop(reason);
+}
+
+std::shared_ptr<EndpointState> EndpointState::successor(const std::shared_ptr<AddressVectorState>& peers,
+                                                        const Bindings& bindings, std::uint32_t epoch) {
+  if (epoch <= port_.epoch()) throw Error(Errc::invalid_argument, "an endpoint's successor needs a later epoch");
+  end_epoch(Errc::revoked);
+  auto next = std::make_shared<EndpointState>(*this, epoch);
+  const auto locked = lock();
+  next->port_.take_sockets(port_);
+  try {
+    next->start(peers, bindings);
+  } catch (...) {
+    port_.take_sockets(next->port_);  // For another try.
+    throw;
+  }
+  return next;
 }
 
 CloseReport EndpointState::close(Duration linger) {

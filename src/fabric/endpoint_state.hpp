@@ -16,6 +16,8 @@ namespace sennit::fabric {
 class EndpointState : public InDomain {
  public:
   EndpointState(std::shared_ptr<DomainState> owner, const EndpointOptions& options);
+  /// For `successor` alone.
+  EndpointState(const EndpointState& predecessor, std::uint32_t epoch);
   ~EndpointState();
 
   void enable(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
@@ -70,11 +72,16 @@ class EndpointState : public InDomain {
   Inspection inspect();
   CloseReport close(Duration linger);
   void abort(Errc reason);
+  void end_epoch(Errc reason);
+  std::shared_ptr<EndpointState> successor(const std::shared_ptr<AddressVectorState>& peers, const Bindings& bindings,
+                                           std::uint32_t epoch);
 
  private:
   static bool more_follows(const SendOptions& options) { return options.more; }
   static bool more_follows(const ReceiveOptions& /*options*/) { return false; }
 
+  void start(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
+  void stop(Errc reason);
   Errc health() const {
     if (stack_) return stack_->health();
     return closed_unused_ ? Errc::closed : Errc::invalid_argument;

@@ -1,7 +1,6 @@
 #include "fabric/port.hpp"
 
-#include "providers/loss/injected_loss.hpp"
-#include "providers/multi_adapter/multi_adapter.hpp"
+#include "providers/udp/interface.hpp"
 
 namespace sennit::fabric {
 namespace {
@@ -18,28 +17,51 @@ std::vector<std::string> interfaces_for(const Settings& settings, const std::opt
   return interfaces;
 }
 
+Secret key_of(const FabricState& fabric, std::uint32_t epoch) {
+  return epoch == 0 ? fabric.key() : Secret(fabric.key().sign("sennit epoch 1", {bytes_of(epoch)}));
+}
+
 }  // namespace
 
 Port::Port(const FabricState& fabric, const EndpointOptions& options)
     : selection_(fabric.select()),
       peers_have_started_(options.peers_have_started),
-      key_(options.epoch == 0 ? fabric.key() : Secret(fabric.key().sign("sennit epoch 1", {bytes_of(options.epoch)}))),
-      settings_(fabric.settings()) {
-  const std::vector<std::string> interfaces = interfaces_for(settings_, options.address);
-  settings_.interface = interfaces.front();
+      epoch_(options.epoch),
+      key_(key_of(fabric, epoch_)),
+      settings_(fabric.settings()),
+      interfaces_(interfaces_for(settings_, options.address)) {
+  settings_.interface = interfaces_.front();
   if (options.address) settings_.port = options.address->port;
-  if (!selection_.datagrams) {
-    address_ = placeholder_.emplace(settings_).address();
-    return;
-  }
-  provider_ = with_injected_loss(open_adapters(selection_.datagrams->open, settings_, interfaces),
-                                 settings_.inject_loss, unguessable_number());
-  address_ = provider_->address();
+  sockets_ = std::make_unique<Sockets>(selection_, settings_, interfaces_);
+  address_ = sockets_->address();
+}
+
+Port::Port(const FabricState& fabric, const Port& predecessor, std::uint32_t epoch)
+    : selection_(predecessor.selection_),
+      peers_have_started_(predecessor.peers_have_started_),
+      epoch_(epoch),
+      key_(key_of(fabric, epoch_)),
+      settings_(predecessor.settings_),
+      interfaces_(predecessor.interfaces_),
+      address_(predecessor.address_) {
+  settings_.interface = interfaces_.front() = udp::host_text(address_);
+  settings_.port = address_.port;
+}
+
+ProviderDrops Port::drops() const {
+  const ProviderDrops all = provider()->drops();
+  return {all.by_kernel - earlier_drops_.by_kernel, all.by_adapter - earlier_drops_.by_adapter};
 }
 
 void Port::release() {
-  provider_.reset();
-  placeholder_.reset();
+  if (!kept_) sockets_.reset();
+}
+
+void Port::keep_sockets() { kept_ = sockets_ && sockets_->finish_sends(settings_.peer_timeout); }
+
+void Port::take_sockets(Port& from) {
+  sockets_ = from.sockets_ ? std::move(from.sockets_) : std::make_unique<Sockets>(selection_, settings_, interfaces_);
+  if (provider() != nullptr) earlier_drops_ = provider()->drops();
 }
 
 }  // namespace sennit::fabric

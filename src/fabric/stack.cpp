@@ -48,8 +48,8 @@ void Stack::log_state(std::string_view state) const noexcept try {
 }
 
 void Stack::count_drops() {
-  if (port_.provider() == nullptr) return;
-  const ProviderDrops drops = port_.provider()->drops();
+  if (!datagrams_) return;
+  const ProviderDrops drops = port_.drops();
   statistics_.dropped_by_kernel = drops.by_kernel;
   statistics_.dropped_by_adapter = drops.by_adapter;
 }
@@ -60,9 +60,11 @@ std::string Stack::name_of(PeerIndex peer) const {
 }
 
 void Stack::open_shm() {
-  shm_ = shm::make_transport(port_.address(), router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
-                             port_.key());
-  if (shm_) return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
+  if (const shm::Listener* listener = port_.listener()) {
+    shm_ = shm::make_transport(*listener, router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
+                               port_.key(), port_.epoch());
+    return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
+  }
   if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
   throw Error(Errc::system, fmt::format("another process listens in shared memory as {}; choose another port",
                                         port_.address().to_string()));
@@ -77,6 +79,7 @@ void Stack::open_datagrams() {
                                   .job_key = port_.key(),
                                   .incarnation_secret = Secret::generate(),
                                   .peers_have_started = port_.peers_have_started(),
+                                  .epoch = port_.epoch(),
                                   .open_shared_liveness = [this] { return open_shared_liveness(); },
                                   .observer = &observer_,
                                   .directory = peers_.get(),

@@ -26,6 +26,7 @@ struct Options {
   /// Fresh for each incarnation. The incarnation, the session ids and all jitter follow from it.
   Secret incarnation_secret;
   bool peers_have_started = false;  ///< As in `EndpointOptions`.
+  std::uint32_t epoch = 0;          ///< As in `EndpointOptions`. `job_key` is this epoch's.
   /// Where each session's stream starts counting. The simulator starts near the end, to see the wrap.
   std::uint64_t first_offset = 0;
   /// Bounds the working state, whatever the number of peers: so many senders may wait here for a grant, and a quarter

@@ -8,12 +8,14 @@
 namespace sennit::wire {
 namespace {
 
-constexpr std::size_t kSignatureBytes = 16;
+constexpr std::size_t kEpochBytes = 4, kSignatureBytes = 16;
 constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
 constexpr std::size_t kPaddedInEnvelope = Hello::kPaddedBytes - Envelope::kBytes;
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
 constexpr unsigned kFirstSession = 0x20;
 constexpr unsigned kPadded = 0x40;
+
+bool is_padded(ConstBytes packet) { return packet.size() == Hello::kPaddedBytes || packet.size() == kPaddedInEnvelope; }
 
 // The version is part of what is signed, so a hello of another version is refused.
 Digest signature_of(ConstBytes packet, const Secret& job_key) {
@@ -36,14 +38,15 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
       .put<kTimestampBytes>(hello.echo_timestamp)
       .put(hello.from)
       .put(hello.to)
-      .put<2>(hello.packet_bytes);
+      .put<2>(hello.packet_bytes)
+      .put<kEpochBytes>(hello.epoch);
   std::copy_n(signature_of(packet, job_key).begin(), kSignatureBytes, &packet[kSignedEnd]);
   add_checksum(packet);
   return packet;
 }
 
 std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
-  const bool padded = packet.size() == Hello::kPaddedBytes || packet.size() == kPaddedInEnvelope;
+  const bool padded = is_padded(packet);
   if (packet.size() != Hello::kBytes && !padded) return std::nullopt;
   const Digest expected = signature_of(packet, job_key);
   if (!same_signature(packet.subspan(kSignedEnd, kSignatureBytes), std::span(expected).first(kSignatureBytes)))
@@ -65,7 +68,13 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.from = reader.get_address();
   hello.to = reader.get_address();
   hello.packet_bytes = static_cast<std::uint16_t>(reader.get<2>());
+  hello.epoch = static_cast<std::uint32_t>(reader.get<kEpochBytes>());
   return hello;
+}
+
+std::optional<std::uint32_t> claimed_epoch(ConstBytes packet) {
+  if (packet.size() != Hello::kBytes && !is_padded(packet)) return std::nullopt;
+  return static_cast<std::uint32_t>(Reader(&packet[kSignedEnd - kEpochBytes]).get<kEpochBytes>());
 }
 
 }  // namespace sennit::wire

@@ -12,7 +12,7 @@
 namespace sennit::wire {
 
 struct Hello {
-  static constexpr std::size_t kBytes = 101;
+  static constexpr std::size_t kBytes = 105;
   /// With zeros after it, up to the least size in which data can travel.
   static constexpr std::size_t kPaddedBytes = 512;
 
@@ -25,6 +25,7 @@ struct Hello {
   Address from;
   Address to;
   std::uint16_t packet_bytes = 0;  ///< The largest that the sender can take.
+  std::uint32_t epoch = 0;         ///< The job's, as in `EndpointOptions`. Each has a key of its own.
   bool encrypted = false;
   bool first_session = false;  ///< The sender has held no other session with the incarnation that it is answering.
   bool padded = false;
@@ -36,5 +37,7 @@ struct Hello {
 std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_envelope = false);
 /// Nothing, unless the packet is a hello of this version signed with this key. Its timestamps stay short.
 std::optional<Hello> verify(ConstBytes packet, const Secret& job_key);
+/// The epoch that a hello claims, which can be read without its key. Nothing if the packet has not the size of a hello.
+std::optional<std::uint32_t> claimed_epoch(ConstBytes packet);
 
 }  // namespace sennit::wire

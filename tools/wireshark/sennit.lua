@@ -3,7 +3,7 @@
 
 local sennit = Proto("sennit", "Sennit")
 
-local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 30, 101, 24
+local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 30, 105, 24
 local PADDED_BYTES, SIGNATURE_BYTES, ENVELOPE_BYTES = 512, 16, 61
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
 local SESSION, HELLO, ENVELOPE = 0, 1, 8
@@ -15,7 +15,7 @@ local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "ackn
 
 -- A layout lists fields as name:bytes. One with a question mark is there only with immediate data.
 local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 from:16 from_port:2 to:16 to_port:2 "
-  .. "packet_bytes:2"
+  .. "packet_bytes:2 epoch:4"
 local ENVELOPE_LAYOUT = "step:1 flows:1 source:16 source_port:2 via:16 via_port:2 timestamp:5 echo:5"
 local HEADER_LAYOUT = "offset:6 timestamp:5"
 local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 ahead:3 backlog:4 probe_gap_ms:2"

@@ -20,7 +20,8 @@ constexpr std::size_t kMostConnections = 96;
 constexpr std::ptrdiff_t kMostUnauthenticated = 16;
 // When connections are scarce, one that has taken this long gives way, so that paused peers cannot hold them all.
 constexpr Duration kEvictableAfter = 1s;
-// The gap doubles while handshake messages are held up, or a thousand processes would spend their cores on trying.
+// The gap doubles while handshakes are held up or turned away, or a thousand processes would spend their cores on
+// trying.
 constexpr Duration kShortestRetryGap = 4ms, kLongestRetryGap = 128ms;
 // A peer that is running answers within this time.
 constexpr Duration kPromptAnswer = 200us;
@@ -33,17 +34,16 @@ bool set_events(const FileDescriptor& events, int operation, const FileDescripto
 
 }  // namespace
 
-ConnectionManager::ConnectionManager(const Identity& self, FileDescriptor listener, const FileDescriptor& doorbell,
-                                     PeerTable& peers, Owner& owner)
+ConnectionManager::ConnectionManager(const Identity& self, const FileDescriptor& listener,
+                                     const FileDescriptor& doorbell, PeerTable& peers, Owner& owner)
     : self_(self),
       peers_(peers),
       owner_(owner),
-      listener_(std::move(listener)),
+      listener_(listener),
       events_(own_or_throw(epoll_create1(EPOLL_CLOEXEC), "create an event set")),
       random_(static_cast<std::uint64_t>(self.incarnation)),
       retry_gap_(kShortestRetryGap) {
-  allow_files(listener_, false);
-  if (::listen(listener_.get(), SOMAXCONN) != 0 || !set_events(events_, EPOLL_CTL_ADD, listener_, EPOLLIN) ||
+  if (!set_events(events_, EPOLL_CTL_ADD, listener_, EPOLLIN) ||
       !set_events(events_, EPOLL_CTL_ADD, doorbell, EPOLLIN)) {
     throw_system_error("listen on a unix socket");
   }
@@ -64,7 +64,8 @@ void ConnectionManager::retry_due(Time now) {
   next_round_ = kNever;
   if (muted_) mute_listener(false);
   const bool held_up = !resume(incoming_, now) || !resume(outgoing_, now);
-  retry_gap_ = held_up ? std::min(2 * retry_gap_, kLongestRetryGap) : kShortestRetryGap;
+  const bool in_vain = std::exchange(turned_away_, false) || held_up;
+  retry_gap_ = in_vain ? std::min(2 * retry_gap_, kLongestRetryGap) : kShortestRetryGap;
   if (!queue_.empty() && outgoing_.size() == kMostConnections && now - outgoing_.front().since > kEvictableAfter) {
     outgoing_.front().handshake.stop_listening();  // It now reads as broken, unless it was accepted just in time.
   }
@@ -175,6 +176,7 @@ bool ConnectionManager::advance(Connection& connection, Time now) {
   } else if (!server) {
     close(connection);
   } else if (step == Handshake::Step::broken) {
+    turned_away_ = true;
     reconnect_later(*server, now);
   } else {
     fail(*server, step == Handshake::Step::other_version ? Errc::version_mismatch : reason);

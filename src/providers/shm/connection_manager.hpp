@@ -29,8 +29,8 @@ class ConnectionManager {
   };
 
   /// `doorbell` is only watched, so that one descriptor tells of everything. Throws `Error`.
-  ConnectionManager(const Identity& self, FileDescriptor listener, const FileDescriptor& doorbell, PeerTable& peers,
-                    Owner& owner);
+  ConnectionManager(const Identity& self, const FileDescriptor& listener, const FileDescriptor& doorbell,
+                    PeerTable& peers, Owner& owner);
 
   void connect(PeerIndex peer);
   void cancel(PeerIndex peer);
@@ -71,7 +71,7 @@ class ConnectionManager {
   const Identity& self_;
   PeerTable& peers_;
   Owner& owner_;
-  UntrustedSocket listener_;
+  const FileDescriptor& listener_;
   FileDescriptor events_;
   Random random_;
   Duration retry_gap_;
@@ -82,6 +82,7 @@ class ConnectionManager {
   Time next_round_ = kNever;
   Time expecting_until_{};
   bool muted_ = false;
+  bool turned_away_ = false;  ///< Whether a connection of ours has broken since the last round.
 };
 
 }  // namespace sennit::shm

@@ -43,6 +43,9 @@ Handshake::Step Handshake::advance() {
   const Arrival arrival = peek_message(socket_, bytes_of(message), has_files);
   if (arrival == Arrival::nothing_yet && held_up_) return session_file_ ? offer() : Step::offered;
   if (arrival != Arrival::message) return arrival == Arrival::broken ? Step::broken : Step::waiting;
+  // One of us has yet to hear of a recovery. The client tries again, until it is let in or its own epoch ends.
+  const bool is_hello = message.version == kVersion && message.kind == Kind::hello;
+  if (is_hello && message.epoch != static_cast<std::uint16_t>(self_.epoch)) return Step::broken;
   if (message.version != kVersion || message.kind != expected_ ||
       !same_signature(message.signature, signature_of(message)) || !sender_matches(message)) {
     // Unsigned and empty: a process without the key gets nothing to guess the key against.
@@ -115,6 +118,7 @@ bool Handshake::sender_matches(const Message& message) const {
 Handshake::Step Handshake::send_message(Kind kind, std::initializer_list<int> files) {
   Message message{.kind = kind,
                   .from = self_.address,
+                  .epoch = static_cast<std::uint16_t>(self_.epoch),
                   .user = geteuid(),
                   .incarnation = self_.incarnation,
                   .nonce = Secret::generate().bytes()};

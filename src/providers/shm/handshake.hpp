@@ -29,6 +29,7 @@ struct Identity {
   Address address;
   Incarnation incarnation;
   Secret key;
+  std::uint32_t epoch;  ///< The job's, which `key` belongs to.
   bool may_attach;
   const FileDescriptor& bitmap_file;
   const FileDescriptor& bounce_pool_file;
@@ -96,7 +97,7 @@ class Handshake {
     std::uint16_t version = kVersion;
     Kind kind{};
     Address from;
-    std::uint16_t unused = 0;
+    std::uint16_t epoch = 0;  ///< Its low bits.
     std::uint64_t user = 0;
     Incarnation incarnation{};
     std::uint64_t incarnation_address =

@@ -40,8 +40,8 @@ FileDescriptor make_marker(const SocketName& name) {
 
 class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionManager::Owner {
  public:
-  ShmTransport(const Address& self, FileDescriptor listener, TransportClient& client, PeerTable& peers,
-               Statistics& statistics, const Settings& settings, const Secret& key,
+  ShmTransport(const Listener& listener, TransportClient& client, PeerTable& peers, Statistics& statistics,
+               const Settings& settings, const Secret& key, std::uint32_t epoch,
                Incarnation incarnation = draw_incarnation())
       : client_(client),
         peers_(peers),
@@ -50,9 +50,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         sweep_interval_(std::min(kSweepInterval, settings.peer_timeout / 2)),
         marker_key_(marker_key(key)),
         doorbell_(incarnation, doorbell_token(key, incarnation)),
-        self_{self, incarnation, key, settings.attach, doorbell_.bitmap_file(), bounce_pool_.file()},
-        connections_(self_, std::move(listener), doorbell_.socket(), peers, *this),
-        marker_(make_marker(SocketName::marker(self, marker_key_, in_user_namespace_))),
+        self_{listener.address(),      incarnation,        key, epoch, settings.attach,
+              doorbell_.bitmap_file(), bounce_pool_.file()},
+        connections_(self_, listener.socket(), doorbell_.socket(), peers, *this),
+        marker_(make_marker(SocketName::marker(listener.address(), marker_key_, in_user_namespace_))),
         liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {}
 
   ~ShmTransport() override {
@@ -425,11 +426,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
 }  // namespace
 
-std::unique_ptr<LocalTransport> make_transport(const Address& self, TransportClient& client, PeerTable& peers,
-                                               Statistics& statistics, const Settings& settings, const Secret& key) {
-  FileDescriptor listener = bind_local_socket(SOCK_SEQPACKET, SocketName::listener(self));
-  if (!listener) return nullptr;
-  return std::make_unique<ShmTransport>(self, std::move(listener), client, peers, statistics, settings, key);
+std::unique_ptr<LocalTransport> make_transport(const Listener& listener, TransportClient& client, PeerTable& peers,
+                                               Statistics& statistics, const Settings& settings, const Secret& key,
+                                               std::uint32_t epoch) {
+  return std::make_unique<ShmTransport>(listener, client, peers, statistics, settings, key, epoch);
 }
 
 std::optional<std::string> obstacle() {

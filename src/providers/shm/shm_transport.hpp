@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/secret.hpp"
+#include "providers/shm/listener.hpp"
 #include "sennit/settings.hpp"
 #include "sennit/statistics.hpp"
 #include "transport/transport.hpp"
@@ -28,11 +29,11 @@ class LocalTransport : public Transport {
   virtual bool watching(PeerIndex peer) const = 0;
 };
 
-/// Listens at `self`, whose port must not be 0. Returns null if that address is taken, so that a caller who chose
-/// the port itself can try another; throws `Error` on other failures. The client, the table and the statistics must
-/// outlive the transport.
-std::unique_ptr<LocalTransport> make_transport(const Address& self, TransportClient& client, PeerTable& peers,
-                                               Statistics& statistics, const Settings& settings, const Secret& key);
+/// `key` is that of `epoch`, which is as in `EndpointOptions`. The listener, the client, the table and the statistics
+/// must outlive the transport. Throws `Error`.
+std::unique_ptr<LocalTransport> make_transport(const Listener& listener, TransportClient& client, PeerTable& peers,
+                                               Statistics& statistics, const Settings& settings, const Secret& key,
+                                               std::uint32_t epoch = 0);
 
 /// Why shared memory cannot work on this machine, or nothing if it can.
 std::optional<std::string> obstacle();

@@ -9,6 +9,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "reliable/send/packet_builder.hpp"
 #include "reliable/send/send_stream.hpp"
@@ -19,6 +20,7 @@ class DeviceBuffers {
  public:
   DeviceBuffers(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client)
       : provider_(provider), packet_builder_(packet_builder), client_(client) {}
+  /// Gives back all that the provider has lent or registered, since it may go on to serve another epoch.
   ~DeviceBuffers();
   DeviceBuffers(const DeviceBuffers&) = delete;
   DeviceBuffers& operator=(const DeviceBuffers&) = delete;
@@ -28,6 +30,8 @@ class DeviceBuffers {
   void deregister_memory(ConstBytes range);
   /// The key under which the device can read this payload in place.
   std::optional<MemoryKey> key_for(ConstBytes payload) const;
+  /// Null if the provider has none. It goes back when the record that holds it is retired.
+  std::byte* borrow_send_buffer();
 
   /// The stream is done with the record. It is `acknowledged` unless its session has ended. The client hears of it once
   /// the device is too.
@@ -48,11 +52,14 @@ class DeviceBuffers {
     std::byte* send_buffer = nullptr;  ///< To be returned, unacknowledged.
   };
 
+  void return_send_buffer(std::byte* buffer, bool acknowledged);
+
   DatagramProvider& provider_;
   const PacketBuilder& packet_builder_;
   TransportClient& client_;
   std::multimap<const std::byte*, Registration> registered_;
   std::deque<Waiting> waiting_;
+  std::vector<std::byte*> borrowed_;
 };
 
 }  // namespace sennit::reliable

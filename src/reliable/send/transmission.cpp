@@ -131,7 +131,7 @@ void Transmission::borrow_send_buffer() {
   if (departure_.mask_key != nullptr) return;
   if (out_.stream.end() - out_.sent() < kLeastBytesInSendBuffer || out_.stream.last()->send_buffer != nullptr) return;
   // All that the burst holds is acknowledged once its last record is.
-  out_.stream.last()->send_buffer = shared_.provider.borrow_send_buffer();
+  out_.stream.last()->send_buffer = shared_.device_buffers.borrow_send_buffer();
   shared_.packet_builder.use_buffer(out_.stream.last()->send_buffer);
 }
 

@@ -69,6 +69,11 @@ void Handshake::take(const Address& from, ConstBytes packet, Time now) {
 }
 
 void Handshake::take_hello(const Address& from, ConstBytes packet, Time now) {
+  // One of us has yet to hear of a recovery, so a refusal would fail what is merely early, or is about to be revoked.
+  if (const auto epoch = wire::claimed_epoch(packet); epoch && *epoch != shared_.options.epoch) {
+    ++shared_.statistics.dropped_stale_hello;
+    return;
+  }
   const auto hello = wire::verify(packet, shared_.options.job_key);
   if (!hello || hello->encrypted != shared_.cipher.has_value()) {
     ++shared_.statistics.dropped_foreign;

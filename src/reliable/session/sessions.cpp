@@ -141,6 +141,7 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
           .from = own_address_,
           .to = peers_.address_of(peer),
           .packet_bytes = static_cast<std::uint16_t>(packet_bytes_),
+          .epoch = options_.epoch,
           .encrypted = options_.settings.encrypt,
           .first_session = open && session.active != nullptr && session.active->first_session};
 }

@@ -20,12 +20,11 @@ Address fresh_address() {
 Station::Station() : Station(Options{}) {}
 
 Station::Station(const Options& options)
-    : address_(options.address),
-      clock_ahead_(options.clock_ahead),
-      transport_(make_transport(address_, *this, peers_, statistics_,
-                                Settings{.peer_timeout = options.peer_timeout, .attach = options.attach},
-                                Secret::from_text(options.key))) {
-  if (!transport_) throw Error(Errc::system, "the address is taken");
+    : address_(options.address), clock_ahead_(options.clock_ahead), listener_(Listener::open(address_)) {
+  if (!listener_) throw Error(Errc::system, "the address is taken");
+  transport_ = make_transport(*listener_, *this, peers_, statistics_,
+                              Settings{.peer_timeout = options.peer_timeout, .attach = options.attach},
+                              Secret::from_text(options.key));
 }
 
 void Station::send(const Address& peer, std::size_t size, int count) {

@@ -74,6 +74,7 @@ class Station : TransportClient {
   PeerTable peers_;
   Statistics statistics_;
   std::map<PeerIndex, Log> logs_;
+  std::optional<Listener> listener_;
   std::unique_ptr<LocalTransport> transport_;
 };
 

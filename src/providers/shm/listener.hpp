@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "providers/shm/local_socket.hpp"
+
+namespace sennit::shm {
+
+/// The socket on which an address is reached through shared memory. Anybody can work its name out and bind it while it
+/// is free, so it belongs to the address and serves the transports of one epoch after another.
+class Listener {
+ public:
+  /// The port must not be 0. Returns nothing if the name is taken, and throws `Error` on other failures.
+  static std::optional<Listener> open(const Address& address);
+
+  const Address& address() const { return address_; }
+  const FileDescriptor& socket() const { return socket_; }
+
+ private:
+  Listener(const Address& address, FileDescriptor socket) : address_(address), socket_(std::move(socket)) {}
+
+  Address address_;
+  UntrustedSocket socket_;
+};
+
+}  // namespace sennit::shm

@@ -1,0 +1,188 @@
+// `Endpoint::successor`: the sockets pass to the next epoch, and nothing else does.
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "providers/udp/udp_provider.hpp"
+#include "support/node.hpp"
+
+namespace sennit::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+void begin_epoch(Node& node, std::uint32_t epoch) {
+  node.endpoint = node.endpoint.successor(node.peers, node.queue, epoch);
+}
+
+class Epochs : public testing::TestWithParam<const char*> {
+ protected:
+  void expect_exchange(int value) {
+    int got = 0;
+    b.endpoint.receive(kAnyPeer, 1, bytes_of(got)).check();
+    a.finish(a.endpoint.send(to_b, 1, bytes_of(value)));
+    b.finish(1);
+    EXPECT_EQ(got, value);
+  }
+
+  const Settings settings = private_settings(GetParam());
+  Node a{settings, {.peers_have_started = true}}, b{settings, {.peers_have_started = true}};
+  const Peer to_b = a.peers.insert(b.endpoint.address());
+};
+
+TEST_P(Epochs, WhatWasPendingIsRevokedAndWhatWasUnexpectedIsGone) {
+  const int old_value = 1;
+  const std::vector<std::byte> large(8 << 20);
+  a.endpoint.inject(to_b, 1, bytes_of(old_value)).check();
+  b.await_message(kAnyPeer, 1);
+  a.endpoint.send(to_b, 1, large).check();
+  begin_epoch(a, 1);
+  EXPECT_EQ(a.next().status, Errc::revoked);
+  begin_epoch(b, 1);
+  expect_exchange(2);
+}
+
+TEST_P(Epochs, ASendToAPeerThatIsBehindWaitsForItQuietly) {
+  expect_exchange(1);
+  begin_epoch(a, 2);
+  const int value = 2;
+  int got = 0;
+  a.endpoint.send(to_b, 1, bytes_of(value)).check();
+  for (const std::uint32_t epoch : {1, 2}) {
+    EXPECT_FALSE(a.queue.next(100ms));
+    EXPECT_EQ(b.endpoint.statistics().dropped_foreign, 0);
+    begin_epoch(b, epoch);
+  }
+  b.finish(b.endpoint.receive(kAnyPeer, 1, bytes_of(got)));
+  a.finish(1);
+  EXPECT_EQ(got, value);
+}
+
+TEST_P(Epochs, ASendToAPeerThatIsAheadWaitsToBeRevoked) {
+  begin_epoch(b, 1);
+  int got = 0;
+  b.endpoint.receive(kAnyPeer, 1, bytes_of(got)).check();
+  a.endpoint.send(to_b, 1, {}).check();
+  EXPECT_FALSE(a.queue.next(200ms));
+  a.endpoint.end_epoch();
+  EXPECT_EQ(a.next().status, Errc::revoked);
+  EXPECT_FALSE(b.queue.next(0s));
+}
+
+TEST_P(Epochs, TheAddressIsHeldBetweenEpochsAndThroughAFailureToBeginOne) {
+  const Address address = b.endpoint.address();
+  b.endpoint.end_epoch();
+  Domain other(b.fabric);
+  AddressVector foreign_peers(other);
+  EXPECT_THROW((void)b.endpoint.successor(foreign_peers, b.queue, 1), Error);
+  EXPECT_THROW(Endpoint(other, {.address = address}), Error);
+  begin_epoch(b, 1);
+  begin_epoch(a, 1);
+  expect_exchange(1);
+  b.endpoint.close();
+  EXPECT_NO_THROW(Endpoint(other, {.address = address}));
+}
+
+TEST_P(Epochs, TheSuccessorOfAnAbortedEndpointBindsItsAddressAgain) {
+  b.endpoint.abort();
+  begin_epoch(b, 1);
+  begin_epoch(a, 1);
+  expect_exchange(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Epochs, testing::Values("shm", "udp", "direct", "shm,udp"));
+
+/// What an epoch has left with a provider.
+struct Ledger {
+  std::atomic<int> opened = 0, registered = 0, borrowed = 0, unfinished = 0;
+  std::atomic<bool> stuck = false;
+};
+
+/// A user's provider, with either registration or send buffers. Its slow device finishes one burst each time that it is
+/// asked, and loses all from the first borrowed buffer on.
+class Lender final : public DatagramProvider {
+ public:
+  Lender(const Settings& settings, Ledger& ledger, bool registers)
+      : inner_(udp::make_provider(settings)), ledger_(ledger), registers_(registers) {
+    ++ledger_.opened;
+    ledger_.unfinished = 0;
+  }
+  Address address() const override { return inner_->address(); }
+  ProviderLimits limits() const override {
+    ProviderLimits limits = inner_->limits();
+    limits.needs_registration = registers_;
+    return limits;
+  }
+  std::size_t send(std::span<const Burst> bursts) override {
+    const std::size_t count = ledger_.borrowed != 0 ? bursts.size() : inner_->send(bursts);
+    ledger_.unfinished += static_cast<int>(count);
+    return count;
+  }
+  std::size_t unfinished_sends() override {
+    if (ledger_.unfinished != 0 && !ledger_.stuck) --ledger_.unfinished;
+    return ledger_.unfinished;
+  }
+  std::size_t receive(std::span<Arrival> arrivals) override { return inner_->receive(arrivals); }
+  int wait_descriptor() const override { return inner_->wait_descriptor(); }
+  bool prepare_to_sleep() override { return ledger_.unfinished == 0 || ledger_.stuck; }
+  std::optional<MemoryKey> register_memory(ConstBytes) override { return MemoryKey(++ledger_.registered); }
+  void deregister_memory(MemoryKey) override { --ledger_.registered; }
+  std::byte* borrow_send_buffer() override {
+    if (registers_) return nullptr;
+    ++ledger_.borrowed;
+    return new std::byte[64 << 10];
+  }
+  void return_send_buffer(std::byte* buffer, bool) override {
+    --ledger_.borrowed;
+    delete[] buffer;
+  }
+
+ private:
+  std::unique_ptr<DatagramProvider> inner_;
+  Ledger& ledger_;
+  const bool registers_;
+};
+
+Node lender_node(Settings settings, Ledger& ledger, bool registers) {
+  settings.providers = "lender";
+  return Node(settings, {}, [&](Fabric& fabric) {
+    fabric.add_provider("lender", [&ledger, registers](const Settings& own) {
+      return std::make_unique<Lender>(own, ledger, registers);
+    });
+  });
+}
+
+TEST(EpochsOnAUsersProvider, ItIsOpenedOnceAndGetsEverythingBack) {
+  for (const bool registers : {false, true}) {
+    const Settings settings = private_settings("udp");
+    std::vector<std::byte> sent(32 << 20), got(sent.size());
+    Ledger ledger;
+    Node a = lender_node(settings, ledger, registers), b(settings);
+    b.endpoint.receive(kAnyPeer, 1, got).check();
+    a.endpoint.send(a.peers.insert(b.endpoint.address()), 1, sent).check();
+    while (ledger.borrowed == 0 && b.endpoint.statistics().bytes_received < (1 << 20)) std::this_thread::sleep_for(1ms);
+    a.endpoint.end_epoch();
+    EXPECT_EQ(ledger.registered, 0);
+    EXPECT_EQ(ledger.borrowed, 0);
+    EXPECT_EQ(ledger.unfinished, 0);
+    begin_epoch(a, 1);
+    EXPECT_EQ(ledger.opened, 1);
+    b.endpoint.abort();
+  }
+}
+
+TEST(EpochsOnAUsersProvider, OneWhoseDeviceNeverFinishesIsOpenedAgain) {
+  Settings settings = private_settings("udp");
+  settings.peer_timeout = 1s;
+  Ledger ledger{.stuck = true};
+  Node a = lender_node(settings, ledger, true), b(settings);
+  a.endpoint.inject(a.peers.insert(b.endpoint.address()), 1, {}).check();
+  while (ledger.unfinished == 0) std::this_thread::sleep_for(1ms);
+  begin_epoch(a, 1);
+  EXPECT_EQ(ledger.opened, 2);
+  b.endpoint.abort();
+}
+
+}  // namespace
+}  // namespace sennit::test
