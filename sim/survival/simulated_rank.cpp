@@ -59,7 +59,7 @@ void SimulatedRank::pause_until(Time end) {
 
 bool SimulatedRank::over() const {
   return world_.now() >= paused_until_ &&
-         (world_.now() >= leaves_at_ || (membership_.finished() && !contacts_->sending()));
+         (world_.now() >= leaves_at_ || (membership_.finished() && contacts_->all_told()));
 }
 
 Time SimulatedRank::run_monitor(Time now) {
@@ -81,7 +81,7 @@ Time SimulatedRank::run_monitor(Time now) {
 void SimulatedRank::follow_membership(Time now) {
   const Standing standing = membership_.standing();
   if (membership_.finished() || standing > Standing::member) {
-    leaves_at_ = std::min(leaves_at_, now + (membership_.finished() ? 1s : any_magnitude(world_.random, 1s)));
+    if (!membership_.finished()) leaves_at_ = std::min(leaves_at_, now + any_magnitude(world_.random, 1s));
     recovers_at_ = settles_at_ = kNever;
     return;
   }

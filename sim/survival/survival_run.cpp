@@ -173,7 +173,7 @@ class SurvivalRun {
     const Standing standing = membership.standing();
     marks_.ranks_written_off += standing == Standing::written_off;
     marks_.ranks_stranded += standing == Standing::stranded;
-    if (standing == Standing::written_off && harmless_)
+    if (standing != Standing::member && harmless_)
       throw Violation("survival-no-needless-failure", "{} was written off", rank.process->name());
     later({}, [this, self, standing] {
       if (Rank* leaving = find(self))

@@ -12,7 +12,7 @@ namespace {
 
 using recovery::Membership;
 
-// Neighbours that have left already may be silent, so the news of the end is not pressed on them for long.
+// How long the contact point may take to hear that the job has finished. It only spares a late replacement a wait.
 constexpr Duration kFarewellTimeout = std::chrono::seconds(1);
 constexpr Duration kLinger = std::chrono::milliseconds(200);
 
@@ -38,8 +38,9 @@ Monitor::Monitor(Fabric& fabric, Options options)
 
 Monitor::~Monitor() {
   const auto told = [this](const Membership& membership) {
-    return !membership.finished() || (!contacts_.sending() && !(contact_points_ && contact_points_->sending()));
+    return !membership.finished() || !(contact_points_ && contact_points_->sending());
   };
+  wait_until([this](const Membership& membership) { return !membership.finished() || neighbours_know(); }, kNever);
   wait_until(told, now() + kFarewellTimeout);
   with_membership([this](Membership&) { stopping_ = true; });
   thread_.join();

@@ -41,6 +41,8 @@ class Monitor {
   }
   /// Returns whether the condition held in time.
   bool wait_until(const Condition& condition, Time deadline);
+  /// Whether each neighbour has heard that the job has finished, or has been given up. Only for use in a `Condition`.
+  bool neighbours_know() const { return contacts_.all_told(); }
   void inquire_at_root();
   std::optional<Refusal> refusal();
 

@@ -59,6 +59,8 @@ void Survival::join(const JoinWait& wait) {
   joined_ = true;
   if (!founder) await_admission(wait);
   enter_epoch();
+  if (!await_the_others(wait.deadline(), [&] { wait.still_waiting("the other ranks to return to `recover`"); }))
+    throw Error(Errc::timed_out, "cannot join the job: a rank has left `recover`, and has not called it again");
 }
 
 bool Survival::register_rank(const JoinWait& wait) {
@@ -149,13 +151,20 @@ void Survival::enter_epoch() {
   job_.start_collectives();
   job_.world =
       job_.collectives->make_group(collectives::derive_context({}, view_.epoch), std::move(controls), job_.rank);
-  if (view_.epoch == 0) return;
   // Keys outlive a recovery, so a faster rank could write here before our peers have their new numbers.
-  try {
-    job_.world->barrier();
-  } catch (const Error&) {
-    revoke();
+  if (view_.epoch != 0) all_entered_ = job_.world->async_barrier();
+}
+
+// A rank whose `recover` has timed out still counts as ready, and enters the epoch only when it calls again.
+bool Survival::await_the_others(Time deadline, const std::function<void()>& on_wait) {
+  Status status;
+  while ((status = all_entered_.wait(std::clamp(deadline - now(), Duration::zero(), kInterruptPeriod)).status) ==
+         Errc::timed_out) {
+    if (now() >= deadline) return false;
+    if (on_wait) on_wait();
   }
+  if (!status.ok()) revoke();
+  return true;
 }
 
 void Survival::revoke() {
@@ -167,7 +176,20 @@ void Survival::revoke() {
 }
 
 Recovery Survival::recover(const RecoveryOptions& options) {
-  const Time began = now(), deadline = deadline_after(began, options.timeout);
+  const Time deadline = deadline_after(now(), options.timeout);
+  if (!unreported_ && agree_on_next_epoch(options, deadline)) {
+    const View before = view_;
+    enter_epoch();
+    unreported_ = difference(before, view_);
+  }
+  if (unreported_ && await_the_others(deadline, options.on_wait)) return *std::exchange(unreported_, std::nullopt);
+  throw Error(Errc::timed_out,
+              "the job has not recovered in time: a replacement is missing, a rank has not called `recover`, or this "
+              "side of a partition is the smaller");
+}
+
+bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
+  const Time began = now();
   const auto wish_for = [this](Wish wish) {
     monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_.epoch); });
   };
@@ -184,15 +206,9 @@ Recovery Survival::recover(const RecoveryOptions& options) {
   if (options.wait_for_replacements > Duration::zero() && waiting_ends < deadline &&
       !wait(over, waiting_ends, options.on_wait))
     wish_for(Wish::replace_some);
-  if (!wait(over, deadline, options.on_wait)) {
-    throw Error(Errc::timed_out,
-                "the job has not recovered in time: a replacement is missing, a rank has not called `recover`, or this "
-                "side of a partition is the smaller");
-  }
+  if (!wait(over, deadline, options.on_wait)) return false;
   throw_unless_member();
-  const View before = view_;
-  enter_epoch();
-  return difference(before, view_);
+  return true;
 }
 
 void Survival::finish(const std::function<void()>& on_wait) {
@@ -203,7 +219,11 @@ void Survival::finish(const std::function<void()>& on_wait) {
     return membership.standing() != Standing::member || membership.view()->number != view_.number;
   };
   wait(decided, kNever, on_wait);
-  if (finished) return;
+  if (finished) {
+    // A neighbour that is away for a few seconds has nobody else to ask, once we have exited.
+    wait([this](const Membership&) { return monitor_.neighbours_know(); }, kNever, on_wait);
+    return;
+  }
   throw_unless_member();
   prepare(view_.epoch + 1);
   throw Error(Errc::revoked, "the job cannot finish: " + std::string(explain(Errc::revoked)));

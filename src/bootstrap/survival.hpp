@@ -20,6 +20,7 @@ class Survival {
  public:
   /// The job's endpoints are open, and its root is known unless it is a job of one.
   explicit Survival(JobState& job);
+  ~Survival() { all_entered_.detach(); }
 
   /// Starts the job with the others, or else replaces a member of the one that is running.
   void join(const JoinWait& wait);
@@ -39,6 +40,9 @@ class Survival {
   void discard_completions();
   /// Makes the latest running view the application's.
   void enter_epoch();
+  /// These two return false if the deadline comes first.
+  bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
+  bool await_the_others(Time deadline, const std::function<void()>& on_wait);
   bool wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait);
   void throw_unless_member();
 
@@ -46,6 +50,8 @@ class Survival {
   recovery::View view_;               ///< As the application knows it.
   std::atomic<bool> joined_ = false;  ///< Until then, the control endpoint is needed for registering.
   EpochEndpoints endpoints_{job_};
+  sennit::Request all_entered_;         ///< The barrier with which a later epoch begins.
+  std::optional<Recovery> unreported_;  ///< Set from entering an epoch until `recover` returns.
 
   Monitor monitor_;  ///< Last, because its thread uses the rest.
 };

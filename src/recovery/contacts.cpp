@@ -30,7 +30,10 @@ void Contacts::completed(const Completion& completion, Time now) {
 void Contacts::ReportReceive::completed(const Completion& completion) {
   posted = false;
   if (!completion.status.ok()) return;
-  if (const auto report = decode_report({buffer.get(), completion.size})) owner->membership_.take(*report, owner->now_);
+  const auto report = decode_report({buffer.get(), completion.size});
+  if (!report) return;
+  if (report->last_change.phase == Phase::finished) owner->need_no_farewell_.insert(report->sender);
+  owner->membership_.take(*report, owner->now_);
 }
 
 void Contacts::Contact::completed(const Completion& completion) {
@@ -41,6 +44,7 @@ void Contacts::Contact::completed(const Completion& completion) {
   }
   owner.to_serve_.push_back(member);
   if (completion.status.ok() || completion.status == Errc::canceled) return;
+  if (owner.membership_.finished() && completion.status != Errc::session_reset) owner.need_no_farewell_.insert(member);
   due = wanted;
   resting_until = owner.now_ + kRetryGap;
   owner.membership_.contact_failed(member, completion.status.code(), owner.now_);
@@ -72,11 +76,11 @@ Time Contacts::run(Time now) {
   return std::min({membership_.next_deadline(), next_retry_, gossip_waits() ? next_gossip_ : kNever});
 }
 
-bool Contacts::sending() const {
-  return gossip_waits() || std::ranges::any_of(contacts_, [](const auto& entry) {
-           const Contact& contact = entry.second;
-           return (contact.due || contact.sending) && contact.resting_until == Time{};
-         });
+bool Contacts::all_told() const {
+  return !gossip_waits() && std::ranges::all_of(contacts_, [this](const auto& entry) {
+    const auto& [member, contact] = entry;
+    return (!contact.due && !contact.sending) || need_no_farewell_.contains(member);
+  });
 }
 
 Contacts::Contact& Contacts::contact_for(const Member& member) {
@@ -124,6 +128,7 @@ void Contacts::serve(Contact& contact) {
         {.kind = kind, .peer = &contact.member.monitor, .tag = tag, .bytes = bytes, .listener = &contact});
     if (status.ok()) return true;
     contact.due = contact.due && (contact.wanted || status == Errc::try_again);
+    if (membership_.finished() && status != Errc::try_again) need_no_farewell_.insert(contact.member);
     contact.resting_until = now_ + kRetryGap;
     next_retry_ = now_;
     membership_.contact_failed(contact.member, status.code(), now_);

@@ -29,8 +29,8 @@ class Contacts {
   void completed(const Completion& completion, Time now);
   /// Runs the membership, and sends what is due. Returns when to call it again if nothing completes.
   Time run(Time now);
-  /// Whether a report is under way, or due, to a contact that has not failed.
-  bool sending() const;
+  /// Whether each contact has received our final report, has sent its own, or has failed since the job finished.
+  bool all_told() const;
 
  private:
   using Message = std::shared_ptr<const std::vector<std::byte>>;
@@ -70,6 +70,7 @@ class Contacts {
   std::deque<ReportReceive> receives_;
   std::map<Member, Contact> contacts_;
   std::vector<Member> to_serve_;
+  std::set<Member> need_no_farewell_;
   std::array<Message, 2> messages_;  ///< The present report, without the view and with it, once encoded.
   std::uint64_t contacts_version_ = 0, gossip_version_ = 0, vote_version_ = 0;
   Time now_{}, next_gossip_{}, next_retry_ = kNever;

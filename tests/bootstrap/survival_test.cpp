@@ -1,5 +1,6 @@
 // Jobs that survive failures, on real processes. The simulator tries the agreement itself much harder.
 #include "support/jobs.hpp"
+#include "support/netlab.hpp"
 
 namespace sennit::test {
 namespace {
@@ -92,6 +93,33 @@ TEST(Survival, ASecondProcessForALiveRankDisturbsNobody) {
     cp $dir/log $dir/seen; kill "${pids[@]}"; wait; cat $dir/seen)");
   EXPECT_THAT(result.output, HasSubstr("waited in vain for the job to take this process as rank 2"));
   EXPECT_EQ(occurrences(result, "lost"), 0) << result;
+}
+
+TEST(Survival, RecoverKeepsItsTimeoutWhileAnotherRankHasRunOutOfTime) {
+  expect_all_ok(job_script(std::string(kMachines) + R"(
+    DIR=$dir sennit run -n 2 -- late_rank recover >>$dir/log 2>&1 & started
+    await "rank 0 timed out"; touch $dir/first
+    for _ in {1..600}; do grep -qs "rank 1 timed out" $dir/log && break; sleep 0.05; done
+    touch $dir/second
+    wait_all; status=$?; cat $dir/log; exit $status)"),
+                2);
+}
+
+// Rank 1 is stopped only to widen the moment between the last rank's vote and the decision.
+TEST(Survival, FinishReturnsOnARankThatIsCutOffBrieflyAfterItsVote) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  for (const char* encrypt : {"off", "on"}) {
+    const Netlab lab(3);
+    expect_all_ok(job_script(lab.preamble() + kMachines + fmt::format("export SENNIT_ENCRYPT={}", encrypt) + R"script(
+      export DIR=$dir WORLD_SIZE=3 MASTER_ADDR=h0
+      for n in 0 1 2; do RANK=$n $lab on $n timeout 40 late_rank >>$dir/log 2>&1 & started; done
+      await "has pid" 3; sleep 0.5
+      second=$(sed -n 's/^rank 1 has pid //p' $dir/log)
+      $lab on 1 kill -STOP $second; touch $dir/first; sleep 0.5
+      $lab cut 2; $lab on 1 kill -CONT $second; sleep 3; $lab heal
+      wait_all; status=$?; cat $dir/log; exit $status)script"),
+                  3);
+  }
 }
 
 TEST(Survival, RanksMustAgreeOnIt) {
