@@ -28,13 +28,28 @@ The cost is that `AddressVector::restarted` waits: for a round trip, or for the 
 
 Nobody tells the application that its peer has given a session up. So a session whose peer has been silent for half of the
 timeout is *dormant*: the first send asks for a grant before any record enters the stream. If the peer answers with a new
-session of the same incarnation, the operations have not been touched, and move into it. A receive asks nothing, and moves
-likewise. This costs one round trip after 4.25 s of silence, and 4 bytes for each peer.
+session of the same incarnation, the operations have not been touched, and move into it.
+This costs one round trip after 4.25 s of silence, and 4 bytes for each peer.
+
+**A receive that names the peer does not move.** At first it did, and a barrier deadlocked: its last message was dropped
+with the session that the sender gave up, and the receive went on waiting in the next. An unsent request is the same as
+one posted a moment later, but a receive depends on what the peer did in the old session, which we cannot know. The price
+is one `session_reset` for a receive that is the first to use a session that the peer gave up. The tree exchange relies
+on this: it injects, and never hears of a loss, because its receiver has posted a receive or its sender still awaits one.
 
 Sending at once, and repeating in the new session what the peer says that it never took, would save that round trip. It
 needs the peer to remember where each session ended, and messaging to take records back. It was not built.
 
 Operations do not move to a new *incarnation* unless the application was told: they were meant for the old one.
+
+## What ends with a session
+
+A peer that came back with fewer adapters was still sent bulk at its old second port, where another user could alter it
+and pass it on. The paths layer kept routes and adapter lists in two tables, by address, and neither heard of a session's
+end. `PeerPaths` now owns both, and every session ends in `ActiveSessions::forget_session`, which wipes the peer's record.
+Three ways in which the old incarnation could write to the new record are closed too: an adapter list names its session,
+an echo from before the end moves nothing, and a relay forwards only to the address that names the destination, since its
+own session with that peer may be the old one.
 
 ## The checks
 

@@ -186,11 +186,13 @@ bool Messenger::waiting_on(PeerIndex peer) const {
   });
 }
 
+// A request that has not left is the same as one that is posted a moment later. A receive that names the peer is not:
+// the message that it waits for may have been dropped with the old session, and no other need ever come.
 bool Messenger::session_lapsed(PeerIndex peer) {
   PeerState* peer_state = parts_->shared.peer_states.find(peer);
   if (peer_state == nullptr || peer_state->aborted || !Requests::all_unsent(*peer_state)) return false;
   parts_->sender.session_ended(*peer_state);
-  parts_->matcher.session_lapsed(*peer_state);
+  parts_->matcher.session_ended(*peer_state, Errc::session_reset);
   PeerEvent event{.reason = Errc::session_reset, .lost_injects = parts_->forget_session(*peer_state)};
   parts_->shared.sink.peer_changed(event, peer);
   parts_->shared.sink.operations_moved(peer);

@@ -19,7 +19,7 @@ int common_prefix_bits(const Address& a, const Address& b) {
 }
 
 /// Adapters on one subnet differ only in their last bits, by chance. They are paired by their places in the lists.
-std::size_t best_match(const Address& address, std::size_t place, const std::vector<Address>& others) {
+std::size_t best_match(const Address& address, std::size_t place, std::span<const Address> others) {
   constexpr int kBitsOfSubnet = 128 - 8;
   const auto nearness = [&](std::size_t i) { return std::min(common_prefix_bits(address, others[i]), kBitsOfSubnet); };
   std::size_t best = place % others.size();
@@ -36,39 +36,22 @@ AdapterPairs::AdapterPairs(std::vector<Address> own) : own_(std::move(own)), lis
   for (const Address& address : own_) writer.put(address);
 }
 
-bool AdapterPairs::should_announce(const Address& peer, Time now) {
-  if (own_.size() == 1) return false;
-  Remote& remote = peers_[peer];
-  if (now < remote.announce_at) return false;
-  remote.announce_at = now + kFirstRepeat * (1 << std::min(remote.announcements++, kMostDoublings));
+bool AdapterExchange::should_announce(Time now) {
+  if (now < announce_at_) return false;
+  announce_at_ = now + kFirstRepeat * (1 << std::min(announcements_++, kMostDoublings));
   return true;
 }
 
-void AdapterPairs::take_list(const Address& peer, ConstBytes list, bool has_ours) {
-  const std::size_t count = std::min(list.size() / kAddressBytes, kMostAdapters);
-  Remote& remote = peers_[peer];
-  remote.adapters.resize(count);
+void AdapterExchange::take_list(ConstBytes list, bool has_ours) {
+  theirs_.resize(std::min(list.size() / kAddressBytes, AdapterPairs::kMostAdapters));
   wire::Reader reader(list.data());
-  for (Address& address : remote.adapters) address = reader.get_address();
-  if (has_ours) remote.announce_at = kNever;
+  for (Address& address : theirs_) address = reader.get_address();
+  if (has_ours) announce_at_ = kNever;
 }
 
-void AdapterPairs::new_session(const Address& peer) {
-  const auto found = peers_.find(peer);
-  if (found == peers_.end()) return;
-  found->second.announce_at = {};
-  found->second.announcements = 0;
-}
-
-bool AdapterPairs::has_several(const Address& peer) const {
-  const auto found = peers_.find(peer);
-  return found != peers_.end() && own_.size() * found->second.adapters.size() > 1;
-}
-
-std::vector<Path> AdapterPairs::paths_to(const Address& peer) const {
+std::vector<Path> AdapterPairs::paths_to(const Address& peer, std::span<const Address> theirs) const {
   std::vector<Path> paths{{.next_hop = peer}};
-  if (!has_several(peer)) return paths;
-  const std::vector<Address>& theirs = peers_.find(peer)->second.adapters;
+  if (!pairs_several_with(theirs)) return paths;
   const auto add = [&](std::size_t ours, std::size_t their) {
     const Path path{.next_hop = theirs[their], .adapter = static_cast<std::uint8_t>(ours)};
     const bool usable = own_[ours].is_ipv4() == theirs[their].is_ipv4();

@@ -7,13 +7,30 @@
 // goes by it until it has answered.
 #pragma once
 
-#include <unordered_map>
+#include <span>
 #include <vector>
 
 #include "paths/path.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit::paths {
+
+/// Where the exchange of lists with one peer stands, in one session.
+class AdapterExchange {
+ public:
+  /// Whether our list should go to the peer now. It is repeated with backoff until the peer has answered with its own.
+  bool should_announce(Time now);
+  /// `has_ours`: it came in answer to ours.
+  void take_list(ConstBytes list, bool has_ours);
+
+  std::span<const Address> theirs() const { return theirs_; }
+  bool begun() const { return announcements_ != 0 || !theirs_.empty(); }
+
+ private:
+  std::vector<Address> theirs_;
+  Time announce_at_{};
+  int announcements_ = 0;
+};
 
 class AdapterPairs {
  public:
@@ -22,32 +39,17 @@ class AdapterPairs {
   explicit AdapterPairs(std::vector<Address> own);
 
   const Address& own(std::uint8_t adapter) const { return own_[adapter]; }
+  bool we_have_several() const { return own_.size() > 1; }
   /// Our addresses, as they are sent.
   ConstBytes list() const { return list_; }
-  /// Whether neither we nor any peer has more than one adapter.
-  bool trivial() const { return own_.size() == 1 && peers_.empty(); }
-
-  /// Whether our list should go to the peer now. It is repeated with backoff until the peer has answered with its own.
-  bool should_announce(const Address& peer, Time now);
-  /// `has_ours`: it came in answer to ours.
-  void take_list(const Address& peer, ConstBytes list, bool has_ours);
-  /// The peer may be a new incarnation, which knows nothing of us.
-  void new_session(const Address& peer);
 
   /// The default path first, and then the others. All are on flow 0.
-  std::vector<Path> paths_to(const Address& peer) const;
-  bool has_several(const Address& peer) const;
+  std::vector<Path> paths_to(const Address& peer, std::span<const Address> theirs) const;
+  bool pairs_several_with(std::span<const Address> theirs) const { return own_.size() * theirs.size() > 1; }
 
  private:
-  struct Remote {
-    std::vector<Address> adapters;
-    Time announce_at{};
-    int announcements = 0;
-  };
-
   std::vector<Address> own_;
   std::vector<std::byte> list_;
-  std::unordered_map<Address, Remote, AddressHash> peers_;
 };
 
 }  // namespace sennit::paths

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "paths/path.hpp"
 #include "sennit/time.hpp"
 
@@ -8,13 +10,19 @@ namespace sennit::paths {
 /// What the paths layer needs of the reliability layer above it.
 class Client {
  public:
+  /// The two halves that name a session.
+  struct Nonces {
+    std::uint64_t ours = 0, theirs = 0;
+  };
+
   virtual ~Client() = default;
 
   /// Sends one packet, which is the envelope and then the body, or drops it if there is no room.
   virtual void send(const Departure& departure, ConstBytes body) = 0;
   /// Whether something has come from the peer since we last answered it.
   virtual bool owes_answer(const Address& peer) const = 0;
-  virtual bool knows(const Address& peer) const = 0;
+  /// Nothing, unless a session with the peer is open.
+  virtual std::optional<Nonces> session_with(const Address& peer) const = 0;
   /// The peer has a new path that is known to work. What was sent on the old one may be lost.
   virtual void rerouted(const Address& peer, const Path& path, Time now) = 0;
 };

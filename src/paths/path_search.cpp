@@ -22,12 +22,12 @@ constexpr int kRoundTripsBeforeRecheck = 16;
 }  // namespace
 
 bool PathSearch::has_alternatives(const Address& peer) const {
-  return shared_.options.flows > 1 || shared_.relay_pool || shared_.adapter_pairs.has_several(peer);
+  return shared_.options.flows > 1 || shared_.relay_pool || shared_.has_several_pairs(peer);
 }
 
 // Each direction's flow fails on its own, so in time every flow of ours is paired with every flow of the peer's.
 Path PathSearch::direct_trial(const Address& peer, const Path& current, std::size_t number) const {
-  const std::vector<Path> ends = shared_.adapter_pairs.paths_to(peer);
+  const std::vector<Path> ends = shared_.direct_paths_to(peer);
   const auto found = std::ranges::find_if(ends, [&](const Path& each) { return each.same_ends(current); });
   Path path = ends[((found != ends.end() ? found - ends.begin() : 0) + number) % ends.size()];
   const std::size_t flows = shared_.options.flows;

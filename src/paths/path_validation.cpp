@@ -34,7 +34,7 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, bool
   const Time sent = wire::time_of(wire::widen_own_timestamp(envelope.echo, wire::timestamp_of(now)));
   const bool recent = sent <= now && now - sent < shared_.options.longest_round_trip;
   if (!alone && (envelope.step == Step::challenge || envelope.step == Step::response)) {
-    if (Route* route = shared_.routes.find(peer)) route->trial_arrived_at = now;
+    if (Route* route = shared_.peers.route(peer)) route->trial_arrived_at = now;
   }
   switch (envelope.step) {
     case Step::none:
@@ -51,7 +51,7 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, bool
     case Step::ping:
       return shared_.send_step(peer, path, now, Step::pong, envelope.timestamp);
     case Step::pong:
-      if (Route* route = shared_.routes.find(peer); recent && route != nullptr && route->stripe) {
+      if (Route* route = shared_.peers.route(peer); recent && route != nullptr && route->stripe) {
         route->stripe->take_pong(path, sent, arrived);
       }
       break;
@@ -60,7 +60,7 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, bool
 
 void PathValidation::take_challenge(const wire::Envelope& envelope, const Path& path, Time now) {
   if (shared_.client.owes_answer(envelope.source)) return;
-  Route* route = shared_.routes.find_or_add(envelope.source, now);
+  Route* route = shared_.peers.route_or_new(envelope.source, now);
   if (route == nullptr) return;
   route->trial_arrived_at = now;
   if (!path.relayed) route->flow_that_arrives = envelope.flow;
@@ -82,7 +82,7 @@ std::optional<Departure> PathValidation::take_reply(const Address& peer, Route& 
 
 void PathValidation::take_response(const wire::Envelope& envelope, const Path& path, bool alone, Time sent, Time now) {
   const Address& peer = envelope.source;
-  Route* route = shared_.routes.find(peer);
+  Route* route = shared_.peers.route(peer);
   if (route == nullptr || !not_before(sent, route->changed_at)) return;
   const bool ends_search = route->searching() && not_before(sent, route->searching_since);
   if (merit(peer, path) <= merit(peer, route->path)) {
@@ -106,7 +106,7 @@ void PathValidation::take_response(const wire::Envelope& envelope, const Path& p
 }
 
 void PathValidation::take_confirm(const Address& peer, const Path& path, Time sent, Time now) {
-  Route* route = shared_.routes.find_or_add(peer, now);
+  Route* route = shared_.peers.route_or_new(peer, now);
   if (route == nullptr || !not_before(sent, route->changed_at)) return;
   move(peer, *route, path, now);
   PathSearch::schedule_rechecks(*route, now - sent, now);

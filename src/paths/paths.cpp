@@ -20,7 +20,7 @@ Departure bare(const Path& path) { return {path.next_hop, path.adapter, path.flo
 Departure Paths::choose_departure(const Address& peer, const Turn& turn, Time now) {
   if (!engaged_ && !search_.has_alternatives(peer)) return {.to = peer};
   engage(now);
-  Route* route = shared_.routes.find(peer);
+  Route* route = shared_.peers.route(peer);
   if (route != nullptr) {
     route->used_at = now;
     if (const auto reply = validation_.take_reply(peer, *route, now)) return *reply;
@@ -30,8 +30,8 @@ Departure Paths::choose_departure(const Address& peer, const Turn& turn, Time no
     update_deadline();
     return shared_.wrap(peer, *trial, now, Step::challenge);
   }
-  if (turn.is_bulk && shared_.adapter_pairs.has_several(peer)) {
-    route = shared_.routes.find_or_add(peer, now);
+  if (turn.is_bulk && shared_.has_several_pairs(peer)) {
+    route = shared_.peers.route_or_new(peer, now);
     if (route != nullptr && !route->path.relayed) return depart_striped(peer, *route, turn.bytes, now);
   }
   if (route == nullptr) return {.to = peer};
@@ -49,13 +49,13 @@ std::optional<Path> Paths::choose_trial(const Address& peer, Route* route, const
   if (silent ? !search_.has_alternatives(peer) : !turn.first_contact || !search_.should_start_on_detour(peer, now)) {
     return std::nullopt;
   }
-  route = shared_.routes.find_or_add(peer, now);
+  route = shared_.peers.route_or_new(peer, now);
   if (route == nullptr) return std::nullopt;
   return silent ? search_.next_trial(peer, *route, turn.silence, now) : search_.first_detour(peer, *route, now);
 }
 
 Departure Paths::depart_striped(const Address& peer, Route& route, std::size_t bytes, Time now) {
-  if (!route.stripe) route.stripe = std::make_unique<Stripe>(shared_.adapter_pairs.paths_to(peer), route.path);
+  if (!route.stripe) route.stripe = std::make_unique<Stripe>(shared_.direct_paths_to(peer), route.path);
   const std::uint8_t lane = route.stripe->next(bytes, now);
   const Path& path = route.stripe->path_of(lane);
   if (!path.same_ends({.next_hop = peer})) shared_.statistics.bytes_striped += bytes;
@@ -64,16 +64,25 @@ Departure Paths::depart_striped(const Address& peer, Route& route, std::size_t b
 
 void Paths::session_opened(const Address& peer, Time now) {
   if (!engaged_) return;
-  shared_.adapter_pairs.new_session(peer);
+  // Between sessions, an incarnation that has since died may have led us to a port that only it had.
+  const Route* route = shared_.peers.route(peer);
+  if (route != nullptr && !route->path.relayed && route->path.next_hop != peer) session_ended(peer, now);
   take_answer(peer, now);
+}
+
+void Paths::session_ended(const Address& peer, Time now) {
+  const bool answers_may_come = active_at_ != Time{} && now - active_at_ < shared_.options.longest_round_trip;
+  if (!engaged_ && !answers_may_come) return;
+  shared_.peers.end_session(peer, now);
+  engage(now);
 }
 
 // All that this layer sends to a peer unasked is sent from here, so none of it goes to one that is silent.
 void Paths::take_answer(const Address& peer, Time now) {
-  if (shared_.adapter_pairs.should_announce(peer, now)) {
-    shared_.send_message(peer, Purpose::adapter_list, now, shared_.adapter_pairs.list(), Step::challenge);
+  if (shared_.adapter_pairs.we_have_several() && shared_.peers.adapter_exchange(peer).should_announce(now)) {
+    send_adapter_list(peer, Step::challenge, now);
   }
-  Route* route = shared_.routes.find(peer);
+  Route* route = shared_.peers.route(peer);
   if (route != nullptr && route->trial_arrived_at == now) return;
   // During a search by either side, the answer may be to a trial that went by any path.
   if (route == nullptr ||
@@ -145,12 +154,25 @@ std::optional<Unwrapped> Paths::take(Bytes bytes, std::uint8_t adapter, Time arr
   return unwrapped;
 }
 
-void Paths::take_adapter_list(const wire::Envelope& envelope, ConstBytes list, Time now) {
+// A list begins with its sender's half of the session, so that a late copy means nothing in any other.
+void Paths::send_adapter_list(const Address& peer, Step step, Time now) {
+  const std::optional<Client::Nonces> nonces = shared_.client.session_with(peer);
+  if (!nonces) return;
+  const ConstBytes list = shared_.adapter_pairs.list();
+  std::array<std::byte, wire::Envelope::kMostBodyBytes> body{};
+  store(body.data(), nonces->ours);
+  std::ranges::copy(list, &body[sizeof nonces->ours]);
+  shared_.send_message(peer, Purpose::adapter_list, now, std::span(body).first(sizeof nonces->ours + list.size()),
+                       step);
+}
+
+void Paths::take_adapter_list(const wire::Envelope& envelope, ConstBytes body, Time now) {
   const Address& peer = envelope.source;
-  if (!shared_.client.knows(peer)) return;
+  const std::optional<Client::Nonces> nonces = shared_.client.session_with(peer);
+  if (!nonces || body.size() < sizeof nonces->theirs || load<std::uint64_t>(body.data()) != nonces->theirs) return;
   const bool asks = envelope.step == Step::challenge;
-  shared_.adapter_pairs.take_list(peer, list, !asks);
-  if (asks) shared_.send_message(peer, Purpose::adapter_list, now, shared_.adapter_pairs.list(), Step::response);
+  shared_.peers.adapter_exchange(peer).take_list(body.subspan(sizeof nonces->theirs), !asks);
+  if (asks) send_adapter_list(peer, Step::response, now);
 }
 
 void Paths::engage(Time now) {
@@ -179,11 +201,11 @@ void Paths::run_timers(Time now) {
     });
   }
   if (now >= expire_at_) {
-    shared_.routes.expire(now);
+    shared_.peers.expire(now);
     shared_.reachability.expire(now);
     // What is heard matters only to searches, so it alone keeps nothing going.
     const bool pool_active = shared_.relay_pool && shared_.relay_pool->next_deadline() != kNever;
-    engaged_ = !shared_.routes.empty() || pool_active || !shared_.adapter_pairs.trivial();
+    engaged_ = !shared_.peers.empty() || pool_active || shared_.adapter_pairs.we_have_several();
     // An idle endpoint sleeps. What it still holds expires once it sends again.
     expire_at_ = now - active_at_ < kExpiryPeriod ? now + kExpiryPeriod : kNever;
   }
@@ -191,7 +213,7 @@ void Paths::run_timers(Time now) {
 }
 
 PathReport Paths::report(const Address& peer) const {
-  const Route* route = shared_.routes.find(peer);
+  const Route* route = shared_.peers.route(peer);
   if (route == nullptr) return {.path = {.next_hop = peer}};
   PathReport report{route->path, route->searching()};
   if (route->stripe) {
@@ -199,12 +221,6 @@ PathReport Paths::report(const Address& peer) const {
     report.adapter_pairs_up = route->stripe->paths_up();
   }
   return report;
-}
-
-std::size_t Paths::peers_on_detours() const {
-  std::size_t count = 0;
-  shared_.routes.for_each([&](const Address&, const Route& route) { count += route.path.relayed ? 1 : 0; });
-  return count;
 }
 
 }  // namespace sennit::paths

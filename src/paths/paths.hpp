@@ -55,12 +55,14 @@ class Paths {
     }
   }
   /// Whether the peer's bulk may come by several adapters, and so out of order.
-  bool may_stripe(const Address& peer) const { return engaged_ && shared_.adapter_pairs.has_several(peer); }
+  bool may_stripe(const Address& peer) const { return engaged_ && shared_.has_several_pairs(peer); }
   bool on_detour(const Address& peer) const {
-    const Route* route = shared_.routes.find(peer);
+    const Route* route = shared_.peers.route(peer);
     return route != nullptr && route->path.relayed;
   }
   void session_opened(const Address& peer, Time now);
+  /// The session, or the attempt at one, is over. All that was known of the ways to the peer goes with it.
+  void session_ended(const Address& peer, Time now);
   /// Takes a packet of the kind `envelope`, and returns what it holds for reliability.
   [[gnu::noinline]] std::optional<Unwrapped> take(Bytes bytes, std::uint8_t adapter, Time arrived, Time now);
   /// Whether the packet continues a burst that came in one envelope.
@@ -77,7 +79,7 @@ class Paths {
   bool lingers() const { return closing_ && relaying_; }
 
   PathReport report(const Address& peer) const;
-  std::size_t peers_on_detours() const;
+  std::size_t peers_on_detours() const { return shared_.peers.on_detours(); }
 
  private:
   [[gnu::noinline]] Departure choose_departure(const Address& peer, const Turn& turn, Time now);
@@ -85,7 +87,8 @@ class Paths {
   Departure depart_striped(const Address& peer, Route& route, std::size_t bytes, Time now);
   [[gnu::noinline]] void take_answer(const Address& peer, Time now);
   const wire::Envelope* open(ConstBytes bytes);
-  void take_adapter_list(const wire::Envelope& envelope, ConstBytes list, Time now);
+  void send_adapter_list(const Address& peer, wire::Envelope::Step step, Time now);
+  void take_adapter_list(const wire::Envelope& envelope, ConstBytes body, Time now);
   /// From now on there is state to consult, and to expire.
   void engage(Time now);
   void note_relaying(Time now);

@@ -36,7 +36,9 @@ void Relay::forward(const wire::Envelope& envelope, ConstBytes bytes, Time now) 
     std::ranges::copy(sealed, last_in_.begin());
     last_out_ = shared_.key.seal(onward, destination);
   }
-  const Path path = shared_.direct_path_to(destination, now);
+  Path path = shared_.direct_path_to(destination, now);
+  // We may have learnt the destination's other adapters from an earlier incarnation than this packet is for.
+  if (path.next_hop != destination) path = {.next_hop = destination};
   shared_.client.send({path.next_hop, path.adapter, path.flow, last_out_}, bytes.subspan(sealed.size()));
   ++shared_.statistics.packets_relayed;
   needed_until_ = now + kNeededAfterForwarding;

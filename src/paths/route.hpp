@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <optional>
-#include <unordered_map>
 
 #include "paths/path.hpp"
 #include "paths/relay_pool.hpp"
@@ -54,49 +53,6 @@ struct Route {
   std::unique_ptr<Stripe> stripe;
 
   bool searching() const { return searching_since != kNever; }
-};
-
-class RouteTable {
- public:
-  Route* find(const Address& peer) {
-    const auto found = routes_.find(peer);
-    return found != routes_.end() ? &found->second : nullptr;
-  }
-  const Route* find(const Address& peer) const {
-    const auto found = routes_.find(peer);
-    return found != routes_.end() ? &found->second : nullptr;
-  }
-  /// Null if the table is full. The peer then stays on its default path.
-  Route* find_or_add(const Address& peer, Time now) {
-    if (Route* route = find(peer)) return route;
-    if (routes_.size() >= kMostRoutes) return nullptr;
-    return &routes_.emplace(peer, Route{.path = {.next_hop = peer}, .used_at = now}).first->second;
-  }
-
-  void expire(Time now) {
-    std::erase_if(routes_, [&](const auto& entry) {
-      const auto& [peer, route] = entry;
-      const bool is_default = route.path == Path{.next_hop = peer};
-      const bool in_use = !is_default || route.stripe || route.searching() || route.candidate;
-      const Time active_at = in_use ? route.used_at : std::max(route.changed_at, route.reply.since);
-      return now - active_at >= (is_default ? kDefaultKeptFor : kOtherKeptFor);
-    });
-    if (routes_.empty()) routes_ = decltype(routes_)();  // Frees the buckets.
-  }
-  bool empty() const { return routes_.empty(); }
-
-  template <class Visit>
-  void for_each(Visit visit) const {
-    for (const auto& [peer, route] : routes_) visit(peer, route);
-  }
-
- private:
-  static constexpr std::size_t kMostRoutes = 16384;  // 3 MB.
-  static constexpr Duration kDefaultKeptFor = std::chrono::seconds(3);
-  /// Finding a path again costs a stall, so one that was found outlasts the pauses between the phases of a job.
-  static constexpr Duration kOtherKeptFor = std::chrono::seconds(60);
-
-  std::unordered_map<Address, Route, AddressHash> routes_;
 };
 
 }  // namespace sennit::paths

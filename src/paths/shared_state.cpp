@@ -15,7 +15,7 @@ SharedState::SharedState(Client& client, Statistics& statistics, const Secret& j
 }
 
 Path SharedState::direct_path_to(const Address& peer, Time now) {
-  Route* route = routes.find(peer);
+  Route* route = peers.route(peer);
   if (route == nullptr || route->path.relayed) return {.next_hop = peer};
   route->used_at = now;
   return route->path;

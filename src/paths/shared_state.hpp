@@ -6,9 +6,9 @@
 #include "paths/adapter_pairs.hpp"
 #include "paths/client.hpp"
 #include "paths/opening_window.hpp"
+#include "paths/peer_paths.hpp"
 #include "paths/reachability.hpp"
 #include "paths/relay_pool.hpp"
-#include "paths/route.hpp"
 #include "sennit/settings.hpp"
 #include "sennit/statistics.hpp"
 #include "wire/envelope.hpp"
@@ -32,6 +32,12 @@ struct SharedState {
   SharedState(Client& client, Statistics& statistics, const Secret& job_key, const Options& options);
 
   const Address& own() const { return options.adapters.front(); }
+  bool has_several_pairs(const Address& peer) const {
+    return adapter_pairs.pairs_several_with(peers.adapters_of(peer));
+  }
+  std::vector<Path> direct_paths_to(const Address& peer) const {
+    return adapter_pairs.paths_to(peer, peers.adapters_of(peer));
+  }
   /// The path that we use to the peer, unless that is a detour: a packet is relayed only once.
   Path direct_path_to(const Address& peer, Time now);
   /// The path by which an answer to this envelope goes back.
@@ -53,7 +59,7 @@ struct SharedState {
   const Options options;
   const wire::EnvelopeKey key;
 
-  RouteTable routes;
+  PeerPaths peers{options.longest_round_trip};
   AdapterPairs adapter_pairs;
   Reachability reachability;
   OpeningWindow opening_window;

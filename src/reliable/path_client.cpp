@@ -32,7 +32,12 @@ bool PathClient::owes_answer(const Address& peer) const {
   return active != nullptr && active->in.acks.urgency() != AckUrgency::none;
 }
 
-bool PathClient::knows(const Address& peer) const { return shared_.peers.find(peer).has_value(); }
+std::optional<paths::Client::Nonces> PathClient::session_with(const Address& peer) const {
+  const std::optional<PeerIndex> index = shared_.peers.find(peer);
+  const Session* session = index ? shared_.sessions.all().find(*index) : nullptr;
+  if (session == nullptr || !session->usable()) return std::nullopt;
+  return Nonces{session->nonce, session->peer_nonce};
+}
 
 void PathClient::rerouted(const Address& peer, const paths::Path& path, Time /*now*/) {
   const std::optional<PeerIndex> index = shared_.peers.find(peer);

@@ -18,7 +18,7 @@ class PathClient final : public paths::Client {
 
   void send(const paths::Departure& departure, ConstBytes body) override;
   bool owes_answer(const Address& peer) const override;
-  bool knows(const Address& peer) const override;
+  std::optional<Nonces> session_with(const Address& peer) const override;
   void rerouted(const Address& peer, const paths::Path& path, Time now) override;
 
  private:

@@ -49,6 +49,8 @@ class RateContract {
     std::function<std::uint64_t(PeerIndex)> incarnation_of;
     /// Called once, when sharing first matters. It may return null.
     std::function<SharedLiveness*()> open_shared;
+    /// No keepalive is ever lost, so one that is unanswered is not repeated any sooner. True of shared memory.
+    bool lossless = false;
   };
 
   /// When a peer that the failure detector watches was last known to be alive.

@@ -92,8 +92,8 @@ class TransportClient {
   /// Whether there has been a session with the peer over any transport, so that if it is absent it has exited.
   virtual bool has_met(PeerIndex /*peer*/) const { return false; }
   /// The peer has given up a session that had nothing of ours under way, and a new one with the same incarnation opens
-  /// next. Returns true if the client has dropped what came from the old session and kept its own operations for the
-  /// new. Otherwise `session_ended` follows.
+  /// next. Returns true if the client has failed all that depended on the old session, and kept what it has yet to
+  /// send for the new. Otherwise `session_ended` follows.
   virtual bool session_lapsed(PeerIndex /*peer*/) { return false; }
   /// `new_incarnation`: we have had a session with another incarnation at this address.
   virtual void session_opened(PeerIndex peer, bool new_incarnation) = 0;

@@ -26,7 +26,7 @@ struct Envelope {
     relayed,       ///< As `deliver`, but by way of the relay `via`.
     relay_query,   ///< "Will you relay, and which machines do you hear?"
     relay_report,  ///< The answer. A Bloom filter of those machines follows.
-    adapter_list,  ///< The addresses of the source's adapters follow.
+    adapter_list,  ///< The source's nonce in the session follows, and the addresses of its adapters.
   };
   /// The steps of path validation, after PATH_CHALLENGE and PATH_RESPONSE in RFC 9000, section 8.2.
   enum class Step : std::uint8_t {

@@ -14,9 +14,9 @@ using namespace std::chrono_literals;
 Address on_rail(std::uint32_t rail, std::uint32_t host) { return Address::ipv4(10 << 24 | rail << 16 | host, 7000); }
 
 std::vector<Path> paths_between(const std::vector<Address>& ours, const std::vector<Address>& theirs) {
-  AdapterPairs pairs(ours);
-  pairs.take_list(theirs.front(), AdapterPairs(theirs).list(), true);
-  return pairs.paths_to(theirs.front());
+  AdapterExchange exchange;
+  exchange.take_list(AdapterPairs(theirs).list(), true);
+  return AdapterPairs(ours).paths_to(theirs.front(), exchange.theirs());
 }
 
 TEST(AdapterPairs, RailsFindEachOtherInAnyOrder) {

@@ -213,12 +213,6 @@ void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
   unexpected_.purge(peer_state, reason);
 }
 
-void TagMatcher::session_lapsed(PeerState& peer_state) {
-  receiver_.fail_all(peer_state, Errc::session_reset);
-  backpressure_.end(peer_state);
-  unexpected_.purge(peer_state, Errc::session_reset);
-}
-
 // Refusing, rather than ignoring, spares two peers that close with unmatched sends to each other the whole linger.
 void TagMatcher::begin_close() {
   receives_.cancel_all();

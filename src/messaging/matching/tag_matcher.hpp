@@ -49,8 +49,6 @@ class TagMatcher {
     return !peer_state.posted.empty() || !peer_state.deliveries.empty();
   }
   void session_ended(PeerState& peer_state, Errc reason);
-  /// As `session_ended`, but receives that name the peer stay posted for its next session.
-  void session_lapsed(PeerState& peer_state);
   void begin_close();
 
   Receives& receives() { return receives_; }

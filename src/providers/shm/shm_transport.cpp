@@ -54,7 +54,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
               doorbell_.bitmap_file(), bounce_pool_.file()},
         connections_(self_, listener.socket(), doorbell_.socket(), peers, *this),
         marker_(make_marker(SocketName::marker(listener.address(), marker_key_, in_user_namespace_))),
-        liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation)) {}
+        liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation), {.lossless = true}) {}
 
   ~ShmTransport() override {
     records_.for_each([](PeerIndex, Record& record) {

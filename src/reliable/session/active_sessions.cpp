@@ -119,21 +119,22 @@ std::optional<PeerIndex> ActiveSessions::next_aborted() {
   return std::nullopt;
 }
 
-void ActiveSessions::drop_unused_session(PeerIndex peer) {
-  if (ActiveSession* active = shared_.sessions[peer].active) give_back(*active);
-  shared_.sessions.close(peer);
-}
-
-void ActiveSessions::end_session(PeerIndex peer, Errc reason) {
+SendStream ActiveSessions::forget_session(PeerIndex peer, Time now) {
   SendStream stream;
   if (ActiveSession* active = shared_.sessions[peer].active) {
     stream = active->out.stream;
     give_back(*active);
   }
-  const bool existed = shared_.sessions[peer].state != Session::State::closed;
   shared_.sessions.close(peer);
   shared_.liveness.contract().forget(peer);
+  shared_.paths.session_ended(shared_.peers.address_of(peer), now);
+  return stream;
+}
+
+void ActiveSessions::end_session(PeerIndex peer, Errc reason, Time now) {
+  const bool existed = shared_.sessions[peer].state != Session::State::closed;
   if (existed && reason != Errc::closed && reason != Errc::peer_closed) ++shared_.statistics.sessions_failed;
+  SendStream stream = forget_session(peer, now);
   shared_.client.session_ended(peer, reason);
   stream.acknowledge(stream.end(), shared_.records,
                      [&](const SentRecord& record) { shared_.device_buffers.retire(record, false); });

@@ -47,9 +47,9 @@ class ActiveSessions {
   void abort(PeerIndex peer, Errc reason);
   std::optional<PeerIndex> next_aborted();
   /// Ends the session or the attempt at one, and tells the client.
-  void end_session(PeerIndex peer, Errc reason);
+  void end_session(PeerIndex peer, Errc reason, Time now);
   /// Ends a session that has nothing under way, and does not tell the client.
-  void drop_unused_session(PeerIndex peer);
+  void drop_unused_session(PeerIndex peer, Time now) { forget_session(peer, now); }
 
   /// Calls `visit(active)` for each active session that is lent.
   template <class Visit>
@@ -60,6 +60,8 @@ class ActiveSessions {
   }
 
  private:
+  /// Every session ends here. Returns its stream, whose loans are still out.
+  SendStream forget_session(PeerIndex peer, Time now);
   Time reclaim_at(const ActiveSession& active) const;
   void give_back(ActiveSession& active);
 

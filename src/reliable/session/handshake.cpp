@@ -91,7 +91,7 @@ void Handshake::take_hello(const Address& from, ConstBytes packet, Time now) {
 
 void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
   const Session& session = shared_.sessions[peer];
-  if (session.close_reason != Errc::ok) active_sessions_.end_session(peer, session.close_reason);
+  if (session.close_reason != Errc::ok) active_sessions_.end_session(peer, session.close_reason, now);
   if (closing_ && session.state == Session::State::closed) return;
 
   shared_.liveness.contract().meet(peer);
@@ -125,15 +125,15 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   // has taken nothing from it, so the streams carry on in the new session and nothing need fail.
   const bool carries_on = session.state == Session::State::open && !first_session && hello.first_session &&
                           hello.nonce != session.peer_nonce && session.active != nullptr;
-  // The peer gave up a dormant session, which has carried nothing of what waits now. So that need not fail.
+  // The peer gave up a dormant session, which has carried nothing of what waits to be sent. So that need not fail.
   const bool lapsed = !first_session && !carries_on && active_sessions_.dormant(peer, now) &&
                       (session.active == nullptr || session.active->out.idle()) && shared_.client.session_lapsed(peer);
   if (lapsed) {
     ++shared_.statistics.sessions_replaced;
-    active_sessions_.drop_unused_session(peer);
+    active_sessions_.drop_unused_session(peer, now);
   } else if (session.state == Session::State::open && !carries_on) {
     ++shared_.statistics.sessions_replaced;
-    active_sessions_.end_session(peer, new_incarnation ? Errc::peer_restarted : Errc::session_reset);
+    active_sessions_.end_session(peer, new_incarnation ? Errc::peer_restarted : Errc::session_reset, now);
     if (closing_) return;
   }
   shared_.sessions.open(peer, hello);

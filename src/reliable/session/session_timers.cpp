@@ -76,7 +76,7 @@ void SessionTimers::end(PeerIndex peer, Time now) {
   if (session.state == Session::State::open && !peer_knows) {
     Transmission(shared_, active_sessions_.of(peer, now), now).send_last(wire::AckRequest::reset);
   }
-  active_sessions_.end_session(peer, reason);
+  active_sessions_.end_session(peer, reason, now);
 }
 
 }  // namespace sennit::reliable

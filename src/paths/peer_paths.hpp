@@ -1,0 +1,54 @@
+// The one owner of all that the paths layer knows about single peers: their adapters, routes, detours and stripes.
+//
+// All of it was learnt from one incarnation and is true of no other. A port that the old incarnation has left may be
+// anybody's, and whoever is sent a packet of a session can speak in it. So a peer's record ends with its session.
+//
+// Invariant: nothing outside this table names a peer's adapter, and nothing that answers a challenge from before the
+// end of a session changes the record of the next.
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+
+#include "paths/adapter_pairs.hpp"
+#include "paths/route.hpp"
+
+namespace sennit::paths {
+
+class PeerPaths {
+ public:
+  /// An echo that is older than `longest_round_trip` proves nothing, so the end of a session is kept for that long.
+  explicit PeerPaths(Duration longest_round_trip) : longest_round_trip_(longest_round_trip) {}
+
+  /// Null if the peer is on its default path, and nothing is being tried.
+  Route* route(const Address& peer) const {
+    const auto found = records_.find(peer);
+    return found != records_.end() ? found->second.route.get() : nullptr;
+  }
+  /// Null if there are too many routes. The peer then stays on its default path.
+  Route* route_or_new(const Address& peer, Time now);
+
+  /// The addresses that the peer has listed in this session.
+  std::span<const Address> adapters_of(const Address& peer) const;
+  AdapterExchange& adapter_exchange(const Address& peer) { return records_[peer].adapters; }
+
+  /// Forgets all about the peer.
+  void end_session(const Address& peer, Time now);
+  /// Drops the routes that have not been used for a while.
+  void expire(Time now);
+  bool empty() const { return records_.empty(); }
+  std::size_t on_detours() const;
+
+ private:
+  struct Record {
+    Time began{};  ///< When the last session ended. A route heeds no answer to what was sent before.
+    AdapterExchange adapters;
+    std::unique_ptr<Route> route;
+  };
+
+  Duration longest_round_trip_;
+  std::unordered_map<Address, Record, AddressHash> records_;
+  std::size_t routes_ = 0;  ///< How many records have one.
+};
+
+}  // namespace sennit::paths
