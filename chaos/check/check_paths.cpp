@@ -66,9 +66,9 @@ class PathChecker {
     const bool old_key = wait.code == Errc::bad_key && wait.target != 0 &&
                          history_.incarnation(wait.target).well_until <= wait.ended.begin;
     figures_.half_received += wait.half_received;
-    if (old_key || (is_peer_failure(wait.code) && path_.excused_by_death(pending))) {
+    if (old_key || (blames_peer(wait.code) && path_.excused_by_death(pending))) {
       figures_.failed_by_death += wait.count;
-    } else if (is_peer_failure(wait.code) && path_.excuses(pending)) {
+    } else if (blames_peer(wait.code) && path_.excuses(pending)) {
       figures_.failed_by_silence += wait.count;
     } else {
       verdict_.violation(Check::no_needless_failure, "{}; the path was troubled for {:.3f} of the 10 s before",
@@ -171,7 +171,7 @@ class PathChecker {
     bool had_pending = false, had_failed = false;
     for (const Wait& wait : digest_.waits) {
       if (wait.rank != rank_ || wait.ended.end <= last_well) continue;
-      had_failed |= is_peer_failure(wait.code) && wait.ended.begin <= news_due;
+      had_failed |= blames_peer(wait.code) && wait.ended.begin <= news_due;
       had_pending |= wait.posted.begin <= last_well && wait.ended.end > news_due && wait.kind != Kind::receive_any;
     }
     const bool still_open = had_pending && !had_failed;

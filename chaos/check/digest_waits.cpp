@@ -52,7 +52,7 @@ void digest_waits(const Record& record, Digest& digest) {
     widen(wait.posted, entry.posted);
     widen(wait.ended, ended);
     ++wait.count;
-    wait.half_received += is_receive(entry.kind) && is_peer_failure(code) && entry.size != 0;
+    wait.half_received += is_receive(entry.kind) && blames_peer(code) && entry.size != 0;
   }
   for (const auto& [key, wait] : waits) digest.waits.push_back(wait);
   for (const auto& [key, flowing] : traffic) {

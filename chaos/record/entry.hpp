@@ -73,7 +73,7 @@ inline bool is_on_annex(Kind kind) { return kind == Kind::annex_write || kind ==
 inline bool is_access(Kind kind) { return kind >= Kind::write && kind <= Kind::trespass; }
 
 /// Whether the code blames the peer or the path to it.
-inline bool is_peer_failure(Errc code) { return code >= Errc::no_route && code <= Errc::path_drops_data; }
+inline bool blames_peer(Errc code) { return code >= Errc::no_route && code <= Errc::path_drops_data; }
 
 /// What a worker saw to be wrong when it held a completion against its memory.
 enum class Flaw : std::uint8_t {

@@ -84,12 +84,12 @@ void Load::complete(const Completion& done) {
   Entry& entry = *static_cast<Entry*>(done.context);
   if (entry.ended != 0) return void(entry.flaw = Flaw::completed_again);
   Partner& partner = *by_rank_.at(entry.rank);
-  if (is_peer_failure(done.status.code()) && entry.kind != Kind::receive_any) {
+  if (blames_peer(done.status.code()) && entry.kind != Kind::receive_any) {
     partner.contact.reachable = false;
     if (done.peer != Peer(entry.rank) || done.status.outcome() == Outcome::happened) entry.flaw = Flaw::wrong_report;
   }
   // A receive from anyone can fail only once it has matched, and then the failure is that sender's.
-  const bool blames_sender = entry.kind == Kind::receive_any && is_peer_failure(done.status.code());
+  const bool blames_sender = entry.kind == Kind::receive_any && blames_peer(done.status.code());
   if (is_send(entry.kind)) {
     partner.sender.complete(entry, done);
   } else if (is_on_slate(entry.kind)) {

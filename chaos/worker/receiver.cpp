@@ -122,7 +122,7 @@ void Receiver::retire_buffer(Entry& entry) {
   Slot& slot = slots_[entry.slot];
   const Bytes used = buffer(entry.slot, slot.turn);
   std::size_t dirty = entry.incarnation != 0 && entry.succeeded() ? entry.size : used.size();
-  if (!entry.succeeded() && is_peer_failure(entry.code)) {
+  if (!entry.succeeded() && blames_peer(entry.code)) {
     // A size marks a message that was cut off half way.
     entry.size = is_blank(used) ? 0 : 1;
     if (entry.size != 0) clear(used);

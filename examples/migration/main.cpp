@@ -120,7 +120,7 @@ void run(const std::string& name, int shots) {
       if (job.rank() == 0) save(name, checkpoint.image);
       job.finish();
       break;
-    } catch (const sennit::Error&) {
+    } catch (const sennit::PeerFailed&) {
       const sennit::Recovery recovery = job.recover({.wait_for_replacements = kReplacementTimeout});
       if (job.rank() == 0)
         std::cout << "lost " << recovery.lost.size() << " ranks; going on with " << job.size() << std::endl;

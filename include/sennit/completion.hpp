@@ -46,6 +46,8 @@ struct SENNIT_API Completion {
 
   /// One line for people: the operation, the peer, why it failed and whether it may have happened.
   std::string describe() const;
+  /// The peer, or for `Errc::revoked` the rank, whose failure this operation ended with.
+  std::optional<int> failed_rank() const;
   /// Throws `Error` with `describe()` unless the operation succeeded.
   const Completion& check() const;
 };

@@ -149,9 +149,9 @@ class SENNIT_API Endpoint {
   /// acknowledgements: for at most `linger`, and never beyond 10 s.
   CloseReport close(Duration linger = std::chrono::seconds(10));
   /// Closes at once, as a crash would. Everything that is pending fails with `reason`, and so does every later call.
-  void abort(Errc reason = Errc::closed);
+  void abort(Status reason = Errc::closed);
   /// As `abort`, but the address stays bound, on every adapter, until `successor` takes it or this is destroyed.
-  void end_epoch(Errc reason = Errc::revoked);
+  void end_epoch(Status reason = Errc::revoked);
   /// Ends this endpoint's epoch, and returns an endpoint of a later one that has its sockets and nothing else of it. If
   /// it throws `Error`, the sockets stay here for another try. An endpoint that was closed or aborted has given its
   /// address up, so its successor has to bind that again.

@@ -82,10 +82,11 @@ class SENNIT_API Job {
 
   // These are for a job that was joined with `survive`; docs/recovery.md has the details. When a rank fails, the job's
   // epoch is *revoked* on every survivor within 10 s: all that is pending on `endpoint` or in a group fails with
-  // `Errc::revoked`, and so does every later call, and `queue` gets at least one such completion.
+  // `Errc::revoked`, which names that rank, and so does every later call, and `queue` gets at least one such
+  // completion.
 
   /// Agrees with the other survivors on who is gone, and begins a new epoch with replacements or without. Call it after
-  /// any failed operation or collective. Nothing posted before matches anything posted after. If the job shrinks, the
+  /// a `PeerFailed`. Nothing posted before matches anything posted after. If the job shrinks, the
   /// ranks close up in order. `endpoint`, `peers` and `world` are new, but references to them stay good; `queue` is
   /// emptied; memory regions keep their keys; groups must be split again. No other thread may use the job meanwhile.
   /// Throws `Errc::written_off` if the job has gone on without this process.

@@ -193,6 +193,10 @@ typedef struct sennit_event {
 const char* sennit_last_error(void);
 /* The name of an error code, such as "peer_unreachable". */
 const char* sennit_error_name(int error);
+/* Whether the code blames a peer and not the caller. Only these can be mended by `sennit_recover`. */
+int sennit_is_peer_failure(int error);
+/* The rank or peer whose failure `sennit_last_error` tells of, or -1 if none is known. */
+int sennit_last_failed_rank(void);
 
 /* ---- Endpoints */
 

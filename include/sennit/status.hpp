@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -24,6 +25,7 @@ enum class Errc : std::uint8_t {
   access_denied,     ///< The region was registered without this right.
   misaligned,        ///< An atomic's target is not aligned to its type.
   unsupported,       ///< For example, a bitwise atomic on floating point.
+  // From here to `revoked`, `is_peer_failure` holds.
   no_route,          ///< No allowed provider reaches the peer.
   peer_unreachable,  ///< The peer stayed silent for the deadline: it is paused or cut off, or its machine is down.
   peer_restarted,    ///< The peer's address now belongs to a new incarnation.
@@ -53,6 +55,9 @@ SENNIT_API std::string_view explain(Errc code);
 /// "happened", "did not happen" or "may have happened".
 SENNIT_API std::string_view explain(Outcome outcome);
 
+/// Whether the code blames a peer or the path to it, and not the caller. These are what `Job::recover` can mend.
+SENNIT_API bool is_peer_failure(Errc code);
+
 class SENNIT_API Error : public std::runtime_error {
  public:
   Error(Errc code, const std::string& message) : std::runtime_error(message), code_(code) {}
@@ -62,26 +67,56 @@ class SENNIT_API Error : public std::runtime_error {
   Errc code_;
 };
 
+/// What an operation or a collective throws if `is_peer_failure(code())`. Catch this, and not `Error`, before
+/// `Job::recover`: any other error is the caller's own, and would come again in every epoch.
+class SENNIT_API PeerFailed : public Error {
+ public:
+  PeerFailed(Errc code, const std::string& message, std::optional<int> rank) : Error(code, message), rank_(rank) {}
+  /// The peer that failed, which in a job is a rank. There is none if it has no number, or if the epoch was revoked by
+  /// a rank that knew of no failure. Several may have failed: `Recovery::lost` is what the survivors agree on.
+  std::optional<int> rank() const { return rank_; }
+
+ private:
+  std::optional<int> rank_;
+};
+
+/// Throws `PeerFailed` if the code is a peer's failure, and otherwise `Error`.
+[[noreturn]] SENNIT_API void throw_error(Errc code, const std::string& message, std::optional<int> failed_rank);
+
 class [[nodiscard]] Status {
  public:
   constexpr Status() = default;
   /// A refusal: the operation did not happen.
   constexpr Status(Errc code) : Status(code, code == Errc::ok ? Outcome::happened : Outcome::did_not_happen) {}
-  constexpr Status(Errc code, Outcome outcome) : code_(code), outcome_(outcome) {}
+  constexpr Status(Errc code, Outcome outcome) : code_(code), outcome_(static_cast<unsigned>(outcome) & 3) {}
+
+  /// The same status, naming the rank whose failure is its cause.
+  constexpr Status caused_by(std::optional<int> rank) const {
+    Status named = *this;
+    named.failed_rank_plus_one_ = static_cast<unsigned>(rank.value_or(-1) + 1) & 0x3fffff;
+    return named;
+  }
 
   constexpr bool ok() const { return code_ == Errc::ok; }
   constexpr Errc code() const { return code_; }
-  constexpr Outcome outcome() const { return outcome_; }
+  constexpr Outcome outcome() const { return static_cast<Outcome>(outcome_); }
+  /// Of `Errc::revoked`: the rank whose failure ended the epoch, if one is known.
+  constexpr std::optional<int> failed_rank() const {
+    return failed_rank_plus_one_ == 0 ? std::nullopt : std::optional<int>(failed_rank_plus_one_ - 1);
+  }
   constexpr bool operator==(Errc code) const { return code_ == code; }
 
+  /// As `explain(code())`, with the failed rank.
+  SENNIT_API std::string describe() const;
   /// Throws `Error` unless ok.
   void check() const {
-    if (!ok()) throw Error(code_, std::string(explain(code_)));
+    if (!ok()) throw_error(code_, describe(), failed_rank());
   }
 
  private:
   Errc code_ = Errc::ok;
-  Outcome outcome_ = Outcome::happened;
+  std::uint32_t outcome_ : 2 = 0;
+  std::uint32_t failed_rank_plus_one_ : 22 = 0;  ///< Packed, so that a `Completion` does not grow.
 };
 
 }  // namespace sennit

@@ -47,6 +47,7 @@ class Completion:
     immediate: int | None
     ok: bool
     code: str
+    failed_rank: int | None
     outcome: Literal["happened", "did not happen", "may have happened"]
 
 class PeerEvent:

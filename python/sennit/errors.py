@@ -14,10 +14,16 @@ class Error(Exception):
 
 
 class PeerFailed(Error, ConnectionError):
-    """The peer died, left, restarted, refused us or cannot be reached. In a job that survives failures, any rank did."""
+    """The peer died, left, restarted, refused us or cannot be reached. In a job that survives failures, any rank did.
+
+    Catch this, and not `Error`, before `Job.recover`: any other error is the caller's own, and would come again.
+    """
+
+    rank: int | None = None
+    """The peer that failed, if it is known and has a number. `Recovery.lost` is what the survivors agree on."""
 
     codes = ("no_route", "peer_unreachable", "peer_restarted", "peer_closed", "peer_exited", "peer_refused", "session_reset",
-             "path_drops_data", "version_mismatch", "revoked")
+             "path_drops_data", "version_mismatch", "protocol_error", "revoked")
 
 
 class WrittenOff(Error):
@@ -71,7 +77,9 @@ class Closed(Error):
 _KINDS = {code: kind for kind in Error.__subclasses__() for code in kind.codes}
 
 
-def error_for(code: str, message: str, completion: Completion | None = None) -> Error:
+def error_for(code: str, message: str, failed_rank: int | None = None, completion: Completion | None = None) -> Error:
     error = _KINDS.get(code, Error)(message)
     error.code, error.completion = code, completion
+    if isinstance(error, PeerFailed):
+        error.rank = failed_rank
     return error

@@ -91,7 +91,7 @@ class Request(Coroutine[Any, Any, T]):
             return completion if self._fetched is None else self._fetched[()]
         if completion.code == "no_message":
             return None
-        raise error_for(completion.code, str(completion), completion)
+        raise error_for(completion.code, str(completion), completion.failed_rank, completion)
 
 
 class Receive(Request[T]):

@@ -7,10 +7,13 @@ void translate(std::exception_ptr thrown) try {
   if (thrown) std::rethrow_exception(std::move(thrown));
 } catch (const Error& error) {
   const std::string code(name(error.code()));
+  const auto* peer_failed = dynamic_cast<const PeerFailed*>(&error);
+  const py::object rank = py::cast(peer_failed != nullptr ? peer_failed->rank() : std::nullopt);
   call_or_park([&] {
     const auto own = [](PyObject* object) { return py::reinterpret_steal<py::object>(object); };
     PyObject* errors = PyImport_ImportModule("sennit.errors");
-    PyObject* raised = errors ? PyObject_CallMethod(errors, "error_for", "ss", code.c_str(), error.what()) : nullptr;
+    PyObject* raised =
+        errors ? PyObject_CallMethod(errors, "error_for", "ssO", code.c_str(), error.what(), rank.ptr()) : nullptr;
     own(errors);
     if (raised != nullptr) PyErr_SetObject(reinterpret_cast<PyObject*>(Py_TYPE(raised)), own(raised).ptr());
   });

@@ -58,6 +58,7 @@ void define_results(py::module_& module) {
       .def_property_readonly("ok", [](const Completion& self) { return self.status.ok(); })
       .def_property_readonly("code", [](const Completion& self) { return name(self.status.code()); })
       .def_property_readonly("outcome", [](const Completion& self) { return explain(self.status.outcome()); })
+      .def_property_readonly("failed_rank", &Completion::failed_rank)
       .def("__repr__", &Completion::describe);
   py::class_<PeerEvent>(module, "PeerEvent", "A peer failed, restarted or closed its endpoint.")
       .def_property_readonly("kind", &kind_of)

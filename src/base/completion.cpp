@@ -10,7 +10,7 @@ std::string Completion::describe() const {
   if (operation == Operation::collective) {
     if (status.ok()) return "collective: done";
     return fmt::format("a collective failed: {} ({}); the group's `check` says more", name(status.code()),
-                       explain(status.code()));
+                       status.describe());
   }
   std::string text = fmt::format("{} {}", phrase_of(operation), name_of(peer, address));
   if (operation <= Operation::discard && !untagged) text += fmt::format(", tag {:#x}", tag);
@@ -21,11 +21,16 @@ std::string Completion::describe() const {
     text += fmt::format(", of {} bytes", message_size);
   }
   return fmt::format("{}, failed and {}: {} ({})", text, explain(status.outcome()), name(status.code()),
-                     explain(status.code()));
+                     status.describe());
+}
+
+std::optional<int> Completion::failed_rank() const {
+  if (status == Errc::revoked || !is_peer_failure(status.code())) return status.failed_rank();
+  return peer == kAnyPeer || peer == kUnlistedPeer ? std::nullopt : std::optional(static_cast<int>(peer));
 }
 
 const Completion& Completion::check() const {
-  if (!status.ok()) throw Error(status.code(), describe());
+  if (!status.ok()) throw_error(status.code(), describe(), failed_rank());
   return *this;
 }
 

@@ -1,5 +1,7 @@
 #include "sennit/status.hpp"
 
+#include <fmt/core.h>
+
 #include "sennit/limits.hpp"
 
 namespace sennit {
@@ -71,6 +73,19 @@ Texts texts_of(Errc code) {
 std::string_view name(Errc code) { return texts_of(code).name; }
 
 std::string_view explain(Errc code) { return texts_of(code).explanation; }
+
+bool is_peer_failure(Errc code) { return code >= Errc::no_route && code <= Errc::revoked; }
+
+void throw_error(Errc code, const std::string& message, std::optional<int> failed_rank) {
+  if (is_peer_failure(code)) throw PeerFailed(code, message, failed_rank);
+  throw Error(code, message);
+}
+
+std::string Status::describe() const {
+  const std::optional<int> rank = failed_rank();
+  if (code_ != Errc::revoked || !rank) return std::string(explain(code_));
+  return fmt::format("rank {} has failed, which ends the job's epoch; call Job::recover to go on", *rank);
+}
 
 std::string_view explain(Outcome outcome) {
   if (outcome == Outcome::happened) return "happened";

@@ -14,9 +14,9 @@ class EpochEndpoints {
  public:
   explicit EpochEndpoints(JobState& job) : job_(job) {}
 
-  /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it. If it throws `Error`, the
-  /// earlier epochs have ended all the same, and it may be called again.
-  void prepare(std::uint32_t epoch);
+  /// Ends all earlier epochs here for `reason`, and opens the endpoints of this one. Any thread may call it. If it
+  /// throws `Error`, the earlier epochs have ended all the same, and it may be called again.
+  void prepare(std::uint32_t epoch, Status reason);
   /// Makes this epoch's endpoints the job's, with no peers yet. If the epoch is over already, the job keeps those that
   /// it has, and the application finds that out from them.
   void enter(std::uint32_t epoch);

@@ -126,7 +126,33 @@ void Survival::await_admission(const JoinWait& wait) {
 }
 
 void Survival::prepare(std::uint32_t epoch) {
-  if (joined_) endpoints_.prepare(epoch);
+  if (joined_) endpoints_.prepare(epoch, revocation());
+}
+
+Status Survival::revocation() {
+  std::optional<int> rank;
+  const auto look = [&](const Membership& membership) {
+    const std::optional<View>& view = membership.last_running_view();
+    const recovery::Slot slot = membership.failed_slot();
+    if (view && view->find(slot) != nullptr) rank = static_cast<int>(view->position_of(slot));
+    return true;
+  };
+  monitor_.wait_until(look, now());
+  return Status(Errc::revoked).caused_by(rank);
+}
+
+recovery::Slot Survival::last_failed_peer() {
+  recovery::Slot failed = recovery::kNoSlot;
+  for (Endpoint* endpoint : {&job_.control->endpoint(), &job_.endpoint}) {
+    while (const std::optional<PeerEvent> event = endpoint->next_event()) {
+      // A live rank that has revoked the epoch closes, refuses or restarts its endpoints. So those events blame nobody.
+      if (event->reason != Errc::peer_unreachable && event->reason != Errc::peer_exited) continue;
+      for (const recovery::Member& member : view_.members) {
+        if (member.application() == event->address || member.collectives() == event->address) failed = member.slot;
+      }
+    }
+  }
+  return failed;
 }
 
 void Survival::discard_completions() {
@@ -169,8 +195,9 @@ bool Survival::await_the_others(Time deadline, const std::function<void()>& on_w
 
 void Survival::revoke() {
   const std::uint32_t epoch = view_.epoch;
+  const recovery::Slot failed = last_failed_peer();
   monitor_.with_membership([&](Membership& membership) {
-    if (membership.view()->epoch == epoch) membership.revoke();
+    if (membership.view()->epoch == epoch) membership.revoke(failed);
   });
   prepare(epoch + 1);
 }
@@ -226,7 +253,8 @@ void Survival::finish(const std::function<void()>& on_wait) {
   }
   throw_unless_member();
   prepare(view_.epoch + 1);
-  throw Error(Errc::revoked, "the job cannot finish: " + std::string(explain(Errc::revoked)));
+  const Status reason = revocation();
+  throw PeerFailed(Errc::revoked, "the job cannot finish: " + reason.describe(), reason.failed_rank());
 }
 
 // Closing first tells any rank that still waits for this one.

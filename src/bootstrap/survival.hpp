@@ -37,6 +37,10 @@ class Survival {
   void await_admission(const JoinWait& wait);
   /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it.
   void prepare(std::uint32_t epoch);
+  /// `Errc::revoked`, with the rank that the monitor knows to have failed.
+  Status revocation();
+  /// The member with which a session of this epoch has failed last. It uses up the endpoints' events.
+  recovery::Slot last_failed_peer();
   void discard_completions();
   /// Makes the latest running view the application's.
   void enter_epoch();

@@ -13,10 +13,12 @@ static_assert(SENNIT_DROP == int(PeekAction::discard) && SENNIT_EVENT_CLOSED == 
 static_assert(Peer(SENNIT_ANY_PEER) == kAnyPeer && Peer(SENNIT_UNLISTED_PEER) == kUnlistedPeer);
 
 thread_local std::string last_error;
+thread_local int last_failed_rank = -1;
 
 }  // namespace
 
-int fail(Errc code, std::string_view text) {
+int fail(Errc code, std::string_view text, std::optional<int> failed_rank) {
+  last_failed_rank = failed_rank.value_or(-1);
   last_error = text;
   return static_cast<int>(code);
 }
@@ -24,5 +26,9 @@ int fail(Errc code, std::string_view text) {
 }  // namespace sennit::c
 
 const char* sennit_last_error() { return sennit::c::last_error.c_str(); }
+
+int sennit_last_failed_rank() { return sennit::c::last_failed_rank; }
+
+int sennit_is_peer_failure(int error) { return is_peer_failure(static_cast<sennit::Errc>(error)) ? 1 : 0; }
 
 const char* sennit_error_name(int error) { return name(static_cast<sennit::Errc>(error)).data(); }

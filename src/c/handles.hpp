@@ -55,15 +55,19 @@ struct sennit_request {
 namespace sennit::c {
 
 /// Sets the thread's last error, and returns the code.
-int fail(Errc code, std::string_view text);
+int fail(Errc code, std::string_view text, std::optional<int> failed_rank = {});
 
-inline int code_of(Status status) { return status.ok() ? SENNIT_OK : fail(status.code(), explain(status.code())); }
+inline int code_of(Status status) {
+  return status.ok() ? SENNIT_OK : fail(status.code(), status.describe(), status.failed_rank());
+}
 
 /// Keeps exceptions out of C.
 template <class Call>
 int guarded(Call call) try {
   call();
   return SENNIT_OK;
+} catch (const PeerFailed& error) {
+  return fail(error.code(), error.what(), error.rank());
 } catch (const Error& error) {
   return fail(error.code(), error.what());
 } catch (const std::bad_alloc&) {

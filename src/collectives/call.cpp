@@ -128,7 +128,7 @@ void Call::check(const Completion& completion, Rank peer) {
                  .cause = same_call ? Failure::Cause::uneven_counts : Failure::Cause::disagreement});
   }
   if (code == Errc::canceled || code == Errc::closed) return fail({.culprit = rank(), .code = Errc::closed});
-  if (code == Errc::revoked) return fail({.culprit = rank(), .code = code});
+  if (code == Errc::revoked) return fail({.culprit = rank(), .code = code, .revocation = completion.status});
   if (code == Errc::out_of_resources) return fail({.culprit = rank(), .code = code, .cause = Failure::Cause::local});
   fail({.culprit = peer, .reporter = rank(), .code = code, .cause = Failure::Cause::peer});
 }

@@ -25,7 +25,7 @@ std::string Failure::describe(const std::function<int(Rank)>& number_of) const {
     case Cause::aborted:
       break;
   }
-  if (code == Errc::revoked) return std::string(explain(code));
+  if (code == Errc::revoked) return Status(code).caused_by(revocation.failed_rank()).describe();
   return fmt::format("rank {} {}, so the group's collectives fail", blamed,
                      code == Errc::closed ? "closed its endpoint" : "aborted the group");
 }

@@ -24,10 +24,14 @@ struct Failure {
   Rank culprit = 0, reporter = 0;
   Errc code = Errc::canceled;
   Cause cause = Cause::aborted;
-  std::array<std::uint8_t, 6> padding{};
+  std::array<std::uint8_t, 2> padding{};
+  Status revocation{};  ///< If the code is `revoked`. It names a rank of the job, who need not be a member.
 
   /// `number_of` gives the number by which people know a member.
   std::string describe(const std::function<int(Rank)>& number_of) const;
+  std::optional<int> failed_rank(const std::function<int(Rank)>& number_of) const {
+    return cause == Cause::peer ? number_of(culprit) : revocation.failed_rank();
+  }
 };
 
 /// Whether a peer with which a transfer ended so may be alive, and waiting.

@@ -18,7 +18,8 @@ Sequence GroupState::run(const Collective& collective, CallOptions options) cons
 
 void GroupState::raise(const Failure& failure, const std::exception_ptr& own_exception) const {
   if (own_exception) std::rethrow_exception(own_exception);
-  throw Error(failure.code, failure.describe([this](Rank member) { return job_rank(member); }));
+  const auto number_of = [this](Rank member) { return job_rank(member); };
+  throw_error(failure.code, failure.describe(number_of), failure.failed_rank(number_of));
 }
 
 }  // namespace collectives

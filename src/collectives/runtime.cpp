@@ -83,7 +83,10 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
       });
   Request request = promise->request();
   std::function<void(const Call&)> complete = [promise](const Call& done) {
-    const Status status = done.failure() ? Status(done.failure()->code, Outcome::may_have_happened) : Status();
+    Status status;
+    if (const auto& failure = done.failure()) {
+      status = Status(failure->code, Outcome::may_have_happened).caused_by(failure->revocation.failed_rank());
+    }
     promise->complete({.status = status, .operation = Operation::collective});
   };
   try {

@@ -97,9 +97,9 @@ Inspection Endpoint::inspect() const {
   return fabric::setting_up([&] { return state_->inspect(); });
 }
 
-void Endpoint::abort(Errc reason) { state_->abort(reason == Errc::ok ? Errc::closed : reason); }
+void Endpoint::abort(Status reason) { state_->abort(reason.ok() ? Errc::closed : reason); }
 
-void Endpoint::end_epoch(Errc reason) { state_->end_epoch(reason == Errc::ok ? Errc::revoked : reason); }
+void Endpoint::end_epoch(Status reason) { state_->end_epoch(reason == Errc::ok ? Errc::revoked : reason); }
 
 Endpoint Endpoint::successor(AddressVector& peers, CompletionQueue& queue, std::uint32_t epoch) {
   return Endpoint(fabric::setting_up(

@@ -84,18 +84,18 @@ Inspection EndpointState::inspect() {
   return stack_ ? fabric::inspect(*stack_) : Inspection{.address = address()};
 }
 
-void EndpointState::abort(Errc reason) {
+void EndpointState::abort(Status reason) {
   const auto locked = lock();
   stop(reason);
 }
 
-void EndpointState::stop(Errc reason) {
+void EndpointState::stop(Status reason) {
   if (stack_) return stack_->stop(reason);
   closed_unused_ = true;
   port_.release();
 }
 
-void EndpointState::end_epoch(Errc reason) {
+void EndpointState::end_epoch(Status reason) {
   const auto locked = lock();
   port_.keep_sockets();
   stop(reason);

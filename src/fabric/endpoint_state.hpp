@@ -28,7 +28,7 @@ class EndpointState : public InDomain {
   template <class Options, class Call>
   Status post(const Options& options, Call call) {
     const auto locked = lock();
-    if (const Errc refusal = refusal_of(options.counter); refusal != Errc::ok) [[unlikely]] {
+    if (const Status refusal = refusal_of(options.counter); !refusal.ok()) [[unlikely]] {
       return refusal;
     }
     progress().wind_clock();
@@ -71,8 +71,8 @@ class EndpointState : public InDomain {
   Statistics statistics();
   Inspection inspect();
   CloseReport close(Duration linger);
-  void abort(Errc reason);
-  void end_epoch(Errc reason);
+  void abort(Status reason);
+  void end_epoch(Status reason);
   std::shared_ptr<EndpointState> successor(const std::shared_ptr<AddressVectorState>& peers, const Bindings& bindings,
                                            std::uint32_t epoch);
 
@@ -81,12 +81,12 @@ class EndpointState : public InDomain {
   static bool more_follows(const ReceiveOptions& /*options*/) { return false; }
 
   void start(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
-  void stop(Errc reason);
-  Errc health() const {
+  void stop(Status reason);
+  Status health() const {
     if (stack_) return stack_->health();
     return closed_unused_ ? Errc::closed : Errc::invalid_argument;
   }
-  Errc refusal_of(const Counter* counter) const {
+  Status refusal_of(const Counter* counter) const {
     return counter == nullptr || counter == RequestState::marker() || shares_domain_with(counter)
                ? health()
                : Errc::invalid_argument;

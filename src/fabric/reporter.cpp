@@ -53,7 +53,10 @@ void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counte
 }
 
 void Reporter::note_failure(Completion& completion, PeerIndex peer) const noexcept try {
-  if (completion.status == Errc::canceled) completion.status = {cancel_cause_, completion.status.outcome()};
+  if (completion.status == Errc::canceled) {
+    completion.status =
+        Status(cancel_cause_.code(), completion.status.outcome()).caused_by(cancel_cause_.failed_rank());
+  }
   if (!log_.shows(LogLevel::debug) || completion.status == Errc::no_message) return;
   name_peer(completion, peer);
   log_.write(LogLevel::debug, "{}", completion.describe());

@@ -25,7 +25,7 @@ class Reporter final : public messaging::Sink {
   bool completions_piled_up() const override;
 
   /// From now on, what would end as `canceled` ends with this.
-  void blame(Errc cause) { cancel_cause_ = cause; }
+  void blame(Status cause) { cancel_cause_ = cause; }
 
   /// Throws as the constructor does.
   void count_remote_accesses(const Counter* reads, const Counter* writes);
@@ -46,7 +46,7 @@ class Reporter final : public messaging::Sink {
   std::shared_ptr<CounterState> remote_reads_, remote_writes_;
   std::deque<PeerEvent> events_;
   ReadyFlag event_ready_;
-  Errc cancel_cause_ = Errc::canceled;
+  Status cancel_cause_ = Errc::canceled;
 };
 
 }  // namespace sennit::fabric

@@ -140,10 +140,10 @@ std::size_t Stack::lingering_peers() const {
   return (shm_ ? shm_->lingering_peers() : 0) + (datagrams_ ? datagrams_->lingering_peers() : 0);
 }
 
-void Stack::stop(Errc cause) {
+void Stack::stop(Status cause) {
   if (health_ != Errc::ok) return;
   health_ = cause;
-  log_state(name(cause));
+  log_state(name(cause.code()));
   const std::size_t unconfirmed = cause == Errc::closed ? lingering_peers() : 0;
   peers_->domain().inspector.remove(*this);
   count_drops();

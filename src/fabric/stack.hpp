@@ -37,9 +37,9 @@ class Stack {
   bool fencing() const { return health_ == Errc::ok && messenger_.pinging(); }
 
   /// Ok while the transports run, and afterwards why they do not.
-  Errc health() const { return health_; }
+  Status health() const { return health_; }
   /// Ends the transports, and with them every pending operation.
-  void stop(Errc cause);
+  void stop(Status cause);
   /// Closes as `Endpoint::close` says, or returns the report of whatever did so before.
   CloseReport close(Duration linger);
 
@@ -54,7 +54,7 @@ class Stack {
 
   Port& port_;
   const std::shared_ptr<AddressVectorState> peers_;
-  Errc health_ = Errc::ok;
+  Status health_;
   bool closing_ = false;
   Statistics statistics_;
   observe::EndpointObserver observer_;

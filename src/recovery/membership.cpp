@@ -31,8 +31,17 @@ void Membership::introduce_to(const std::vector<Member>& members) {
   }
 }
 
-void Membership::revoke() {
+void Membership::revoke(Slot failed) {
+  if (reported_failure_ == kNoSlot) reported_failure_ = failed;
   if (standing_ == Standing::member && !std::exchange(revoked_, true)) say_all_again();
+}
+
+Slot Membership::failed_slot() const {
+  if (view_ && !view_->vacant.empty()) return view_->vacant.front();
+  for (const Suspicions::Entry& entry : suspicions_.entries()) {
+    if (suspicions_.suspected(entry.slot)) return entry.slot;
+  }
+  return reported_failure_;
 }
 
 void Membership::set_wish(Wish wish, std::uint32_t epoch) {
@@ -86,6 +95,7 @@ void Membership::enter(View view, Change change) {
   view_ = std::move(view);
   last_change_ = std::move(change);
 
+  if (epoch_changes) reported_failure_ = kNoSlot;
   if (!is_next) suspicions_ = {};
   suspicions_.forget_all_but(*view_);
   // Whoever had our port before us has exited, and since we answer for it nobody else could ever tell.
@@ -107,7 +117,7 @@ void Membership::take_from_member(const Report& report, Time now) {
   if (view_->phase == Phase::finished) return;
   if (suspicions_.merge(report.suspicions, *view_)) suspicions_changed(now);
   if (standing_ != Standing::member) return;
-  if (report.revoked) revoke();
+  if (report.revoked) revoke(report.failed);
   if (!report.only_exits && std::exchange(only_exits_, false)) ++gossip_version_;
 
   const Vote before = agreement_.vote();
@@ -248,6 +258,7 @@ Report Membership::report(bool with_view) {
           .view_number = view_ ? view_->number : 0,
           .is_member = standing_ != Standing::candidate && standing_ != Standing::not_needed,
           .revoked = revoked_,
+          .failed = failed_slot(),
           .only_exits = only_exits_,
           .suspicions = suspicions_.entries(),
           .vote = agreement_.vote(),

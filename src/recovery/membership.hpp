@@ -50,7 +50,8 @@ class Membership {
   void found(View view);
   /// For a replacement: some processes that were members lately.
   void introduce_to(const std::vector<Member>& members);
-  void revoke();
+  /// `failed` is the member whose failure the caller has seen, if any.
+  void revoke(Slot failed = kNoSlot);
   /// Ignored unless the view is of this epoch.
   void set_wish(Wish wish, std::uint32_t epoch);
 
@@ -69,6 +70,8 @@ class Membership {
   const std::optional<View>& last_running_view() const { return last_running_view_; }
   /// Whether the view's epoch is over, or is about to be.
   bool revoked() const { return revoked_; }
+  /// A member whose failure has ended the epoch, or `kNoSlot`. It serves error messages, and decides nothing.
+  Slot failed_slot() const;
   bool finished() const { return standing_ == Standing::member && view_->phase == Phase::finished; }
 
   Report report(bool with_view);
@@ -120,6 +123,7 @@ class Membership {
   Change last_change_;
 
   bool revoked_ = false;
+  Slot reported_failure_ = kNoSlot;  ///< As given to `revoke`, here or elsewhere, in this epoch.
   bool only_exits_ = true;
   Suspicions suspicions_;
   Agreement agreement_;

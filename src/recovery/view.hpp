@@ -16,6 +16,7 @@ namespace sennit::recovery {
 
 /// The rank that the launcher gave. Unlike a rank it stays the same when the job shrinks.
 using Slot = std::uint32_t;
+inline constexpr Slot kNoSlot = UINT32_MAX;
 
 /// One process. Its replacement has the same slot, and differs in the rest.
 struct Member {

@@ -17,6 +17,16 @@ TEST(Completion, AFailureSaysWhoWhyAndWhetherItHappened) {
   EXPECT_THAT([&] { failed.check(); }, testing::ThrowsMessage<Error>(failed.describe()));
 }
 
+TEST(Completion, OnlyAPeersFailureIsThrownAsPeerFailedAndItNamesTheRank) {
+  const auto names = [](int rank) { return testing::Throws<PeerFailed>(testing::Property(&PeerFailed::rank, rank)); };
+  const Status revoked = Status(Errc::revoked).caused_by(1'048'575);
+  EXPECT_THAT([] { (Completion{.peer = Peer{17}, .status = Errc::peer_exited}).check(); }, names(17));
+  EXPECT_THAT([&] { (Completion{.peer = Peer{17}, .status = revoked}).check(); }, names(1'048'575));
+  EXPECT_THAT([&] { revoked.check(); }, testing::ThrowsMessage<PeerFailed>(HasSubstr("rank 1048575 has failed")));
+  const auto truncated = [] { (Completion{.peer = Peer{17}, .status = Errc::truncated}).check(); };
+  EXPECT_THAT(truncated, testing::AllOf(testing::Throws<Error>(), testing::Not(testing::Throws<PeerFailed>())));
+}
+
 TEST(Completion, ATruncationGivesBothSizes) {
   const Completion failed{.size = 8, .message_size = 100, .status = Errc::truncated, .operation = Operation::receive};
   EXPECT_THAT(failed.describe(), HasSubstr("of 100 bytes into a buffer of 8"));

@@ -29,6 +29,19 @@ TEST(Survival, AKilledRankIsReplacedOnEveryProviderAndTheSurvivorsAgree) {
   }
 }
 
+TEST(Survival, EverySurvivorIsToldWhichRankHasFailed) {
+  const ShellResult result = shell("VICTIMS=3 sennit run -n 5 --restart 1 -- surviving_rank");
+  expect_all_ok(result, 5);
+  EXPECT_EQ(occurrences(result, "rank 3 has failed"), 4) << result;
+}
+
+TEST(Survival, TheCallersOwnMistakeEndsTheJobAndIsNotRecoveredFrom) {
+  const ShellResult result =
+      shell("UNEQUAL_SIZES=1 VICTIMS=2 WAIT_SECONDS=0 sennit run -n 3 --keep-going -- surviving_rank");
+  EXPECT_THAT(result.output, HasSubstr("different numbers of bytes"));
+  EXPECT_NE(result.status, 0);
+}
+
 TEST(Survival, WithoutReplacementsTheRanksCloseUp) {
   for (const int seconds : {0, 1}) {
     const ShellResult result =

@@ -72,6 +72,7 @@ int main(void) {
   const int type = rank < 2 ? SENNIT_F64 : SENNIT_I64;
   REQUIRE(sennit_group_all_reduce(half, &value, &value, 1, type, SENNIT_SUM, NULL) == SENNIT_INVALID_ARGUMENT);
   REQUIRE(sennit_group_check(half) == SENNIT_INVALID_ARGUMENT && strstr(sennit_last_error(), "different types"));
+  REQUIRE(!sennit_is_peer_failure(SENNIT_INVALID_ARGUMENT) && sennit_last_failed_rank() == -1);
   sennit_group_free(half);
 
   OK(sennit_barrier(job));

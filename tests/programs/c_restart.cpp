@@ -65,6 +65,7 @@ void outlive_the_peer(sennit_job* job) {
   REQUIRE(sennit_wait(job, &done, 1, kPatience) == 1);
   REQUIRE(done.context == &buffer && done.peer == 1 && is_peer_failure(done.error));
   REQUIRE(std::string_view(sennit_last_error()).find("peer 1") != std::string_view::npos);
+  REQUIRE(sennit_is_peer_failure(done.error) && sennit_last_failed_rank() == 1);
   REQUIRE(is_peer_failure(sennit_flush(job, kPatience)));
 
   std::array<int, 2> ranks{};

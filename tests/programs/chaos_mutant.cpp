@@ -133,15 +133,15 @@ class Mutation final : public Library {
   /// Returns whether to pass it on now.
   bool tamper(Completion& done) {
     // Again and again, since sends fail at once for as long as the peer is dead.
-    if (const auto kept = kept_.find(done.context); kept != kept_.end() && is_peer_failure(done.status.code())) {
+    if (const auto kept = kept_.find(done.context); kept != kept_.end() && blames_peer(done.status.code())) {
       return post(kept->second), false;
     }
     if (auto kept = kept_.extract(done.context); kept && !failed_) last_sent_ = std::move(kept.mapped());
     // No send need be pending at the moment of the kill, so the last one before it goes to the new incarnation too.
-    failed_ |= is_peer_failure(done.status.code());
+    failed_ |= blames_peer(done.status.code());
     if (failed_ && last_sent_ && done.status.ok()) unreported(*std::exchange(last_sent_, std::nullopt));
-    if (bug_ == "hides-a-restart" && is_peer_failure(done.status.code())) return false;
-    if (bug_ == "reports-death-late" && is_peer_failure(done.status.code())) {
+    if (bug_ == "hides-a-restart" && blames_peer(done.status.code())) return false;
+    if (bug_ == "reports-death-late" && blames_peer(done.status.code())) {
       const Instant delay = (done.status == Errc::peer_exited ? 11 : 5) * kSecond;
       return delayed_.emplace_back(wall_clock() + delay, done), false;
     }

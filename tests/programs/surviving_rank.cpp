@@ -42,10 +42,12 @@ void first_epoch(Job& job) {
   if (job.rank() % 2 == 0) job.endpoint().receive(Peer(job.rank()), kTag + 1, {}).check();
   const Completion ended = *job.queue().next();
   require(ended.status == Errc::revoked, "why the wait ended");
+  fmt::print(stderr, "{}\n", ended.describe());
   ended.check();
 }
 
 void later_epoch(Job& job) {
+  if (std::getenv("UNEQUAL_SIZES") != nullptr) job.all_gather_bytes(std::vector<std::byte>(job.rank()));
   std::uint32_t got = 0;
   const std::uint32_t epoch = job.epoch();
   require(!job.queue().next(0s), "the queue was not emptied");
@@ -66,7 +68,7 @@ int main() try {
       job.epoch() == 0 ? first_epoch(job) : later_epoch(job);
       job.finish();
       break;
-    } catch (const Error&) {
+    } catch (const PeerFailed&) {
       const Recovery recovery =
           job.recover({.wait_for_replacements = timeout < 0 ? kForever : std::chrono::seconds(timeout)});
       fmt::print(stderr, "lost [{}] new [{}]\n", fmt::join(recovery.lost, " "), fmt::join(recovery.replacements, " "));

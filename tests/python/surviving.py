@@ -18,7 +18,7 @@ with sennit.join(survive=True) as job:
         try:
             awaited.wait()
         except sennit.PeerFailed as error:
-            assert error.code == "revoked", error
+            assert (error.code, error.rank) == ("revoked", 1), error
             recovery = job.recover(0 if sys.argv[1:] else None)
             assert recovery == ([1], [] if sys.argv[1:] else [1]), recovery
         try:

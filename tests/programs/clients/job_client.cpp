@@ -110,7 +110,7 @@ int main(int count, char** words) {
         run_epoch(job, arguments);
         record("ended");
         return 0;
-      } catch (const Error& error) {
+      } catch (const PeerFailed& error) {
         record("failed %u %s", job.epoch(), name(error.code()).data());
       }
       const std::size_t lost = job.recover().lost.size();

@@ -39,13 +39,13 @@ void SennitLibrary::share_windows() { windows_ = job_.all_gather(window_->remote
 void SennitLibrary::post(const night::Request& request) {
   Status status;
   while ((status = try_post(request)) == Errc::try_again) collect(finished_while_posting_);
-  if (!status.ok()) fail({status.code(), std::string(explain(status.code()))});
+  if (!status.ok()) fail(status, status.describe());
 }
 
 // Pending operations must end before the exception frees their buffers.
-void SennitLibrary::fail(const Error& error) {
+void SennitLibrary::fail(Status status, const std::string& message) {
   if (!failure_broadcast_) job_.revoke();
-  throw error;
+  throw_error(status.code(), message, status.failed_rank());
 }
 
 Status SennitLibrary::try_post(const night::Request& request) {
@@ -78,7 +78,7 @@ void SennitLibrary::collect(std::vector<Finished>& finished) {
   const auto completions = std::span(batch_).first(job_.queue().wait(batch_));
   if (failure_broadcast_) failure_broadcast_->inspect(completions);
   for (const Completion& completion : completions) {
-    if (!completion.status.ok()) fail({completion.status.code(), completion.describe()});
+    if (!completion.status.ok()) fail(completion.status, completion.describe());
     finished.push_back({completion.label, completion.size});
   }
 }

@@ -30,7 +30,7 @@ class SennitLibrary : public night::Library {
 
  private:
   Status try_post(const night::Request& request);
-  [[noreturn]] void fail(const Error& error);
+  [[noreturn]] void fail(Status status, const std::string& message);
   void collect(std::vector<Finished>& finished);
 
   Job job_;

@@ -27,16 +27,13 @@ class Survival {
         report.recoveries = recoveries_;
         job_.finish();
         return report;
-      } catch (const Error& error) {
-        if (!ends_epoch(error.code())) throw;
+      } catch (const PeerFailed&) {
         library_.recover();
       }
     }
   }
 
  private:
-  static bool ends_epoch(Errc code) { return code >= Errc::no_route && code <= Errc::revoked; }
-
   void adopt_latest_checkpoint() {
     Group& world = job_.world();
     const std::uint64_t claim = checkpoint_.began ? (checkpoint_.step + 1ULL) << 32 | job_.rank() : 0;
