@@ -32,7 +32,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [lives.md](lives.md): the handshake, incarnations, and when a deadline starts.
 - [recovery.md](recovery.md): a job that goes on after a failure: epochs, agreement, and the quorum that was wrong twice.
 - [restarts.md](restarts.md): being told of a restart, and sessions that lapse while idle.
-- [crashes.md](crashes.md): reporting a crashed process at once, on evidence that a stranger cannot forge.
+- [crashes.md](crashes.md): proving a crash at once, and when a minority may go on.
 - [tail-loss.md](tail-loss.md): finding a lost last packet without pestering a busy peer.
 - [congestion.md](congestion.md): one budget at the receiver, cut only by loss that looks like a queue.
 - [incast.md](incast.md): what thousands of simulated senders changed in grants and congestion.

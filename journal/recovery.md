@@ -34,14 +34,11 @@ the job while it waits.
 ## The quorum, and the wrong guesses
 
 A plain majority would leave a job of two stuck after one kill. The first guess was to leave ranks that have *certainly* exited out of the
-count. That is wrong: a rank that is written off during a pause wakes after the job has ended, finds all the others gone, and goes on alone. So a
-minority may count exits only if it has been neither paused nor met silence.
+count. That is wrong: a rank that is written off during a pause wakes after the job has ended, finds all the others gone, and goes on alone. The
+rule that holds is in [crashes.md](crashes.md#minorities).
 
-The second guess was that this sufficed, since both sides of a cut time out together. The simulator showed otherwise in the first 10,000
-seeds (9909). Under a one-way cut, one side's reset started the other's deadline afresh; the first wrote it off and finished, the cut healed, and
-the second took the empty port for a crash. Now a reset makes a rank as unsure as a pause does, and a silent member is written off only
+Under a one-way cut, one side's reset starts the other's deadline afresh (seed 9909). So a silent member is written off only
 after a further fifth of the timeout, which is longer than the gap between keepalives. That made a silent machine cost 10.2 s in place of 8.5.
-The mutations `woken_rank_goes_on_alone` and `minority_goes_on` show that the simulator finds such errors.
 
 Of the next 75,000 seeds six failed, for two reasons. The same reset kept a rank from learning of a one-way cut within 10 s, so a reset now
 revokes too. And a replacement that died as it was admitted could leave its port to its own successor, which then answered the watches

@@ -68,7 +68,7 @@ struct Arrival {
   /// When they reached this machine, on the monotonic clock, if known. It tells a slow network from a busy receiver.
   std::optional<Time> at;
   /// These bytes are the start of one of our own packets, which the machine of `from` has returned because no process
-  /// has that address. Optional: a provider that says so has crashed peers reported at once.
+  /// has that address. Optional, and only a hint.
   bool bounced = false;
   /// They bear ECN's "congestion experienced" (RFC 3168). A provider that reports this sends its packets as ECT(0).
   bool ecn_marked = false;

@@ -23,8 +23,8 @@ class EndpointState;
 
 struct EndpointOptions {
   std::optional<Address> address{};  ///< Bind here, not where the settings say. Port 0 is any free one.
-  /// Every address that is used was bound before it was inserted. So if nothing listens there, the peer has exited, and
-  /// operations fail at once. Otherwise a peer that was never met has the peer timeout in which to start.
+  /// Every address that is used was bound before it was inserted. So once its machine proves that nothing listens
+  /// there, operations fail. Otherwise a peer that was never met has the peer timeout in which to start.
   bool peers_have_started = false;
   /// Only endpoints of the same epoch talk to each other. To any other they are silent. See `successor`.
   std::uint32_t epoch = 0;
@@ -141,6 +141,12 @@ class SENNIT_API Endpoint {
   std::optional<std::string> route(Peer peer);
   /// How a peer with an open session over the network is reached. For any other peer it is `direct`.
   PeerPath path(Peer peer);
+  /// Leaves a value with this machine, to be passed on with the proof that this endpoint is gone. It is safe there on
+  /// return, even if the process is killed at once. It is signed and not encrypted.
+  void leave_last_words(std::uint64_t words);
+  /// After an operation has failed: the last value that the peer left, if proof of its exit has come. It is 0 if the
+  /// peer left none, and also if its machine turns our packets away with no proof, so that none is to be expected.
+  std::optional<std::uint64_t> last_words_of(Peer peer);
   Statistics statistics() const;
   /// What `sennit stat` shows. It holds the domain's lock for a time in proportion to the peers and the queues.
   Inspection inspect() const;

@@ -40,8 +40,8 @@ struct SENNIT_API Settings {
   std::size_t socket_bytes = 4 << 20;       ///< Socket buffers asked of the kernel, which may give less.
   std::size_t mtu = 0;                      ///< 0: the interface's.
   bool offload = true;                      ///< Use segmentation and receive offload where the kernel has them.
-  bool trust_icmp = true;  ///< Take a "port unreachable" that quotes a session's id as the peer's death.
-  bool attach = true;      ///< Let `shm` read large messages straight from the sender, where the kernel allows it.
+  bool trust_icmp = true;                   ///< No longer has any effect: ICMP ends nothing.
+  bool attach = true;  ///< Let `shm` read large messages straight from the sender, where the kernel allows it.
   std::size_t direct_ring = 64;  ///< Descriptors in each ring of the `direct` adapter.
   double inject_loss = 0;        ///< Percent of outgoing packets dropped on purpose, for trials.
   LogLevel log = LogLevel::warn;

@@ -30,7 +30,7 @@ enum class Errc : std::uint8_t {
   peer_unreachable,  ///< The peer stayed silent for the deadline: it is paused or cut off, or its machine is down.
   peer_restarted,    ///< The peer's address now belongs to a new incarnation.
   peer_closed,       ///< The peer closed its endpoint.
-  peer_exited,       ///< The peer's machine is up, and the process is gone: it crashed, was killed or has exited.
+  peer_exited,       ///< The peer's own machine has proved that it is gone: it crashed, was killed or has exited.
   peer_refused,      ///< The peer holds another job key, or disagrees about encryption.
   version_mismatch,  ///< The peer runs a release of Sennit with another wire version.
   session_reset,     ///< The peer is alive but had given us up, as after a long pause or partition.

@@ -50,7 +50,11 @@ class FaultRun {
  private:
   void suffer_faults() {
     world_.network.network_faults().set_climate(plan_.climate);
-    if (gossip_.chance(0.5)) world_.network.enable_bounces();  // Otherwise a crash is that of a whole machine.
+    if (gossip_.chance(0.5)) {  // Otherwise a crash is that of a whole machine.
+      world_.network.enable_bounces();
+      world_.witnesses.enable();
+      if (plan_.faults.size() % 2 == 1) world_.network.reject_at_cuts();
+    }
     std::multimap<Time, std::function<void()>> script;
     for (Node node = 0; node < actors_.size(); ++node) start(node);
     for (const Fault& fault : plan_.faults) {

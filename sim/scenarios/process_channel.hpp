@@ -13,6 +13,10 @@ class ProcessChannel final : public collectives::Channel {
 
   Status post(const collectives::Transfer& transfer) override;
   bool cancel(collectives::Listener& listener) override { return process_.messenger().cancel(&listener); }
+  void leave_last_words(std::uint64_t words) override { process_.leave_last_words(words); }
+  std::optional<std::uint64_t> last_words_of(const Address& peer) override {
+    return process_.last_words_of(process_.peer(topology_.node_at(peer)));
+  }
 
   void completed(const Completion& completion) { completions_.push_back(completion); }
   void deliver_to(collectives::Engine& engine);

@@ -67,6 +67,8 @@ class SurvivalRun {
   void begin() {
     world_.trace.say("{} hosts of {} ranks", world_.topology().hosts, ranks_per_host_);
     world_.network.enable_bounces();
+    world_.witnesses.enable();
+    if (program_.seed % 4 == 0) world_.network.reject_at_cuts();
     world_.network.network_faults().set_climate({.loss = pick(random_, {0.0, 0.0, 0.01, 0.1}),
                                                  .duplication = pick(random_, {0.0, 0.02}),
                                                  .reordering = pick(random_, {0.0, 0.05}),
@@ -271,6 +273,7 @@ class SurvivalRun {
     for (auto rank = ranks_.begin(); rank != ranks_.end();) {
       if (Rank& victim = *rank++; host_of(victim) == host) end(victim, true, off_for);
     }
+    if (off_for > Duration::zero()) world_.witnesses.forget(host);
   }
 
   void partition(std::uint32_t side, Duration length, bool one_way) {

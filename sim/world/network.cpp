@@ -166,18 +166,23 @@ void Network::enter_socket(Packet& packet) {
   packet.arrived = scheduler_.now();
   // They are about to be read, and were written long ago, mostly by another core.
   for (std::size_t at = 0; at < packet.bytes.size(); at += 64) prefetch(&packet.bytes[at]);
-  if (network_faults_.is_cut(packet.from, packet.to, packet.bytes.size(), packet.arrived)) {
-    return drop(packet, traffic_.lost, "cut");
+  const bool may_bounce = bounces_ && !packet.bounced && packet.flow == 0;
+  if (!(packet.bounced && cuts_reject_) &&
+      network_faults_.is_cut(packet.from, packet.to, packet.bytes.size(), packet.arrived)) {
+    return may_bounce && cuts_reject_ ? turn_back(packet) : drop(packet, traffic_.lost, "cut");
   }
   Listener* listener = listeners_[packet.to];
-  if (listener == nullptr && bounces_ && !packet.bounced && packet.flow == 0) {
-    std::swap(packet.from, packet.to);
-    packet.bounced = true;
-    packet.bytes.resize(std::min(packet.bytes.size(), kQuotedBytes));
-    return send(packet);
-  }
+  if (listener == nullptr && stand_in_ != nullptr && !packet.bounced && stand_in_->offer(packet)) return;
+  if (listener == nullptr && may_bounce) return turn_back(packet);
   if (listener == nullptr) return drop(packet, traffic_.lost, "nobody is there");
   if (!listener->offer(packet)) drop(packet, traffic_.socket_drops, "the socket buffer is full");
+}
+
+void Network::turn_back(Packet& packet) {
+  std::swap(packet.from, packet.to);
+  packet.bounced = true;
+  packet.bytes.resize(std::min(packet.bytes.size(), kQuotedBytes));
+  send(packet);
 }
 
 Time Network::path_opens(const Packet& packet) {

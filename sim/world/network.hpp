@@ -65,6 +65,10 @@ class Network {
 
   /// From now on, hosts return packets for which nobody listens, as ICMP does. Only with one shard.
   void enable_bounces() { bounces_ = true; }
+  /// From now on, so do cuts, as a firewall does that rejects packets.
+  void reject_at_cuts() { cuts_reject_ = true; }
+  /// It is offered the packets for which nobody listens. Those that it refuses bounce.
+  void listen_at_vacant_ports(Listener* listener) { stand_in_ = listener; }
   /// Null: nobody is there.
   void listen(Node node, Listener* listener) { listeners_[node] = listener; }
   std::size_t adapter_backlog_bytes(Node node, std::uint8_t rail) const {
@@ -91,6 +95,7 @@ class Network {
   void enter_trunk(Packet& packet);
   void enter_port(Packet& packet);
   void enter_socket(Packet& packet);
+  void turn_back(Packet& packet);
   Time path_opens(const Packet& packet);
   /// Returns whether the packet fits the queue, and marks it if the queue is long.
   bool enqueue(Packet& packet, std::size_t queued_bytes) const;
@@ -102,7 +107,8 @@ class Network {
   NetworkFaults network_faults_;
   BrokenPaths broken_paths_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, Time> paths_;  ///< When each opens, by its two hosts.
-  bool bounces_ = false;
+  bool bounces_ = false, cuts_reject_ = false;
+  Listener* stand_in_ = nullptr;
   Traffic traffic_;
   Pool<Packet> packets_;
   std::vector<Link> adapters_, ports_;  ///< For each rail and host: towards the switch, and back.

@@ -35,6 +35,12 @@ reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDi
   for (std::byte& byte : incarnation) byte = std::byte(world.random.next());
   options.incarnation_secret = Secret(incarnation);
   options.directory = &directory;
+  options.witness_key = Witnesses::key();
+  options.on_meeting = [&world, node](const Address& peer) { world.witnesses.met(node, peer); };
+  options.on_bounce = [&world, node](const Address& peer, std::uint64_t last_met) {
+    if (peer.ip == world.topology().address_of(node).ip)
+      world.witnesses.suspect(world.topology().node_at(peer), last_met);
+  };
   options.epoch = process.epoch;
   options.job_key =
       Secret::from_text(process.epoch == 0 ? "the simulated job" : fmt::format("epoch {}", process.epoch));
@@ -56,9 +62,17 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
                                           for_new_incarnation(options, directory_, world, node))) {
   socket_->set_owner(*this);
   messenger_.attach(*transport_);
+  world.witnesses.opened(node, transport_->incarnation());
 }
 
-Process::~Process() { world_.scheduler.cancel(*this); }
+Process::~Process() {
+  world_.scheduler.cancel(*this);
+  if (transport_) world_.witnesses.closed(node_, false);
+}
+
+std::optional<std::uint64_t> Process::last_words_of(PeerIndex peer) const {
+  return transport_->last_words_of(peer, clock_.read(world_.now()));
+}
 
 void Process::posted() {
   if (!messenger_.take_transmit_due()) return;
@@ -132,6 +146,7 @@ void Process::continue_closing(Time now) {
     const std::size_t unconfirmed = transport_->lingering_peers();
     transport_.reset();
     socket_.reset();
+    world_.witnesses.closed(node_, true);
     close_report_ = messenger_.abandon();
     close_report_->unconfirmed_peers = unconfirmed;
     world_.scheduler.cancel(*this);

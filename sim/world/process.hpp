@@ -49,6 +49,8 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   messaging::Messenger& messenger() { return messenger_; }
   /// Follows each posting call, unless more posts follow at once.
   void posted();
+  void leave_last_words(std::uint64_t words) { world_.witnesses.leave_last_words(node_, words); }
+  std::optional<std::uint64_t> last_words_of(PeerIndex peer) const;
   void open_region(RegionKey key, Bytes memory, const RegionOptions& options = {});
   void close_region(RegionKey key, Bytes memory);
 

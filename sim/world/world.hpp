@@ -9,6 +9,7 @@
 #include "world/network.hpp"
 #include "world/scheduler.hpp"
 #include "world/trace.hpp"
+#include "world/witnesses.hpp"
 
 namespace sennit::sim {
 
@@ -30,6 +31,7 @@ struct World {
   Scheduler scheduler;
   Trace trace;
   Network network;
+  Witnesses witnesses{scheduler, network};
   std::map<std::uint32_t, HostMemory> host_memories;
 };
 

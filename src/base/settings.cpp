@@ -119,8 +119,6 @@ void for_each_setting(Row row) {
   row("socket_bytes", &S::socket_bytes, Size{{4 << 10, kGiB}}, "socket buffers asked of the kernel");
   row("mtu", &S::mtu, Count{576, 65535, true}, "the largest IP packet; 0: the interface's");
   row("offload", &S::offload, Switch{}, "use segmentation and receive offload where the kernel has them");
-  row("trust_icmp", &S::trust_icmp, Switch{},
-      "report a peer as exited as soon as its machine says that its port is closed");
   row("attach", &S::attach, Switch{},
       "let shm read large messages straight from the sender, where the kernel allows it");
   row("direct_ring", &S::direct_ring, Count{8, 4096}, "descriptors in each ring of the direct adapter");
@@ -198,6 +196,7 @@ Settings Settings::from_environment() {
 
 void Settings::set(std::string_view name, std::string_view value) {
   const std::string variable = current_name(variable_of(name));
+  if (variable == "SENNIT_TRUST_ICMP") return;  // It is no longer needed, and is still accepted.
   bool known = false;
   for_each_setting([&]<class T>(std::string_view row_name, T Settings::* field, auto kind, std::string_view) {
     if (variable_of(row_name) != variable) return;

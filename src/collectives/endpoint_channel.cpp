@@ -29,6 +29,12 @@ Status EndpointChannel::post(const Transfer& transfer) try {
   return error.code();
 }
 
+std::optional<std::uint64_t> EndpointChannel::last_words_of(const Address& peer) try {
+  return endpoint_ != nullptr ? endpoint_->last_words_of(peers_.insert(peer)) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 bool EndpointChannel::recheck_buffered() {
   if (has_buffered_ && endpoint_ != nullptr) has_buffered_ = !endpoint_->flush(Duration::zero()).ok();
   return has_buffered_;

@@ -91,6 +91,14 @@ std::optional<std::string> Endpoint::route(Peer peer) { return state_->route(pee
 
 PeerPath Endpoint::path(Peer peer) { return state_->path(peer); }
 
+void Endpoint::leave_last_words(std::uint64_t words) {
+  fabric::setting_up([&] { state_->leave_last_words(words); });
+}
+
+std::optional<std::uint64_t> Endpoint::last_words_of(Peer peer) {
+  return fabric::setting_up([&] { return state_->last_words_of(peer); });
+}
+
 Statistics Endpoint::statistics() const { return state_->statistics(); }
 
 Inspection Endpoint::inspect() const {

@@ -74,6 +74,17 @@ PeerPath EndpointState::path(Peer peer) {
   return stack_->datagrams()->path_to(*index, progress().poller().read_clock()).path;
 }
 
+void EndpointState::leave_last_words(std::uint64_t words) {
+  const auto locked = lock();
+  if (health() == Errc::ok) stack_->leave_last_words(words);
+}
+
+std::optional<std::uint64_t> EndpointState::last_words_of(Peer peer) {
+  const auto locked = lock();
+  const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().index_of(peer) : std::nullopt;
+  return index ? stack_->last_words_of(*index) : std::nullopt;
+}
+
 Statistics EndpointState::statistics() {
   const auto locked = lock();
   return stack_ ? stack_->statistics() : Statistics{};

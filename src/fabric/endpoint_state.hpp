@@ -68,6 +68,8 @@ class EndpointState : public InDomain {
   bool is_open() const;
   std::optional<std::string> route(Peer peer);
   PeerPath path(Peer peer);
+  void leave_last_words(std::uint64_t words);
+  std::optional<std::uint64_t> last_words_of(Peer peer);
   Statistics statistics();
   Inspection inspect();
   CloseReport close(Duration linger);

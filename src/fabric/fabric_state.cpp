@@ -39,6 +39,11 @@ FabricState::FabricState(Settings settings)
   settings_.check();
 }
 
+Neighbourhood& FabricState::neighbourhood() {
+  const std::scoped_lock locked(mutex_);
+  return neighbourhood_ ? *neighbourhood_ : neighbourhood_.emplace(key_);
+}
+
 void FabricState::add_provider(NamedFactory factory) {
   const std::scoped_lock locked(mutex_);
   if (factory.name == kShmName || std::ranges::count(factories_, factory.name, &NamedFactory::name) != 0) {

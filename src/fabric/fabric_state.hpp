@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/secret.hpp"
+#include "fabric/witness/registration.hpp"
 #include "sennit/fabric.hpp"
 
 namespace sennit::fabric {
@@ -21,6 +22,9 @@ struct NamedFactory {
 struct Selection {
   bool shm = false;
   std::optional<NamedFactory> datagrams;
+
+  /// Whether a kernel socket holds an endpoint's address, so that a witness can tell when the endpoint is gone.
+  bool binds_kernel_port() const { return !datagrams || datagrams->name == "udp" || datagrams->name == "direct"; }
 };
 
 /// The settings, the job's key and the providers that have names.
@@ -30,6 +34,9 @@ class FabricState {
 
   const Settings& settings() const { return settings_; }
   const Secret& key() const { return key_; }
+
+  /// Made on first use. Throws `Error`.
+  Neighbourhood& neighbourhood();
 
   void add_provider(NamedFactory factory);
   /// Throws `Error` if the settings name an unknown provider, or only ones that cannot work.
@@ -46,6 +53,7 @@ class FabricState {
   const Secret key_;
   mutable std::mutex mutex_;
   std::vector<NamedFactory> factories_;
+  std::optional<Neighbourhood> neighbourhood_;
 };
 
 }  // namespace sennit::fabric

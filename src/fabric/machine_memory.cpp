@@ -8,6 +8,8 @@
 #include <atomic>
 #include <vector>
 
+#include "base/random.hpp"
+
 namespace sennit::fabric {
 namespace {
 
@@ -20,7 +22,9 @@ std::uint64_t namespace_of(const char* link) {
 }
 
 /// Some bits of the name are in the size, which can be read without attaching.
-std::size_t size_for(std::uint64_t name) { return (1 + kWords) * sizeof(std::uint64_t) + name % 4096; }
+std::size_t size_for(std::uint64_t name, std::size_t words) {
+  return (1 + words) * sizeof(std::uint64_t) + name % 4096;
+}
 
 /// The segments of this size that only our user can have made or can touch, lowest id first.
 std::vector<int> candidates(std::size_t size) {
@@ -49,33 +53,35 @@ std::uint64_t* attach(int id, std::uint64_t name) {
   return nullptr;
 }
 
-std::uint64_t* find(std::uint64_t name) {
-  for (const int id : candidates(size_for(name))) {
+std::uint64_t* find(std::uint64_t name, std::size_t size) {
+  for (const int id : candidates(size)) {
     if (std::uint64_t* words = attach(id, name)) return words;
   }
   return nullptr;
 }
 
-std::uint64_t* create(std::uint64_t name) {
-  const int id = shmget(IPC_PRIVATE, size_for(name), kOnlyOwner);
+std::uint64_t* create(std::uint64_t name, std::size_t size) {
+  const int id = shmget(IPC_PRIVATE, size, kOnlyOwner);
   if (id < 0) return nullptr;
   std::uint64_t* own = attach(id, name);
   shmctl(id, IPC_RMID, nullptr);
   // Of those that are made at the same moment, everybody takes the same one.
-  std::uint64_t* first = find(name);
+  std::uint64_t* first = find(name, size);
   if (own != nullptr) shmdt(own);
   return first;
 }
 
 }  // namespace
 
-MachineMemory::MachineMemory(const Secret& job_key, const Address& own_address) {
+MachineMemory::MachineMemory(const Secret& job_key, const Address& own_address)
+    : MachineMemory(job_key.derive("machine memory 1", {bytes_of(own_address.ip)}), kWords) {}
+
+MachineMemory::MachineMemory(std::uint64_t topic, std::size_t words) : words_(words) {
   const std::uint64_t network = namespace_of("/proc/thread-self/ns/net"), clock = namespace_of("/proc/self/ns/time");
   if (network == 0) return;  // Without /proc, nothing shows that the others keep the same time.
-  const std::uint64_t name =
-      job_key.derive("machine memory 1", {bytes_of(own_address.ip), bytes_of(network), bytes_of(clock)}) | 1ULL << 63;
-  segment_ = find(name);
-  if (segment_ == nullptr) segment_ = create(name);
+  const std::uint64_t name = mix(mix(topic + network) + clock) | 1ULL << 63;
+  segment_ = find(name, size_for(name, words));
+  if (segment_ == nullptr) segment_ = create(name, size_for(name, words));
 }
 
 MachineMemory::~MachineMemory() {
@@ -83,7 +89,7 @@ MachineMemory::~MachineMemory() {
 }
 
 std::span<std::uint64_t> MachineMemory::words() const {
-  return segment_ != nullptr ? std::span(segment_ + 1, kWords) : std::span<std::uint64_t>();
+  return segment_ != nullptr ? std::span(segment_ + 1, words_) : std::span<std::uint64_t>();
 }
 
 }  // namespace sennit::fabric

@@ -19,6 +19,8 @@ class MachineMemory {
  public:
   /// Shared with the endpoints that have the same key, IP address, network namespace and clock.
   MachineMemory(const Secret& job_key, const Address& own_address);
+  /// So many words, shared with the processes that give the same secret topic and have the same namespace and clock.
+  MachineMemory(std::uint64_t topic, std::size_t words);
   ~MachineMemory();
   MachineMemory(const MachineMemory&) = delete;
   MachineMemory& operator=(const MachineMemory&) = delete;
@@ -27,6 +29,7 @@ class MachineMemory {
   std::span<std::uint64_t> words() const;
 
  private:
+  std::size_t words_;
   std::uint64_t* segment_ = nullptr;
 };
 

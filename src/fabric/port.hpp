@@ -24,6 +24,7 @@ class Port {
   std::uint32_t epoch() const { return epoch_; }
   /// The job's, or one made from it for the endpoint's epoch.
   const Secret& key() const { return key_; }
+  bool binds_kernel_port() const { return selection_.binds_kernel_port(); }
   bool allows_shm() const { return selection_.shm; }
   DatagramProvider* provider() const { return sockets_ ? sockets_->provider() : nullptr; }
   const std::string& provider_name() const { return selection_.datagrams->name; }

@@ -75,6 +75,12 @@ void Stack::open_datagrams() {
     PeerEvent event{.kind = PeerEvent::Kind::rerouted, .path = path};
     if (port_.settings().path_events) reporter_.peer_changed(event, peer);
   };
+  const auto on_meeting = [this](const Address& peer) {
+    if (registration_) registration_->met(peer);
+  };
+  const auto on_bounce = [this](const Address& peer, std::uint64_t incarnation) {
+    if (registration_ && peer.ip == port_.address().ip) registration_->neighbourhood().suspect(peer, incarnation);
+  };
   const reliable::Options options{.settings = port_.settings(),
                                   .job_key = port_.key(),
                                   .incarnation_secret = Secret::generate(),
@@ -83,10 +89,33 @@ void Stack::open_datagrams() {
                                   .open_shared_liveness = [this] { return open_shared_liveness(); },
                                   .observer = &observer_,
                                   .directory = peers_.get(),
-                                  .on_reroute = on_reroute};
+                                  .on_reroute = on_reroute,
+                                  .witness_key = peers_->domain().fabric->key(),
+                                  .on_meeting = on_meeting,
+                                  .on_bounce = on_bounce};
   datagrams_ =
       reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics_, options);
+  register_with_witnesses();
   join(polled_datagrams_, *datagrams_, PolledTransport::Cost::system_call);
+}
+
+void Stack::register_with_witnesses() {
+  if (registration_ || !port_.binds_kernel_port()) return;
+  registration_.emplace(peers_->domain().fabric->neighbourhood(), port_.address(),
+                        datagrams_ ? datagrams_->incarnation() : 0, port_.peers_have_started());
+}
+
+void Stack::leave_last_words(std::uint64_t words) {
+  register_with_witnesses();
+  if (registration_) registration_->leave_last_words(words);
+}
+
+std::optional<std::uint64_t> Stack::last_words_of(PeerIndex peer) {
+  const Address& address = peers_->table().address_of(peer);
+  if (address.ip == port_.address().ip && port_.binds_kernel_port()) {
+    if (const auto words = peers_->domain().fabric->neighbourhood().last_words_at(address)) return words;
+  }
+  return datagrams_ ? datagrams_->last_words_of(peer, now()) : std::nullopt;
 }
 
 SharedLiveness* Stack::open_shared_liveness() {
@@ -153,6 +182,7 @@ void Stack::stop(Status cause) {
   shm_.reset();
   datagrams_.reset();
   port_.release();
+  registration_.reset();
   if (cause != Errc::closed) reporter_.blame(cause);
   report_ = messenger_.abandon();
   report_.unconfirmed_peers = unconfirmed;

@@ -36,6 +36,10 @@ class Stack {
   void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at);
   bool fencing() const { return health_ == Errc::ok && messenger_.pinging(); }
 
+  // As on `Endpoint`.
+  void leave_last_words(std::uint64_t words);
+  std::optional<std::uint64_t> last_words_of(PeerIndex peer);
+
   /// Ok while the transports run, and afterwards why they do not.
   Status health() const { return health_; }
   /// Ends the transports, and with them every pending operation.
@@ -46,6 +50,7 @@ class Stack {
  private:
   void open_shm();
   void open_datagrams();
+  void register_with_witnesses();
   SharedLiveness* open_shared_liveness();
   void join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost);
   std::size_t lingering_peers() const;
@@ -61,6 +66,7 @@ class Stack {
   Reporter reporter_;
   messaging::Messenger messenger_;
   Router router_;
+  std::optional<Registration> registration_;
   std::optional<MachineMemory> machine_memory_;
   std::optional<SharedLiveness> shared_liveness_;
   std::unique_ptr<shm::LocalTransport> shm_;

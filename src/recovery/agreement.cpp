@@ -38,9 +38,16 @@ std::optional<Change> Agreement::lead(const Situation& situation) {
   return all_have(situation, &Vote::accepted) ? std::optional(vote_.change) : std::nullopt;
 }
 
-bool Agreement::hopeless(const Situation& situation) {
-  return !situation.only_exits &&
-         !is_majority(situation.view, [&](Slot slot) { return !situation.suspicions.exited(slot); });
+bool Agreement::hopeless(const Situation& situation) const {
+  const View& view = situation.view;
+  const auto may_return = [&](Slot slot) {
+    return !situation.suspicions.suspected(slot) || !situation.minority.knows(*view.find(slot));
+  };
+  return situation.minority.overtaken(view, latest_accepted()) && !is_majority(view, may_return);
+}
+
+bool Agreement::has_quorum(const View& view, const Suspicions& suspicions) {
+  return is_majority(view, [&](Slot slot) { return !suspicions.suspected(slot); });
 }
 
 const Vote* Agreement::vote_of(Slot slot) const {
@@ -57,16 +64,24 @@ bool Agreement::all_have(const Situation& situation, Ballot Vote::* field) const
   };
   const auto answered = [&](Slot slot) { return suspicions.suspected(slot) || has(slot); };
   if (!std::ranges::all_of(situation.view.members, answered, &Member::slot)) return false;
-  return (situation.only_exits && !suspicions.any_silent()) ||
-         is_majority(situation.view, [&](Slot slot) { return !suspicions.suspected(slot); });
+  if (has_quorum(situation.view, suspicions)) return true;
+  std::vector<Slot> absent;
+  for (const Member& member : situation.view.members) {
+    if (suspicions.suspected(member.slot)) absent.push_back(member.slot);
+  }
+  return situation.minority.allows(situation.view, absent, latest_accepted());
 }
 
-std::optional<Change> Agreement::choose(const Situation& situation) const {
+const Change* Agreement::latest_accepted() const {
   const Vote* highest = &vote_;
   for (const auto& [slot, heard] : others_) {
     if (heard.vote.accepted > highest->accepted) highest = &heard.vote;
   }
-  if (highest->accepted.round != 0) return highest->change;
+  return highest->accepted.round != 0 ? &highest->change : nullptr;
+}
+
+std::optional<Change> Agreement::choose(const Situation& situation) const {
+  if (const Change* accepted = latest_accepted()) return *accepted;
 
   const View& view = situation.view;
   Change halt{.phase = Phase::halted};

@@ -8,14 +8,13 @@
 // A quorum is a majority of the view, or exactly half if that includes its first member, as in dynamic-linear voting
 // (Jajodia and Mutchler, 1990). So of the sides of a partition at most one goes on.
 //
-// A minority may go on too if all the others have certainly exited, provided that `only_exits` holds: none of them has
-// seen a member fall silent, or has been paused or given up itself. Without that proviso, a member that was written off
-// during a pause would wake after the job has ended, find everybody gone, and go on alone.
+// A minority may go on too, where `Minority` allows it.
 #pragma once
 
 #include <map>
 #include <optional>
 
+#include "recovery/minority.hpp"
 #include "recovery/report.hpp"
 
 namespace sennit::recovery {
@@ -27,7 +26,7 @@ class Agreement {
     const View& view;
     const Suspicions& suspicions;
     bool revoked;
-    bool only_exits;
+    const Minority& minority;
     const std::vector<Member>& candidates;  ///< Those that are ready, in any order.
   };
 
@@ -42,8 +41,9 @@ class Agreement {
   /// Does what the leader can do now. Returns the change once it is decided.
   std::optional<Change> lead(const Situation& situation);
 
-  /// Whether so many have exited that there will never be a quorum.
-  static bool hopeless(const Situation& situation);
+  /// Whether so many are gone that there will never be a quorum, and the rest may not go on without one.
+  bool hopeless(const Situation& situation) const;
+  static bool has_quorum(const View& view, const Suspicions& suspicions);
 
  private:
   struct Heard {
@@ -54,6 +54,8 @@ class Agreement {
   const Vote* vote_of(Slot slot) const;
   /// Whether every member that is not suspected has this ballot in the given field, and they are a quorum.
   bool all_have(const Situation& situation, Ballot Vote::* field) const;
+  /// The change that was accepted in the highest ballot, or null.
+  const Change* latest_accepted() const;
   std::optional<Change> choose(const Situation& situation) const;
   std::optional<Change> choose_resumption(const Situation& situation) const;
   bool any_wishes(const View& view, Wish wish) const;

@@ -20,7 +20,14 @@ constexpr std::size_t kFewestReceives = 4, kContactsPerReceive = 128;
 }  // namespace
 
 Contacts::Contacts(collectives::Channel& channel, Membership& membership, std::size_t slots)
-    : channel_(channel), membership_(membership), report_bytes_(max_report_bytes(slots)) {}
+    : channel_(channel), membership_(membership), report_bytes_(max_report_bytes(slots)) {
+  leave_last_words();
+}
+
+void Contacts::leave_last_words() {
+  const std::uint64_t words = membership_.last_words();
+  if (std::exchange(last_words_, words) != words) channel_.leave_last_words(words);
+}
 
 void Contacts::completed(const Completion& completion, Time now) {
   now_ = now;
@@ -47,12 +54,14 @@ void Contacts::Contact::completed(const Completion& completion) {
   if (owner.membership_.finished() && completion.status != Errc::session_reset) owner.need_no_farewell_.insert(member);
   due = wanted;
   resting_until = owner.now_ + kRetryGap;
-  owner.membership_.contact_failed(member, completion.status.code(), owner.now_);
+  owner.membership_.contact_failed(member, completion.status.code(), owner.now_,
+                                   owner.channel_.last_words_of(member.monitor));
 }
 
 Time Contacts::run(Time now) {
   now_ = now;
   membership_.run(now);
+  leave_last_words();
   messages_ = {};
   if (vote_version_ != membership_.vote_version() || (gossip_waits() && now >= next_gossip_)) update_contacts();
   for (const auto& [member, needs_view] : membership_.take_replies()) {
@@ -131,7 +140,7 @@ void Contacts::serve(Contact& contact) {
     if (membership_.finished() && status != Errc::try_again) need_no_farewell_.insert(contact.member);
     contact.resting_until = now_ + kRetryGap;
     next_retry_ = now_;
-    membership_.contact_failed(contact.member, status.code(), now_);
+    membership_.contact_failed(contact.member, status.code(), now_, channel_.last_words_of(contact.member.monitor));
     return false;
   };
   if (must_watch) contact.watching = post(Transfer::Kind::receive, kNeverSentTag, {});

@@ -62,6 +62,7 @@ class Contacts {
   void update_contacts();
   void serve(Contact& contact);
   void listen();
+  void leave_last_words();
   const Message& message(bool with_view);
 
   collectives::Channel& channel_;
@@ -72,7 +73,7 @@ class Contacts {
   std::vector<Member> to_serve_;
   std::set<Member> need_no_farewell_;
   std::array<Message, 2> messages_;  ///< The present report, without the view and with it, once encoded.
-  std::uint64_t contacts_version_ = 0, gossip_version_ = 0, vote_version_ = 0;
+  std::uint64_t contacts_version_ = 0, gossip_version_ = 0, vote_version_ = 0, last_words_ = 0;
   Time now_{}, next_gossip_{}, next_retry_ = kNever;
 };
 

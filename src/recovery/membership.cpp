@@ -52,11 +52,12 @@ void Membership::set_wish(Wish wish, std::uint32_t epoch) {
 }
 
 void Membership::take(const Report& report, Time now) {
-  notice_pause(now);
+  last_run_ = now;
   if (!participates() || (view_ && report.job != 0 && report.job != view_->job)) return;
   if (report.job != 0) catch_up(report);
   if (!view_ || !participates()) return;
 
+  if (minority_.heard_from(report.sender, *view_)) ++contacts_version_;
   const bool knows_no_view = report.job == 0;
   if (!report.is_member && !view_->contains(report.sender)) {
     if (standing_ == Standing::member) take_from_candidate(report, now);
@@ -98,12 +99,13 @@ void Membership::enter(View view, Change change) {
   if (epoch_changes) reported_failure_ = kNoSlot;
   if (!is_next) suspicions_ = {};
   suspicions_.forget_all_but(*view_);
+  minority_.forget_all_but(*view_);
   // Whoever had our port before us has exited, and since we answer for it nobody else could ever tell.
   for (const Member& member : view_->members) {
     if (member.monitor == self_.monitor && member != self_) suspicions_.note_exit(member.slot);
   }
+  minority_.heard_from(self_, *view_);
   silent_ = suspicions_.silent();
-  only_exits_ = !suspicions_.any() || (only_exits_ && !suspicions_.any_silent());
   revoked_ = view_->phase == Phase::halted || standing_ != Standing::member ||
              (view_->phase == Phase::running && suspicions_.any());
   agreement_.restart();
@@ -118,7 +120,6 @@ void Membership::take_from_member(const Report& report, Time now) {
   if (suspicions_.merge(report.suspicions, *view_)) suspicions_changed(now);
   if (standing_ != Standing::member) return;
   if (report.revoked) revoke(report.failed);
-  if (!report.only_exits && std::exchange(only_exits_, false)) ++gossip_version_;
 
   const Vote before = agreement_.vote();
   agreement_.take(report.sender.slot, report.sequence, report.vote);
@@ -154,16 +155,18 @@ void Membership::look_for_predecessor(const Member& candidate) {
   if (predecessor != nullptr && predecessor->monitor != self_.monitor) replies_.try_emplace(*predecessor, false);
 }
 
-void Membership::contact_failed(const Member& contact, Errc reason, Time now) {
-  notice_pause(now);
+void Membership::contact_failed(const Member& contact, Errc reason, Time now, std::optional<std::uint64_t> last_words) {
   // The contact has given us up, and under a one-way cut its accusation cannot reach us in any other form.
   if (reason == Errc::session_reset && view_ && view_->phase != Phase::finished && view_->contains(contact)) {
-    become_unsure(now);
     revoke();
   }
   if (!means_exit(reason) && !means_silence(reason)) return;
   if (candidates_.erase(contact) + introducers_.erase(contact) != 0) ++gossip_version_;
   if (!participates() || !view_ || view_->phase == Phase::finished || !view_->contains(contact)) return;
+  // Last words are no longer to be had from a port that has a new owner, or from a machine that has gone silent since.
+  if (reason == Errc::peer_restarted || (means_silence(reason) && suspicions_.exited(contact.slot)))
+    last_words = last_words.value_or(0);
+  if (last_words && minority_.note(contact, *last_words)) ++contacts_version_;
   if (means_exit(reason)) {
     if (suspicions_.note_exit(contact.slot)) suspicions_changed(now);
   } else if (standing_ == Standing::member && suspicions_.note_silence(contact.slot)) {
@@ -176,24 +179,13 @@ void Membership::suspicions_changed(Time now) {
   const std::vector<Suspicions::Entry> silent_before = std::exchange(silent_, suspicions_.silent());
   if (!std::ranges::includes(silent_before, silent_)) grace_ends_ = now + peer_timeout_ / kGracesInTimeout;
   if (standing_ != Standing::member) return;
-  if (!silent_.empty() || now < unsure_until_) only_exits_ = false;
-  if (suspicions_.exited(self_.slot)) standing_ = Standing::written_off;  // A firewall has spoken for us.
+  if (suspicions_.exited(self_.slot)) standing_ = Standing::written_off;
   if (suspicions_.refute(self_.slot)) ++vote_version_;
   revoked_ = true;
 }
 
-void Membership::notice_pause(Time now) {
-  const Time previous = std::exchange(last_run_, now);
-  if (previous == Time{} || now - previous < 2 * peer_timeout_ / kRunsInTimeout) return;
-  become_unsure(now);
-  ++gossip_version_;
-}
-
-// By then our neighbours have either told us, or fallen silent.
-void Membership::become_unsure(Time now) { unsure_until_ = now + peer_timeout_ + peer_timeout_ / kGracesInTimeout; }
-
 void Membership::run(Time now) {
-  notice_pause(now);
+  last_run_ = now;
   if (!participates()) return;
   repeat(now);
   if (standing_ == Standing::member) decide();
@@ -223,8 +215,8 @@ void Membership::decide() {
     for (const auto& [member, candidate] : candidates_) {
       if (candidate.ready && candidate.view_number == view_->number) ready.push_back(member);
     }
-    const Agreement::Situation situation{*view_, suspicions_, revoked_, only_exits_, ready};
-    if (!only_exits_ && Agreement::hopeless(situation)) standing_ = Standing::stranded;
+    const Agreement::Situation situation{*view_, suspicions_, revoked_, minority_, ready};
+    if (agreement_.hopeless(situation)) standing_ = Standing::stranded;
     if (standing_ != Standing::member || leader() != self_) return;
     if (!silent_.empty() && last_run_ < grace_ends_) return;
 
@@ -259,7 +251,6 @@ Report Membership::report(bool with_view) {
           .is_member = standing_ != Standing::candidate && standing_ != Standing::not_needed,
           .revoked = revoked_,
           .failed = failed_slot(),
-          .only_exits = only_exits_,
           .suspicions = suspicions_.entries(),
           .vote = agreement_.vote(),
           .last_change = last_change_,
@@ -285,6 +276,11 @@ Membership::Contacts Membership::contacts() const {
     for (const Member& member : view_->members) vote_with(member);
   } else if (deciding()) {
     vote_with(leader());
+  }
+  if (standing_ == Standing::member && deciding() && !Agreement::has_quorum(*view_, suspicions_)) {
+    for (const Member& member : view_->members) {
+      if (suspicions_.suspected(member.slot) && !minority_.knows(member)) contacts[member].watched = true;
+    }
   }
   const Ballot promised = agreement_.vote().promised;
   if (const Member* owner = view_->find(promised.leader); promised.round != 0 && owner != nullptr) vote_with(*owner);

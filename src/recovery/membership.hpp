@@ -56,7 +56,7 @@ class Membership {
   void set_wish(Wish wish, std::uint32_t epoch);
 
   void take(const Report& report, Time now);
-  void contact_failed(const Member& contact, Errc reason, Time now);
+  void contact_failed(const Member& contact, Errc reason, Time now, std::optional<std::uint64_t> last_words = {});
   /// Acts on all that has come in. Call it after each batch of the above, and by `next_deadline`.
   void run(Time now);
   Time next_deadline() const {
@@ -74,6 +74,8 @@ class Membership {
   Slot failed_slot() const;
   bool finished() const { return standing_ == Standing::member && view_->phase == Phase::finished; }
 
+  /// To be left with this machine before anybody is told of the present view.
+  std::uint64_t last_words() const { return Minority::last_words(self_, view_, last_change_); }
   Report report(bool with_view);
   /// It changes only together with one of the three versions.
   Contacts contacts() const;
@@ -85,7 +87,6 @@ class Membership {
   std::map<Member, bool> take_replies() { return std::exchange(replies_, {}); }
 
  private:
-  /// A process that does not run this often has been paused.
   static constexpr int kRunsInTimeout = 16;
   /// A silent member is written off only when its suspicion has stood for this part of the timeout. That is longer than
   /// the gap between keepalives, so by then it has missed us too, and knows that it may have been written off.
@@ -109,8 +110,6 @@ class Membership {
   void take_from_candidate(const Report& report, Time now);
   void look_for_predecessor(const Member& candidate);
   void suspicions_changed(Time now);
-  void notice_pause(Time now);
-  void become_unsure(Time now);
   void repeat(Time now);
   void decide();
   void add_neighbours(Contacts& contacts) const;
@@ -124,7 +123,7 @@ class Membership {
 
   bool revoked_ = false;
   Slot reported_failure_ = kNoSlot;  ///< As given to `revoke`, here or elsewhere, in this epoch.
-  bool only_exits_ = true;
+  Minority minority_;
   Suspicions suspicions_;
   Agreement agreement_;
   std::map<Member, Candidate> candidates_;
@@ -133,7 +132,6 @@ class Membership {
   std::map<Member, bool> replies_;
   std::uint64_t contacts_version_ = 0, gossip_version_ = 0, vote_version_ = 0, sequence_ = 0;
   Time last_run_{}, next_repeat_{}, next_vote_repeat_{};
-  Time unsure_until_{};  ///< The others may have written us off without our knowing yet.
   std::vector<Suspicions::Entry> silent_;
   Time grace_ends_{};  ///< For the latest of them.
 };

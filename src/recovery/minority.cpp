@@ -28,6 +28,7 @@ std::uint64_t encode(const Member& member, std::uint32_t views, const Change& la
 }
 
 bool went_elsewhere(const Member& member, std::uint64_t last_words, const View& view, const Change* change) {
+  if (last_words == 0) return true;
   const auto views = static_cast<std::uint32_t>(hash_of(member) ^ last_words >> kHalf);
   if (views <= view.number + 1) return false;
   return change == nullptr || last_words != encode(member, view.number + 2, *change);
@@ -40,7 +41,21 @@ std::uint64_t Minority::last_words(const Member& self, const std::optional<View>
 }
 
 bool Minority::note(const Member& member, std::uint64_t last_words) {
-  return last_words_.emplace(member, last_words).second;
+  const auto [entry, is_new] = last_words_.emplace(member, last_words);
+  if (is_new || entry->second != 0) return is_new;
+  entry->second = last_words;
+  return last_words != 0;
+}
+
+bool Minority::heard_from(const Member& sender, const View& view) {
+  if (view.contains(sender)) {
+    const auto found = last_words_.find(sender);
+    if (found == last_words_.end() || found->second != 0) return false;
+    last_words_.erase(found);
+    return true;
+  }
+  const auto predecessor = std::ranges::find(view.members, sender.monitor, &Member::monitor);
+  return predecessor != view.members.end() && note(*predecessor, 0);
 }
 
 void Minority::forget_all_but(const View& view) {

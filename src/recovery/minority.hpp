@@ -22,16 +22,20 @@ class Minority {
   /// What a process leaves while `view`, which `last_change` made, is the latest that it has entered.
   static std::uint64_t last_words(const Member& self, const std::optional<View>& view, const Change& last_change);
 
-  /// Takes the last words that came with the proof of a member's exit. Returns whether they are new.
+  /// Takes what `Endpoint::last_words_of` says of a member that has failed, where 0 means that none are to be expected.
+  /// Returns whether that is news.
   bool note(const Member& member, std::uint64_t last_words);
+  /// A report has come from this process. So it is not gone after all, and any member that had its address before it
+  /// can no longer be asked for. Returns whether that is news.
+  bool heard_from(const Member& sender, const View& view);
   bool knows(const Member& member) const { return last_words_.contains(member); }
   void forget_all_but(const View& view);
 
   /// Whether the members that are not `absent` may, all together, decide `change`. Without one: whether they may decide
   /// any change that they like.
   bool allows(const View& view, std::span<const Slot> absent, const Change* change) const;
-  /// Whether a member entered a later view before it exited, other than the one that `accepted` makes. A minority can
-  /// then never go on.
+  /// Whether a member entered a later view before it exited, other than the one that `accepted` makes, or will never
+  /// say. A minority can then never go on.
   bool overtaken(const View& view, const Change* accepted) const;
 
  private:

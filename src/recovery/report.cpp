@@ -73,8 +73,7 @@ void transfer_view(auto& stream, auto& view) {
 
 void transfer_all_but_view(auto& stream, auto& report) {
   transfer(stream, report.sender, report.job, report.sequence, report.view_number, report.is_member, report.revoked,
-           report.failed, report.only_exits, report.suspicions, report.vote.wish, report.vote.promised,
-           report.vote.accepted);
+           report.failed, report.suspicions, report.vote.wish, report.vote.promised, report.vote.accepted);
   transfer_change(stream, report.vote.change);
   transfer_change(stream, report.last_change);
 }

@@ -47,8 +47,7 @@ struct Report {
   std::uint32_t view_number = 0;
   bool is_member = false;  ///< In that view. Otherwise it is a candidate: it wants to replace its slot's member.
   bool revoked = false;
-  Slot failed = kNoSlot;   ///< See `Membership::failed_slot`.
-  bool only_exits = true;  ///< See `Agreement`.
+  Slot failed = kNoSlot;  ///< See `Membership::failed_slot`.
   std::vector<Suspicions::Entry> suspicions;
   Vote vote;
   Change last_change;        ///< The one that made the view. It brings a receiver up to date that is one behind.

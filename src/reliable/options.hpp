@@ -43,6 +43,12 @@ struct Options {
   /// Where relays come from. Without it there are no detours.
   const paths::Directory* directory = nullptr;
   std::function<void(PeerIndex, const PeerPath&)> on_reroute{};
+  /// What exit notices are signed with, if not `job_key`. A witness knows nothing of epochs.
+  std::optional<Secret> witness_key{};
+  /// A session with this peer has opened.
+  std::function<void(const Address&)> on_meeting{};
+  /// A packet for this peer has bounced. The incarnation is the last that we have met there, or 0.
+  std::function<void(const Address&, std::uint64_t incarnation)> on_bounce{};
 };
 
 }  // namespace sennit::reliable

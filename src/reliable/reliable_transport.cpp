@@ -6,6 +6,7 @@
 
 #include "reliable/receive/packet_input.hpp"
 #include "reliable/send/tx_scheduler.hpp"
+#include "reliable/session/exit_proofs.hpp"
 #include "reliable/session/handshake.hpp"
 #include "reliable/session/session_timers.hpp"
 
@@ -44,7 +45,10 @@ class ReliableTransport final : public Transport {
   }
 
   void abort(PeerIndex peer, Errc reason) override { active_sessions_.abort(peer, reason); }
-  void void_handshakes(PeerIndex peer, Time now) override { shared_.sessions.void_challenges(peer, now); }
+  void void_handshakes(PeerIndex peer, Time now) override {
+    shared_.sessions.void_challenges(peer, now);
+    exit_proofs_.void_challenges();
+  }
 
   [[gnu::flatten]] bool receive(Time now) override {
     shared_.coalescing.polling(now);
@@ -100,6 +104,11 @@ class ReliableTransport final : public Transport {
     return std::max<std::size_t>(timers_.lingering_peers(), shared_.paths.lingers() ? 1 : 0);
   }
 
+  std::uint64_t incarnation() const override { return shared_.sessions.incarnation(); }
+  std::optional<std::uint64_t> last_words_of(PeerIndex peer, Time now) const override {
+    return exit_proofs_.last_words_of(peer, now);
+  }
+
   PathState path_to(PeerIndex peer, Time now) const override {
     const Session* session = shared_.sessions.all().find(peer);
     if (session == nullptr || !session->usable()) return {session && session->state == Session::State::connecting};
@@ -137,7 +146,7 @@ class ReliableTransport final : public Transport {
 
   void take(const Arrival& arrival, Time now) {
     if (arrival.bounced) [[unlikely]] {
-      return handshake_.take_bounce(arrival.from, wire::without_envelope(arrival.bytes), now);
+      return exit_proofs_.take_bounce(arrival.from, wire::without_envelope(arrival.bytes), now);
     }
     const Time arrived = std::min(arrival.at.value_or(now), now);
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
@@ -178,6 +187,8 @@ class ReliableTransport final : public Transport {
       if (input) {
         if (arrival.ecn_marked) input->saw_ecn_mark();
         input->take(packet);
+      } else if (wire::is_about_exit(packet)) {
+        exit_proofs_.take(packet, now);
       } else {
         handshake_.take(*from, packet, now);
       }
@@ -224,6 +235,7 @@ class ReliableTransport final : public Transport {
   SharedState shared_;
   ActiveSessions active_sessions_{shared_};
   Handshake handshake_{shared_, active_sessions_};
+  ExitProofs exit_proofs_{shared_, active_sessions_};
   TxScheduler tx_scheduler_{shared_, active_sessions_};
   SessionTimers timers_{shared_, active_sessions_, handshake_};
 

@@ -99,9 +99,6 @@ class RateContract {
   SharedLiveness* shared_for(PeerIndex peer);
   /// Tells neighbours that this process is awake, if they may have to answer the peer for it. Returns whether so.
   bool mark_awake(PeerIndex peer, Time now);
-  /// The peer's machine says that it has exited. It says so only a few times a second to all of our machine together.
-  void share_exit(PeerIndex peer, Time now);
-  bool neighbour_saw_exit(PeerIndex peer, Time now);
   Time neighbours_proof(PeerIndex peer, Time now);
   /// A path can fail for one port alone. So others' word stands in for our own proof only until then, which is up to
   /// two gaps later. Where the gap is short, it never does.

@@ -78,17 +78,6 @@ Time SharedLiveness::read(std::uint64_t key, Time now) const {
   return now - std::max(between(note, present), Duration::zero());
 }
 
-void SharedLiveness::note_exit(const Address& peer, std::uint64_t incarnation, Time now) {
-  for (std::uint64_t word = 1; word <= kWordsOfExit; ++word) write(key_of(peer, mix(incarnation + word)), now);
-}
-
-bool SharedLiveness::has_exited(const Address& peer, std::uint64_t incarnation, Time now) const {
-  for (std::uint64_t word = 1; word <= kWordsOfExit; ++word) {
-    if (read(key_of(peer, mix(incarnation + word)), now) == kUnknown) return false;
-  }
-  return true;
-}
-
 void SharedLiveness::note_awake(std::uint16_t port, std::uint64_t incarnation, Time now) {
   const std::uint64_t mark = mark_time(now) | std::uint64_t{Neighbour::part_of(incarnation)} << kPortBits | port;
   for (std::size_t step = 0; step < kMostNeighbours; ++step) {

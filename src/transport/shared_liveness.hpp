@@ -54,10 +54,6 @@ class SharedLiveness {
     return read(key_of(peer, incarnation), now);
   }
 
-  /// A false match would end a session, so this note is several words, all of which must be there.
-  void note_exit(const Address& peer, std::uint64_t incarnation, Time now);
-  bool has_exited(const Address& peer, std::uint64_t incarnation, Time now) const;
-
   void note_awake(std::uint16_t port, std::uint64_t incarnation, Time now);
   /// In an order that depends on `rotation`.
   std::vector<Neighbour> awake(std::uint64_t rotation, Time now) const;
@@ -69,7 +65,6 @@ class SharedLiveness {
  private:
   static constexpr std::size_t kMostNeighbours = 512;
   static constexpr std::uint64_t kProbe = ~kAnyIncarnation, kAnswer = kProbe - 1;
-  static constexpr std::uint64_t kWordsOfExit = 3;
 
   static std::uint64_t key_of(const Address& peer, std::uint64_t topic);
   std::atomic_ref<std::uint64_t> word_of(std::uint64_t key) const;

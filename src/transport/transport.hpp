@@ -12,6 +12,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "sennit/buffers.hpp"
 #include "sennit/inspection.hpp"
@@ -171,6 +172,13 @@ class Transport : public TransportNotes {
   /// After `begin_close`: how many peers are still owed something. The transport may be destroyed at any time, and
   /// then touches no payload again; it does not call the client from its destructor.
   virtual std::size_t lingering_peers() const = 0;
+
+  // Exits, for a transport whose peers may be on other machines.
+
+  /// What a notice of our exit must name.
+  virtual std::uint64_t incarnation() const { return 0; }
+  /// As `Endpoint::last_words_of`.
+  virtual std::optional<std::uint64_t> last_words_of(PeerIndex /*peer*/, Time /*now*/) const { return std::nullopt; }
 
   // Looking inside. A transport without a network has nothing to show.
 

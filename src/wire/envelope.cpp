@@ -8,12 +8,18 @@ namespace sennit::wire {
 namespace {
 
 constexpr std::size_t kSignedFrom = kPrefixBytes - 1;
+constexpr std::size_t kSourceAt = kSignedFrom + 3;
 
 SipHash hash_for(std::string_view purpose, const Secret& job_key) {
   return SipHash(load<SipHash::Key>(job_key.sign(purpose, {}).data()));
 }
 
 }  // namespace
+
+std::optional<Address> claimed_source(ConstBytes bytes) {
+  if (bytes.size() < Envelope::kBytes || kind_of(bytes) != Kind::envelope) return std::nullopt;
+  return Reader(&bytes[kSourceAt]).get_address();
+}
 
 EnvelopeKey::EnvelopeKey(const Secret& job_key)
     : hash_(hash_for("sennit path 1", job_key)), mask_hash_(hash_for("sennit path mask 1", job_key)) {}

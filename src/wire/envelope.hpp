@@ -56,6 +56,9 @@ inline ConstBytes without_envelope(ConstBytes bytes) {
   return has_one ? bytes.subspan(Envelope::kBytes) : bytes;
 }
 
+/// The source that the envelope names, if the bytes begin with one. Nothing is checked.
+std::optional<Address> claimed_source(ConstBytes bytes);
+
 /// Signs and checks envelopes with a key derived from the job's. The tag also covers the address of the one endpoint
 /// that may accept it, so an envelope that was sent to one is worthless at any other.
 class EnvelopeKey {

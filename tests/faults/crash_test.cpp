@@ -63,7 +63,14 @@ TEST(CrashSeenFromAnotherMachine, ReachesAllOfItsProcessesThoughTheKernelAnswers
     test.put(node.endpoint.address());
     test.get();
   });
+  Process neighbour([&](const Channel& test) {
+    lab.enter(1);
+    const Node node(settings);
+    test.put();
+    test.get();
+  });
   const auto address = victim.channel().get<Address>();
+  neighbour.channel().get();
   std::deque<Process> waiters;
   for (int i = 0; i < kWaiters; ++i) {
     waiters.emplace_back([&, i](const Channel& test) {

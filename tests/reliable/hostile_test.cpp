@@ -51,35 +51,6 @@ TEST(Hostile, AClaimToTheWholeBudgetHoldsOthersUpForOnlyASecond) {
 }
 
 // Timestamps are short, so a recording that is two days old seems to come from the future.
-TEST(Hostile, ABounceEndsASessionOnlyIfItQuotesTheSessionsIdAndNobodyCanReadThat) {
-  for (const bool encrypt : {false, true}) {
-    Side a{1, "a", "key", encrypt}, b{2, "b", "key", encrypt};
-    Wire wire;
-    std::vector<Packet> sent;
-    wire.state = [&](const Side& from, Packet& packet) {
-      if (&from == &a) sent.push_back(packet);
-      return 20us;
-    };
-    const auto bounce = [&](const Packet& packet) {
-      a.incoming.push_back(packet);
-      a.next_bounced = true;
-      wire.run(a, b, 10ms);
-    };
-    a.send_to(b, 100);
-    wire.run(a, b, 10ms);
-    const Packet first_hello = sent.front(), in_session = sent.back();
-    bounce(first_hello);
-    for (std::size_t at = wire::kChecksumBytes; at < wire::kPrefixBytes - 1; ++at) {
-      Packet guess = in_session;
-      guess[at] ^= std::byte{1};
-      bounce(guess);
-    }
-    EXPECT_TRUE(a.endings.empty());
-    bounce(in_session);
-    EXPECT_EQ(a.endings, encrypt ? std::vector<Errc>{} : std::vector{Errc::peer_exited});
-  }
-}
-
 TEST(Hostile, AVeryOldRecordingKeepsNoDeadPeerAlive) {
   Side a{1, "a", "key", true}, b{2, "b", "key", true};
   Wire wire;

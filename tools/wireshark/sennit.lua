@@ -6,9 +6,11 @@ local sennit = Proto("sennit", "Sennit")
 local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 30, 105, 24
 local PADDED_BYTES, SIGNATURE_BYTES, ENVELOPE_BYTES = 512, 16, 61
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
-local SESSION, HELLO, ENVELOPE = 0, 1, 8
+local SESSION, HELLO, EXIT_NOTICE, EXIT_QUERY, ENVELOPE = 0, 1, 6, 7, 8
+local EXIT_BYTES = 63
 
-local KINDS = { [0] = "session", "hello", "no-session", "refusal", [ENVELOPE] = "envelope" }
+local KINDS = { [0] = "session", "hello", "no-session", "refusal", [EXIT_NOTICE] = "exit notice",
+  [EXIT_QUERY] = "exit query", [ENVELOPE] = "envelope" }
 local PURPOSES = { [0] = "deliver", "forward", "relayed", "relay query", "relay report", "adapter list" }
 local FORWARD, LAST_PURPOSE_WITH_PACKET = 1, 2
 local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "acknowledge now", "FIN", "reset" }
@@ -16,6 +18,7 @@ local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "ackn
 -- A layout lists fields as name:bytes. One with a question mark is there only with immediate data.
 local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 from:16 from_port:2 to:16 to_port:2 "
   .. "packet_bytes:2 epoch:4"
+local EXIT_LAYOUT = "address:16 port:2 incarnation:8 last_words:8"
 local ENVELOPE_LAYOUT = "step:1 flows:1 source:16 source_port:2 via:16 via_port:2 timestamp:5 echo:5"
 local HEADER_LAYOUT = "offset:6 timestamp:5"
 local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 ahead:3 backlog:4 probe_gap_ms:2"
@@ -99,6 +102,7 @@ end
 compile_kinds("record.", RECORDS, 0x0f)
 compile_kinds("notice.", NOTICES)
 local hello_steps, header_steps = compile("hello.", HELLO_LAYOUT), compile("", HEADER_LAYOUT)
+local exit_steps = compile("exit.", EXIT_LAYOUT)
 local envelope_steps = compile("envelope.", ENVELOPE_LAYOUT)
 local control_steps, range_steps = compile("control.", CONTROL_LAYOUT), compile("range.", "distance:3 size:3")
 local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "first_meeting", "padded" })
@@ -283,6 +287,8 @@ local function add_packet(root, packet, pinfo, state)
   local sound = KINDS[kind] and packet:len() == PREFIX_BYTES
   if kind == SESSION then sound = add_session(tree, packet, pinfo, summary, state == "sealed") end
   if kind == HELLO then sound = add_hello(tree, packet) end
+  if kind == EXIT_QUERY then sound = packet:len() == EXIT_BYTES end
+  if kind == EXIT_NOTICE then sound = packet:len() == EXIT_BYTES and add_fields(tree, exit_steps, packet, PREFIX_BYTES) end
   if kind == ENVELOPE then sound = add_envelope(tree, packet, summary) end
   if not sound then tree:add_proto_expert_info(malformed) end
   return table.concat(summary, ", ")

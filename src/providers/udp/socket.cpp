@@ -11,6 +11,7 @@
 #include <climits>
 
 #include "providers/udp/socket_address.hpp"
+#include "providers/udp/vacant_port.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::udp {
@@ -83,7 +84,7 @@ Socket::Socket(const Settings& settings)
   segments_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_SEGMENT, 0);
   merges_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
   set_option(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  if (settings.trust_icmp && !settings.encrypt) Bounces::enable(descriptor(), interface_.address);
+  Bounces::enable(descriptor(), interface_.address);
   if (!forbid_fragments(descriptor(), interface_.address)) throw_system_error("forbid IP fragments");
   bind(settings.port);
 }
@@ -92,7 +93,7 @@ void Socket::bind(std::uint16_t port) {
   const Address wanted{interface_.address.ip, port};
   SocketAddress local = SocketAddress::from(wanted);
   socklen_t size = local.size();
-  if (::bind(descriptor(), &local.generic, size) != 0) {
+  if (!bind_over_vacant_port(descriptor(), wanted, address_lock_)) {
     if (errno != EADDRINUSE) throw_system_error(fmt::format("bind to {}", wanted.to_string()));
     throw Error(Errc::system,
                 fmt::format("{} is in use: choose another SENNIT_PORT, or 0 for any free one", wanted.to_string()));
@@ -116,6 +117,8 @@ std::uint64_t Socket::drops() const {
 }
 
 FileDescriptor Socket::open_on_same_port() const {
+  const FileDescriptor lock = address_lock_ ? FileDescriptor() : lock_address(address_);
+  if (!lock && !address_lock_) return {};
   FileDescriptor second(open_socket(address_));
   const SocketAddress local = SocketAddress::from(address_);
   const SocketAddress nobody = SocketAddress::from({address_.ip, kDiscardPort});

@@ -51,6 +51,7 @@ class Socket {
 
   Interface interface_;
   FileDescriptor descriptor_;
+  FileDescriptor address_lock_;  ///< Held only if a witness stood in at the address when we came.
   Address address_;
   ProviderLimits limits_;
   bool segments_ = false;

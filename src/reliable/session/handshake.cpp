@@ -171,26 +171,6 @@ void Handshake::confirmed(ActiveSession& active, Time now) {
   shared_.ready_list.mark_ready(active);
 }
 
-void Handshake::take_bounce(const Address& to, ConstBytes quoted, Time now) {
-  const auto peer = shared_.peers.find(to);
-  const Session* session = peer ? shared_.sessions.all().find(*peer) : nullptr;
-  if (session == nullptr || shared_.cipher || quoted.size() < wire::kPrefixBytes) return;
-  const std::uint64_t id = wire::id_of(quoted);
-  if (session->usable()) {
-    // Our nonce also went with hellos from before the peer had started. Only a confirmation echoes the peer's.
-    const auto hello = wire::verify(quoted, shared_.options.job_key);
-    const bool of_session = hello ? hello->nonce == session->nonce && hello->echo == session->peer_nonce
-                                  : shared_.sessions.ids_of(*session).outgoing == id;
-    if (!of_session) return;
-    const bool said_fin = session->active != nullptr && session->active->fins_left != 0;
-    if (!said_fin) shared_.liveness.contract().share_exit(*peer, now);
-    active_sessions_.abort(*peer, said_fin ? Errc::closed : Errc::peer_exited);
-  } else if (wire::kind_of(quoted) == Kind::hello && shared_.sessions.connecting_with(id) == peer &&
-             (session->peer_incarnation != 0 || shared_.options.peers_have_started || shared_.client.has_met(*peer))) {
-    active_sessions_.abort(*peer, Errc::peer_exited);
-  }
-}
-
 void Handshake::take_stateless_reset(const Address& from, std::uint64_t session_id, Time now) {
   const auto peer = shared_.peers.find(from);
   const Session* session = peer ? shared_.sessions.all().find(*peer) : nullptr;

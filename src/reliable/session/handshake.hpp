@@ -18,9 +18,6 @@ class Handshake {
   /// Sends the active session's first hello or confirmation, and sets the timer that repeats it.
   [[gnu::noinline]] void repeat(ActiveSession& active, Time now);
   [[gnu::noinline]] void take(const Address& from, ConstBytes packet, Time now);
-  /// The machine of `to` has returned a packet of ours, because nothing listens there. That ends the session, or the
-  /// attempt, whose secret id it quotes. Under encryption it ends nothing, since eavesdroppers may then read ids.
-  [[gnu::noinline]] void take_bounce(const Address& to, ConstBytes quoted, Time now);
   /// Sends a first hello, or in an open session the confirmation, once.
   void send_hello(PeerIndex peer, Time now);
   /// Hellos for which the provider had no room wait in order, since nothing else would remember to answer them.

@@ -20,10 +20,6 @@ void Keepalive::probe(PeerIndex peer, Time now) {
   if (session.close_reason != Errc::ok) return;
   ++shared_.statistics.keepalives;
   if (!session.usable()) return handshake_.send_hello(peer, now);
-  RateContract& contract = shared_.liveness.contract();
-  if (contract.keepalive_is_retry(peer) && contract.neighbour_saw_exit(peer, now)) {
-    return active_sessions_.abort(peer, Errc::peer_exited);
-  }
   ActiveSession& active = active_sessions_.of(peer, now);
   active.silence.resume(keepalive_silence(shared_, peer, now), now);
   active.out.request_immediate_ack();

@@ -59,10 +59,6 @@ void SessionTimers::run_stream_timers(ActiveSession& active, Time now) {
 void SessionTimers::obey_contract(ProbeTimeout& timer, PeerIndex peer, Time now) {
   if (now < timer.deadline()) return;
   RateContract& contract = shared_.liveness.contract();
-  // These probes put keepalives off, and so must look for the neighbours' word as those do.
-  if (now - timer.since() >= contract.least_keepalive_interval() / 4 && contract.neighbour_saw_exit(peer, now)) {
-    return active_sessions_.abort(peer, Errc::peer_exited);
-  }
   if (contract.admit_probe(peer, timer.since(), shared_.network.lossy(), now)) return;
   timer.postpone(now, shared_.network.random);
 }

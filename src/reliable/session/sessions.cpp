@@ -118,6 +118,7 @@ void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
              .packet_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(packet_bytes_, hello.packet_bytes)),
              .state = Session::State::open};
   if (options_.settings.encrypt) replay_floor(peer) = 0;
+  if (options_.on_meeting) options_.on_meeting(peers_.address_of(peer));
   if (session.active == nullptr) return;
   session.active->ids = ids_of(session);
   session.active->replay_window = {};

@@ -7,12 +7,15 @@
 #include "bootstrap/hosts.hpp"
 #include "bootstrap/launch.hpp"
 #include "command.hpp"
+#include "fabric/witness/witness.hpp"
 #include "run/supervisor.hpp"
 
 namespace sennit::tool {
 namespace {
 
 constexpr Duration kLookupTimeout = std::chrono::seconds(30);
+// The other machines may be cut off or paused for 5 s, and then still need proof that our ranks have exited.
+constexpr Duration kLingerAfterFailure = std::chrono::seconds(6);
 
 struct RunOptions {
   int ranks = 1;
@@ -68,7 +71,8 @@ Address bootstrap_server_address(const RunOptions& options, Fabric& fabric) {
   return root;
 }
 
-void start_ranks(const RunOptions& options, const std::string& root, const std::string& key, Supervisor& supervisor) {
+void start_ranks(const RunOptions& options, const std::string& root, const std::string& key, const std::string& witness,
+                 Supervisor& supervisor) {
   const std::vector<int> cpus = allowed_cpus();
   const int first = options.first_rank_of(options.node_rank);
   for (int rank = first; rank < options.first_rank_of(options.node_rank + 1); ++rank) {
@@ -81,6 +85,7 @@ void start_ranks(const RunOptions& options, const std::string& root, const std::
     set(bootstrap::kSizeVariable, options.ranks);
     set(bootstrap::kRootVariable, root);
     set(bootstrap::kKeyVariable, key);
+    set(fabric::Witness::kLauncherVariable, witness);
     set("SENNIT_JOB_LOCAL_RANK", rank - first);
     if (!options.providers.empty()) set("SENNIT_PROVIDERS", options.providers[rank % options.providers.size()]);
     if (options.pin) spec.cpu = cpus[(rank - first) % cpus.size()];
@@ -97,9 +102,16 @@ int run(const RunOptions& options) {
     Fabric fabric(settings);
     server.emplace(fabric, bootstrap_server_address(options, fabric), options.ranks);
   }
+  const Secret key = job_key(settings);
+  fabric::EndpointTable endpoints(key);
+  fabric::Witness witness(endpoints, key);
   const std::string& given_root = options.join.empty() ? options.root : options.join;
-  start_ranks(options, server ? server->address().to_string() : given_root, settings.key, supervisor);
-  return supervisor.wait();
+  start_ranks(options, server ? server->address().to_string() : given_root, settings.key,
+              fabric::Witness::name_for(key), supervisor);
+  const int status = supervisor.wait([&] { witness.sweep_now(); });
+  server.reset();
+  if (supervisor.saw_failure() && (options.nodes > 1 || !options.join.empty())) supervisor.linger(kLingerAfterFailure);
+  return status;
 }
 
 const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& app) {

@@ -12,6 +12,7 @@ namespace sennit::tool {
 namespace {
 
 constexpr Duration kTimeToObeySignal = std::chrono::seconds(2);
+constexpr Duration kLingerWhenInterrupted = std::chrono::seconds(1);
 constexpr int kSignalStatusBase = 128;
 
 std::string describe(int wait_status) {
@@ -39,13 +40,14 @@ void Supervisor::launch(Running running) {
   running_.emplace(group_.start(spec), std::move(running));
 }
 
-int Supervisor::wait() {
+int Supervisor::wait(const std::function<void()>& on_exit) {
   while (!running_.empty()) {
     const std::optional<int> signal = next_signal();
     if (!signal) {
       if (!stopping_) fmt::print(stderr, "sennit run: ending the {} ranks that still run\n", running_.size());
       stop(SIGTERM);
     } else if (*signal == SIGCHLD) {
+      on_exit();
       int wait_status = 0;
       for (pid_t pid = 0; (pid = waitpid(-1, &wait_status, WNOHANG)) > 0;) {
         if (auto entry = running_.extract(pid)) ended(std::move(entry.mapped()), wait_status);
@@ -54,13 +56,20 @@ int Supervisor::wait() {
       suspend();
     } else {
       if (status_ == 0) status_ = kSignalStatusBase + *signal;
+      interrupted_ = true;
       stop(*signal);
     }
   }
   return status_;
 }
 
+void Supervisor::linger(Duration time) {
+  deadline_ = now() + (interrupted_ ? std::min(time, kLingerWhenInterrupted) : time);
+  while (next_signal() == SIGCHLD) continue;
+}
+
 void Supervisor::ended(Running running, int wait_status) {
+  saw_failure_ |= wait_status != 0;
   if (wait_status == 0 || stopping_) return;
   const bool restart = status_ == 0 && running.restarts++ < policy_.restarts;
   // Once one has failed the rest follow, each with a message of its own.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <functional>
 #include <map>
 
 #include "run/process_group.hpp"
@@ -22,8 +23,12 @@ class Supervisor {
   explicit Supervisor(const FailurePolicy& policy);
 
   void start(int rank, ProcessSpec spec);
-  /// The exit status for the job: that of the first failure, or 0.
-  int wait();
+  /// The exit status for the job: that of the first failure, or 0. It calls `on_exit` when ranks have ended.
+  int wait(const std::function<void()>& on_exit);
+  /// Whether a rank has failed or been ended, also if it was restarted.
+  bool saw_failure() const { return saw_failure_; }
+  /// Waits, unless a signal comes. After one that has stopped the job, it waits for less.
+  void linger(Duration time);
 
  private:
   struct Running {
@@ -43,7 +48,7 @@ class Supervisor {
   sigset_t signals_{};
   std::map<pid_t, Running> running_;
   Time deadline_ = kNever;
-  bool stopping_ = false;
+  bool stopping_ = false, interrupted_ = false, saw_failure_ = false;
   int status_ = 0;
 };
 

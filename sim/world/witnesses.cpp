@@ -1,0 +1,72 @@
+#include "world/witnesses.hpp"
+
+namespace sennit::sim {
+namespace {
+
+constexpr Duration kSweepDelay = std::chrono::milliseconds(20);
+
+}  // namespace
+
+void Witnesses::enable() {
+  enabled_ = true;
+  network_.listen_at_vacant_ports(this);
+}
+
+void Witnesses::opened(Node node, std::uint64_t incarnation) {
+  if (enabled_) entries_[node] = {.notice = {network_.topology().address_of(node), incarnation}};
+}
+
+void Witnesses::met(Node node, const Address& peer) {
+  if (!entries_.contains(node)) return;
+  std::deque<Address>& peers = entries_[node].peers;
+  peers.push_back(peer);
+  if (peers.size() > fabric::EndpointTable::kRecentPeers) peers.pop_front();
+}
+
+void Witnesses::leave_last_words(Node node, std::uint64_t words) {
+  if (entries_.contains(node)) entries_[node].notice.last_words = words;
+}
+
+void Witnesses::closed(Node node, bool in_order) {
+  if (!entries_.contains(node)) return;
+  Entry& entry = entries_[node];
+  entry.closed = true;
+  if (in_order && entry.notice.last_words == 0) entry.peers.clear();
+  if (scheduler_.time_of(*this) == kNever) scheduler_.schedule(*this, scheduler_.now() + kSweepDelay);
+}
+
+void Witnesses::suspect(Node node, std::uint64_t incarnation) {
+  if (entries_.contains(node)) return;
+  opened(node, incarnation);
+  closed(node, true);
+}
+
+void Witnesses::forget(std::uint32_t host) {
+  std::erase_if(entries_, [&](const auto& entry) { return network_.topology().host_of(entry.first) == host; });
+}
+
+void Witnesses::fire() {
+  for (auto& [node, entry] : entries_) {
+    if (!entry.closed || std::exchange(entry.taken, true)) continue;
+    for (const Address& peer : entry.peers) send(node, peer, wire::sign(entry.notice, key_));
+  }
+}
+
+bool Witnesses::offer(Packet& packet) {
+  const auto found = entries_.find(packet.to);
+  if (found == entries_.end() || !found->second.taken) return false;
+  const Address from = network_.topology().address_of(packet.from);
+  const auto reply = wire::answer_for(found->second.notice, from, packet.bytes, key_);
+  // Only the first adapter is witnessed. A corrupted packet may name a port that the simulator does not have.
+  if (reply && reply->to == from && packet.rail == 0) send(packet.to, from, reply->packet);
+  network_.recycle(packet);
+  return true;
+}
+
+void Witnesses::send(Node from, const Address& to, ConstBytes bytes) {
+  Packet& packet = network_.new_packet(from, network_.topology().node_at(to));
+  packet.bytes.assign(bytes.begin(), bytes.end());
+  network_.send(packet);
+}
+
+}  // namespace sennit::sim

@@ -1,0 +1,141 @@
+#include "fabric/witness/endpoint_table.hpp"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+
+#include "base/byte_order.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+using Word = std::atomic<std::uint64_t>;
+
+constexpr std::size_t kPlaces = 4096;  // Only the pages of those that have been used take memory.
+constexpr std::uint64_t kFree = 0, kBeingWritten = 1;
+
+struct SharedAddress {
+  void set(const Address& address) {
+    high.store(load<std::uint64_t>(address.ip.data()), std::memory_order_release);
+    low.store(load<std::uint64_t>(&address.ip[sizeof(Word)]), std::memory_order_release);
+    port.store(address.port, std::memory_order_release);
+  }
+  Address get() const {
+    const std::array<std::uint64_t, 2> ip{high, low};
+    return {load<decltype(Address::ip)>(ip.data()), static_cast<std::uint16_t>(port)};
+  }
+
+  Word high, low, port;
+};
+
+std::uint64_t word_of(Time time) { return time.time_since_epoch().count(); }
+Time time_of(std::uint64_t word) { return Time(Duration(word)); }
+
+}  // namespace
+
+struct EndpointTable::Place {
+  Word ticket, incarnation, last_words, gone, tended_at, peers_added;
+  SharedAddress address;
+  std::array<SharedAddress, kRecentPeers> peers;
+};
+
+struct EndpointTable::Layout {
+  Word swept_at, places_used;
+  std::array<Place, kPlaces> places;
+};
+
+EndpointTable::EndpointTable(const Secret& job_key)
+    : memory_(job_key.derive("endpoint table 1"), sizeof(Layout) / sizeof(Word)),
+      layout_(reinterpret_cast<Layout*>(memory_.words().data())) {}
+
+std::optional<EndpointTable::Entry> EndpointTable::add(const Address& address, std::uint64_t incarnation) {
+  for (std::size_t index = 0; layout_ != nullptr && index < kPlaces; ++index) {
+    Place& place = layout_->places[index];
+    std::uint64_t free = kFree;
+    if (place.ticket != kFree || !place.ticket.compare_exchange_strong(free, kBeingWritten)) continue;
+    place.address.set(address);
+    place.incarnation = incarnation;
+    place.last_words = 0;
+    place.tended_at = 0;
+    place.peers_added = 0;
+    const std::uint64_t ticket = unguessable_number() | 2;
+    place.ticket = ticket;
+    std::uint64_t used = layout_->places_used;
+    while (used <= index && !layout_->places_used.compare_exchange_weak(used, index + 1)) continue;
+    return Entry{index, ticket, address, incarnation};
+  }
+  return std::nullopt;
+}
+
+void EndpointTable::remove(const Entry& entry) {
+  std::uint64_t ticket = entry.ticket;
+  layout_->places[entry.place].ticket.compare_exchange_strong(ticket, kFree);
+}
+
+bool EndpointTable::holds(const Entry& entry) const { return layout_->places[entry.place].ticket == entry.ticket; }
+
+std::optional<EndpointTable::Entry> EndpointTable::read(std::size_t place) const {
+  const Place& from = layout_->places[place];
+  const Entry entry{place, from.ticket, from.address.get(), from.incarnation};
+  return entry.ticket > kBeingWritten && holds(entry) ? std::optional(entry) : std::nullopt;
+}
+
+std::vector<EndpointTable::Entry> EndpointTable::entries() const {
+  std::vector<Entry> all;
+  const std::size_t used = layout_ != nullptr ? std::min<std::size_t>(layout_->places_used, kPlaces) : 0;
+  for (std::size_t place = 0; place < used; ++place) {
+    if (const auto entry = read(place)) all.push_back(*entry);
+  }
+  return all;
+}
+
+std::optional<EndpointTable::Entry> EndpointTable::find(const Address& address) const {
+  const std::vector<Entry> all = entries();
+  const auto found = std::ranges::find(all, address, &Entry::address);
+  return found != all.end() ? std::optional(*found) : std::nullopt;
+}
+
+void EndpointTable::add_peer(const Entry& entry, const Address& peer) {
+  Place& place = layout_->places[entry.place];
+  if (holds(entry)) place.peers[place.peers_added % kRecentPeers].set(peer), ++place.peers_added;
+}
+
+void EndpointTable::forget_peers(const Entry& entry) {
+  if (holds(entry)) layout_->places[entry.place].peers_added = 0;
+}
+
+void EndpointTable::set_last_words(const Entry& entry, std::uint64_t words) {
+  if (holds(entry)) layout_->places[entry.place].last_words = words;
+}
+
+std::vector<Address> EndpointTable::peers(const Entry& entry) const {
+  const Place& place = layout_->places[entry.place];
+  std::vector<Address> found(std::min<std::size_t>(place.peers_added, kRecentPeers));
+  for (std::size_t i = 0; i < found.size(); ++i) found[i] = place.peers[i].get();
+  return holds(entry) ? found : std::vector<Address>();
+}
+
+void EndpointTable::mark_gone(const Entry& entry) {
+  if (holds(entry)) layout_->places[entry.place].gone = entry.ticket;
+}
+
+std::optional<std::uint64_t> EndpointTable::last_words(const Entry& entry) const {
+  const Place& place = layout_->places[entry.place];
+  if (place.gone != entry.ticket) return std::nullopt;
+  const std::uint64_t words = place.last_words;
+  return holds(entry) ? std::optional(words) : std::nullopt;
+}
+
+Time EndpointTable::tended_at(const Entry& entry) const { return time_of(layout_->places[entry.place].tended_at); }
+
+void EndpointTable::tend(const Entry& entry, Time now) {
+  if (holds(entry)) layout_->places[entry.place].tended_at = word_of(now);
+}
+
+bool EndpointTable::claim_sweep(Duration gap, Time now) {
+  if (layout_ == nullptr) return false;
+  std::uint64_t last = layout_->swept_at;
+  return now - time_of(last) >= gap && layout_->swept_at.compare_exchange_strong(last, word_of(now));
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,66 @@
+// The endpoints of one machine that hold one key, in memory that their processes share, so that an entry outlives its
+// process. It has no lock and no owner.
+//
+// An entry is guarded by a random *ticket*, much as by a sequence lock: it is written while the ticket says so, and a
+// reader trusts what it has read only if the ticket was the same before and after. A mark that others may make holds
+// the ticket, so that a late one means nothing to the entry's next user.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "fabric/machine_memory.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::fabric {
+
+class EndpointTable {
+ public:
+  /// How many of an endpoint's latest peers are told of its exit unasked.
+  static constexpr std::size_t kRecentPeers = 64;
+
+  /// A reference to one use of one place in the table. Whatever is done through a stale one has no effect.
+  struct Entry {
+    std::size_t place = 0;
+    std::uint64_t ticket = 0;
+    Address address;
+    std::uint64_t incarnation = 0;
+  };
+
+  explicit EndpointTable(const Secret& job_key);
+
+  /// The address must have been bound by this incarnation already. Nothing if the table is full, or there is none.
+  std::optional<Entry> add(const Address& address, std::uint64_t incarnation);
+  void remove(const Entry& entry);
+  bool holds(const Entry& entry) const;
+  std::vector<Entry> entries() const;
+  std::optional<Entry> find(const Address& address) const;
+
+  // For the endpoint itself.
+  void add_peer(const Entry& entry, const Address& peer);
+  void forget_peers(const Entry& entry);
+  void set_last_words(const Entry& entry, std::uint64_t words);
+
+  // For witnesses.
+  std::vector<Address> peers(const Entry& entry) const;
+  /// A witness has seen the address vacant, so the last words are final.
+  void mark_gone(const Entry& entry);
+  /// Nothing unless the entry is marked as gone.
+  std::optional<std::uint64_t> last_words(const Entry& entry) const;
+  /// When a witness last said that it stands in for the endpoint.
+  Time tended_at(const Entry& entry) const;
+  void tend(const Entry& entry, Time now);
+  /// Whether nobody has looked through the table within `gap`. If so, the caller is taken to do it now.
+  bool claim_sweep(Duration gap, Time now);
+
+ private:
+  struct Place;
+  struct Layout;
+
+  std::optional<Entry> read(std::size_t place) const;
+
+  MachineMemory memory_;
+  Layout* layout_;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,126 @@
+#include "fabric/witness/witness.hpp"
+
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "base/clock.hpp"
+#include "base/library_thread.hpp"
+#include "wire/exit_notice.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+// Each witness wakes this often. See journal/crashes.md.
+constexpr Duration kPeriod = std::chrono::milliseconds(200);
+// How long a port stays taken, as in TCP's TIME_WAIT.
+constexpr Duration kLongestStand = std::chrono::minutes(1);
+constexpr int kPacketsInTurn = 64;
+
+/// The rest is the application's.
+std::size_t quarter_of_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::max<std::size_t>(limit.rlim_cur / 4, 1);
+}
+
+}  // namespace
+
+std::string Witness::name_for(const Secret& job_key) { return fmt::format("{:016x}", job_key.derive("witness 1")); }
+
+Witness::Witness(EndpointTable& table, const Secret& job_key)
+    : table_(table),
+      key_(job_key),
+      most_stand_ins_(quarter_of_descriptors()),
+      wake_(own_or_throw(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")),
+      thread_(start_library_thread("sennit-witness", [this] { run(); })) {}
+
+Witness::~Witness() {
+  stopping_ = true;
+  eventfd_write(wake_.get(), 1);
+}
+
+void Witness::sweep_now() {
+  if (!sweep_wanted_.exchange(true)) eventfd_write(wake_.get(), 1);
+}
+
+void Witness::run() {
+  for (Time next_turn = now() + kPeriod;;) {
+    const bool last = stopping_;
+    try {
+      const Time time = now();
+      const bool wanted = sweep_wanted_.exchange(false), due = time >= next_turn;
+      if (due) next_turn = time + kPeriod;
+      if (wanted || due) tend_stand_ins(time);
+      if (wanted || (due && table_.claim_sweep(kPeriod / 2, time))) sweep(time);
+      serve_until(last ? time : next_turn);
+    } catch (const std::exception&) {
+      if (!last) std::this_thread::sleep_for(kPeriod);  // Without memory, the notices wait.
+    }
+    if (last) return;
+  }
+}
+
+void Witness::sweep(Time now) {
+  udp::VacantPort::Finder finder;
+  for (const EndpointTable::Entry& entry : table_.entries()) {
+    if (now - table_.tended_at(entry) < 2 * kPeriod) continue;
+    std::optional<udp::VacantPort> port = finder.try_to_take(entry.address);
+    if (!port) continue;
+    table_.tend(entry, now);
+    StandIn& stand_in = stand_ins_.emplace_back(StandIn{entry, std::move(*port), now});
+    stand_in.port.send(entry.address, wire::make_exit_query(0));
+    serve(stand_in);
+    if (stand_ins_.size() <= most_stand_ins_) continue;
+    if (stand_ins_.front().announced) table_.remove(stand_ins_.front().entry);
+    stand_ins_.pop_front();
+  }
+}
+
+// A port at which even our own query has not arrived may have an owner after all, and is let go.
+void Witness::tend_stand_ins(Time now) {
+  std::erase_if(stand_ins_, [&](const StandIn& stand_in) {
+    if (stand_in.announced && now - stand_in.since > kLongestStand) table_.remove(stand_in.entry);
+    if (!table_.holds(stand_in.entry) || (!stand_in.announced && now - stand_in.since > kPeriod)) return true;
+    table_.tend(stand_in.entry, now);
+    return false;
+  });
+}
+
+void Witness::serve_until(Time deadline) {
+  std::vector<pollfd> watched;
+  for (const StandIn& stand_in : stand_ins_) watched.push_back({stand_in.port.descriptor(), POLLIN, 0});
+  watched.push_back({wake_.get(), POLLIN, 0});
+  const timespec timeout = to_timespec(std::max(deadline - now(), Duration::zero()));
+  if (::ppoll(watched.data(), watched.size(), &timeout, nullptr) <= 0) return;
+  for (std::size_t i = 0; i < stand_ins_.size(); ++i) {
+    if (watched[i].revents != 0) serve(stand_ins_[i]);
+  }
+  eventfd_t count = 0;
+  if (watched.back().revents != 0) eventfd_read(wake_.get(), &count);
+}
+
+void Witness::serve(StandIn& stand_in) {
+  const EndpointTable::Entry& entry = stand_in.entry;
+  for (int i = 0; i < kPacketsInTurn; ++i) {
+    const auto packet = stand_in.port.receive();
+    if (!packet) return;
+    if (packet->start.empty()) continue;
+    table_.mark_gone(entry);
+    const auto last_words = table_.last_words(entry);
+    if (!last_words) continue;
+    const wire::ExitNotice notice{entry.address, entry.incarnation, *last_words};
+    if (!std::exchange(stand_in.announced, true)) {
+      const wire::ExitNotice::Packet unasked = wire::sign(notice, key_);
+      for (const Address& peer : table_.peers(entry)) stand_in.port.send(peer, unasked);
+    }
+    if (packet->from == entry.address || !answers_.allows(now())) continue;
+    if (const auto reply = wire::answer_for(notice, packet->from, packet->start, key_))
+      stand_in.port.send(reply->to, reply->packet);
+  }
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,66 @@
+// Speaks for the endpoints of this machine that are gone. Only a process's own machine can know that it has exited.
+//
+// Endpoints enter themselves in the machine's `EndpointTable`. A witness sweeps the table a few times a second, and
+// takes over each port that it finds vacant. It sends a signed notice to the endpoint's latest peers, and from then on
+// answers any packet that arrives there with the same. So nobody needs to know where a witness is, and none is sent a
+// packet while all is well.
+//
+// Under `sennit run` the launcher is the witness. Otherwise every process is one, on a thread of its own, and they
+// take turns. Nobody holds a role and nobody waits for anybody, so a pause only delays a notice.
+//
+// Invariant: a notice is signed only after the kernel has shown the address vacant at a time when its entry had been
+// read already. An entry is made after its address is bound. So the incarnation that a notice names is gone for good.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <string>
+#include <thread>
+
+#include "base/rate_limit.hpp"
+#include "fabric/witness/endpoint_table.hpp"
+#include "providers/udp/vacant_port.hpp"
+
+namespace sennit::fabric {
+
+class Witness {
+ public:
+  /// A launcher that is the witness sets this variable to `name_for` the key.
+  static constexpr const char* kLauncherVariable = "SENNIT_JOB_WITNESS";
+  static std::string name_for(const Secret& job_key);
+
+  /// The table must outlive it. Throws `Error`.
+  Witness(EndpointTable& table, const Secret& job_key);
+  /// A sweep that has been asked for is still made, and its notices are sent.
+  ~Witness();
+
+  /// There is reason to think that an endpoint has just gone.
+  void sweep_now();
+
+ private:
+  struct StandIn {
+    EndpointTable::Entry entry;
+    udp::VacantPort port;
+    Time since;
+    bool announced = false;  ///< Something has arrived, and the latest peers have been told.
+  };
+
+  void run();
+  void sweep(Time now);
+  void tend_stand_ins(Time now);
+  void serve_until(Time deadline);
+  void serve(StandIn& stand_in);
+
+  EndpointTable& table_;
+  const Secret key_;
+  const std::size_t most_stand_ins_;
+  std::deque<StandIn> stand_ins_;  ///< The oldest first.
+  /// Enough for every process of a large job to ask within a second.
+  RateLimit answers_{std::chrono::microseconds(20), 1024};
+
+  FileDescriptor wake_;
+  std::atomic<bool> sweep_wanted_ = false, stopping_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace sennit::fabric

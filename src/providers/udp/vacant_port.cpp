@@ -1,0 +1,105 @@
+#include "providers/udp/vacant_port.hpp"
+
+#include <sys/un.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <string>
+
+#include "providers/udp/socket_address.hpp"
+
+namespace sennit::udp {
+namespace {
+
+constexpr std::size_t kIpv4Offset = 12;
+
+bool set_option(int socket, int level, int name, int value = 1) {
+  return ::setsockopt(socket, level, name, &value, sizeof value) == 0;
+}
+
+bool bind_to(int socket, const Address& address) {
+  const SocketAddress local = SocketAddress::from(address);
+  return ::bind(socket, &local.generic, local.size()) == 0;
+}
+
+FileDescriptor open_unbound(bool ipv4) {
+  FileDescriptor socket(::socket(ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int fd = socket.get();
+  const bool tells_destination =
+      ipv4 ? set_option(fd, IPPROTO_IP, IP_PKTINFO)
+           : set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO) && set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY);
+  return tells_destination && set_option(fd, SOL_SOCKET, SO_REUSEPORT) ? std::move(socket) : FileDescriptor();
+}
+
+bool was_sent_to(const Address& address, const msghdr& message) {
+  const cmsghdr* note = CMSG_FIRSTHDR(&message);
+  if (note == nullptr) return false;
+  if (!address.is_ipv4()) return load<decltype(Address::ip)>(CMSG_DATA(note)) == address.ip;
+  return load<in_pktinfo>(CMSG_DATA(note)).ipi_addr.s_addr == load<in_addr_t>(&address.ip[kIpv4Offset]);
+}
+
+template <class Info>
+void attach(msghdr& message, int level, int type, const Info& info) {
+  message.msg_controllen = CMSG_SPACE(sizeof info);
+  auto* note = static_cast<cmsghdr*>(message.msg_control);
+  note->cmsg_len = CMSG_LEN(sizeof info);
+  note->cmsg_level = level;
+  note->cmsg_type = type;
+  store(CMSG_DATA(note), info);
+}
+
+}  // namespace
+
+std::optional<VacantPort> VacantPort::Finder::try_to_take(const Address& address) {
+  const bool ipv4 = address.is_ipv4();
+  FileDescriptor& socket = unbound_[ipv4 ? 1 : 0];
+  if (!socket) socket = open_unbound(ipv4);
+  if (!bind_to(socket.get(), ipv4 ? Address::ipv4(INADDR_ANY, address.port) : Address{.port = address.port}))
+    return std::nullopt;
+  return VacantPort(std::exchange(socket, {}), address);
+}
+
+std::optional<VacantPort::Packet> VacantPort::receive() {
+  SocketAddress from{};
+  iovec piece{start_.data(), start_.size()};
+  alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(in6_pktinfo))]{};
+  msghdr message{&from, sizeof from, &piece, 1, control, sizeof control, 0};
+  const ssize_t size = ::recvmsg(descriptor(), &message, 0);
+  if (size < 0) return std::nullopt;
+  return Packet{to_address(from.generic), std::span(start_).first(was_sent_to(address_, message) ? size : 0)};
+}
+
+void VacantPort::send(const Address& to, ConstBytes packet) const {
+  SocketAddress remote = SocketAddress::from(to);
+  iovec piece{const_cast<std::byte*>(packet.data()), packet.size()};
+  alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(in6_pktinfo))]{};
+  msghdr message{&remote, remote.size(), &piece, 1, control, 0, 0};
+  if (address_.is_ipv4()) {
+    attach(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = load<in_addr>(&address_.ip[kIpv4Offset])});
+  } else {
+    attach(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = load<in6_addr>(address_.ip.data())});
+  }
+  ::sendmsg(descriptor(), &message, 0);
+}
+
+bool bind_over_vacant_port(int socket, const Address& address, FileDescriptor& lock) {
+  if (bind_to(socket, address)) return true;
+  if (errno != EADDRINUSE || address.port == 0) return false;
+  FileDescriptor taken = lock_address(address);
+  const bool bound = taken && set_option(socket, SOL_SOCKET, SO_REUSEPORT) && bind_to(socket, address);
+  set_option(socket, SOL_SOCKET, SO_REUSEPORT, 0);
+  if (bound) lock = std::move(taken);
+  errno = EADDRINUSE;
+  return bound;
+}
+
+FileDescriptor lock_address(const Address& address) {
+  const std::string text = "sennit-bind-" + address.to_string();
+  sockaddr_un name{.sun_family = AF_UNIX};
+  std::ranges::copy(text, &name.sun_path[1]);  // In the abstract namespace, so that it ends with its holder.
+  FileDescriptor lock(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const bool locked = ::bind(lock.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
+  return locked ? std::move(lock) : FileDescriptor();
+}
+
+}  // namespace sennit::udp

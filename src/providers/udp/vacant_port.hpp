@@ -1,0 +1,55 @@
+// Stands in at an address whose own socket has closed.
+//
+// It is bound to the same port on the wildcard address, and the kernel gives a packet to such a socket only if none is
+// bound to the packet's exact destination. So every arrival is the kernel's own evidence that the address was vacant at
+// that moment. And a new endpoint can take the address at any time, with no help from us, who may be paused.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/file_descriptor.hpp"
+#include "sennit/address.hpp"
+#include "sennit/buffers.hpp"
+
+namespace sennit::udp {
+
+class VacantPort {
+ public:
+  struct Packet {
+    Address from;
+    ConstBytes start;  ///< Good until the next call. Empty if it was meant for another address of this machine.
+  };
+
+  /// Tries one address after another, at one system call for each that is in use.
+  class Finder {
+   public:
+    std::optional<VacantPort> try_to_take(const Address& address);
+
+   private:
+    std::array<FileDescriptor, 2> unbound_;  ///< For IPv6 and IPv4.
+  };
+
+  int descriptor() const { return socket_.get(); }
+  std::optional<Packet> receive();
+  /// Sends from the vacant address, or drops the packet.
+  void send(const Address& to, ConstBytes packet) const;
+
+ private:
+  VacantPort(FileDescriptor socket, const Address& address) : socket_(std::move(socket)), address_(address) {}
+
+  FileDescriptor socket_;
+  Address address_;
+  std::array<std::byte, 128> start_{};
+};
+
+/// A socket with SO_REUSEPORT lets in any other of the same user that has it. So an endpoint sets that option only
+/// while it holds this lock on its address, and two never end up sharing one. It is empty if somebody else has the
+/// lock.
+FileDescriptor lock_address(const Address& address);
+
+/// Binds the socket, also where a `VacantPort` of the same user stands in. It then sets `lock`, which must be kept with
+/// the socket, because the kernel may judge the next comer by the stand-in alone. Fails as `bind` does, with `errno`.
+bool bind_over_vacant_port(int socket, const Address& address, FileDescriptor& lock);
+
+}  // namespace sennit::udp

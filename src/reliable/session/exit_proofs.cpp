@@ -1,0 +1,62 @@
+#include "reliable/session/exit_proofs.hpp"
+
+namespace sennit::reliable {
+
+void ExitProofs::take(ConstBytes packet, Time now) {
+  if (wire::kind_of(packet) == wire::Kind::exit_query) return;
+  const auto notice = wire::verify_exit_notice(packet, shared_.options.witness_key.value_or(shared_.options.job_key));
+  if (!notice) {
+    ++shared_.statistics.dropped_foreign;
+    return;
+  }
+  const auto peer = shared_.peers.find(notice->address);
+  if (const Session* session = peer ? shared_.sessions.all().find(*peer) : nullptr) take(*peer, *session, *notice, now);
+}
+
+void ExitProofs::take(PeerIndex peer, const Session& session, const wire::ExitNotice& notice, Time now) {
+  const bool connecting = session.state == Session::State::connecting && has_started(peer, session);
+  const bool names_session = session.peer_incarnation != 0 && notice.incarnation == session.peer_incarnation;
+  const bool answers_attempt = connecting && notice.echo == challenge_for(peer, session);
+  if (names_session || answers_attempt) testimonies_[peer] = {notice.last_words, session.peer_incarnation};
+
+  if (answers_attempt || (names_session && session.usable())) {
+    const bool said_fin = session.active != nullptr && session.active->fins_left != 0;
+    active_sessions_.abort(peer, said_fin ? Errc::closed : Errc::peer_exited);
+  } else if (connecting) {
+    shared_.send_or_drop(notice.address, {}, wire::make_exit_query(challenge_for(peer, session)), now);
+  }
+}
+
+void ExitProofs::take_bounce(const Address& to, ConstBytes quoted, Time now) {
+  const auto peer = shared_.peers.find(to);
+  const Session* session = peer ? shared_.sessions.all().find(*peer) : nullptr;
+  if (session == nullptr || quoted.size() < wire::kPrefixBytes || !has_started(*peer, *session)) return;
+  const std::uint64_t id = wire::id_of(quoted);
+  const bool is_ours = session->usable() ? id == session->nonce || id == shared_.sessions.ids_of(*session).outgoing
+                                         : shared_.sessions.connecting_with(id) == peer;
+  if (!is_ours) return;
+  bounced_at_[*peer] = now;
+  if (shared_.options.on_bounce) shared_.options.on_bounce(to, session->peer_incarnation);
+}
+
+std::optional<std::uint64_t> ExitProofs::last_words_of(PeerIndex peer, Time now) const {
+  const Session* session = shared_.sessions.all().find(peer);
+  if (session == nullptr || session->usable()) return std::nullopt;
+  const auto testimony = testimonies_.find(peer);
+  if (testimony != testimonies_.end() && testimony->second.incarnation == session->peer_incarnation)
+    return testimony->second.last_words;
+  const auto bounce = bounced_at_.find(peer);
+  if (bounce != bounced_at_.end() && now - bounce->second < shared_.options.settings.peer_timeout) return 0;
+  return std::nullopt;
+}
+
+bool ExitProofs::has_started(PeerIndex peer, const Session& session) const {
+  return session.peer_incarnation != 0 || shared_.options.peers_have_started || shared_.client.has_met(peer);
+}
+
+std::uint64_t ExitProofs::challenge_for(PeerIndex peer, const Session& session) const {
+  return shared_.options.incarnation_secret.derive("exit challenge",
+                                                   {bytes_of(peer), bytes_of(session.epoch), bytes_of(generation_)});
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,50 @@
+// Proof that a peer has exited, and hints that it may have.
+//
+// Proof is a signed notice from the peer's own machine. One that names the incarnation of a session ends that session,
+// however old the notice is, since an incarnation never comes back. An attempt to open a session is meant for whoever
+// has the address now. So only a notice that echoes a challenge of this very attempt ends it, and any other prompts
+// that challenge.
+//
+// An ICMP "port unreachable" ends nothing, because a firewall sends the very same message. It is only remembered.
+#pragma once
+
+#include <map>
+
+#include "reliable/session/active_sessions.hpp"
+#include "wire/exit_notice.hpp"
+
+namespace sennit::reliable {
+
+class ExitProofs {
+ public:
+  ExitProofs(SharedState& shared, ActiveSessions& active_sessions)
+      : shared_(shared), active_sessions_(active_sessions) {}
+
+  /// Takes a packet that `is_about_exit`.
+  [[gnu::noinline]] void take(ConstBytes packet, Time now);
+  /// The machine of `to`, or its firewall, has returned a packet of ours.
+  [[gnu::noinline]] void take_bounce(const Address& to, ConstBytes quoted, Time now);
+  /// From now on, no answer to an earlier challenge ends an attempt.
+  void void_challenges() { ++generation_; }
+  /// As `Endpoint::last_words_of`.
+  std::optional<std::uint64_t> last_words_of(PeerIndex peer, Time now) const;
+
+ private:
+  struct Testimony {
+    std::uint64_t last_words = 0;
+    std::uint64_t incarnation = 0;  ///< The latest that we had met when it came. A later one makes it void.
+  };
+
+  void take(PeerIndex peer, const Session& session, const wire::ExitNotice& notice, Time now);
+  /// Otherwise nobody at its address means that it has yet to start.
+  bool has_started(PeerIndex peer, const Session& session) const;
+  std::uint64_t challenge_for(PeerIndex peer, const Session& session) const;
+
+  SharedState& shared_;
+  ActiveSessions& active_sessions_;
+  std::uint64_t generation_ = 0;
+  std::map<PeerIndex, Testimony> testimonies_;
+  std::map<PeerIndex, Time> bounced_at_;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,66 @@
+#include "wire/exit_notice.hpp"
+
+#include <algorithm>
+
+#include "wire/cursor.hpp"
+#include "wire/envelope.hpp"
+
+namespace sennit::wire {
+namespace {
+
+constexpr std::size_t kSignatureBytes = 16;
+constexpr std::size_t kSignedEnd = ExitNotice::kBytes - kSignatureBytes;
+
+Digest signature_of(ConstBytes packet, const Secret& job_key) {
+  return job_key.sign("sennit exit notice",
+                      {bytes_of(kWireVersion), packet.subspan(kChecksumBytes, kSignedEnd - kChecksumBytes)});
+}
+
+/// Two witnesses, or a witness and an endpoint, must never keep answering each other.
+bool is_answer(Kind kind) {
+  return kind == Kind::exit_notice || kind == Kind::stateless_reset || kind == Kind::auth_reject;
+}
+
+}  // namespace
+
+ExitNotice::Packet sign(const ExitNotice& notice, const Secret& job_key) {
+  ExitNotice::Packet packet{};
+  Writer(&packet[kChecksumBytes])
+      .put<8>(notice.echo)
+      .put<1>(unsigned(Kind::exit_notice))
+      .put(notice.address)
+      .put<8>(notice.incarnation)
+      .put<8>(notice.last_words);
+  std::copy_n(signature_of(packet, job_key).begin(), kSignatureBytes, &packet[kSignedEnd]);
+  add_checksum(packet);
+  return packet;
+}
+
+std::optional<ExitNotice> verify_exit_notice(ConstBytes packet, const Secret& job_key) {
+  if (packet.size() != ExitNotice::kBytes) return std::nullopt;
+  const Digest expected = signature_of(packet, job_key);
+  if (!same_signature(packet.subspan(kSignedEnd), std::span(expected).first(kSignatureBytes))) return std::nullopt;
+  Reader reader(&packet[kPrefixBytes]);
+  return ExitNotice{reader.get_address(), reader.get<8>(), reader.get<8>(), id_of(packet)};
+}
+
+ExitNotice::Packet make_exit_query(std::uint64_t challenge) {
+  ExitNotice::Packet packet{};
+  Writer(&packet[kChecksumBytes]).put<8>(challenge).put<1>(unsigned(Kind::exit_query));
+  add_checksum(packet);
+  return packet;
+}
+
+std::optional<WitnessReply> answer_for(ExitNotice notice, const Address& from, ConstBytes packet,
+                                       const Secret& job_key) {
+  if (packet.size() < kPrefixBytes || is_answer(kind_of(packet))) return std::nullopt;
+  // A packet in an envelope may have left from a port that receives nothing.
+  const Address to{from.ip, claimed_source(packet).value_or(from).port};
+  notice.echo = id_of(packet);
+  const auto reply = [&](const auto& bytes) { return WitnessReply{to, {bytes.begin(), bytes.end()}}; };
+  if (packet.size() >= ExitNotice::kBytes) return reply(sign(notice, job_key));
+  if (kind_of(packet) == Kind::session) return reply(make_rejection(Kind::stateless_reset, notice.echo));
+  return std::nullopt;
+}
+
+}  // namespace sennit::wire

@@ -1,0 +1,48 @@
+// The word of an endpoint's own machine that the endpoint is gone, signed with the job's key. A witness says it
+// (fabric/witness.hpp), and reliable/session/exit_proofs.hpp decides what it ends.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "base/secret.hpp"
+#include "sennit/address.hpp"
+#include "wire/packet.hpp"
+
+namespace sennit::wire {
+
+struct ExitNotice {
+  static constexpr std::size_t kBytes = 63;
+  using Packet = std::array<std::byte, kBytes>;
+
+  Address address;
+  std::uint64_t incarnation = 0;  ///< It was at that address, and never will be again.
+  std::uint64_t last_words = 0;
+  /// The id of a packet that found nobody at the address, or 0 if the notice answers none.
+  std::uint64_t echo = 0;
+};
+
+inline bool is_about_exit(ConstBytes packet) {
+  return packet.size() == ExitNotice::kBytes &&
+         (kind_of(packet) == Kind::exit_notice || kind_of(packet) == Kind::exit_query);
+}
+
+ExitNotice::Packet sign(const ExitNotice& notice, const Secret& job_key);
+/// Nothing, unless the packet is a notice of this version signed with this key.
+std::optional<ExitNotice> verify_exit_notice(ConstBytes packet, const Secret& job_key);
+
+/// A packet whose only purpose is to be echoed by a notice. A live endpoint ignores it.
+ExitNotice::Packet make_exit_query(std::uint64_t challenge);
+
+struct WitnessReply {
+  Address to;  ///< Always on the machine that the packet came from.
+  std::vector<std::byte> packet;
+};
+
+/// What a witness answers, if anything, to a packet that found nobody at the notice's address. The answer is never
+/// larger than the packet. So a small one gets a stateless reset, to which its sender replies with a hello.
+std::optional<WitnessReply> answer_for(ExitNotice notice, const Address& from, ConstBytes packet,
+                                       const Secret& job_key);
+
+}  // namespace sennit::wire
