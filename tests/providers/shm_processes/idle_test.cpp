@@ -16,7 +16,7 @@ long wake_ups() {
   return usage.ru_nvcsw;
 }
 
-// Each sends at most four keepalives a second, and each of those wakes both.
+// Each sends at most two keepalives a second, and each of those wakes both.
 TEST(IdlePeers, WakeOnlyForOneKeepaliveInEachInterval) {
   const Settings settings = private_settings("shm");
   Node a(settings), b(settings);
@@ -27,8 +27,7 @@ TEST(IdlePeers, WakeOnlyForOneKeepaliveInEachInterval) {
   const long before = wake_ups();
   std::this_thread::sleep_for(2s);
   const long woken = wake_ups() - before;
-  printf("%ld\n", woken);
-  EXPECT_LT(woken, 30 * (std::chrono::steady_clock::now() - began) / 1s);
+  EXPECT_LT(woken, 15 * (std::chrono::steady_clock::now() - began) / 1s);
 }
 
 }  // namespace
