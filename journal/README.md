@@ -42,7 +42,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [ack-policy.md](ack-policy.md): from two or three packets for each small message to about 1.3.
 - [paths.md](paths.md): probes that try other paths, a pool of relays, and not mistaking a slow peer for a broken path.
 - [adapters.md](adapters.md): striping bursts over several adapters.
-- [bulk.md](bulk.md): splicing, non-temporal stores, and what else bulk tried on a clean network.
+- [bulk.md](bulk.md): why splicing was removed, and what else bulk tried on a clean network.
 - [parity.md](parity.md): one parity packet for each burst, and when it pays.
 - [checksum.md](checksum.md): the CRC's real cost, and copying while summing.
 

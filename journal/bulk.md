@@ -32,9 +32,17 @@ goes through the cache. Together, splicing and streaming take 5.9% ± 0.6 off th
 A 1 MiB stream through 64 MiB went from 2.28 GB/s (1.87-2.97) to 3.35 (3.18-3.60); from one hot buffer the ranges overlap, 3.46 (2.62-3.66) before and 3.06 (2.80-3.76) after.
 None of this was measured on an idle Intel machine. The cipher's output does not start on a line. Sealing a packet in a scratch buffer and streaming it from there gained nothing (0.7% ± 1.3).
 
-**When a buffer is free.** `splice` never says. A buffer comes back when the peer has acknowledged its last record, and bursts are copied by the kernel while all 32 are out. If the session ends
-first, the pages may still lie in a socket on this machine, perhaps a stranger's at a dead peer's port, which could watch our later packets through them. So those pages are dropped with
-`MADV_DONTNEED`. A prototype that began bursts anywhere in a ring failed now and then with `EMSGSIZE`: a packet in the kernel holds 17 fragments. Buffers now start on a page.
+**Splicing was removed**, with the non-temporal stores that served it. Its last commit is c8cec35, "End all of a session's paths and receives with it".
+`splice` never says when the kernel has let go of a page, so a buffer was used again once the peer had acknowledged it. That argument failed three times: for a dead peer's port, for a relay's port, and
+for a packet socket, which with encryption on saw the plaintext of later packets as they were built in place. It was slower on Intel, and on another AMD EPYC the gain above did not come back:
+
+| `bench/compare -n clean -s 4x2 -p night all-to-all -r 15 --steps 1000`, in seconds | spliced | copied |
+|---|---|---|
+| night | 1.34 (1.11-1.45) | 1.32 (1.16-1.42) |
+| all-to-all | 1.70 (1.54-1.76) | 1.66 (1.51-1.75) |
+
+Those are medians and ranges of alternating runs of one build without LTO, on eight reserved cores of a machine that was otherwise busy. The other providers have no such flaw: the kernel copies in `send`, and `direct`
+gives its adapter a burst only once it is encrypted, and stages nothing over it until the adapter has finished.
 
 **Receiving in one pass** (in 18d45b7) lost for the second time; [checksum.md](checksum.md) has the first. The second pass reads from the first-level cache, and both forms wait for the destination's lines.
 

@@ -94,12 +94,7 @@ The mask is made from the envelope's tag and the packet's kind and offset, so th
 packet. What is left: the holder of the port reads the payloads, and if the relay restarts *on the same port* it can send
 altered copies of what it saw through it. The dissector no longer decodes this hop.
 
-**Spliced pages, by the same mistake.** A send buffer is used again once its bytes are acknowledged, on the argument that
-the receiver has then read them. On a detour the acknowledgement may be for a retransmission, while the first copy lies
-unread at the relay's port, in a container on the same kernel, and shows our later packets. Detours now copy. Left as it
-is: a burst that waits in a device queue until its retransmission by another flow is acknowledged leaves with newer
-bytes, for a holder of the key. Discarding the pages after every loss would close that, at the price of page faults on
-every lossy network.
+**Spliced pages, by the same mistake,** could show later packets to whoever still held an earlier one. Splicing is gone ([bulk.md](bulk.md)).
 
 **The marker could be copied.** Its name was a keyed hash of the address, which nobody can work out, but which everybody
 can read in `/proc/net/unix`. A user with an account on two machines copied it from one to the other, and the remote peer

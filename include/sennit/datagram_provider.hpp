@@ -95,12 +95,6 @@ class SENNIT_API DatagramProvider {
   /// How many accepted bursts are not finished. They finish in order. 0 for a provider that copies in `send`.
   virtual std::size_t unfinished_sends() { return 0; }
 
-  /// Optional. Room for one burst, from which the provider can send without copying, or null. The caller builds a large
-  /// burst there, and leaves it unchanged until it returns the buffer: once the peer has acknowledged all of it, or
-  /// else when the session has ended. In that case the network may still be reading it.
-  virtual std::byte* borrow_send_buffer() { return nullptr; }
-  virtual void return_send_buffer(std::byte* /*buffer*/, bool /*acknowledged*/) {}
-
   /// Fills the first so many arrivals and returns that count. Their bytes are the caller's until its next call.
   virtual std::size_t receive(std::span<Arrival> arrivals) = 0;
 

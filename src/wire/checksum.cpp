@@ -22,9 +22,4 @@ Checksum& Checksum::add_copy(ConstBytes bytes, std::byte* to) {
   return *this;
 }
 
-Checksum& Checksum::add_streamed(ConstBytes bytes, std::byte* to) {
-  state_ = fastest().sum_and_stream(state_, bytes.data(), bytes.size(), to);
-  return *this;
-}
-
 }  // namespace sennit::wire

@@ -12,8 +12,6 @@ class Checksum {
   Checksum& add(ConstBytes bytes);
   /// Copies the bytes, and adds the copy.
   Checksum& add_copy(ConstBytes bytes, std::byte* to);
-  /// The same, for a copy that this core will not read again.
-  Checksum& add_streamed(ConstBytes bytes, std::byte* to);
   std::uint32_t value() const { return ~state_; }
 
  private:

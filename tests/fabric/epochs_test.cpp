@@ -95,27 +95,25 @@ INSTANTIATE_TEST_SUITE_P(, Epochs, testing::Values("shm", "udp", "direct", "shm,
 
 /// What an epoch has left with a provider.
 struct Ledger {
-  std::atomic<int> opened = 0, registered = 0, borrowed = 0, unfinished = 0;
+  std::atomic<int> opened = 0, registered = 0, unfinished = 0;
   std::atomic<bool> stuck = false;
 };
 
-/// A user's provider, with either registration or send buffers. Its slow device finishes one burst each time that it is
-/// asked, and loses all from the first borrowed buffer on.
-class Lender final : public DatagramProvider {
+/// A user's provider that needs registration. Its slow device finishes one burst each time that it is asked.
+class SlowDevice final : public DatagramProvider {
  public:
-  Lender(const Settings& settings, Ledger& ledger, bool registers)
-      : inner_(udp::make_provider(settings)), ledger_(ledger), registers_(registers) {
+  SlowDevice(const Settings& settings, Ledger& ledger) : inner_(udp::make_provider(settings)), ledger_(ledger) {
     ++ledger_.opened;
     ledger_.unfinished = 0;
   }
   Address address() const override { return inner_->address(); }
   ProviderLimits limits() const override {
     ProviderLimits limits = inner_->limits();
-    limits.needs_registration = registers_;
+    limits.needs_registration = true;
     return limits;
   }
   std::size_t send(std::span<const Burst> bursts) override {
-    const std::size_t count = ledger_.borrowed != 0 ? bursts.size() : inner_->send(bursts);
+    const std::size_t count = inner_->send(bursts);
     ledger_.unfinished += static_cast<int>(count);
     return count;
   }
@@ -128,55 +126,40 @@ class Lender final : public DatagramProvider {
   bool prepare_to_sleep() override { return ledger_.unfinished == 0 || ledger_.stuck; }
   std::optional<MemoryKey> register_memory(ConstBytes) override { return MemoryKey(++ledger_.registered); }
   void deregister_memory(MemoryKey) override { --ledger_.registered; }
-  std::byte* borrow_send_buffer() override {
-    if (registers_) return nullptr;
-    ++ledger_.borrowed;
-    return new std::byte[64 << 10];
-  }
-  void return_send_buffer(std::byte* buffer, bool) override {
-    --ledger_.borrowed;
-    delete[] buffer;
-  }
 
  private:
   std::unique_ptr<DatagramProvider> inner_;
   Ledger& ledger_;
-  const bool registers_;
 };
 
-Node lender_node(Settings settings, Ledger& ledger, bool registers) {
-  settings.providers = "lender";
+Node slow_node(Settings settings, Ledger& ledger) {
+  settings.providers = "slow";
   return Node(settings, {}, [&](Fabric& fabric) {
-    fabric.add_provider("lender", [&ledger, registers](const Settings& own) {
-      return std::make_unique<Lender>(own, ledger, registers);
-    });
+    fabric.add_provider("slow", [&ledger](const Settings& own) { return std::make_unique<SlowDevice>(own, ledger); });
   });
 }
 
 TEST(EpochsOnAUsersProvider, ItIsOpenedOnceAndGetsEverythingBack) {
-  for (const bool registers : {false, true}) {
-    const Settings settings = private_settings("udp");
-    std::vector<std::byte> sent(32 << 20), got(sent.size());
-    Ledger ledger;
-    Node a = lender_node(settings, ledger, registers), b(settings);
-    b.endpoint.receive(kAnyPeer, 1, got).check();
-    a.endpoint.send(a.peers.insert(b.endpoint.address()), 1, sent).check();
-    while (ledger.borrowed == 0 && b.endpoint.statistics().bytes_received < (1 << 20)) std::this_thread::sleep_for(1ms);
-    a.endpoint.end_epoch();
-    EXPECT_EQ(ledger.registered, 0);
-    EXPECT_EQ(ledger.borrowed, 0);
-    EXPECT_EQ(ledger.unfinished, 0);
-    begin_epoch(a, 1);
-    EXPECT_EQ(ledger.opened, 1);
-    b.endpoint.abort();
-  }
+  const Settings settings = private_settings("udp");
+  std::vector<std::byte> sent(32 << 20), got(sent.size());
+  Ledger ledger;
+  Node a = slow_node(settings, ledger), b(settings);
+  b.endpoint.receive(kAnyPeer, 1, got).check();
+  a.endpoint.send(a.peers.insert(b.endpoint.address()), 1, sent).check();
+  while (b.endpoint.statistics().bytes_received < (1 << 20)) std::this_thread::sleep_for(1ms);
+  a.endpoint.end_epoch();
+  EXPECT_EQ(ledger.registered, 0);
+  EXPECT_EQ(ledger.unfinished, 0);
+  begin_epoch(a, 1);
+  EXPECT_EQ(ledger.opened, 1);
+  b.endpoint.abort();
 }
 
 TEST(EpochsOnAUsersProvider, OneWhoseDeviceNeverFinishesIsOpenedAgain) {
   Settings settings = private_settings("udp");
   settings.peer_timeout = 1s;
   Ledger ledger{.stuck = true};
-  Node a = lender_node(settings, ledger, true), b(settings);
+  Node a = slow_node(settings, ledger), b(settings);
   a.endpoint.inject(a.peers.insert(b.endpoint.address()), 1, {}).check();
   while (ledger.unfinished == 0) std::this_thread::sleep_for(1ms);
   begin_epoch(a, 1);

@@ -49,10 +49,6 @@ class Mesh final : Directory {
     Address address() const override { return address_of(number_); }
     ProviderLimits limits() const override { return {.burst_packets = 44, .receive_bytes = 1 << 20, .flows = 8}; }
     int wait_descriptor() const override { return -1; }
-    std::byte* borrow_send_buffer() override {
-      ++buffers_asked_for;
-      return nullptr;
-    }
     std::size_t send(std::span<const Burst> bursts) override {
       for (const Burst& burst : bursts) {
         for (ConstBytes rest = burst.pieces[0].bytes; !rest.empty();) {
@@ -76,7 +72,6 @@ class Mesh final : Directory {
     reliable::testing::Side client{1, "unused"};
     std::deque<Datagram> incoming;
     std::vector<PeerPath> changes;
-    std::size_t buffers_asked_for = 0;
     bool paused = false;
 
    private:

@@ -67,17 +67,6 @@ TEST(RelayPort, MaskedHeadersPassUnderEncryptionToo) {
   EXPECT_EQ(mesh[1].client.statistics.dropped_corrupt, 0U);
 }
 
-// The kernel may still hold the pages of a burst for that port after its retransmission has been acknowledged.
-TEST(RelayPort, IsSentNothingFromBuffersThatAreUsedAgain) {
-  Mesh mesh(3);
-  ASSERT_TRUE(mesh.transfer(1'000'000, 5s));
-  ASSERT_NE(mesh[0].buffers_asked_for, 0U);
-  overhear_detour(mesh);
-  mesh[0].buffers_asked_for = 0;
-  ASSERT_TRUE(mesh.transfer(1'000'000, 5s));
-  EXPECT_EQ(mesh[0].buffers_asked_for, 0U);
-}
-
 // Checking the tag takes a hash for each word, so a large body would cost us far more than it costs its sender.
 TEST(Envelope, ABodyLargerThanAnyOfOursIsRefused) {
   const wire::EnvelopeKey key(Secret::from_text("key"));

@@ -43,11 +43,9 @@ TEST(Checksum, SumsAndCopiesEverySizeAtEveryAlignmentAndTouchesNothingElse) {
     ASSERT_EQ(copy, expected) << size;
     for (const Crc32c& way : Crc32c::available()) {
       ASSERT_EQ(~way.sum(~0U, bytes.data(), size), bit_by_bit(bytes)) << size;
-      for (const auto sum_and_copy : {way.sum_and_copy, way.sum_and_stream}) {
-        std::ranges::fill(copy, std::byte{0});
-        ASSERT_EQ(~sum_and_copy(~0U, bytes.data(), size, &copy[at]), bit_by_bit(bytes)) << size;
-        ASSERT_EQ(copy, expected) << size;
-      }
+      std::ranges::fill(copy, std::byte{0});
+      ASSERT_EQ(~way.sum_and_copy(~0U, bytes.data(), size, &copy[at]), bit_by_bit(bytes)) << size;
+      ASSERT_EQ(copy, expected) << size;
     }
   }
 }

@@ -38,10 +38,6 @@ class LossyProvider final : public DatagramProvider {
   std::vector<Address> adapters() const override { return inner_->adapters(); }
   std::optional<std::size_t> path_packet_bytes(const Address& to) override { return inner_->path_packet_bytes(to); }
   ProviderDrops drops() const override { return inner_->drops(); }
-  std::byte* borrow_send_buffer() override { return inner_->borrow_send_buffer(); }
-  void return_send_buffer(std::byte* buffer, bool acknowledged) override {
-    inner_->return_send_buffer(buffer, acknowledged);
-  }
   std::size_t receive(std::span<Arrival> arrivals) override { return inner_->receive(arrivals); }
   int wait_descriptor() const override { return inner_->wait_descriptor(); }
   bool prepare_to_sleep() override { return inner_->prepare_to_sleep(); }

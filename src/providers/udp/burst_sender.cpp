@@ -43,7 +43,6 @@ std::size_t BurstSender::send(std::span<const Burst> bursts) {
     const Burst& first = bursts[accepted];
     const std::size_t done = first.pieces.size() > kBatchPieces ? 1
                              : needs_cutting(first)             ? send_cut(first)
-                             : splicer_.takes(first)            ? send_spliced(first)
                                                                 : send_whole(bursts.subspan(accepted));
     if (done == 0 && first.flow == 0) break;
     // Another flow's full buffer loses the burst, since waiting for it would hold up all that follow.
@@ -60,32 +59,13 @@ bool BurstSender::needs_cutting(const Burst& burst) const {
 std::size_t BurstSender::send_whole(std::span<const Burst> bursts) {
   for (const Burst& burst : bursts) {
     const bool full = messages_.size() == kBatchMessages || pieces_.size() + burst.pieces.size() > kBatchPieces;
-    const bool spliced = !messages_.empty() && splicer_.takes(burst);
-    if (full || spliced || needs_cutting(burst) || burst.flow != bursts.front().flow) break;
+    if (full || needs_cutting(burst) || burst.flow != bursts.front().flow) break;
     msghdr& message = begin_message(burst.to);
     for (const BurstPiece& piece : burst.pieces) add_piece(message, piece.bytes);
     if (size_bytes(burst) > burst.packet_bytes) ask_to_segment(message, burst.packet_bytes);
   }
   const int sent = flush(bursts.front().flow);
   return sent > 0 ? sent : recover(bursts.front());
-}
-
-std::size_t BurstSender::send_spliced(const Burst& burst) {
-  msghdr& message = begin_message(burst.to);
-  ask_to_segment(message, burst.packet_bytes);
-  const ConstBytes bytes = burst.pieces.front().bytes;
-  if (splicer_.send(descriptor_of(burst.flow), message, bytes)) {
-    messages_.clear();
-    storage_.clear();
-    return 1;
-  }
-  const bool refused = may_be_refused_offload(errno) || errno == ENOSYS || errno == EPERM;
-  bounces_.suspect();
-  add_piece(message, bytes);
-  if (flush(burst.flow) <= 0) return recover(burst);
-  // The same burst passes as a copy, so it was splicing that was refused, and it would be again.
-  if (refused) splicer_.disable();
-  return 1;
 }
 
 std::size_t BurstSender::recover(const Burst& failed) {

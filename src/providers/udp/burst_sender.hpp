@@ -6,7 +6,6 @@
 
 #include "providers/udp/flow_sockets.hpp"
 #include "providers/udp/socket_address.hpp"
-#include "providers/udp/splicer.hpp"
 #include "providers/udp/tx_socket.hpp"
 
 namespace sennit::udp {
@@ -20,7 +19,6 @@ class BurstSender {
   /// As `DatagramProvider::send`. It stops early only when the socket's buffer is full: call again
   /// soon, since room may be made only by calling.
   std::size_t send(std::span<const Burst> bursts);
-  Splicer& splicer() { return splicer_; }
 
  private:
   /// What a message points to, besides its pieces.
@@ -31,7 +29,6 @@ class BurstSender {
 
   // Each returns how many bursts, from the first, are done with. None means that the socket is full.
   std::size_t send_whole(std::span<const Burst> bursts);
-  std::size_t send_spliced(const Burst& burst);
   std::size_t recover(const Burst& failed);
   std::size_t send_cut(const Burst& burst);
 
@@ -46,7 +43,6 @@ class BurstSender {
   FlowSockets flows_;
   Bounces& bounces_;
   bool segments_;
-  Splicer splicer_{segments_};
   bool cut_burst_went_whole_ = false;
   // Reserved once and never outgrown, since messages point into them.
   std::vector<mmsghdr> messages_;

@@ -22,11 +22,6 @@ class UdpProvider final : public DatagramProvider {
   std::optional<std::size_t> path_packet_bytes(const Address& to) override { return socket_.path_packet_bytes(to); }
   ProviderDrops drops() const override { return {.by_kernel = socket_.drops()}; }
 
-  std::byte* borrow_send_buffer() override { return sender_.splicer().lend(); }
-  void return_send_buffer(std::byte* buffer, bool acknowledged) override {
-    sender_.splicer().take_back(buffer, acknowledged);
-  }
-
   [[gnu::flatten]] std::size_t send(std::span<const Burst> bursts) override { return sender_.send(bursts); }
   [[gnu::flatten]] std::size_t receive(std::span<Arrival> arrivals) override {
     // A caller that spins will meet the next packet alone, and asking for a second would only delay it.

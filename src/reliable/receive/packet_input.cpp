@@ -118,7 +118,7 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
     return;
   }
   active_.out.stream.acknowledge(ack.cumulative_ack, shared_.records,
-                                 [&](const SentRecord& record) { shared_.device_buffers.retire(record, true); });
+                                 [&](const SentRecord& record) { shared_.device_buffers.retire(record); });
   if (newest) shared_.liveness.contract().take_advertised(active_.peer, ack.probe_gap);
   if (active_.out.highest_echo() != echoed) note_path_works();
   // An echo from the future proves nothing.

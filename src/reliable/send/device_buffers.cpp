@@ -7,7 +7,6 @@ DeviceBuffers::~DeviceBuffers() {
   for (const Waiting& waiting : waiting_) {
     if (waiting.key) provider_.deregister_memory(*waiting.key);
   }
-  for (std::byte* buffer : borrowed_) provider_.return_send_buffer(buffer, false);
 }
 
 void DeviceBuffers::register_memory(ConstBytes range) {
@@ -33,27 +32,7 @@ std::optional<MemoryKey> DeviceBuffers::key_for(ConstBytes payload) const {
   return inside ? std::optional(registration.key) : std::nullopt;
 }
 
-std::byte* DeviceBuffers::borrow_send_buffer() {
-  borrowed_.reserve(borrowed_.size() + 1);
-  std::byte* buffer = provider_.borrow_send_buffer();
-  if (buffer != nullptr) borrowed_.push_back(buffer);
-  return buffer;
-}
-
-void DeviceBuffers::return_send_buffer(std::byte* buffer, bool acknowledged) {
-  std::erase(borrowed_, buffer);
-  provider_.return_send_buffer(buffer, acknowledged);
-}
-
-void DeviceBuffers::retire(const SentRecord& record, bool acknowledged) {
-  if (record.send_buffer != nullptr) {
-    // An honest peer cannot acknowledge a burst that the provider has yet to take.
-    if (acknowledged && !packet_builder_.holds(record.send_buffer)) {
-      return_send_buffer(record.send_buffer, true);
-    } else {
-      waiting_.push_back({packet_builder_.ticket(), 0, std::nullopt, record.send_buffer});
-    }
-  }
+void DeviceBuffers::retire(const SentRecord& record) {
   if (record.loan == 0) return;
   if (record.lent && !packet_builder_.finished(packet_builder_.ticket())) {
     waiting_.push_back({packet_builder_.ticket(), record.loan, std::nullopt});
@@ -67,7 +46,6 @@ void DeviceBuffers::settle() {
     const Waiting done = waiting_.front();
     waiting_.pop_front();
     if (done.key) provider_.deregister_memory(*done.key);
-    if (done.send_buffer != nullptr) return_send_buffer(done.send_buffer, false);
     if (done.loan != 0) client_.released(done.loan);
   }
 }

@@ -2,14 +2,12 @@
 // wait for the device although the stream is done with it. A spurious retransmission, for one, can still be in the
 // device's ring when its payload is acknowledged.
 //
-// Invariant: a payload is released, a key deregistered and a send buffer returned only after the last burst that names
-// it has finished.
+// Invariant: a payload is released and a key deregistered only after the last burst that names it has finished.
 #pragma once
 
 #include <deque>
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "reliable/send/packet_builder.hpp"
 #include "reliable/send/send_stream.hpp"
@@ -20,7 +18,7 @@ class DeviceBuffers {
  public:
   DeviceBuffers(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client)
       : provider_(provider), packet_builder_(packet_builder), client_(client) {}
-  /// Gives back all that the provider has lent or registered, since it may go on to serve another epoch.
+  /// Gives back all that the provider has registered, since it may go on to serve another epoch.
   ~DeviceBuffers();
   DeviceBuffers(const DeviceBuffers&) = delete;
   DeviceBuffers& operator=(const DeviceBuffers&) = delete;
@@ -30,12 +28,9 @@ class DeviceBuffers {
   void deregister_memory(ConstBytes range);
   /// The key under which the device can read this payload in place.
   std::optional<MemoryKey> key_for(ConstBytes payload) const;
-  /// Null if the provider has none. It goes back when the record that holds it is retired.
-  std::byte* borrow_send_buffer();
 
-  /// The stream is done with the record. It is `acknowledged` unless its session has ended. The client hears of it once
-  /// the device is too.
-  void retire(const SentRecord& record, bool acknowledged);
+  /// The stream is done with the record. The client hears of it once the device is too.
+  void retire(const SentRecord& record);
   /// Finishes what was waiting for the device.
   void settle();
   bool waiting() const { return !waiting_.empty(); }
@@ -47,19 +42,15 @@ class DeviceBuffers {
   };
   struct Waiting {
     PacketBuilder::Ticket ticket;
-    std::uint64_t loan;                ///< To be released, if not 0.
-    std::optional<MemoryKey> key;      ///< To be deregistered.
-    std::byte* send_buffer = nullptr;  ///< To be returned, unacknowledged.
+    std::uint64_t loan;            ///< To be released, if not 0.
+    std::optional<MemoryKey> key;  ///< To be deregistered.
   };
-
-  void return_send_buffer(std::byte* buffer, bool acknowledged);
 
   DatagramProvider& provider_;
   const PacketBuilder& packet_builder_;
   TransportClient& client_;
   std::multimap<const std::byte*, Registration> registered_;
   std::deque<Waiting> waiting_;
-  std::vector<std::byte*> borrowed_;
 };
 
 }  // namespace sennit::reliable

@@ -4,8 +4,6 @@
 #include <utility>
 
 #include "base/assert.hpp"
-#include "base/non_temporal.hpp"
-#include "base/prefetch.hpp"
 #include "sennit/status.hpp"
 #include "wire/session_packet.hpp"
 
@@ -67,39 +65,21 @@ void PacketBuilder::begin_trailing_packet(const paths::Departure& departure, std
 }
 
 bool PacketBuilder::joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const {
-  if (waiting_.empty() || next_buffer_ != nullptr) return false;
+  if (waiting_.empty()) return false;
   const Draft& last = waiting_.back();
-  return !last.closed && last.packets < limits_.burst_packets && last.packet_bytes == packet_bytes &&
+  return last.packets < limits_.burst_packets && last.packet_bytes == packet_bytes &&
          last.bytes == last.packets * packet_bytes && last.to == departure.to && last.adapter == departure.adapter &&
          last.flow == departure.flow;
 }
 
 void PacketBuilder::begin_burst(const paths::Departure& departure, std::size_t packet_bytes) {
-  return_to_ring();
   waiting_.push_back({.to = departure.to,
                       .adapter = departure.adapter,
                       .flow = departure.flow,
                       .first_piece = pieces_.size(),
                       .packet_bytes = packet_bytes,
                       .staging_start = head_});
-  if (next_buffer_ != nullptr) {
-    stage_ = std::exchange(next_buffer_, nullptr);
-    ring_head_ = std::exchange(head_, 0);
-  }
-  pieces_.push_back({{&stage_[head_], 0}, staging_key_});
-}
-
-void PacketBuilder::leave_buffer() {
-  next_buffer_ = nullptr;
-  return_to_ring();
-}
-
-void PacketBuilder::return_to_ring() {
-  if (stage_ == staging_.get()) return;
-  stage_ = staging_.get();
-  head_ = ring_head_;
-  finish_streaming();
-  if (!waiting_.empty()) waiting_.back().closed = true;
+  pieces_.push_back({{&staging_[head_], 0}, staging_key_});
 }
 
 void PacketBuilder::start_packet(const paths::Departure& departure) {
@@ -108,11 +88,7 @@ void PacketBuilder::start_packet(const paths::Departure& departure) {
   if (envelope_size_ != 0) [[unlikely]] {
     add_plain(departure.envelope);
   }
-  packet_ = &stage_[head_];
-  if (streaming()) {
-    // A header's line is written in parts, so it does go through the cache. The next packet's is too near to help.
-    prefetch_for_write(stage_ + std::min(head_ + 2 * waiting_.back().packet_bytes, ProviderLimits::most_burst_bytes));
-  }
+  packet_ = &staging_[head_];
   packet_size_ = 0;
   checksum_ = {};
   unsummed_ = head_ + wire::kChecksumBytes;
@@ -120,7 +96,6 @@ void PacketBuilder::start_packet(const paths::Departure& departure) {
 
 // If the ring has room, this leaves `head_` at its start.
 bool PacketBuilder::has_room_for_burst() {
-  return_to_ring();
   if (waiting_.size() >= kMostWaitingBursts) return false;
   if (unfinished_.empty() && waiting_.empty()) {
     head_ = 0;  // An empty ring starts again from the part that is still in the cache.
@@ -135,7 +110,7 @@ bool PacketBuilder::has_room_for_burst() {
 }
 
 std::byte* PacketBuilder::extend(std::size_t size) {
-  std::byte* start = &stage_[head_];
+  std::byte* start = &staging_[head_];
   ConstBytes& last = pieces_.back().bytes;
   if (last.data() + last.size() == start) {
     last = {last.data(), last.size() + size};
@@ -157,8 +132,7 @@ void PacketBuilder::add(ConstBytes bytes, std::optional<MemoryKey> key) {
     packet_size_ += bytes.size();
   } else if (bytes.size() >= kLeastSummedAsCopied) {
     sum_staged();
-    std::byte* const to = extend(bytes.size());
-    streaming() ? checksum_.add_streamed(bytes, to) : checksum_.add_copy(bytes, to);
+    checksum_.add_copy(bytes, extend(bytes.size()));
     unsummed_ = head_;
   } else {
     add_plain(bytes);
@@ -166,7 +140,7 @@ void PacketBuilder::add(ConstBytes bytes, std::optional<MemoryKey> key) {
 }
 
 void PacketBuilder::sum_staged() {
-  if (head_ != unsummed_) checksum_.add({&stage_[unsummed_], head_ - unsummed_});
+  if (head_ != unsummed_) checksum_.add({&staging_[unsummed_], head_ - unsummed_});
   unsummed_ = head_;
 }
 
@@ -185,7 +159,7 @@ void PacketBuilder::mask_header() {
 
 Bytes PacketBuilder::end_plain_packet() {
   SENNIT_ASSERT(envelope_size_ + packet_size_ <= waiting_.back().packet_bytes);
-  SENNIT_ASSERT(head_ <= (stage_ == staging_.get() ? staging_bytes_ : ProviderLimits::most_burst_bytes));
+  SENNIT_ASSERT(head_ <= staging_bytes_);
   ++waiting_.back().packets;
   waiting_.back().bytes += envelope_size_ + packet_size_;
   waiting_bytes_ += envelope_size_ + packet_size_;
@@ -199,11 +173,6 @@ bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes p
   end_plain_packet();
   mask_header();
   return true;
-}
-
-bool PacketBuilder::holds(const std::byte* buffer) const {
-  return std::ranges::any_of(waiting_,
-                             [&](const Draft& draft) { return pieces_[draft.first_piece].bytes.data() == buffer; });
 }
 
 bool PacketBuilder::flush() {

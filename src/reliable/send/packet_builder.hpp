@@ -1,11 +1,12 @@
 // Builds packets and hands them to the provider, within whatever limits it declares.
 //
 // Packets for one destination join a burst while they can, which is what UDP segmentation offload takes, and bursts go
-// out together. A packet's bytes are checksummed as they are copied to one of two places: a buffer that the provider
-// has lent for one large burst, or else a ring of staging memory, which is registered if the provider needs that. Bytes
-// in a registered region of the application's are not copied, but named in the burst's gather list.
+// out together. A packet's bytes are checksummed as they are copied to a ring of staging memory, which is registered if
+// the provider needs that. Bytes in a registered region of the application's are not copied, but named in the burst's
+// gather list.
 //
 // Invariant: every packet of a burst but the last is full, and no staged byte is overwritten before its burst finishes.
+// So a packet can be encrypted in place: no device sees its plaintext, or that of a later one.
 #pragma once
 
 #include <cstring>
@@ -36,11 +37,6 @@ class PacketBuilder {
 
   const ProviderLimits& limits() const { return limits_; }
 
-  /// Has the next packet start a burst in this buffer of the provider's, and not in the ring.
-  void use_buffer(std::byte* buffer) { next_buffer_ = buffer; }
-  /// No later packet goes into that buffer.
-  void leave_buffer();
-
   /// Starts a packet of at most `packet_bytes`, which include the departure's envelope. False if there is no room until
   /// the provider has taken some.
   bool begin_packet(const paths::Departure& departure, std::size_t packet_bytes);
@@ -70,9 +66,6 @@ class PacketBuilder {
   bool empty() const { return waiting_.empty(); }
   std::size_t waiting_bytes() const { return waiting_bytes_; }
 
-  /// Whether a burst that waits for the provider lies in this buffer.
-  bool holds(const std::byte* buffer) const;
-
   Ticket ticket() const { return accepted_ + waiting_.size(); }
   /// Whether the device is done with the bursts before the ticket, as of the last `flush`.
   bool finished(Ticket ticket) const { return finished_ >= ticket; }
@@ -86,16 +79,13 @@ class PacketBuilder {
     std::size_t packets = 0;
     std::size_t bytes = 0;
     std::size_t staging_start;
-    bool closed = false;
   };
 
   bool joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const;
   /// Whether the burst is in a buffer of the provider's, which is written around the cache.
-  bool streaming() const { return stage_ != staging_.get(); }
   bool has_room_for_burst();
   void begin_burst(const paths::Departure& departure, std::size_t packet_bytes);
   void start_packet(const paths::Departure& departure);
-  void return_to_ring();
   void sum_staged();
   void note_finished();
   void retire(std::size_t bursts);
@@ -107,9 +97,6 @@ class PacketBuilder {
   std::size_t staging_bytes_;
   AlignedBytes staging_;
   MemoryKey staging_key_{};
-  std::byte* next_buffer_ = nullptr;
-  std::byte* stage_ = staging_.get();   ///< The ring, or the provider's buffer.
-  std::size_t ring_head_ = 0;           ///< Keeps `head_` while that counts in the provider's buffer.
   std::size_t head_ = 0;                ///< Where the next staged byte goes.
   std::deque<std::size_t> unfinished_;  ///< Where the staging of each burst that the device holds starts.
 

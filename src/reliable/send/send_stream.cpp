@@ -29,7 +29,6 @@ SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_
   record.changing = out.changing;
   record.draws_response = out.draws_response;
   record.key.reset();
-  record.send_buffer = nullptr;
   record.lent = false;
   records_.push_back(record);
   ++record_count_;

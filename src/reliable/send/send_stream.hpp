@@ -28,7 +28,6 @@ struct SentRecord {
   std::uint64_t loan = 0;
   std::unique_ptr<std::byte[]> snapshot;  ///< Holds the payload if its region was closed.
   std::optional<MemoryKey> key;           ///< Set if the device may read the payload where it is.
-  std::byte* send_buffer = nullptr;       ///< The provider's, if it holds the burst that this record ends.
   bool lent = false;                      ///< It has had a key, so the device may still be reading it.
   bool draws_response = false;
   bool changing = false;
@@ -45,7 +44,6 @@ class SendStream {
   wire::Offset acknowledged() const { return acknowledged_; }
   wire::Offset end() const { return end_; }
   /// The record that ends the stream, if it is unacknowledged.
-  SentRecord* last() { return records_.back(); }
   std::size_t record_count() const { return record_count_; }
 
   /// Asks the client for a record and appends it. Null if it has none.

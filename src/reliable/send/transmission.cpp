@@ -12,8 +12,6 @@ constexpr std::size_t kMostRecords = 8192;
 constexpr std::size_t kFewRecords = 4;
 
 constexpr std::size_t kMostRetransmissionsInTurn = 64;
-// A smaller burst is copied by the kernel for less than it costs to hand it over (journal/bulk.md).
-constexpr std::size_t kLeastBytesInSendBuffer = 16 << 10;
 constexpr std::size_t kMostPacketsOfSmallTurn = 4;
 
 }  // namespace
@@ -46,7 +44,6 @@ bool Transmission::run(std::size_t most_packets) {
       (sent_new_data_ || requests || out_.must_probe() || active_.in.acks.urgency() >= AckUrgency::soon)) {
     send_lone_ack();
   }
-  shared_.packet_builder.leave_buffer();
 
   if (packets_ != 0) active_.last_packet_at = now_;
   if (sent_new_data_ || sent_retransmission_ || ack_request_ != wire::AckRequest::nothing) {
@@ -126,17 +123,7 @@ void Transmission::send_retransmissions() {
   }
 }
 
-void Transmission::borrow_send_buffer() {
-  // The peer's acknowledgement does not show that whoever holds a relay's port has let go of the pages.
-  if (departure_.mask_key != nullptr) return;
-  if (out_.stream.end() - out_.sent() < kLeastBytesInSendBuffer || out_.stream.last()->send_buffer != nullptr) return;
-  // All that the burst holds is acknowledged once its last record is.
-  out_.stream.last()->send_buffer = shared_.device_buffers.borrow_send_buffer();
-  shared_.packet_builder.use_buffer(out_.stream.last()->send_buffer);
-}
-
 void Transmission::send_new_data() {
-  borrow_send_buffer();
   while (out_.sent() < out_.stream.end()) {
     const wire::Range range{out_.sent(), std::min(out_.stream.end(), out_.sent() + payload_)};
     const bool ends_turn = range.end == out_.stream.end() && range.size() + ack_bytes_ <= payload_;

@@ -31,7 +31,6 @@ class Transmission {
   bool can_go_on() const;
   void send_retransmissions();
   /// Has a large burst built where the provider need not copy it.
-  void borrow_send_buffer();
   void send_new_data();
   void send_lone_ack();
   void send_padded_ack();

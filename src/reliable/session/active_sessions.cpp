@@ -137,7 +137,7 @@ void ActiveSessions::end_session(PeerIndex peer, Errc reason, Time now) {
   SendStream stream = forget_session(peer, now);
   shared_.client.session_ended(peer, reason);
   stream.acknowledge(stream.end(), shared_.records,
-                     [&](const SentRecord& record) { shared_.device_buffers.retire(record, false); });
+                     [&](const SentRecord& record) { shared_.device_buffers.retire(record); });
 }
 
 }  // namespace sennit::reliable

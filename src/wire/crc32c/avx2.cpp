@@ -11,9 +11,6 @@ struct TwoLanes {
   SENNIT_CRC_TARGET static void store(void* to, __m256i value) {
     _mm256_storeu_si256(static_cast<__m256i*>(to), value);
   }
-  SENNIT_CRC_TARGET static void stream(void* to, __m256i value) {
-    _mm256_stream_si256(static_cast<__m256i*>(to), value);
-  }
   /// The sum of each lane's two halves, each times its factor.
   SENNIT_CRC_TARGET static __m256i multiply(__m256i value, long long low, long long high) {
     const __m256i factors = _mm256_set_epi64x(high, low, high, low);

@@ -8,9 +8,6 @@ namespace {
 struct FourLanes {
   SENNIT_CRC_TARGET static __m512i load(const void* from) { return _mm512_loadu_si512(from); }
   SENNIT_CRC_TARGET static void store(void* to, __m512i value) { _mm512_storeu_si512(to, value); }
-  SENNIT_CRC_TARGET static void stream(void* to, __m512i value) {
-    _mm512_stream_si512(static_cast<__m512i*>(to), value);
-  }
   /// The sum of each lane's two halves, each times its factor.
   SENNIT_CRC_TARGET static __m512i multiply(__m512i value, long long low, long long high) {
     const __m512i factors = _mm512_set_epi64(high, low, high, low, high, low, high, low);

@@ -24,12 +24,12 @@ std::uint32_t isal_sum_and_copy(std::uint32_t state, const std::byte* from, std:
 
 std::span<const Crc32c> Crc32c::available() {
 #ifdef __x86_64__
-  static const std::array all{with_avx512(), with_avx2(), Crc32c{isal_sum, isal_sum_and_copy, isal_sum_and_copy}};
+  static const std::array all{with_avx512(), with_avx2(), Crc32c{isal_sum, isal_sum_and_copy}};
   __builtin_cpu_init();
   const bool avx2 = __builtin_cpu_supports("vpclmulqdq") && __builtin_cpu_supports("avx2");
   return std::span(all).subspan(!avx2 ? 2 : __builtin_cpu_supports("avx512vl") ? 0 : 1);
 #else
-  static constexpr std::array all{Crc32c{isal_sum, isal_sum_and_copy, isal_sum_and_copy}};
+  static constexpr std::array all{Crc32c{isal_sum, isal_sum_and_copy}};
   return all;
 #endif
 }

@@ -13,8 +13,6 @@ struct Crc32c {
   std::uint32_t (*sum)(std::uint32_t state, const std::byte* from, std::size_t size);
   /// The sum is that of the copy, even if the source is changing.
   std::uint32_t (*sum_and_copy)(std::uint32_t state, const std::byte* from, std::size_t size, std::byte* to);
-  /// The same, with non-temporal stores where they are to be had (base/non_temporal.hpp).
-  std::uint32_t (*sum_and_stream)(std::uint32_t state, const std::byte* from, std::size_t size, std::byte* to);
 
   /// Those that this processor can run, fastest first.
   static std::span<const Crc32c> available();

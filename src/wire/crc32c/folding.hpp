@@ -9,7 +9,6 @@
 #include <immintrin.h>
 
 #include "base/byte_order.hpp"
-#include "base/non_temporal.hpp"
 #include "base/prefetch.hpp"
 #include "wire/crc32c/crc32c.hpp"
 
@@ -26,11 +25,11 @@ class Folding {
     return {[](std::uint32_t state, const std::byte* from, std::size_t size) {
               return sum<Mode::read>(state, from, size, nullptr);
             },
-            sum<Mode::copy>, sum<Mode::stream>};
+            sum<Mode::copy>};
   }
 
  private:
-  enum class Mode : std::uint8_t { read, copy, stream };
+  enum class Mode : std::uint8_t { read, copy };
   using Vector = decltype(Lanes::load(nullptr));
   static constexpr int kWidth = sizeof(Vector);
   static constexpr std::size_t kLeastFoldedBytes = 192;
@@ -59,7 +58,7 @@ class Folding {
       Vector value = Lanes::load(from);
       if constexpr (M != Mode::read) {
         asm("" : "+v"(value));  // The compiler must not read the source a second time.
-        M == Mode::stream ? Lanes::stream(to, value) : Lanes::store(to, value);
+        Lanes::store(to, value);
         prefetch_next_page(from);
       }
       advance(sizeof value);
@@ -110,18 +109,13 @@ class Folding {
     return state;
   }
 
-  /// The odd bytes go first, since a full packet ends on a cache line. A non-temporal store must write whole lines, so
-  /// for those the odd bytes are at both ends.
+  /// The odd bytes go first, since a full packet ends on a cache line.
   template <Mode M>
   [[gnu::flatten]] SENNIT_CRC_TARGET static std::uint32_t sum(std::uint32_t state, const std::byte* from,
                                                               std::size_t size, std::byte* to) {
     Source<M> source{from, to, size};
     if (size < kLeastFoldedBytes) return sum_words(state, source, size);
-    state = sum_words(state, source, M == Mode::stream ? bytes_to_next_line(to) : size % kWidth);
-    const std::size_t after = M == Mode::stream ? source.left % kCacheLine : 0;
-    source.left -= after;
-    state = sum_blocks(state, source);
-    return sum_words(state, source, after);
+    return sum_blocks(sum_words(state, source, size % kWidth), source);
   }
 };
 
