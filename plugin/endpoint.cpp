@@ -94,8 +94,7 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
 }
 
 Endpoint::~Endpoint() {
-  if (!enabled_) return;
-  OpenEndpoints::of_process().remove(*this);
+  if (!enabled_ || !OpenEndpoints::of_process().remove(*this)) return;
   finish(kCloseLinger);
   for (const Side* side : {&transmit_, &receive_}) {
     if (side->queue) side->queue->forget_canceled(label_);

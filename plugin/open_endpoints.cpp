@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <future>
 #include <thread>
 
@@ -26,9 +27,14 @@ void OpenEndpoints::add(Endpoint& endpoint) {
   ++count_;
 }
 
-void OpenEndpoints::remove(Endpoint& endpoint) {
+bool OpenEndpoints::remove(Endpoint& endpoint) {
   const std::lock_guard lock(mutex_);
-  count_ -= std::erase_if(entries_, [&](const Entry& entry) { return entry.endpoint == &endpoint; });
+  const auto entry = std::ranges::find(entries_, &endpoint, &Entry::endpoint);
+  if (entry == entries_.end()) return true;
+  const bool ours = entry->opener == getpid();
+  entries_.erase(entry);
+  --count_;
+  return ours;
 }
 
 // A signal handler may have called `exit` while this thread held a domain's lock. So another thread does the work, and

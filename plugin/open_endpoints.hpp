@@ -17,7 +17,8 @@ class OpenEndpoints {
   static OpenEndpoints& of_process();
 
   void add(Endpoint& endpoint);
-  void remove(Endpoint& endpoint);
+  /// Returns false in a forked child of the process that added it.
+  bool remove(Endpoint& endpoint);
   /// For libfabric to call as it shuts down, which is after the client's own exit handlers: those may still send.
   static void at_exit();
 

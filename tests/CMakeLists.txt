@@ -18,6 +18,7 @@ add_executable(suspended_rank programs/surviving_rank.cpp programs/stopped_clock
 target_link_libraries(suspended_rank PRIVATE Sennit::sennit fmt::fmt)
 set_target_properties(suspended_rank PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 sennit_test_program(late_rank Sennit::sennit fmt::fmt)
+sennit_test_program(forking_rank Sennit::sennit fmt::fmt)
 sennit_test_program(collectives_rank sennit_sim)
 add_executable(c_collectives programs/c_collectives.c)
 target_link_libraries(c_collectives PRIVATE Sennit::sennit)

@@ -103,8 +103,8 @@ class SENNIT_API Job {
 
  private:
   struct __attribute__((visibility("hidden"))) State;
-  explicit Job(std::unique_ptr<State> state);
-  std::unique_ptr<State> state_;
+  explicit Job(std::shared_ptr<State> state);
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace sennit

@@ -1,4 +1,5 @@
-// How things fail. Set-up throws `Error`; the data path returns and completes with `Status`, and never throws.
+// How things fail. Set-up throws `Error`; the data path returns and completes with `Status`, and never throws,
+// except in a forked child (docs/fork.md).
 #pragma once
 
 #include <cstdint>
@@ -39,7 +40,7 @@ enum class Errc : std::uint8_t {
   revoked,           ///< A rank has failed, or has called `Job::revoke`. `Job::recover` begins the next epoch.
   written_off,       ///< The job has gone on without this process.
   timed_out,         ///< A wait ran out of time. The operations it waited for go on.
-  closed,            ///< This endpoint is closed.
+  closed,            ///< This endpoint is closed, or was inherited through `fork`.
   out_of_resources,  ///< Memory, descriptors or registrations ran out.
   bad_setting,       ///< A setting is mistyped or out of range.
   system,            ///< The operating system refused; the message says what.

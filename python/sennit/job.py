@@ -12,7 +12,7 @@ import numpy as np
 from . import _core
 from ._loop import seconds
 from .endpoint import Endpoint, setting_texts
-from .errors import PeerFailed, WrittenOff
+from .errors import Closed, PeerFailed, WrittenOff
 from .group import Group
 
 T = TypeVar("T")
@@ -47,7 +47,7 @@ class Job(Endpoint):
 
     def __exit__(self, exception: object, *_: object) -> None:
         if self._survives and exception is None:
-            with contextlib.suppress(PeerFailed, WrittenOff):
+            with contextlib.suppress(PeerFailed, WrittenOff, Closed):  # The last, in a forked child.
                 self.finish()
         self.close()
 

@@ -1,13 +1,64 @@
 #include "base/file_descriptor.hpp"
 
 #include <fmt/core.h>
+#include <pthread.h>
 
+#include <algorithm>
+#include <bitset>
 #include <cerrno>
 #include <system_error>
 
 #include "sennit/status.hpp"
 
 namespace sennit {
+namespace {
+
+// The kernel's usual limit on a descriptor's number, fs.nr_open. Only the pages of the set that are used are resident.
+constexpr int kMostDescriptors = 1 << 20;
+
+/// The descriptors that a child closes. It changes only while forks are held off, and never allocates.
+struct NotInherited {
+  void close_all() {
+    for (int fd = 0; fd < end; ++fd) {
+      if (members[fd]) ::close(fd);
+      members[fd] = false;
+    }
+  }
+
+  int end = 0;  ///< Above every member.
+  std::bitset<kMostDescriptors> members;
+};
+constinit NotInherited not_inherited_set;
+
+[[maybe_unused]] const int kClosingOnFork = pthread_atfork(nullptr, nullptr, [] { not_inherited_set.close_all(); });
+
+}  // namespace
+
+FileDescriptor::FileDescriptor(int fd, const ForksHeldOff& /*since_it_was_opened*/) : fd_(fd) {
+  if (fd_ < 0 || fd_ >= kMostDescriptors) return;
+  owner_.emplace();
+  not_inherited_set.members[fd_] = true;
+  not_inherited_set.end = std::max(not_inherited_set.end, fd_ + 1);
+}
+
+int FileDescriptor::release() {
+  const int fd = std::exchange(fd_, -1);
+  if (fd < 0 || !owner_) return fd;
+  if (owner_->inherited()) return -1;
+  const ForksHeldOff held_off;
+  not_inherited_set.members[fd] = false;
+  return fd;
+}
+
+void FileDescriptor::close() {
+  if (!owner_) {
+    ::close(fd_);
+  } else if (!owner_->inherited()) {  // Or the number may be another file's by now.
+    const ForksHeldOff held_off;
+    not_inherited_set.members[fd_] = false;
+    ::close(fd_);
+  }
+}
 
 void throw_system_error(std::string_view what) {
   const int cause = errno;

@@ -2,8 +2,11 @@
 
 #include <unistd.h>
 
+#include <optional>
 #include <string_view>
 #include <utility>
+
+#include "base/fork.hpp"
 
 namespace sennit {
 
@@ -12,31 +15,45 @@ class FileDescriptor {
  public:
   FileDescriptor() = default;
   explicit FileDescriptor(int fd) : fd_(fd) {}
-  FileDescriptor(FileDescriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  /// One that every forked child closes, as `exec` would. Linux has no FD_CLOFORK.
+  FileDescriptor(int fd, const ForksHeldOff& since_it_was_opened);
+  /// The same, for what `open()` returns.
+  template <class Open>
+  static FileDescriptor not_inherited(Open open) {
+    const ForksHeldOff held_off;
+    return {open(), held_off};
+  }
+
+  FileDescriptor(FileDescriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)), owner_(other.owner_) {}
   FileDescriptor& operator=(FileDescriptor&& other) noexcept {
     std::swap(fd_, other.fd_);
+    std::swap(owner_, other.owner_);
     return *this;
   }
   ~FileDescriptor() {
-    if (fd_ >= 0) ::close(fd_);
+    if (fd_ >= 0) close();
   }
 
   int get() const { return fd_; }
-  /// The caller becomes responsible for closing it.
-  int release() { return std::exchange(fd_, -1); }
+  /// The caller becomes responsible for closing it, and children inherit it.
+  int release();
   explicit operator bool() const { return fd_ >= 0; }
 
  private:
+  void close();
+
   int fd_ = -1;
+  std::optional<OwningProcess> owner_;  ///< Set if it is not inherited.
 };
 
 /// Throws `Error` for the current `errno`: "cannot <what>: <cause>".
 [[noreturn]] void throw_system_error(std::string_view what);
 
 /// Takes the result of a call that makes a descriptor, or throws as above.
-inline FileDescriptor own_or_throw(int fd, std::string_view what) {
-  if (fd < 0) throw_system_error(what);
-  return FileDescriptor(fd);
+inline FileDescriptor own_or_throw(FileDescriptor file, std::string_view what) {
+  if (!file) throw_system_error(what);
+  return file;
 }
+inline FileDescriptor own_or_throw(int fd, std::string_view what) { return own_or_throw(FileDescriptor(fd), what); }
 
 }  // namespace sennit

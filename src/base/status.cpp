@@ -59,7 +59,7 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(written_off,
                 "the job has gone on without this process, which was paused or cut off; only a new process can rejoin");
     SENNIT_CASE(timed_out, "the wait ran out of time; the operations it waited for go on");
-    SENNIT_CASE(closed, "this endpoint is closed");
+    SENNIT_CASE(closed, "this endpoint is closed, or was inherited through fork");
     SENNIT_CASE(out_of_resources, "memory, descriptors or registrations ran out; check `ulimit -a`");
     SENNIT_CASE(bad_setting, "a setting is mistyped or out of range; `sennit info` lists them");
     SENNIT_CASE(system, "the operating system refused a request");

@@ -73,6 +73,7 @@ struct Job::State : JobState {
 };
 
 Survival& Job::State::surviving() {
+  owner.check();
   if (!survival) throw Error(Errc::invalid_argument, "this job does not survive failures: set JoinOptions::survive");
   return *survival;
 }
@@ -144,7 +145,7 @@ Job Job::join(const JoinOptions& options) {
   const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
   Launch launch = read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
-  auto state = std::make_unique<State>(completed(options.settings, launch, wait), launch);
+  auto state = make_process_bound<State>(completed(options.settings, launch, wait), launch);
   state->control = std::make_unique<Mailbox>(state->domain, Address{state->address.ip});
   if (launch.size > 1) state->find_root(launch, pmix, options.survive, wait);
   if (options.survive) {
@@ -159,7 +160,7 @@ Job Job::join(const JoinOptions& options) {
   return Job(std::move(state));
 }
 
-Job::Job(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Job::Job(std::shared_ptr<State> state) : state_(std::move(state)) {}
 Job::Job(Job&&) noexcept = default;
 Job& Job::operator=(Job&&) noexcept = default;
 Job::~Job() = default;
@@ -188,6 +189,7 @@ std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->e
 
 std::vector<int> Job::refresh() {
   State& job = *state_;
+  job.owner.check();
   if (job.survival)
     throw Error(Errc::invalid_argument, "a job that survives failures has `recover` in place of `refresh`");
   if (job.size == 1) return {};

@@ -16,11 +16,12 @@ struct JobState {
 
   /// Hands the control endpoint over to the collectives.
   void start_collectives() {
-    collectives = std::make_shared<collectives::Runtime>(
+    collectives = make_process_bound<collectives::Runtime>(
         collectives::Runtime::Resources{domain, control->endpoint(), control->peers(), control->queue(),
                                         [this](const Completion& completion) { control->complete(completion); }});
   }
 
+  const OwningProcess owner;
   Rank rank;
   std::uint32_t size;
   Fabric fabric;

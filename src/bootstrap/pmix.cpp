@@ -76,7 +76,9 @@ Pmix::Pmix(std::unique_ptr<Client> client) : client_(std::move(client)) {
   client_->check(client_->Init(&client_->self, nullptr, 0), "reach the launcher");
 }
 
-Pmix::~Pmix() { client_->Finalize(nullptr, 0); }
+Pmix::~Pmix() {
+  if (!owner_.inherited()) client_->Finalize(nullptr, 0);  // A child would tell the launcher that its parent is done.
+}
 
 Rank Pmix::rank() const { return client_->self.rank; }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/fork.hpp"
 #include "bootstrap/join_wait.hpp"
 #include "bootstrap/messages.hpp"
 #include "sennit/time.hpp"
@@ -29,6 +30,7 @@ class Pmix {
  private:
   struct Client;
   explicit Pmix(std::unique_ptr<Client> client);
+  const OwningProcess owner_;
   std::unique_ptr<Client> client_;
 };
 

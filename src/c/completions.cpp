@@ -65,20 +65,26 @@ int sennit_wait(sennit_endpoint* endpoint, sennit_completion* completions, int r
   if (room <= 0) return 0;
   std::array<Completion, kCompletionsAtOnce> batch;
   const std::span out(batch.data(), std::min<std::size_t>(room, batch.size()));
-  const std::size_t count = endpoint->queue().wait(out, timeout_from_seconds(timeout));
+  std::size_t count = 0;
+  if (const int error = guarded([&] { count = endpoint->queue().wait(out, timeout_from_seconds(timeout)); })) {
+    batch[count++] = {.status = static_cast<Errc>(error)};
+  }
   for (std::size_t i = 0; i < count; ++i) completions[i] = to_c(batch[i]);
   return static_cast<int>(count);
 }
 
 int sennit_next(sennit_endpoint* endpoint, sennit_completion* completion, double timeout) {
-  const auto next = endpoint->queue().next(timeout_from_seconds(timeout));
+  std::optional<Completion> next;
+  if (const int error = guarded([&] { next = endpoint->queue().next(timeout_from_seconds(timeout)); })) return error;
   return next ? hand_out(*next, completion) : code_of(Errc::timed_out);
 }
 
-void sennit_interrupt(sennit_endpoint* endpoint) { endpoint->queue().interrupt(); }
+void sennit_interrupt(sennit_endpoint* endpoint) {
+  guarded([&] { endpoint->queue().interrupt(); });
+}
 
 int sennit_descriptor(sennit_endpoint* endpoint) {
-  return descriptor_or_failure([&] { return endpoint->queue().descriptor(); });
+  return guarded_or(-1, [&] { return endpoint->queue().descriptor(); });
 }
 
 int sennit_request_wait(sennit_request** request, sennit_completion* completion, double timeout) {

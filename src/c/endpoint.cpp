@@ -44,7 +44,9 @@ void sennit_close(sennit_endpoint* endpoint) { delete endpoint; }
 sennit_address sennit_own_address(sennit_endpoint* endpoint) { return to_c(endpoint->endpoint().address()); }
 
 int sennit_next_event(sennit_endpoint* endpoint, sennit_event* event, double timeout) {
-  const std::optional<PeerEvent> next = endpoint->endpoint().next_event(timeout_from_seconds(timeout));
+  std::optional<PeerEvent> next;
+  if (const int error = guarded([&] { next = endpoint->endpoint().next_event(timeout_from_seconds(timeout)); }))
+    return error;
   if (!next) return code_of(Errc::timed_out);
   *event = {.kind = static_cast<int>(next->kind),
             .reason = static_cast<int>(next->reason),
@@ -55,12 +57,14 @@ int sennit_next_event(sennit_endpoint* endpoint, sennit_event* event, double tim
 }
 
 int sennit_event_descriptor(sennit_endpoint* endpoint) {
-  return descriptor_or_failure([&] { return endpoint->endpoint().event_descriptor(); });
+  return guarded_or(-1, [&] { return endpoint->endpoint().event_descriptor(); });
 }
 
 int sennit_statistic(sennit_endpoint* endpoint, const char* name, uint64_t* value) {
+  Statistics statistics;
+  if (const int error = guarded([&] { statistics = endpoint->endpoint().statistics(); })) return error;
   bool found = false;
-  endpoint->endpoint().statistics().for_each([&](std::string_view each, const char* /*help*/, std::uint64_t count) {
+  statistics.for_each([&](std::string_view each, const char* /*help*/, std::uint64_t count) {
     if (each != name) return;
     *value = count;
     found = true;
@@ -94,12 +98,14 @@ int sennit_restarted(sennit_endpoint* endpoint, int peer, const sennit_address* 
 int sennit_remove(sennit_endpoint* endpoint, int peer) { return code_of(endpoint->peers().remove(Peer(peer))); }
 
 int sennit_address_of(sennit_endpoint* endpoint, int peer, sennit_address* address) {
-  const std::optional<Address> found = endpoint->peers().address_of(Peer(peer));
+  std::optional<Address> found;
+  if (const int error = guarded([&] { found = endpoint->peers().address_of(Peer(peer)); })) return error;
   if (!found) return code_of(Errc::unknown_peer);
   *address = to_c(*found);
   return SENNIT_OK;
 }
 
 int sennit_find(sennit_endpoint* endpoint, const sennit_address* address) {
-  return static_cast<int>(endpoint->peers().find(from_c(*address)).value_or(kUnlistedPeer));
+  return static_cast<int>(
+      guarded_or(kUnlistedPeer, [&] { return endpoint->peers().find(from_c(*address)).value_or(kUnlistedPeer); }));
 }

@@ -76,12 +76,11 @@ int guarded(Call call) try {
   return fail(Errc::system, error.what());
 }
 
-/// The descriptor that `open()` returns, or -1 if it throws.
-template <class Open>
-int descriptor_or_failure(Open open) {
-  int descriptor = -1;
-  guarded([&] { descriptor = open(); });
-  return descriptor;
+/// What `call()` returns, or `otherwise` if it throws.
+template <class Value, class Call>
+Value guarded_or(Value otherwise, Call call) {
+  guarded([&] { otherwise = call(); });
+  return otherwise;
 }
 
 inline Address from_c(const sennit_address& address) { return std::bit_cast<Address>(address); }

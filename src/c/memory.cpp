@@ -29,16 +29,22 @@ int sennit_counter_open(sennit_endpoint* endpoint, sennit_counter** counter) {
 }
 
 void sennit_counter_close(sennit_counter* counter) { delete counter; }
-uint64_t sennit_counter_value(sennit_counter* counter) { return counter->counter.value(); }
-uint64_t sennit_counter_errors(sennit_counter* counter) { return counter->counter.errors(); }
-void sennit_counter_add(sennit_counter* counter, uint64_t count) { counter->counter.add(count); }
+uint64_t sennit_counter_value(sennit_counter* counter) {
+  return guarded_or(uint64_t{0}, [&] { return counter->counter.value(); });
+}
+uint64_t sennit_counter_errors(sennit_counter* counter) {
+  return guarded_or(uint64_t{0}, [&] { return counter->counter.errors(); });
+}
+void sennit_counter_add(sennit_counter* counter, uint64_t count) {
+  guarded([&] { counter->counter.add(count); });
+}
 
 int sennit_counter_wait(sennit_counter* counter, uint64_t threshold, double timeout) {
   return code_of(counter->counter.wait(threshold, timeout_from_seconds(timeout)));
 }
 
 int sennit_counter_descriptor(sennit_counter* counter) {
-  return descriptor_or_failure([&] { return counter->counter.descriptor(); });
+  return guarded_or(-1, [&] { return counter->counter.descriptor(); });
 }
 
 int sennit_count_remote_accesses(sennit_endpoint* endpoint, sennit_counter* reads, sennit_counter* writes) {

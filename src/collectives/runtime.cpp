@@ -38,7 +38,7 @@ Runtime::~Runtime() { close(); }
 
 Group Runtime::make_group(Context context, std::vector<Address> members, Rank rank, std::vector<int> job_ranks) {
   auto layout = std::make_shared<const Layout>(std::move(members));
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   Communicator& group = engine_.add_group(context, std::move(layout), rank);
   return Group(std::make_unique<GroupState>(shared_from_this(), group, std::move(job_ranks)));
 }
@@ -65,7 +65,7 @@ void Runtime::close() {
 }
 
 std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collective, CallOptions options) {
-  Lock lock(mutex_);
+  Lock lock = enter();
   std::shared_ptr<Call> call = engine_.start(group, collective, options);
   while (!call->done()) advance(lock, kForever);
   if (call->failure()) wake_waiters();
@@ -73,7 +73,7 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
 }
 
 Request Runtime::start(Communicator& group, const Collective& collective) {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   if (closed_) throw Error(Errc::closed, "the group's job has ended");
   const auto call = std::make_shared<std::weak_ptr<Call>>();
   const auto promise =
@@ -100,7 +100,7 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
 }
 
 void Runtime::flush() {
-  Lock lock(mutex_);
+  Lock lock = enter();
   const Time deadline = now() + (engine_.busy() ? kLingerAfterFailure : kLinger);
   // In slices, since the endpoint may go once the mutex is released.
   while (!closed_ && resources_.endpoint.flush(kStandBy) == Errc::timed_out && now() < deadline) {
@@ -109,25 +109,31 @@ void Runtime::flush() {
 }
 
 void Runtime::abort(Communicator& group) {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   engine_.abort(group);
   wake_waiters();
 }
 
 void Runtime::fail(Communicator& group, const Failure& failure) {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   engine_.fail(group, failure);
   wake_waiters();
 }
 
 std::pair<std::optional<Failure>, std::exception_ptr> Runtime::failure_of(const Communicator& group) {
-  const Lock lock(mutex_);
+  const Lock lock = enter();
   return {group.failure(), group.exception()};
 }
 
 void Runtime::remove(Communicator& group) {
+  if (owner_.inherited()) return;
   const Lock lock(mutex_);
   try_allocating([&] { engine_.remove_group(group); });
+}
+
+Runtime::Lock Runtime::enter() {
+  owner_.check();
+  return Lock(mutex_);
 }
 
 void Runtime::advance(Lock& lock, Duration timeout) {

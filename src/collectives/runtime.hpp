@@ -10,6 +10,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/fork.hpp"
 #include "collectives/endpoint_channel.hpp"
 #include "collectives/engine.hpp"
 #include "sennit/group.hpp"
@@ -51,6 +52,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  /// Takes the lock for a call of the application's. Throws `Error` in a forked child.
+  Lock enter();
   /// Waits for some completions and acts on them, or waits for the thread that is doing so.
   void advance(Lock& lock, Duration timeout);
   void dispatch(std::span<const Completion> completions);
@@ -58,6 +61,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void wake_waiters();
   void run_background();
 
+  const OwningProcess owner_;
   Resources resources_;
   Counter background_counter_;
   EndpointChannel channel_;

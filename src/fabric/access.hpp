@@ -4,6 +4,7 @@
 #include <new>
 #include <utility>
 
+#include "base/fork.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::fabric {
@@ -34,7 +35,7 @@ decltype(auto) setting_up(Step step) {
 
 template <class State, class... Arguments>
 std::shared_ptr<State> make_state(Arguments&&... arguments) {
-  return setting_up([&] { return std::make_shared<State>(std::forward<Arguments>(arguments)...); });
+  return setting_up([&] { return make_process_bound<State>(std::forward<Arguments>(arguments)...); });
 }
 
 }  // namespace sennit::fabric

@@ -90,16 +90,19 @@ Peer AddressVector::insert(const Address& address) {
 }
 
 Status AddressVector::replace(Peer peer, const Address& address) {
+  if (state_->inherited()) return Errc::closed;
   const auto locked = state_->lock();
   return state_->replace(peer, address);
 }
 
 Status AddressVector::restarted(Peer peer, const Address& address) {
+  if (state_->inherited()) return Errc::closed;
   const auto locked = state_->lock();
   return state_->restarted(peer, address);
 }
 
 Status AddressVector::remove(Peer peer) {
+  if (state_->inherited()) return Errc::closed;
   const auto locked = state_->lock();
   return state_->remove(peer);
 }

@@ -44,6 +44,7 @@ std::size_t resume_from(ResumeQueue& queue, Duration timeout) {
 }  // namespace
 
 fabric::Suspension::~Suspension() {
+  if (queue->inherited()) return;
   const auto locked = queue->lock();
   if (!hook.linked()) return;
   (request.ended() ? queue->ready : request.awaiting).remove(*this);
@@ -70,7 +71,7 @@ std::size_t resume_coroutines(Duration timeout) {
   std::vector<std::shared_ptr<ResumeQueue>> queues;
   for (const auto& weak : queues_of_thread) {
     const std::shared_ptr<ResumeQueue> queue = weak.lock();
-    if (!queue) continue;
+    if (!queue || queue->inherited()) continue;
     const auto locked = queue->lock();
     if (queue->suspended != 0) queues.push_back(queue);
   }

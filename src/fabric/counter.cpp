@@ -56,6 +56,7 @@ void Counter::set_errors(std::uint64_t errors) {
 }
 
 Status Counter::wait(std::uint64_t threshold, Duration timeout) {
+  if (state_->inherited()) return Errc::closed;
   fabric::CounterState& counter = *state_;
   const auto locked = counter.lock();
   const auto over = [&, errors_before = counter.errors] {

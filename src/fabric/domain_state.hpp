@@ -35,6 +35,8 @@ class InDomain {
     return handle == nullptr || &Access::state(*handle)->domain() == domain_.get();
   }
   Progress& progress() const { return domain_->progress; }
+  /// Whether this is a forked child of the process that made the domain. Then `lock` throws.
+  bool inherited() const { return progress().inherited(); }
   std::scoped_lock<Progress> lock() const { return std::scoped_lock(progress()); }
 
  private:

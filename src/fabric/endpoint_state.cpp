@@ -31,6 +31,7 @@ void EndpointState::count_remote_accesses(const Counter* reads, const Counter* w
 }
 
 Status EndpointState::flush(Duration timeout) {
+  if (inherited()) return Errc::closed;
   const auto locked = lock();
   if (health() != Errc::ok) return health();
   messaging::Messenger& messenger = stack_->messenger();
@@ -55,6 +56,7 @@ int EndpointState::event_descriptor() {
 }
 
 bool EndpointState::is_open() const {
+  if (inherited()) return false;
   const auto locked = lock();
   return health() == Errc::ok;
 }
@@ -96,6 +98,7 @@ Inspection EndpointState::inspect() {
 }
 
 void EndpointState::abort(Status reason) {
+  if (inherited()) return;
   const auto locked = lock();
   stop(reason);
 }
@@ -107,6 +110,7 @@ void EndpointState::stop(Status reason) {
 }
 
 void EndpointState::end_epoch(Status reason) {
+  if (inherited()) return;
   const auto locked = lock();
   port_.keep_sockets();
   stop(reason);
@@ -116,7 +120,7 @@ std::shared_ptr<EndpointState> EndpointState::successor(const std::shared_ptr<Ad
                                                         const Bindings& bindings, std::uint32_t epoch) {
   if (epoch <= port_.epoch()) throw Error(Errc::invalid_argument, "an endpoint's successor needs a later epoch");
   end_epoch(Errc::revoked);
-  auto next = std::make_shared<EndpointState>(*this, epoch);
+  auto next = make_process_bound<EndpointState>(*this, epoch);
   const auto locked = lock();
   next->port_.take_sockets(port_);
   try {
@@ -129,6 +133,7 @@ std::shared_ptr<EndpointState> EndpointState::successor(const std::shared_ptr<Ad
 }
 
 CloseReport EndpointState::close(Duration linger) {
+  if (inherited()) return {};
   const auto locked = lock();
   if (stack_) return stack_->close(linger);
   closed_unused_ = true;

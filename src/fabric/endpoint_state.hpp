@@ -27,6 +27,9 @@ class EndpointState : public InDomain {
   /// Runs `call(messenger)`, which returns a `Status`, and then sends what that has queued.
   template <class Options, class Call>
   Status post(const Options& options, Call call) {
+    if (inherited()) [[unlikely]] {
+      return Errc::closed;
+    }
     const auto locked = lock();
     if (const Status refusal = refusal_of(options.counter); !refusal.ok()) [[unlikely]] {
       return refusal;

@@ -40,12 +40,17 @@ FabricState::FabricState(Settings settings)
 }
 
 Neighbourhood& FabricState::neighbourhood() {
-  const std::scoped_lock locked(mutex_);
+  const auto locked = lock();
   return neighbourhood_ ? *neighbourhood_ : neighbourhood_.emplace(key_);
 }
 
+std::scoped_lock<std::mutex> FabricState::lock() const {
+  owner_.check();
+  return std::scoped_lock(mutex_);
+}
+
 void FabricState::add_provider(NamedFactory factory) {
-  const std::scoped_lock locked(mutex_);
+  const auto locked = lock();
   if (factory.name == kShmName || std::ranges::count(factories_, factory.name, &NamedFactory::name) != 0) {
     throw Error(Errc::invalid_argument, fmt::format("there is a provider named '{}' already", factory.name));
   }
@@ -56,7 +61,7 @@ void FabricState::add_provider(NamedFactory factory) {
 }
 
 std::vector<NamedFactory> FabricState::factories() const {
-  const std::scoped_lock locked(mutex_);
+  const auto locked = lock();
   return factories_;
 }
 

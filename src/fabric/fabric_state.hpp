@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fork.hpp"
 #include "base/secret.hpp"
 #include "fabric/witness/registration.hpp"
 #include "sennit/fabric.hpp"
@@ -44,10 +45,13 @@ class FabricState {
   std::vector<ProviderInfo> survey() const;
 
  private:
+  /// Throws `Error` in a forked child.
+  std::scoped_lock<std::mutex> lock() const;
   std::vector<NamedFactory> factories() const;
   bool wants(std::string_view name) const;
   ProviderInfo judge(std::string name, std::optional<std::string> obstacle) const;
 
+  const OwningProcess owner_;
   const Settings settings_;
   const std::vector<std::string> wanted_;
   const Secret key_;

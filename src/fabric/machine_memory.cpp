@@ -1,5 +1,6 @@
 #include "fabric/machine_memory.hpp"
 
+#include <sys/mman.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -8,6 +9,7 @@
 #include <atomic>
 #include <vector>
 
+#include "base/fork.hpp"
 #include "base/random.hpp"
 
 namespace sennit::fabric {
@@ -80,8 +82,10 @@ MachineMemory::MachineMemory(std::uint64_t topic, std::size_t words) : words_(wo
   const std::uint64_t network = namespace_of("/proc/thread-self/ns/net"), clock = namespace_of("/proc/self/ns/time");
   if (network == 0) return;  // Without /proc, nothing shows that the others keep the same time.
   const std::uint64_t name = mix(mix(topic + network) + clock) | 1ULL << 63;
+  const ForksHeldOff held_off;
   segment_ = find(name, size_for(name, words));
   if (segment_ == nullptr) segment_ = create(name, size_for(name, words));
+  if (segment_ != nullptr) madvise(segment_, size_for(name, words), MADV_DONTFORK);
 }
 
 MachineMemory::~MachineMemory() {

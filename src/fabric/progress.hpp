@@ -15,6 +15,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/fork.hpp"
 #include "base/intrusive_list.hpp"
 #include "fabric/biased_lock.hpp"
 #include "fabric/handoff_timer.hpp"
@@ -51,7 +52,11 @@ class Progress {
   explicit Progress(SideTask side_task);
   ~Progress();
 
-  void lock() { lock_.lock(); }
+  /// Throws `Error` in a forked child, where the lock may be held by a thread that does not exist.
+  void lock() {
+    owner_.check();
+    lock_.lock();
+  }
   void unlock() {
     if (leader_ != nullptr || !followers_.empty()) [[unlikely]] {
       wake_waiters();
@@ -59,6 +64,7 @@ class Progress {
     lock_.unlock();
   }
 
+  bool inherited() const { return owner_.inherited(); }
   TransportPoller& poller() { return poller_; }
 
   /// Before a post. The transports' clock stands still while everyone sleeps, and operations take their ages from it.
@@ -104,6 +110,7 @@ class Progress {
   void run_progress_thread(const SideTask& side_task);
   bool take_over(PollList& watched);
 
+  const OwningProcess owner_;
   BiasedLock lock_;
   TransportPoller poller_;
   HandoffTimer handoff_;

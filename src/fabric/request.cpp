@@ -15,6 +15,12 @@ namespace {
 
 Duration time_until(Time deadline) { return deadline == kNever ? kForever : std::max(deadline - now(), Duration{}); }
 
+Completion pending_as(const RequestState& state, Errc code) {
+  Completion pending = state.completion;
+  pending.status = {code, Outcome::may_have_happened};
+  return pending;
+}
+
 }  // namespace
 
 void RequestState::finish(const Completion& result) {
@@ -41,6 +47,7 @@ Request::~Request() {
 
 bool Request::test() {
   if (!state_ || state_->ended()) return true;
+  if (state_->inherited()) return true;  // `wait` says why.
   if (state_->advance) {
     state_->advance(Duration::zero());
     return state_->ended();
@@ -52,6 +59,7 @@ bool Request::test() {
 
 Completion Request::wait(Duration timeout) {
   if (!state_) return {};
+  if (state_->inherited() && !state_->ended()) return pending_as(*state_, Errc::closed);
   if (state_->advance) {
     const Time deadline = deadline_after(now(), timeout);
     for (bool in_time = true; in_time && !state_->ended(); in_time = now() < deadline)
@@ -62,9 +70,7 @@ Completion Request::wait(Duration timeout) {
   const auto locked = state_->lock();
   const auto ended = [this] { return state_->ended(); };
   if (ended() || state_->progress().wait(ended, timeout)) return state_->completion;
-  Completion pending = state_->completion;
-  pending.status = {Errc::timed_out, Outcome::may_have_happened};
-  return pending;
+  return pending_as(*state_, Errc::timed_out);
 }
 
 bool Request::cancel() {
@@ -126,7 +132,7 @@ RequestPromise::RequestPromise(Domain& domain, std::function<void(Duration)> adv
 }
 
 RequestPromise::~RequestPromise() {
-  if (state_) complete({.status = {Errc::canceled, Outcome::may_have_happened}});
+  if (state_ && !state_->inherited()) complete({.status = {Errc::canceled, Outcome::may_have_happened}});
 }
 
 Request RequestPromise::request() const { return fabric::make_request(state_); }

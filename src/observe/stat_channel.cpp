@@ -61,9 +61,7 @@ std::string visit(const fs::path& report_link, const fs::path& request_link, Tim
     }
     if (write(request_pipe.get(), "?", 1) < 0 && errno != EAGAIN) throw_system_error("ring " + request_path.string());
   }
-  throw Error(Errc::timed_out,
-              "the process does not answer: it has ended, or is stopped (see `ps -o stat`), or is a "
-              "forked child that only inherited its parent's endpoints");
+  throw Error(Errc::timed_out, "the process does not answer: it has ended, or is stopped (see `ps -o stat`)");
 }
 
 }  // namespace
@@ -74,8 +72,8 @@ StatChannel::StatChannel() {
   request_pipe_ = FileDescriptor(ends[0]);
   request_pipe_writer_ = FileDescriptor(ends[1]);
   fcntl(request_pipe_.get(), F_SETPIPE_SZ, kPipeBytes);
-  report_file_ =
-      FileDescriptor(memfd_create(fmt::format("{}{}", kReportName, request_pipe_.get()).c_str(), MFD_CLOEXEC));
+  const std::string name = fmt::format("{}{}", kReportName, request_pipe_.get());
+  report_file_ = FileDescriptor::not_inherited([&] { return memfd_create(name.c_str(), MFD_CLOEXEC); });
   fchmod(report_file_.get(), S_IRUSR);
 }
 

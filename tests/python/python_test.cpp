@@ -39,6 +39,10 @@ TEST(Python, AForkedChildLeavesItsParentsJobAlone) {
   }
 }
 
+TEST(Python, AJobWithForkedWorkersSurvivesACrash) {
+  expect_all_ok(python("-n 3 --restart 1", "tests/python/workers.py"), 3);
+}
+
 TEST(Python, CollectivesOnArrays) {
   const ShellResult result = python("-n 5", "tests/python/collectives.py");
   EXPECT_EQ(result.status, 0) << result;

@@ -21,7 +21,7 @@ std::optional<std::uint64_t> Neighbourhood::last_words_at(const Address& address
 
 Registration::Registration(Neighbourhood& neighbourhood, const Address& address, std::uint64_t incarnation,
                            bool expected)
-    : neighbourhood_(neighbourhood), expected_(expected), process_(getpid()) {
+    : neighbourhood_(neighbourhood), expected_(expected) {
   EndpointTable& table = neighbourhood_.table();
   while (const auto predecessor = table.find(address)) table.remove(*predecessor);
   entry_ = table.add(address, incarnation);
@@ -29,7 +29,7 @@ Registration::Registration(Neighbourhood& neighbourhood, const Address& address,
 
 // The peers of an endpoint that closes hear of that from the endpoint itself, but not its last words.
 Registration::~Registration() {
-  if (!entry_ || process_ != getpid()) return;
+  if (!entry_) return;
   if (has_last_words_) {
     neighbourhood_.sweep_now();
   } else if (expected_) {

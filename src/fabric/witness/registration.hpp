@@ -1,8 +1,6 @@
 // An endpoint's dealings with the witnesses of its machine.
 #pragma once
 
-#include <sys/types.h>
-
 #include "fabric/witness/witness.hpp"
 
 namespace sennit::fabric {
@@ -44,7 +42,6 @@ class Registration {
  private:
   Neighbourhood& neighbourhood_;
   const bool expected_;
-  const pid_t process_;
   std::optional<EndpointTable::Entry> entry_;
   bool has_last_words_ = false;
 };

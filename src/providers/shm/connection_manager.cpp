@@ -122,8 +122,7 @@ bool ConnectionManager::listen(Time now) {
 void ConnectionManager::accept_connections(Time now) {
   for (int i = 0; i < kEventsAtOnce; ++i) {
     const bool has_room = make_room_for_incoming(now) && !background_close_is_backlogged();
-    UntrustedSocket socket(
-        FileDescriptor(has_room ? accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC) : -1));
+    UntrustedSocket socket = has_room ? accept_local_socket(listener_) : UntrustedSocket(FileDescriptor());
     if (!socket) {
       if (has_room && errno == EAGAIN) return;
       mute_listener(true);
@@ -204,7 +203,7 @@ void ConnectionManager::finish_handshake(Connection& connection, Time now) {
 }
 
 void ConnectionManager::close(Connection& connection) {
-  // A forked child may hold the socket too, and then closing it would not take it out of the event set.
+  // A child that is just starting may hold the socket too, and then closing it would not take it out of the event set.
   set_events(events_, EPOLL_CTL_DEL, connection.handshake.socket(), 0);
   (connection.server ? outgoing_ : incoming_).erase(by_socket_.extract(connection.handshake.socket().get()).mapped());
 }

@@ -45,7 +45,10 @@ Handshake::Step Handshake::advance() {
   if (arrival != Arrival::message) return arrival == Arrival::broken ? Step::broken : Step::waiting;
   // One of us has yet to hear of a recovery. The client tries again, until it is let in or its own epoch ends.
   const bool is_hello = message.version == kVersion && message.kind == Kind::hello;
-  if (is_hello && message.epoch != static_cast<std::uint16_t>(self_.epoch)) return Step::broken;
+  if (is_hello && message.epoch != static_cast<std::uint16_t>(self_.epoch)) {
+    if (!has_files) recv(socket_.get(), nullptr, 0, 0);  // Or closing the connection would take a thread.
+    return Step::broken;
+  }
   if (message.version != kVersion || message.kind != expected_ ||
       !same_signature(message.signature, signature_of(message)) || !sender_matches(message)) {
     // Unsigned and empty: a process without the key gets nothing to guess the key against.

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <cerrno>
 #include <cstring>
 #include <fstream>
@@ -20,6 +21,17 @@ constexpr std::size_t kMostFilesPassed = 253;  // The kernel's limit. It would c
 /// One message, with room for its descriptors.
 struct Envelope {
   Envelope(void* data, std::size_t size) : content{data, size} {}
+
+  /// As `recvmsg`. The descriptors that came with the message fill the start of `files`, which must all be empty.
+  ssize_t receive(const FileDescriptor& socket, std::span<FileDescriptor, kMostFilesPassed> files) {
+    const ForksHeldOff held_off;
+    const ssize_t size = recvmsg(socket.get(), &header, MSG_CMSG_CLOEXEC);
+    const cmsghdr* rights = size < 0 ? nullptr : CMSG_FIRSTHDR(&header);
+    if (rights == nullptr || rights->cmsg_level != SOL_SOCKET || rights->cmsg_type != SCM_RIGHTS) return size;
+    for (std::size_t i = 0; i < files.size() && CMSG_LEN(i * sizeof(int)) < rights->cmsg_len; ++i)
+      files[i] = {load<int>(CMSG_DATA(rights) + i * sizeof(int)), held_off};
+    return size;
+  }
 
   iovec content;
   alignas(cmsghdr) std::byte control[CMSG_SPACE(kMostFilesPassed * sizeof(int))]{};
@@ -48,7 +60,7 @@ bool is_listener(const FileDescriptor& socket) {
 /// Returns whether none is left.
 bool drop_waiting_connections(const FileDescriptor& listener) {
   while (!background_close_is_backlogged()) {
-    const UntrustedSocket waiting(FileDescriptor(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC)));
+    const UntrustedSocket waiting = accept_local_socket(listener);
     if (!waiting) return errno == EAGAIN;
   }
   return false;
@@ -82,7 +94,7 @@ Secret marker_key(const Secret& job_key) {
 }
 
 FileDescriptor open_local_socket(int type) {
-  return FileDescriptor(socket(AF_UNIX, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  return FileDescriptor::not_inherited([&] { return socket(AF_UNIX, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
 }
 
 FileDescriptor bind_local_socket(int type, const SocketName& name) {
@@ -101,7 +113,7 @@ void allow_files(const FileDescriptor& socket, bool allowed) { set_option(socket
 
 UntrustedSocket::~UntrustedSocket() {
   if (!*this) return;
-  // Nothing more can arrive after this. It also tells the other end, even if a forked child still holds the socket.
+  // Nothing more can arrive after this. It also tells the other end, even if a new child still holds the socket.
   shutdown(get(), SHUT_RDWR);
   const bool empty = is_listener(*this) ? drop_waiting_connections(*this) : !has_unread_messages(*this);
   if (!empty) close_in_background(std::move(*this));
@@ -116,6 +128,11 @@ UntrustedSocket connect_local_socket(const SocketName& name) {
   if (socket) allow_files(socket, false);
   if (socket && connect(socket.get(), name.get(), name.size()) != 0) socket = {};
   return UntrustedSocket(std::move(socket));
+}
+
+UntrustedSocket accept_local_socket(const FileDescriptor& listener) {
+  return UntrustedSocket(FileDescriptor::not_inherited(
+      [&] { return accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); }));
 }
 
 std::optional<ucred> other_end(const FileDescriptor& socket) {
@@ -148,17 +165,15 @@ Arrival peek_message(const FileDescriptor& socket, Bytes message, bool& has_file
 
 Arrival receive_with_files(const FileDescriptor& socket, Bytes message, std::vector<FileDescriptor>& files) {
   Envelope envelope(message.data(), message.size());
-  const ssize_t size = recvmsg(socket.get(), &envelope.header, MSG_CMSG_CLOEXEC);
+  std::array<FileDescriptor, kMostFilesPassed> passed;
+  const ssize_t size = envelope.receive(socket, passed);
   if (size < 0) return errno == EAGAIN || errno == EINTR ? Arrival::nothing_yet : Arrival::broken;
-  const cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
-  if (rights != nullptr && rights->cmsg_level == SOL_SOCKET && rights->cmsg_type == SCM_RIGHTS) {
-    for (std::size_t at = 0; CMSG_LEN(at) < rights->cmsg_len; at += sizeof(int)) {
-      FileDescriptor file(load<int>(CMSG_DATA(rights) + at));
-      if (fcntl(file.get(), F_GET_SEALS) >= 0) {
-        files.push_back(std::move(file));
-      } else {
-        close_in_background(std::move(file));
-      }
+  for (FileDescriptor& file : passed) {
+    if (!file) break;
+    if (fcntl(file.get(), F_GET_SEALS) >= 0) {
+      files.push_back(std::move(file));
+    } else {
+      close_in_background(std::move(file));
     }
   }
   const bool cut = (envelope.header.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0;

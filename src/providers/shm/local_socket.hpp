@@ -67,6 +67,8 @@ class UntrustedSocket : public FileDescriptor {
 
 /// A non-blocking connection that takes no descriptors. Empty on failure, with `errno` set.
 UntrustedSocket connect_local_socket(const SocketName& name);
+/// Non-blocking. Empty on failure, with `errno` set.
+UntrustedSocket accept_local_socket(const FileDescriptor& listener);
 
 /// Sends one message with descriptors. Returns whether it went.
 bool send_with_files(const FileDescriptor& socket, ConstBytes message, std::span<const int> files);

@@ -31,7 +31,9 @@ Segment Segment::create(std::size_t size, Access others, FileDescriptor& file) {
   if (rlimit most{}; getrlimit(RLIMIT_FSIZE, &most) == 0 && most.rlim_cur < size) {
     throw Error(Errc::out_of_resources, "cannot create shared memory: raise `ulimit -f`");
   }
-  file = own_or_throw(memfd_create("sennit", MFD_CLOEXEC | MFD_ALLOW_SEALING), "create shared memory");
+  file = own_or_throw(
+      FileDescriptor::not_inherited([] { return memfd_create("sennit", MFD_CLOEXEC | MFD_ALLOW_SEALING); }),
+      "create shared memory");
   if (ftruncate(file.get(), static_cast<off_t>(size)) != 0) throw_system_error("size shared memory");
   Segment segment(file, size, Access::read_write);
   const int seals = kFixedSize | (others == Access::read_only ? F_SEAL_FUTURE_WRITE : 0);
@@ -46,8 +48,10 @@ Segment Segment::map(const FileDescriptor& file, std::size_t size, Access access
 
 Segment::Segment(const FileDescriptor& file, std::size_t size, Access access) : size_(size) {
   const int rights = PROT_READ | (access == Access::read_write ? PROT_WRITE : 0);
+  const ForksHeldOff held_off;
   data_ = mmap(nullptr, size, rights, MAP_SHARED, file.get(), 0);
   if (data_ == MAP_FAILED) throw_system_error("map shared memory");
+  madvise(data_, size, MADV_DONTFORK);
 }
 
 Segment::~Segment() {

@@ -53,9 +53,11 @@ bool set_option(int descriptor, int level, int name, int value) {
 }
 
 /// Its packets are ECN-capable, so that a switch may mark them where it would have dropped them.
-int open_socket(const Address& local) {
-  const int descriptor = ::socket(family_of(local), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) return descriptor;
+FileDescriptor open_socket(const Address& local) {
+  FileDescriptor socket = FileDescriptor::not_inherited(
+      [&] { return ::socket(family_of(local), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
+  if (!socket) return socket;
+  const int descriptor = socket.get();
   if (local.is_ipv4()) {
     set_option(descriptor, IPPROTO_IP, IP_TOS, IPTOS_ECN_ECT0);
     set_option(descriptor, IPPROTO_IP, IP_RECVTOS, 1);
@@ -63,7 +65,7 @@ int open_socket(const Address& local) {
     set_option(descriptor, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_ECN_ECT0);
     set_option(descriptor, IPPROTO_IPV6, IPV6_RECVTCLASS, 1);
   }
-  return descriptor;
+  return socket;
 }
 
 bool forbid_fragments(int descriptor, const Address& local) {
@@ -150,7 +152,7 @@ FileDescriptor Socket::open_flow() const {
 
 std::optional<std::size_t> Socket::path_packet_bytes(const Address& to) const {
   // Only a connected socket can be asked.
-  const FileDescriptor probe(::socket(family_of(to), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const FileDescriptor probe = open_socket(to);
   const SocketAddress remote = SocketAddress::from(to);
   if (!probe || ::connect(probe.get(), &remote.generic, remote.size()) != 0) return std::nullopt;
   const std::size_t mtu =

@@ -23,7 +23,8 @@ bool bind_to(int socket, const Address& address) {
 }
 
 FileDescriptor open_unbound(bool ipv4) {
-  FileDescriptor socket(::socket(ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  FileDescriptor socket = FileDescriptor::not_inherited(
+      [&] { return ::socket(ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
   const int fd = socket.get();
   const bool tells_destination =
       ipv4 ? set_option(fd, IPPROTO_IP, IP_PKTINFO)
@@ -97,7 +98,7 @@ FileDescriptor lock_address(const Address& address) {
   const std::string text = "sennit-bind-" + address.to_string();
   sockaddr_un name{.sun_family = AF_UNIX};
   std::ranges::copy(text, &name.sun_path[1]);  // In the abstract namespace, so that it ends with its holder.
-  FileDescriptor lock(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  FileDescriptor lock = FileDescriptor::not_inherited([] { return ::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0); });
   const bool locked = ::bind(lock.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
   return locked ? std::move(lock) : FileDescriptor();
 }

@@ -141,6 +141,20 @@ TEST_P(Incarnations, APeerThatExitsWithoutClosingStillDeliversAndAcknowledges) {
   EXPECT_THAT(got, testing::Each('x'));
 }
 
+TEST_P(Incarnations, AForkedChildIsRefusedAndMayCloseWhatItInherited) {
+  std::optional<Client> client(std::in_place);
+  const Client other;
+  const fi_addr_t peer = client->insert(other.name());
+  for (int i = 0; i < 2; ++i) must(fi_recv(other.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+  send_and_wait(*client, peer);
+  Process([&](const Channel&) {
+    alarm(10);
+    EXPECT_EQ(fi_send(client->ep(), nullptr, 0, nullptr, peer, nullptr), -FI_EOPBADSTATE);
+    client.reset();
+  }).join();
+  send_and_wait(*client, peer);
+}
+
 TEST_P(Incarnations, AnExitHandlerCanStillCommunicate) {
   Process other([](const Channel& parent) {
     static const Client* leaving = nullptr;
