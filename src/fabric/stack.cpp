@@ -21,7 +21,7 @@ constexpr Duration kLongestLinger = 9700ms;
 Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindings& bindings)
     : port_(port),
       peers_(std::move(peers)),
-      observer_(port.settings()),
+      observer_(port.settings(), port.address(), [this](PeerIndex peer) { return name_of(peer); }),
       reporter_(*peers_, bindings, Log(port.settings())),
       messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
       router_(messenger_, peers_->table(), port.address(), observer_) {
@@ -186,8 +186,7 @@ void Stack::stop(Status cause) {
   if (cause != Errc::closed) reporter_.blame(cause);
   report_ = messenger_.abandon();
   report_.unconfirmed_peers = unconfirmed;
-  if (const observe::Trace* trace = observer_.trace())
-    trace->write(port_.address(), [this](PeerIndex peer) { return name_of(peer); });
+  if (const observe::Trace* trace = observer_.trace()) trace->write();
 }
 
 }  // namespace sennit::fabric

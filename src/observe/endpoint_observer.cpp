@@ -19,7 +19,7 @@ void EndpointObserver::noticed(TraceEvent event, PeerIndex peer, std::uint64_t d
     count_up(histories_[peer].retransmissions);
   } else if (event == TraceEvent::probe) {
     count_up(histories_[peer].probes);
-  } else if (event == TraceEvent::session_ended && reason != Errc::closed && reason != Errc::peer_closed) {
+  } else if (event == TraceEvent::session_ended && is_failure(reason)) {
     count_up(histories_[peer].sessions_failed);
     histories_[peer].last_failure = reason;
   } else if (History* history = histories_.find(peer); history != nullptr && event == TraceEvent::session_opened) {

@@ -19,8 +19,8 @@ struct History {
 /// settings ask for one.
 class EndpointObserver final : public TraceEventObserver {
  public:
-  explicit EndpointObserver(const Settings& settings) {
-    if (!settings.trace.empty()) trace_.emplace(settings.trace);
+  EndpointObserver(const Settings& settings, const Address& self, Trace::PeerNamer name_peer) {
+    if (!settings.trace.empty()) trace_.emplace(settings.trace, self, std::move(name_peer));
   }
 
   void noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept override;

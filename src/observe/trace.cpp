@@ -16,7 +16,8 @@ constexpr std::string_view kClosing = "\n],\"otherData\":{\"writer\":\"sennit\"}
 constexpr std::size_t kWriteBytes = 64 << 10;
 
 constexpr const char* kEventNames[] = {"gap",           "retransmission", "probe",         "cwnd reduction",
-                                       "MTU reduction", "session opened", "session ended", "rerouted"};
+                                       "MTU reduction", "session opened", "session ended", "rerouted",
+                                       "grant",         "read late"};
 
 /// Holds the file's lock, and adds to its list of events.
 class Appender {
@@ -58,10 +59,20 @@ FileDescriptor open_private(const std::string& path) {
   return file;
 }
 
+std::string detail_of(TraceEvent event, std::uint64_t detail) {
+  if (event == TraceEvent::session_ended) return fmt::format(R"(,"reason":"{}")", name(Errc(detail)));
+  if (event == TraceEvent::read_late) return fmt::format(R"(,"us":{})", detail / 1000);
+  return detail != 0 ? fmt::format(R"(,"bytes":{})", detail) : "";
+}
+
 }  // namespace
 
-Trace::Trace(const std::string& path)
+Trace::Trace(const std::string& path, const Address& self, PeerNamer name_peer)
     : file_(open_private(path)),
+      title_(fmt::format("{} (process {})", self.to_string(), getpid())),
+      // To the viewer each endpoint is a process. Real ids would not do: they repeat across machines.
+      place_(fmt::format(R"("pid":{0},"tid":{0})", 1 + std::hash<std::string>{}(title_) % 0x7ffffffe)),
+      name_peer_(std::move(name_peer)),
       to_wall_clock_(std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch()) {
   if (!Appender(file_.get()).holds_trace()) {
     throw Error(Errc::bad_setting, fmt::format("SENNIT_TRACE={}: the file is not a trace; name another", path));
@@ -75,7 +86,26 @@ void Trace::add(const Entry& entry) {
 }
 
 void Trace::noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept {
-  add({.begin = now(), .amount = detail, .peer = peer, .is_event = true, .event = event});
+  const Entry entry{.begin = now(), .amount = detail, .peer = peer, .is_event = true, .event = event};
+  if (event == TraceEvent::read_late && continues_backlog(peer, entry.begin - Duration(detail))) return;
+  // A launcher often kills the job soon after its first failure, and then nothing else is written.
+  if (event == TraceEvent::session_ended && is_failure(Errc(detail)) && write_at_once(entry)) return;
+  add(entry);
+}
+
+bool Trace::continues_backlog(PeerIndex peer, Time arrived) const {
+  if (added_ == 0) return false;
+  const Entry& last = ring_[(added_ - 1) % kMostEntries];
+  return last.event == TraceEvent::read_late && last.peer == peer && arrived <= last.begin;
+}
+
+bool Trace::write_at_once(const Entry& entry) const noexcept try {
+  const std::string events = heading() + ",\n" + events_of(entry, 0);
+  if (flock(file_.get(), LOCK_EX | LOCK_NB) != 0) return false;
+  Appender(file_.get()).add(events);
+  return true;
+} catch (const std::exception&) {
+  return false;
 }
 
 void Trace::began(OperationSlot operation) noexcept try {
@@ -104,20 +134,22 @@ std::string Trace::timestamp(Time time) const {
   return fmt::format("{}.{:03}", nanoseconds / 1000, nanoseconds % 1000);
 }
 
-std::string Trace::events_of(const Entry& entry, std::uint64_t id, const std::string& place,
-                             const std::string& peer) const {
+std::string Trace::heading() const {
+  return fmt::format(R"({{"ph":"M","name":"process_name",{},"args":{{"name":"{}","entries_left_out":{}}}}})", place_,
+                     title_, added_ - ring_.size());
+}
+
+std::string Trace::events_of(const Entry& entry, std::uint64_t id) const {
+  const std::string peer = name_peer_(entry.peer);
   if (entry.is_event) {
-    const std::string detail = entry.event == TraceEvent::session_ended
-                                   ? fmt::format(R"(,"reason":"{}")", name(Errc(entry.amount)))
-                               : entry.amount != 0 ? fmt::format(R"(,"bytes":{})", entry.amount)
-                                                   : "";
+    const std::string detail = detail_of(entry.event, entry.amount);
     return fmt::format(R"({{"ph":"i","s":"t","cat":"event","name":"{}",{},"ts":{},"args":{{"peer":"{}"{}}}}})",
-                       kEventNames[int(entry.event)], place, timestamp(entry.begin), peer, detail);
+                       kEventNames[int(entry.event)], place_, timestamp(entry.begin), peer, detail);
   }
   // Operations overlap without nesting, which only the format's asynchronous slices may do.
   const std::string_view phrase = phrase_of(entry.operation);
   const std::string slice = fmt::format(R"("cat":"operation","name":"{}","id2":{{"local":"{:#x}"}},{})",
-                                        phrase.substr(0, phrase.find(' ')), id, place);
+                                        phrase.substr(0, phrase.find(' ')), id, place_);
   return fmt::format(R"({{"ph":"b",{0},"ts":{1},"args":{{"peer":"{3}","tag":"{4:#x}","bytes":{5},"status":"{6}"}}}},)"
                      "\n"
                      R"({{"ph":"e",{0},"ts":{2}}})",
@@ -125,17 +157,11 @@ std::string Trace::events_of(const Entry& entry, std::uint64_t id, const std::st
                      name(entry.status));
 }
 
-void Trace::write(const Address& self, const std::function<std::string(PeerIndex)>& name_peer) const noexcept try {
-  // To the viewer each endpoint is a process. Real ids would not do: they repeat across machines.
-  const std::string title = fmt::format("{} (process {})", self.to_string(), getpid());
-  const std::string place = fmt::format(R"("pid":{0},"tid":{0})", 1 + std::hash<std::string>{}(title) % 0x7ffffffe);
-  const std::uint64_t first = added_ - ring_.size();
-  std::string events = fmt::format(
-      R"({{"ph":"M","name":"process_name",{},"args":{{"name":"{}","entries_left_out":{}}}}})", place, title, first);
-  for (std::uint64_t id = first; id < added_; ++id) {
+void Trace::write() const noexcept try {
+  std::string events = heading();
+  for (std::uint64_t id = added_ - ring_.size(); id < added_; ++id) {
     if (events.size() >= kWriteBytes) Appender(file_.get()).add(std::exchange(events, {}));
-    const Entry& entry = ring_[id % kMostEntries];
-    events += (events.empty() ? "" : ",\n") + events_of(entry, id, place, name_peer(entry.peer));
+    events += (events.empty() ? "" : ",\n") + events_of(ring_[id % kMostEntries], id);
   }
   Appender(file_.get()).add(events);
 } catch (const std::exception& error) {

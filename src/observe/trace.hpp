@@ -11,21 +11,26 @@
 
 namespace sennit::observe {
 
+/// Whether a session that ends for this reason has failed, and was not closed by either side.
+inline bool is_failure(Errc reason) { return reason != Errc::closed && reason != Errc::peer_closed; }
+
 /// One endpoint's latest operations and events, in a ring, and in the end in a file that Perfetto opens. Many
 /// endpoints and processes may share the file: each adds its part under a lock, and leaves valid JSON.
 class Trace final : public TraceEventObserver, public OperationObserver {
  public:
   static constexpr std::size_t kMostEntries = 1 << 16;
 
+  using PeerNamer = std::function<std::string(PeerIndex)>;
+
   /// Throws `Error` if the file cannot be written, or holds something else than a trace.
-  explicit Trace(const std::string& path);
+  Trace(const std::string& path, const Address& self, PeerNamer name_peer);
 
   void noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept override;
   void began(OperationSlot operation) noexcept override;
   void ended(OperationSlot operation, const Completion& completion, PeerIndex peer) noexcept override;
 
   /// Adds the ring to the file. A failure is reported on standard error: nobody else is left to tell.
-  void write(const Address& self, const std::function<std::string(PeerIndex)>& name_peer) const noexcept;
+  void write() const noexcept;
 
  private:
   struct Entry {
@@ -40,10 +45,18 @@ class Trace final : public TraceEventObserver, public OperationObserver {
   };
 
   void add(const Entry& entry);
-  std::string events_of(const Entry& entry, std::uint64_t id, const std::string& place, const std::string& peer) const;
+  /// Whether the last entry says that this peer's packets lay unread, and so covers those that are read with them.
+  bool continues_backlog(PeerIndex peer, Time arrived) const;
+  /// Returns false if another process is writing.
+  bool write_at_once(const Entry& entry) const noexcept;
+  std::string heading() const;
+  std::string events_of(const Entry& entry, std::uint64_t id) const;
   std::string timestamp(Time time) const;
 
   FileDescriptor file_;
+  std::string title_;
+  std::string place_;  ///< The fields that tell the viewer whose an event is.
+  PeerNamer name_peer_;
   Duration to_wall_clock_;  ///< So that the traces of several machines line up.
   std::vector<Entry> ring_;
   std::uint64_t added_ = 0;

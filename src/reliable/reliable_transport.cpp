@@ -183,6 +183,9 @@ class ReliableTransport final : public Transport {
           continue;
         }
         if (peer) input.emplace(shared_, active_sessions_, *peer, range_storage_, arrived, now);
+        if (peer && now - arrived > kFarBehind && shared_.options.observer != nullptr) [[unlikely]] {
+          shared_.options.observer->noticed(TraceEvent::read_late, *peer, (now - arrived).count());
+        }
       }
       if (input) {
         if (arrival.ecn_marked) input->saw_ecn_mark();

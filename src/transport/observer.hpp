@@ -18,6 +18,8 @@ enum class TraceEvent : std::uint8_t {
   session_opened,  ///< 0.
   session_ended,   ///< An `Errc`.
   rerouted,        ///< 0. Its path has changed.
+  grant,           ///< 0. It has been given the credit that it asked for.
+  read_late,       ///< For how many nanoseconds a packet of the peer's lay here before we read it.
 };
 
 /// Names an operation between its beginning and its end. Slots are small numbers, and are used again.

@@ -82,6 +82,7 @@ void TxScheduler::issue_grants(Time now) {
     active.in.acks.schedule(AckUrgency::now, now);
     shared_.ready_list.mark_ready(active);
     ++shared_.statistics.grants;
+    shared_.trace(TraceEvent::grant, active);
   }
 }
 
