@@ -62,6 +62,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [requests.md](requests.md): handles that cost the queue nothing, and buffers that are gone.
 - [python.md](python.md): one queue under many threads and event loops.
 - [observing.md](observing.md): looking into a running process.
+- [explaining.md](explaining.md): finding the critical path of a large job, and what it showed on 250 machines.
 - [packaging.md](packaging.md): versions that name each other, a wheel without an index, and proof that MPI used the plug-in.
 
 ## What testing found

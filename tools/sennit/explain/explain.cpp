@@ -25,6 +25,8 @@ std::string time_text(Micros time) {
 
 Micros duration_of(Hops hops) { return hops.back().operation->end - hops.front().begin; }
 
+bool matters(Micros part, Hops whole) { return 100 * part >= duration_of(whole); }
+
 /// The largest sums of the pieces' durations, by `name_of(piece)`.
 template <class Name>
 std::string largest_sums(Hops hops, std::size_t most, Name name_of) {
@@ -36,7 +38,7 @@ std::string largest_sums(Hops hops, std::size_t most, Name name_of) {
   std::ranges::sort(sorted, std::greater{}, [](const auto& sum) { return sum.second; });
   std::string text;
   for (const auto& [name, sum] : std::span(sorted).first(std::min(most, sorted.size()))) {
-    if (100 * sum >= duration_of(hops)) text += fmt::format("{}{} {}", text.empty() ? "" : ", ", name, time_text(sum));
+    if (matters(sum, hops)) text += fmt::format("{}{} {}", text.empty() ? "" : ", ", name, time_text(sum));
   }
   return text;
 }
@@ -47,6 +49,7 @@ class Explanation {
 
   void print_failures() const {
     std::vector<TracedFailure> failures = trace_.failures;
+    std::erase_if(failures, [this](const TracedFailure& failure) { return peer_started_later(failure); });
     std::ranges::sort(failures, {}, &TracedFailure::at);
     if (failures.empty()) return fmt::print("Nobody gave up a peer.\n");
     fmt::print("Sessions that failed: {}. The first:\n", failures.size());
@@ -76,6 +79,14 @@ class Explanation {
 
  private:
   std::string name(EndpointId endpoint) const { return trace_.process_of(endpoint).name(); }
+  /// Whether the failure is of an attempt at the first session with a peer, which a later attempt opened.
+  bool peer_started_later(const TracedFailure& failure) const {
+    const std::vector<TracedEvent>& events = trace_.endpoints[failure.self].events;
+    const auto first_session = std::ranges::find_if(events, [&](const TracedEvent& event) {
+      return event.peer == failure.peer && event.kind == TracedEvent::Kind::session_opened;
+    });
+    return first_session != events.end() && first_session->at > failure.at;
+  }
   std::size_t process_of(const Hop& hop) const { return trace_.endpoints[hop.operation->self].process; }
   bool arrives_at(std::size_t hop) const { return hop == 0 || process_of(path_[hop]) != process_of(path_[hop - 1]); }
 
@@ -108,7 +119,9 @@ class Explanation {
 
   void print_longest_hops(Hops step) const {
     std::vector<const Hop*> hops;
-    for (const Hop& hop : step) hops.push_back(&hop);
+    for (const Hop& hop : step) {
+      if (matters(hop.duration(), step)) hops.push_back(&hop);
+    }
     std::ranges::stable_sort(hops, std::greater{}, &Hop::duration);
     hops.resize(std::min(kMostListed, hops.size()));
     std::ranges::sort(hops);
