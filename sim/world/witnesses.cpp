@@ -3,6 +3,9 @@
 namespace sennit::sim {
 namespace {
 
+using fabric::Witness;
+
+// From an exit until the launcher has seen it.
 constexpr Duration kSweepDelay = std::chrono::milliseconds(20);
 
 }  // namespace
@@ -32,7 +35,12 @@ void Witnesses::closed(Node node, bool in_order) {
   Entry& entry = entries_[node];
   entry.closed = true;
   if (in_order && entry.notice.last_words == 0) entry.peers.clear();
-  if (scheduler_.time_of(*this) == kNever) scheduler_.schedule(*this, scheduler_.now() + kSweepDelay);
+  sweep_within(kSweepDelay);
+}
+
+void Witnesses::sweep_within(Duration delay) {
+  const Time due = scheduler_.now() + delay;
+  if (due < scheduler_.time_of(*this)) scheduler_.schedule(*this, due);
 }
 
 void Witnesses::suspect(Node node, std::uint64_t incarnation) {
@@ -47,14 +55,15 @@ void Witnesses::forget(std::uint32_t host) {
 
 void Witnesses::fire() {
   for (auto& [node, entry] : entries_) {
-    if (!entry.closed || std::exchange(entry.taken, true)) continue;
+    if (!entry.closed || entry.announcements == Witness::kAnnouncements) continue;
+    if (++entry.announcements < Witness::kAnnouncements) sweep_within(Witness::kPeriod);
     for (const Address& peer : entry.peers) send(node, peer, wire::sign(entry.notice, key_));
   }
 }
 
 bool Witnesses::offer(Packet& packet) {
   const auto found = entries_.find(packet.to);
-  if (found == entries_.end() || !found->second.taken) return false;
+  if (found == entries_.end() || found->second.announcements == 0) return false;
   const Address from = network_.topology().address_of(packet.from);
   const auto reply = wire::answer_for(found->second.notice, from, packet.bytes, key_);
   // Only the first adapter is witnessed. A corrupted packet may name a port that the simulator does not have.

@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "fabric/witness/endpoint_table.hpp"
+#include "fabric/witness/witness.hpp"
 #include "wire/exit_notice.hpp"
 #include "world/network.hpp"
 
@@ -34,12 +34,14 @@ class Witnesses final : private Listener, private Event {
   struct Entry {
     wire::ExitNotice notice;
     std::deque<Address> peers{};
-    bool closed = false, taken = false;
+    bool closed = false;
+    int announcements = 0;  ///< Not 0 once a sweep has taken the port.
   };
 
   bool offer(Packet& packet) override;
   /// A sweep.
   void fire() override;
+  void sweep_within(Duration delay);
   void send(Node from, const Address& to, ConstBytes bytes);
 
   Scheduler& scheduler_;

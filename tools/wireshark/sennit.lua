@@ -336,7 +336,8 @@ function sennit.dissector(tvb, pinfo, root)
 end
 
 sennit:register_heuristic("udp", function(tvb, pinfo, root)
-  if tvb:len() < PREFIX_BYTES or (has(tvb(PREFIX_BYTES - 1, 1):uint(), 0xcc) and not is_envelope(tvb)) then return false end
+  if tvb:len() < PREFIX_BYTES then return false end
+  if has(tvb(PREFIX_BYTES - 1, 1):uint(), 0xcc) and not is_envelope(tvb) and tvb:len() ~= EXIT_BYTES then return false end
   if select(2, first_packet(tvb)) ~= "good" then return false end
   pinfo.conversation = sennit
   return sennit.dissector(tvb, pinfo, root) > 0

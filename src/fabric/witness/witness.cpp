@@ -9,13 +9,10 @@
 
 #include "base/clock.hpp"
 #include "base/library_thread.hpp"
-#include "wire/exit_notice.hpp"
 
 namespace sennit::fabric {
 namespace {
 
-// Each witness wakes this often. See journal/crashes.md.
-constexpr Duration kPeriod = std::chrono::milliseconds(200);
 // How long a port stays taken, as in TCP's TIME_WAIT.
 constexpr Duration kLongestStand = std::chrono::minutes(1);
 constexpr int kPacketsInTurn = 64;
@@ -75,7 +72,7 @@ void Witness::sweep(Time now) {
     stand_in.port.send(entry.address, wire::make_exit_query(0));
     serve(stand_in);
     if (stand_ins_.size() <= most_stand_ins_) continue;
-    if (stand_ins_.front().announced) table_.remove(stand_ins_.front().entry);
+    if (stand_ins_.front().announcements != 0) table_.remove(stand_ins_.front().entry);
     stand_ins_.pop_front();
   }
 }
@@ -83,11 +80,14 @@ void Witness::sweep(Time now) {
 // A port at which even our own query has not arrived may have an owner after all, and is let go.
 void Witness::tend_stand_ins(Time now) {
   std::erase_if(stand_ins_, [&](const StandIn& stand_in) {
-    if (stand_in.announced && now - stand_in.since > kLongestStand) table_.remove(stand_in.entry);
-    if (!table_.holds(stand_in.entry) || (!stand_in.announced && now - stand_in.since > kPeriod)) return true;
-    table_.tend(stand_in.entry, now);
-    return false;
+    const bool proved = stand_in.announcements != 0;
+    if (proved && now - stand_in.since > kLongestStand) table_.remove(stand_in.entry);
+    return !table_.holds(stand_in.entry) || (!proved && now - stand_in.since > kPeriod);
   });
+  for (StandIn& stand_in : stand_ins_) {
+    table_.tend(stand_in.entry, now);
+    if (stand_in.announcements != 0 && now - stand_in.since > kPeriod / 2) announce(stand_in);
+  }
 }
 
 void Witness::serve_until(Time deadline) {
@@ -110,17 +110,25 @@ void Witness::serve(StandIn& stand_in) {
     if (!packet) return;
     if (packet->start.empty()) continue;
     table_.mark_gone(entry);
-    const auto last_words = table_.last_words(entry);
-    if (!last_words) continue;
-    const wire::ExitNotice notice{entry.address, entry.incarnation, *last_words};
-    if (!std::exchange(stand_in.announced, true)) {
-      const wire::ExitNotice::Packet unasked = wire::sign(notice, key_);
-      for (const Address& peer : table_.peers(entry)) stand_in.port.send(peer, unasked);
-    }
-    if (packet->from == entry.address || !answers_.allows(now())) continue;
-    if (const auto reply = wire::answer_for(notice, packet->from, packet->start, key_))
+    if (stand_in.announcements == 0) announce(stand_in);
+    const auto notice = notice_of(entry);
+    if (!notice || packet->from == entry.address || !answers_.allows(now())) continue;
+    if (const auto reply = wire::answer_for(*notice, packet->from, packet->start, key_))
       stand_in.port.send(reply->to, reply->packet);
   }
+}
+
+void Witness::announce(StandIn& stand_in) {
+  const auto notice = notice_of(stand_in.entry);
+  if (!notice || stand_in.announcements == kAnnouncements) return;
+  ++stand_in.announcements;
+  const wire::ExitNotice::Packet packet = wire::sign(*notice, key_);
+  for (const Address& peer : table_.peers(stand_in.entry)) stand_in.port.send(peer, packet);
+}
+
+std::optional<wire::ExitNotice> Witness::notice_of(const EndpointTable::Entry& entry) const {
+  const auto last_words = table_.last_words(entry);
+  return last_words ? std::optional(wire::ExitNotice{entry.address, entry.incarnation, *last_words}) : std::nullopt;
 }
 
 }  // namespace sennit::fabric

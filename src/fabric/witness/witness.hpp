@@ -20,6 +20,7 @@
 #include "base/rate_limit.hpp"
 #include "fabric/witness/endpoint_table.hpp"
 #include "providers/udp/vacant_port.hpp"
+#include "wire/exit_notice.hpp"
 
 namespace sennit::fabric {
 
@@ -28,6 +29,10 @@ class Witness {
   /// A launcher that is the witness sets this variable to `name_for` the key.
   static constexpr const char* kLauncherVariable = "SENNIT_JOB_WITNESS";
   static std::string name_for(const Secret& job_key);
+  /// A witness wakes this often. See journal/crashes.md.
+  static constexpr Duration kPeriod = std::chrono::milliseconds(200);
+  /// The latest peers are told so many times, in case a notice is lost.
+  static constexpr int kAnnouncements = 2;
 
   /// The table must outlive it. Throws `Error`.
   Witness(EndpointTable& table, const Secret& job_key);
@@ -42,7 +47,8 @@ class Witness {
     EndpointTable::Entry entry;
     udp::VacantPort port;
     Time since;
-    bool announced = false;  ///< Something has arrived, and the latest peers have been told.
+    /// How often the latest peers have been told. It is 0 until an arrival has shown that the address is vacant.
+    int announcements = 0;
   };
 
   void run();
@@ -50,6 +56,9 @@ class Witness {
   void tend_stand_ins(Time now);
   void serve_until(Time deadline);
   void serve(StandIn& stand_in);
+  void announce(StandIn& stand_in);
+  /// Nothing if the entry is no longer in the table.
+  std::optional<wire::ExitNotice> notice_of(const EndpointTable::Entry& entry) const;
 
   EndpointTable& table_;
   const Secret key_;
