@@ -35,7 +35,7 @@ void Operations::completed(const Completion& completion) {
   if (completion.operation == Operation::remote_write) return;
   const auto entry = pending_.find(completion.context);
   require(entry != pending_.end(), "an operation ends only once");
-  if (completion.claim != Claim{}) claim_ = completion.claim;
+  if (completion.operation == Operation::peek && completion.claim != Claim{}) claim_ = completion.claim;
   if (completion.operation == Operation::receive && completion.status.ok()) {
     require(completion.size <= entry->second.size(), "a message fits its buffer");
     require(!trusting_ || completion.size == 0 ||

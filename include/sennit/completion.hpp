@@ -32,7 +32,7 @@ struct SENNIT_API Completion {
   std::size_t size = 0;          ///< Bytes moved.
   std::size_t message_size = 0;  ///< Receives, peeks and failed sends: the size of the whole message.
   std::byte* buffer = nullptr;   ///< Receives: where the message starts.
-  Claim claim{};                 ///< Claiming peeks.
+  Claim claim{};                 ///< Claiming peeks: the message. Receives: its place, for `Endpoint::put_back`.
   std::uint32_t label = 0;
   Peer peer = kAnyPeer;
   Address address;  ///< The peer's address. Set only if the operation failed or `peer` is `kUnlistedPeer`.

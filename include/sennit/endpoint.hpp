@@ -94,6 +94,10 @@ class SENNIT_API Endpoint {
   Status discard(Claim claim, const ReceiveOptions& options = {});
   /// Completes the earliest unmatched receive with this context as `canceled`. Returns false if there is none.
   bool cancel(void* context);
+  /// For a tagged receive that succeeded although you wanted to cancel it: copies its message back, for the next
+  /// receive or peek that matches it, ahead of all that has not matched yet. The message is dropped once its sender is
+  /// known to have restarted, and refused if that is known already or if it came to another endpoint or epoch.
+  Status put_back(const Completion& received, ConstBytes bytes);
 
   Status read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options = {});
   Status write(Peer to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options = {});

@@ -10,11 +10,12 @@ import numpy as np
 from . import _core
 from ._core import Completion, Op, PeerEvent
 from ._loop import change_of, seconds
+from ._receive import ClaimingPeek, Receive, Unattended
 from .counter import Counter, core_of
 from .errors import Closed, error_for
 from .memory import Region, RemoteAddress
 from .peers import Peer, Peers, resolve
-from .request import ClaimingPeek, Receive, Request
+from .request import Request
 
 Buffer = Any
 """Any C-contiguous object with the buffer protocol, such as a NumPy array, `bytes` or a `bytearray`."""
@@ -24,6 +25,13 @@ _Self = TypeVar("_Self", bound="Endpoint")
 
 def setting_texts(settings: dict[str, object]) -> dict[str, str]:
     return {name: str(int(value) if isinstance(value, bool) else value) for name, value in settings.items()}
+
+
+def _as_type(value: Any, dtype: np.dtype) -> np.ndarray:
+    """Refuses to cut off a fraction or an imaginary part."""
+    if np.asarray(value).dtype.kind in "fc" and not np.can_cast(np.asarray(value).dtype, dtype, "same_kind"):
+        raise error_for("invalid_argument", f"{value} is no {dtype}: give the target's dtype")
+    return np.asarray(value, dtype)
 
 
 class Endpoint:
@@ -42,6 +50,7 @@ class Endpoint:
     def _adopt(self, core: _core.Endpoint) -> None:
         self._core = core
         self._close = weakref.finalize(self, core.close)  # also runs at exit
+        self._unattended: Unattended = {}
         self.peers = Peers(core)
 
     def _number(self, peer: Peer) -> int:
@@ -66,14 +75,14 @@ class Endpoint:
 
     def receive(self, source: Peer, tag: int, buffer: Buffer, ignore: int = 0, *,
                 counter: Counter | None = None) -> Request[Completion]:
-        """`source` may be ANY_PEER. Tag bits that are set in `ignore` need not match. Cancelling a task that awaits
-        the request, as `asyncio.wait_for` does, loses no message."""
+        """`source` may be ANY_PEER. Tag bits that are set in `ignore` need not match. No message is lost if you cancel
+        the task that awaits the request, as `asyncio.wait_for` does, or drop the request after a `wait` has timed out."""
         core, number = self._core, self._number(source)
 
         def post() -> _core.Request:
             return core.receive(number, tag, ignore, buffer, core_of(counter))
 
-        return Receive(core, post(), post, buffer)
+        return Receive(core, post, buffer, self._unattended, (number, tag, ignore) if counter is None else None)
 
     def peek(self, source: Peer, tag: int, ignore: int = 0, *, claim: bool = False) -> Request[Completion | None]:
         """Gives the message that such a receive would get now, with its `message_size`, or None. With `claim`, the
@@ -84,12 +93,14 @@ class Endpoint:
             return core.peek(number, tag, ignore, claim)
 
         if claim:
-            return ClaimingPeek(core, post(), post)
+            return ClaimingPeek(core, post)
         return Request(core, post())
 
     def receive_claimed(self, claimed: Completion, buffer: Buffer) -> Request[Completion]:
-        return Receive(self._core, self._core.receive_claimed(claimed, buffer),
-                       lambda: self._core.receive(self._number(claimed.peer), claimed.tag, 0, buffer, None), buffer)
+        core, number = self._core, self._number
+        request: Receive[Completion] = Receive(core, lambda: core.receive_claimed(claimed, buffer), buffer, self._unattended)
+        request._post = lambda: core.receive(number(claimed.peer), claimed.tag, 0, buffer, None)  # The claim is used up.
+        return request
 
     def discard(self, claimed: Completion) -> Request[Completion]:
         """Drops a claimed message. Its send succeeds."""
@@ -114,7 +125,7 @@ class Endpoint:
 
     def next_write(self) -> Request[Completion]:
         """Ends when a peer's write with `immediate` has landed here. Those that nobody has asked for yet are kept."""
-        return Receive(self._core, self._core.expect_write(), self._core.expect_write)
+        return Receive(self._core, self._core.expect_write)
 
     def atomic(self, to: Peer, remote: RemoteAddress, op: Op, operand: Any, compare: Any = None, fetch: bool = True, *,
                counter: Counter | None = None, fence: bool = False) -> Request[Any]:
@@ -123,7 +134,7 @@ class Endpoint:
         element = getattr(_core.Type, f"{operand.dtype.kind}{8 * operand.itemsize}", None)
         if element is None or not operand.dtype.isnative:
             raise error_for("unsupported", f"there are no atomics on {operand.dtype}")
-        compared = b"" if compare is None else np.full_like(operand, compare)
+        compared = b"" if compare is None else np.full_like(operand, _as_type(compare, operand.dtype))
         fetched = np.empty_like(operand) if fetch else None
         core = self._core.atomic(self._number(to), (remote.key, remote.offset), op, element, operand, compared,
                                  fetched if fetch else bytearray(), core_of(counter), fence)
@@ -131,9 +142,7 @@ class Endpoint:
 
     def fetch_add(self, to: Peer, remote: RemoteAddress, addend: Any, dtype: Any = np.int64) -> Request[Any]:
         """`dtype` is the target's."""
-        if np.asarray(addend).dtype.kind == "f" and np.dtype(dtype).kind != "f":
-            raise error_for("invalid_argument", f"{addend} is no {np.dtype(dtype)}: give the target's dtype")
-        return self.atomic(to, remote, Op.sum, np.asarray(addend, dtype))
+        return self.atomic(to, remote, Op.sum, _as_type(addend, np.dtype(dtype)))
 
     def counter(self) -> Counter:
         return Counter(_core.Counter(self._core))

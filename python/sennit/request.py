@@ -3,12 +3,11 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
-from typing import Any, Callable, Coroutine, Generator, TypeVar
+from typing import Any, Coroutine, Generator, TypeVar
 
 from . import _core
 from ._loop import seconds, watching
-from .errors import Error, error_for
+from .errors import error_for
 
 T = TypeVar("T")
 
@@ -92,97 +91,3 @@ class Request(Coroutine[Any, Any, T]):
         if completion.code == "no_message":
             return None
         raise error_for(completion.code, str(completion), completion.failed_rank, completion)
-
-
-class Receive(Request[T]):
-    """A request that takes a message, and so must not swallow one when nobody is left to look at it.
-
-    It is withdrawn when the last task that awaits it is cancelled, or when it is dropped after a `wait` gave up. If it
-    has matched by then, its message is put back for the next receive. Waiting for it again posts it again.
-    """
-
-    def __init__(self, endpoint: _core.Endpoint, core: _core.Request, post_again: Callable[[], _core.Request],
-                 buffer: Any = None):
-        super().__init__(endpoint, core)
-        self._post_again, self._buffer = post_again, buffer
-        self._waiters = 0
-        self._settled = False  # the application has its result, or has canceled it
-        self._given_up = self._withdrawn = False
-
-    def done(self) -> bool:
-        self._resume()
-        return super().done()
-
-    def wait(self, timeout: float | None = None) -> T:
-        self._resume()
-        self._given_up = True
-        self._waiters += 1
-        try:
-            return super().wait(timeout)
-        finally:
-            self._waiters -= 1
-
-    def cancel(self) -> bool:
-        self._resume()
-        canceled = super().cancel()
-        self._settled |= canceled
-        return canceled
-
-    def __del__(self) -> None:
-        if self._given_up and not self._settled and not self._withdrawn:
-            with contextlib.suppress(Error):
-                if not super().cancel():
-                    self._endpoint.wait(self._core, seconds(None))
-                    self._put_back()
-
-    async def _wait_in_loop(self, thrown: BaseException | None = None) -> T:
-        self._resume()
-        self._waiters += 1
-        try:
-            return await super()._wait_in_loop(thrown)
-        except asyncio.CancelledError:
-            if self._waiters == 1 and not self._settled:
-                await self._withdraw()
-            raise
-        finally:
-            self._waiters -= 1
-
-    async def _withdraw(self) -> None:
-        if not super().cancel():
-            # The message is still landing in the buffer, which the caller will take to be its own again.
-            while self._core.completion is None:
-                with contextlib.suppress(asyncio.CancelledError):
-                    await self._end()
-            if self._waiters > 1 or self._settled or not self._put_back():
-                return
-        self._withdrawn = True
-
-    def _put_back(self) -> bool:
-        completion = self._core.completion
-        if completion is None or not completion.ok:
-            return False
-        self._endpoint.put_back(self._core, self._buffer)
-        return True
-
-    def _resume(self) -> None:
-        if self._withdrawn:
-            self._core, self._withdrawn = self._post_again(), False
-
-    def _result(self) -> Any:
-        self._settled = True
-        return super()._result()
-
-
-class ClaimingPeek(Receive[T]):
-    """A claim cannot be undone, so one that nobody saw is received and then put back like any message."""
-
-    def _put_back(self) -> bool:
-        claimed = self._core.completion
-        if claimed is None or not claimed.ok:
-            return False
-        buffer = bytearray(claimed.message_size)
-        received = self._endpoint.receive_claimed(claimed, buffer)
-        self._endpoint.wait(received, seconds(None))
-        if received.completion is not None and received.completion.ok:
-            self._endpoint.put_back(received, buffer)
-        return True

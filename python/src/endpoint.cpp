@@ -32,7 +32,7 @@ void close(EndpointHandle& self) {
   if (self.has_job()) GilReleased(), self.job().world().flush();  // Python may never destroy the job.
   (GilReleased(), self.endpoint().close());
   self.requests.drain();
-  self.requests.cancel_expected_writes();
+  self.requests.end_expected_writes(Errc::canceled);
 }
 
 }  // namespace

@@ -38,6 +38,10 @@ void wait_for(CounterHandle& self, std::uint64_t threshold, double timeout) {
 Counter* counter_from(py::handle counter) { return counter.is_none() ? nullptr : &*counter.cast<CounterHandle&>(); }
 
 void define_memory(py::module_& module) {
+  module.def("start_of", [](py::handle memory) {
+    const Buffer buffer(memory, Buffer::read);
+    return buffer.bytes().empty() ? 0 : reinterpret_cast<std::uintptr_t>(buffer.bytes().data());
+  });
   py::class_<Region>(module, "Region")
       .def(py::init(&open_region))
       .def("remote",

@@ -18,6 +18,31 @@ auto send(Self& self, int to, Tag tag, py::handle data, Immediate immediate, py:
   });
 }
 
+auto receive(Self& self, int from, Tag tag, Tag ignore, py::handle buffer, py::handle counter) {
+  return self.requests.start(buffer, Buffer::write, counter, [&](void* context, Bytes bytes, Counter* counted) {
+    return self.endpoint().receive(Peer(from), tag, bytes, {.context = context, .ignore = ignore, .counter = counted});
+  });
+}
+
+auto peek(Self& self, int from, Tag tag, Tag ignore, bool claim) {
+  return self.requests.start({}, Buffer::read, py::none(), [&](void* context, Bytes, Counter*) {
+    return self.endpoint().peek(Peer(from), tag, claim ? PeekAction::claim : PeekAction::look,
+                                {.context = context, .ignore = ignore});
+  });
+}
+
+auto receive_claimed(Self& self, const Completion& claimed, py::handle buffer) {
+  return self.requests.start(buffer, Buffer::write, py::none(), [&](void* context, Bytes bytes, Counter*) {
+    return self.endpoint().receive_claimed(claimed.claim, bytes, {.context = context});
+  });
+}
+
+auto discard(Self& self, const Completion& claimed) {
+  return self.requests.start({}, Buffer::read, py::none(), [&](void* context, Bytes, Counter*) {
+    return self.endpoint().discard(claimed.claim, {.context = context});
+  });
+}
+
 void inject(Self& self, int to, Tag tag, py::handle data) {
   const Buffer buffer(data, Buffer::read);
   (GilReleased(), self.endpoint().inject(Peer(to), tag, buffer.bytes())).check();
@@ -70,16 +95,12 @@ void define_operations(py::class_<EndpointHandle>& endpoint) {
   endpoint.def("send", &send)
       .def("inject", &inject)
       .def("flush", &flush)
-      .def("receive",
-           [](Self& self, int from, Tag tag, Tag ignore, py::handle buffer, py::handle counter) {
-             return self.requests.receive({Peer(from), tag, ignore}, buffer, counter);
-           })
-      .def("peek", [](Self& self, int from, Tag tag, Tag ignore,
-                      bool claim) { return self.requests.peek({Peer(from), tag, ignore}, claim); })
-      .def("receive_claimed", [](Self& self, const Completion& claimed,
-                                 py::handle buffer) { return self.requests.take_claimed(claimed, buffer); })
-      .def("discard",
-           [](Self& self, const Completion& claimed) { return self.requests.take_claimed(claimed, py::none()); })
+      .def("receive", &receive)
+      .def("peek", &peek)
+      .def("receive_claimed", &receive_claimed)
+      .def("discard", &discard)
+      .def("is_of_this_epoch",
+           [](Self& self, const PendingOperation& operation) { return self.requests.is_of_this_epoch(operation); })
       .def("expect_write", [](Self& self) { return self.requests.expect_write(); })
       .def("cancel", [](Self& self, PendingOperation& operation) { return self.requests.cancel(operation); })
       .def("put_back", [](Self& self, const PendingOperation& operation,

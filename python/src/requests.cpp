@@ -15,7 +15,7 @@ Requests::Handle Requests::make(py::handle memory, Buffer::Access access, py::ha
   auto operation = std::make_shared<PendingOperation>();
   if (memory) operation->buffer.emplace(memory, access);
   operation->counter = py::reinterpret_borrow<py::object>(counter);
-  operation->order = ++posted_;
+  operation->revocations = revocations_;
   return operation;
 }
 
@@ -58,13 +58,13 @@ void Requests::finish(std::span<Completion> completions) {
       completion.address = owner_.peers().address_of(completion.peer).value_or(Address{});
     }
     if (completion.operation == Operation::remote_write) {
-      writes_.push_back(completion);
+      completion.claim = Claim{++writes_seen_};
+      writes_.emplace(completion.claim, completion);
       match_writes();
     } else if (const auto entry = pending_.extract(completion.context)) {
-      PendingOperation& operation = *entry.mapped();
-      const auto message = std::exchange(operation.replacement, std::nullopt);
-      finish(operation, message ? message->deliver_to(operation.buffer->bytes()) : completion);
+      finish(*entry.mapped(), completion);
     }
+    if (completion.status == Errc::revoked) end_expected_writes(completion.status);
   }
   wake_waiters();
 }

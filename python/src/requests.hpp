@@ -4,12 +4,13 @@
 
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <unordered_map>
 
 #include "buffer.hpp"
-#include "returned_messages.hpp"
+#include "sennit/completion.hpp"
 #include "sennit/counter.hpp"
 
 namespace sennit::python {
@@ -24,9 +25,7 @@ struct PendingOperation {
   py::object counter;
   std::optional<Completion> completion;
   py::list callbacks;
-  std::uint64_t order = 0;
-  std::optional<Pattern> pattern;              ///< Of a receive.
-  std::optional<ReturnedMessage> replacement;  ///< The receive was canceled in order to be given this.
+  std::uint32_t revocations = 0;  ///< How many there had been when it was posted.
 };
 
 class Requests {
@@ -45,22 +44,14 @@ class Requests {
     return operation;
   }
 
-  Handle receive(const Pattern& pattern, py::handle buffer, py::handle counter);
-  Handle peek(const Pattern& pattern, bool claim);
-  /// Discards the message if `buffer` is `None`.
-  Handle take_claimed(const Completion& claimed, py::handle buffer);
   /// Ends with the next remote write that carries immediate data.
   Handle expect_write();
   bool cancel(PendingOperation& operation);
-  void cancel_expected_writes();
-  /// Drops the messages and remote writes that nobody has taken.
-  void forget_epoch() {
-    cancel_expected_writes();
-    returned_.clear();
-    returned_and_claimed_.clear();
-    writes_.clear();
-  }
-  /// Gives what an operation has received into `buffer`, unseen by the application, to the next one that asks for it.
+  void end_expected_writes(Status reason);
+  /// Drops the news of remote writes that nobody has asked for.
+  void forget_epoch();
+  bool is_of_this_epoch(const PendingOperation& operation) const { return operation.revocations == revocations_; }
+  /// Undoes an operation that has succeeded unseen by the application, unless its epoch or its sender's life is over.
   void put_back(const PendingOperation& operation, py::handle buffer);
 
   /// Returns false on timeout. A signal's handler, such as Ctrl-C's, may throw.
@@ -80,7 +71,6 @@ class Requests {
       throw;
     }
   }
-  ReturnedMessages::iterator find_returned(const Pattern& pattern);
   void match_writes();
 
   void lead(Duration timeout);
@@ -91,9 +81,10 @@ class Requests {
 
   EndpointHandle& owner_;
   std::unordered_map<const void*, Handle> pending_;
-  std::uint64_t posted_ = 0;
-  ReturnedMessages returned_, returned_and_claimed_;
-  std::deque<Completion> writes_;
+  std::uint32_t revocations_ = 0;
+  /// Unread completions of remote writes, numbered as they left the queue. Each has its number as its claim.
+  std::map<Claim, Completion> writes_;
+  std::uint64_t writes_seen_ = 0;
   std::deque<Handle> expected_writes_;
 
   bool has_leader_ = false;  ///< One thread sleeps in the queue. The others sleep until `turn_` changes.

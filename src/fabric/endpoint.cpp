@@ -64,6 +64,8 @@ Status Endpoint::discard(Claim claim, const ReceiveOptions& options) {
 
 bool Endpoint::cancel(void* context) { return state_->cancel(context); }
 
+Status Endpoint::put_back(const Completion& received, ConstBytes bytes) { return state_->put_back(received, bytes); }
+
 Status Endpoint::read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
   return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.read(peer, source, buffer, options);

@@ -30,6 +30,15 @@ void EndpointState::count_remote_accesses(const Counter* reads, const Counter* w
   stack_->reporter().count_remote_accesses(reads, writes);
 }
 
+Status EndpointState::put_back(const Completion& received, ConstBytes bytes) {
+  return post(ReceiveOptions{}, [&](messaging::Messenger& messenger) -> Status {
+    const AddressVectorState& peers = stack_->peers();
+    const std::optional<PeerIndex> from =
+        received.address != Address{} ? peers.table().find(received.address) : peers.index_of(received.peer);
+    return from ? messenger.put_back(*from, received, bytes) : Errc::unknown_peer;
+  });
+}
+
 Status EndpointState::flush(Duration timeout) {
   if (inherited()) return Errc::closed;
   const auto locked = lock();

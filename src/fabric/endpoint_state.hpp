@@ -65,6 +65,7 @@ class EndpointState : public InDomain {
     return post(ReceiveOptions{}, call).ok();
   }
 
+  Status put_back(const Completion& received, ConstBytes bytes);
   Status flush(Duration timeout);
   std::optional<PeerEvent> next_event(Duration timeout);
   int event_descriptor();

@@ -15,6 +15,7 @@ struct Messenger::Parts : Mechanisms {
     const bool was_pinged = requests.fail_all(peer_state, reason) != 0;
     const PeerIndex peer = peer_state.peer;
     matcher.session_ended(peer_state, reason);
+    if (was_pinged || reason == Errc::peer_restarted) matcher.returned().fence(peer);
     const std::uint64_t lost_injects = forget_session(peer_state);
     // The next session may be with an incarnation that has died too, if its handshake was delayed.
     if (was_pinged && (reason == Errc::peer_restarted || reason == Errc::session_reset)) (void)initiator.ping(peer);
@@ -66,6 +67,12 @@ Status Messenger::discard(Claim claim, const ReceiveOptions& options) {
 }
 
 bool Messenger::cancel(void* context) { return parts_->matcher.receives().cancel(context); }
+
+Status Messenger::put_back(PeerIndex from, const Completion& received, ConstBytes bytes) {
+  return parts_->matcher.returned().put_back(from, received, bytes);
+}
+
+void Messenger::fence_returned_messages(PeerIndex peer) { parts_->matcher.returned().fence(peer); }
 
 Status Messenger::read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
   return parts_->initiator.read(from, source, buffer, options);
@@ -201,6 +208,7 @@ bool Messenger::session_lapsed(PeerIndex peer) {
 
 void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
   if (!new_incarnation) return;
+  fence_returned_messages(peer);
   PeerEvent event{.kind = PeerEvent::Kind::restarted};
   parts_->shared.sink.peer_changed(event, peer);
 }

@@ -52,6 +52,9 @@ class Messenger final : public TransportClient {
   Status receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options);
   Status discard(Claim claim, const ReceiveOptions& options);
   bool cancel(void* context);
+  Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes);
+  /// For a peer with no session that is known to have restarted: nothing that came from it can be put back any more.
+  void fence_returned_messages(PeerIndex peer);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);

@@ -94,5 +94,42 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             self.assertTrue((buffer[:done.size // 4] == expected).all())
         await sending
 
+    def test_a_polling_loop_gets_every_message_once_and_in_order(self):
+        shared = bytearray(1)
+        for next_buffer in (lambda: shared, lambda: bytearray(1)):
+            got = []
+            while len(got) < 30:
+                buffer = next_buffer()
+                request = self.receiver.receive(ANY_PEER, 1, buffer)
+                try:
+                    request.wait(0 if len(got) % 3 == 0 else 30)
+                    got.append(buffer[0])
+                except sennit.TimedOut:  # Three come: one for the receive that was given up, and two more.
+                    first, *_ = [self.send(bytes([len(got) + number])) for number in range(3)]
+                    first.wait(30)
+                    while not self.receiver.peek(ANY_PEER, 1).wait():
+                        pass
+            self.assertEqual(got, list(range(30)))
+
+    def test_a_receive_that_is_kept_after_a_timeout_keeps_its_place(self):
+        buffers = bytearray(1), bytearray(1)
+        first = self.receiver.receive(ANY_PEER, 1, buffers[0])
+        self.assertRaises(sennit.TimedOut, first.wait, 0)
+        second = self.receiver.receive(ANY_PEER, 1, buffers[1])
+        for data in (b"1", b"2"):
+            self.send(data).wait(30)
+        second.wait(30), first.wait(30)
+        self.assertEqual(buffers, (b"1", b"2"))
+
+    async def test_a_receive_that_is_dropped_after_a_poll_or_too_late_a_cancel_loses_nothing(self):
+        polled = self.receiver.receive(ANY_PEER, 1, bytearray(9))
+        self.assertFalse(polled.done())
+        canceled = self.receiver.receive(ANY_PEER, 1, bytearray(9))
+        for data in (b"first", b"second"):
+            self.send(data).wait(30)
+        self.assertFalse(canceled.cancel())
+        del canceled, polled
+        self.assertEqual([await self.next_message(), await self.next_message()], [b"first", b"second"])
+
 
 unittest.main(failfast=True)

@@ -62,6 +62,16 @@ TEST(Python, CancellingAReceiveLosesNoMessage) {
   }
 }
 
+TEST(Python, TheMessageOfAnAbandonedReceiveDoesNotCrossARecovery) {
+  expect_all_ok(python("-n 2", "tests/python/abandoned_receive.py epoch"), 2);
+}
+
+TEST(Python, TheMessageOfAnAbandonedReceiveDoesNotOutliveItsSender) {
+  for (const std::string providers : {"shm", "udp"}) {
+    expect_all_ok(python("-n 2 --restart 1 --providers " + providers, "tests/python/abandoned_receive.py restart"), 2);
+  }
+}
+
 TEST(Python, ExitsCleanlyWhileDaemonThreadsAreInTheLibrary) {
   for (int attempt = 0; attempt < 3; ++attempt) {
     const ShellResult result = python("-n 1", "tests/python/daemon_threads.py");

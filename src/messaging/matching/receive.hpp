@@ -17,7 +17,7 @@ enum class Role : std::uint8_t { receive, multi_receive, discard, peek_look, pee
 struct Receive {
   ListHook<Receive> hook;  ///< Linked while it is posted.
   Pattern pattern;
-  std::uint64_t order = 0;  ///< Grows with each one that is posted.
+  std::uint64_t order = 0;  ///< Grows with each one that is posted. Once it has matched, the claim of its message.
   std::uint32_t id = 0;
   bool lent = false;
   bool quiet = false;

@@ -1,5 +1,7 @@
 #include "messaging/matching/receives.hpp"
 
+#include <atomic>
+
 #include "sennit/limits.hpp"
 
 namespace sennit::messaging {
@@ -21,7 +23,17 @@ inline Completion completion_of(const Receive& receive, const MessageHeader& mes
           .has_data = message.has_data};
 }
 
+// Each endpoint of a process has a range of its own, so that no message can be put back into another, such as that of
+// the next epoch. The top bit sets these claims apart from those of unexpected messages.
+Claim new_range_of_claims() {
+  static std::atomic<std::uint64_t> ranges = 0;
+  return Claim{std::uint64_t{1} << 63 | ranges++ << 48};
+}
+
 }  // namespace
+
+Receives::Receives(SharedState& shared, const Settings& settings)
+    : shared_(shared), posted_(slab_), limit_(settings.receive_queue), first_claim_(new_range_of_claims()) {}
 
 Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted) {
   if (shared_.closing) return Errc::closed;
@@ -74,7 +86,10 @@ Receives::Share Receives::assign(Receive& receive, const MessageHeader& message)
   // Empty messages never fill a buffer.
   const bool goes_on = receive.role == Role::multi_receive && left != 0 && left >= receive.min_free &&
                        !shared_.sink.completions_piled_up();
-  if (!goes_on) stop_accepting(receive);
+  if (!goes_on) {
+    stop_accepting(receive);
+    receive.order = next_claim_++;
+  }
   ++receive.outstanding;
   return share;
 }
@@ -82,7 +97,7 @@ Receives::Share Receives::assign(Receive& receive, const MessageHeader& message)
 void Receives::conclude(Receive& receive, const MessageHeader& message, Share placed, Status status, Claim claim) {
   const bool finished = --receive.outstanding == 0 && !receive.accepting;
   Completion completion = completion_of(receive, message, placed);
-  completion.claim = claim;
+  completion.claim = receive.role == Role::receive ? Claim{receive.order} : claim;
   completion.status = status;
   completion.buffer_released = finished && receive.ending == Errc::ok && receive.role == Role::multi_receive;
   shared_.note_end({true, slot_of(receive.id)}, completion, message.envelope.peer);
@@ -94,6 +109,7 @@ void Receives::succeed(PeerState& peer_state, Receive& receive, const MessageHea
   receive.accepting = false;
   if (receive.hook.linked()) posted_.remove(receive.pattern.source == kAnySource ? nullptr : &peer_state, receive);
   Completion completion = completion_of(receive, message, {0, message.size});
+  completion.claim = Claim{next_claim_++};
   shared_.note_end({true, slot_of(receive.id)}, completion, peer_state.peer);
   shared_.report(completion, peer_state.peer, receive.counter, receive.quiet);
   shared_.buffers.release(receive.buffer);

@@ -17,8 +17,7 @@ class Receives {
     std::uint64_t size = 0;
   };
 
-  Receives(SharedState& shared, const Settings& settings)
-      : shared_(shared), posted_(slab_), limit_(settings.receive_queue) {}
+  Receives(SharedState& shared, const Settings& settings);
 
   /// The new receive lacks its pattern, and is not posted yet. `queued` is false for those that must work with a full
   /// queue.
@@ -38,6 +37,10 @@ class Receives {
   bool cancel(void* context);
   void cancel_all();
 
+  /// Each message that matches gets the next claim, with which it can be put back.
+  Claim next_claim() const { return Claim{next_claim_}; }
+  bool has_issued(Claim claim) const { return claim >= first_claim_ && claim < next_claim(); }
+
   PostedReceives& posted() { return posted_; }
   const Slab<Receive>& all() const { return slab_; }
   bool any_peek_posted() const { return posted_peeks_ != 0; }
@@ -54,6 +57,8 @@ class Receives {
   PostedReceives posted_;
   std::size_t limit_;
   std::size_t posted_peeks_ = 0;
+  const Claim first_claim_;
+  std::uint64_t next_claim_ = static_cast<std::uint64_t>(first_claim_);
 };
 
 }  // namespace sennit::messaging

@@ -16,6 +16,7 @@ Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const R
   const Errc refusal = receives_.admit(multi ? Role::multi_receive : Role::receive, buffer, options, true, receive);
   if (refusal != Errc::ok) return refusal;
   receive->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
+  if (returned_.satisfy(*receive)) return {};
 
   // A receive that is gone still reads as not accepting: nothing can have taken its place yet.
   while (UnexpectedMessage* unexpected = unexpected_.find(receive->pattern)) {
@@ -35,6 +36,7 @@ Status TagMatcher::peek(PeerIndex from, Tag tag, PeekAction action, const Receiv
     return refusal;
   }
   peek->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
+  if (returned_.satisfy(*peek)) return {};
   if (UnexpectedMessage* unexpected = unexpected_.find(peek->pattern)) {
     give_unexpected(*peek, *unexpected);
   } else if (const std::uint32_t holders = backpressure_.holders(from); holders == 0) {
@@ -50,10 +52,14 @@ Status TagMatcher::peek(PeerIndex from, Tag tag, PeekAction action, const Receiv
 Status TagMatcher::take_claimed(Claim claim, Role role, const IoVec& buffer, const ReceiveOptions& options) {
   if (shared_.closing) return Errc::closed;
   UnexpectedMessage* unexpected = unexpected_.find_claimed(claim);
-  if (unexpected == nullptr || options.multi_min_free) return Errc::invalid_argument;
+  if ((unexpected == nullptr && !returned_.is_claimed(claim)) || options.multi_min_free) return Errc::invalid_argument;
   Receive* receive = nullptr;
   const Errc refusal = receives_.admit(role, buffer, options, false, receive);
   if (refusal != Errc::ok) return refusal;
+  if (unexpected == nullptr) {
+    returned_.give_claimed(*receive, claim);
+    return {};
+  }
   receive->pattern = Pattern::of(unexpected->envelope(), {});
   if (unexpected->lost == Errc::ok) {
     give_unexpected(*receive, *unexpected);

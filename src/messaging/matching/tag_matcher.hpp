@@ -4,6 +4,7 @@
 
 #include "messaging/backpressure/receiver_backpressure.hpp"
 #include "messaging/matching/receives.hpp"
+#include "messaging/matching/returned_messages.hpp"
 #include "messaging/matching/unexpected_messages.hpp"
 #include "messaging/transfer/rendezvous_receiver.hpp"
 
@@ -52,6 +53,7 @@ class TagMatcher {
   void begin_close();
 
   Receives& receives() { return receives_; }
+  ReturnedMessages& returned() { return returned_; }
   RendezvousReceiver& deliveries() { return receiver_; }
   const UnexpectedMessages& unexpected() const { return unexpected_; }
 
@@ -72,6 +74,7 @@ class TagMatcher {
   RendezvousReceiver receiver_;
   UnexpectedMessages unexpected_;
   ReceiverBackpressure backpressure_;
+  ReturnedMessages returned_{shared_, receives_};
 };
 
 }  // namespace sennit::messaging

@@ -1,0 +1,79 @@
+#include "messaging/matching/returned_messages.hpp"
+
+#include "base/try_allocating.hpp"
+
+namespace sennit::messaging {
+
+Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, ConstBytes bytes) {
+  if (shared_.closing) return Errc::closed;
+  const bool whole = received.operation == Operation::receive && received.status.ok() && bytes.size() == received.size;
+  if (!whole || received.untagged || !receives_.has_issued(received.claim) || messages_.contains(received.claim)) {
+    return Errc::invalid_argument;
+  }
+  if (is_fenced(from, received.claim)) return Errc::peer_restarted;
+
+  const MessageHeader header{
+      .envelope = {received.tag, from}, .size = bytes.size(), .data = received.data, .has_data = received.has_data};
+  Messages::iterator entry;
+  PeerState* peer_state = shared_.peer_states.get(from);
+  if (peer_state == nullptr) return Errc::out_of_resources;
+  const bool kept = try_allocating(
+      [&] { entry = messages_.emplace(received.claim, Message{header, {bytes.begin(), bytes.end()}}).first; });
+  for (bool taken = !kept; !taken;) {
+    Receive* receive = receives_.posted().earliest(*peer_state, header.envelope);
+    taken = receive == nullptr || give(*receive, entry);
+  }
+  shared_.peer_states.tidy(*peer_state);
+  return kept ? Errc::ok : Errc::out_of_resources;
+}
+
+bool ReturnedMessages::is_claimed(Claim claim) const {
+  const auto entry = messages_.find(claim);
+  return entry != messages_.end() && entry->second.claimed;
+}
+
+void ReturnedMessages::give_claimed(Receive& receive, Claim claim) {
+  const auto entry = messages_.find(claim);
+  const Envelope envelope = entry->second.header.envelope;
+  receive.pattern = Pattern::of(envelope, {});
+  if (!is_fenced(envelope.peer, claim)) return void(give(receive, entry));
+  messages_.erase(entry);
+  receives_.fail(receive, Errc::peer_restarted);
+}
+
+void ReturnedMessages::fence(PeerIndex peer) {
+  if (!try_allocating([&] { fences_[peer] = receives_.next_claim(); })) fence_for_all_ = receives_.next_claim();
+  std::erase_if(messages_, [this](const auto& entry) {
+    return !entry.second.claimed && is_fenced(entry.second.header.envelope.peer, entry.first);
+  });
+}
+
+bool ReturnedMessages::is_fenced(PeerIndex peer, Claim claim) const {
+  const auto fence = fences_.find(peer);
+  return claim < fence_for_all_ || (fence != fences_.end() && claim < fence->second);
+}
+
+bool ReturnedMessages::give_earliest(Receive& receive) {
+  const auto entry = std::ranges::find_if(messages_, [&](const auto& each) {
+    return !each.second.claimed && receive.pattern.matches(each.second.header.envelope);
+  });
+  if (entry == messages_.end()) return false;
+  give(receive, entry);
+  return true;
+}
+
+bool ReturnedMessages::give(Receive& receive, Messages::iterator entry) {
+  auto& [claim, message] = *entry;
+  const Role role = receive.role;
+  const Receives::Share share = receives_.assign(receive, message.header);
+  receive.order = static_cast<std::uint64_t>(claim);  // So that it keeps its place if it is put back again.
+  receive.buffer.write(0, ConstBytes(message.bytes).first(share.size));
+  const bool truncated = role == Role::receive && share.size < message.bytes.size();
+  receives_.conclude(receive, message.header, share, truncated ? Status(Errc::truncated, Outcome::happened) : Status(),
+                     role == Role::peek_claim ? claim : Claim{});
+  message.claimed = role == Role::peek_claim;
+  if (role != Role::peek_look && role != Role::peek_claim) messages_.erase(entry);
+  return role != Role::peek_look;
+}
+
+}  // namespace sennit::messaging
