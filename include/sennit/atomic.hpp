@@ -15,7 +15,7 @@ enum class AtomicType : std::uint8_t { i8, u8, i16, u16, i32, u32, i64, u64, f32
 enum class AtomicOp : std::uint8_t {
   sum,
   product,
-  min,
+  min,  ///< This and `max` store the operand only if it compares less or greater, which a NaN never does.
   max,
   logical_or,
   logical_and,
@@ -41,7 +41,7 @@ constexpr std::size_t size_of(AtomicType type) {
 }
 
 template <class T>
-  requires std::is_arithmetic_v<T> && (sizeof(T) <= 8)
+  requires std::is_arithmetic_v<T> && (sizeof(T) <= 8) && (!std::is_same_v<std::remove_cv_t<T>, bool>)
 constexpr AtomicType atomic_type_of() {
   if constexpr (std::is_floating_point_v<T>) return sizeof(T) == 4 ? AtomicType::f32 : AtomicType::f64;
   return static_cast<AtomicType>(2 * std::countr_zero(sizeof(T)) + (std::is_unsigned_v<T> ? 1 : 0));

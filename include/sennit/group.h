@@ -16,12 +16,14 @@ extern "C" {
 typedef struct sennit_group sennit_group;
 
 enum sennit_complex_type { SENNIT_COMPLEX64 = SENNIT_F64 + 1, SENNIT_COMPLEX128 };
+/* One byte each, as C's `bool`. Their sum is their "or". */
+enum sennit_boolean_type { SENNIT_BOOL = SENNIT_COMPLEX128 + 1 };
 
 /* Elements of so many bytes, which only an operation of your own can combine. */
 #define SENNIT_OPAQUE(bytes) (256 + (int)(bytes))
 
 /* Sets result[i] = left[i] op right[i], for an associative operation. `result` may be the same array as either operand.
- * It may run on a thread of the library, and must not call a collective. */
+ * It may run on a thread of the library, though under none of its locks, and must not wait for a collective. */
 typedef void (*sennit_combine)(void* result, const void* left, const void* right, size_t count, void* context);
 
 /* Zero what you do not use; a null pointer means all zero. */

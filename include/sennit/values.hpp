@@ -12,7 +12,22 @@ namespace sennit {
 
 /// The numbers come first, in the order of `AtomicType`. Every other plain type is `opaque`: it can be moved, and
 /// combined by an operation of your own.
-enum class DataType : std::uint8_t { i8, u8, i16, u16, i32, u32, i64, u64, f32, f64, complex64, complex128, opaque };
+enum class DataType : std::uint8_t {
+  i8,
+  u8,
+  i16,
+  u16,
+  i32,
+  u32,
+  i64,
+  u64,
+  f32,
+  f64,
+  complex64,
+  complex128,
+  boolean,
+  opaque
+};
 
 struct ElementType {
   DataType type = DataType::opaque;
@@ -25,7 +40,8 @@ template <class T>
   requires std::is_trivially_copyable_v<T>
 constexpr ElementType element_type_of() {
   DataType type = DataType::opaque;
-  if constexpr (std::is_arithmetic_v<T> && sizeof(T) <= 8) type = static_cast<DataType>(atomic_type_of<T>());
+  if constexpr (requires { atomic_type_of<T>(); }) type = static_cast<DataType>(atomic_type_of<T>());
+  if constexpr (std::is_same_v<T, bool>) type = DataType::boolean;
   if constexpr (std::is_same_v<T, std::complex<float>>) type = DataType::complex64;
   if constexpr (std::is_same_v<T, std::complex<double>>) type = DataType::complex128;
   return {type, sizeof(T)};
@@ -62,8 +78,9 @@ struct ValuesView {
 using Values = ValuesView<void>;
 using ConstValues = ValuesView<const void>;
 
-/// Integers wrap around. `min` and `max` give NaN if any value is NaN. The logical and bitwise operations are for
-/// integers, and complex numbers have only `sum` and `product`.
+/// Each means what NumPy's function of two arrays does, and the result has the operands' type. So integers wrap around,
+/// the `sum` of booleans is their "or", and `min` and `max` give NaN if any value is NaN. The logical and bitwise
+/// operations are for integers and booleans, and complex numbers have only `sum` and `product`.
 enum class ReduceOp : std::uint8_t {
   sum,
   product,

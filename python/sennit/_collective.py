@@ -20,9 +20,8 @@ Operation = Union[Op, Callable[[np.ndarray, np.ndarray], Any]]
 
 # In the order of `Collective::Kind` and of `DataType` in the C++ headers.
 _KINDS = ["barrier", "broadcast", "reduce", "all_reduce", "gather", "scatter", "all_gather", "reduce_scatter", "all_to_all"]
-_TYPES = {np.dtype(name): number for number, name in enumerate("i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 c8 c16".split())}
+_TYPES = {np.dtype(name): number for number, name in enumerate("i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 c8 c16 bool".split())}
 _OPAQUE = len(_TYPES)
-_TYPES[np.dtype(bool)] = _TYPES[np.dtype("u1")]
 
 # An await blocks a thread of the loop's executor for so long at a time, so that it can be cancelled.
 _AWAIT_SLICE_SECONDS = 0.1
@@ -65,7 +64,8 @@ class CollectiveRequest(Request[T]):
         def combine(*views: memoryview) -> bool:
             try:
                 result, left, right = (np.frombuffer(view, dtype) for view in views)
-                result[:] = function(left.copy(), right.copy())  # Copies, since a traceback may outlive the memory.
+                # Copies, since a traceback may outlive the memory. NumPy refuses to cut fractions off.
+                np.copyto(result, function(left.copy(), right.copy()))
                 return True
             except BaseException as error:
                 raised.append(error)

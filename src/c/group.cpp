@@ -33,6 +33,7 @@ ElementType element_of(int type) {
   }
   if (type == SENNIT_COMPLEX64) return element_type_of<std::complex<float>>();
   if (type == SENNIT_COMPLEX128) return element_type_of<std::complex<double>>();
+  if (type == SENNIT_BOOL) return element_type_of<bool>();
   return {DataType::opaque, static_cast<std::uint32_t>(std::max(type, SENNIT_OPAQUE(0)) - SENNIT_OPAQUE(0))};
 }
 

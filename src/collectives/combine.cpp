@@ -19,7 +19,7 @@ using Kernel = void (*)(void* result, const void* left, const void* right, std::
 
 /// In the order of `DataType`.
 using Numbers = std::tuple<std::int8_t, std::uint8_t, std::int16_t, std::uint16_t, std::int32_t, std::uint32_t,
-                           std::int64_t, std::uint64_t, float, double, std::complex<float>, std::complex<double>>;
+                           std::int64_t, std::uint64_t, float, double, std::complex<float>, std::complex<double>, bool>;
 
 // The result may be one of the operands, but never overlaps one in part, so the iterations are independent.
 template <class T, class Operation>
@@ -65,6 +65,15 @@ Kernel kernel_for(ReduceOp op) {
   return nullptr;
 }
 
+// As bytes, since a caller's `true` may be any but 0.
+template <>
+Kernel kernel_for<bool>(ReduceOp op) {
+  using enum ReduceOp;
+  if (op == sum || op == max || op == bit_or) op = logical_or;
+  if (op == product || op == min || op == bit_and) op = logical_and;
+  return kernel_for<std::uint8_t>(op == bit_xor ? logical_xor : op);
+}
+
 struct TypeInfo {
   std::size_t size_bytes;
   Kernel (*kernel_for)(ReduceOp);
@@ -94,8 +103,8 @@ bool is_valid(ElementType element) {
 }
 
 std::string_view name_of(DataType type) {
-  static constexpr std::array kNames{"i8",  "u8",  "i16", "u16", "i32",       "u32",
-                                     "i64", "u64", "f32", "f64", "complex64", "complex128"};
+  static constexpr std::array kNames{"i8",  "u8",  "i16", "u16",       "i32",        "u32", "i64",
+                                     "u64", "f32", "f64", "complex64", "complex128", "bool"};
   return static_cast<std::size_t>(type) < kNames.size() ? kNames[static_cast<std::size_t>(type)] : "opaque";
 }
 

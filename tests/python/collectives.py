@@ -36,6 +36,22 @@ class Results(unittest.TestCase):
             assert_array_equal(world.scatter(mine, np.empty((2, 3), dtype), 1), everyone[1, own])
             assert_array_equal(world.all_to_all(mine), np.concatenate(everyone[:, own]))
 
+    def test_operations_mean_what_numpys_do_in_groups_of_any_size(self):
+        names = dict(sum="add", product="multiply", min="minimum", max="maximum", logical_or="logical_or",
+                     logical_and="logical_and", logical_xor="logical_xor", bit_or="bitwise_or", bit_and="bitwise_and",
+                     bit_xor="bitwise_xor")
+        for group in (world, world.split(rank)):
+            for dtype in map(np.dtype, "? i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 c8 c16".split()):
+                choices = {"b": [0, 1], "f": [0, 1, -2, np.inf, np.nan], "c": [0, 1j, 2 - 1j]}.get(dtype.kind, [0, 1, -1, 127, 2**62])
+                everyone = np.random.default_rng(0).choice(choices, (group.size, 500)).astype(dtype)
+                for name in list(names)[:{"f": 4, "c": 2}.get(dtype.kind)]:
+                    with np.errstate(all="ignore"):
+                        expected = getattr(np, names[name]).reduce(everyone).astype(dtype)
+                    got = group.all_reduce(everyone[group.rank], getattr(sennit.Op, name))
+                    assert_array_equal(got, expected, f"{name} of {dtype}")
+                    if dtype == bool:  # A true that is not 1 would wrap around in a larger group.
+                        assert_array_equal(got.view("u1"), expected.view("u1"), name)
+
     def test_uneven_blocks(self):
         counts = range(size)
         whole = np.concatenate([rows_of(member, member) for member in counts])
@@ -78,6 +94,9 @@ class Failures(unittest.TestCase):
 
         self.assertRaises(KeyError if rank == 0 else sennit.Canceled, world.split(0).all_reduce, 1, fussy)
         self.assertRaises(TypeError if rank == 1 else sennit.Canceled, world.split(0).all_gather, None if rank == 1 else 1)
+
+    def test_an_operation_may_not_have_its_fractions_cut_off(self):
+        self.assertRaises((TypeError, sennit.Canceled), world.split(0).all_reduce, 3, np.hypot)
 
     def test_a_call_that_nobody_joins_times_out_and_does_not_keep_the_process_from_exiting(self):
         lonely = world.split(0)

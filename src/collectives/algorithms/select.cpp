@@ -6,6 +6,7 @@
 #include "collectives/algorithms/reduce.hpp"
 #include "collectives/algorithms/subtree.hpp"
 #include "collectives/algorithms/tree_exchange.hpp"
+#include "collectives/combine.hpp"
 
 namespace sennit::collectives {
 namespace {
@@ -38,7 +39,14 @@ std::size_t exchanged_bytes(const Call& call) {
 
 /// In a group of one.
 Task copy_own_data(Call& call) {
-  if (call.arguments().kind != Kind::broadcast) copy_bytes(call.arguments().in, call.arguments().out);
+  const Arguments& arguments = call.arguments();
+  if (arguments.kind != Kind::broadcast) copy_bytes(arguments.in, arguments.out);
+  // A logical operation gives 0 or 1 in a group of any size.
+  if (arguments.reduction.op >= ReduceOp::logical_or && arguments.reduction.op <= ReduceOp::logical_xor) {
+    std::byte* const out = arguments.out.data();
+    built_in(ReduceOp::logical_or, arguments.element)
+        .combine(out, out, out, arguments.out.size() / arguments.element.size_bytes);
+  }
   co_return;
 }
 
