@@ -1,5 +1,5 @@
-// Groups and their calls. An operation of the application's own takes the GIL while the library holds its groups' lock,
-// so whatever takes that lock, destructors included, releases the GIL first.
+// Groups and their calls. An operation of the application's own takes the GIL, perhaps on a thread of the library, so
+// whatever may wait for a call, destructors included, releases the GIL first.
 #include "bindings.hpp"
 #include "interruptible.hpp"
 

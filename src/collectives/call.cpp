@@ -99,12 +99,21 @@ void Call::post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, 
 Rank Call::peer_of(const Completion& completion) { return completion.label % kLabelsPerBatch; }
 
 void Call::completed(const Completion& completion) {
+  if (!stopped()) check(completion, peer_of(completion));
+  one_ended(completion.label / kLabelsPerBatch);
+}
+
+void Call::computed(std::uint32_t batch, std::exception_ptr exception) {
+  if (exception) fail_with(std::move(exception));
+  one_ended(batch);
+}
+
+void Call::one_ended(std::uint32_t batch) {
   SENNIT_ASSERT(pending_ != 0);
   --pending_;
-  if (!stopped()) check(completion, peer_of(completion));
   if (!stopped()) {
-    BatchState& batch = batches_[completion.label / kLabelsPerBatch];
-    if (--batch.pending == 0 && batch.waiter) std::exchange(batch.waiter, {}).resume();
+    BatchState& state = batches_[batch];
+    if (--state.pending == 0 && state.waiter) std::exchange(state.waiter, {}).resume();
   }
   if (stopped() || task_.done()) communicator_.settle();  // This may destroy the call.
 }

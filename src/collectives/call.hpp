@@ -6,6 +6,7 @@
 #pragma once
 
 #include <coroutine>
+#include <deque>
 #include <exception>
 #include <utility>
 
@@ -21,10 +22,20 @@ namespace sennit::collectives {
 class Call;
 class Communicator;
 
+/// Work that a call waits for as for a transfer. `run` touches only the call's buffers, so it needs no lock.
+struct Computation {
+  Call* call;
+  std::uint32_t batch;
+  std::function<void()> run;
+};
+using Computations = std::deque<Computation>;
+
 struct CallOptions {
   bool background = false;  ///< The caller does not wait for it at once.
   /// All messages are known to be delivered before the call ends, so the process may then exit in any way.
   bool confirmed = false;
+  /// If given, an operation of the application's own is not run at once but added here, for the driver to run.
+  Computations* deferred = nullptr;
   std::function<void(const Call&)> on_done{};  ///< It must not call the engine.
 };
 
@@ -98,6 +109,11 @@ class Call final : public Listener {
   void fail(Failure failure);
   void fail_with(std::exception_ptr exception);
 
+  // For the engine.
+
+  /// One of its computations has run, and perhaps thrown. This may destroy the call.
+  void computed(std::uint32_t batch, std::exception_ptr exception);
+
  private:
   friend class Batch;
   friend class Scratch;
@@ -111,6 +127,7 @@ class Call final : public Listener {
   Transfer::Kind kind_of_send(Lane lane, Rank peer, std::size_t size_bytes);
   void post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, Bytes bytes);
   void completed(const Completion& completion) override;
+  void one_ended(std::uint32_t batch);
   void check(const Completion& completion, Rank peer);
 
   Communicator& communicator_;
@@ -141,6 +158,15 @@ class Batch {
   /// On another lane than the batch's own.
   void send(Rank to, ConstBytes bytes, Lane lane);
   void receive(Rank from, Bytes bytes, Lane lane);
+
+  /// Runs `work`, which applies the reduction: at once if that is built in, and otherwise perhaps later.
+  template <class Work>
+  void compute(const Reduction& reduction, Work work) {
+    if (reduction.op != ReduceOp::custom || call_.options_.deferred == nullptr) return work();
+    call_.options_.deferred->push_back({&call_, index_, std::move(work)});
+    ++call_.pending_;
+    ++state().pending;
+  }
 
   /// A reference to the batch, because g++ 12 copies whatever is awaited.
   struct Awaiter {

@@ -56,6 +56,11 @@ void Engine::completed(const Completion& completion) {
   tidy();
 }
 
+void Engine::computed(const Computation& computation, std::exception_ptr exception) {
+  computation.call->computed(computation.batch, std::move(exception));
+  tidy();
+}
+
 bool Engine::busy() const {
   return notices_.in_flight() || !std::ranges::all_of(groups_, [](const auto& entry) { return entry.second.idle(); });
 }

@@ -32,6 +32,8 @@ class Engine {
   void fail(Communicator& group, const Failure& failure);
   /// Takes the completion of a transfer that was posted on the channel.
   void completed(const Completion& completion);
+  /// Takes a deferred computation that has been run, and what it threw.
+  void computed(const Computation& computation, std::exception_ptr exception);
 
   /// Whether any call or notice is under way.
   bool busy() const;

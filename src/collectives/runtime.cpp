@@ -60,13 +60,14 @@ void Runtime::close() {
     resources_.queue.interrupt();
     advance(lock, kForever);
   }
-  drain_queue();
+  drain_queue(lock);
   wake_waiters();
 }
 
 std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collective, CallOptions options) {
   Lock lock = enter();
-  std::shared_ptr<Call> call = engine_.start(group, collective, options);
+  options.deferred = &computations_;
+  std::shared_ptr<Call> call = engine_.start(group, collective, std::move(options));
   while (!call->done()) advance(lock, kForever);
   if (call->failure()) wake_waiters();
   return call;
@@ -90,7 +91,8 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
     promise->complete({.status = status, .operation = Operation::collective});
   };
   try {
-    *call = engine_.start(group, collective, {.background = true, .on_done = std::move(complete)});
+    *call = engine_.start(group, collective,
+                          {.background = true, .deferred = &computations_, .on_done = std::move(complete)});
   } catch (...) {
     request.detach();
     throw;
@@ -150,12 +152,12 @@ void Runtime::advance(Lock& lock, Duration timeout) {
   lock.lock();
   driving_ = false;
   if (followers_ != 0) driver_left_.notify_all();
-  dispatch({completions_.data(), count});
+  dispatch(lock, {completions_.data(), count});
 }
 
 // The engine allocates only to spread a failure, or within a call, which catches what it throws. If the former finds no
 // memory, closing the endpoint is the one way left to keep anybody from waiting for ever.
-void Runtime::dispatch(std::span<const Completion> completions) {
+void Runtime::dispatch(Lock& lock, std::span<const Completion> completions) {
   for (const Completion& completion : completions) {
     if (!is_collective(completion.tag)) {
       if (resources_.other_completions) resources_.other_completions(completion);
@@ -164,10 +166,35 @@ void Runtime::dispatch(std::span<const Completion> completions) {
     }
   }
   if (channel_.has_buffered() && !std::exchange(looking_regularly_, true)) background_counter_.add(1);
+  if (!computations_.empty() && !computing_) run_computations(lock);
 }
 
-void Runtime::drain_queue() {
-  while (const std::size_t count = resources_.queue.poll(completions_)) dispatch({completions_.data(), count});
+void Runtime::run_computations(Lock& lock) {
+  computing_ = true;
+  while (!computations_.empty()) {
+    const Computation computation = std::move(computations_.front());
+    computations_.pop_front();
+    std::exception_ptr thrown;
+    if (!computation.call->stopped()) {
+      lock.unlock();
+      try {
+        computation.run();
+      } catch (...) {
+        thrown = std::current_exception();
+      }
+      lock.lock();
+    }
+    if (!try_allocating([&] { engine_.computed(computation, std::move(thrown)); }))
+      resources_.endpoint.close(Duration::zero());
+    wake_waiters();
+  }
+  computing_ = false;
+}
+
+// While a computation runs, another thread may become the driver. It then has the queue.
+void Runtime::drain_queue(Lock& lock) {
+  while (const std::size_t count = driving_ ? 0 : resources_.queue.poll(completions_))
+    dispatch(lock, {completions_.data(), count});
 }
 
 // A call that another thread waits for may have ended without a completion.
@@ -183,7 +210,7 @@ void Runtime::run_background() {
     const auto retry_period = std::chrono::duration_cast<milliseconds>(Engine::kNoticeRetryPeriod);
     const milliseconds timeout = standing_by ? kStandBy : next_look == kNever ? milliseconds(-1) : retry_period;
     ::poll(watched.data(), standing_by ? 1 : 2, static_cast<int>(timeout.count()));
-    const Lock lock(mutex_);
+    Lock lock(mutex_);
     if (closed_) return;
     if (now() >= next_look) {
       next_look = kNever;
@@ -193,7 +220,7 @@ void Runtime::run_background() {
     standing_by = driving_;
     if (!standing_by) {
       background_counter_.value();  // Makes its descriptor unreadable again.
-      drain_queue();
+      drain_queue(lock);
       resources_.queue.prepare_to_sleep();
     }
     const bool must_look = looking_regularly_ || engine_.has_undelivered_notices();

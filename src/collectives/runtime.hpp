@@ -4,6 +4,9 @@
 // involves no other thread. If several wait, one does that for all. When none does, a thread of the runtime's own takes
 // over: it advances requests while the application computes, and passes on notices of failure. It sleeps on a counter
 // that only those transfers touch, so it costs blocking calls nothing.
+//
+// A reduction's own operation is the application's code. It may take the application's locks or, as a garbage collector
+// does, destroy groups. So it never runs under the mutex.
 #pragma once
 
 #include <condition_variable>
@@ -56,8 +59,9 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   Lock enter();
   /// Waits for some completions and acts on them, or waits for the thread that is doing so.
   void advance(Lock& lock, Duration timeout);
-  void dispatch(std::span<const Completion> completions);
-  void drain_queue();
+  void dispatch(Lock& lock, std::span<const Completion> completions);
+  void run_computations(Lock& lock);
+  void drain_queue(Lock& lock);
   void wake_waiters();
   void run_background();
 
@@ -71,6 +75,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::condition_variable driver_left_;
   bool driving_ = false;  ///< A thread is waiting on the queue, without the mutex.
   std::size_t followers_ = 0;
+  Computations computations_;
+  bool computing_ = false;  ///< A thread is running those, one after another, without the mutex.
   bool closed_ = false;
   bool looking_regularly_ = false;  ///< The background thread looks each second for buffered sends that have failed.
   std::array<Completion, 32> completions_;

@@ -34,6 +34,10 @@ TEST(Groups, ARequestGoesOnWhileItsCallerWaitsForSomethingElse) { expect_all_ok(
 
 TEST(Groups, SplitGroupsAreOrderedByKeyAndRunSideBySideInThreads) { expect_all_ok(run_job("split"), kRanks); }
 
+TEST(Groups, AnOperationOfOnesOwnMayDestroyAGroup) { expect_all_ok(run_job("free"), kRanks); }
+
+TEST(Groups, TheSumOfBooleansIsTheirOr) { expect_all_ok(run_job("booleans"), kRanks); }
+
 TEST(Groups, FloatingPointSumsAreTheSameOnEveryRankAndInEveryRun) {
   const ShellResult first = run_job("floats"), second = run_job("floats", "--providers udp");
   expect_all_ok(first, kRanks);

@@ -159,6 +159,18 @@ void throwing_operation(Job& job, const Words& /*words*/) {
   expect_failure(job, [&](Group& group) { group.all_reduce(values, values, Reduction::of<int>(fussy)); });
 }
 
+void operation_that_frees_a_group(Job& job, const Words& /*words*/) {
+  std::optional<Group> spare = job.world().split(0);
+  std::vector<int> values(1 << 20, 1);
+  const auto add = [&](int a, int b) { return spare.reset(), a + b; };
+  job.world().all_reduce(values, values, Reduction::of<int>(add));
+  require(std::ranges::count(values, job.size()) == std::ssize(values), "the sums");
+}
+
+void booleans(Job& job, const Words& /*words*/) {
+  require(std::bit_cast<std::uint8_t>(job.world().all_reduce(true)) == 1, "the sum of booleans");
+}
+
 /// The rank in the first word dies while all are busy with every kind of call.
 void die(Job& job, const Words& words) {
   job.barrier();
@@ -219,6 +231,8 @@ int main(int count, char** arguments) try {
                                                                       {"die", die},
                                                                       {"counts", disagree_on_counts},
                                                                       {"throw", throwing_operation},
+                                                                      {"free", operation_that_frees_a_group},
+                                                                      {"booleans", booleans},
                                                                       {"outlive", outlive_job}};
   Job job = Job::join({.settings = settings_for_machine()});
   const int rank = job.rank(), size = job.size();

@@ -1,6 +1,7 @@
 """Every rank of a job runs these tests, in step."""
 
 import asyncio
+import faulthandler
 import gc
 import unittest
 
@@ -75,6 +76,17 @@ class Results(unittest.TestCase):
 
         self.assertIs(asyncio.run(both())[0], in_place)
         self.assertTrue((in_place == size).all())
+
+    def test_the_collector_may_free_a_group_inside_an_operation(self):
+        garbage = [world.split(0)]
+
+        def add(left, right):
+            garbage.clear()
+            return left + right
+
+        faulthandler.dump_traceback_later(60, exit=True)
+        assert_array_equal(world.all_reduce(np.ones(1_000_000), add), size)
+        faulthandler.cancel_dump_traceback_later()
 
     def test_split(self):
         half = world.split(rank % 2, -rank)

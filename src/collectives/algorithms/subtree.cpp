@@ -2,8 +2,12 @@
 
 namespace sennit::collectives {
 
-void Operands::combine(const Reduction& reduction, Bytes running, Bytes result) const {
+void Operands::combine(Batch& batch, const Reduction& reduction, Bytes running, Bytes result) const {
   if (result.empty()) return;
+  batch.compute(reduction, [*this, &reduction, running, result] { combine_now(reduction, running, result); });
+}
+
+void Operands::combine_now(const Reduction& reduction, Bytes running, Bytes result) const {
   const std::size_t elements = result.size() / reduction.element.size_bytes;
   const std::byte* left = operands_[0];
   for (std::size_t i = 1; i < count_; ++i) {
@@ -33,7 +37,8 @@ Task reduce_subtree(Call& call, Lane lane, const TreeView& view, NodeId node, co
   }
   if (!own_is_leaf) co_await reduce_subtree(call, lane, view, own_child, reduction, own, result);
   co_await batch;
-  operands.combine(reduction, scratch.bytes().first(own.size()), result);
+  operands.combine(batch, reduction, scratch.bytes().first(own.size()), result);
+  co_await batch;
 }
 
 }  // namespace sennit::collectives

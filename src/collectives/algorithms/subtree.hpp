@@ -40,11 +40,13 @@ class Operands {
   std::size_t size() const { return count_; }
   void add(ConstBytes operand) { operands_[count_++] = operand.data(); }
   /// `running` holds the results on the way. It may be the first or second operand, or `result` if that is no later
-  /// one.
-  void combine(const Reduction& reduction, Bytes running, Bytes result) const;
+  /// one. The result is there once `batch` has been awaited.
+  void combine(Batch& batch, const Reduction& reduction, Bytes running, Bytes result) const;
 
  private:
-  std::array<const std::byte*, Hierarchy::kLocalFanOut> operands_;
+  void combine_now(const Reduction& reduction, Bytes running, Bytes result) const;
+
+  std::array<const std::byte*, Hierarchy::kLocalFanOut> operands_{};
   std::size_t count_ = 0;
 };
 

@@ -70,7 +70,8 @@ Task exchange_combined(Call& call, const Reduction& reduction, ConstBytes in, By
   if (!role.siblings.empty()) {
     Operands operands;
     for (std::size_t i = 0; i <= role.siblings.size(); ++i) operands.add(slots.block(scratch.bytes(), i));
-    operands.combine(reduction, out, out);
+    operands.combine(batch, reduction, out, out);
+    co_await batch;
   }
   for (const Edge& child : role.children) batch.send(child.rank, out);
   co_await batch;
