@@ -44,9 +44,10 @@ class SENNIT_API Group {
   int job_rank(int member) const;
 
   /// A collective. Members that give the same colour form a new group, in the order of their keys and then their ranks.
-  Group split(int colour, int key = 0);
+  /// If `on_wait` throws, the group is aborted.
+  Group split(int colour, int key = 0, const OnWait& on_wait = {});
   /// A collective. The members on this machine.
-  Group split_by_machine();
+  Group split_by_machine(const OnWait& on_wait = {});
 
   void barrier() { run({}); }
   Request async_barrier() { return start({}); }
@@ -135,7 +136,7 @@ class SENNIT_API Group {
 
   /// A call may end while this rank's last messages are still on their way. Destroying the job waits for them, and so
   /// does this, for at most 10 s. A process that will exit without destroying its job calls it first.
-  void flush();
+  void flush(const OnWait& on_wait = {});
   /// Fails, on every member, the calls that this rank has not finished and all later ones. It is for a rank that cannot
   /// go on and does not exit.
   void abort();

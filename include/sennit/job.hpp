@@ -13,8 +13,7 @@ namespace sennit {
 struct JoinOptions {
   Settings settings = Settings::from_environment();
   Duration timeout = std::chrono::minutes(2);  ///< Then the ranks that never arrived are named in an `Error`.
-  /// Called several times a second while `join` waits. Throw from it to give up, as on Ctrl-C.
-  std::function<void()> on_wait{};
+  OnWait on_wait{};
   /// Makes a job that goes on when ranks fail: see `Job::recover`. Every rank gives the same.
   bool survive = false;
 };
@@ -23,8 +22,8 @@ struct RecoveryOptions {
   /// After this time the job shrinks, and goes on without the ranks that nobody has replaced. Zero takes no
   /// replacements. If ranks differ, the longest counts.
   Duration wait_for_replacements = kForever;
-  Duration timeout = kForever;      ///< Then `recover` throws `Errc::timed_out`, and may be called again.
-  std::function<void()> on_wait{};  ///< As in `JoinOptions`.
+  Duration timeout = kForever;  ///< Then `recover` throws `Errc::timed_out`, and may be called again.
+  OnWait on_wait{};
 };
 
 /// What a recovery has changed. It is the same on every survivor.
@@ -61,9 +60,10 @@ class SENNIT_API Job {
 
   /// These are collectives of `world` that also wait until this rank's last messages are delivered. That takes a
   /// round trip longer, and then the process may exit in any way, even without destroying the job.
-  void barrier();
+  /// If `on_wait` throws, `world` is aborted.
+  void barrier(const OnWait& on_wait = {});
   /// Every rank gives the same number of bytes, and gets them all in rank order.
-  std::vector<std::byte> all_gather_bytes(ConstBytes mine);
+  std::vector<std::byte> all_gather_bytes(ConstBytes mine, const OnWait& on_wait = {});
 
   template <class T>
   std::vector<T> all_gather(const T& mine) {
@@ -78,7 +78,7 @@ class SENNIT_API Job {
   /// Collectives start afresh with the next one, which is the restarted rank's
   /// first. A rank that restarts on the same machine gets its old address, so messages reach it even without this.
   /// Throws `Error` if the bootstrap server is gone; nothing else needs it once the job has started.
-  std::vector<int> refresh();
+  std::vector<int> refresh(const OnWait& on_wait = {});
 
   // These are for a job that was joined with `survive`; docs/recovery.md has the details. When a rank fails, the job's
   // epoch is *revoked* on every survivor within 10 s: all that is pending on `endpoint` or in a group fails with
@@ -97,7 +97,7 @@ class SENNIT_API Job {
   /// Waits until every rank has called it. Either it returns on all survivors, and the job is over, or it throws on
   /// all, and they must `recover`. The destructor calls it too, unless an exception is in flight, and ignores a
   /// failure.
-  void finish(const std::function<void()>& on_wait = {});
+  void finish(const OnWait& on_wait = {});
   /// How many recoveries the job has had. A replacement's `join` returns when the others' `recover` does.
   std::uint32_t epoch() const;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 
 namespace sennit {
 
@@ -20,5 +21,8 @@ constexpr Duration timeout_from_seconds(double seconds) {
   const std::chrono::duration<double> timeout(seconds);
   return seconds >= 0 && timeout < kForever / 2 ? std::chrono::duration_cast<Duration>(timeout) : kForever;
 }
+
+/// Called several times a second while a call waits. Throw from it to give up, as on Ctrl-C.
+using OnWait = std::function<void()>;
 
 }  // namespace sennit

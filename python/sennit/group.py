@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import math
 from typing import Any, Callable, Concatenate, Optional, ParamSpec, Sequence, TypeVar
@@ -12,6 +13,7 @@ from numpy.typing import ArrayLike
 from . import _core
 from ._collective import CollectiveRequest, Operation
 from ._core import Op
+from .errors import Error
 from .request import Request
 
 Counts = Optional[Sequence[int]]
@@ -32,10 +34,20 @@ def _aborting(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[
     return guarded
 
 
-def _blocking(start: Callable[_P, Request[_T]]) -> Callable[_P, _T]:
+def _blocking(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[Concatenate[Group, _P], _T]:
+    """After Ctrl-C nobody could wait for the call again, and repeating it would pair it with the others' next one."""
+
     @functools.wraps(start)
-    def run(*arguments: _P.args, **keywords: _P.kwargs) -> _T:
-        return start(*arguments, **keywords).wait()
+    def run(self: Group, /, *arguments: _P.args, **keywords: _P.kwargs) -> _T:
+        request = start(self, *arguments, **keywords)
+        try:
+            return request.wait()
+        except BaseException:
+            if not request.done():
+                self._core.give_up()
+                with contextlib.suppress(Error):
+                    request.wait()  # Until then the arrays are the library's.
+            raise
     run.__name__ = start.__name__.removeprefix("async_")
     return run
 
@@ -62,6 +74,7 @@ class Group:
     small integers wrap around, and the sum of booleans is their "or".
 
     If ranks disagree about a call or one fails, that call and all later ones of the group raise `Error` on every rank.
+    Ctrl-C in a blocking call aborts the group or, if the job survives failures, revokes the epoch.
     """
 
     def __init__(self, core: _core.Group):

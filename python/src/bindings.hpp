@@ -17,7 +17,7 @@ using SettingTexts = std::map<std::string, std::string>;
 /// An endpoint with its domain, queue and address vector: either a job's, or one that stands alone.
 class EndpointHandle {
  public:
-  explicit EndpointHandle(Job job) : job_(std::in_place, std::move(job)) {}
+  EndpointHandle(Job job, bool survives) : job_(std::in_place, std::move(job)), survives_(survives) {}
   EndpointHandle(const Settings& settings, const EndpointOptions& options) : alone_(std::in_place, settings, options) {}
 
   bool has_job() const { return job_.has_value(); }
@@ -27,6 +27,21 @@ class EndpointHandle {
   CompletionQueue& queue() { return job_ ? job().queue() : (*alone_)->queue; }
   Endpoint& endpoint() { return job_ ? job().endpoint() : (*alone_)->endpoint; }
   bool inherited() const { return job_ ? job_->inherited() : alone_->inherited(); }
+  /// For a rank that will not finish a collective: revokes the epoch if the job survives, and else aborts the group.
+  void give_up(Group& group) { survives_ ? job().revoke() : group.abort(); }
+  /// Returns `call(on_wait)`, run without the GIL. If a signal's handler raises meanwhile, it gives the group up.
+  template <class Call>
+  auto run_collective(Group& group, Call call) {
+    GilReleased released;
+    return call([&] {
+      try {
+        released.check_signals();
+      } catch (...) {
+        give_up(group);
+        throw;
+      }
+    });
+  }
 
   Requests requests{*this};  ///< First, so that the buffers outlive the endpoint.
 
@@ -44,6 +59,7 @@ class EndpointHandle {
 
   std::optional<ProcessBound<Job>> job_;
   std::optional<ProcessBound<Alone>> alone_;
+  bool survives_ = false;
 };
 
 using CounterHandle = ProcessBound<Counter>;

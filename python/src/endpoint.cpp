@@ -1,4 +1,6 @@
 // Opening and closing an endpoint, its address vector, and its events.
+#include <future>
+
 #include "bindings.hpp"
 #include "interruptible.hpp"
 
@@ -27,12 +29,39 @@ std::map<std::string, std::uint64_t> statistics(EndpointHandle& self) {
   return values;
 }
 
+// `Endpoint::close` cannot be called in slices, so it lingers on a thread of its own while this one watches for
+// signals.
+void linger(Endpoint& endpoint) {
+  const std::future<CloseReport> closing =
+      std::async(std::launch::async | std::launch::deferred, [&] { return endpoint.close(); });
+  try {
+    interruptibly(kForever, [&](Duration slice) {
+      return (GilReleased(), closing.wait_for(slice)) != std::future_status::timeout;
+    });
+  } catch (...) {
+    (GilReleased(), endpoint.abort());
+    throw;
+  }
+  (GilReleased(), closing.wait());  // If no thread could be started, it runs now.
+}
+
+/// After Ctrl-C the endpoint is closed all the same, without lingering.
 void close(EndpointHandle& self) {
   if (self.inherited()) return;
-  if (self.has_job()) GilReleased(), self.job().world().flush();  // Python may never destroy the job.
-  (GilReleased(), self.endpoint().close());
+  std::exception_ptr interruption;
+  try {
+    if (self.has_job()) {  // Python may never destroy the job.
+      Group& world = self.job().world();
+      self.run_collective(world, [&](const OnWait& on_wait) { world.flush(on_wait); });
+    }
+    linger(self.endpoint());
+  } catch (const py::error_already_set&) {
+    interruption = std::current_exception();
+    (GilReleased(), self.endpoint().abort());
+  }
   self.requests.drain();
   self.requests.end_expected_writes(Errc::canceled);
+  if (interruption) std::rethrow_exception(interruption);
 }
 
 }  // namespace

@@ -22,8 +22,14 @@ class GroupHandle {
 };
 
 struct PendingCall {
-  PendingCall(py::handle input, py::handle output) : in(input, Buffer::read), out(output, Buffer::write) {}
-  ~PendingCall() { GilReleased(), request.reset(); }
+  PendingCall(GroupHandle& owner, py::handle input, py::handle output)
+      : group(owner), in(input, Buffer::read), out(output, Buffer::write) {}
+  /// The package keeps every call until it has ended, unless Ctrl-C comes just as it starts.
+  ~PendingCall() {
+    const GilReleased released;
+    if (request && !request->inherited() && !(*request)->test()) group.job().give_up(group.get());
+    request.reset();
+  }
 
   /// The name of its error code, or nothing if the time ran out.
   std::optional<std::string_view> wait(double timeout) {
@@ -35,6 +41,7 @@ struct PendingCall {
     return ended ? std::optional(name(status.code())) : std::nullopt;
   }
 
+  GroupHandle& group;
   Buffer in, out;
   py::object combine;
   std::optional<ProcessBound<Request>> request;
@@ -58,7 +65,7 @@ using CountList = std::vector<std::size_t>;
 std::unique_ptr<PendingCall> start(GroupHandle& self, int kind, py::handle in, py::handle out,
                                    std::pair<int, std::uint32_t> type, const py::object& op, bool commutative, int root,
                                    const CountList& counts, const CountList& receive_counts) {
-  auto call = std::make_unique<PendingCall>(in, out);
+  auto call = std::make_unique<PendingCall>(self, in, out);
   const ElementType element{static_cast<DataType>(type.first), type.second};
   const auto values = [&](const Buffer& buffer) {
     return Values(buffer.bytes().data(), buffer.bytes().size() / std::max(element.size_bytes, 1U), element);
@@ -77,7 +84,7 @@ std::unique_ptr<PendingCall> start(GroupHandle& self, int kind, py::handle in, p
 
 template <class Split>
 std::unique_ptr<GroupHandle> part_of(GroupHandle& self, Split split) {
-  return std::make_unique<GroupHandle>(self.job(), (GilReleased(), split(self.get())));
+  return std::make_unique<GroupHandle>(self.job(), self.job().run_collective(self.get(), split));
 }
 
 }  // namespace
@@ -92,15 +99,20 @@ void define_groups(py::module_& module) {
       .def(
           "split",
           [](GroupHandle& self, int colour, int key) {
-            return part_of(self, [&](Group& group) { return group.split(colour, key); });
+            return part_of(self, [&](const OnWait& on_wait) { return self.get().split(colour, key, on_wait); });
           },
           py::keep_alive<0, 1>())
       .def(
-          "split_by_machine", [](GroupHandle& self) { return part_of(self, std::mem_fn(&Group::split_by_machine)); },
+          "split_by_machine",
+          [](GroupHandle& self) {
+            return part_of(self, [&](const OnWait& on_wait) { return self.get().split_by_machine(on_wait); });
+          },
           py::keep_alive<0, 1>())
       .def("start", &start, py::keep_alive<0, 1>())
       .def(
           "abort", [](GroupHandle& self) { self.get().abort(); }, WithoutGil())
+      .def(
+          "give_up", [](GroupHandle& self) { self.job().give_up(self.get()); }, WithoutGil())
       .def("check", [](GroupHandle& self) { self.get().check(); }, WithoutGil());
 }
 

@@ -9,7 +9,8 @@ std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeou
   return std::make_unique<EndpointHandle>(Job::join({.settings = settings_from(settings),
                                                      .timeout = timeout_from_seconds(timeout),
                                                      .on_wait = [&] { released.check_signals(); },
-                                                     .survive = survive}));
+                                                     .survive = survive}),
+                                          survive);
 }
 
 // Requests must have their errors before `recover` empties the queue.
@@ -35,9 +36,19 @@ void finish(EndpointHandle& self) {
   self.job().finish([&] { released.check_signals(); });
 }
 
+void barrier(EndpointHandle& self) {
+  self.run_collective(self.job().world(), [&](const OnWait& on_wait) { self.job().barrier(on_wait); });
+}
+
+std::vector<int> refresh(EndpointHandle& self) {
+  GilReleased released;
+  return self.job().refresh([&] { released.check_signals(); });
+}
+
 py::bytes all_gather(EndpointHandle& self, py::handle mine) {
   const Buffer buffer(mine, Buffer::read);
-  const auto all = (GilReleased(), self.job().all_gather_bytes(buffer.bytes()));
+  const auto all = self.run_collective(
+      self.job().world(), [&](const OnWait& on_wait) { return self.job().all_gather_bytes(buffer.bytes(), on_wait); });
   return {reinterpret_cast<const char*>(all.data()), all.size()};
 }
 
@@ -47,14 +58,13 @@ void define_job(py::class_<EndpointHandle>& endpoint) {
   endpoint.def_static("join", &join)
       .def_property_readonly("rank", [](EndpointHandle& self) { return self.job().rank(); })
       .def_property_readonly("size", [](EndpointHandle& self) { return self.job().size(); })
-      .def(
-          "barrier", [](EndpointHandle& self) { self.job().barrier(); }, WithoutGil())
+      .def("barrier", &barrier)
       .def_property_readonly("epoch", [](EndpointHandle& self) { return self.job().epoch(); })
       .def("revoke", &revoke)
       .def("recover", &recover)
       .def("finish", &finish)
       .def("all_gather", &all_gather)
-      .def("refresh", [](EndpointHandle& self) { return self.job().refresh(); }, WithoutGil());
+      .def("refresh", &refresh);
 }
 
 }  // namespace sennit::python

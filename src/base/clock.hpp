@@ -31,4 +31,7 @@ inline Time deadline_after(Time start, Duration timeout) {
   return timeout >= kNever - start ? kNever : start + timeout;
 }
 
+/// How often a call that waits calls its `OnWait`.
+inline constexpr Duration kOnWaitPeriod = std::chrono::milliseconds(100);
+
 }  // namespace sennit

@@ -174,11 +174,11 @@ AddressVector& Job::peers() { return state_->peers; }
 
 Group& Job::world() { return *state_->world; }
 
-void Job::barrier() { world().state_->run({}, {.confirmed = true}); }
+void Job::barrier(const OnWait& on_wait) { world().state_->run({}, {.confirmed = true}, on_wait); }
 
-std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine) {
+std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine, const OnWait& on_wait) {
   std::vector<std::byte> all(mine.size() * size());
-  world().state_->run({Collective::Kind::all_gather, mine, all}, {.confirmed = true});
+  world().state_->run({Collective::Kind::all_gather, mine, all}, {.confirmed = true}, on_wait);
   return all;
 }
 
@@ -187,7 +187,7 @@ Recovery Job::recover(const RecoveryOptions& options) { return state_->surviving
 void Job::finish(const std::function<void()>& on_wait) { state_->surviving().finish(on_wait); }
 std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : 0; }
 
-std::vector<int> Job::refresh() {
+std::vector<int> Job::refresh(const OnWait& on_wait) {
   State& job = *state_;
   job.owner.check();
   if (job.survival)
@@ -195,7 +195,13 @@ std::vector<int> Job::refresh() {
   if (job.size == 1) return {};
   if (!job.inquiries) job.inquiries.emplace(job.domain, Address{job.address.ip});
   const Member asker{job.rank, job.size, {job.address, job.inquiries->address().port}};
-  const Rejoined rejoined = ask_who_rejoined(*job.inquiries, job.root, asker, job.address_table.epoch);
+  Rejoined rejoined;
+  try {
+    rejoined = ask_who_rejoined(*job.inquiries, job.root, asker, job.address_table.epoch, on_wait);
+  } catch (...) {
+    job.inquiries.reset();  // Or the answer to this question would be taken for that to the next.
+    throw;
+  }
   std::vector<int> ranks;
   for (const Member& member : rejoined.members) {
     RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);

@@ -152,11 +152,13 @@ void Registration::throw_unanswered() const {
                   root_.to_string()));
 }
 
-Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const Member& self, std::uint32_t epoch) {
+Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const Member& self, std::uint32_t epoch,
+                          const OnWait& on_wait) {
   mailbox.expect(root, kAnswerTag, max_answer_bytes(self.job_size));
   mailbox.send(root, kRequestTag, encode(Request{Request::Kind::refresh, epoch, {self}}));
   while (true) {
-    const auto transfer = mailbox.next(kNever);
+    const auto transfer = mailbox.next(now() + kOnWaitPeriod);
+    if (!transfer && on_wait) on_wait();
     if (!transfer || !transfer->received(kAnswerTag)) continue;
     if (transfer->status.ok()) return open_answer<Rejoined>(*transfer);
     throw Error(transfer->status.code(), fmt::format("cannot ask the bootstrap server at {}: {}", root.to_string(),

@@ -38,6 +38,7 @@ class Registration {
 };
 
 /// Asks the bootstrap server who has rejoined since `epoch`. Throws `Error` if it is gone.
-Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const Member& self, std::uint32_t epoch);
+Rejoined ask_who_rejoined(Mailbox& mailbox, const Address& root, const Member& self, std::uint32_t epoch,
+                          const OnWait& on_wait);
 
 }  // namespace sennit::bootstrap

@@ -10,8 +10,8 @@ using collectives::Rank;
 
 namespace collectives {
 
-Sequence GroupState::run(const Collective& collective, CallOptions options) const {
-  const std::shared_ptr<Call> call = runtime->run(communicator, collective, std::move(options));
+Sequence GroupState::run(const Collective& collective, CallOptions options, const OnWait& on_wait) const {
+  const std::shared_ptr<Call> call = runtime->run(communicator, collective, std::move(options), on_wait);
   if (call->failure()) raise(*call->failure(), call->exception());
   return call->sequence();
 }
@@ -37,13 +37,13 @@ int Group::job_rank(int member) const {
   return state_->job_rank(static_cast<Rank>(member));
 }
 
-Group Group::split(int colour, int key) {
+Group Group::split(int colour, int key, const OnWait& on_wait) {
   struct Choice {
     int colour, key;
   };
   const Choice own{colour, key};
   std::vector<Choice> choices(size());
-  const collectives::Sequence sequence = state_->run({Kind::all_gather, {&own, 1}, choices});
+  const collectives::Sequence sequence = state_->run({Kind::all_gather, {&own, 1}, choices}, {}, on_wait);
 
   std::vector<Rank> members;
   for (Rank member = 0; member < choices.size(); ++member) {
@@ -62,16 +62,16 @@ Group Group::split(int colour, int key) {
                                      std::move(addresses), new_rank, std::move(job_ranks));
 }
 
-Group Group::split_by_machine() {
+Group Group::split_by_machine(const OnWait& on_wait) {
   const collectives::Hierarchy& tree = state_->communicator.layout().by_machine();
-  return split(static_cast<int>(tree.machine_of(tree.position_of(state_->communicator.rank()))));
+  return split(static_cast<int>(tree.machine_of(tree.position_of(state_->communicator.rank()))), 0, on_wait);
 }
 
 void Group::run(const Collective& collective) { state_->run(collective); }
 
 Request Group::start(const Collective& collective) { return state_->runtime->start(state_->communicator, collective); }
 
-void Group::flush() { state_->runtime->flush(); }
+void Group::flush(const OnWait& on_wait) { state_->runtime->flush(on_wait); }
 
 void Group::abort() { state_->runtime->abort(state_->communicator); }
 

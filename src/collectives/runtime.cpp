@@ -64,13 +64,33 @@ void Runtime::close() {
   wake_waiters();
 }
 
-std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collective, CallOptions options) {
+std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collective, CallOptions options,
+                                   const OnWait& on_wait) {
   Lock lock = enter();
   options.deferred = &computations_;
   std::shared_ptr<Call> call = engine_.start(group, collective, std::move(options));
+  if (on_wait) wait_interruptibly(lock, group, *call, on_wait);
   while (!call->done()) advance(lock, kForever);
   if (call->failure()) wake_waiters();
   return call;
+}
+
+void Runtime::wait_interruptibly(Lock& lock, Communicator& group, const Call& call, const OnWait& on_wait) {
+  for (Time due = now() + kOnWaitPeriod; !call.done();) {
+    advance(lock, kOnWaitPeriod);
+    if (call.done() || now() < due) continue;
+    lock.unlock();
+    try {
+      on_wait();
+    } catch (...) {
+      abort(group);
+      lock.lock();
+      while (!call.done()) advance(lock, kForever);  // Until then its transfers use the caller's buffers.
+      throw;
+    }
+    lock.lock();
+    due = now() + kOnWaitPeriod;
+  }
 }
 
 Request Runtime::start(Communicator& group, const Collective& collective) {
@@ -101,12 +121,15 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
   return request;
 }
 
-void Runtime::flush() {
+void Runtime::flush(const OnWait& on_wait) {
   Lock lock = enter();
   const Time deadline = now() + (engine_.busy() ? kLingerAfterFailure : kLinger);
   // In slices, since the endpoint may go once the mutex is released.
   while (!closed_ && resources_.endpoint.flush(kStandBy) == Errc::timed_out && now() < deadline) {
     advance(lock, Duration::zero());
+    lock.unlock();
+    if (on_wait) on_wait();
+    lock.lock();
   }
 }
 

@@ -42,10 +42,12 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// if somebody else closes the endpoint, which any thread may do at any time.
   void close();
 
-  /// Returns once the call is done.
-  std::shared_ptr<Call> run(Communicator& group, const Collective& collective, CallOptions options);
+  /// Returns once the call is done. If `on_wait` throws, the group is aborted, and that is thrown once the call is
+  /// done.
+  std::shared_ptr<Call> run(Communicator& group, const Collective& collective, CallOptions options,
+                            const OnWait& on_wait);
   Request start(Communicator& group, const Collective& collective);
-  void flush();
+  void flush(const OnWait& on_wait);
   void abort(Communicator& group);
   void fail(Communicator& group, const Failure& failure);
   /// Why the group has failed, and what this rank threw if that is the cause.
@@ -57,6 +59,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
   /// Takes the lock for a call of the application's. Throws `Error` in a forked child.
   Lock enter();
+  void wait_interruptibly(Lock& lock, Communicator& group, const Call& call, const OnWait& on_wait);
   /// Waits for some completions and acts on them, or waits for the thread that is doing so.
   void advance(Lock& lock, Duration timeout);
   void dispatch(Lock& lock, std::span<const Completion> completions);
@@ -93,7 +96,7 @@ struct GroupState {
 
   int job_rank(Rank member) const { return job_ranks.empty() ? static_cast<int>(member) : job_ranks.at(member); }
   /// Returns the call's sequence number, or throws why it failed.
-  Sequence run(const Collective& collective, CallOptions options = {}) const;
+  Sequence run(const Collective& collective, CallOptions options = {}, const OnWait& on_wait = {}) const;
   [[noreturn]] void raise(const Failure& failure, const std::exception_ptr& own_exception) const;
 
   std::shared_ptr<Runtime> runtime;

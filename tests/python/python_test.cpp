@@ -101,6 +101,18 @@ except KeyboardInterrupt:
   EXPECT_EQ(occurrences(result, "interrupted\n"), 2) << result;
 }
 
+TEST(Python, CtrlCEndsACollectiveAndNoOtherRankWaitsForIt) {
+  for (const std::string call :
+       {"barrier", "all_gather", "split", "split_by_machine", "all_reduce", "barrier survive", "all_reduce survive"}) {
+    SCOPED_TRACE(call);
+    expect_all_ok(python("-n 2", "tests/python/interrupts.py " + call), 2);
+  }
+}
+
+TEST(Python, CtrlCEndsAClose) { expect_all_ok(python("-n 2", "tests/python/interrupts.py close"), 2); }
+
+TEST(Python, CtrlCEndsARefresh) { expect_all_ok(python("-n 2", "tests/python/interrupts.py refresh"), 2); }
+
 TEST(Python, TwoRanksOverUdp) {
   const ShellResult result = python("-n 2 --providers udp", "tests/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;

@@ -1,0 +1,70 @@
+"""Rank 0 takes Ctrl-C in the call that the first argument names, which rank 1 never makes. A second makes the job survive."""
+
+import faulthandler
+import os
+import signal
+import sys
+import threading
+import unittest
+
+import sennit
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+expect_raises = unittest.TestCase().assertRaises
+name, survive = sys.argv[1], len(sys.argv) > 2
+job = sennit.join(survive=survive)
+aside = job.world.split(0)
+
+
+def interrupt(call):
+    """Each of the calls would last for 8 s or more, and Python would raise afterwards even if it ignored the signal."""
+    late = threading.Timer(7, faulthandler.dump_traceback_later, (0.001,), {"exit": True})
+    late.start()
+    with expect_raises(KeyboardInterrupt):
+        threading.Timer(0.2, os.kill, (os.getpid(), signal.SIGINT)).start()
+        call()
+    late.cancel()
+
+
+def collective(call):
+    if job.rank == 0:
+        interrupt(call)
+    if survive:
+        expect_raises(sennit.PeerFailed, lambda: job.next_write().wait())
+        job.recover()
+        job.barrier()
+        job.finish()
+    else:
+        aside.barrier()
+        expect_raises(sennit.Canceled, job.barrier)
+        aside.barrier()
+
+
+def close():
+    if job.rank == 0:
+        unmatched = job.send(1, 1, b"")
+        interrupt(job.close)
+        expect_raises(sennit.Canceled, unmatched.wait, 0)
+    else:
+        expect_raises(sennit.PeerFailed, lambda: job.receive(0, 2, bytearray()).wait())
+
+
+def refresh():
+    if job.rank == 1:
+        launcher = os.getppid()  # It is the bootstrap server.
+        os.kill(launcher, signal.SIGSTOP)
+        try:
+            interrupt(job.refresh)
+        finally:
+            os.kill(launcher, signal.SIGCONT)
+        assert job.refresh() == []
+    job.barrier()
+
+
+collectives = {"barrier": job.barrier, "all_gather": lambda: job.all_gather(0), "split": lambda: job.world.split(0),
+               "split_by_machine": job.world.split_by_machine, "all_reduce": lambda: job.world.all_reduce(1)}
+if name in collectives:
+    collective(collectives[name])
+else:
+    {"close": close, "refresh": refresh}[name]()
+os.write(1, f"ok {job.rank} of {job.size}\n".encode())
