@@ -185,9 +185,13 @@ class PathChecker {
         if (source.incarnation != digest_.incarnation() || source.earliest_posted + history_.skew >= birth_of(id))
           continue;
         if (!meant_for_earlier_incarnation(source.earliest_posted)) continue;
-        verdict_.violation(
-            Check::fresh, "incarnation {} got a message that {} posted at {}, in a session with an earlier incarnation",
-            incarnation_text(id), incarnation_text(source.incarnation), time_text(source.earliest_posted));
+        const Instant posted = source.earliest_posted;
+        const Instant in_call = digest_.noted({Note::Topic::in_send}).overlap({posted, birth_of(id)});
+        verdict_.violation(Check::fresh,
+                           "incarnation {} got a message that {} posted at {}, in a session with an earlier "
+                           "incarnation; until the new one began, the sender spent {:.3f} s in slow calls of send",
+                           incarnation_text(id), incarnation_text(source.incarnation), time_text(posted),
+                           seconds(in_call));
       }
     }
   }

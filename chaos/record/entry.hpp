@@ -89,8 +89,8 @@ enum class Flaw : std::uint8_t {
 };
 
 struct Entry {
-  Instant posted = 0;
-  Instant ended = 0;  ///< 0 while pending. It rises with each completion, so it also gives their order.
+  Instant posted = 0;  ///< Before the library was called. For a send, nothing but that call comes after it.
+  Instant ended = 0;   ///< 0 while pending. It rises with each completion, so it also gives their order.
   IncarnationId incarnation =
       0;  ///< The sender of what was received; else the incarnation that we believed to be at `rank`.
   /// Atomics: what was fetched. Receives: the buffer's offset while pending, and then when the message was posted.
@@ -118,6 +118,7 @@ struct Note {
     starved,    ///< The main thread was runnable and got no processor.
     computing,  ///< It stayed out of the library on purpose, or was closing.
     footprint,
+    in_send,  ///< A call that posts a send took this long to return.
   };
 
   Instant begin = 0;

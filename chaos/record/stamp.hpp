@@ -8,7 +8,8 @@
 
 namespace sennit::chaos {
 
-/// The first bytes of a payload. All the others are a function of these and of the rank that it is sent to.
+/// The first bytes of a payload. All the others are a function of these and of the rank that it is sent to. Only the
+/// next eight depend on the time, so that it can be put in last.
 struct Stamp {
   IncarnationId incarnation = 0;
   Instant posted = 0;
@@ -26,6 +27,8 @@ inline constexpr std::size_t kSmallestPayload = sizeof(Stamp) + 8;
 std::uint64_t hash_of(const Stamp& stamp, Rank to);
 /// Buffers are aligned to 8 bytes.
 void write_payload(std::byte* buffer, const Stamp& stamp, Rank to);
+/// Changes the time in a payload that has been written.
+void restamp(std::byte* buffer, Instant posted, Rank to);
 /// The stamp, if the buffer starts with a payload for this rank of which every byte is right.
 std::optional<Stamp> whole_payload(ConstBytes buffer, Rank to);
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Instant kIntroductionInterval = 200 * kMillisecond;
 constexpr std::uint64_t kHugeOneIn = 1500;
+constexpr Instant kSlowCall = 500 * kMillisecond;
 
 }  // namespace
 
@@ -59,14 +60,17 @@ Entry* Sender::post(Kind kind, Lane lane, std::uint8_t slot, std::uint32_t size)
   return entry;
 }
 
-std::optional<std::uint64_t> Sender::fill(std::byte* buffer, const Entry& entry) {
+std::optional<std::uint64_t> Sender::fill(std::byte* buffer, Entry& entry) {
   if (entry.size < kSmallestPayload) {
     const Stamp stamp = tiny_stamp(shop_.incarnation(), entry.sequence).value();
     std::memcpy(buffer, tiny_bytes(stamp, entry.rank).data(), entry.size);
+    entry.posted = wall_clock();
     if (entry.size < kShortNameBytes) return stamp.short_name();
     return shop_.prng.one_in(2) ? std::optional<std::uint64_t>(entry.posted) : std::nullopt;
   }
   write_payload(buffer, {shop_.incarnation(), entry.posted, entry.sequence, entry.size, entry.lane}, entry.rank);
+  entry.posted = wall_clock();
+  restamp(buffer, entry.posted, entry.rank);
   if (entry.lane == kPeeked) return shop_.incarnation();
   if (entry.lane == kIntroduction) return static_cast<std::uint64_t>(shop_.library.key());
   return std::nullopt;
@@ -84,6 +88,9 @@ Status Sender::call(Entry& entry) {
 
   const Status status = entry.kind == Kind::inject ? shop_.library.inject(contact_.peer(), tag, pieces, options.data)
                                                    : shop_.library.send(contact_.peer(), tag, pieces, options);
+  if (const Instant returned = wall_clock(); returned - entry.posted >= kSlowCall) {
+    shop_.record.add(Note{entry.posted, returned, Note::Topic::in_send});
+  }
   if (options.copy) clear({buffer, entry.size});
   return status;
 }

@@ -25,8 +25,9 @@ class Sender {
   static constexpr std::uint8_t kFirstLargeSlot = kSendSlots - 8;
 
   Entry* post(Kind kind, Lane lane, std::uint8_t slot, std::uint32_t size);
-  /// Returns the immediate data that goes with it.
-  std::optional<std::uint64_t> fill(std::byte* buffer, const Entry& entry);
+  /// Returns the immediate data that goes with it. The time of posting is taken last: filling can take 100 ms, and a
+  /// pause in it would make a message for a new incarnation look as if it had been meant for the old.
+  std::optional<std::uint64_t> fill(std::byte* buffer, Entry& entry);
   Status call(Entry& entry);
 
   Workshop& shop_;

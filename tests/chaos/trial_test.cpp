@@ -59,6 +59,15 @@ TEST_F(Trial, ANewIncarnationDoesNotInheritAHandshakesDeadline) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+// Found by `--seed 131387 --hosts 12 --per-host 3 --faults 1000 --rate 1000`: the record dated a send before the pause,
+// though the library got it only afterwards, when it rightly went to the new incarnation.
+TEST_F(Trial, APauseWhileAPayloadIsFilledRaisesNoAlarm) {
+  const ShellResult result = trial("CHAOS_BUG=is-paused-while-filling",
+                                   "--worker $(which chaos_mutant) --hosts 2 --per-host 1 --calm --loss 0 --rate 2000 "
+                                   "--seconds 20 --script 1:kill:11:1");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 // Found by `--seed 2 --hosts 12 --per-host 3 --faults 1000`: the 10 s began again at the pause. It takes full load.
 TEST_F(Trial, LargePacketsDroppedAndThenThePeerPauses) {
   const ShellResult result = trial("",

@@ -1,4 +1,8 @@
 // A worker for `sennit chaos --worker`, with the bug that CHAOS_BUG names put between it and the library.
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
 #include <cstdlib>
 #include <deque>
 #include <map>
@@ -11,6 +15,22 @@ namespace sennit::chaos {
 namespace {
 
 const Entry& entry_of(void* context) { return *static_cast<Entry*>(context); }
+
+/// No bug of the library: the worker is paused for 11.5 s the next time that it fills this buffer, and fills on for 0.3
+/// s.
+void pause_at_next_write(const std::byte* buffer) {
+  static void* page;
+  page = const_cast<std::byte*>(buffer);
+  static const std::string waker = "(sleep 11.5; kill -CONT " + std::to_string(getpid()) + ") &";
+  std::signal(SIGSEGV, [](int) {
+    mprotect(page, kPage, PROT_READ | PROT_WRITE);
+    std::signal(SIGSEGV, SIG_DFL);
+    std::ignore = std::system(waker.c_str());
+    std::raise(SIGSTOP);
+    usleep(300'000);
+  });
+  mprotect(page, kPage, PROT_READ);
+}
 
 class Mutation final : public Library {
  public:
@@ -64,6 +84,10 @@ class Mutation final : public Library {
   }
 
   std::size_t wait(std::span<Completion> out, Duration timeout) override {
+    if (inject_buffer_ != nullptr && wall_clock() > pause_due_) {
+      pause_at_next_write(inject_buffer_);
+      pause_due_ = INT64_MAX;
+    }
     for (Completion& done : out.first(real_->wait(out, timeout))) {
       if (done.operation == Operation::remote_write || (done.context != nullptr && tamper(done)))
         ready_.push_back(done);
@@ -87,6 +111,9 @@ class Mutation final : public Library {
   bool has_multi_receive() const override { return false; }
   RegionKey key() const override { return real_->key(); }
   Status inject(Peer to, Tag tag, ConstIoVec data, std::optional<std::uint64_t> immediate) override {
+    // With two workers, their ranks are 0 and 2.
+    if (bug_ == "is-paused-while-filling" && to == Peer(2) && data.size_bytes() != 0)
+      inject_buffer_ = data.pieces()[0].data();
     return real_->inject(to, tag, data, immediate);
   }
   Status flush() override { return real_->flush(); }
@@ -184,6 +211,8 @@ class Mutation final : public Library {
   std::map<void*, Send> kept_;
   std::map<Peer, Completion> old_;
   std::byte* last_buffer_ = nullptr;
+  const std::byte* inject_buffer_ = nullptr;
+  Instant pause_due_ = wall_clock() + 5 * kSecond;
 };
 
 }  // namespace
