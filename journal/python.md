@@ -21,20 +21,44 @@ load was about 50, and the ranges are wider than the difference: read these as "
 | shm, 9 runs, later | 6.04 (5.40-7.76) | 6.87 (4.96-8.40) | 114% |
 | udp, 9 runs, later | 3.49 (2.87-4.03) | 3.23 (1.97-3.95) | 93% |
 
-Left as it is: Ctrl-C waits for `join`, a collective or `flush` to return, since those cannot be resumed once cut short.
+## Giving up on a receive
 
-## Cancelling a receive
+Cancelling a receive is easy until it has matched: its sender has then been told of success. The first answer was for the binding to keep
+such messages and look among them before each receive. That was a second matching engine, which knew nothing of epochs or incarnations.
+It delivered a message across a recovery and from a dead incarnation. And in `request = endpoint.receive(..., buffer)` the new receive
+is posted before the old one is dropped, so the old one put back what the new one had written: 1, 1, 2, 4, 4, 5 for 0, 1, 2, 3, 4, 5.
 
-At first a receive outlived the task that awaited it, so after `asyncio.wait_for` timed out, later messages vanished into it.
-Cancelling the receive is easy until it has matched: its sender has then been told of success. The options:
+| option | verdict |
+|---|---|
+| A timeout cancels the receive, and returns the message if it comes too late for that | Exact, and the least code. But a peer's send then waits until we ask again, so a program that polls once and goes on to a barrier hangs. |
+| Swallow asyncio's cancellation and return the message | It suits `wait_for`, but `gather` and a cancelled outer task throw the result away. |
+| The next call with the same arguments continues the old operation | It is a table of messages in the binding again, and a peek or another pattern would not see them. |
+| The library takes the message back | Chosen: `Endpoint::put_back`, in `messaging/matching/returned_messages`. |
 
-- **Swallow the cancellation and return the message.** It suits `wait_for`, but a busy server loop could then never be cancelled.
-- **Let the cancellation through and put the message back.** The task waits until the bytes have landed, copies them, and the
-  next matching receive or peek gets them, even one that is posted already. We chose this.
+Every match gets the next number of its endpoint, which costs the short path an increment and a store. That number orders the returned
+messages, tells whether one came before its sender's restart, and belongs to no other endpoint, so to no other epoch. A returned message
+outlives its sender's closing or failing, as an unread completion does: it was delivered, and dropping it would make a live sender's success false.
+
+Python decides only *when* to withdraw. Two rules make the polling loop exact. A receive that was given up is withdrawn before another gets its
+buffer. And when it is dropped with a message, the same call made since then is withdrawn too and posted again behind it. We did not let a new
+call simply take the old one's place, since a program that keeps both would have had its messages swapped. What remains is inherent: of several
+receives that run at once, a later one may have shown its message before an earlier one is given up.
 
 `wait_for` with a timeout of 0 cancels its task before the first step, so the request never saw it. A request is therefore a
-coroutine itself, and asyncio throws the cancellation straight into it. A blocking `wait` that timed out had the same trap when its
-request was then dropped, and takes the same way out. `tests/python/cancellation.py` cancels at random moments, in mid-message too.
+coroutine itself, and asyncio throws the cancellation straight into it. `tests/python/cancellation.py` cancels at random moments, in mid-message too.
+
+## The collector inside a reduction
+
+A reduction's own operation ran under the groups' mutex, and the collector may free a group at any allocation. Deferring the removal of groups
+would have mended that one finaliser, but not one that closes a job or aborts a group, nor a C++ operation that takes the application's own
+lock. So the call now waits for the operation as for a transfer, and the runtime runs it with the mutex released. Built-in operations still run inline.
+
+## Ctrl-C
+
+A blocking collective that is interrupted could go on in the background, as a request does. But a program that catches the exception and repeats
+the call would then be one call ahead of the others, and get wrong answers. So it aborts its group. In a job that survives it revokes the epoch,
+since `Canceled` would end the other ranks too. `close` cannot be called in slices, so it lingers on a thread of its own. Still not cut short, and bounded by the
+peer timeout: the wait for an aborted call's last transfers, and the check in `refresh` that a session is with the new incarnation.
 
 ## Exit with daemon threads
 
