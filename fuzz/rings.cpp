@@ -92,7 +92,7 @@ class Party final : TransportNotes {
 
 void attack(Input input) {
   static SharedMemory memory;
-  std::memset(memory.views[0].session_memory.as<std::byte>(), 0, sizeof(SessionMemory));
+  std::memset(memory.views[0].session_memory.as<std::byte>(), 0, sizeof(SessionMemory::sides));
   const Settings settings = cramped_settings(input.get());
   std::array<Party, 2> parties{Party(settings, memory, 0), Party(settings, memory, 1)};
   while (!input.empty()) {

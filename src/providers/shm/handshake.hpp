@@ -45,8 +45,10 @@ struct HandshakeResult {
   /// For a session of an endpoint with itself, which reads the very ring that it writes. Throws `Error`.
   static HandshakeResult to_self(const Identity& self);
 
-  Side& our_side() const { return (*session_memory.as<SessionMemory>())[ours]; }
-  Side& their_side() const { return (*session_memory.as<SessionMemory>())[theirs]; }
+  Side& our_side() const { return session_memory.as<SessionMemory>()->sides[ours]; }
+  Side& their_side() const { return session_memory.as<SessionMemory>()->sides[theirs]; }
+  Spill& our_spill() const { return session_memory.as<SessionMemory>()->spills[ours]; }
+  const Spill& their_spill() const { return session_memory.as<SessionMemory>()->spills[theirs]; }
 
   Address address;
   Incarnation incarnation{};

@@ -12,7 +12,7 @@
 namespace sennit::shm {
 
 /// Raised with every change to this file, to the frames of ring.hpp and record.hpp, or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 5;
+inline constexpr std::uint16_t kLayoutVersion = 6;
 
 /// Processors fetch lines in pairs, so words with different writers are kept this far apart.
 inline constexpr std::size_t kApart = 2 * kCacheLine;
@@ -35,7 +35,7 @@ constexpr Errc reason_for(Ending ending) { return ending == Ending::closed ? Err
 /// One side's half of a session. Only that side writes it, so its death at any instruction leaves nothing locked.
 struct Side {
   // Seldom written, and so always in the other side's cache.
-  alignas(kApart) std::atomic<std::uint32_t> notices;  ///< Raised to probe, and after `ending` is set.
+  alignas(kApart) std::atomic<std::uint32_t> notices;  ///< Raised to probe, after `ending` is set, and for a copy.
   std::atomic<std::uint32_t> echo;                     ///< The other side's `notices`, as last seen.
   std::atomic<Ending> ending;
   std::atomic<std::uint32_t> polling;     ///< This side looks at the session without being flagged.
@@ -44,6 +44,10 @@ struct Side {
   std::atomic<std::uint32_t> single_copy_classes;
   std::atomic<std::uint32_t> flag;         ///< The session's flag in this side's doorbell bitmap.
   std::atomic<std::uint32_t> high_fan_in;  ///< This side has so many sessions that each should lend it few blocks.
+  /// Raised to ask for a copy of bytes that this side could not read from the other's private memory, and which.
+  std::atomic<std::uint32_t> copies_wanted, wanted_size;
+  std::atomic<std::uint64_t> wanted_address;
+  std::atomic<std::uint32_t> copies_made;  ///< The other side's `copies_wanted`, once its bytes are in our `Spill`.
 
   alignas(kApart) std::atomic<std::uint64_t> consumed;  ///< How far this side has read the other's ring.
 
@@ -56,8 +60,15 @@ inline void update(std::atomic<std::uint32_t>& word, std::uint32_t value) {
   if (word.load(std::memory_order_relaxed) != value) word.store(value, std::memory_order_relaxed);
 }
 
+/// Where a side copies what the other cannot read by cross-memory attach. Most sessions never touch its pages. The
+/// bounce pool would not do, since the frames behind the unread one may hold all of that.
+using Spill = std::array<std::byte, 8 << 10>;
+
 /// Made afresh for each session, so nothing of an old one can appear in it. The side that connected comes first.
-using SessionMemory = std::array<Side, 2>;
+struct SessionMemory {
+  std::array<Side, 2> sides;
+  std::array<Spill, 2> spills;
+};
 
 /// Where all of an endpoint's peers mark the sessions that have work. Any of them can garble it, so it holds only
 /// hints, and a probe repeats whatever was wiped.
@@ -70,6 +81,6 @@ struct DoorbellBitmap {
 };
 
 static_assert(std::atomic<std::uint64_t>::is_always_lock_free);
-static_assert(sizeof(SessionMemory) == 40 << 10);
+static_assert(sizeof(SessionMemory::sides) == 40 << 10);
 
 }  // namespace sennit::shm

@@ -1,6 +1,5 @@
 #include "providers/shm/record_reader.hpp"
 
-#include <cerrno>
 #include <cstring>
 
 #include "base/byte_order.hpp"
@@ -43,10 +42,14 @@ RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& 
 void RecordReader::ask_for_protocols() {
   std::uint32_t classes = 0;
   for (std::size_t at = 0; at < kSizeClasses; ++at) classes |= std::uint32_t{selectors_[at].single_copy()} << at;
-  update(memory_.our_side().single_copy_classes, classes);
+  update(memory_.our_side().single_copy_classes, copies_wanted_ == 0 ? classes : 0);
 }
 
 void RecordReader::receive(Errc& close_reason) {
+  if (unread_.size != 0) [[unlikely]] {
+    if (!take_copy(close_reason)) return;
+    ring_.consume(stalled_frame_size_);
+  }
   for (std::size_t bytes = 0; bytes < kSliceBytes && close_reason == Errc::ok;) {
     const std::size_t size = ring_.next_size();
     if (size == 0) return;
@@ -56,6 +59,10 @@ void RecordReader::receive(Errc& close_reason) {
     }
     ring_.prefetch(size);
     bytes += deliver({ring_.body(), size}, close_reason);
+    if (unread_.size != 0) [[unlikely]] {
+      stalled_frame_size_ = size;
+      return;
+    }
     ring_.consume(size);
   }
 }
@@ -80,6 +87,9 @@ std::size_t RecordReader::deliver(ConstBytes frame, Errc& close_reason) {
       client_.record_arrived(peer_, header, size, {rest, size});
     } else {
       deliver_distant(header, word, load_once<Reference>(rest), close_reason);
+      // Nothing may overtake a payload that is still to come. An honest sender ends the frame with it.
+      if (unread_.size != 0 && word.size() != frame.size() && close_reason == Errc::ok)
+        close_reason = Errc::protocol_error;
     }
     statistics_.shm_bytes_received += header.size() + size;
     bytes += size + kRecordWeight;
@@ -97,7 +107,8 @@ void RecordReader::deliver_distant(ConstBytes header, RecordWord word, Reference
     client_.record_arrived(peer_, header, size, {memory_.bounce_pool.as<std::byte>() + bounced.offset, size});
   } else if (word.place() == Place::sender && memory_.peer_memory) {
     client_.record_arrived(peer_, header, size, {});
-    read_from_sender(reference, size, close_reason);
+    unread_ = {reference, size};
+    read_from_sender(close_reason);
   } else {
     close_reason = Errc::protocol_error;
   }
@@ -108,31 +119,55 @@ void RecordReader::deliver_distant(ConstBytes header, RecordWord word, Reference
   ask_for_protocols();
 }
 
-void RecordReader::read_from_sender(Reference address, std::size_t size, Errc& close_reason) {
-  statistics_.shm_single_copy_bytes += size;
-  while (size != 0 && close_reason == Errc::ok) {
+void RecordReader::read_from_sender(Errc& close_reason) {
+  while (unread_.size != 0 && close_reason == Errc::ok) {
     const Landing landing = client_.landing(peer_);
     const bool staged = landing.data != nullptr && !landing.scratch;
-    const std::size_t piece = std::min({size, landing.size, staged ? kStagingBytes : size});
+    const std::size_t piece = std::min({unread_.size, landing.size, staged ? kStagingBytes : unread_.size});
     std::array<std::byte, kStagingBytes> staging;
-    if (landing.data != nullptr) close_reason = read_piece(address, {staged ? staging.data() : landing.data, piece});
+    const bool read =
+        landing.data == nullptr || read_piece({staged ? staging.data() : landing.data, piece}, close_reason);
     if (close_reason != Errc::ok) return;
+    if (!read) return ask_for_copy();
     if (staged) std::memcpy(landing.data, staging.data(), piece);
     client_.landed(peer_, piece);
-    address += piece;
-    size -= piece;
+    statistics_.shm_single_copy_bytes += piece;
+    unread_ = {unread_.address + piece, unread_.size - piece};
   }
 }
 
 // We may have been paused for any time in mid-copy. The sender ends the session before it lets go of the buffer, so
 // the bytes are good exactly if the session is still open after the copy.
-Errc RecordReader::read_piece(Reference address, Bytes into) const {
-  const bool read = memory_.peer_memory->read(address, into);
+bool RecordReader::read_piece(Bytes into, Errc& close_reason) const {
+  const bool read = memory_.peer_memory->read(unread_.address, into);
   std::atomic_thread_fence(std::memory_order_acquire);
   const Ending ending = memory_.their_side().ending.load(std::memory_order_relaxed);
-  if (ending != Ending::none) return reason_for(ending);
-  if (read) return Errc::ok;
-  return errno == ESRCH ? Errc::peer_exited : Errc::peer_unreachable;
+  if (ending != Ending::none) close_reason = reason_for(ending);
+  return read;
+}
+
+// If the read failed because the sender has died, no copy comes, and a keepalive finds that out.
+void RecordReader::ask_for_copy() {
+  Side& ours = memory_.our_side();
+  ours.wanted_address.store(unread_.address, std::memory_order_relaxed);
+  ours.wanted_size.store(std::min(unread_.size, sizeof(Spill)), std::memory_order_relaxed);
+  ours.copies_wanted.store(++copies_wanted_, std::memory_order_release);
+  copy_requested_ = true;
+}
+
+bool RecordReader::take_copy(const Errc& close_reason) {
+  if (memory_.their_side().copies_made.load(std::memory_order_acquire) != copies_wanted_) return false;
+  ConstBytes copy = ConstBytes(memory_.their_spill()).first(std::min(unread_.size, sizeof(Spill)));
+  while (!copy.empty() && close_reason == Errc::ok) {
+    const Landing landing = client_.landing(peer_);
+    const std::size_t piece = std::min(copy.size(), landing.size);
+    if (landing.data != nullptr) std::memcpy(landing.data, copy.data(), piece);
+    client_.landed(peer_, piece);
+    copy = copy.subspan(piece);
+    unread_ = {unread_.address + piece, unread_.size - piece};
+  }
+  if (unread_.size != 0 && close_reason == Errc::ok) ask_for_copy();
+  return unread_.size == 0;
 }
 
 }  // namespace sennit::shm

@@ -85,7 +85,7 @@ RecordWord RecordWriter::write_record(std::byte* at, const OutRecord& record, st
     SENNIT_ASSERT(record.loan != 0 && !record.changing && loan_count_ < kMostLoans);
     place = Place::sender;
     store(rest, Reference{reinterpret_cast<std::uintptr_t>(payload.data())});
-    loans_[(first_loan_ + loan_count_++) % kMostLoans] = {ring_.position(), record.loan, payload.size()};
+    loans_[(first_loan_ + loan_count_++) % kMostLoans] = {ring_.position(), record.loan, payload};
     loaned_bytes_ += payload.size();
   } else if (payload.size() > kSmallPayload && room == kBlockBytes) {
     place = Place::bounce_pool;
@@ -107,6 +107,23 @@ BounceReference RecordWriter::copy_to_pool(ConstBytes payload) {
   return {static_cast<std::uint32_t>(offset), timed ? static_cast<std::uint32_t>((now() - start).count()) : 0};
 }
 
+bool RecordWriter::copy_on_request(Side& ours, Spill& spill) {
+  const std::uint32_t wanted = theirs_.copies_wanted.load(std::memory_order_acquire);
+  if (wanted == copies_made_) return false;
+  const std::uint64_t address = theirs_.wanted_address.load(std::memory_order_relaxed);
+  const std::size_t size = theirs_.wanted_size.load(std::memory_order_relaxed);
+  // The peer gets nothing but bytes that are on loan to it.
+  for (std::size_t i = 0; i < loan_count_ && size <= spill.size(); ++i) {
+    const ConstBytes payload = loans_[(first_loan_ + i) % kMostLoans].payload;
+    const std::uint64_t offset = address - reinterpret_cast<std::uintptr_t>(payload.data());
+    if (offset > payload.size() || size > payload.size() - offset) continue;
+    std::memcpy(spill.data(), payload.data() + offset, size);
+    ours.copies_made.store(copies_made_ = wanted, std::memory_order_release);
+    return true;
+  }
+  return false;
+}
+
 bool RecordWriter::peer_has_bulk_to_read() {
   const auto enough = [this] { return loaned_bytes_ + lease_.held_bytes() >= kBulkBytes; };
   if (!enough()) return false;
@@ -118,7 +135,7 @@ bool RecordWriter::peer_has_bulk_to_read() {
 void RecordWriter::release_loans_before(std::uint64_t position) {
   while (loan_count_ != 0 && loans_[first_loan_].frame < position) {
     const std::uint64_t token = loans_[first_loan_].token;
-    loaned_bytes_ -= loans_[first_loan_].size;
+    loaned_bytes_ -= loans_[first_loan_].payload.size();
     first_loan_ = (first_loan_ + 1) % kMostLoans;
     --loan_count_;
     client_.released(token);

@@ -46,6 +46,8 @@ class RecordWriter {
     ring_.look_at_reader();
     release_loans_before(ring_.known_consumed());
   }
+  /// Copies what the peer has failed to read from our memory, if it asks for that. Returns whether it must be notified.
+  bool copy_on_request(Side& ours, Spill& spill);
   /// Whether the peer's core has a large transfer of ours to copy just now.
   bool peer_has_bulk_to_read();
   void release_consumed_blocks() { lease_.release_consumed(); }
@@ -59,7 +61,7 @@ class RecordWriter {
   /// A payload that the peer is to read from our memory.
   struct Loan {
     std::uint64_t frame, token;
-    std::size_t size;
+    ConstBytes payload;
   };
   static constexpr std::size_t kMostLoans = 32;
 
@@ -76,6 +78,7 @@ class RecordWriter {
   RingWriter ring_;
   BouncePool::Lease lease_;
   bool blocked_ = false;
+  std::uint32_t copies_made_ = 0;
   std::size_t first_loan_ = 0, loan_count_ = 0, loaned_bytes_ = 0;
   SingleCopyGate gate_;
   std::array<Loan, kMostLoans> loans_{};

@@ -20,6 +20,7 @@ void Session::take_notice() {
   const Ending ending = theirs_.ending.load(std::memory_order_acquire);
   if (ending == Ending::closed) receive_rest();
   if (ending != Ending::none) abort(reason_for(ending));
+  if (close_reason_ == Errc::ok && writer_.copy_on_request(ours_, memory_.our_spill())) notify();
 }
 
 void Session::receive_rest() {
@@ -46,20 +47,26 @@ void Session::post_notice() {
   raise_flag(bitmap_, theirs_.flag.load());
 }
 
+void Session::notify() {
+  post_notice();
+  wake();
+}
+
 bool Session::probe(Time now) {
   probed_at_ = now;
   post_notice();
+  probe_notice_ = notices_sent_;
   return notifier_.notify(memory_.incarnation, memory_.doorbell_token);
 }
 
 std::optional<Time> Session::answered_probe() const {
-  return theirs_.echo.load(std::memory_order_relaxed) == notices_sent_ ? std::optional(probed_at_) : std::nullopt;
+  const std::uint32_t echo = theirs_.echo.load(std::memory_order_relaxed);
+  return echo - probe_notice_ <= notices_sent_ - probe_notice_ ? std::optional(probed_at_) : std::nullopt;
 }
 
 void Session::end(Ending ending) {
   ours_.ending.store(ending);
-  post_notice();
-  wake();
+  notify();
 }
 
 bool Session::peer_exists() { return notifier_.exists(SocketName::doorbell(memory_.incarnation)); }

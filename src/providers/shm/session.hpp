@@ -30,6 +30,9 @@ class Session {
     }
     reader_.set_sender_busy(writer_.peer_has_bulk_to_read());
     reader_.receive(close_reason_);
+    if (reader_.take_copy_request()) [[unlikely]] {
+      notify();
+    }
   }
   void set_high_fan_in(bool high_fan_in) { update(ours_.high_fan_in, high_fan_in); }
   /// Gives the client all that a peer who will write no more has left.
@@ -71,6 +74,8 @@ class Session {
   bool has_notice() const { return theirs_.notices.load(std::memory_order_acquire) != notices_seen_; }
   void take_notice();
   void post_notice();
+  /// Has the peer look at our control words, even if it sleeps.
+  void notify();
   void wake();
 
   const PeerIndex peer_;
@@ -85,6 +90,7 @@ class Session {
   RecordReader reader_;
   RecordWriter writer_;
   Time probed_at_{};
+  std::uint32_t probe_notice_ = 0;  ///< The notice that the last probe was.
 };
 
 }  // namespace sennit::shm

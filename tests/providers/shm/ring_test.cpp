@@ -15,8 +15,8 @@ class Ring : public testing::Test {
  protected:
   std::unique_ptr<SessionMemory> memory = std::make_unique<SessionMemory>();
   FrameDraft draft;
-  RingWriter writer{(*memory)[0], (*memory)[1]};
-  RingReader reader{(*memory)[0], (*memory)[1]};
+  RingWriter writer{memory->sides[0], memory->sides[1]};
+  RingReader reader{memory->sides[0], memory->sides[1]};
 };
 
 // Every body is made of the very words that the reader will look for on the next lap.

@@ -22,9 +22,11 @@ void scribble(Random& random) {
       std::memset(mapping.start, random.chance(0.5) ? 0 : static_cast<int>(random.next()), sizeof(DoorbellBitmap));
       continue;
     }
+    // The spills of a session hold only payload, and only after a failed single copy.
+    const std::size_t size = mapping.size == sizeof(SessionMemory) ? sizeof(SessionMemory::sides) : mapping.size;
     // Mostly where records begin, and few enough that sessions live to get somewhere.
     for (std::uint64_t count = std::uint64_t{1} << random.below(8); count > 0; --count) {
-      const std::size_t line = random.below(mapping.size / kCacheLine) * kCacheLine;
+      const std::size_t line = random.below(size / kCacheLine) * kCacheLine;
       mapping.start[line + random.below(random.chance(0.7) ? 32 : kCacheLine)] ^= std::byte(1 << random.below(8));
     }
   }
