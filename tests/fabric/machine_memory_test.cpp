@@ -2,6 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include <sys/shm.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <barrier>
+#include <thread>
+
 #include "support/process.hpp"
 
 namespace sennit::fabric {
@@ -35,6 +43,44 @@ TEST(MachineMemory, OutlivesItsKilledMakerButNotItsLastUser) {
     EXPECT_EQ(MachineMemory(key, kOne).words()[5], 7U);
   }
   EXPECT_EQ(MachineMemory(key, kOne).words()[5], 0U);
+}
+
+TEST(MachineMemory, LeavesAnotherProgramsSegmentOfTheSameSizeAlone) {
+  const Secret key = Secret::generate();
+  shmid_ds ours{};
+  {
+    const MachineMemory memory(key, kOne);
+    if (memory.words().empty()) GTEST_SKIP() << "this system has no System V shared memory";
+    shm_info totals{};
+    int index = shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&totals));
+    while (shmctl(index, SHM_STAT, &ours) < 0 || ours.shm_cpid != getpid()) ASSERT_GE(--index, 0);
+  }
+  const int id = shmget(IPC_PRIVATE, ours.shm_segsz, 0600);
+  const auto* foreign = static_cast<const char*>(shmat(id, nullptr, 0));
+  shmctl(id, IPC_RMID, nullptr);
+  MachineMemory(key, kOne).words()[5] = 7;
+  EXPECT_EQ(std::count(foreign, foreign + ours.shm_segsz, 0), ours.shm_segsz);
+  shmdt(foreign);
+}
+
+TEST(MachineMemory, AllWhoComeAtTheSameMomentShareOneSegment) {
+  constexpr std::size_t kUsers = 8;
+  if (MachineMemory(Secret::generate(), kOne).words().empty())
+    GTEST_SKIP() << "this system has no System V shared memory";
+  for (int round = 0; round < 100; ++round) {
+    const Secret key = Secret::generate();
+    std::barrier together(kUsers);
+    std::vector<std::jthread> users;
+    while (users.size() < kUsers) {
+      users.emplace_back([&] {
+        together.arrive_and_wait();
+        const MachineMemory memory(key, kOne);
+        ++std::atomic_ref(memory.words()[5]);
+        together.arrive_and_wait();
+        EXPECT_EQ(std::atomic_ref(memory.words()[5]), kUsers);
+      });
+    }
+  }
 }
 
 }  // namespace
