@@ -18,7 +18,6 @@ namespace {
 
 /// With this default, whatever can be injected fits what is left of a multi-receive buffer.
 constexpr std::size_t kDefaultMultiMinFree = Limits::inject_bytes;
-constexpr Duration kCloseLinger = std::chrono::seconds(10);
 
 std::uint32_t next_label() {
   static std::atomic<std::uint32_t> opened = 0;
@@ -95,7 +94,7 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
 
 Endpoint::~Endpoint() {
   if (!enabled_ || !OpenEndpoints::of_process().remove(*this)) return;
-  finish(kCloseLinger);
+  finish(kLinger);
   for (const Side* side : {&transmit_, &receive_}) {
     if (side->queue) side->queue->forget_canceled(label_);
   }

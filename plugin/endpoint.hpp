@@ -19,6 +19,9 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
 
   int bind(::fid* other, std::uint64_t flags);
   int control(int command, void* argument);
+  /// How long closing or exiting may take. Any less, and an outage that must fail nothing could lose the last messages.
+  static constexpr Duration kLinger = std::chrono::seconds(10);
+
   /// Lets what was sent arrive, for at most `linger`. Only the first call does anything.
   void finish(Duration linger);
 

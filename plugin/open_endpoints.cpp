@@ -11,8 +11,7 @@
 namespace sennit::plugin {
 namespace {
 
-/// Enough for many retransmissions on a lossy network, and little enough for a program that exits on an error.
-constexpr Duration kExitLinger = std::chrono::seconds(2);
+constexpr Duration kTimeToCleanUp = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -45,7 +44,7 @@ void OpenEndpoints::at_exit() {
     std::packaged_task<void()> work([] { of_process().finish_all(); });
     const std::future<void> done = work.get_future();
     std::thread(std::move(work)).detach();
-    done.wait_for(kExitLinger * 3 / 2);
+    done.wait_for(Endpoint::kLinger + kTimeToCleanUp);
   } catch (...) {
     refuse_for_exception();
   }
@@ -53,7 +52,7 @@ void OpenEndpoints::at_exit() {
 
 void OpenEndpoints::finish_all() {
   const std::lock_guard lock(mutex_);
-  const Time deadline = std::chrono::steady_clock::now() + kExitLinger;
+  const Time deadline = std::chrono::steady_clock::now() + Endpoint::kLinger;
   for (const Entry& entry : entries_) {
     const Duration left = deadline - std::chrono::steady_clock::now();
     if (entry.opener == getpid()) entry.endpoint->finish(std::max(left, Duration::zero()));

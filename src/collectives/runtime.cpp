@@ -13,8 +13,7 @@ using std::chrono::milliseconds;
 
 // While a caller drives, the background thread looks this often whether it has left.
 constexpr milliseconds kStandBy{1};
-// After a failure some transfers may never end, so closing waits only this long for them.
-constexpr Duration kLingerAfterFailure = milliseconds(500);
+// Also after a failure, since the last messages of calls that succeeded may be waiting for a short outage to end.
 constexpr Duration kLinger = std::chrono::seconds(10);
 
 }  // namespace
@@ -51,11 +50,11 @@ void Runtime::close() {
   background_.join();
   lock.lock();
   // A peer must hear why the group failed before it hears that we have closed, or it would blame us.
-  const Time deadline = now() + kLingerAfterFailure;
+  const Time deadline = now() + kLinger;
   while (engine_.sending_notices() && now() < deadline) advance(lock, std::max(deadline - now(), Duration::zero()));
 
   channel_.detach();
-  resources_.endpoint.close(engine_.busy() ? kLingerAfterFailure : kLinger);
+  resources_.endpoint.close(std::max(deadline - now(), Duration::zero()));
   while (driving_) {
     resources_.queue.interrupt();
     advance(lock, kForever);
@@ -123,7 +122,7 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
 
 void Runtime::flush(const OnWait& on_wait) {
   Lock lock = enter();
-  const Time deadline = now() + (engine_.busy() ? kLingerAfterFailure : kLinger);
+  const Time deadline = now() + kLinger;
   // In slices, since the endpoint may go once the mutex is released.
   while (!closed_ && resources_.endpoint.flush(kStandBy) == Errc::timed_out && now() < deadline) {
     advance(lock, Duration::zero());

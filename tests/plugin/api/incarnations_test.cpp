@@ -4,6 +4,7 @@
 
 #include <array>
 #include <chrono>
+#include <thread>
 
 #include "plugin/api/client.hpp"
 #include "support/process.hpp"
@@ -153,6 +154,20 @@ TEST_P(Incarnations, AForkedChildIsRefusedAndMayCloseWhatItInherited) {
     client.reset();
   }).join();
   send_and_wait(*client, peer);
+}
+
+TEST_P(Incarnations, APeerThatExitsWithoutClosingOutlastsAShortPauseOfItsReceiver) {
+  OtherProcess receiver([](const Client& client) {
+    must(fi_recv(client.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+    client.next();
+  });
+  receiver.pause();
+  OtherProcess sender(
+      [&](const Client& client) { must(fi_inject(client.ep(), nullptr, 0, client.insert(receiver.name()))); });
+  std::this_thread::sleep_for(4s);
+  receiver.resume();
+  sender.join();
+  receiver.join();
 }
 
 TEST_P(Incarnations, AnExitHandlerCanStillCommunicate) {
