@@ -83,6 +83,8 @@ void Network::send(Packet& packet) {
   if (host == topology_.host_of(packet.to)) {
     return forward(packet, Packet::Stop::socket, scheduler_.now() + kSameHostDelay);
   }
+  ++loads_[host];
+  ++loads_[topology_.host_of(packet.to)];
   const Time now = scheduler_.now();
   if (topology_.device_queue_bytes != 0 &&
       adapter_backlog_bytes(packet.from, packet.rail) >= topology_.device_queue_bytes) {

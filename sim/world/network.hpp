@@ -62,6 +62,8 @@ class Network {
   NetworkFaults& network_faults() { return network_faults_; }
   /// Since the last call.
   Traffic take_traffic() { return std::exchange(traffic_, {}); }
+  /// By host: how many packets it has sent to other hosts, or was sent by them, since the last call.
+  std::vector<std::uint32_t> take_loads() { return std::exchange(loads_, std::vector<std::uint32_t>(topology_.hosts)); }
 
   /// From now on, hosts return packets for which nobody listens, as ICMP does. Only with one shard.
   void enable_bounces() { bounces_ = true; }
@@ -110,6 +112,7 @@ class Network {
   bool bounces_ = false, cuts_reject_ = false;
   Listener* stand_in_ = nullptr;
   Traffic traffic_;
+  std::vector<std::uint32_t> loads_ = std::vector<std::uint32_t>(topology_.hosts);
   Pool<Packet> packets_;
   std::vector<Link> adapters_, ports_;  ///< For each rail and host: towards the switch, and back.
   std::array<Link, 2> trunk_;           ///< One for each direction.

@@ -16,6 +16,7 @@
 #include "scenarios/night.hpp"
 #include "scenarios/peers.hpp"
 #include "sim/faults.hpp"
+#include "survival/large_recovery.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -232,6 +233,19 @@ void define_night(CLI::App& command) {
   add_threads(command, define_scenario(command, 8, run));
 }
 
+void define_recovery(CLI::App& command) {
+  const auto options = std::make_shared<sim::RecoveryScenario>();
+  add_count(command, "--ranks", options->ranks, "How many processes", 2);
+  add_count(command, "--machines", options->lost_machines, "How many machines are lost; 0: a single rank", 0);
+  command.add_flag("--adjacent", options->adjacent, "They are neighbours, as in a rack");
+  command.add_flag("--leader", options->leader, "The leader is among the lost");
+  command.add_flag("--second-leader", options->second_leader, "So is the next one's machine, as the job halts");
+  command.add_flag("--silent", options->silent, "The machines vanish, where otherwise their processes are killed");
+  command.add_flag("--shrink", options->shrink, "Nobody replaces the lost");
+  add_duration<std::milli>(command, "--limit-ms", options->limit, "When to give up");
+  define_scenario(command, 8, [options](const auto& scenario) { return sim::run_recovery(scenario, *options); });
+}
+
 const Command kSim("sim", "Run the shipped protocol code on a simulated cluster", [](CLI::App& sim) {
   sim.require_subcommand(1)->option_defaults()->always_capture_default();
   define_sim_faults(*sim.add_subcommand("faults", "Check the promises under seeded faults"));
@@ -242,6 +256,7 @@ const Command kSim("sim", "Run the shipped protocol code on a simulated cluster"
   define_incast(*sim.add_subcommand("incast", "Many senders hit one machine in the same instant"));
   define_hub(*sim.add_subcommand("hub", "Thousands wait for one process, which is paused, cut off or killed"));
   define_flood(*sim.add_subcommand("flood", "Messages come long before their receives"));
+  define_recovery(*sim.add_subcommand("recovery", "What one recovery of a large job costs"));
   define_night(*sim.add_subcommand("night", "A slice of the imaging night"));
 });
 
