@@ -14,7 +14,7 @@ namespace sennit {
 /// How much the library writes to stderr. Each level includes those before it.
 enum class LogLevel : std::uint8_t {
   off,
-  warn,   ///< What a slow `Job::join` is waiting for.
+  warn,   ///< What a slow `Job::join` is waiting for, and each recovery's cause and times.
   info,   ///< Endpoints that open and close, and peers that fail, restart or close.
   debug,  ///< Every operation that fails.
 };

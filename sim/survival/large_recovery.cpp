@@ -70,6 +70,7 @@ class LargeRecovery {
         world_(with_spares(scenario.topology), scenario.seed),
         ranks_(options.ranks) {
     world_.network.enable_bounces();
+    world_.witnesses.enable();
     world_.network.network_faults().set_climate({.loss = scenario.loss});
     process_.library.settings = scenario.settings;
     process_.library.peers_have_started = process_.shares_liveness = true;
@@ -163,6 +164,7 @@ class LargeRecovery {
       if (!options_.silent) continue;
       const Node node = node_of(slot, slot / per_host_);
       world_.network.network_faults().add_cut({Cut::kAnyone, node, world_.now(), kNever});
+      world_.witnesses.forget(slot / per_host_);
     }
     undetected_ = victims;
     world_.scheduler.run_until(limit, [this] { return undetected_.empty(); });
@@ -181,10 +183,8 @@ class LargeRecovery {
   void observe(Rank& rank) {
     const Membership& membership = rank.membership;
     if (membership.standing() != Membership::Standing::member) return;
-    if (!undetected_.empty() && membership.revoked() &&
-        std::ranges::any_of(Membership(membership).report(false).suspicions,
-                            [&](const auto& entry) { return undetected_.contains(entry.slot); }))
-      undetected_.clear();
+    const auto suspected = [&](Slot slot) { return membership.news().suspicions.suspected(slot); };
+    if (membership.revoked() && std::ranges::any_of(undetected_, suspected)) undetected_.clear();
     const recovery::View& view = *membership.view();
     halts_ = std::max(halts_, view.number - view.epoch);
     if (rank.resumed || view.phase != Phase::running || view.epoch == 0) return;

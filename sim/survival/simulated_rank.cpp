@@ -35,7 +35,7 @@ SimulatedRank::SimulatedRank(World& world, const SurvivingProgram& program, Node
       program_(program),
       node_(node),
       on_turn_(std::move(on_turn)),
-      membership_(self, Settings().peer_timeout),
+      membership_(self, Settings().peer_timeout, program.radix),
       monitor_(world, node, 0, [this](Time now) { return run_monitor(now); }) {
   contacts_.emplace(monitor_.channel, membership_, program.slots);
   open_epoch(0);
@@ -124,7 +124,7 @@ void SimulatedRank::begin_collectives(const recovery::View& view) {
 // Every epoch uses the same tags, and data of its own, so a message from another epoch would give a wrong answer.
 Time SimulatedRank::run_application(Time now) {
   Epoch& epoch = *epoch_;
-  const std::optional<recovery::View>& view = membership_.last_running_view();
+  const auto& view = membership_.last_running_view();
   if (!view || view->epoch != epoch.number) return kNever;
   if (!epoch.engine) begin_collectives(*view);
   const auto end_with = [&](std::function<void(Membership&)> action) {

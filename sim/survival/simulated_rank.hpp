@@ -19,6 +19,7 @@ struct SurvivingProgram {
   std::uint32_t calls = 1;  ///< Collectives in each epoch. A job that gets through them finishes.
   Duration most_computing{};
   Duration wait_for_replacements = kForever;
+  std::uint32_t radix = recovery::Overlay::kRadix;  ///< A small one gives a small job a deep tree.
 };
 
 class SimulatedRank {

@@ -21,8 +21,10 @@ constexpr Duration kTimeout = 120s;  // After the last fault, for all that is le
 constexpr Duration kInquiryGap = 300ms;
 constexpr std::uint32_t kNodesForRank = 8;  // Room for a few processes, with two endpoints each.
 
-Topology draw_topology(Random& random, std::uint32_t ranks_per_host) {
-  return {.hosts = pick(random, {1U, 2U, 3U, 3U, 4U, 5U, 8U}),
+bool is_wide(std::uint64_t seed) { return seed / kFirstWideSurvivalSeed == 1; }
+
+Topology draw_topology(Random& random, std::uint32_t ranks_per_host, bool wide) {
+  return {.hosts = wide ? pick(random, {6U, 10U, 14U, 20U, 28U}) : pick(random, {1U, 2U, 3U, 3U, 4U, 5U, 8U}),
           .nodes_per_host = ranks_per_host * kNodesForRank,
           .round_trip = pick<Duration>(random, {50us, 50us, 1ms, 20ms})};
 }
@@ -31,13 +33,15 @@ class SurvivalRun {
  public:
   SurvivalRun(std::uint64_t seed, std::FILE* trace)
       : random_(seed),
-        ranks_per_host_(pick(random_, {1U, 1U, 2U, 3U})),
-        world_(draw_topology(random_, ranks_per_host_), ~seed, Time(1h), trace),
+        wide_(is_wide(seed)),
+        ranks_per_host_(wide_ ? pick(random_, {1U, 1U, 2U, 5U}) : pick(random_, {1U, 1U, 2U, 3U})),
+        world_(draw_topology(random_, ranks_per_host_, wide_), ~seed, Time(1h), trace),
         program_{.seed = seed,
                  .slots = world_.topology().hosts * ranks_per_host_,
                  .calls = pick(random_, {1U, 3U, 8U}),
                  .most_computing = pick<Duration>(random_, {1ms, 1s, 4s}),
-                 .wait_for_replacements = pick<Duration>(random_, {kForever, kForever, 0s, 1s})},
+                 .wait_for_replacements = pick<Duration>(random_, {kForever, kForever, 0s, 1s}),
+                 .radix = std::array{recovery::Overlay::kRadix, 2U, 3U}[seed % 3]},
         faults_left_(pick(random_, {1, 1, 2, 3, 5})) {}
 
   RunResult run() {
@@ -60,7 +64,7 @@ class SurvivalRun {
   struct Rank {
     std::optional<SimulatedRank> process;
     std::optional<std::uint32_t> view_seen;
-    std::uint64_t vote_version = 0;
+    recovery::Tally tally_seen;
     bool leaving = false;
   };
 
@@ -75,7 +79,10 @@ class SurvivalRun {
                                                  .reorder_delay = 5ms});
     std::vector<recovery::Member> founders;
     for (recovery::Slot slot = 0; slot < program_.slots; ++slot) {
-      founders.push_back(start(slot, slot / ranks_per_host_)->process->membership().self());
+      const bool round_robin = wide_ && program_.seed % 5 == 0;
+      founders.push_back(start(slot, round_robin ? slot % world_.topology().hosts : slot / ranks_per_host_)
+                             ->process->membership()
+                             .self());
     }
     const View view = View::found(std::move(founders));
     for (Rank& rank : ranks_) rank.process->tell([view](Membership& membership) { membership.found(view); });
@@ -167,7 +174,7 @@ class SurvivalRun {
       check_view(rank, *membership.view());
     }
     // Most further faults come in the middle of an agreement, and strike whoever has just acted.
-    if (std::exchange(rank.vote_version, membership.vote_version()) != membership.vote_version() && struck_ != 0 &&
+    if (std::exchange(rank.tally_seen, membership.tally()) != membership.tally() && struck_ != 0 &&
         membership.revoked() && random_.chance(0.3 / program_.slots)) {
       later(any_magnitude(random_, world_.topology().round_trip), [this, self] { strike(find(self)); });
     }
@@ -210,13 +217,17 @@ class SurvivalRun {
 
   void check_nobody_waits() const {
     for (const Rank& rank : ranks_) {
-      const recovery::Report report = Membership(rank.process->membership()).report(false);
+      const recovery::News& news = rank.process->membership().news();
+      const recovery::Tally& tally = rank.process->membership().tally();
       std::string suspicions;
-      for (const auto& [slot, counter] : report.suspicions) suspicions += fmt::format(" {}:{}", slot, counter);
-      world_.trace.say("{} is left in view {}, revoked {}, wish {}, promised {}.{}, accepted {}.{}, suspicions{}",
-                       rank.process->name(), report.view_number, report.revoked, int(report.vote.wish),
-                       report.vote.promised.round, report.vote.promised.leader, report.vote.accepted.round,
-                       report.vote.accepted.leader, suspicions);
+      for (recovery::Slot slot = 0; slot < program_.slots; ++slot) {
+        if (const auto counter = news.suspicions.counter(slot)) suspicions += fmt::format(" {}:{}", slot, counter);
+      }
+      world_.trace.say(
+          "{} is left in view {}, revoked {}, {} waiting, {} promised {}.{}, {} accepted {}.{}, suspicions{}",
+          rank.process->name(), news.view_number, news.revoked, tally.waiting.size(), tally.promisers.size(),
+          tally.promised.round, tally.promised.leader, tally.acceptors.size(), tally.proposed.round,
+          tally.proposed.leader, suspicions);
     }
     for (const Rank& rank : ranks_) {
       const Membership& membership = rank.process->membership();
@@ -253,6 +264,7 @@ class SurvivalRun {
       case 3:
         harmless_ = false;
         kill_host(host, random_.chance(0.5) ? length : Duration::zero());
+        for (std::uint32_t next = host + 1; wide_ && random_.chance(0.6); ++next) kill_host(next % hosts, length);
         break;
       case 4:
       case 5:
@@ -292,6 +304,7 @@ class SurvivalRun {
   }
 
   Random random_;
+  const bool wide_;
   const std::uint32_t ranks_per_host_;
   World world_;
   const SurvivingProgram program_;

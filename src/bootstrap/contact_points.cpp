@@ -11,7 +11,8 @@ using recovery::Membership;
 constexpr Duration kRoundGap = std::chrono::milliseconds(100);
 // A replacement that has the view is kept informed by members. It inquires only in case all that it knows are gone.
 constexpr Duration kInformedRoundGap = std::chrono::seconds(2);
-constexpr std::size_t kMembersAnnounced = 8;
+// Each replacement fetches the view from one of these, so they share that work when many come at once.
+constexpr std::size_t kMembersAnnounced = 32;
 
 }  // namespace
 
@@ -45,7 +46,7 @@ void ContactPoints::take(const TransferResult& transfer) {
   if (const auto* referral = std::get_if<Rejoined>(&*answer)) {
     std::vector<recovery::Member> members;
     for (const Member& member : referral->members) members.push_back(to_member(member.rank, member.rank_address));
-    membership_.introduce_to(members);
+    membership_.introduce_to(std::move(members));
   }
 }
 
@@ -64,8 +65,10 @@ Time ContactPoints::run(Time now) {
   const recovery::View& view = *membership_.view();
   const bool speaks_for_job = view.members.front() == membership_.self();
   if (std::exchange(announced_view_, view.number) != view.number) {
-    if (view.phase != recovery::Phase::finished) try_to_open();
-    announce(local_);
+    const auto is_here = [this](const recovery::Member& member) { return member.shares_machine(membership_.self()); };
+    const bool speaks_for_machine = *std::ranges::find_if(view.members, is_here) == membership_.self();
+    if (speaks_for_machine && view.phase != recovery::Phase::finished) try_to_open();
+    if (speaks_for_machine) announce(local_);
     if (speaks_for_job && root_ != local_ && view.phase != recovery::Phase::finished) announce(root_);
   }
   if (!speaks_for_job || view.vacant.empty()) return kNever;

@@ -2,9 +2,9 @@
 //
 // Every machine of a job that survives failures has a *contact point*: a bootstrap server on the port that the job
 // started from. On the first machine that is the job's own server, and on the others whichever rank binds the port
-// first. Members announce a few of their number there. A replacement inquires at its own machine, and at the one that
-// it was told of. If its whole machine was restarted nobody is there, so it opens the contact point itself and waits:
-// while a slot is vacant, the job keeps announcing itself to the machine that had it.
+// first. The machine's first member announces a few members there. A replacement inquires at its own machine, and at
+// the one that it was told of. If its whole machine was restarted nobody is there, so it opens the contact point itself
+// and waits: while a slot is vacant, the job keeps announcing itself to the machine that had it.
 #pragma once
 
 #include <optional>

@@ -26,6 +26,7 @@ recovery::Member complete(Monitor::Options& options, const Address& monitor) {
 
 Monitor::Monitor(Fabric& fabric, Options options)
     : options_(std::move(options)),
+      log_(fabric.settings()),
       domain_(fabric),
       mailbox_(domain_, Address{options_.rank_address.address.ip}),
       membership_(complete(options_, mailbox_.address()), fabric.settings().peer_timeout),
@@ -56,6 +57,11 @@ bool Monitor::wait_until(const Condition& condition, Time deadline) {
   return true;
 }
 
+Monitor::Milestones Monitor::milestones() {
+  const std::scoped_lock lock(mutex_);
+  return milestones_;
+}
+
 void Monitor::inquire_at_root() {
   with_membership([this](Membership&) { contact_points_->inquire_at_root(); });
 }
@@ -71,6 +77,7 @@ void Monitor::run() {
     std::unique_lock lock(mutex_);
     if (stopping_) return;
     const Time next = take_turn(std::span(completions).first(count));
+    keep_record();
     const bool revoked = membership_.last_running_view() && membership_.revoked();
     const std::uint32_t epoch = revoked ? membership_.last_running_view()->epoch : 0;
     lock.unlock();
@@ -79,6 +86,20 @@ void Monitor::run() {
     sleep_until(next);
     count = mailbox_.queue().poll(completions);
   }
+}
+
+void Monitor::keep_record() {
+  for (const auto& [member, reason, whole_machine, first] : membership_.take_accusations()) {
+    const char* who = membership_.standing() == Membership::Standing::candidate ? "the replacement of rank" : "rank";
+    log_.write(first ? LogLevel::warn : LogLevel::info, "{} {} suspects rank {} at {}{}: {}", who, options_.slot,
+               member.slot, member.monitor.to_string(), whole_machine ? ", and its whole machine" : "", name(reason));
+  }
+  const auto& view = membership_.view();
+  if (!view) return;
+  const bool is_new = std::exchange(recorded_view_, view->number) != view->number;
+  if ((is_new || membership_.revoked()) && under_way_.revoked == Time{}) under_way_.revoked = under_way_.halted = now();
+  if (is_new) (view->phase == recovery::Phase::halted ? under_way_.halted : under_way_.resumed) = now();
+  if (is_new && view->phase == recovery::Phase::running) milestones_ = std::exchange(under_way_, {});
 }
 
 // Waiting on the queue would spin first, on a core that the application needs.

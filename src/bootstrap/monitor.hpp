@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/log.hpp"
 #include "bootstrap/contact_points.hpp"
 #include "collectives/endpoint_channel.hpp"
 #include "recovery/contacts.hpp"
@@ -22,6 +23,10 @@ class Monitor {
     std::optional<Address> root;  ///< Of the bootstrap server. A job of one has none.
     /// Called on the monitor's thread, perhaps repeatedly, once an epoch is over for this rank.
     std::function<void(std::uint32_t epoch)> on_revoked;
+  };
+  /// When this rank learned of each step of the latest recovery that has ended.
+  struct Milestones {
+    Time revoked{}, halted{}, resumed{};
   };
   using Condition = std::function<bool(const recovery::Membership&)>;
 
@@ -43,6 +48,7 @@ class Monitor {
   bool wait_until(const Condition& condition, Time deadline);
   /// Whether each neighbour has heard that the job has finished, or has been given up. Only for use in a `Condition`.
   bool neighbours_know() const { return contacts_.all_told(); }
+  Milestones milestones();
   void inquire_at_root();
   std::optional<Refusal> refusal();
 
@@ -51,8 +57,11 @@ class Monitor {
   void sleep_until(Time deadline);
   /// Returns when to take the next turn.
   Time take_turn(std::span<const Completion> completions);
+  /// Logs whom this rank has accused, and notes the milestones.
+  void keep_record();
 
   Options options_;
+  Log log_;
   Domain domain_;
   Counter wake_{domain_};
   Mailbox mailbox_;
@@ -63,6 +72,8 @@ class Monitor {
   recovery::Membership membership_;
   recovery::Contacts contacts_;
   std::optional<ContactPoints> contact_points_;
+  std::uint32_t recorded_view_ = 0;
+  Milestones milestones_, under_way_;
   bool stopping_ = false;
   std::jthread thread_;
 };

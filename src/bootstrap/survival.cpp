@@ -27,15 +27,15 @@ View first_view(const std::vector<RankAddress>& rank_addresses) {
   return View::found(std::move(members));
 }
 
-Recovery difference(const View& before, const View& after) {
-  Recovery recovery;
-  for (std::size_t rank = 0; rank < before.members.size(); ++rank) {
-    if (!after.contains(before.members[rank])) recovery.lost.push_back(static_cast<int>(rank));
+/// The ranks in `view` of the members that `other` lacks.
+std::vector<int> ranks_not_in(const View& other, const View& view) {
+  std::vector<int> ranks;
+  auto next = other.members.begin();
+  for (std::size_t rank = 0; rank < view.members.size(); ++rank) {
+    while (next != other.members.end() && next->slot < view.members[rank].slot) ++next;
+    if (next == other.members.end() || *next != view.members[rank]) ranks.push_back(static_cast<int>(rank));
   }
-  for (std::size_t rank = 0; rank < after.members.size(); ++rank) {
-    if (!before.contains(after.members[rank])) recovery.replacements.push_back(static_cast<int>(rank));
-  }
-  return recovery;
+  return ranks;
 }
 
 }  // namespace
@@ -80,13 +80,13 @@ bool Survival::register_rank(const JoinWait& wait) {
     }
   } catch (const Error& error) {
     if (error.code() != Refusal::kAlreadyRunning) throw;
-    return monitor_.with_membership([](Membership& membership) { return membership.last_running_view().has_value(); });
+    return monitor_.with_membership([](Membership& membership) { return membership.last_running_view() != nullptr; });
   }
   if (rank_addresses[job_.rank] != self.rank_address) return false;
   View view = first_view(rank_addresses);
   return monitor_.with_membership([&](Membership& membership) {
     membership.found(std::move(view));
-    return membership.last_running_view().has_value();
+    return membership.last_running_view() != nullptr;
   });
 }
 
@@ -132,7 +132,7 @@ void Survival::prepare(std::uint32_t epoch) {
 Status Survival::revocation() {
   std::optional<int> rank;
   const auto look = [&](const Membership& membership) {
-    const std::optional<View>& view = membership.last_running_view();
+    const auto& view = membership.last_running_view();
     const recovery::Slot slot = membership.failed_slot();
     if (view && view->find(slot) != nullptr) rank = static_cast<int>(view->position_of(slot));
     return true;
@@ -147,7 +147,7 @@ recovery::Slot Survival::last_failed_peer() {
     while (const std::optional<PeerEvent> event = endpoint->next_event()) {
       // A live rank that has revoked the epoch closes, refuses or restarts its endpoints. So those events blame nobody.
       if (event->reason != Errc::peer_unreachable && event->reason != Errc::peer_exited) continue;
-      for (const recovery::Member& member : view_.members) {
+      for (const recovery::Member& member : view_->members) {
         if (member.application() == event->address || member.collectives() == event->address) failed = member.slot;
       }
     }
@@ -162,23 +162,24 @@ void Survival::discard_completions() {
 void Survival::enter_epoch() {
   recovery::Slot slot = 0;
   monitor_.with_membership([&](Membership& membership) {
-    view_ = *membership.last_running_view();
+    view_ = membership.last_running_view();
     slot = membership.self().slot;
   });
   if (job_.collectives) job_.collectives->close();
-  if (view_.epoch != 0) endpoints_.enter(view_.epoch);
-  job_.rank = static_cast<Rank>(view_.position_of(slot));
-  job_.size = static_cast<std::uint32_t>(view_.members.size());
+  if (view_->epoch != 0) endpoints_.enter(view_->epoch);
+  job_.rank = static_cast<Rank>(view_->position_of(slot));
+  job_.size = static_cast<std::uint32_t>(view_->members.size());
   std::vector<Address> controls;
-  for (const recovery::Member& member : view_.members) {
+  for (const recovery::Member& member : view_->members) {
     job_.peers.insert(member.application());
     controls.push_back(member.collectives());
   }
   job_.start_collectives();
   job_.world =
-      job_.collectives->make_group(collectives::derive_context({}, view_.epoch), std::move(controls), job_.rank);
+      job_.collectives->make_group(collectives::derive_context({}, view_->epoch), std::move(controls), job_.rank);
   // Keys outlive a recovery, so a faster rank could write here before our peers have their new numbers.
-  if (view_.epoch != 0) all_entered_ = job_.world->async_barrier();
+  if (view_->epoch != 0) all_entered_ = job_.world->async_barrier();
+  entered_ = now();
 }
 
 // A rank whose `recover` has timed out still counts as ready, and enters the epoch only when it calls again.
@@ -194,7 +195,7 @@ bool Survival::await_the_others(Time deadline, const std::function<void()>& on_w
 }
 
 void Survival::revoke() {
-  const std::uint32_t epoch = view_.epoch;
+  const std::uint32_t epoch = view_->epoch;
   const recovery::Slot failed = last_failed_peer();
   monitor_.with_membership([&](Membership& membership) {
     if (membership.view()->epoch == epoch) membership.revoke(failed);
@@ -204,25 +205,45 @@ void Survival::revoke() {
 
 Recovery Survival::recover(const RecoveryOptions& options) {
   const Time deadline = deadline_after(now(), options.timeout);
+  if (!called_) called_ = now();
   if (!unreported_ && agree_on_next_epoch(options, deadline)) {
-    const View before = view_;
+    const std::shared_ptr<const View> before = view_;
     enter_epoch();
-    unreported_ = difference(before, view_);
+    unreported_ = {.lost = ranks_not_in(*view_, *before), .replacements = ranks_not_in(*before, *view_)};
   }
-  if (unreported_ && await_the_others(deadline, options.on_wait)) return *std::exchange(unreported_, std::nullopt);
+  if (unreported_ && await_the_others(deadline, options.on_wait)) {
+    log_recovery();
+    called_.reset();
+    return *std::exchange(unreported_, std::nullopt);
+  }
   throw Error(Errc::timed_out,
               "the job has not recovered in time: a replacement is missing, a rank has not called `recover`, or this "
               "side of a partition is the smaller");
 }
 
+// One line for the job, and at `info` one for each rank.
+void Survival::log_recovery() {
+  const Monitor::Milestones milestones = monitor_.milestones();
+  const auto after = [&](Time time) { return to_seconds(time - std::min(milestones.revoked, *called_)); };
+  int first_survivor = 0;
+  while (std::ranges::binary_search(unreported_->replacements, first_survivor)) ++first_survivor;
+  Log(job_.fabric.settings())
+      .write(
+          static_cast<int>(job_.rank) == first_survivor ? LogLevel::warn : LogLevel::info,
+          "rank {} is in epoch {}, with {} lost and {} new; seconds since it learned of the failure: called `recover` "
+          "{:.2f}, agreed on the lost {:.2f}, all were ready {:.2f}, entered {:.2f}, all had entered {:.2f}",
+          job_.rank, view_->epoch, unreported_->lost.size(), unreported_->replacements.size(), after(*called_),
+          after(milestones.halted), after(milestones.resumed), after(entered_), after(now()));
+}
+
 bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
   const Time began = now();
   const auto wish_for = [this](Wish wish) {
-    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_.epoch); });
+    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_->epoch); });
   };
   const auto over = [this](const Membership& membership) {
     return membership.standing() != Standing::member || membership.finished() ||
-           membership.last_running_view()->epoch > view_.epoch;
+           membership.last_running_view()->epoch > view_->epoch;
   };
   if (monitor_.wait_until(&Membership::finished, began)) throw Error(Errc::closed, "the job has finished");
   revoke();
@@ -239,11 +260,11 @@ bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline
 }
 
 void Survival::finish(const std::function<void()>& on_wait) {
-  monitor_.with_membership([this](Membership& membership) { membership.set_wish(Wish::finish, view_.epoch); });
+  monitor_.with_membership([this](Membership& membership) { membership.set_wish(Wish::finish, view_->epoch); });
   bool finished = false;
   const auto decided = [&](const Membership& membership) {
     finished = membership.finished();
-    return membership.standing() != Standing::member || membership.view()->number != view_.number;
+    return membership.standing() != Standing::member || membership.view()->number != view_->number;
   };
   wait(decided, kNever, on_wait);
   if (finished) {
@@ -252,7 +273,7 @@ void Survival::finish(const std::function<void()>& on_wait) {
     return;
   }
   throw_unless_member();
-  prepare(view_.epoch + 1);
+  prepare(view_->epoch + 1);
   const Status reason = revocation();
   throw PeerFailed(Errc::revoked, "the job cannot finish: " + reason.describe(), reason.failed_rank());
 }

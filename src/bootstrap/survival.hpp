@@ -29,7 +29,7 @@ class Survival {
   void finish(const std::function<void()>& on_wait);
   /// What the job's destructor does if no exception is in flight.
   void leave() noexcept;
-  std::uint32_t epoch() const { return view_.epoch; }
+  std::uint32_t epoch() const { return view_->epoch; }
 
  private:
   /// Returns whether this process is among those that the job starts with.
@@ -47,15 +47,18 @@ class Survival {
   /// These two return false if the deadline comes first.
   bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
   bool await_the_others(Time deadline, const std::function<void()>& on_wait);
+  void log_recovery();
   bool wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait);
   void throw_unless_member();
 
   JobState& job_;
-  recovery::View view_;               ///< As the application knows it.
-  std::atomic<bool> joined_ = false;  ///< Until then, the control endpoint is needed for registering.
+  std::shared_ptr<const recovery::View> view_;  ///< As the application knows it. Null until it has joined.
+  std::atomic<bool> joined_ = false;            ///< Until then, the control endpoint is needed for registering.
   EpochEndpoints endpoints_{job_};
   sennit::Request all_entered_;         ///< The barrier with which a later epoch begins.
   std::optional<Recovery> unreported_;  ///< Set from entering an epoch until `recover` returns.
+  std::optional<Time> called_;          ///< When `recover` was first called for the recovery that is under way.
+  Time entered_{};                      ///< When the present epoch was.
 
   Monitor monitor_;  ///< Last, because its thread uses the rest.
 };

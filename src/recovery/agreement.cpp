@@ -1,119 +1,82 @@
 #include "recovery/agreement.hpp"
 
-#include <algorithm>
-
 namespace sennit::recovery {
 namespace {
 
-template <class Counts>
-bool is_majority(const View& view, Counts counts) {
-  const std::size_t count = std::ranges::count_if(view.members, counts, &Member::slot);
-  return 2 * count > view.members.size() || (2 * count == view.members.size() && counts(view.members.front().slot));
+std::vector<Slot> absent_in(const Situation& situation) {
+  std::vector<Slot> absent;
+  for (const Member& member : situation.view.members) {
+    if (!situation.present.contains(member.slot)) absent.push_back(member.slot);
+  }
+  return absent;
+}
+
+// A fresh proposal keeps only members that have promised. The job shrinks only if none of them needs its full size.
+std::optional<Change> choose(const Tally& tally, const Situation& situation) {
+  const View& view = situation.view;
+  if (tally.latest_proposal() != nullptr) return tally.proposal;
+  if (situation.present.size() < view.members.size() || (view.phase == Phase::running && situation.revoked))
+    return Change{.phase = Phase::halted, .lost = absent_in(situation)};
+  if (!tally.waiting.includes(situation.present)) return std::nullopt;
+  if (view.phase == Phase::running) return Change{.phase = Phase::finished};
+  Change resume{.phase = Phase::running};
+  for (const Member& candidate : situation.candidates) {
+    if (tally.wants_replacements && view.is_vacant(candidate.slot)) resume.admitted.push_back(candidate);
+  }
+  const bool suffices = resume.admitted.size() == view.vacant.size() || tally.may_shrink.includes(situation.present);
+  return suffices ? std::optional(resume) : std::nullopt;
 }
 
 }  // namespace
 
-void Agreement::restart() {
-  vote_ = {.wish = vote_.wish};
-  others_.clear();
+bool is_quorum(const View& view, const SlotSet& slots) {
+  return 2 * slots.size() + (slots.contains(view.members.front().slot) ? 1 : 0) > view.members.size();
 }
 
-void Agreement::take(Slot voter, std::uint64_t sequence, const Vote& vote) {
-  if (Heard& heard = others_[voter]; sequence >= heard.sequence) heard = {sequence, vote};
-  vote_.promised = std::max(vote_.promised, vote.promised);
-  if (vote.accepted >= vote_.promised && vote.accepted > vote_.accepted) {
-    vote_.promised = vote_.accepted = vote.accepted;
-    vote_.change = vote.change;
-  }
+// A promise never travels without a proposal at least as high as the one that its maker had accepted.
+void Tally::merge(const Tally& other) {
+  if (other.promised > promised) std::tie(promised, promisers) = std::pair(other.promised, SlotSet{});
+  if (other.proposed > proposed)
+    std::tie(proposed, proposal, acceptors) = std::tuple(other.proposed, other.proposal, SlotSet{});
+  if (other.promised == promised) promisers |= other.promisers;
+  if (other.proposed == proposed) acceptors |= other.acceptors;
+  waiting |= other.waiting;
+  may_shrink |= other.may_shrink;
+  wants_replacements = wants_replacements || other.wants_replacements;
 }
 
-std::optional<Change> Agreement::lead(const Situation& situation) {
-  if (vote_.promised.round == 0 || vote_.promised.leader != self_) vote_.promised = {vote_.promised.round + 1, self_};
-  if (vote_.accepted != vote_.promised) {
-    std::optional<Change> change = all_have(situation, &Vote::promised) ? choose(situation) : std::nullopt;
+void Tally::vote(Slot self, Wish wish, Phase phase) {
+  promisers |= SlotSet::of(self);
+  if (proposed == promised) acceptors |= SlotSet::of(self);
+  if (phase == Phase::running ? wish != Wish::finish : !is_ready(wish)) return;
+  waiting |= SlotSet::of(self);
+  if (wish != Wish::replace_all) may_shrink |= SlotSet::of(self);
+  wants_replacements = wants_replacements || wish != Wish::shrink;
+}
+
+std::optional<Change> Tally::lead(Slot self, const Situation& situation) {
+  const auto complete = [&](const SlotSet& voters) {
+    return voters.includes(situation.present) &&
+           (is_quorum(situation.view, situation.present) ||
+            situation.minority.allows(situation.view, absent_in(situation), latest_proposal()));
+  };
+  if (promised.leader != self) merge({.promised = {promised.round + 1, self}, .promisers = SlotSet::of(self)});
+  if (proposed != promised) {
+    const std::optional<Change> change = complete(promisers) ? choose(*this, situation) : std::nullopt;
     if (!change) return std::nullopt;
-    vote_.accepted = vote_.promised;
-    vote_.change = std::move(*change);
+    merge({.proposed = promised, .proposal = *change, .acceptors = SlotSet::of(self)});
   }
-  return all_have(situation, &Vote::accepted) ? std::optional(vote_.change) : std::nullopt;
+  return complete(acceptors) ? std::optional(proposal) : std::nullopt;
 }
 
-bool Agreement::hopeless(const Situation& situation) const {
+bool Tally::hopeless(const Situation& situation) const {
   const View& view = situation.view;
-  const auto may_return = [&](Slot slot) {
-    return !situation.suspicions.suspected(slot) || !situation.minority.knows(*view.find(slot));
-  };
-  return situation.minority.overtaken(view, latest_accepted()) && !is_majority(view, may_return);
-}
-
-bool Agreement::has_quorum(const View& view, const Suspicions& suspicions) {
-  return is_majority(view, [&](Slot slot) { return !suspicions.suspected(slot); });
-}
-
-const Vote* Agreement::vote_of(Slot slot) const {
-  if (slot == self_) return &vote_;
-  const auto found = others_.find(slot);
-  return found == others_.end() ? nullptr : &found->second.vote;
-}
-
-bool Agreement::all_have(const Situation& situation, Ballot Vote::* field) const {
-  const Suspicions& suspicions = situation.suspicions;
-  const auto has = [&](Slot slot) {
-    const Vote* vote = vote_of(slot);
-    return vote != nullptr && vote->*field == vote_.promised;
-  };
-  const auto answered = [&](Slot slot) { return suspicions.suspected(slot) || has(slot); };
-  if (!std::ranges::all_of(situation.view.members, answered, &Member::slot)) return false;
-  if (has_quorum(situation.view, suspicions)) return true;
-  std::vector<Slot> absent;
-  for (const Member& member : situation.view.members) {
-    if (suspicions.suspected(member.slot)) absent.push_back(member.slot);
-  }
-  return situation.minority.allows(situation.view, absent, latest_accepted());
-}
-
-const Change* Agreement::latest_accepted() const {
-  const Vote* highest = &vote_;
-  for (const auto& [slot, heard] : others_) {
-    if (heard.vote.accepted > highest->accepted) highest = &heard.vote;
-  }
-  return highest->accepted.round != 0 ? &highest->change : nullptr;
-}
-
-std::optional<Change> Agreement::choose(const Situation& situation) const {
-  if (const Change* accepted = latest_accepted()) return *accepted;
-
-  const View& view = situation.view;
-  Change halt{.phase = Phase::halted};
+  if (!promisers.includes(situation.present) || !situation.minority.overtaken(view, latest_proposal())) return false;
+  SlotSet may_return;
   for (const Member& member : view.members) {
-    if (situation.suspicions.suspected(member.slot)) halt.lost.push_back(member.slot);
+    if (situation.present.contains(member.slot) || !situation.minority.knows(member)) may_return.append(member.slot);
   }
-  if (!halt.lost.empty() || (view.phase == Phase::running && situation.revoked)) return halt;
-  if (view.phase == Phase::halted) return choose_resumption(situation);
-  const auto finished = [&](Slot slot) { return vote_of(slot)->wish == Wish::finish; };
-  if (std::ranges::all_of(view.members, finished, &Member::slot)) return Change{.phase = Phase::finished};
-  return std::nullopt;
-}
-
-// The job shrinks only if no member needs its full size.
-std::optional<Change> Agreement::choose_resumption(const Situation& situation) const {
-  const View& view = situation.view;
-  const auto ready = [&](Slot slot) { return is_ready(vote_of(slot)->wish); };
-  if (!std::ranges::all_of(view.members, ready, &Member::slot)) return std::nullopt;
-  const bool must_fill = any_wishes(view, Wish::replace_all);
-  Change resume{.phase = Phase::running};
-  if (must_fill || any_wishes(view, Wish::replace_some)) {
-    std::map<Slot, Member> chosen;
-    for (const Member& candidate : situation.candidates) {
-      if (view.is_vacant(candidate.slot)) chosen.emplace(candidate.slot, candidate);
-    }
-    for (const auto& [slot, candidate] : chosen) resume.admitted.push_back(candidate);
-  }
-  return must_fill && resume.admitted.size() < view.vacant.size() ? std::nullopt : std::optional(resume);
-}
-
-bool Agreement::any_wishes(const View& view, Wish wish) const {
-  return std::ranges::any_of(view.members, [&](const Member& member) { return vote_of(member.slot)->wish == wish; });
+  return !is_quorum(view, may_return);
 }
 
 }  // namespace sennit::recovery

@@ -1,68 +1,71 @@
 // Agreement on the one change that ends a view: single-decree Paxos (Lamport, 1998) among that view's members.
 //
-// The leader is the first member that is not suspected. It opens a ballot, and proposes once every member has promised
-// or is suspected: the change that was accepted in the highest ballot if there is one, and otherwise what the members'
-// wishes call for. The change is decided once every member has accepted it or is suspected. Both steps need a quorum.
+// A member keeps a tally of all the votes that it has heard of, its own included. Tallies merge in any order and by any
+// route, as in Gossip consensus and ULFM's ERA (Herault et al., 2015), so nothing here depends on the tree or on time.
+//
+// The leader proposes once every member has promised or is suspected: the highest earlier proposal if there is one, and
+// otherwise what the members' wishes call for. The change is decided once every member has accepted it or is suspected.
 // Suspicion may be wrong, and then costs a member its place, but never makes two members decide differently.
 //
-// A quorum is a majority of the view, or exactly half if that includes its first member, as in dynamic-linear voting
-// (Jajodia and Mutchler, 1990). So of the sides of a partition at most one goes on.
-//
-// A minority may go on too, where `Minority` allows it.
+// Both steps need a quorum: a majority of the view, or exactly half if that includes its first member, as in
+// dynamic-linear voting (Jajodia and Mutchler, 1990). So of the sides of a partition at most one goes on. A minority
+// may go on too, where `Minority` allows it.
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "recovery/minority.hpp"
-#include "recovery/report.hpp"
+#include "recovery/slot_set.hpp"
 
 namespace sennit::recovery {
 
-class Agreement {
- public:
-  /// What the rest of the membership protocol knows.
-  struct Situation {
-    const View& view;
-    const Suspicions& suspicions;
-    bool revoked;
-    const Minority& minority;
-    const std::vector<Member>& candidates;  ///< Those that are ready, in any order.
-  };
-
-  explicit Agreement(Slot self) : self_(self) {}
-
-  const Vote& vote() const { return vote_; }
-  void set_wish(Wish wish) { vote_.wish = wish; }
-  /// Forgets all but the wish, for the next view.
-  void restart();
-  /// Takes another member's vote, which asks for a promise if its ballot is higher, and for acceptance likewise.
-  void take(Slot voter, std::uint64_t sequence, const Vote& vote);
-  /// Does what the leader can do now. Returns the change once it is decided.
-  std::optional<Change> lead(const Situation& situation);
-
-  /// Whether so many are gone that there will never be a quorum, and the rest may not go on without one.
-  bool hopeless(const Situation& situation) const;
-  static bool has_quorum(const View& view, const Suspicions& suspicions);
-
- private:
-  struct Heard {
-    std::uint64_t sequence = 0;
-    Vote vote;
-  };
-
-  const Vote* vote_of(Slot slot) const;
-  /// Whether every member that is not suspected has this ballot in the given field, and they are a quorum.
-  bool all_have(const Situation& situation, Ballot Vote::* field) const;
-  /// The change that was accepted in the highest ballot, or null.
-  const Change* latest_accepted() const;
-  std::optional<Change> choose(const Situation& situation) const;
-  std::optional<Change> choose_resumption(const Situation& situation) const;
-  bool any_wishes(const View& view, Wish wish) const;
-
-  Slot self_;
-  Vote vote_;
-  std::map<Slot, Heard> others_;
+/// What a process's application is waiting for.
+enum class Wish : std::uint8_t {
+  none,    ///< It is working.
+  finish,  ///< For all to have finished.
+  // In these it has given up the last epoch, and its endpoints for the next one are open.
+  replace_all,   ///< To go on once every vacancy is filled.
+  replace_some,  ///< To go on with the replacements that have come.
+  shrink,        ///< To go on without replacements.
 };
+
+inline bool is_ready(Wish wish) { return wish >= Wish::replace_all; }
+
+struct Ballot {
+  std::uint32_t round = 0;  ///< 0: none.
+  Slot leader = 0;
+
+  auto operator<=>(const Ballot&) const = default;
+};
+
+/// What the leader knows besides the votes.
+struct Situation {
+  const View& view;
+  const SlotSet& present;  ///< The members that are not suspected.
+  const Minority& minority;
+  bool revoked;
+  std::vector<Member> candidates;  ///< Those that are ready: at most one for a slot, and in the order of slots.
+};
+
+struct Tally {
+  void merge(const Tally& other);
+  /// Promises and accepts what this member may, and adds its wish.
+  void vote(Slot self, Wish wish, Phase phase);
+  /// Does what the leader can do now. Returns the change once it is decided.
+  std::optional<Change> lead(Slot self, const Situation& situation);
+  /// For the leader: whether there will never be a quorum, and the rest may not go on without one.
+  bool hopeless(const Situation& situation) const;
+  const Change* latest_proposal() const { return proposed.round != 0 ? &proposal : nullptr; }
+  bool operator==(const Tally&) const = default;
+
+  Ballot promised, proposed;  ///< The highest that was opened, and the highest in which something was proposed.
+  Change proposal;
+  SlotSet promisers, acceptors;  ///< In `promised` and in `proposed`.
+  SlotSet waiting;               ///< Those that wish to finish, in a running view, or to go on, in a halted one.
+  SlotSet may_shrink;            ///< Those of them that would go on with vacancies.
+  bool wants_replacements = false;
+};
+
+bool is_quorum(const View& view, const SlotSet& slots);
 
 }  // namespace sennit::recovery

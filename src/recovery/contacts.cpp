@@ -1,7 +1,5 @@
 #include "recovery/contacts.hpp"
 
-#include <algorithm>
-
 namespace sennit::recovery {
 namespace {
 
@@ -11,11 +9,8 @@ using namespace std::chrono_literals;
 constexpr Tag kReportTag = Contacts::kFirstTag, kNeverSentTag = Contacts::kFirstTag + 1;
 // Some failures are reported at once, so trying again must not become a spin.
 constexpr Duration kRetryGap = 100ms;
-// When a rack is lost, hundreds of accusations are made within a second. They travel in batches.
-constexpr Duration kGossipGap = 2ms;
-// A run reads one report for each receive, and may cost a leader a pass over all members. So the receives grow with
-// the contacts, and the cost of a report does not.
-constexpr std::size_t kFewestReceives = 4, kContactsPerReceive = 128;
+// When a rack is lost, hundreds of accusations are made within a second. They are flooded in batches.
+constexpr Duration kFloodGap = 20ms;
 
 }  // namespace
 
@@ -36,141 +31,104 @@ void Contacts::completed(const Completion& completion, Time now) {
 
 void Contacts::ReportReceive::completed(const Completion& completion) {
   posted = false;
-  if (!completion.status.ok()) return;
-  const auto report = decode_report({buffer.get(), completion.size});
+  const auto report = completion.status.ok() ? decode_report({buffer.get(), completion.size}) : std::nullopt;
   if (!report) return;
-  if (report->last_change.phase == Phase::finished) owner->need_no_farewell_.insert(report->sender);
-  owner->membership_.take(*report, owner->now_);
+  owner->membership_.take(*report);
+  Contact& sender = owner->contact_for(report->sender);
+  sender.met = true;
+  if (report->news != owner->membership_.news()) return;
+  // The end is told both ways, so that neither waits for an acknowledgement from a process that has exited.
+  sender.knows_end = owner->membership_.finished();
+  if (!sender.knows_end) sender.told.news = report->news.digest();
 }
 
 void Contacts::Contact::completed(const Completion& completion) {
   if (completion.operation == Operation::send) {
-    sending = nullptr;
+    sending = {};
+    met = met || completion.status.ok();
   } else {
     watching = false;
   }
-  owner.to_serve_.push_back(member);
-  if (completion.status.ok() || completion.status == Errc::canceled) return;
-  if (owner.membership_.finished() && completion.status != Errc::session_reset) owner.need_no_farewell_.insert(member);
-  due = wanted;
+  if (!completion.status.ok() && completion.status != Errc::canceled) failed(completion.status.code());
+}
+
+void Contacts::Contact::failed(Errc reason) {
+  told = {};
   resting_until = owner.now_ + kRetryGap;
-  owner.membership_.contact_failed(member, completion.status.code(), owner.now_,
-                                   owner.channel_.last_words_of(member.monitor));
+  // A session may be left over from an earlier owner of the port. Its end says nothing of this one.
+  if (reason == Errc::try_again || (reason == Errc::peer_restarted && !met)) return;
+  if (reason != Errc::session_reset) reply.reset();
+  if (reason != Errc::session_reset && owner.membership_.finished()) told.news = owner.membership_.news().digest();
+  owner.membership_.contact_failed(member, reason, owner.channel_.last_words_of(member.monitor));
 }
 
 Time Contacts::run(Time now) {
   now_ = now;
-  membership_.run(now);
+  Time next = membership_.run(now);
   leave_last_words();
-  messages_ = {};
-  if (vote_version_ != membership_.vote_version() || (gossip_waits() && now >= next_gossip_)) update_contacts();
-  for (const auto& [member, needs_view] : membership_.take_replies()) {
-    Contact& contact = contact_for(member);
-    contact.due = true;
-    contact.role.needs_view |= needs_view;
-    to_serve_.push_back(member);
-  }
-  if (now >= next_retry_) {
-    next_retry_ = kNever;
-    for (const auto& [member, contact] : contacts_) to_serve_.push_back(member);
-  }
   listen();
-  for (const Member& member : std::exchange(to_serve_, {})) {
-    const auto found = contacts_.find(member);
-    if (found == contacts_.end()) continue;
-    Contact& contact = found->second;
-    serve(contact);
-    if (!contact.wanted && !contact.due && !contact.watching && !contact.sending) contacts_.erase(found);
+  if (const std::uint64_t news = membership_.news().digest(); news != flooded_) {
+    if (now < next_flood_) return std::min(next, next_flood_);
+    flooded_ = news;
+    next_flood_ = membership_.news().suspicions.by_counter.empty() ? now : now + kFloodGap;
   }
-  return std::min({membership_.next_deadline(), next_retry_, gossip_waits() ? next_gossip_ : kNever});
-}
-
-bool Contacts::all_told() const {
-  return !gossip_waits() && std::ranges::all_of(contacts_, [this](const auto& entry) {
-    const auto& [member, contact] = entry;
-    return (!contact.due && !contact.sending) || need_no_farewell_.contains(member);
-  });
-}
-
-Contacts::Contact& Contacts::contact_for(const Member& member) {
-  return contacts_.try_emplace(member, *this, member).first->second;
-}
-
-bool Contacts::gossip_waits() const {
-  return gossip_version_ != membership_.gossip_version() || contacts_version_ != membership_.contacts_version();
-}
-
-void Contacts::update_contacts() {
-  if (gossip_waits()) next_gossip_ = now_ + kGossipGap;
-  contacts_version_ = membership_.contacts_version();
-  const bool gossip = std::exchange(gossip_version_, membership_.gossip_version()) != membership_.gossip_version();
-  const bool votes = std::exchange(vote_version_, membership_.vote_version()) != membership_.vote_version();
-  const Membership::Contacts wanted = membership_.contacts();
-  for (auto& [member, contact] : contacts_) {
-    if (!contact.wanted || wanted.contains(member)) continue;
-    contact.wanted = false;
-    contact.role = {.needs_view = contact.role.needs_view};
-    to_serve_.push_back(member);
-  }
-  for (const auto& [member, role] : wanted) {
+  Membership::Links links = membership_.links();
+  for (const auto& [member, link] : links) contact_for(member);
+  for (const auto& [member, with_view] : membership_.take_replies()) {
     Contact& contact = contact_for(member);
-    contact.due |=
-        !contact.wanted || (gossip && role.gets_gossip) || (role.gets_votes && (votes || !contact.role.gets_votes));
-    contact.wanted = true;
-    const bool needs_view = role.needs_view || contact.role.needs_view;
-    contact.role = role;
-    contact.role.needs_view = needs_view;
-    to_serve_.push_back(member);
+    contact.reply = with_view || contact.reply.value_or(false);
   }
+  all_told_ = membership_.finished();
+  for (auto entry = contacts_.begin(); entry != contacts_.end();) {
+    auto& [member, contact] = *entry;
+    const bool linked = links.contains(member);
+    const Time due = serve(contact, links[member]);
+    const bool owed = due != kNever || !contact.sending.empty();
+    next = std::min(next, due);
+    if (owed && linked && !contact.knows_end) all_told_ = false;
+    entry = linked || owed || contact.watching ? std::next(entry) : contacts_.erase(entry);
+  }
+  return next;
 }
 
-void Contacts::serve(Contact& contact) {
-  if (contact.watching && !contact.role.watched) channel_.cancel(contact);
-  const bool must_watch = contact.role.watched && !contact.watching, must_send = contact.due && !contact.sending;
-  if (!must_watch && !must_send) return;
-  if (now_ < contact.resting_until) {
-    next_retry_ = std::min(next_retry_, contact.resting_until);
-    return;
-  }
+Time Contacts::serve(Contact& contact, const Membership::Link& link) {
+  if (contact.watching && !link.watched) channel_.cancel(contact);
+  const bool lacks =
+      (link.news != 0 && link.news != contact.told.news) || (link.votes != 0 && link.votes != contact.told.votes);
+  const bool must_watch = link.watched && !contact.watching,
+             must_send = (lacks || contact.reply) && contact.sending.empty();
+  if (!must_watch && !must_send) return kNever;
+  if (now_ < contact.resting_until) return contact.resting_until;
+
   const auto post = [&](Transfer::Kind kind, Tag tag, Bytes bytes) {
-    const Status status = channel_.post(
+    return channel_.post(
         {.kind = kind, .peer = &contact.member.monitor, .tag = tag, .bytes = bytes, .listener = &contact});
-    if (status.ok()) return true;
-    contact.due = contact.due && (contact.wanted || status == Errc::try_again);
-    if (membership_.finished() && status != Errc::try_again) need_no_farewell_.insert(contact.member);
-    contact.resting_until = now_ + kRetryGap;
-    next_retry_ = now_;
-    membership_.contact_failed(contact.member, status.code(), now_, channel_.last_words_of(contact.member.monitor));
-    return false;
   };
-  if (must_watch) contact.watching = post(Transfer::Kind::receive, kNeverSentTag, {});
-  if (!must_send) return;
-  const Message& report = message(contact.role.needs_view);
-  if (!post(Transfer::Kind::send, kReportTag, collectives::to_send(*report))) return;
-  contact.sending = report;
-  contact.due = contact.role.needs_view = false;
+  Status status;
+  if (must_watch) contact.watching = (status = post(Transfer::Kind::receive, kNeverSentTag, {})).ok();
+  if (must_send && status.ok()) {
+    contact.sending = encode(membership_.report_for(contact.member, contact.reply.value_or(false)));
+    status = post(Transfer::Kind::send, kReportTag, contact.sending);
+    if (!status.ok()) contact.sending = {};
+    if (status.ok())
+      std::tie(contact.told, contact.reply) = std::pair(Membership::Link{false, flooded_, link.votes}, std::nullopt);
+  }
+  if (status.ok()) return kNever;
+  contact.failed(status.code());
+  return now_;
 }
 
 void Contacts::listen() {
-  while (receives_.size() < kFewestReceives + contacts_.size() / kContactsPerReceive) {
-    ReportReceive& slot = receives_.emplace_back();
-    slot.owner = this;
-    slot.buffer = std::make_unique_for_overwrite<std::byte[]>(report_bytes_);
-  }
   for (ReportReceive& slot : receives_) {
     if (slot.posted) continue;
+    slot.owner = this;
+    if (!slot.buffer) slot.buffer = std::make_unique_for_overwrite<std::byte[]>(report_bytes_);
     const Transfer receive{.kind = Transfer::Kind::receive,
                            .tag = kReportTag,
                            .bytes = {slot.buffer.get(), report_bytes_},
                            .listener = &slot};
     slot.posted = channel_.post(receive).ok();
   }
-}
-
-const Contacts::Message& Contacts::message(bool with_view) {
-  Message& message = messages_[with_view ? 1 : 0];
-  if (!message) message = std::make_shared<const std::vector<std::byte>>(encode(membership_.report(with_view)));
-  return message;
 }
 
 }  // namespace sennit::recovery

@@ -1,14 +1,11 @@
 // Carries a `Membership`'s reports over a channel, and tells it when a contact fails.
 //
 // A contact is watched by a receive that names it and never matches, so the library's own liveness is the failure
-// detector and the bounds of P4 apply. At most one report to a contact is under way. When that ends, the next is the
-// state as it is then, so a burst of changes costs a slow contact one message.
+// detector and the bounds of P4 apply. A contact is sent a report only if it lacks something, and at most one is under
+// way. When that ends, the next is the state as it is then, so a burst of changes costs a slow contact one message.
 #pragma once
 
 #include <array>
-#include <deque>
-#include <map>
-#include <memory>
 
 #include "collectives/channel.hpp"
 #include "recovery/membership.hpp"
@@ -29,12 +26,10 @@ class Contacts {
   void completed(const Completion& completion, Time now);
   /// Runs the membership, and sends what is due. Returns when to call it again if nothing completes.
   Time run(Time now);
-  /// Whether each contact has received our final report, has sent its own, or has failed since the job finished.
-  bool all_told() const;
+  /// Whether the job has finished, and each contact has heard of that or has failed since.
+  bool all_told() const { return all_told_; }
 
  private:
-  using Message = std::shared_ptr<const std::vector<std::byte>>;
-
   struct ReportReceive final : collectives::Listener {
     void completed(const Completion& completion) override;
 
@@ -46,35 +41,33 @@ class Contacts {
   struct Contact final : collectives::Listener {
     Contact(Contacts& contacts, const Member& who) : owner(contacts), member(who) {}
     void completed(const Completion& completion) override;
+    void failed(Errc reason);
 
     Contacts& owner;
     const Member member;
-    Membership::Role role;
-    bool wanted = false;    ///< The membership lists it. Otherwise it goes once its transfers have ended.
-    bool due = false;       ///< It lacks our present state.
-    bool watching = false;  ///< The receive is posted.
-    Message sending;
+    Membership::Link told;      ///< The digests of the report that it has, or that is under way.
+    std::optional<bool> reply;  ///< Set while it is owed one: whether that needs the whole view.
+    bool watching = false;      ///< The receive is posted.
+    bool met = false;           ///< A report has passed, one way or the other.
+    bool knows_end = false;     ///< It has told us that the job has finished.
+    std::vector<std::byte> sending;
     Time resting_until{};  ///< After a failure.
   };
 
-  Contact& contact_for(const Member& member);
-  bool gossip_waits() const;
-  void update_contacts();
-  void serve(Contact& contact);
+  Contact& contact_for(const Member& member) { return contacts_.try_emplace(member, *this, member).first->second; }
+  /// Returns when to call it again if nothing completes.
+  Time serve(Contact& contact, const Membership::Link& link);
   void listen();
   void leave_last_words();
-  const Message& message(bool with_view);
 
   collectives::Channel& channel_;
   Membership& membership_;
   const std::size_t report_bytes_;
-  std::deque<ReportReceive> receives_;
+  std::array<ReportReceive, 8> receives_;
   std::map<Member, Contact> contacts_;
-  std::vector<Member> to_serve_;
-  std::set<Member> need_no_farewell_;
-  std::array<Message, 2> messages_;  ///< The present report, without the view and with it, once encoded.
-  std::uint64_t contacts_version_ = 0, gossip_version_ = 0, vote_version_ = 0, last_words_ = 0;
-  Time now_{}, next_gossip_{}, next_retry_ = kNever;
+  std::uint64_t last_words_ = 0, flooded_ = 0;  ///< As left with the machine; the digest of the latest news sent.
+  Time now_{}, next_flood_{};
+  bool all_told_ = false;
 };
 
 }  // namespace sennit::recovery

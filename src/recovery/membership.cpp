@@ -1,12 +1,16 @@
 #include "recovery/membership.hpp"
 
-#include <algorithm>
-
 #include "base/assert.hpp"
-#include "recovery/overlay.hpp"
+#include "base/random.hpp"
 
 namespace sennit::recovery {
 namespace {
+
+// A silent member is written off only when nobody has been accused or has refuted for this part of the peer timeout, so
+// that one who is alive has the time to refute. See journal/recovery.md.
+constexpr int kGracesInTimeout = 8;
+// A candidate without a parent asks one more member after so long.
+constexpr Duration kAttemptGap = std::chrono::milliseconds(100);
 
 // The monitor's endpoint lives exactly as long as its process takes part.
 bool means_exit(Errc reason) {
@@ -18,60 +22,89 @@ bool means_silence(Errc reason) {
   return reason == Errc::peer_unreachable || reason == Errc::path_drops_data || reason == Errc::peer_refused;
 }
 
+std::uint64_t digest_of(auto... values) {
+  std::uint64_t digest = 0;
+  ((digest = mix(digest + static_cast<std::uint64_t>(values) + 1)), ...);
+  return digest | 1;
+}
+
+bool is_among(const std::vector<const Member*>& list, const Member& member) {
+  return std::ranges::any_of(list, [&](const Member* listed) { return *listed == member; });
+}
+
 }  // namespace
 
 void Membership::found(View view) {
   if (!view_) enter(std::move(view), {});
+  next_repeat_ = kNever;
 }
 
-void Membership::introduce_to(const std::vector<Member>& members) {
-  if (standing_ != Standing::candidate) return;
-  for (const Member& member : members) {
-    if (member.monitor != self_.monitor && introducers_.insert(member).second) ++contacts_version_;
-  }
+// Those of its own machine come first, and other candidates begin with others.
+void Membership::introduce_to(std::vector<Member> members) {
+  std::erase_if(members, [this](const Member& member) { return member.monitor == self_.monitor; });
+  std::ranges::sort(members, {}, [this](const Member& member) {
+    return std::pair(!member.shares_machine(self_), digest_of(member.slot, self_.slot));
+  });
+  if (standing_ == Standing::candidate) introducers_ = std::move(members);
 }
 
 void Membership::revoke(Slot failed) {
   if (reported_failure_ == kNoSlot) reported_failure_ = failed;
-  if (standing_ == Standing::member && !std::exchange(revoked_, true)) say_all_again();
+  if (standing_ == Standing::member && !finished()) news_.revoked = true;
 }
 
 Slot Membership::failed_slot() const {
   if (view_ && !view_->vacant.empty()) return view_->vacant.front();
-  for (const Suspicions::Entry& entry : suspicions_.entries()) {
-    if (suspicions_.suspected(entry.slot)) return entry.slot;
-  }
-  return reported_failure_;
+  const SlotSet suspected = news_.suspicions.suspected();
+  return suspected.empty() ? reported_failure_ : suspected.bounds.front();
 }
 
 void Membership::set_wish(Wish wish, std::uint32_t epoch) {
   if (!view_ || view_->epoch != epoch || (wish == Wish::finish && view_->phase != Phase::running)) return;
   if (is_ready(wish)) revoke();
-  agreement_.set_wish(wish);
-  ++vote_version_;
+  wish_ = wish;
 }
 
-void Membership::take(const Report& report, Time now) {
-  last_run_ = now;
-  if (!participates() || (view_ && report.job != 0 && report.job != view_->job)) return;
-  if (report.job != 0) catch_up(report);
-  if (!view_ || !participates()) return;
+void Membership::take(const Report& report) {
+  const Member& sender = report.sender;
+  const News& news = report.news;
+  if (view_ && news.job != 0 && news.job != view_->job) return;
+  if (news.job != 0 && participates()) catch_up(report);
+  const bool may_sponsor = report.is_member && news.view_number >= news_.view_number && !introducers_.empty();
+  if (standing_ == Standing::candidate && !sponsor_ && may_sponsor)
+    std::tie(sponsor_, next_repeat_) = std::pair(sender, kNever);
+  if (sponsor_ && sponsor_->monitor == sender.monitor && (sponsor_ != sender || !report.is_member)) sponsor_.reset();
+  if (!view_) return void(early_[sender] = report);
+  minority_.heard_from(sender, *view_);
+  if (report.receiver != self_) replies_.try_emplace(sender, false);  // It must learn that the port has a new owner.
 
-  if (minority_.heard_from(report.sender, *view_)) ++contacts_version_;
-  const bool knows_no_view = report.job == 0;
-  if (!report.is_member && !view_->contains(report.sender)) {
-    if (standing_ == Standing::member) take_from_candidate(report, now);
-  } else if (knows_no_view || report.view_number < view_->number) {
-    replies_[report.sender] = knows_no_view || report.view_number + 1 < view_->number;
-  } else if (report.view_number > view_->number) {
-    replies_.try_emplace(report.sender, false);  // Our report shows it that we need the whole view.
-  } else if (view_->contains(report.sender)) {
-    take_from_member(report, now);
+  const bool is_member = standing_ == Standing::member,
+             far_behind = news.job == 0 || news.view_number + 1 < view_->number;
+  if (!report.is_member && !view_->contains(sender) && is_member) {
+    take_from_candidate(report, far_behind);
+  } else if (!report.is_member && !view_->contains(sender)) {
+    if (report.to_parent) replies_.try_emplace(sender, false);  // It must look for another.
+  } else if (far_behind) {
+    replies_[sender] |= news.job != 0 || report.to_parent;
+  } else if (news.view_number < view_->number) {
+    tell(sender);
+  } else if (news.view_number > view_->number) {
+    // Our report shows it that we need the whole view.
+    if (is_member || sponsor_ == sender) replies_.try_emplace(sender, false);
+  } else if (is_member && !finished() && view_->contains(sender)) {
+    take_from_member(report);
   }
 }
 
+// A neighbour is told all news anyway, and its report has merely crossed ours.
+void Membership::tell(const Member& member) {
+  const bool is_neighbour = (parent() != nullptr && *parent() == member) || is_among(neighbours_.children, member) ||
+                            is_among(neighbours_.ahead, member) || is_among(neighbours_.behind, member);
+  if (standing_ != Standing::member || !is_neighbour) replies_.try_emplace(member, false);
+}
+
 void Membership::catch_up(const Report& report) {
-  if (view_ && report.view_number == view_->number + 1) {
+  if (view_ && report.news.view_number == view_->number + 1) {
     View next = *view_;
     next.apply(report.last_change);
     if (!next.members.empty()) enter(std::move(next), report.last_change);
@@ -81,229 +114,242 @@ void Membership::catch_up(const Report& report) {
 }
 
 void Membership::enter(View view, Change change) {
-  const bool is_next = view_ && view.number == view_->number + 1;
-  const bool epoch_changes = !view_ || view.epoch != view_->epoch;
-  if (view.contains(self_)) {
-    SENNIT_ASSERT(is_next || !view_);
-    standing_ = Standing::member;
-    introducers_.clear();
-    if (view.phase == Phase::running) last_running_view_ = view;
-  } else if (standing_ == Standing::member) {
-    standing_ = Standing::written_off;
-  } else if (view.phase == Phase::finished || (view.find(self_.slot) == nullptr && !view.is_vacant(self_.slot))) {
-    standing_ = Standing::not_needed;
-  }
-  view_ = std::move(view);
+  const bool is_next = view_ && view.number == view_->number + 1, is_member = view.contains(self_);
+  SENNIT_ASSERT(!is_member || is_next || !view_);
+  if (standing_ == Standing::member && !is_member) end_as(Standing::written_off);
+  if (!view_ || view.epoch != view_->epoch) std::tie(wish_, reported_failure_) = std::pair(Wish::none, kNoSlot);
+  if (wish_ == Wish::finish) wish_ = Wish::none;
+  view_ = std::make_shared<const View>(std::move(view));
   last_change_ = std::move(change);
-
-  if (epoch_changes) reported_failure_ = kNoSlot;
-  if (!is_next) suspicions_ = {};
-  suspicions_.forget_all_but(*view_);
   minority_.forget_all_but(*view_);
-  // Whoever had our port before us has exited, and since we answer for it nobody else could ever tell.
+  ready_below_.clear();
+  for (const Member& candidate : sponsored_) replies_.try_emplace(candidate, false);
+  std::erase_if(sponsored_, [this](const Member& candidate) { return view_->contains(candidate); });
+  if (sponsor_ && (is_member || !view_->contains(*sponsor_))) sponsor_.reset();
+
+  const Suspicions before = std::exchange(news_.suspicions, {});
+  members_ = {};
   for (const Member& member : view_->members) {
-    if (member.monitor == self_.monitor && member != self_) suspicions_.note_exit(member.slot);
+    members_.append(member.slot);
+    // Whoever had our port before us has exited, and since we answer for it nobody else could ever tell.
+    if (member.monitor == self_.monitor && member != self_) news_.suspicions.note_exit(member.slot);
   }
+  if (is_next && view_->phase != Phase::finished) news_.suspicions.merge(before, members_);
   minority_.heard_from(self_, *view_);
-  silent_ = suspicions_.silent();
-  revoked_ = view_->phase == Phase::halted || standing_ != Standing::member ||
-             (view_->phase == Phase::running && suspicions_.any());
-  agreement_.restart();
-  if (epoch_changes || agreement_.vote().wish == Wish::finish) agreement_.set_wish(Wish::none);
-  std::erase_if(candidates_, [&](const auto& entry) { return view_->contains(entry.first); });
-  if (standing_ == Standing::candidate) look_for_predecessor(self_);
-  say_all_again();
+  std::tie(news_.job, news_.view_number) = std::pair(view_->job, view_->number);
+  news_.revoked = view_->phase == Phase::halted || !is_member;
+  followed_.reset();
+
+  if (is_member) {
+    standing_ = Standing::member;
+    if (view_->phase == Phase::running || !overlay_) {
+      last_running_view_ = view_;
+      neighbours_ = {};
+      overlay_.emplace(view_, self_.slot, radix_);
+    }
+    tally_ = {.promised = {1, overlay_->first_of(members_).slot}};
+  } else if (standing_ == Standing::candidate) {
+    const bool closed = view_->find(self_.slot) == nullptr && !view_->is_vacant(self_.slot);
+    closed || view_->phase == Phase::finished ? end_as(Standing::not_needed) : look_for_predecessor(self_);
+  }
+  for (const auto& [sender, report] : std::exchange(early_, {})) take(report);
 }
 
-void Membership::take_from_member(const Report& report, Time now) {
-  if (view_->phase == Phase::finished) return;
-  if (suspicions_.merge(report.suspicions, *view_)) suspicions_changed(now);
-  if (standing_ != Standing::member) return;
-  if (report.revoked) revoke(report.failed);
-
-  const Vote before = agreement_.vote();
-  agreement_.take(report.sender.slot, report.sequence, report.vote);
-  if (agreement_.vote() != before) ++vote_version_;
-  // A leader whose ballot has been overtaken must hear of that.
-  const Ballot ballot = report.vote.promised;
-  if (ballot.round != 0 && ballot.leader == report.sender.slot && ballot < agreement_.vote().promised) {
-    replies_.try_emplace(report.sender, false);
+// A member's neighbours may be on its side of a partition, and have nobody else to hear this from.
+void Membership::end_as(Standing standing) {
+  for (const auto& [member, link] : links()) {
+    if (standing_ == Standing::member) replies_.try_emplace(member, false);
   }
+  standing_ = standing;
+  news_.revoked = true;
+  news_.stranded = standing == Standing::stranded;
 }
 
-void Membership::take_from_candidate(const Report& report, Time now) {
-  const auto [entry, is_new] = candidates_.try_emplace(report.sender);
-  Candidate& candidate = entry->second;
-  if (report.job != 0 && report.view_number >= candidate.view_number) {
-    candidate = {report.view_number, is_ready(report.vote.wish)};
-  }
-  if (candidate.view_number != view_->number) {
-    replies_[report.sender] = !candidate.view_number || *candidate.view_number + 1 < view_->number;
-  }
-  const bool same_view = report.job != 0 && report.view_number == view_->number && view_->phase != Phase::finished;
+void Membership::take_from_member(const Report& report) {
+  const Member& sender = report.sender;
+  news_.suspicions.merge(report.news.suspicions, members_);
+  if (report.news.stranded) return end_as(Standing::stranded);
+  if (!report.is_member) return;
+  if (report.news.revoked) revoke(report.failed);
+  tally_.merge(report.tally);
+  ready_below_[sender] = report.candidates;
+  if (report.news != news_) tell(sender);
+}
+
+void Membership::take_from_candidate(const Report& report, bool far_behind) {
+  const Member& sender = report.sender;
+  const News& news = report.news;
+  if (!report.to_parent || far_behind || news.view_number < view_->number)
+    replies_[sender] |= report.to_parent && far_behind;
+  if (report.to_parent && sponsored_.insert(sender).second) look_for_predecessor(sender);
+  if (news.job == 0 || news.view_number != view_->number || finished()) return;
+  ready_below_[sender] = report.candidates;
   // A candidate may be cut off, so it accuses nobody of silence. But an exit is certain, whoever saw it.
-  if (same_view && suspicions_.merge(Suspicions::exits_among(report.suspicions), *view_)) suspicions_changed(now);
-  if (!is_new) return;
-  ++contacts_version_;
-  look_for_predecessor(report.sender);
+  news_.suspicions.raise(news.suspicions.exited() & members_, Suspicions::kExited);
 }
 
-// A replacement is a hint that its predecessor is gone, and any packet will find out. The replacement's own does so
-// best: it is often on the same machine, where the kernel's answers are not rate-limited.
+// A replacement is a hint that its predecessor is gone, and any packet will find out.
 void Membership::look_for_predecessor(const Member& candidate) {
   const Member* predecessor = view_->find(candidate.slot);
   if (predecessor != nullptr && predecessor->monitor != self_.monitor) replies_.try_emplace(*predecessor, false);
 }
 
-void Membership::contact_failed(const Member& contact, Errc reason, Time now, std::optional<std::uint64_t> last_words) {
+void Membership::contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words) {
+  const bool in_view = participates() && view_ && view_->phase != Phase::finished && view_->contains(contact);
   // The contact has given us up, and under a one-way cut its accusation cannot reach us in any other form.
-  if (reason == Errc::session_reset && view_ && view_->phase != Phase::finished && view_->contains(contact)) {
-    revoke();
-  }
+  if (reason == Errc::session_reset && in_view) revoke();
   if (!means_exit(reason) && !means_silence(reason)) return;
-  if (candidates_.erase(contact) + introducers_.erase(contact) != 0) ++gossip_version_;
-  if (!participates() || !view_ || view_->phase == Phase::finished || !view_->contains(contact)) return;
+  sponsored_.erase(contact);
+  if (sponsor_ == contact) sponsor_.reset();
+  if (!in_view) return;
   // Last words are no longer to be had from a port that has a new owner, or from a machine that has gone silent since.
-  if (reason == Errc::peer_restarted || (means_silence(reason) && suspicions_.exited(contact.slot)))
+  if (reason == Errc::peer_restarted || (means_silence(reason) && news_.suspicions.exited().contains(contact.slot)))
     last_words = last_words.value_or(0);
-  if (last_words && minority_.note(contact, *last_words)) ++contacts_version_;
-  if (means_exit(reason)) {
-    if (suspicions_.note_exit(contact.slot)) suspicions_changed(now);
-  } else if (standing_ == Standing::member && suspicions_.note_silence(contact.slot)) {
-    suspicions_changed(now);
+  if (last_words) minority_.note(contact, *last_words);
+  if (means_exit(reason) || standing_ == Standing::member) accuse(contact, reason);
+}
+
+// Other machines watch only two of a machine's members. When a second one fails there, they must not wait for the rest
+// to time out in turn. So they accuse all of them at once, as Rapid does (Suresh et al., 2018), and the machines that
+// watch it in the ring ask each: the living refute, and of those that have exited there is proof.
+void Membership::accuse(const Member& member, Errc reason) {
+  Suspicions& suspicions = news_.suspicions;
+  const SlotSet before = suspicions.suspected();
+  const bool silent = means_silence(reason);
+  const bool asks = is_among(neighbours_.ahead, member) || is_among(neighbours_.second_ahead, member);
+  std::vector<const Member*> others;
+  for (const Member& other : view_->members) {
+    if (other.shares_machine(member) && !other.shares_machine(self_) && other != member) others.push_back(&other);
   }
-}
+  if (std::ranges::none_of(others, [&](const Member* other) { return before.contains(other->slot); })) others = {};
 
-void Membership::suspicions_changed(Time now) {
-  ++gossip_version_;
-  const std::vector<Suspicions::Entry> silent_before = std::exchange(silent_, suspicions_.silent());
-  if (!std::ranges::includes(silent_before, silent_)) grace_ends_ = now + peer_timeout_ / kGracesInTimeout;
-  if (standing_ != Standing::member) return;
-  if (suspicions_.exited(self_.slot)) standing_ = Standing::written_off;
-  if (suspicions_.refute(self_.slot)) ++vote_version_;
-  revoked_ = true;
-}
-
-void Membership::run(Time now) {
-  last_run_ = now;
-  if (!participates()) return;
-  repeat(now);
-  if (standing_ == Standing::member) decide();
-}
-
-// A session can end, and its last messages with it, without a word to their receiver. But all members repeat to one
-// leader, and all candidates to the same few members. So the more there are, the less often each does so, as in RTCP
-// (RFC 3550). Otherwise repeats arrive faster than they are read, and news waits behind them for ever longer.
-void Membership::repeat(Time now) {
-  if (now < next_repeat_) return;
-  const auto gap_among = [this](std::size_t senders, int repeats_in_timeout) {
-    return peer_timeout_ * static_cast<Duration::rep>(senders) / repeats_in_timeout;
-  };
-  const bool is_member = standing_ == Standing::member;
-  const Duration among_candidates = gap_among(view_ ? view_->vacant.size() : 0, kCandidateRepeatsInTimeout);
-  next_repeat_ = now + (is_member ? peer_timeout_ / 2
-                                  : std::clamp(among_candidates, peer_timeout_ / kRunsInTimeout, peer_timeout_ / 2));
-  ++gossip_version_;
-  if (is_member && now < next_vote_repeat_) return;
-  if (is_member) next_vote_repeat_ = now + gap_among(view_->members.size(), kVoteRepeatsInTimeout);
-  ++vote_version_;
-}
-
-void Membership::decide() {
-  while (standing_ == Standing::member && deciding()) {
-    std::vector<Member> ready;
-    for (const auto& [member, candidate] : candidates_) {
-      if (candidate.ready && candidate.view_number == view_->number) ready.push_back(member);
-    }
-    const Agreement::Situation situation{*view_, suspicions_, revoked_, minority_, ready};
-    if (agreement_.hopeless(situation)) standing_ = Standing::stranded;
-    if (standing_ != Standing::member || leader() != self_) return;
-    if (!silent_.empty() && last_run_ < grace_ends_) return;
-
-    const Vote before = agreement_.vote();
-    std::optional<Change> change = agreement_.lead(situation);
-    if (agreement_.vote() != before) ++vote_version_;
-    if (!change) return;
-    for (const Slot slot : change->lost) {
-      if (!suspicions_.exited(slot) && slot != self_.slot) replies_.try_emplace(*view_->find(slot), false);
-    }
-    View next = *view_;
-    next.apply(*change);
-    enter(std::move(next), std::move(*change));
+  silent ? suspicions.note_silence(member.slot) : suspicions.note_exit(member.slot);
+  for (const Member* other : others) {
+    if (asks && !before.contains(other->slot)) replies_.try_emplace(*other, false);
+    if (silent) suspicions.note_silence(other->slot);
   }
+  if (suspicions.suspected() != before)
+    accusations_.push_back({member, reason, silent && !others.empty(), before.empty()});
 }
 
-bool Membership::deciding() const {
-  return view_->phase != Phase::finished && (revoked_ || agreement_.vote().wish == Wish::finish);
+Time Membership::run(Time now) {
+  for (std::shared_ptr<const View> before; standing_ == Standing::member && before != view_;) {
+    before = view_;
+    follow_suspicions(now);
+    if (deciding()) decide(now);
+  }
+  if (!deciding() && standing_ != Standing::candidate) return next_repeat_ = kNever;
+  const bool seeks_parent = standing_ == Standing::candidate && !sponsor_;
+  if (seeks_parent && introducers_.empty()) return kNever;
+  const Duration gap = seeks_parent ? kAttemptGap : peer_timeout_ / 2;
+  if (now >= next_repeat_) repeat();
+  next_repeat_ = now >= next_repeat_ ? now + gap : std::min(next_repeat_, now + gap);
+  return std::min(next_repeat_, grace_ends_ > now ? grace_ends_ : kNever);
 }
 
-const Member& Membership::leader() const {
-  const auto first =
-      std::ranges::find_if(view_->members, [&](Slot slot) { return !suspicions_.suspected(slot); }, &Member::slot);
-  return first == view_->members.end() ? view_->members.front() : *first;
+void Membership::follow_suspicions(Time now) {
+  Suspicions& suspicions = news_.suspicions;
+  if (followed_ == suspicions || finished()) return;
+  const SlotSet exited = suspicions.exited();
+  if (exited.contains(self_.slot)) return end_as(Standing::written_off);
+  if (suspicions.suspected(self_.slot)) suspicions.raise(SlotSet::of(self_.slot), suspicions.counter(self_.slot) + 1);
+  const SlotSet suspected = suspicions.suspected();
+  if (!suspected.empty()) revoke();
+  const SlotSet silent_before = std::exchange(silent_, suspected - exited);
+  if (silent_ != silent_before - exited) grace_ends_ = now + peer_timeout_ / kGracesInTimeout;
+  present_ = members_ - suspected;
+  neighbours_ = overlay_->neighbours(present_, members_ - exited);
+  followed_ = suspicions;
 }
 
-Report Membership::report(bool with_view) {
+void Membership::decide(Time now) {
+  tally_.vote(self_.slot, wish_, view_->phase);
+  if (neighbours_.parent != nullptr || (!silent_.empty() && now < grace_ends_)) return;
+  const Situation situation{*view_, present_, minority_, revoked(), ready_candidates()};
+  std::optional<Change> change = tally_.lead(self_.slot, situation);
+  if (!change && tally_.hopeless(situation)) end_as(Standing::stranded);
+  if (!change) return;
+  View next = *view_;
+  next.apply(*change);
+  enter(std::move(next), std::move(*change));
+}
+
+// A member repeats its report to all its neighbours, so that votes find a way round an edge of the tree that stays cut
+// while both its ends are alive. A candidate's introducers may all be gone, so it tries members of its view as well.
+void Membership::repeat() {
+  for (const auto& [member, link] : links()) replies_.try_emplace(member, false);
+  if (standing_ == Standing::member || sponsor_) return;
+  replies_.try_emplace(introducers_[attempts_++ % introducers_.size()], false);
+  const Member* member =
+      view_ ? &view_->members[digest_of(self_.slot, attempts_) / 2 % view_->members.size()] : nullptr;
+  if (member != nullptr && member->monitor != self_.monitor) replies_.try_emplace(*member, false);
+}
+
+std::vector<Member> Membership::ready_candidates() const {
+  if (standing_ == Standing::candidate) return is_ready(wish_) ? std::vector{self_} : std::vector<Member>{};
+  std::vector<Member> ready;
+  for (const auto& [child, candidates] : ready_below_) {
+    if (!candidates.empty() && (sponsored_.contains(child) || is_among(neighbours_.children, child)))
+      ready.insert(ready.end(), candidates.begin(), candidates.end());
+  }
+  std::ranges::sort(ready);
+  ready.erase(std::ranges::unique(ready, {}, &Member::slot).begin(), ready.end());
+  return ready;
+}
+
+// It changes when the whole subtree has taken a step, and so a parent gets one report for each.
+std::uint64_t Membership::votes_for_parent() const {
+  const SlotSet& subtree = neighbours_.subtree;
+  if (!deciding() || !tally_.promisers.includes(subtree)) return 0;
+  const bool accepted = tally_.proposed == tally_.promised && tally_.acceptors.includes(subtree);
+  std::uint64_t digest = digest_of(view_->number, tally_.promised.round, tally_.promised.leader, accepted);
+  for (const Slot bound : subtree.bounds) digest = digest_of(digest, bound);
+  if (!tally_.waiting.includes(subtree)) return digest;
+  for (const Member& candidate : ready_candidates()) digest = digest_of(digest, candidate.slot, candidate.incarnation);
+  return digest_of(digest, tally_.may_shrink.includes(subtree), tally_.wants_replacements);
+}
+
+Membership::Links Membership::links() const {
+  Links links;
+  const std::uint64_t news = news_.digest();
+  if (standing_ == Standing::candidate && sponsor_) links[*sponsor_] = {true, 0, digest_of(news, is_ready(wish_))};
+  if (standing_ != Standing::member) return links;
+
+  for (const Member* member : neighbours_.second_ahead) links[*member].watched = true;
+  for (const Member* member : neighbours_.behind) links[*member].news = news;
+  for (const Member* member : neighbours_.ahead) links[*member] = {true, news};
+  // Every view begins with its first ballot open, which the children need not be told.
+  const auto [promised, proposed] = std::pair(tally_.promised, tally_.proposed);
+  const std::uint64_t ballots =
+      digest_of(view_->number, promised.round, promised.leader, proposed.round, proposed.leader);
+  for (const Member* child : neighbours_.children)
+    links[*child] = {true, news, promised.round + proposed.round > 1 ? ballots : 0};
+  if (neighbours_.parent != nullptr) links[*neighbours_.parent] = {true, news, votes_for_parent()};
+  for (const Member& candidate : sponsored_) links[candidate].watched = true;
+  // At the end the second of a machine is told too, in case its head is lost just then.
+  for (auto& [member, link] : links) link = finished() ? Link{.news = news} : link;
+
+  // A leader without a quorum needs the last words of all that are absent, and asks for a batch at a time.
+  if (neighbours_.parent != nullptr || !deciding() || is_quorum(*view_, present_)) return links;
+  for (std::size_t asked = 0; const Member& member : view_->members) {
+    if (!present_.contains(member.slot) && !minority_.knows(member) && asked++ < radix_ * radix_)
+      links[member] = {true, news};
+  }
+  return links;
+}
+
+Report Membership::report_for(const Member& receiver, bool with_view) const {
+  const bool to_parent = parent() != nullptr && *parent() == receiver;
   return {.sender = self_,
-          .job = view_ ? view_->job : 0,
-          .sequence = ++sequence_,
-          .view_number = view_ ? view_->number : 0,
-          .is_member = standing_ != Standing::candidate && standing_ != Standing::not_needed,
-          .revoked = revoked_,
+          .receiver = receiver,
+          .is_member = standing_ == Standing::member,
+          .to_parent = to_parent,
           .failed = failed_slot(),
-          .suspicions = suspicions_.entries(),
-          .vote = agreement_.vote(),
+          .news = news_,
+          .tally = tally_,
+          .candidates = to_parent ? ready_candidates() : std::vector<Member>{},
           .last_change = last_change_,
-          .view = with_view ? view_ : std::nullopt};
-}
-
-Membership::Contacts Membership::contacts() const {
-  Contacts contacts;
-  if (standing_ == Standing::stranded || standing_ == Standing::not_needed) return contacts;
-  for (const Member& member : introducers_) contacts[member].gets_gossip = true;
-  if (!view_) return contacts;
-  add_neighbours(contacts);
-  for (const auto& [member, candidate] : candidates_) {
-    const bool far_behind = !candidate.view_number || *candidate.view_number + 1 < view_->number;
-    contacts[member] = {.watched = true, .gets_gossip = true, .needs_view = far_behind};
-  }
-  const auto vote_with = [&](const Member& member) {
-    if (member == self_ || suspicions_.exited(member.slot)) return;
-    Role& role = contacts[member];
-    role.watched = role.gets_votes = true;
-  };
-  if (deciding() && standing_ == Standing::member && leader() == self_) {
-    for (const Member& member : view_->members) vote_with(member);
-  } else if (deciding()) {
-    vote_with(leader());
-  }
-  if (standing_ == Standing::member && deciding() && !Agreement::has_quorum(*view_, suspicions_)) {
-    for (const Member& member : view_->members) {
-      if (suspicions_.suspected(member.slot) && !minority_.knows(member)) contacts[member].watched = true;
-    }
-  }
-  const Ballot promised = agreement_.vote().promised;
-  if (const Member* owner = view_->find(promised.leader); promised.round != 0 && owner != nullptr) vote_with(*owner);
-  return contacts;
-}
-
-void Membership::add_neighbours(Contacts& contacts) const {
-  const std::vector<Member>& ring = view_->members;
-  const std::size_t position = view_->position_of(self_.slot);
-  for (const std::size_t distance : overlay_distances(ring.size())) {
-    for (const std::size_t step : {distance, ring.size() - distance}) {
-      const Member& neighbour = ring[(position + step) % ring.size()];
-      if (neighbour == self_ || suspicions_.exited(neighbour.slot)) continue;
-      Role& role = contacts[neighbour];
-      role.gets_gossip = true;
-      role.watched |= step == distance && standing_ == Standing::member;
-    }
-  }
-}
-
-void Membership::say_all_again() {
-  ++gossip_version_;
-  ++vote_version_;
+          .view = with_view ? std::optional(*view_) : std::nullopt};
 }
 
 }  // namespace sennit::recovery

@@ -36,8 +36,8 @@ bool went_elsewhere(const Member& member, std::uint64_t last_words, const View& 
 
 }  // namespace
 
-std::uint64_t Minority::last_words(const Member& self, const std::optional<View>& view, const Change& last_change) {
-  return encode(self, view ? view->number + 1 : 0, last_change);
+std::uint64_t Minority::last_words(const Member& self, const View* view, const Change& last_change) {
+  return encode(self, view != nullptr ? view->number + 1 : 0, last_change);
 }
 
 bool Minority::note(const Member& member, std::uint64_t last_words) {

@@ -10,7 +10,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <span>
 
 #include "recovery/view.hpp"
@@ -20,7 +19,7 @@ namespace sennit::recovery {
 class Minority {
  public:
   /// What a process leaves while `view`, which `last_change` made, is the latest that it has entered.
-  static std::uint64_t last_words(const Member& self, const std::optional<View>& view, const Change& last_change);
+  static std::uint64_t last_words(const Member& self, const View* view, const Change& last_change);
 
   /// Takes what `Endpoint::last_words_of` says of a member that has failed, where 0 means that none are to be expected.
   /// Returns whether that is news.

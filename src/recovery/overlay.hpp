@@ -1,34 +1,50 @@
-// Who watches whom. Members stand in a ring, and each watches those at a few distances ahead that grow geometrically
-// up to half of the ring, as Chord's fingers do. So each is watched by some on its own machine, who see a crash at
-// once, and by some far away, so that all the members of a lost machine or rack are missed at the same time and not one
-// after another. News travels both ways along the same edges, and reaches 8,000 members in about ten hops.
+// Who speaks to whom in one epoch. Only a machine's *head*, the first of its members that is not suspected, speaks to
+// other machines, so what a machine handles grows with neither the job nor its own ranks.
+//
+// Votes travel on a tree. The members of a machine, and then the machines, are grouped by `radix` at each level, and
+// the first unsuspected member of a group speaks for it: a k-nomial tree, whose root is the leader. When a parent is
+// lost its successor takes over its children, so nobody has more than `radix - 1` for each level, whoever has failed.
+//
+// A tree alone would find a lost rack one timeout after another, and cannot report the loss of its own root. So the
+// machines also stand in a ring, as do the members of each. Everyone watches a few that are ahead, at distances that
+// grow geometrically as Chord's fingers do, and news is flooded both ways along those edges as well.
 #pragma once
 
-#include <algorithm>
-#include <cstddef>
-#include <vector>
+#include <memory>
+
+#include "recovery/slot_set.hpp"
 
 namespace sennit::recovery {
 
-inline constexpr int kMostWatched = 8;
+class Overlay {
+ public:
+  static constexpr std::uint32_t kRadix = 8, kRingDistances = 4;
 
-/// Ascending, distinct, and less than `members`.
-inline std::vector<std::size_t> overlay_distances(std::size_t members) {
-  const auto reaches_half = [members](std::size_t ratio) {
-    std::size_t reach = 1;
-    for (int i = 0; i < kMostWatched && reach <= members / 2; ++i) reach *= ratio;
-    return reach > members / 2;
+  struct Neighbours {
+    const Member* parent = nullptr;  ///< Null at the leader.
+    std::vector<const Member*> children, ahead, behind;
+    std::vector<const Member*> second_ahead;  ///< One more of each machine ahead, to tell its loss from its head's.
+    SlotSet subtree;                          ///< Those that are not suspected, this member included.
   };
-  std::size_t ratio = 2;
-  while (!reaches_half(ratio)) ++ratio;
-  std::vector<std::size_t> distances;
-  for (std::size_t distance = 1; distance <= members / 2; distance *= ratio) distances.push_back(distance);
-  // A small ring has edges to spare, and a partition then easily hides a member together with all of its watchers.
-  for (std::size_t distance = members / 2 + 1; distance > 1 && distances.size() < kMostWatched; --distance) {
-    if (distance < members && std::ranges::count(distances, distance) == 0) distances.push_back(distance);
-  }
-  std::ranges::sort(distances);
-  return distances;
-}
+
+  /// `self` is in the view, which is a running one.
+  Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radix);
+
+  /// Of the view's members, `possible` have neither exited nor been lost, and `present` are not suspected either.
+  Neighbours neighbours(const SlotSet& present, const SlotSet& possible) const;
+  /// The leader, if these are the members that are not suspected. There is at least one.
+  const Member& first_of(const SlotSet& present) const { return *first_of(present, 0, order_.size()); }
+
+ private:
+  const Member& at(std::size_t position) const { return view_->members[order_[position]]; }
+  const Member* first_of(const SlotSet& slots, std::size_t begin, std::size_t end) const;
+  void add_machine_ring(Neighbours& neighbours, const SlotSet& present, const SlotSet& possible) const;
+
+  std::shared_ptr<const View> view_;
+  std::uint32_t radix_;
+  std::vector<std::uint32_t> order_;        ///< By position: the rank. Machines are in the order of their lowest ranks.
+  std::vector<std::uint32_t> starts_;       ///< By machine: its first position. One more entry ends the last.
+  std::size_t machine_ = 0, position_ = 0;  ///< This member's.
+};
 
 }  // namespace sennit::recovery

@@ -1,9 +1,10 @@
 #include "recovery/report.hpp"
 
-#include <algorithm>
 #include <type_traits>
+#include <utility>
 
 #include "base/byte_order.hpp"
+#include "base/random.hpp"
 
 namespace sennit::recovery {
 namespace {
@@ -11,97 +12,102 @@ namespace {
 template <class T>
 concept Plain = std::has_unique_object_representations_v<T> && !std::is_same_v<T, bool>;
 
-class Writer {
- public:
-  template <Plain T>
-  void operator()(const T& value) {
-    bytes.resize(bytes.size() + sizeof value);
-    store(&bytes[bytes.size() - sizeof value], value);
-  }
-  void operator()(bool value) { (*this)(std::uint8_t{value}); }
-  template <class T>
-  void operator()(const std::vector<T>& values) {
-    (*this)(static_cast<std::uint32_t>(values.size()));
-    for (const T& value : values) (*this)(value);
-  }
+/// Writes if `Bytes` is a vector, and reads if it is a span, so that each layout is listed once. Writing changes
+/// nothing.
+template <class Bytes>
+struct Stream {
+  static constexpr bool kReads = std::is_same_v<Bytes, ConstBytes>;
 
-  std::vector<std::byte> bytes;
-};
-
-class Reader {
- public:
-  explicit Reader(ConstBytes bytes) : rest_(bytes) {}
+  void operator()(auto&... fields) { (transfer(fields), ...); }
 
   template <Plain T>
-  void operator()(T& value) {
-    sound_ = sound_ && rest_.size() >= sizeof value;
-    if (!sound_) return;
-    value = load<T>(rest_.data());
-    rest_ = rest_.subspan(sizeof value);
+  void transfer(T& value) {
+    if constexpr (kReads) {
+      sound = sound && bytes.size() >= sizeof value;
+      if (sound) value = load<T>(std::exchange(bytes, bytes.subspan(sizeof value)).data());
+    } else {
+      bytes.resize(bytes.size() + sizeof value);
+      store(&bytes[bytes.size() - sizeof value], value);
+    }
   }
-  void operator()(bool& value) {
-    std::uint8_t byte = 0;
-    (*this)(byte);
-    value = byte != 0;
+  void transfer(bool& value) { value = through(std::uint8_t{value}) != 0; }
+  void transfer(std::vector<Slot>& slots) {
+    slots.resize(count(slots.size()));
+    for (Slot& slot : slots) transfer(slot);
+    sound = sound && std::ranges::adjacent_find(slots, std::greater_equal()) == slots.end();
   }
-  template <class T>
-  void operator()(std::vector<T>& values) {
-    std::uint32_t count = 0;
-    (*this)(count);
-    sound_ = sound_ && count <= rest_.size() / sizeof(T);
-    values.resize(sound_ ? count : 0);
-    for (T& value : values) (*this)(value);
+  void transfer(SlotSet& set) {
+    transfer(set.bounds);
+    sound = sound && set.bounds.size() % 2 == 0;
+  }
+  void transfer(Suspicions& suspicions) {
+    std::vector<std::pair<std::uint32_t, SlotSet>> entries(suspicions.by_counter.begin(), suspicions.by_counter.end());
+    entries.resize(count(entries.size()));
+    for (auto& [counter, slots] : entries) (*this)(counter, slots);
+    if (kReads) suspicions.by_counter = {entries.begin(), entries.end()};
+  }
+  /// One that follows `previous` on the same machine gives neither its slot nor its IP address.
+  void transfer(Member& member, const Member* previous = nullptr) {
+    bool follows = previous != nullptr && member.slot == previous->slot + 1 && member.shares_machine(*previous);
+    (*this)(follows, member.monitor.port, member.application_port, member.collectives_port, member.incarnation);
+    if (!follows || previous == nullptr) return (*this)(member.slot, member.monitor.ip);
+    std::tie(member.slot, member.monitor.ip) = std::pair(previous->slot + 1, previous->monitor.ip);
+  }
+  void transfer(std::vector<Member>& members) {
+    members.resize(count(members.size()));
+    for (std::size_t i = 0; i < members.size(); ++i) transfer(members[i], i == 0 ? nullptr : &members[i - 1]);
+    sound = sound && std::ranges::adjacent_find(members, std::greater_equal(), &Member::slot) == members.end();
+  }
+  void transfer(Change& change) {
+    (*this)(change.phase, change.lost, change.admitted);
+    sound = sound && change.phase <= Phase::finished;
+  }
+  void transfer(Report& report) {
+    News& news = report.news;
+    Tally& tally = report.tally;
+    (*this)(report.sender, report.receiver, report.is_member, report.to_parent, report.failed, report.candidates,
+            report.last_change, news.job, news.view_number, news.revoked, news.stranded, news.suspicions,
+            tally.promised, tally.proposed, tally.proposal, tally.promisers, tally.acceptors, tally.waiting,
+            tally.may_shrink, tally.wants_replacements);
+    if (count(report.view ? 1 : 0) == 0) return;
+    View& view = report.view ? *report.view : report.view.emplace();
+    (*this)(view.job, view.number, view.epoch, view.phase, view.members, view.vacant);
+    sound = sound && view.phase <= Phase::finished && !view.members.empty();
   }
 
-  bool has_more() const { return sound_ && !rest_.empty(); }
-  bool read_exactly() const { return sound_ && rest_.empty(); }
+  auto through(Plain auto value) { return transfer(value), value; }
+  /// The length of a list, whose elements take at least four bytes each.
+  std::size_t count(std::size_t size) {
+    size = through(static_cast<std::uint32_t>(size));
+    sound = sound && (!kReads || size <= bytes.size() / sizeof(Slot));
+    return sound || !kReads ? size : 0;
+  }
 
- private:
-  ConstBytes rest_;
-  bool sound_ = true;
+  Bytes bytes{};
+  bool sound = true;
 };
-
-// Each lists the fields once, for both directions.
-
-void transfer(auto& stream, auto&... fields) { (stream(fields), ...); }
-
-void transfer_change(auto& stream, auto& change) { transfer(stream, change.phase, change.lost, change.admitted); }
-
-void transfer_view(auto& stream, auto& view) {
-  transfer(stream, view.job, view.number, view.epoch, view.phase, view.members, view.vacant);
-}
-
-void transfer_all_but_view(auto& stream, auto& report) {
-  transfer(stream, report.sender, report.job, report.sequence, report.view_number, report.is_member, report.revoked,
-           report.failed, report.suspicions, report.vote.wish, report.vote.promised, report.vote.accepted);
-  transfer_change(stream, report.vote.change);
-  transfer_change(stream, report.last_change);
-}
-
-bool is_valid(const Change& change) { return change.phase <= Phase::finished && std::ranges::is_sorted(change.lost); }
-
-bool is_valid(const View& view) {
-  return view.phase <= Phase::finished && !view.members.empty() && std::ranges::is_sorted(view.members) &&
-         std::ranges::is_sorted(view.vacant);
-}
 
 }  // namespace
 
-std::vector<std::byte> encode(const Report& report) {
-  Writer writer;
-  transfer_all_but_view(writer, report);
-  if (report.view) transfer_view(writer, *report.view);
+std::uint64_t News::digest() const {
+  std::uint64_t digest = mix(mix(job + view_number) + (revoked ? 1 : 0) + (stranded ? 2 : 0));
+  for (const auto& [counter, slots] : suspicions.by_counter) {
+    for (const Slot bound : slots.bounds) digest = mix(digest + (std::uint64_t{bound} << 32 | counter));
+  }
+  return digest | 1;
+}
+
+std::vector<std::byte> encode(Report report) {
+  Stream<std::vector<std::byte>> writer;
+  writer(report);
   return std::move(writer.bytes);
 }
 
 std::optional<Report> decode_report(ConstBytes bytes) {
-  Reader reader(bytes);
+  Stream<ConstBytes> reader{bytes};
   Report report;
-  transfer_all_but_view(reader, report);
-  if (reader.has_more()) transfer_view(reader, report.view.emplace());
-  const bool valid = reader.read_exactly() && report.vote.wish <= Wish::shrink && is_valid(report.vote.change) &&
-                     is_valid(report.last_change) && (!report.view || is_valid(*report.view));
-  return valid ? std::optional(std::move(report)) : std::nullopt;
+  reader(report);
+  return reader.sound && reader.bytes.empty() ? std::optional(std::move(report)) : std::nullopt;
 }
 
 }  // namespace sennit::recovery

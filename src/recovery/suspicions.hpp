@@ -4,47 +4,43 @@
 // That a process has exited is certain, and final.
 #pragma once
 
-#include <cstdint>
 #include <map>
-#include <vector>
+#include <ranges>
 
-#include "recovery/view.hpp"
+#include "recovery/slot_set.hpp"
 
 namespace sennit::recovery {
 
-class Suspicions {
- public:
-  struct Entry {
-    Slot slot = 0;
-    std::uint32_t counter = 0;
-
-    auto operator<=>(const Entry&) const = default;
-  };
-
-  bool suspected(Slot slot) const { return counter(slot) % 2 == 1; }
-  bool exited(Slot slot) const { return counter(slot) == kExited; }
-  /// The members that are suspected for their silence alone.
-  std::vector<Entry> silent() const;
-  bool any_silent() const { return !silent().empty(); }
-  bool any() const;
-
-  // Each of these returns whether anything changed.
-  bool note_silence(Slot slot) { return raise(slot, counter(slot) | 1); }
-  bool note_exit(Slot slot) { return raise(slot, kExited); }
-  bool refute(Slot self) { return suspected(self) && !exited(self) && raise(self, counter(self) + 1); }
-  bool merge(const std::vector<Entry>& entries, const View& view);
-
-  static std::vector<Entry> exits_among(std::vector<Entry> entries);
-  void forget_all_but(const View& view);
-  std::vector<Entry> entries() const;
-
- private:
+struct Suspicions {
   static constexpr std::uint32_t kExited = UINT32_MAX;
 
-  std::uint32_t counter(Slot slot) const;
-  bool raise(Slot slot, std::uint32_t value);
+  std::uint32_t counter(Slot slot) const {
+    const auto found = std::ranges::find_if(by_counter, [&](const auto& entry) { return entry.second.contains(slot); });
+    return found == by_counter.end() ? 0 : found->first;
+  }
+  bool suspected(Slot slot) const { return counter(slot) % 2 == 1; }
+  SlotSet exited() const { return by_counter.contains(kExited) ? by_counter.at(kExited) : SlotSet{}; }
+  /// Those that have exited included.
+  SlotSet suspected() const {
+    SlotSet all;
+    for (const auto& [value, slots] : by_counter) all |= value % 2 == 1 ? slots : SlotSet{};
+    return all;
+  }
 
-  std::map<Slot, std::uint32_t> counters_;  ///< Those that are not 0.
+  void raise(SlotSet slots, std::uint32_t to) {
+    for (auto& [value, others] : by_counter | std::views::reverse) value >= to ? slots -= others : others -= slots;
+    by_counter[to] |= slots;
+    std::erase_if(by_counter, [](const auto& entry) { return entry.second.empty(); });
+  }
+  void note_silence(Slot slot) { raise(SlotSet::of(slot), counter(slot) | 1); }
+  void note_exit(Slot slot) { raise(SlotSet::of(slot), kExited); }
+  /// Takes in what another knows of these members.
+  void merge(const Suspicions& other, const SlotSet& members) {
+    for (const auto& [value, slots] : other.by_counter) raise(slots & members, value);
+  }
+  bool operator==(const Suspicions&) const = default;
+
+  std::map<std::uint32_t, SlotSet> by_counter;  ///< Each slot whose counter is not 0 is in one of them.
 };
 
 }  // namespace sennit::recovery

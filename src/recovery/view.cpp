@@ -21,8 +21,7 @@ void View::apply(const Change& change) {
   if (phase != Phase::running) return;
   ++epoch;
   vacant.clear();
-  members.insert(members.end(), change.admitted.begin(), change.admitted.end());
-  std::ranges::sort(members);
+  std::ranges::inplace_merge(members, members.insert(members.end(), change.admitted.begin(), change.admitted.end()));
 }
 
 std::size_t View::position_of(Slot slot) const {

@@ -28,6 +28,7 @@ struct Member {
 
   Address application() const { return {monitor.ip, application_port}; }
   Address collectives() const { return {monitor.ip, collectives_port}; }
+  bool shares_machine(const Member& other) const { return monitor.ip == other.monitor.ip; }
   auto operator<=>(const Member&) const = default;
 };
 

@@ -16,7 +16,7 @@ class MinorityOfThree : public testing::Test {
     return next;
   }
   void exits_in(Slot slot, const std::optional<View>& view, const Change& change = {}) {
-    minority_.note(member(slot), Minority::last_words(member(slot), view, change));
+    minority_.note(member(slot), Minority::last_words(member(slot), view ? &*view : nullptr, change));
   }
 
   const View view_ = View::found({member(0), member(1), member(2)});
@@ -52,7 +52,7 @@ TEST_F(MinorityOfThree, MayCompleteTheVeryChangeThatAnotherHadEntered) {
 
 TEST_F(MinorityOfThree, IsNotMisledByAnotherProcessAtTheSameAddress) {
   exits_in(0, view_);
-  minority_.note(member(1), Minority::last_words(member(1, 8), view_, {}));
+  minority_.note(member(1), Minority::last_words(member(1, 8), &view_, {}));
   EXPECT_FALSE(minority_.allows(view_, absent_, nullptr));
 }
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "faults/seed_sweep.hpp"
+#include "survival/large_recovery.hpp"
 #include "survival/survival_run.hpp"
 
 namespace sennit::sim {
@@ -10,6 +11,36 @@ TEST(Survival, SurvivorsNeitherDisagreeNorHangUnderAnyFault) {
   const SeedSweepResult result = run_seed_sweep({.runs = 150, .run = run_survival});
   for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
   result.marks.for_each_of_survival([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
+}
+
+TEST(Survival, NorDoTheyInJobsOfManyMachines) {
+  const SeedSweepResult result =
+      run_seed_sweep({.first_seed = kFirstWideSurvivalSeed, .runs = 12, .run = run_survival});
+  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+}
+
+/// The job has 80 machines that take 100 us for a packet.
+void expect_quick_recovery(RecoveryScenario options) {
+  ScenarioOptions scenario;
+  scenario.topology = {.nodes_per_host = 4,
+                       .round_trip = std::chrono::milliseconds(1),
+                       .queue_bytes = 4 << 20,
+                       .tunnel_time = std::chrono::microseconds(100)};
+  options.ranks = 320;
+  const Figures figures = run_recovery(scenario, options);
+  EXPECT_TRUE(figures.all_right());
+  EXPECT_LT(figures["recovery_ms"], 3000);
+  EXPECT_LT(figures["packets_busiest"], options.lost_machines > 1 ? 4000 : 2000);
+  EXPECT_EQ(figures["halts"], options.second_leader ? 2 : 1);
+}
+
+TEST(LargeRecovery, FloodsNoMachineWhenARankIsKilled) { expect_quick_recovery({.lost_machines = 0}); }
+TEST(LargeRecovery, NorWhenTheLeadersMachineIs) { expect_quick_recovery({.leader = true}); }
+TEST(LargeRecovery, NorWhenASecondLeaderVanishesMeanwhile) {
+  expect_quick_recovery({.leader = true, .second_leader = true, .silent = true});
+}
+TEST(LargeRecovery, FindsASilentRackInOneTimeout) {
+  expect_quick_recovery({.lost_machines = 10, .adjacent = true, .leader = true, .silent = true});
 }
 
 TEST(Survival, SeedsThatOnceFailedPass) {
