@@ -28,3 +28,18 @@ A caller that spins in a loop of its own, as MPI does through the plug-in, now r
 on `lossy`: 0.751 s against 0.793 at 8 x 3, and 0.728 against 0.804 at 4 x 2. On `clean` and `wire` it made no difference.
 It offers its core as a waiter does, too. Without that, 8 ranks on 2 cores did not finish 100 steps through the plug-in in 10 s;
 with it they take 0.61 s, against 0.46 natively.
+
+## Sleeping sooner, measured again
+
+On real machines of one core the tunnel and the virtual machine's own device work take their time from the ranks' core, so I expected
+spinning to cost more there. It does, a little. But sleeping sooner costs more where ranks share several cores, so the policy stayed.
+These are the night's wall times in seconds, on Linux 7.3, as the range of two or three runs each.
+
+| taken offers before a waiter sleeps | 16 (kept) | 1 | none: it never spins |
+|---|---|---|---|
+| 8 real machines of one core, 8 ranks each | 3.78-3.79 | 3.42-3.61 | 3.53 |
+| the same, 32 ranks each | 5.6-8.4 | 6.0-7.2 | 6.6-9.7 |
+| 32 ranks on 2 cores, shared memory | 0.66-0.88 | 0.74-0.80 | 0.86-0.96 |
+| 32 ranks on 2 cores, UDP | 0.82-0.94 | 1.07-1.10 | 1.13-1.28 |
+| 6 ranks on 4 cores, shared memory | 0.40-0.43 | 0.40-0.52 | 0.53-0.58 |
+| 4 ranks and 2 busy loops on 4 cores, UDP | 0.31-0.85 | 0.39-0.40 | 0.41-0.44 |
