@@ -7,6 +7,7 @@
 
 #include <array>
 #include <future>
+#include <thread>
 
 namespace sennit::night {
 namespace {
@@ -27,8 +28,9 @@ bench::Owned<fi_info> night_hints(const std::string& provider) {
 
 }  // namespace
 
-FabricLibrary::FabricLibrary(const std::string& provider)
-    : endpoint_(*night_hints(provider), {.format = FI_CQ_FORMAT_MSG, .wait_obj = FI_WAIT_NONE}, job_.size()) {
+FabricLibrary::FabricLibrary(const std::string& provider, bool yields)
+    : yields_(yields),
+      endpoint_(*night_hints(provider), {.format = FI_CQ_FORMAT_MSG, .wait_obj = FI_WAIT_NONE}, job_.size()) {
   for (const auto& name : job_.all_gather(endpoint_.name())) endpoint_.insert(name.data());
 }
 
@@ -98,7 +100,10 @@ void FabricLibrary::wait(std::vector<Finished>& finished) {
 void FabricLibrary::poll() {
   std::array<fi_cq_msg_entry, 64> entries;
   const ssize_t count = fi_cq_read(endpoint_.queue(), entries.data(), entries.size());
-  if (count == -FI_EAGAIN) return;
+  if (count == -FI_EAGAIN) {
+    if (yields_) std::this_thread::yield();
+    return;
+  }
   if (fi_cq_err_entry failure{}; count == -FI_EAVAIL && fi_cq_readerr(endpoint_.queue(), &failure, 0) > 0) {
     must(-failure.err, "an operation failed");
   }

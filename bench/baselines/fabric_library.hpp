@@ -13,7 +13,8 @@ namespace sennit::night {
 /// One endpoint and one completion queue, polled in batches by the only thread. Small sends are injected.
 class FabricLibrary : public Library {
  public:
-  explicit FabricLibrary(const std::string& provider);
+  /// With `yields`, it offers its core after each poll that finds nothing, as ranks that share cores should.
+  FabricLibrary(const std::string& provider, bool yields);
 
   Place place() const override { return {job_.rank(), job_.size()}; }
   Bytes allocate_window(std::size_t size_bytes) override;
@@ -36,6 +37,7 @@ class FabricLibrary : public Library {
   ssize_t start(const Request& request, Context* context);
   void poll();
 
+  const bool yields_;
   Job job_ = Job::join();
   std::deque<Context> contexts_;
   std::vector<Context*> free_contexts_;

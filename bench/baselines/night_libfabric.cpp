@@ -15,9 +15,11 @@ int main(int argc, char** argv) try {
   app.add_option("--provider", provider, "Such as 'tcp;ofi_rxm', 'udp;ofi_rxd' or sennit")->required();
   bool pair = false;
   app.add_flag("--pair", pair, "Instead of the night, measure latency and rates between two ranks");
+  bool yields = false;
+  app.add_flag("--yield", yields, "Offer the core after each empty poll, for ranks that share cores");
   CLI11_PARSE(app, argc, argv);
 
-  sennit::night::FabricLibrary library(provider);
+  sennit::night::FabricLibrary library(provider, yields);
   const int status =
       pair ? sennit::night::print_pair_figures(library) : program.print(program.run("libfabric " + provider, library));
   library.linger();
