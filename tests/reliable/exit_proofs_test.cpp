@@ -87,6 +87,17 @@ TEST_P(ExitProofs, BouncesEndNothingBeforeTheDeadlineAndAreNeverCalledProof) {
   }
   EXPECT_GT(wire_.now - began, 5s);
   EXPECT_EQ(a_.endings, std::vector{Errc::peer_unreachable});
+  EXPECT_EQ(last_words(), 0U);
+}
+
+TEST_P(ExitProofs, BouncesInAShortOutageAreForgotten) {
+  a_.incoming.push_back(sent_.back());
+  a_.next_bounced = true;
+  run(1ms);
+  b_->transport->begin_close();
+  run(1s);
+  EXPECT_EQ(a_.endings, std::vector{Errc::peer_closed});
+  EXPECT_EQ(last_words(), std::nullopt);
 }
 
 TEST(Witness, NeverAnswersWithMoreThanItWasSentNorAnswersAnAnswer) {

@@ -35,7 +35,9 @@ void ExitProofs::take_bounce(const Address& to, ConstBytes quoted, Time now) {
   const bool is_ours = session->usable() ? id == session->nonce || id == shared_.sessions.ids_of(*session).outgoing
                                          : shared_.sessions.connecting_with(id) == peer;
   if (!is_ours) return;
-  bounced_at_[*peer] = now;
+  const Duration longest_outage = shared_.options.settings.peer_timeout * 3 / 5;
+  if (shared_.liveness.watching(*peer) && shared_.liveness.silence(*peer, now) > longest_outage)
+    bounced_at_[*peer] = now;
   if (shared_.options.on_bounce) shared_.options.on_bounce(to, session->peer_incarnation);
 }
 

@@ -5,7 +5,9 @@
 // has the address now. So only a notice that echoes a challenge of this very attempt ends it, and any other prompts
 // that challenge.
 //
-// An ICMP "port unreachable" ends nothing, because a firewall sends the very same message. It is only remembered.
+// An ICMP "port unreachable" ends nothing, because a firewall sends the very same message. From our own
+// machine it prompts a witness to look. After a silence longer than any outage that must fail nothing, it is remembered
+// as a sign that no proof will come.
 #pragma once
 
 #include <map>
