@@ -31,6 +31,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [rate-contract.md](rate-contract.md): bounded control traffic at any size, liveness by the machine, and one deadline.
 - [lives.md](lives.md): the handshake, incarnations, and when a deadline starts.
 - [recovery.md](recovery.md): a job that goes on after a failure: epochs, agreement, and the quorum that was wrong twice.
+- [lifetimes.md](lifetimes.md): what holds state about a peer, what ends it, and the test of each crossing.
 - [restarts.md](restarts.md): being told of a restart, and sessions that lapse while idle.
 - [crashes.md](crashes.md): proving a crash at once, and when a minority may go on.
 - [tail-loss.md](tail-loss.md): finding a lost last packet without pestering a busy peer.

@@ -53,6 +53,7 @@ sennit_test_folder(wire)
 # The whole library.
 sennit_test_folder(conformance example_provider sennit)
 sennit_test_folder(faults sennit)
+sennit_test_folder(lifetimes)
 sennit_test_folder(out_of_memory test_allocator)
 sennit_test_folder(security bench_attacker)
 
@@ -126,3 +127,14 @@ if(TARGET sennit_python AND NOT SENNIT_SANITIZE)
 endif()
 list(JOIN clients " " clients)
 target_compile_definitions(test_clients PRIVATE SENNIT_CLIENTS="${clients}")
+
+# What each binding holds about a peer.
+if(TARGET sennit-fi AND NOT SENNIT_SANITIZE)
+  add_dependencies(test_lifetimes sennit-fi)
+  target_link_libraries(test_lifetimes PRIVATE PkgConfig::libfabric)
+  target_compile_definitions(test_lifetimes PRIVATE SENNIT_WITH_PLUGIN)
+endif()
+if(TARGET sennit_python AND NOT SENNIT_SANITIZE)
+  add_dependencies(test_lifetimes sennit_python sennit_tool)
+  target_compile_definitions(test_lifetimes PRIVATE SENNIT_WITH_PYTHON)
+endif()

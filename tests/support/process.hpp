@@ -29,6 +29,7 @@ class Channel {
   /// Nothing once the other end has gone or hung up. Throws after `kPatience`.
   std::optional<std::string> get_bytes() const;
   void hang_up() const;
+  int descriptor() const { return descriptor_; }
 
   template <class T = bool>
     requires std::is_trivially_copyable_v<T>
