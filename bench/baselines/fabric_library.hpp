@@ -14,7 +14,7 @@ namespace sennit::night {
 class FabricLibrary : public Library {
  public:
   /// With `yields`, it offers its core after each poll that finds nothing, as ranks that share cores should.
-  FabricLibrary(const std::string& provider, bool yields);
+  explicit FabricLibrary(const std::string& provider, bool yields = false);
 
   Place place() const override { return {job_.rank(), job_.size()}; }
   Bytes allocate_window(std::size_t size_bytes) override;
