@@ -47,8 +47,8 @@ struct SENNIT_API Settings {
   LogLevel log = LogLevel::warn;
   std::string trace;  ///< A file to which each endpoint adds a trace for Perfetto as it closes.
 
-  std::size_t flows = 8;  ///< Source ports to try when a path goes quiet. 1: only our own.
-  bool detours = true;    ///< Reach a peer by way of another machine of the job if need be, and serve others so.
+  std::size_t flows = 16;  ///< Source ports to try when a path goes quiet. 1: only our own.
+  bool detours = true;     ///< Reach a peer by way of another machine of the job if need be, and serve others so.
   std::size_t relay_rate = 500'000;  ///< The most packets a second that an endpoint forwards for others.
   bool path_events = false;          ///< Report each change of a peer's path as a `PeerEvent`.
 

@@ -45,11 +45,10 @@ namespace sennit {
   X(packets_ecn_marked, "packets that a switch had marked as having met congestion")                \
   X(packets_reordered, "packets that came late without being lost")                                \
   X(mtu_reductions, "times that packets were made smaller because large ones were dropped")            \
-  X(path_trials, "probes sent on a path that is being tried")                                      \
+  X(path_trials, "challenges sent to try another path to a silent peer")                                      \
   X(paths_changed, "times that a peer moved to another flow, adapter or relay")                    \
   X(detours_taken, "of those, moves to a relay")                                                   \
   X(bytes_striped, "bulk sent by adapters other than the first")                                   \
-  X(relay_queries, "times that another machine was asked whether it relays")                       \
   X(packets_relayed, "packets forwarded for others")                                               \
   X(relay_refusals, "packets not forwarded or answered: over budget, or not allowed")              \
   X(dropped_envelopes, "envelopes that were damaged, forged, or relayed with detours off")         \

@@ -135,7 +135,6 @@ Figures run_night(const ScenarioOptions& scenario, const night::Options& options
   figures.add("paths_changed", cluster.total(&Statistics::paths_changed));
   figures.add("detours_taken", cluster.total(&Statistics::detours_taken));
   figures.add("relayed_percent", 100.0 * cluster.total(&Statistics::packets_relayed) / traffic.packets);
-  figures.add("relay_queries", cluster.total(&Statistics::relay_queries));
   figures.add("bytes_of_one_process", cluster.weigh(ranks - 1));
   return figures;
 }

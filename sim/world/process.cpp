@@ -30,6 +30,9 @@ reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDi
     options.open_shared_liveness = [&world, node] {
       return world.host_memories[world.topology().host_of(node)].open();
     };
+    options.open_path_notes = [&world, node] {
+      return world.host_memories[world.topology().host_of(node)].open_path_notes();
+    };
   }
   Digest incarnation;
   for (std::byte& byte : incarnation) byte = std::byte(world.random.next());

@@ -11,7 +11,7 @@
 namespace sennit::sim {
 
 struct SocketOptions {
-  ProviderLimits limits{.burst_packets = 44, .burst_pieces = 256, .receive_bytes = 2 << 20, .flows = 8};
+  ProviderLimits limits{.burst_packets = 44, .burst_pieces = 256, .receive_bytes = 2 << 20, .flows = 16};
   std::size_t send_bytes = 1 << 20;  ///< `send` accepts nothing while the adapter has this much queued.
   bool merges = true;                ///< Hands up a run of packets from one source as one arrival.
   bool stamps = true;                ///< Says when packets arrived,

@@ -36,6 +36,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
     return entry != nullptr ? entry->value : kUnlistedPeer;
   }
 
+  std::size_t count() const override { return size(); }
   bool contains(const Address& address) const override;
   void for_each(const std::function<void(const Address&)>& visit) const override;
 

@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/naming.hpp"
+#include "paths/machine_notes.hpp"
 #include "reliable/reliable_transport.hpp"
 
 namespace sennit::fabric {
@@ -87,6 +88,7 @@ void Stack::open_datagrams() {
                                   .peers_have_started = port_.peers_have_started(),
                                   .epoch = port_.epoch(),
                                   .open_shared_liveness = [this] { return open_shared_liveness(); },
+                                  .open_path_notes = [this] { return open_path_notes(); },
                                   .observer = &observer_,
                                   .directory = peers_.get(),
                                   .on_reroute = on_reroute,
@@ -116,6 +118,11 @@ std::optional<std::uint64_t> Stack::last_words_of(PeerIndex peer) {
     if (const auto words = peers_->domain().fabric->neighbourhood().last_words_at(address)) return words;
   }
   return datagrams_ ? datagrams_->last_words_of(peer, now()) : std::nullopt;
+}
+
+std::span<std::uint64_t> Stack::open_path_notes() {
+  const std::uint64_t topic = peers_->domain().fabric->key().derive("path notes 1", {bytes_of(port_.address().ip)});
+  return path_notes_.emplace(topic, paths::MachineNotes::kSharedWords).words();
 }
 
 SharedLiveness* Stack::open_shared_liveness() {

@@ -51,6 +51,7 @@ class Stack {
   void open_shm();
   void open_datagrams();
   void register_with_witnesses();
+  std::span<std::uint64_t> open_path_notes();
   SharedLiveness* open_shared_liveness();
   void join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost);
   std::size_t lingering_peers() const;
@@ -67,7 +68,7 @@ class Stack {
   messaging::Messenger messenger_;
   Router router_;
   std::optional<Registration> registration_;
-  std::optional<MachineMemory> machine_memory_;
+  std::optional<MachineMemory> machine_memory_, path_notes_;
   std::optional<SharedLiveness> shared_liveness_;
   std::unique_ptr<shm::LocalTransport> shm_;
   std::unique_ptr<Transport> datagrams_;

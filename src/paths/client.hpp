@@ -19,8 +19,8 @@ class Client {
 
   /// Sends one packet, which is the envelope and then the body, or drops it if there is no room.
   virtual void send(const Departure& departure, ConstBytes body) = 0;
-  /// Whether something has come from the peer since we last answered it.
-  virtual bool owes_answer(const Address& peer) const = 0;
+  /// Soon sends the peer a probe or a hello, by whatever is then its path.
+  virtual void probe(const Address& peer) = 0;
   /// Nothing, unless a session with the peer is open.
   virtual std::optional<Nonces> session_with(const Address& peer) const = 0;
   /// The peer has a new path that is known to work. What was sent on the old one may be lost.

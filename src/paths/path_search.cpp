@@ -1,135 +1,239 @@
 #include "paths/path_search.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace sennit::paths {
 namespace {
 
 using namespace std::chrono_literals;
+using Step = wire::Envelope::Step;
+using Guess = MachineNotes::Turn;
 
-// Where a relay hears a machine that we do not, a detour is nearly sure to work and a direct trial nearly sure not to.
-constexpr unsigned kTrialsPerDirectOneIfUnheard = 4, kTrialsOnAHint = 24;
+// journal/paths.md has the reasons for these.
+constexpr Duration kLeastPatience = 10ms;
+// A process may have to read a packet from each of the job's others before it gets to ours.
+constexpr Duration kPatiencePerProcess = 25us;
+// One paused or late peer must not teach the machine to wait for seconds.
+constexpr int kMostGrowthOfPatience = 8;
+// A direct path is better, so it gets a start. Where answers are late anyway, a cut still costs no more than this.
+constexpr int kPatiencesBeforeDetour = 4;
+constexpr Duration kLongestMachineSilence = 1s;
 
-// The outage may end by itself, and a firewall may pass no other flow. So the usual path keeps its turn: seldom while
-// only time is at stake, and then more often.
-constexpr unsigned kDirectTrialsPerUsual = 5, kDirectTrialsPerUsualAtRisk = 3;
-constexpr Duration kSilenceThatRisksFailure = 1s;
+// How many guesses of each kind a machine may make while none of them proves a path broken.
+constexpr int kGuessesAtOnce = 16;
+constexpr Duration kGuessGap = 500ms, kGuessGapAtRisk = 4ms;
+constexpr std::uint64_t kAllPeers = 0;
 
-constexpr Duration kLeastRecheckGap = 4ms, kLongestRecheckGap = 1s;
-constexpr int kRoundTripsBeforeRecheck = 16;
+constexpr int kTrialsPerSilence = 6;
+constexpr int kWinsToMove = 4;
 
 }  // namespace
 
-bool PathSearch::has_alternatives(const Address& peer) const {
-  return shared_.options.flows > 1 || shared_.relay_pool || shared_.has_several_pairs(peer);
+Duration PathSearch::least_patience() const {
+  return std::max(kLeastPatience, kPatiencePerProcess * shared_.job_size());
 }
 
-// Each direction's flow fails on its own, so in time every flow of ours is paired with every flow of the peer's.
-Path PathSearch::direct_trial(const Address& peer, const Path& current, std::size_t number) const {
-  const std::vector<Path> ends = shared_.direct_paths_to(peer);
-  const auto found = std::ranges::find_if(ends, [&](const Path& each) { return each.same_ends(current); });
-  Path path = ends[((found != ends.end() ? found - ends.begin() : 0) + number) % ends.size()];
-  const std::size_t flows = shared_.options.flows;
-  const std::size_t lap = number / ends.size();
-  path.flow = static_cast<std::uint8_t>((current.flow + lap) % flows);
-  path.reply_flow = static_cast<std::uint8_t>((current.reply_flow + lap + lap / flows) % flows);
-  return path;
+Duration PathSearch::patience(Time now) const {
+  return std::min(std::max(shared_.notes.patience(now), least_patience()), shared_.options.deadline / 4);
 }
 
-std::optional<Path> PathSearch::detour(const Address& peer, Route& route, Time now) {
-  const std::optional<Address> relay = shared_.relay_pool->choose(peer, route.tried_relays, now);
-  if (!relay) return std::nullopt;
-  return Path{.next_hop = *relay, .relayed = true};
+// Trials back off geometrically. Once the longest outage that must be survived is about to end, many are needed at
+// once, because broken flows and lost packets may each spoil most of them.
+Duration PathSearch::gap(const Search& search, Time now) const {
+  const Duration silence = now - search.since, deadline = shared_.options.deadline;
+  if (now >= at_risk_from(search)) return deadline / 512;
+  return std::min(std::max(silence, search.first_patience) / kTrialsPerSilence, deadline / 64);
 }
 
-bool PathSearch::wants_relay(const Address& peer, const Route& route, Silence silence) const {
-  if (!shared_.relay_pool || peer.ip == shared_.own().ip) return false;
-  if (route.path.relayed || silence.length >= kSilenceThatRisksFailure) return true;
-  // While other processes of that machine answer, this one is slow or its flow is broken.
-  return silence.warrants_asking_relays() &&
-         !shared_.reachability.answered_since(machine_of(peer), route.searching_since);
+Time PathSearch::detours_from(const Address& peer, const Search& search, Time now) const {
+  if (!shared_.relay_pool || peer.ip == shared_.own().ip) return kNever;
+  const auto answer = shared_.notes.last_answer(machine_of(peer), now);
+  const Time machine_silent = answer && answer->relay == 0 ? std::max(answer->at, search.since) : search.since;
+  // In a large job a session gets few direct trials, and all of them may meet broken flows.
+  return std::min(machine_silent + std::min(kPatiencesBeforeDetour * patience(now), kLongestMachineSilence),
+                  at_risk_from(search));
 }
 
-Path PathSearch::next_trial(const Address& peer, Route& route, Silence silence, Time now) {
+void PathSearch::schedule(Search& search, Time due) {
+  search.due = due;
+  next_deadline_ = std::min(next_deadline_, due);
+}
+
+void PathSearch::probed(const Address& peer, Time now) {
+  if (shared_.options.flows == 1 && !shared_.relay_pool && !shared_.has_several_pairs(peer)) return;
+  auto& searches = shared_.peers.searches();
+  if (searches.empty()) next_deadline_ = kNever;
+  const auto [entry, is_new] = searches.try_emplace(peer);
+  Search& search = entry->second;
+  search.probed_at = now;
+  if (!is_new) return;
+  search.since = search.won_at = now;
+  search.first_patience = patience(now);
+  heed_neighbours(peer, search, now);
+  schedule(search, search.candidate ? now : now + std::min(search.first_patience, kLongestMachineSilence));
+}
+
+void PathSearch::heed_neighbours(const Address& peer, Search& search, Time now) {
+  const auto answer = shared_.notes.last_answer(machine_of(peer), now);
+  if (!shared_.relay_pool || !answer || answer->relay == 0 || answer->relay == search.heeded_relay) return;
+  const Path present = shared_.path_to(peer);
+  // A detour that we are on may only be slow, so it is left by the usual rules.
+  if (present.relayed && (short_name(present.next_hop) == answer->relay || now - search.since < patience(now))) return;
+  search.heeded_relay = answer->relay;
+  const std::optional<Address> relay = shared_.relay_pool->find(answer->relay, now);
+  if (!relay) return;
+  search.candidate = {.path = {.next_hop = *relay, .relayed = true}};
+  if (!present.relayed) search.wins = kWinsToMove - 1;
+}
+
+void PathSearch::end(const Address& peer, const Search& search, Time now) {
+  const Duration mistake = std::min(2 * (now - search.since), kMostGrowthOfPatience * search.first_patience);
+  if (!search.moved) shared_.notes.raise_patience(std::min(mistake, shared_.options.deadline / 4), now);
+  shared_.peers.end_search(peer);
+}
+
+void PathSearch::answered(const Address& peer, Route* route, Time now) {
+  if (const Search* search = shared_.peers.search(peer)) end(peer, *search, now);
   const Machine machine = machine_of(peer);
-  if (!route.searching()) {
-    route.searching_since = now;
-    route.trials = 0;
-    if (silence.is_one_loss() && !route.candidate) return route.path;
+  if (route == nullptr || !route->path.relayed) {
+    shared_.notes.note_answer(machine, {.at = now});
+  } else if (const auto last = shared_.notes.last_answer(machine, now);
+             !last || last->relay != 0 || last->at < route->changed_at) {
+    // While that machine answers others directly, only this session's flows are broken.
+    shared_.notes.note_answer(machine, {now, short_name(route->path.next_hop)});
   }
-  if (route.candidate && !std::exchange(route.candidate->tried_again, true)) return route.candidate->path;
-  if (route.last_to_answer && ++route.turns_with_hint % 2 == 0) return *route.last_to_answer;
-  const unsigned trial = route.trials++;
-  if (trial == 0) {
-    shared_.reachability.lost(machine, now);
-    if (route.path.relayed) shared_.relay_pool->suspect(route.path.next_hop);
-  }
-  if (wants_relay(peer, route, silence)) {
-    RelayPool& pool = *shared_.relay_pool;
-    pool.want(silence.length, now);
-    const bool detour_likely = route.path.relayed || shared_.opening_window.holds(machine, now) ||
-                               (trial != 0 && silence.warrants_detour() && !shared_.reachability.hears(machine, now) &&
-                                pool.knows_way_to(machine, now));
-    const bool detours_turn = detour_likely && trial < kTrialsOnAHint ? (trial + 1) % kTrialsPerDirectOneIfUnheard != 0
-                                                                      : silence.warrants_detour() && trial % 2 != 0;
-    if (const std::optional<Path> path = detours_turn ? detour(peer, route, now) : std::nullopt) return *path;
-    if (detours_turn && route.path.relayed) return route.path;
-  }
-  const Path usual = shared_.direct_path_to(peer, now);
-  const unsigned period =
-      silence.length < kSilenceThatRisksFailure ? kDirectTrialsPerUsual : kDirectTrialsPerUsualAtRisk;
-  if (++route.direct_trials % period != 0) {
-    Path path = direct_trial(peer, usual, ++route.others_tried);
-    // If the peer is searching too, its half of the answer is known.
-    // It may have broken since, so one trial in three goes without it.
-    if (route.flow_that_arrives && route.others_tried % 3 != 0) path.reply_flow = *route.flow_that_arrives;
-    return path;
-  }
-  // Only the default path brings back the peer machine's word that the process has exited.
-  return route.direct_trials / period % 2 != 0 ? Path{.next_hop = peer} : usual;
+  if (route != nullptr && !route->path.same_ends({.next_hop = peer})) recheck(peer, *route, now);
 }
 
-bool PathSearch::should_try_candidate(Route::Candidate& candidate, Silence silence) {
-  if (silence.probes == 0) return false;
-  if (candidate.probes_left == 0) return silence.length > candidate.round_trip;
-  --candidate.probes_left;
+bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Time now) {
+  shared_.notes.note_answer(machine_of(path.relayed ? path.next_hop : peer), {.at = now});
+  Search* search = shared_.peers.search(peer);
+  if (search == nullptr || !not_before(sent, search->since)) return false;
+  if (!path.relayed && !search->moved && path == shared_.path_to(peer)) {
+    end(peer, *search, now);
+    return true;  // The peer may be answering on another path than the reverse of ours, so it is told this one.
+  }
+  if (!not_before(sent, search->won_at)) return false;
+  search->won_at = now + wire::kTick;
+  if (++search->wins >= kWinsToMove) {
+    for (const Guess turn : {Guess::direct_trial, Guess::detour_trial}) shared_.notes.rest(turn, kAllPeers);
+    return true;
+  }
+  // A late response is a sign of overload, and the answer on the present path is then probably close behind it.
+  search->candidate = {.path = path, .due = search->won_at + (now - sent), .round_trip = now - sent};
+  schedule(*search, std::min(search->due, search->candidate->due));
   return false;
 }
 
-bool PathSearch::should_start_on_detour(const Address& peer, Time now) const {
-  const Machine machine = machine_of(peer);
-  const OpeningWindow& window = shared_.opening_window;
-  return (window.clogged(now) || window.holds(machine, now)) && !shared_.reachability.hears(machine, now) &&
-         peer.ip != shared_.own().ip && shared_.relay_pool && shared_.relay_pool->knows_way_to(machine, now);
+void PathSearch::run(Time now) {
+  auto& searches = shared_.peers.searches();
+  // Reliability has stopped asking, so nothing waits for that peer.
+  std::erase_if(searches, [&](const auto& each) { return now - each.second.probed_at > shared_.options.deadline / 2; });
+  next_deadline_ = kNever;
+  for (auto& [peer, search] : searches) {
+    if (now >= search.due) take_step(peer, search, now);
+    next_deadline_ = std::min(next_deadline_, search.due);
+  }
+  // However many peers are silent, looking through them takes a small share of our time.
+  if (!searches.empty()) next_deadline_ = std::max(next_deadline_, now + kPatiencePerProcess * std::ssize(searches));
 }
 
-std::optional<Path> PathSearch::first_detour(const Address& peer, Route& route, Time now) {
-  const std::optional<Path> path = detour(peer, route, now);
-  if (!path) return std::nullopt;
-  if (!route.searching()) route.searching_since = now;
-  // The direct path is not in question, so the first response is enough.
-  route.candidate = {.path = *path, .tried_again = true};
+void PathSearch::take_step(const Address& peer, Search& search, Time now) {
+  const Duration wait = gap(search, now);
+  search.due = now + random_.between(wait, wait * 5 / 4);
+  heed_neighbours(peer, search, now);
+  if (Search::Candidate* candidate = search.candidate ? &*search.candidate : nullptr;
+      candidate != nullptr && candidate->tries_left != 0 && now >= candidate->due) {
+    --candidate->tries_left;
+    candidate->due = now + 2 * candidate->round_trip;
+    if (candidate->round_trip != Duration::zero()) try_present_path(peer, search, now);
+    challenge(peer, search, candidate->path, Step::challenge, now);
+  } else {
+    guess(peer, search, now);
+  }
+  if (search.candidate && search.candidate->tries_left != 0) {
+    search.due = std::min(search.due, std::max(search.candidate->due, now + wait));
+  }
+}
+
+// A relay may pass challenges and drop data, so only reliability's own probe can clear a detour.
+void PathSearch::try_present_path(const Address& peer, Search& search, Time now) {
+  const Path present = shared_.path_to(peer);
+  if (present.relayed || search.moved) return shared_.client.probe(peer);
+  challenge(peer, search, present, Step::challenge, now);
+}
+
+void PathSearch::guess(const Address& peer, Search& search, Time now) {
+  // One lost probe says nothing about a path, however long ago it left.
+  if (search.probed_at == search.since && now < at_risk_from(search)) return;
+  const Time direct_from = search.since + patience(now), detour_from = detours_from(peer, search, now);
+  search.due = std::max(search.due, std::min(direct_from, detour_from));
+  search.detours_turn = !search.detours_turn;
+  const auto detour = [&] { return now >= detour_from && try_detour(peer, search, now); };
+  if (search.detours_turn && detour()) return;
+  if (now >= direct_from && try_direct(peer, search, now)) return;
+  if (!search.detours_turn) detour();
+}
+
+bool PathSearch::may_guess(Guess turn, std::uint64_t subject, Duration gap, const Search& search, Time now) {
+  const Duration machines_gap = now < at_risk_from(search) ? kGuessGap : kGuessGapAtRisk;
+  return shared_.notes.take_turn(turn, subject, gap, now) &&
+         shared_.notes.take_turn(turn, kAllPeers, machines_gap, now, kGuessesAtOnce);
+}
+
+bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
+  const Path present = shared_.path_to(peer), default_path{.next_hop = peer};
+  if (present == default_path && shared_.options.flows == 1 && !shared_.has_several_pairs(peer)) return false;
+  // Nobody stands between to count these, so the larger the job, the faster they back off.
+  const Duration turn = std::min((now - search.since) / 2, kTrialGapPerProcess * shared_.job_size());
+  if (!may_guess(Guess::direct_trial, AddressHash{}(peer), turn, search, now)) return false;
+  const Path& base = present.relayed ? default_path : present;
+  Path path = direct_trial(peer, base, ++search.direct_trials);
+  // A firewall may pass no other path than the default one, and loss may hide that a candidate works.
+  const bool has_candidate = search.candidate && !search.candidate->path.relayed;
+  if ((present != default_path || has_candidate) && random_.chance(0.4)) {
+    path = has_candidate && (present == default_path || random_.chance(0.5)) ? search.candidate->path : default_path;
+    --search.direct_trials;
+  }
+  challenge(peer, search, path, Step::search, now);
+  return true;
+}
+
+bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
+  const auto machine = static_cast<std::uint64_t>(machine_of(peer));
+  if (!may_guess(Guess::detour_trial, machine, gap(search, now) / 2, search, now)) return false;
+  const auto relay = shared_.relay_pool->draw(peer, shared_.path_to(peer).next_hop, shared_.notes, random_, now);
+  if (relay) challenge(peer, search, {.next_hop = *relay, .relayed = true}, Step::search, now);
+  return relay.has_value();
+}
+
+void PathSearch::challenge(const Address& peer, Search& search, const Path& path, Step step, Time now) {
+  ++shared_.statistics.path_trials;
+  search.trying = true;
+  shared_.send_step(peer, path, now, step);
+}
+
+// Each direction's flow fails on its own, so in time every flow of ours is paired with every flow of the peer's.
+Path PathSearch::direct_trial(const Address& peer, const Path& present, std::size_t number) const {
+  const std::vector<Path> ends = shared_.direct_paths_to(peer);
+  const auto found = std::ranges::find_if(ends, [&](const Path& each) { return each.same_ends(present); });
+  Path path = ends[((found != ends.end() ? found - ends.begin() : 0) + number) % ends.size()];
+  const std::size_t flows = shared_.options.flows;
+  const std::size_t lap = number / ends.size();
+  path.flow = static_cast<std::uint8_t>((present.flow + lap) % flows);
+  path.reply_flow = static_cast<std::uint8_t>((present.reply_flow + lap + lap / flows) % flows);
   return path;
 }
 
-void PathSearch::schedule_rechecks(Route& route, Duration round_trip, Time now) {
-  route.rechecks = 0;
-  route.recheck_gap = std::max(kRoundTripsBeforeRecheck * round_trip, kLeastRecheckGap);
-  route.recheck_at = now + route.recheck_gap;
-}
-
-std::optional<Path> PathSearch::next_recheck(const Address& peer, Route& route, Time now) {
-  if (now < route.recheck_at) return std::nullopt;
-  const unsigned recheck = route.rechecks++;
-  route.recheck_gap = std::min(2 * route.recheck_gap, kLongestRecheckGap);
-  route.recheck_at = now + route.recheck_gap;
-  const Machine machine = machine_of(peer);
-  const bool opens_path = route.path.relayed && !shared_.reachability.hears(machine, now);
-  if (opens_path && !shared_.opening_window.admit(machine, now)) return std::nullopt;
+// Only an answer sets this off, so it adds nothing to what a silent peer is sent.
+void PathSearch::recheck(const Address& peer, Route& route, Time now) {
+  if (now < route.recheck_at) return;
+  route.recheck_at = now + std::min(std::max(now - route.changed_at, patience(now)), kLongestMachineSilence);
   // A cut that heals gives back the default path. Where only flows are broken, it never comes back.
   const Path default_path{.next_hop = peer};
-  return recheck % 2 == 0 ? default_path : direct_trial(peer, default_path, recheck / 2 + 1);
+  const unsigned number = route.rechecks++;
+  shared_.send_step(peer, number % 2 == 0 ? default_path : direct_trial(peer, default_path, number / 2 + 1), now,
+                    Step::challenge);
 }
 
 }  // namespace sennit::paths

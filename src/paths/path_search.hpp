@@ -1,46 +1,65 @@
-// Chooses what to try when a peer is silent, after Protective ReRoute (Wetherall et al., 2023) for flows and RON for
-// detours. Direct trials go through the pairs of adapters, and through the flows of each. Once a relay has answered,
-// they alternate with detours.
+// Decides when a silent peer's path is in question, what to try in its place, and when it has been shown to be broken.
+// Flows are tried as in Protective ReRoute (Wetherall et al., 2023), and detours as in RON.
 //
-// A search sends the peer nothing of its own. Each trial is a probe that reliability was sending anyway, so a peer that
-// is silent because it is overloaded gets no more packets than before, and a trial on a path that works is as good a
-// probe as any.
+// Silence alone is no evidence, since overload makes it too. Three rules keep the two apart.
+//
+// - Patience. Nothing is tried until the silence has outlasted twice the longest that has lately ended by itself for
+// any
+//   process of this machine, as in Chandra and Toueg's detector, which lengthens its timeout after each mistake. A
+//   detour also needs the peer's whole machine to have been silent towards our whole machine.
+// - Turns. The processes of a machine take turns in sending trials, and together send only a few unless those prove a
+//   path broken. Relays pass on only so many to one machine, however many look for it.
+// - Proof. A path is left only after another has answered several times in a row, each time with the present path
+//   challenged just before it. An overloaded peer answers both paths or neither.
+//
+// A machine that has found a detour leaves a note, and its other processes take that detour at their first probe.
 #pragma once
 
-#include <optional>
-
 #include "paths/shared_state.hpp"
-#include "paths/silence.hpp"
 
 namespace sennit::paths {
 
 class PathSearch {
  public:
-  explicit PathSearch(SharedState& shared) : shared_(shared) {}
+  explicit PathSearch(SharedState& shared) : shared_(shared), random_(shared.options.seed) {}
 
-  /// Whether there could be any path to the peer but the default one.
-  bool has_alternatives(const Address& peer) const;
-  /// The path for the next probe of a peer that is silent.
-  Path next_trial(const Address& peer, Route& route, Silence silence, Time now);
-  /// Whether the present path has been silent for long enough again, since a candidate answered.
-  static bool should_try_candidate(Route::Candidate& candidate, Silence silence);
+  /// Reliability is sending the peer something that it must answer at once.
+  void probed(const Address& peer, Time now);
+  /// The peer has answered. `route` is null on the default path.
+  void answered(const Address& peer, Route* route, Time now);
+  /// The peer has responded on this path to a challenge that left at `sent`. Returns whether to use it.
+  bool responded(const Address& peer, const Path& path, Time sent, Time now);
 
-  /// Whether a first contact should not be made directly, because that path is known to be slow to open or too many
-  /// others are opening.
-  bool should_start_on_detour(const Address& peer, Time now) const;
-  std::optional<Path> first_detour(const Address& peer, Route& route, Time now);
-
-  /// For a peer that has just answered on a detour or another adapter: a better path to try, if one is due.
-  std::optional<Path> next_recheck(const Address& peer, Route& route, Time now);
-  /// Sets when that is first due. `round_trip` is that of the trial, so a slow peer is left alone for longer.
-  static void schedule_rechecks(Route& route, Duration round_trip, Time now);
+  void run(Time now);
+  Time next_deadline() const { return shared_.peers.has_searches() ? next_deadline_ : kNever; }
 
  private:
-  bool wants_relay(const Address& peer, const Route& route, Silence silence) const;
-  Path direct_trial(const Address& peer, const Path& current, std::size_t number) const;
-  std::optional<Path> detour(const Address& peer, Route& route, Time now);
+  Duration least_patience() const;
+  Duration patience(Time now) const;
+  /// From then on the session may soon fail, and that costs more than any trial.
+  Time at_risk_from(const Search& search) const { return search.since + shared_.options.deadline / 2; }
+  /// The time between two trials.
+  Duration gap(const Search& search, Time now) const;
+  /// When the search may begin to try detours.
+  Time detours_from(const Address& peer, const Search& search, Time now) const;
+  void schedule(Search& search, Time due);
+
+  /// The present path has turned out to work.
+  void end(const Address& peer, const Search& search, Time now);
+  void heed_neighbours(const Address& peer, Search& search, Time now);
+  void take_step(const Address& peer, Search& search, Time now);
+  void try_present_path(const Address& peer, Search& search, Time now);
+  void guess(const Address& peer, Search& search, Time now);
+  bool may_guess(MachineNotes::Turn turn, std::uint64_t subject, Duration gap, const Search& search, Time now);
+  bool try_direct(const Address& peer, Search& search, Time now);
+  bool try_detour(const Address& peer, Search& search, Time now);
+  void challenge(const Address& peer, Search& search, const Path& path, SharedState::Step step, Time now);
+  Path direct_trial(const Address& peer, const Path& present, std::size_t number) const;
+  void recheck(const Address& peer, Route& route, Time now);
 
   SharedState& shared_;
+  Random random_;
+  Time next_deadline_ = kNever;
 };
 
 }  // namespace sennit::paths

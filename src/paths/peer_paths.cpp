@@ -7,17 +7,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMostRoutes = 16384;  // 4 MB.
-constexpr Duration kDefaultKeptFor = 3s;
+constexpr std::size_t kMostRoutes = 16384;  // 3 MB.
 // Finding a path again costs a stall, so one that was found outlasts the pauses between the phases of a job.
-constexpr Duration kOtherKeptFor = 60s;
-
-bool has_expired(const Address& peer, const Route& route, Time now) {
-  const bool is_default = route.path == Path{.next_hop = peer};
-  const bool in_use = !is_default || route.stripe || route.searching() || route.candidate;
-  const Time active_at = in_use ? route.used_at : std::max(route.changed_at, route.reply.since);
-  return now - active_at >= (is_default ? kDefaultKeptFor : kOtherKeptFor);
-}
+constexpr Duration kKeptFor = 60s;
 
 }  // namespace
 
@@ -35,6 +27,11 @@ std::span<const Address> PeerPaths::adapters_of(const Address& peer) const {
   return found != records_.end() ? found->second.adapters.theirs() : std::span<const Address>();
 }
 
+void PeerPaths::end_search(const Address& peer) {
+  searches_.erase(peer);
+  if (searches_.empty() && searches_.bucket_count() > 64) searches_ = decltype(searches_)();  // Frees the buckets.
+}
+
 void PeerPaths::end_session(const Address& peer, Time now) {
   Record& record = records_[peer];
   if (record.route) --routes_;
@@ -43,7 +40,11 @@ void PeerPaths::end_session(const Address& peer, Time now) {
 
 void PeerPaths::expire(Time now) {
   for (auto& [peer, record] : records_) {
-    if (!record.route || !has_expired(peer, *record.route, now)) continue;
+    if (!record.route) continue;
+    // A default route is kept only to turn away copies of the envelopes that led away from it.
+    const bool is_default = record.route->path == Path{.next_hop = peer};
+    const Time active_at = is_default && !record.route->stripe ? record.route->changed_at : record.route->used_at;
+    if (now - active_at < (is_default ? longest_round_trip_ : kKeptFor)) continue;
     record.route.reset();
     --routes_;
   }

@@ -1,4 +1,4 @@
-// The one owner of all that the paths layer knows about single peers: their adapters, routes, detours and stripes.
+// The one owner of all that the paths layer knows about single peers: their adapters, routes, stripes and searches.
 //
 // All of it was learnt from one incarnation and is true of no other. A port that the old incarnation has left may be
 // anybody's, and whoever is sent a packet of a session can speak in it. So a peer's record ends with its session.
@@ -20,13 +20,24 @@ class PeerPaths {
   /// An echo that is older than `longest_round_trip` proves nothing, so the end of a session is kept for that long.
   explicit PeerPaths(Duration longest_round_trip) : longest_round_trip_(longest_round_trip) {}
 
-  /// Null if the peer is on its default path, and nothing is being tried.
+  /// Null if the peer is on its default path.
   Route* route(const Address& peer) const {
     const auto found = records_.find(peer);
     return found != records_.end() ? found->second.route.get() : nullptr;
   }
   /// Null if there are too many routes. The peer then stays on its default path.
   Route* route_or_new(const Address& peer, Time now);
+
+  /// The peers that have been probed and have not answered.
+  std::unordered_map<Address, Search, AddressHash>& searches() { return searches_; }
+  bool has_searches() const { return !searches_.empty(); }
+  Search* search(const Address& peer) {
+    const auto found = searches_.empty() ? searches_.end() : searches_.find(peer);
+    return found != searches_.end() ? &found->second : nullptr;
+  }
+  /// Whether other paths to the peer are being tried.
+  bool is_sought(const Address& peer) const { return searches_.contains(peer) && searches_.at(peer).trying; }
+  void end_search(const Address& peer);
 
   /// The addresses that the peer has listed in this session.
   std::span<const Address> adapters_of(const Address& peer) const;
@@ -48,6 +59,7 @@ class PeerPaths {
 
   Duration longest_round_trip_;
   std::unordered_map<Address, Record, AddressHash> records_;
+  std::unordered_map<Address, Search, AddressHash> searches_;
   std::size_t routes_ = 0;  ///< How many records have one.
 };
 

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr int kBudgetBurst = 2048;
 // The ranks of a job end within moments of each other, and the last messages between two may come after our own.
 constexpr Duration kNeededAfterForwarding = 250ms;
+// Those who still need a relay by then are not about to finish, and must find another.
+constexpr Duration kLongestLinger = 1s;
 
 }  // namespace
 
@@ -19,7 +21,7 @@ Relay::Relay(SharedState& shared)
 
 bool Relay::may_send_to(const Address& address, Time now) {
   const Options& options = shared_.options;
-  const bool may = options.directory != nullptr && options.relay_rate != 0 && address != shared_.own() &&
+  const bool may = shared_.relay_pool && options.relay_rate != 0 && address != shared_.own() &&
                    options.directory->contains(address) && budget_.allows(now);
   if (!may) ++shared_.statistics.relay_refusals;
   return may;
@@ -28,6 +30,8 @@ bool Relay::may_send_to(const Address& address, Time now) {
 void Relay::forward(const wire::Envelope& envelope, ConstBytes bytes, Time now) {
   const Address& destination = envelope.via;
   if (!may_send_to(destination, now)) return;
+  run(now);
+  if (envelope.step == wire::Envelope::Step::search && !admits_search(destination, now)) return;
   const ConstBytes sealed = bytes.first(wire::Envelope::kBytes);
   if (!std::ranges::equal(sealed, last_in_)) {
     wire::Envelope onward = envelope;
@@ -41,12 +45,19 @@ void Relay::forward(const wire::Envelope& envelope, ConstBytes bytes, Time now) 
   if (path.next_hop != destination) path = {.next_hop = destination};
   shared_.client.send({path.next_hop, path.adapter, path.flow, last_out_}, bytes.subspan(sealed.size()));
   ++shared_.statistics.packets_relayed;
-  needed_until_ = now + kNeededAfterForwarding;
+  if (envelope.step != wire::Envelope::Step::search) needed_until_ = std::min(now + kNeededAfterForwarding, leave_by_);
 }
 
-void Relay::answer_query(const Address& from, Time now) {
-  if (!may_send_to(from, now)) return;
-  shared_.send_message(from, wire::Envelope::Purpose::relay_report, now, shared_.reachability.filter(now));
+void Relay::run(Time now) {
+  if (closing_) leave_by_ = std::min(leave_by_, now + kLongestLinger);
+  if (now >= needed_until_) needed_until_ = kNever;
+}
+
+// Thousands may be looking for a machine that is only overloaded, and the relays are where they can be counted.
+bool Relay::admits_search(const Address& destination, Time now) {
+  const Duration gap = 10 * kTrialGapPerProcess * static_cast<Duration::rep>(shared_.relay_pool->machines(now));
+  const auto machine = static_cast<std::uint64_t>(machine_of(destination));
+  return !closing_ && shared_.notes.take_turn(MachineNotes::Turn::forwarded_trial, machine, gap, now);
 }
 
 }  // namespace sennit::paths

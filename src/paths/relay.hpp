@@ -17,17 +17,23 @@ class Relay {
 
   /// `bytes` is the whole arrival, of which `envelope` is the start.
   void forward(const wire::Envelope& envelope, ConstBytes bytes, Time now);
-  void answer_query(const Address& from, Time now);
 
-  /// When others will probably have stopped relying on us.
-  Time needed_until() const { return needed_until_; }
+  /// A closing endpoint takes on nobody new. It stays for a moment if it has been relaying, since the others may have
+  /// nobody else.
+  void begin_close() { closing_ = true; }
+  bool lingers() const { return closing_ && needed_until_ != kNever; }
+  void run(Time now);
+  Time next_deadline() const { return needed_until_; }
 
  private:
   bool may_send_to(const Address& address, Time now);
+  bool admits_search(const Address& destination, Time now);
 
   SharedState& shared_;
   RateLimit budget_;
-  Time needed_until_{};
+  Time needed_until_ = kNever;  ///< When others will probably have stopped relying on us, if they do.
+  Time leave_by_ = kNever;
+  bool closing_ = false;
   // The packets of a burst all have the same envelope, so it is sealed again only once.
   wire::Envelope::Sealed last_in_{}, last_out_{};
 };

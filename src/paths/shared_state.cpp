@@ -3,14 +3,9 @@
 namespace sennit::paths {
 
 SharedState::SharedState(Client& client, Statistics& statistics, const Secret& job_key, const Options& given)
-    : client(client),
-      statistics(statistics),
-      options(given),
-      key(job_key),
-      adapter_pairs(options.adapters),
-      reachability(own()) {
-  if (options.directory != nullptr) {
-    relay_pool.emplace(*options.directory, own(), job_key.derive("relay pool"), options.seed);
+    : client(client), statistics(statistics), options(given), key(job_key), adapter_pairs(options.adapters) {
+  if (options.detours && options.directory != nullptr) {
+    relay_pool.emplace(*options.directory, own(), job_key.derive("relay pool"));
   }
 }
 
@@ -39,6 +34,7 @@ Departure SharedState::wrap(const Address& peer, const Path& path, Time now, Ste
                                 // Envelopes that are all alike cost a relay less.
                                 .timestamp = step == Step::none ? 0 : wire::timestamp_of(now),
                                 .echo = echo};
+  active_at = now;
   sealed_ = key.seal(envelope, path.relayed ? path.next_hop : peer);
   const Path first_hop = path.relayed ? direct_path_to(path.next_hop, now) : path;
   return {.to = first_hop.next_hop,
@@ -46,17 +42,6 @@ Departure SharedState::wrap(const Address& peer, const Path& path, Time now, Ste
           .flow = first_hop.flow,
           .envelope = sealed_,
           .mask_key = path.relayed ? &key : nullptr};
-}
-
-void SharedState::send_message(const Address& peer, Purpose purpose, Time now, ConstBytes body, Step step) {
-  const Path path = direct_path_to(peer, now);
-  const wire::Envelope::Sealed sealed = key.seal({.purpose = purpose, .step = step, .source = own()}, peer, body);
-  client.send({path.next_hop, path.adapter, path.flow, sealed}, body);
-}
-
-void SharedState::heard(const Address& address, Time now) {
-  reachability.heard(machine_of(address), now);
-  opening_window.answered(machine_of(address));
 }
 
 }  // namespace sennit::paths

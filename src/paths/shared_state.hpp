@@ -5,9 +5,8 @@
 
 #include "paths/adapter_pairs.hpp"
 #include "paths/client.hpp"
-#include "paths/opening_window.hpp"
+#include "paths/machine_notes.hpp"
 #include "paths/peer_paths.hpp"
-#include "paths/reachability.hpp"
 #include "paths/relay_pool.hpp"
 #include "sennit/settings.hpp"
 #include "sennit/statistics.hpp"
@@ -18,11 +17,20 @@ namespace sennit::paths {
 struct Options {
   std::vector<Address> adapters;  ///< Our own. The first names the endpoint.
   std::size_t flows = 1;
-  const Directory* directory = nullptr;  ///< Null if detours are off. We then neither take one nor serve as one.
-  std::size_t relay_rate = 0;            ///< The most packets a second that we forward.
-  Duration longest_round_trip{};         ///< An echo that is older than this proves nothing.
+  const Directory* directory = nullptr;
+  bool detours = false;        ///< Whether we take them and serve as one. It needs the directory.
+  std::size_t relay_rate = 0;  ///< The most packets a second that we forward.
+  Duration deadline{};         ///< A peer is given up after this much silence, and an older echo proves nothing.
   std::uint64_t seed = 0;
+  std::function<std::span<std::uint64_t>()> open_shared_notes{};  ///< See `MachineNotes`.
 };
+
+/// With this gap for each process of the job, or ten times as much for each relay, a silent machine is sent some
+/// hundreds of trials a second.
+inline constexpr Duration kTrialGapPerProcess = std::chrono::microseconds(250);
+
+/// Timestamps are rounded down to a tick.
+inline bool not_before(Time sent, Time limit) { return sent + wire::kTick > limit; }
 
 /// What the parts of the paths layer draw on, and the sealing of their envelopes.
 struct SharedState {
@@ -32,6 +40,13 @@ struct SharedState {
   SharedState(Client& client, Statistics& statistics, const Secret& job_key, const Options& options);
 
   const Address& own() const { return options.adapters.front(); }
+  Duration::rep job_size() const {
+    return options.directory != nullptr ? static_cast<Duration::rep>(options.directory->count()) : 0;
+  }
+  Path path_to(const Address& peer) const {
+    const Route* route = peers.route(peer);
+    return route != nullptr ? route->path : Path{.next_hop = peer};
+  }
   bool has_several_pairs(const Address& peer) const {
     return adapter_pairs.pairs_several_with(peers.adapters_of(peer));
   }
@@ -49,21 +64,17 @@ struct SharedState {
   void send_step(const Address& peer, const Path& path, Time now, Step step, wire::Timestamp echo = 0) {
     client.send(wrap(peer, path, now, step, echo), {});
   }
-  /// Sends one of this layer's own messages, directly.
-  void send_message(const Address& peer, Purpose purpose, Time now, ConstBytes body = {}, Step step = Step::none);
-  /// A packet has come directly from this address.
-  void heard(const Address& address, Time now);
 
   Client& client;
   Statistics& statistics;
   const Options options;
   const wire::EnvelopeKey key;
 
-  PeerPaths peers{options.longest_round_trip};
+  PeerPaths peers{options.deadline};
   AdapterPairs adapter_pairs;
-  Reachability reachability;
-  OpeningWindow opening_window;
+  MachineNotes notes{options.open_shared_notes};
   std::optional<RelayPool> relay_pool;  ///< Unless detours are off.
+  Time active_at{};                     ///< When an envelope was last sealed or opened, or a route used.
 
  private:
   wire::Envelope::Sealed sealed_{};  ///< Of the latest departure.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 
 #include "base/secret.hpp"
 #include "paths/directory.hpp"
@@ -38,6 +39,8 @@ struct Options {
   std::uint32_t phantom_peers = 0;
   /// Opens what the processes of this machine share about their peers. It is called at most once, and may return null.
   std::function<SharedLiveness*()> open_shared_liveness{};
+  /// The same for what they share about paths: `MachineNotes::kSharedWords` words, or none.
+  std::function<std::span<std::uint64_t>()> open_path_notes{};
   std::optional<FixedPolicy> fixed_policy{};
   TraceEventObserver* observer = nullptr;
   /// Where relays come from. Without it there are no detours.

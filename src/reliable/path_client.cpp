@@ -17,19 +17,20 @@ paths::Options PathClient::options() const {
   const Settings& settings = shared_.options.settings;
   return {.adapters = shared_.provider.adapters(),
           .flows = std::clamp<std::size_t>(shared_.packet_builder.limits().flows, 1, settings.flows),
-          .directory = settings.detours ? shared_.options.directory : nullptr,
+          .directory = shared_.options.directory,
+          .detours = settings.detours,
           .relay_rate = settings.relay_rate,
-          .longest_round_trip = settings.peer_timeout,
-          .seed = shared_.options.incarnation_secret.derive("paths")};
+          .deadline = settings.peer_timeout,
+          .seed = shared_.options.incarnation_secret.derive("paths"),
+          .open_shared_notes = shared_.options.open_path_notes};
 }
 
 void PathClient::send(const paths::Departure& departure, ConstBytes body) {
   shared_.packet_builder.send_or_drop(departure, body);
 }
 
-bool PathClient::owes_answer(const Address& peer) const {
-  const ActiveSession* active = active_session_with(shared_, shared_.peers.find(peer));
-  return active != nullptr && active->in.acks.urgency() != AckUrgency::none;
+void PathClient::probe(const Address& peer) {
+  if (const std::optional<PeerIndex> index = shared_.peers.find(peer)) to_probe_.push_back(*index);
 }
 
 std::optional<paths::Client::Nonces> PathClient::session_with(const Address& peer) const {
@@ -44,7 +45,6 @@ void PathClient::rerouted(const Address& peer, const paths::Path& path, Time /*n
   if (!index) return;
   // The answer to a probe on the new path shows at once what the old one lost.
   if (ActiveSession* active = active_session_with(shared_, index); active != nullptr && !active->out.idle()) {
-    active->silence.answered();
     active->out.request_immediate_ack();
     shared_.ready_list.mark_ready(*active);
   }

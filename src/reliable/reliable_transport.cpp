@@ -71,7 +71,6 @@ class ReliableTransport final : public Transport {
     const bool arrivals_flowing = std::exchange(more_may_have_arrived_, false);
     const Duration slack = arrivals_flowing ? kTimerSlack : Duration::zero();
     if (moment != Moment::posting && now - slack >= timers_.next_deadline()) timers_.run_timers(now);
-    if (now >= shared_.paths.next_deadline()) shared_.paths.run_timers(now);
     timers_.reap_aborted(now);
     take_up_deferred(now);
     if (!wanted_.empty()) take_up_wanted(now);
@@ -83,7 +82,7 @@ class ReliableTransport final : public Transport {
 
   Time next_deadline() const override {
     if (!wanted_.empty() || can_send_hellos()) return Time{};
-    return std::min({timers_.next_deadline(), tx_scheduler_.next_deadline(), shared_.paths.next_deadline()});
+    return std::min(timers_.next_deadline(), tx_scheduler_.next_deadline());
   }
 
   int wait_descriptor() const override { return shared_.provider.wait_descriptor(); }
@@ -160,7 +159,7 @@ class ReliableTransport final : public Transport {
       ++shared_.statistics.packets_received;
       const Address* from = &arrival.from;
       if (packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::envelope) [[unlikely]] {
-        // An answer that is owed for the packets before it decides whether a challenge is heeded.
+        // The packets before it must not count as having come by the path that it may confirm.
         if (input && !shared_.paths.repeats_last_envelope(packet)) {
           input->finish();
           input.reset();

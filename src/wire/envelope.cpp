@@ -70,7 +70,7 @@ std::optional<Envelope> EnvelopeKey::open(ConstBytes bytes, const Address& recei
   envelope.via = reader.get_address();
   envelope.timestamp = reader.get<kTimestampBytes>();
   envelope.echo = reader.get<kTimestampBytes>();
-  if (envelope.purpose > Envelope::Purpose::adapter_list || envelope.step > Envelope::Step::pong) return std::nullopt;
+  if (envelope.purpose > Envelope::Purpose::adapter_list || envelope.step > Envelope::Step::search) return std::nullopt;
 
   const ConstBytes body = envelope.carries_packet() ? ConstBytes{} : bytes.subspan(Envelope::kBytes);
   if (body.size() > Envelope::kMostBodyBytes) return std::nullopt;

@@ -24,8 +24,6 @@ struct Envelope {
     deliver,       ///< What follows, if anything, is a packet for the receiver. It came directly.
     forward,       ///< What follows is for `via`. The receiver is asked to relay it.
     relayed,       ///< As `deliver`, but by way of the relay `via`.
-    relay_query,   ///< "Will you relay, and which machines do you hear?"
-    relay_report,  ///< The answer. A Bloom filter of those machines follows.
     adapter_list,  ///< The source's nonce in the session follows, and the addresses of its adapters.
   };
   /// The steps of path validation, after PATH_CHALLENGE and PATH_RESPONSE in RFC 9000, section 8.2.
@@ -36,6 +34,7 @@ struct Envelope {
     confirm,   ///< It echoes the response. Its sender has moved to this path.
     ping,      ///< These two only measure a path.
     pong,
+    search,  ///< A challenge on a path that is only a guess. Relays pass on few of them.
   };
 
   Purpose purpose = Purpose::deliver;

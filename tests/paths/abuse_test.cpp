@@ -59,7 +59,9 @@ TEST(Relay, IgnoresAnEnvelopeThatWasAlteredOrSealedForAnother) {
 
 TEST(Relay, SendsNothingOutsideItsAddressVector) {
   EXPECT_EQ(sent_by_relay(sealed_for(kRelay, forward_to(kOutsider))), 0U);
-  EXPECT_EQ(sent_by_relay(sealed_for(kRelay, {.purpose = Purpose::relay_query, .source = address_of(kOutsider)})), 0U);
+  wire::Envelope trial = forward_to(kOutsider);
+  trial.step = Step::search;
+  EXPECT_EQ(sent_by_relay(sealed_for(kRelay, trial)), 0U);
 }
 
 TEST(Relay, DoesNotForwardWhatWasForwardedBefore) {

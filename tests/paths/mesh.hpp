@@ -125,6 +125,7 @@ class Mesh final : Directory {
   void carry(Datagram datagram) {
     if (passes(datagram)) inject(datagram);
   }
+  std::size_t count() const override { return machines_.size(); }
   bool contains(const Address& address) const override {
     return address.ip[15] <= machines_.size() && address == address_of(address.ip[15] - 1U);
   }

@@ -73,7 +73,7 @@ TEST(Envelope, ABodyLargerThanAnyOfOursIsRefused) {
   for (const std::size_t size : {ProviderLimits::least_packet_bytes, ProviderLimits::least_packet_bytes + 1}) {
     Packet bytes(size);
     const ConstBytes body = ConstBytes(bytes).subspan(wire::Envelope::kBytes);
-    std::ranges::copy(key.seal({.purpose = wire::Envelope::Purpose::relay_report}, address_of(0), body), bytes.begin());
+    std::ranges::copy(key.seal({.purpose = wire::Envelope::Purpose::adapter_list}, address_of(0), body), bytes.begin());
     EXPECT_EQ(key.open(bytes, address_of(0)).has_value(), size == ProviderLimits::least_packet_bytes);
   }
 }

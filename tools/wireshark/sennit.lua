@@ -11,7 +11,7 @@ local EXIT_BYTES = 63
 
 local KINDS = { [0] = "session", "hello", "no-session", "refusal", [EXIT_NOTICE] = "exit notice",
   [EXIT_QUERY] = "exit query", [ENVELOPE] = "envelope" }
-local PURPOSES = { [0] = "deliver", "forward", "relayed", "relay query", "relay report", "adapter list" }
+local PURPOSES = { [0] = "deliver", "forward", "relayed", "adapter list" }
 local FORWARD, LAST_PURPOSE_WITH_PACKET = 1, 2
 local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "acknowledge now", "FIN", "reset" }
 

@@ -13,7 +13,7 @@ namespace sennit::udp {
 inline constexpr std::size_t kLargestArrival = 64 << 10;
 
 /// With 30% of all flows broken, all of these fail towards one peer in 15,000.
-inline constexpr std::size_t kFlows = 8;
+inline constexpr std::size_t kFlows = 16;
 
 /// What IP and UDP take of the MTU.
 inline std::size_t header_bytes(const Address& address) { return address.is_ipv4() ? 28 : 48; }

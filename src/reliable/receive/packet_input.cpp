@@ -120,7 +120,7 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
   active_.out.stream.acknowledge(ack.cumulative_ack, shared_.records,
                                  [&](const SentRecord& record) { shared_.device_buffers.retire(record); });
   if (newest) shared_.liveness.contract().take_advertised(active_.peer, ack.probe_gap);
-  if (active_.out.highest_echo() != echoed) note_path_works();
+  if (active_.out.highest_echo() != echoed) note_path_works(proves_life);
   // An echo from the future proves nothing.
   if (proves_life && ack.echo && wire::time_of(*ack.echo) <= now_ + kTimestampLead) {
     const Time asked = std::min(wire::time_of(*ack.echo), now_);
@@ -156,11 +156,10 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
   obey(ack.ack_request);
 }
 
-void PacketInput::note_path_works() {
+void PacketInput::note_path_works(bool proves_life) {
   const Address& address = shared_.peers.address_of(active_.peer);
   // A relay that passes probes and drops data must not keep the session from looking for another.
-  if (active_.out.retransmissions_keep_failing() && shared_.paths.on_detour(address)) return;
-  active_.silence.answered();
+  if ((!proves_life || active_.out.retransmissions_keep_failing()) && shared_.paths.on_detour(address)) return;
   shared_.paths.answered(address, now_);
 }
 

@@ -28,7 +28,7 @@ class PacketInput {
   bool unseal(Bytes& packet);
   void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp);
-  void note_path_works();
+  void note_path_works(bool proves_life);
   void obey(wire::AckRequest ack_request);
   /// Tells congestion control about the run's delay, gaps and marks.
   void judge_congestion();

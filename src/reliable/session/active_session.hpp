@@ -1,6 +1,5 @@
 #pragma once
 
-#include "paths/silence.hpp"
 #include "reliable/receive/receive_state.hpp"
 #include "reliable/send/send_state.hpp"
 #include "reliable/session/sessions.hpp"
@@ -39,7 +38,6 @@ struct ActiveSession {
   bool hello_padded = false;            ///< The peer's was, so our confirmation is.
   wire::Timestamp hello_timestamp = 0;  ///< The peer's, for our confirmation to echo.
 
-  paths::SilenceTracker silence;
   Time turn_at{};            ///< When it last sent.
   Time held_since = kNever;  ///< When an acknowledgement that has yet to leave was first held back.
   Time last_packet_at{};     ///< Of the last packet either way.

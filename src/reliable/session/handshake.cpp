@@ -25,11 +25,8 @@ void Handshake::send_hello(PeerIndex peer, Time now) {
   const Session& session = shared_.sessions[peer];
   ActiveSession* active = session.active;
   const wire::Timestamp echo = active != nullptr ? active->hello_timestamp : 0;
-  const paths::Turn turn{.silence = active != nullptr
-                                        ? active->silence.probed(shared_.network.ack_latency.allowance(), now)
-                                        : keepalive_silence(shared_, peer, now),
-                         .first_contact = session.state == Session::State::connecting};
-  send(peer, shared_.sessions.hello_to(peer, echo, now), active != nullptr && active->hello_padded, now, turn);
+  send(peer, shared_.sessions.hello_to(peer, echo, now), active != nullptr && active->hello_padded, now,
+       {.is_probe = true});
 }
 
 void Handshake::repeat(ActiveSession& active, Time now) {
@@ -141,7 +138,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   ActiveSession& active = active_sessions_.of(peer, now);
   if (!carries_on) active_sessions_.rewind(active, now);
   active.heard = true;
-  active.silence.answered();
+  shared_.paths.answered(hello.from, now);
   active.out.set_withheld(false);
   active.first_session = first_session;
   active.echo_in_hellos(hello);
@@ -166,7 +163,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
 
 void Handshake::confirmed(ActiveSession& active, Time now) {
   if (active.fins_left == 0) active.handshake_timer = {};
-  active.silence.answered();
+  shared_.paths.answered(shared_.peers.address_of(active.peer), now);
   active.in.acks.schedule(AckUrgency::soon, now);
   shared_.ready_list.mark_ready(active);
 }

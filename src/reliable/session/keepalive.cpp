@@ -21,7 +21,6 @@ void Keepalive::probe(PeerIndex peer, Time now) {
   ++shared_.statistics.keepalives;
   if (!session.usable()) return handshake_.send_hello(peer, now);
   ActiveSession& active = active_sessions_.of(peer, now);
-  active.silence.resume(keepalive_silence(shared_, peer, now), now);
   active.out.request_immediate_ack();
   active.owes_padded_probe |= in_doubt(shared_, active, now);
   if (active.shaking_hands()) {

@@ -21,12 +21,6 @@ inline bool long_silent(const SharedState& shared, PeerIndex peer, Time now) {
   return shared.liveness.silence(peer, now) > shared.options.settings.peer_timeout / 20;
 }
 
-/// Keepalives are so far apart that no active session is kept to count them, so the contract says if the last was lost.
-inline paths::Silence keepalive_silence(SharedState& shared, PeerIndex peer, Time now) {
-  if (!shared.liveness.contract().keepalive_is_retry(peer)) return {};
-  return {.length = shared.liveness.silence(peer, now), .probes = 1};
-}
-
 /// Whether only a padded exchange proves that the peer is alive.
 inline bool in_doubt(const SharedState& shared, const ActiveSession& active, Time now) {
   // Both ends see the same stuck data. The sender should give up first, as a reset would not tell it the reason.

@@ -16,10 +16,16 @@ void SessionTimers::run_timers(Time now) {
   ActiveSession* active = nullptr;
   for (int i = 0; i < kSessionsInSlice && (active = active_sessions_.next_due(now)); ++i) on_timeout(*active, now);
   close_.run(now);
+  for (const PeerIndex peer : shared_.path_client.take_probes()) {
+    if (shared_.sessions[peer].state != Session::State::closed) keepalive_.probe(peer, now);
+  }
+  if (now >= shared_.paths.next_deadline()) shared_.paths.run_timers(now);
 }
 
 Time SessionTimers::next_deadline() const {
-  return std::min({active_sessions_.next_deadline(), shared_.liveness.next_deadline(), close_.next_deadline()});
+  if (shared_.path_client.wants_probes()) return Time{};
+  return std::min({active_sessions_.next_deadline(), shared_.liveness.next_deadline(), close_.next_deadline(),
+                   shared_.paths.next_deadline()});
 }
 
 void SessionTimers::on_timeout(ActiveSession& active, Time now) {
