@@ -382,7 +382,7 @@ wrong, lost, repeated or reordered message or atomic.
 | 0baf43f | `sennit chaos --hosts 4 --per-host 1 --faults 60 --loss 1 --rate 3000` with `netlab delay 200`: seed 395735, and 8862 encrypted | 120 | 5.5 M operations, 5 rebuilt | none |
 | ba2f91a | `tests/clients/long-run 150` | 339 | 1.4 M deliveries, 22 epochs | none |
 | ba2f91a | the encrypted trial with delay, seed 143961 | 37 | 43,014 deliveries, 12,173 rebuilt | none |
-| ba2f91a | the chaos run of seed 131387 with the mended injector, beside those two | 1,000 | 24.8 M operations; the injector at most 0.39 s behind | **1 of P5**, probably the worker's clock |
+| ba2f91a | the chaos run of seed 131387 with the mended injector, beside those two | 1,000 | 24.8 M operations; the injector at most 0.39 s behind | 1 of P5: the worker's stamp |
 
 The changes to `src/recovery` and `src/bootstrap` after ba2f91a are not covered. One run on them was void: its build had been interrupted, and no client could start.
 
@@ -413,7 +413,7 @@ the injector's delay, so its starvation is inferred. It is also the likeliest ca
 
 The thread now runs ahead of the workers, and the report says how far behind it fell. No check, limit, fault or seed changed.
 
-### One alarm of P5 is open
+### An alarm of P5 that was the record's
 
 In the last run a sender was paused for 11.5 s. Its neighbour in shared memory gave it up, was killed and restarted, and the new incarnation got a
 message of 3.8 MB that was stamped 75 ms before the pause. But the worker takes that stamp *before* it fills the payload, and calls the library after. This was
@@ -421,8 +421,17 @@ its last entry before the pause, and the next one of the same round is stamped a
 that filling. The sends before it succeeded with the old incarnation, and the receive that was still pending failed with `session_reset`, as it should. Only `src/reliable`
 ever moves operations to a new session, and only with the same incarnation.
 
-So the send was most likely made after the pause, and rightly reached the new incarnation. The record cannot prove that, since it lacks the time of the call itself.
-The check was left as it is, and the run was not repeated. The worker should record when the call returned, and the check should use that time.
+That run's record could not prove it, so we made the pause fall there on purpose. A worker with a sound library has one send buffer made read-only, and stops
+itself for 11.5 s in the handler of the fault, while its neighbour is killed and restarted. The library has then certainly not been called. At 029b97a this
+raised the same alarm in 4 runs of 4. So the record was at fault.
+
+A send is now dated after its payload is filled, and only the payload's first 32 bytes depend on that time. The check's rule is unchanged, the same trial is
+clean (`Trial.APauseWhileAPayloadIsFilledRaisesNoAlarm`), and the three planted bugs of P5 are still caught. Judging by the time at which the call *returned* would
+have excused a message that the library took before a pause and gave to the new incarnation. So the check does not, and a pause in the few instructions
+before the library takes a send could still raise a false alarm. Slow calls are therefore noted, and the alarm says how long the sender was in one.
+
+The command was then run once, at 3d26457, beside builds that took the load average to 190: 1,000 faults, 24.2 M operations, the injector at most 0.35 s behind,
+9.0 s at most to an error, and no violation.
 
 ### Changed tests, reviewed
 
@@ -436,4 +445,20 @@ lost its parity field for the same reason, and nothing replaces it.
 Once, under AddressSanitizer and at a load average of several hundred, a client of `tests/clients` closed its endpoint, wrote its last line and never exited.
 The trial was sending it SIGCONT every 20 ms. At exit the leak checker attaches to the process and waits for a SIGSTOP, which a SIGCONT discards.
 An empty program hung so in 4 runs of 4 under a stream of SIGCONTs, and in none of 30 without. The trial now continues only a stopped process, and its limit is unchanged.
-No stack was taken of the client itself, so a hang in the library's destructors is not excluded.
+
+No stack was taken of that client, so a hang in the library's destructors was tried too. Pairs of `cpp_client` exchanged traffic for up to 0.1 s and were told to close, over
+shm, udp and direct in turn, with the library of 029b97a. Only the client was built with AddressSanitizer, except in the last row, where nothing was.
+
+| leak checker | signals until it exits | exits | hung |
+|---|---|---|---|
+| on | SIGCONT every 20 ms, as the trial did | 1,000 | **109** |
+| on | SIGCONT every 0.2 ms | 30 | **11** |
+| on | none | 600 | 0 |
+| on | SIGSTOP and SIGCONT in turn | 30 | 0 |
+| off | SIGCONT every 0.2 ms | 600 | 0 |
+| off | SIGSTOP and SIGCONT in turn | 600 | 0 |
+| none | SIGSTOP and SIGCONT in turn | 2,000 | 0 |
+
+All 120 hung after their last line. Each was traced by the leak checker's child, which sat in `wait`, and had only its own two threads left: the library's had been joined.
+Reading agrees. After `close` the destructors wait only for the progress thread. Whatever that thread is doing, it next takes the lock and sees the flag, or finds its timer
+fired, and a stop or a continue changes neither. So the hang was the leak checker's, and the trial's mend was the right one.

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import random
+import threading
+import time
 import unittest
 
 import numpy as np
@@ -110,6 +112,29 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
                     while not self.receiver.peek(ANY_PEER, 1).wait():
                         pass
             self.assertEqual(got, list(range(30)))
+
+    def test_polling_with_random_timeouts_and_buffers_while_another_thread_sends(self):
+        count, shared = 600, np.empty(200_000, np.int32)
+
+        def send_all():
+            for first in range(0, count, 3):
+                for send in [self.send(np.full(random.choice((1, 1000, len(shared))), first + i, np.int32)) for i in range(3)]:
+                    send.wait()
+
+        sending = threading.Thread(target=send_all, daemon=True)
+        sending.start()
+        for expected in range(count):
+            done = None
+            while done is None:
+                buffer = random.choice((shared, np.empty_like(shared)))
+                request = self.receiver.receive(ANY_PEER, 1, buffer)
+                with contextlib.suppress(sennit.TimedOut):
+                    done = request.wait(random.choice((0, 0, 1e-5)))
+                time.sleep(random.choice((0, 1e-4)))
+                if random.random() < 0.3:
+                    del request
+            self.assertTrue((buffer[:done.size // 4] == expected).all())
+        sending.join()
 
     def test_a_receive_that_is_kept_after_a_timeout_keeps_its_place(self):
         buffers = bytearray(1), bytearray(1)
