@@ -36,10 +36,11 @@ class Lifetimes : public testing::TestWithParam<Ending> {
     if (nothing_ends()) return await([&] { return Scene::transfer(*scene.keeper, kPeer, *scene.peer), holds(); });
     scene.network.pass_only([&](const Packet& packet) {
       if (scene.keeps_to_default_path(packet)) return true;
-      if (Scene::is_from_keeper(packet) && packet.uses_its_path()) ++strays_;
+      if (Scene::is_from_keeper(packet) && (packet.uses_its_path() || Scene::is_to_second_adapter(packet))) ++strays_;
       return false;
     });
     scene.bring_peer_back();
+    EXPECT_EQ(scene.keeper->endpoint.inspect().gauges.peers_on_detours, 0U);
     Scene::transfer(*scene.keeper, kPeer, *scene.peer);
     Scene::transfer(*scene.peer, kKeeper, *scene.keeper);
     EXPECT_EQ(strays_, 0);
@@ -193,9 +194,7 @@ TEST(LateAdapterList, OfAnEarlierIncarnationIsIgnored) {
   while (scene.keeper->endpoint.statistics().bytes_striped == 0) Scene::transfer(*scene.keeper, kPeer, *scene.peer);
   scene.end_session();
   scene.network.pass_only([&](const Packet& packet) {
-    if (Scene::is_from_keeper(packet) && Scene::is_between_keeper_and_peer(packet) &&
-        packet.to.ip != scene.address_of(kPeer).ip)
-      ++sent_to_vacated_adapter;
+    if (Scene::is_to_second_adapter(packet)) ++sent_to_vacated_adapter;
     return true;
   });
   const auto stranger = udp::make_provider(private_settings("udp"));

@@ -135,6 +135,8 @@ bool Scene::is_on(const Address& adapter, Peer machine) {
 
 bool Scene::is_from_keeper(const Packet& packet) { return is_on(packet.from, kKeeper); }
 
+bool Scene::is_to_second_adapter(const Packet& packet) { return packet.to.ip == adapter_of(kPeer, 1).ip; }
+
 bool Scene::is_between_keeper_and_peer(const Packet& packet) {
   return !is_on(packet.from, kBystander) && !is_on(packet.to, kBystander);
 }

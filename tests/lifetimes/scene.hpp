@@ -28,6 +28,8 @@ class Scene {
   static void transfer(Node& from, Peer to, Node& receiver);
   static bool is_between_keeper_and_peer(const Packet& packet);
   static bool is_from_keeper(const Packet& packet);
+  /// The peer's.
+  static bool is_to_second_adapter(const Packet& packet);
   /// Whether it goes from one endpoint's first adapter to the other's, on the first flow, and tells of no other
   /// adapter.
   bool keeps_to_default_path(const Packet& packet) const;
