@@ -30,6 +30,9 @@ stands still, so that it wakes believing in a session which its peer has given u
 run over shared memory, as `_shm`. The first seven rows run over datagrams only, since they need a network that drops chosen packets.
 libfabric has no epochs, so its cell reopens both endpoints at their addresses. `Table.NamesATestInEveryCell` keeps this page true.
 
+Two planted bugs show that the cells can fail. With paths that ignore a session's end, all 12 cells of the first three rows under failure,
+restart, close and suspend failed. With unexpected messages that are not purged, those four columns failed in their row and in each binding's.
+
 New state about a peer gets a row, which is one `TEST_P` in `library_test.cpp`.
 
 ## Who owns what

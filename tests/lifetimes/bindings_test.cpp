@@ -143,7 +143,12 @@ TEST(BindingsAcrossAnEpoch, C) {
     test.get();
 
     ASSERT_EQ(sennit_revoke(job), SENNIT_OK);
-    for (int i = 0; i < 2; ++i) EXPECT_EQ(sennit_next(job, &done, 60), SENNIT_REVOKED);
+    test.put();
+    for (int i = 0; i < 2; ++i) {
+      // The second rank may have seen the first one end its epoch before it heard why.
+      const int error = sennit_next(job, &done, 60);
+      EXPECT_TRUE(error == SENNIT_REVOKED || (rank == 1 && error == SENNIT_PEER_CLOSED)) << sennit_error_name(error);
+    }
     int lost = 0;
     ASSERT_EQ(sennit_recover(job, 60, nullptr, &lost), SENNIT_OK) << sennit_last_error();
     char text[4] = "";
@@ -156,7 +161,7 @@ TEST(BindingsAcrossAnEpoch, C) {
   };
   Process first(std::bind_front(act_as, 0)), second(std::bind_front(act_as, 1));
   for (const Process* rank : {&first, &second}) rank->channel().get();
-  for (const Process* rank : {&first, &second}) rank->channel().put();
+  for (const Process* rank : {&first, &second}) rank->channel().put(), rank->channel().get();
   first.join();
   second.join();
 }
