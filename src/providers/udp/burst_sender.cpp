@@ -5,6 +5,7 @@
 
 #include <cerrno>
 
+#include "base/clock.hpp"
 #include "providers/burst_cutter.hpp"
 
 namespace sennit::udp {
@@ -17,6 +18,9 @@ constexpr std::size_t kBatchPieces = 1024;
 bool may_be_refused_offload(int error) {
   return error == EIO || error == EINVAL || error == EMSGSIZE || error == EOPNOTSUPP;
 }
+
+/// In the socket's buffer, or in the queue of its device.
+bool is_lack_of_room(int error) { return error == EAGAIN || error == ENOBUFS; }
 
 /// As `sendmmsg` for one message, by the cheapest call that will do.
 int send_one(int descriptor, const msghdr& message) {
@@ -38,13 +42,19 @@ BurstSender::BurstSender(const Socket& socket)
 
 std::size_t BurstSender::send(std::span<const Burst> bursts) {
   if (bursts.empty() || !tx_socket_.has_room()) return 0;
+  if (device_queue_.refusing() && now() < device_queue_.retry_at()) return 0;
   std::size_t accepted = 0;
   while (accepted < bursts.size()) {
     const Burst& first = bursts[accepted];
     const std::size_t done = first.pieces.size() > kBatchPieces ? 1
                              : needs_cutting(first)             ? send_cut(first)
                                                                 : send_whole(bursts.subspan(accepted));
-    if (done == 0 && first.flow == 0) break;
+    if (done == 0 && errno == ENOBUFS) {
+      if (device_queue_.refused(now())) return accepted;
+    } else if (done == 0 && first.flow == 0) {
+      break;
+    }
+    device_queue_.accepted();
     // Another flow's full buffer loses the burst, since waiting for it would hold up all that follow.
     accepted += std::max<std::size_t>(done, 1);
   }
@@ -69,7 +79,7 @@ std::size_t BurstSender::send_whole(std::span<const Burst> bursts) {
 }
 
 std::size_t BurstSender::recover(const Burst& failed) {
-  if (errno == EAGAIN) return 0;
+  if (is_lack_of_room(errno)) return 0;
   if (!may_be_refused_offload(errno) || size_bytes(failed) <= failed.packet_bytes) return 1;
   const std::size_t done = send_cut(failed);
   // The same packets pass one by one, so it was the offload that failed, and it would again.
@@ -86,7 +96,7 @@ std::size_t BurstSender::send_cut(const Burst& burst) {
   const int sent = flush(burst.flow);
   cut_burst_went_whole_ = sent == packets;
   // Once a part has left, the rest counts as lost: offered again, the burst would repeat that part.
-  return sent < 0 && errno == EAGAIN ? 0 : 1;
+  return sent < 0 && is_lack_of_room(errno) ? 0 : 1;
 }
 
 msghdr& BurstSender::begin_message(const Address& to) {
@@ -123,7 +133,7 @@ int BurstSender::flush(std::uint8_t flow) {
   if (sent != std::ssize(messages_)) [[unlikely]] {
     bounces_.suspect();
     // The error may be about an earlier packet, for another peer.
-    if (sent < 0 && errno != EAGAIN && errno != ENOBUFS) sent = send_all();
+    if (sent < 0 && !is_lack_of_room(errno)) sent = send_all();
   }
   messages_.clear();
   storage_.clear();

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "providers/udp/device_queue.hpp"
 #include "providers/udp/flow_sockets.hpp"
 #include "providers/udp/socket_address.hpp"
 #include "providers/udp/tx_socket.hpp"
@@ -16,8 +17,8 @@ class BurstSender {
  public:
   explicit BurstSender(const Socket& socket);
 
-  /// As `DatagramProvider::send`. It stops early only when the socket's buffer is full: call again
-  /// soon, since room may be made only by calling.
+  /// As `DatagramProvider::send`. It stops early only when the socket's buffer or the device's queue is full: call
+  /// again soon, since room may be made only by calling.
   std::size_t send(std::span<const Burst> bursts);
 
  private:
@@ -27,7 +28,8 @@ class BurstSender {
     alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(std::uint16_t))];
   };
 
-  // Each returns how many bursts, from the first, are done with. None means that the socket is full.
+  // Each returns how many bursts, from the first, are done with. None means that there is no room, and `errno` says
+  // where.
   std::size_t send_whole(std::span<const Burst> bursts);
   std::size_t recover(const Burst& failed);
   std::size_t send_cut(const Burst& burst);
@@ -40,6 +42,7 @@ class BurstSender {
   int flush(std::uint8_t flow);
 
   TxSocket tx_socket_;
+  DeviceQueue device_queue_;
   FlowSockets flows_;
   Bounces& bounces_;
   bool segments_;

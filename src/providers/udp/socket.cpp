@@ -58,6 +58,7 @@ FileDescriptor open_socket(const Address& local) {
       [&] { return ::socket(family_of(local), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
   if (!socket) return socket;
   const int descriptor = socket.get();
+  Bounces::enable(descriptor, local);  // Without it, the kernel also hides that the device has dropped a packet.
   if (local.is_ipv4()) {
     set_option(descriptor, IPPROTO_IP, IP_TOS, IPTOS_ECN_ECT0);
     set_option(descriptor, IPPROTO_IP, IP_RECVTOS, 1);
@@ -86,7 +87,6 @@ Socket::Socket(const Settings& settings)
   segments_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_SEGMENT, 0);
   merges_ = settings.offload && set_option(descriptor(), SOL_UDP, UDP_GRO, 1);
   set_option(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  Bounces::enable(descriptor(), interface_.address);
   if (!forbid_fragments(descriptor(), interface_.address)) throw_system_error("forbid IP fragments");
   bind(settings.port);
 }

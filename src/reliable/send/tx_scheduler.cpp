@@ -45,12 +45,17 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
 
   // Nothing new is built while the provider refuses the old: it would be stale by the time it left.
 
+  const std::uint64_t packets_sent = shared_.statistics.packets_sent;
+  if (!jammed_) moved_at_ = now;
   jammed_ = jammed_ && !shared_.packet_builder.flush();
   serve_ready_list(now);
   jammed_ = !shared_.packet_builder.flush();
 
   shared_.device_buffers.settle();
-  retry_at_ = jammed_ || shared_.device_buffers.waiting() ? now + kDeviceRetry : kNever;
+  // Many processes may be waiting for one device, so the longer it takes nothing, the more seldom it is asked.
+  if (shared_.statistics.packets_sent != packets_sent) moved_at_ = now;
+  const Duration wait = std::clamp((now - moved_at_) / 4, kDeviceRetry, kLongestWaitBehind);
+  retry_at_ = jammed_ || shared_.device_buffers.waiting() ? now + wait : kNever;
   // Bulk is not finished before the caller leaves, since nothing would be read meanwhile.
   if (moment != Moment::waiting) return !jammed_ && plan == Plan::send_all && ready_list.has_quick();
   return !jammed_ && (ready_list.has_work() || ready_list.first_held());

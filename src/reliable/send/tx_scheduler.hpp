@@ -34,6 +34,7 @@ class TxScheduler {
   SharedState& shared_;
   ActiveSessions& active_sessions_;
   Duration arrival_wait_{};
+  Time moved_at_{};            ///< When the provider last took a packet, or had none to refuse.
   Time retry_at_ = kNever;     ///< Set while the provider has no room, or holds memory that is wanted back.
   bool holding_acks_ = false;  ///< During this `run`.
   bool behind_ = false;        ///< Likewise: more has probably arrived, and the caller will look at once.

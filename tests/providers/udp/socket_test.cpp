@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <cstdlib>
+#include <functional>
 
 #include "providers/datagram/packets.hpp"
 #include "providers/udp/socket_address.hpp"
@@ -69,6 +70,31 @@ TEST(UdpSocket, NeverFragmentsAndReportsANarrowPath) {
     send_text(*sender, receiver->address(), fits, 972);
     EXPECT_EQ(collect(*receiver, 3), cut(fits, 972));
   }).join();
+}
+
+/// Sends ten bursts of ten packets, and one last packet, through a slow device whose queue holds `limit`.
+void send_through_a_small_queue(const std::string& limit, const std::function<void(DatagramProvider&)>& check) {
+  std::thread([&] {
+    if (::unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "needs root, for a network namespace";
+    const std::string shape = "ip link set lo up && tc qdisc add dev lo root tbf rate 20mbit burst 20kb limit " + limit;
+    if (std::system(shape.c_str()) != 0) GTEST_SKIP() << "needs the kernel's token bucket filter";
+    const auto sender = udp::make_provider(on_loopback()), receiver = udp::make_provider(on_loopback());
+    for (int burst = 0; burst < 10; ++burst) send_text(*sender, receiver->address(), random_text(10'000), 1000);
+    send_text(*sender, receiver->address(), "the end", 1000);
+    check(*receiver);
+  }).join();
+}
+
+std::vector<std::string> collect_to_the_end(DatagramProvider& receiver) {
+  return collect_until(receiver, [](const auto& packets) { return !packets.empty() && packets.back() == "the end"; });
+}
+
+TEST(UdpSocket, DoesNotTakeABurstThatTheDeviceDroppedForSent) {
+  send_through_a_small_queue("25kb", [](auto& receiver) { EXPECT_EQ(collect_to_the_end(receiver).size(), 101U); });
+}
+
+TEST(UdpSocket, IsNotHeldUpForGoodByABurstThatTheDeviceNeverTakes) {
+  send_through_a_small_queue("5kb", [](auto& receiver) { EXPECT_EQ(collect_to_the_end(receiver).size(), 1U); });
 }
 
 }  // namespace
