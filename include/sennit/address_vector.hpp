@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "sennit/address.hpp"
 #include "sennit/fabric.hpp"
@@ -33,6 +34,9 @@ class SENNIT_API AddressVector {
   Status restarted(Peer peer, const Address& address);
   /// Frees the number. What is pending goes on, and completes with `kUnlistedPeer`.
   Status remove(Peer peer);
+  /// Replaces the list of endpoints that have no number here, but may relay for us, and we for them, as those with one
+  /// may. It is for a member of a large job that inserts only the few peers that it talks to. See docs/paths.md.
+  void set_relays(std::vector<Address> addresses);
 
   std::optional<Address> address_of(Peer peer) const;
   std::optional<Peer> find(const Address& address) const;

@@ -121,6 +121,7 @@ void Job::State::adopt_address_table() {
 Group Job::State::world_of(std::uint32_t epoch) const {
   std::vector<Address> members;
   for (const RankAddress& member : address_table.rank_addresses) members.push_back(member.control());
+  control->peers().set_relays(members);
   return collectives->make_group(collectives::derive_context({}, epoch), std::move(members), rank);
 }
 

@@ -49,6 +49,7 @@ class Monitor {
   /// Whether each neighbour has heard that the job has finished, or has been given up. Only for use in a `Condition`.
   bool neighbours_know() const { return contacts_.all_told(); }
   Milestones milestones();
+  void set_relays(std::vector<Address> monitors) { mailbox_.peers().set_relays(std::move(monitors)); }
   void inquire_at_root();
   std::optional<Refusal> refusal();
 

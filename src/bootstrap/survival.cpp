@@ -169,11 +169,14 @@ void Survival::enter_epoch() {
   if (view_->epoch != 0) endpoints_.enter(view_->epoch);
   job_.rank = static_cast<Rank>(view_->position_of(slot));
   job_.size = static_cast<std::uint32_t>(view_->members.size());
-  std::vector<Address> controls;
+  std::vector<Address> controls, monitors;
   for (const recovery::Member& member : view_->members) {
     job_.peers.insert(member.application());
     controls.push_back(member.collectives());
+    monitors.push_back(member.monitor);
   }
+  job_.control->peers().set_relays(controls);
+  monitor_.set_relays(std::move(monitors));
   job_.start_collectives();
   job_.world =
       job_.collectives->make_group(collectives::derive_context({}, view_->epoch), std::move(controls), job_.rank);

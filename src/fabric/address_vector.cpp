@@ -63,14 +63,27 @@ Status AddressVectorState::remove(Peer peer) try {
   return Errc::out_of_resources;
 }
 
-bool AddressVectorState::contains(const Address& address) const {
-  const std::optional<PeerIndex> index = table_.find(address);
-  return index && number_of(*index) != kUnlistedPeer;
+void AddressVectorState::set_relays(std::vector<Address> addresses) {
+  relays_ = std::move(addresses);
+  relays_sorted_ = false;
 }
 
+const std::vector<Address>& AddressVectorState::sorted_relays() const {
+  if (!std::exchange(relays_sorted_, true)) std::ranges::sort(relays_);
+  return relays_;
+}
+
+bool AddressVectorState::contains(const Address& address) const {
+  const std::optional<PeerIndex> index = table_.find(address);
+  return (index && number_of(*index) != kUnlistedPeer) || std::ranges::binary_search(sorted_relays(), address);
+}
+
+// The relays come first, so that all members of a job walk them in one order, whichever of them they have inserted.
 void AddressVectorState::for_each(const std::function<void(const Address&)>& visit) const {
+  std::ranges::for_each(sorted_relays(), visit);
   for (std::uint32_t number = 0; number < numbers_given_; ++number) {
-    if (const auto index = index_of(Peer{number})) visit(table_.address_of(*index));
+    const auto index = index_of(Peer{number});
+    if (index && !std::ranges::binary_search(relays_, table_.address_of(*index))) visit(table_.address_of(*index));
   }
 }
 
@@ -105,6 +118,11 @@ Status AddressVector::remove(Peer peer) {
   if (state_->inherited()) return Errc::closed;
   const auto locked = state_->lock();
   return state_->remove(peer);
+}
+
+void AddressVector::set_relays(std::vector<Address> addresses) {
+  const auto locked = state_->lock();
+  state_->set_relays(std::move(addresses));
 }
 
 std::optional<Address> AddressVector::address_of(Peer peer) const {

@@ -24,6 +24,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Status replace(Peer peer, const Address& address);
   Status restarted(Peer peer, const Address& address);
   Status remove(Peer peer);
+  void set_relays(std::vector<Address> addresses);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
 
   std::optional<PeerIndex> index_of(Peer peer) const {
@@ -47,11 +48,15 @@ class AddressVectorState : public InDomain, public paths::Directory {
     Id value{static_cast<std::uint32_t>(kUnlistedPeer)};
   };
 
+  const std::vector<Address>& sorted_relays() const;
+
   PeerTable table_;
   ChunkedArray<Entry<PeerIndex>, Peer> indexes_;
   PerPeer<Entry<Peer>> numbers_;
   std::uint32_t numbers_given_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;
+  mutable std::vector<Address> relays_;  ///< Sorted when first searched, which most jobs never do.
+  mutable bool relays_sorted_ = false;
 };
 
 }  // namespace sennit::fabric
