@@ -33,6 +33,13 @@ struct Marks {
     SENNIT_SURVIVAL_MARKS(SENNIT_VISIT)
 #undef SENNIT_VISIT
   }
+  /// Calls `visit(name, count)` for those that only a survival run with a `CombinedPlan` is sure to reach.
+  template <class Visit>
+  void for_each_of_combined(Visit visit) const {
+    visit("detours_taken", library.detours_taken);
+    visit("packets_relayed", library.packets_relayed);
+    visit("bytes_striped", library.bytes_striped);
+  }
   /// Calls `visit(name, count)` for those of a fault run.
   template <class Visit>
   void for_each(Visit visit) const {

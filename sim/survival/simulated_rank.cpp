@@ -11,10 +11,7 @@ using recovery::Membership;
 using recovery::Wish;
 using Standing = Membership::Standing;
 
-constexpr std::size_t kLargestCollectiveBytes = 40'000;
-
-ProcessOptions options_for(std::uint32_t epoch) {
-  ProcessOptions options;
+ProcessOptions in_epoch(ProcessOptions options, std::uint32_t epoch) {
   options.epoch = epoch;
   options.library.peers_have_started = true;
   return options;
@@ -22,8 +19,12 @@ ProcessOptions options_for(std::uint32_t epoch) {
 
 }  // namespace
 
-SimulatedRank::Station::Station(World& world, Node node, std::uint32_t epoch, std::function<Time(Time)> on_turn)
-    : turn(std::move(on_turn)), process(world, node, options_for(epoch), *this), channel(process, world.topology()) {}
+SimulatedRank::Station::Station(World& world, const SurvivingProgram& program, Node node, std::uint32_t epoch,
+                                std::function<Time(Time)> on_turn)
+    : report(program.on_statistics),
+      turn(std::move(on_turn)),
+      process(world, node, in_epoch(program.options_for(node), epoch), *this),
+      channel(process, world.topology()) {}
 
 void SimulatedRank::Station::completed(Completion& completion, PeerIndex, Counter*, bool enqueue) {
   if (enqueue) completions.push_back(completion);
@@ -36,7 +37,7 @@ SimulatedRank::SimulatedRank(World& world, const SurvivingProgram& program, Node
       node_(node),
       on_turn_(std::move(on_turn)),
       membership_(self, Settings().peer_timeout, program.radix),
-      monitor_(world, node, 0, [this](Time now) { return run_monitor(now); }) {
+      monitor_(world, program, node, 0, [this](Time now) { return run_monitor(now); }) {
   contacts_.emplace(monitor_.channel, membership_, program.slots);
   open_epoch(0);
   monitor_.process.wake(world.now());
@@ -110,7 +111,7 @@ void SimulatedRank::follow_membership(Time now) {
 void SimulatedRank::open_epoch(std::uint32_t number) {
   epoch_.reset();
   epoch_ = std::make_unique<Epoch>(number);
-  epoch_->station.emplace(world_, node_ + 1, number, [this](Time now) { return run_application(now); });
+  epoch_->station.emplace(world_, program_, node_ + 1, number, [this](Time now) { return run_application(now); });
 }
 
 void SimulatedRank::begin_collectives(const recovery::View& view) {
@@ -157,7 +158,7 @@ Time SimulatedRank::run_application(Time now) {
       Random shape(program_.seed + epoch.calls_done);
       const auto kind = static_cast<Collective::Kind>(shape.below(static_cast<int>(Collective::Kind::all_to_all) + 1));
       CollectivePlan plan =
-          CollectivePlan::draw(kind, any_magnitude(shape, kLargestCollectiveBytes), ranks, shape.next());
+          CollectivePlan::draw(kind, any_magnitude(shape, program_.largest_collective_bytes), ranks, shape.next());
       plan.seed += number;
       const int rank = static_cast<int>(view->position_of(membership_.self().slot));
       epoch.call = epoch.engine->start(*epoch.world, epoch.arrays.emplace(plan, rank, ranks).collective());

@@ -20,6 +20,11 @@ struct SurvivingProgram {
   Duration most_computing{};
   Duration wait_for_replacements = kForever;
   std::uint32_t radix = recovery::Overlay::kRadix;  ///< A small one gives a small job a deep tree.
+  std::size_t largest_collective_bytes = 40'000;
+  /// For the endpoint that opens at a node.
+  std::function<ProcessOptions(Node)> options_for = [](Node) { return ProcessOptions(); };
+  /// Hears what each endpoint has counted, as it goes.
+  std::function<void(const Statistics&)> on_statistics = [](const Statistics&) {};
 };
 
 class SimulatedRank {
@@ -41,11 +46,14 @@ class SimulatedRank {
  private:
   /// An endpoint, and what runs in its turns.
   struct Station final : Program {
-    Station(World& world, Node node, std::uint32_t epoch, std::function<Time(Time)> on_turn);
+    Station(World& world, const SurvivingProgram& program, Node node, std::uint32_t epoch,
+            std::function<Time(Time)> on_turn);
+    ~Station() override { report(process.statistics()); }
     Time run(Time now) override { return turn(now); }
     void completed(Completion& completion, PeerIndex, Counter*, bool enqueue) override;
     void peer_changed(PeerEvent&, PeerIndex) override {}
 
+    std::function<void(const Statistics&)> report;
     std::function<Time(Time)> turn;
     std::vector<Completion> completions;
     Process process;

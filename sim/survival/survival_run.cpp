@@ -5,6 +5,7 @@
 #include <map>
 
 #include "faults/plan.hpp"
+#include "survival/combined_plan.hpp"
 #include "survival/simulated_rank.hpp"
 #include "world/violation.hpp"
 
@@ -35,14 +36,20 @@ class SurvivalRun {
       : random_(seed),
         wide_(is_wide(seed)),
         ranks_per_host_(wide_ ? pick(random_, {1U, 1U, 2U, 5U}) : pick(random_, {1U, 1U, 2U, 3U})),
-        world_(draw_topology(random_, ranks_per_host_, wide_), ~seed, Time(1h), trace),
+        combined_(CombinedPlan::draw(seed)),
+        world_(reshaped(draw_topology(random_, ranks_per_host_, wide_)), ~seed, Time(1h), trace),
         program_{.seed = seed,
                  .slots = world_.topology().hosts * ranks_per_host_,
                  .calls = pick(random_, {1U, 3U, 8U}),
                  .most_computing = pick<Duration>(random_, {1ms, 1s, 4s}),
                  .wait_for_replacements = pick<Duration>(random_, {kForever, kForever, 0s, 1s}),
                  .radix = std::array{recovery::Overlay::kRadix, 2U, 3U}[seed % 3]},
-        faults_left_(pick(random_, {1, 1, 2, 3, 5})) {}
+        faults_left_(pick(random_, {1, 1, 2, 3, 5})) {
+    program_.on_statistics = [this](const Statistics& statistics) { marks_.add(statistics); };
+    if (!combined_) return;
+    program_.largest_collective_bytes = combined_->largest_collective_bytes();
+    program_.options_for = [this](Node node) { return combined_->options_for(world_.topology(), node); };
+  }
 
   RunResult run() {
     RunResult result;
@@ -68,15 +75,19 @@ class SurvivalRun {
     bool leaving = false;
   };
 
+  Topology reshaped(const Topology& topology) { return combined_ ? combined_->reshape(topology) : topology; }
+
   void begin() {
     world_.trace.say("{} hosts of {} ranks", world_.topology().hosts, ranks_per_host_);
     world_.network.enable_bounces();
     world_.witnesses.enable();
     if (program_.seed % 4 == 0) world_.network.reject_at_cuts();
-    world_.network.network_faults().set_climate({.loss = pick(random_, {0.0, 0.0, 0.01, 0.1}),
-                                                 .duplication = pick(random_, {0.0, 0.02}),
-                                                 .reordering = pick(random_, {0.0, 0.05}),
-                                                 .reorder_delay = 5ms});
+    const Climate climate{.loss = pick(random_, {0.0, 0.0, 0.01, 0.1}),
+                          .duplication = pick(random_, {0.0, 0.02}),
+                          .reordering = pick(random_, {0.0, 0.05}),
+                          .reorder_delay = 5ms};
+    world_.network.network_faults().set_climate(combined_ ? combined_->worsen(climate) : climate);
+    if (combined_) world_.trace.say("{}", combined_->describe());
     std::vector<recovery::Member> founders;
     for (recovery::Slot slot = 0; slot < program_.slots; ++slot) {
       const bool round_robin = wide_ && program_.seed % 5 == 0;
@@ -306,8 +317,9 @@ class SurvivalRun {
   Random random_;
   const bool wide_;
   const std::uint32_t ranks_per_host_;
+  std::optional<CombinedPlan> combined_;
   World world_;
-  const SurvivingProgram program_;
+  SurvivingProgram program_;
   std::list<Rank> ranks_;
   std::multimap<Time, std::function<void()>> script_;
   bool script_changed_ = false;

@@ -37,7 +37,7 @@ reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDi
   Digest incarnation;
   for (std::byte& byte : incarnation) byte = std::byte(world.random.next());
   options.incarnation_secret = Secret(incarnation);
-  options.directory = &directory;
+  if (options.directory == nullptr) options.directory = &directory;
   options.witness_key = Witnesses::key();
   options.on_meeting = [&world, node](const Address& peer) { world.witnesses.met(node, peer); };
   options.on_bounce = [&world, node](const Address& peer, std::uint64_t last_met) {

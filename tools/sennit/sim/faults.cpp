@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "faults/seed_sweep.hpp"
+#include "survival/combined_plan.hpp"
 #include "survival/survival_run.hpp"
 
 namespace sennit::tool {
@@ -17,6 +18,7 @@ struct Arguments {
   template <class Visit>
   void for_each_mark(const sim::Marks& marks, Visit visit) const {
     survival ? marks.for_each_of_survival(visit) : marks.for_each(visit);
+    if (survival && sweep.first_seed >= sim::kFirstCombinedSeed) marks.for_each_of_combined(visit);
   }
 };
 
