@@ -7,6 +7,7 @@ using fabric::Witness;
 
 // From an exit until the launcher has seen it.
 constexpr Duration kSweepDelay = std::chrono::milliseconds(20);
+constexpr std::uint64_t kFreshPorts = 15;  // As many flows as the network tells apart.
 
 }  // namespace
 
@@ -64,16 +65,20 @@ void Witnesses::fire() {
 bool Witnesses::offer(Packet& packet) {
   const auto found = entries_.find(packet.to);
   if (found == entries_.end() || found->second.announcements == 0) return false;
-  const Address from = network_.topology().address_of(packet.from);
-  const auto reply = wire::answer_for(found->second.notice, from, packet.bytes, key_);
+  const Topology& topology = network_.topology();
+  const auto reply =
+      wire::answer_for(found->second.notice, topology.address_of(packet.from, packet.flow), packet.bytes, key_);
   // Only the first adapter is witnessed. A corrupted packet may name a port that the simulator does not have.
-  if (reply && reply->to == from && packet.rail == 0) send(packet.to, from, reply->packet);
+  if (reply && reply->to == topology.address_of(packet.from) && packet.rail == 0) {
+    const auto flow = Witness::takes_another_flow(*reply, random_) ? 1 + random_.below(kFreshPorts) : 0;
+    send(packet.to, reply->to, reply->packet, static_cast<std::uint8_t>(flow));
+  }
   network_.recycle(packet);
   return true;
 }
 
-void Witnesses::send(Node from, const Address& to, ConstBytes bytes) {
-  Packet& packet = network_.new_packet(from, network_.topology().node_at(to));
+void Witnesses::send(Node from, const Address& to, ConstBytes bytes, std::uint8_t flow) {
+  Packet& packet = network_.new_packet(from, network_.topology().node_at(to), flow);
   packet.bytes.assign(bytes.begin(), bytes.end());
   network_.send(packet);
 }

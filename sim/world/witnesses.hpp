@@ -42,11 +42,12 @@ class Witnesses final : private Listener, private Event {
   /// A sweep.
   void fire() override;
   void sweep_within(Duration delay);
-  void send(Node from, const Address& to, ConstBytes bytes);
+  void send(Node from, const Address& to, ConstBytes bytes, std::uint8_t flow = 0);
 
   Scheduler& scheduler_;
   Network& network_;
   const Secret key_ = key();
+  Random random_{1};
   bool enabled_ = false;
   std::map<Node, Entry> entries_;
 };

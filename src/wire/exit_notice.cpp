@@ -44,9 +44,9 @@ std::optional<ExitNotice> verify_exit_notice(ConstBytes packet, const Secret& jo
   return ExitNotice{reader.get_address(), reader.get<8>(), reader.get<8>(), id_of(packet)};
 }
 
-ExitNotice::Packet make_exit_query(std::uint64_t challenge) {
+ExitNotice::Packet make_exit_query(std::uint64_t challenge, std::uint16_t own_port) {
   ExitNotice::Packet packet{};
-  Writer(&packet[kChecksumBytes]).put<8>(challenge).put<1>(unsigned(Kind::exit_query));
+  Writer(&packet[kChecksumBytes]).put<8>(challenge).put<1>(unsigned(Kind::exit_query)).put<2>(own_port);
   add_checksum(packet);
   return packet;
 }
@@ -54,8 +54,9 @@ ExitNotice::Packet make_exit_query(std::uint64_t challenge) {
 std::optional<WitnessReply> answer_for(ExitNotice notice, const Address& from, ConstBytes packet,
                                        const Secret& job_key) {
   if (packet.size() < kPrefixBytes || is_answer(kind_of(packet))) return std::nullopt;
-  // A packet in an envelope may have left from a port that receives nothing.
-  const Address to{from.ip, claimed_source(packet).value_or(from).port};
+  // A query, or a packet in an envelope, may have left from a port that receives nothing.
+  Address to{from.ip, claimed_source(packet).value_or(from).port};
+  if (is_about_exit(packet)) to.port = static_cast<std::uint16_t>(Reader(&packet[kPrefixBytes]).get<2>());
   notice.echo = id_of(packet);
   const auto reply = [&](const auto& bytes) { return WitnessReply{to, {bytes.begin(), bytes.end()}}; };
   if (packet.size() >= ExitNotice::kBytes) return reply(sign(notice, job_key));

@@ -32,8 +32,9 @@ ExitNotice::Packet sign(const ExitNotice& notice, const Secret& job_key);
 /// Nothing, unless the packet is a notice of this version signed with this key.
 std::optional<ExitNotice> verify_exit_notice(ConstBytes packet, const Secret& job_key);
 
-/// A packet whose only purpose is to be echoed by a notice. A live endpoint ignores it.
-ExitNotice::Packet make_exit_query(std::uint64_t challenge);
+/// A packet whose only purpose is to be echoed by a notice. A live endpoint ignores it. It names the port for the
+/// answer, since it may leave from one that receives nothing.
+ExitNotice::Packet make_exit_query(std::uint64_t challenge, std::uint16_t own_port);
 
 struct WitnessReply {
   Address to;  ///< Always on the machine that the packet came from.

@@ -69,7 +69,7 @@ void Witness::sweep(Time now) {
     if (!port) continue;
     table_.tend(entry, now);
     StandIn& stand_in = stand_ins_.emplace_back(StandIn{entry, std::move(*port), now});
-    stand_in.port.send(entry.address, wire::make_exit_query(0));
+    stand_in.port.send(entry.address, wire::make_exit_query(0, entry.address.port));
     serve(stand_in);
     if (stand_ins_.size() <= most_stand_ins_) continue;
     if (stand_ins_.front().announcements != 0) table_.remove(stand_ins_.front().entry);
@@ -113,8 +113,13 @@ void Witness::serve(StandIn& stand_in) {
     if (stand_in.announcements == 0) announce(stand_in);
     const auto notice = notice_of(entry);
     if (!notice || packet->from == entry.address || !answers_.allows(now())) continue;
-    if (const auto reply = wire::answer_for(*notice, packet->from, packet->start, key_))
+    const auto reply = wire::answer_for(*notice, packet->from, packet->start, key_);
+    if (!reply) continue;
+    if (takes_another_flow(*reply, random_)) {
+      stand_in.port.send_from_fresh_port(reply->to, reply->packet);
+    } else {
       stand_in.port.send(reply->to, reply->packet);
+    }
   }
 }
 

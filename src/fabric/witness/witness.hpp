@@ -17,6 +17,7 @@
 #include <string>
 #include <thread>
 
+#include "base/random.hpp"
 #include "base/rate_limit.hpp"
 #include "fabric/witness/endpoint_table.hpp"
 #include "providers/udp/vacant_port.hpp"
@@ -33,6 +34,12 @@ class Witness {
   static constexpr Duration kPeriod = std::chrono::milliseconds(200);
   /// The latest peers are told so many times, in case a notice is lost.
   static constexpr int kAnnouncements = 2;
+
+  /// Half of the notices that answer a packet leave from another port, since the one flow from the vacant port to the
+  /// asker may be broken. A notice is known by its signature, and not by where it comes from.
+  static bool takes_another_flow(const wire::WitnessReply& reply, Random& random) {
+    return wire::is_about_exit(reply.packet) && random.chance(0.5);
+  }
 
   /// The table must outlive it. Throws `Error`.
   Witness(EndpointTable& table, const Secret& job_key);
@@ -62,6 +69,7 @@ class Witness {
 
   EndpointTable& table_;
   const Secret key_;
+  Random random_{unguessable_number()};
   const std::size_t most_stand_ins_;
   std::deque<StandIn> stand_ins_;  ///< The oldest first.
   /// Enough for every process of a large job to ask within a second.

@@ -70,6 +70,10 @@ std::optional<VacantPort::Packet> VacantPort::receive() {
   return Packet{to_address(from.generic), std::span(start_).first(was_sent_to(address_, message) ? size : 0)};
 }
 
+void VacantPort::send_from_fresh_port(const Address& to, ConstBytes packet) const {
+  if (FileDescriptor fresh = open_unbound(address_.is_ipv4())) VacantPort(std::move(fresh), address_).send(to, packet);
+}
+
 void VacantPort::send(const Address& to, ConstBytes packet) const {
   SocketAddress remote = SocketAddress::from(to);
   iovec piece{const_cast<std::byte*>(packet.data()), packet.size()};

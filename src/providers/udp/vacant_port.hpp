@@ -34,6 +34,8 @@ class VacantPort {
   std::optional<Packet> receive();
   /// Sends from the vacant address, or drops the packet.
   void send(const Address& to, ConstBytes packet) const;
+  /// The same, but from a port that the kernel picks, and so by another flow each time.
+  void send_from_fresh_port(const Address& to, ConstBytes packet) const;
 
  private:
   VacantPort(FileDescriptor socket, const Address& address) : socket_(std::move(socket)), address_(address) {}

@@ -23,8 +23,17 @@ void ExitProofs::take(PeerIndex peer, const Session& session, const wire::ExitNo
     const bool said_fin = session.active != nullptr && session.active->fins_left != 0;
     active_sessions_.abort(peer, said_fin ? Errc::closed : Errc::peer_exited);
   } else if (connecting) {
-    shared_.send_or_drop(notice.address, {}, wire::make_exit_query(challenge_for(peer, session)), now);
+    query(peer, session, now);
   }
+}
+
+// No session can find a path to a peer that is gone, so queries that must be repeated take the flows in turn.
+void ExitProofs::query(PeerIndex peer, const Session& session, Time now) {
+  paths::Departure departure = shared_.paths.depart(shared_.peers.address_of(peer), {}, now);
+  const std::size_t turn = queries_[peer]++ % shared_.packet_builder.limits().flows;
+  if (departure.envelope.empty()) departure.flow = static_cast<std::uint8_t>(turn);
+  shared_.packet_builder.send_or_drop(
+      departure, wire::make_exit_query(challenge_for(peer, session), shared_.provider.address().port));
 }
 
 void ExitProofs::take_bounce(const Address& to, ConstBytes quoted, Time now) {

@@ -38,6 +38,7 @@ class ExitProofs {
   };
 
   void take(PeerIndex peer, const Session& session, const wire::ExitNotice& notice, Time now);
+  void query(PeerIndex peer, const Session& session, Time now);
   /// Otherwise nobody at its address means that it has yet to start.
   bool has_started(PeerIndex peer, const Session& session) const;
   std::uint64_t challenge_for(PeerIndex peer, const Session& session) const;
@@ -47,6 +48,7 @@ class ExitProofs {
   std::uint64_t generation_ = 0;
   std::map<PeerIndex, Testimony> testimonies_;
   std::map<PeerIndex, Time> bounced_at_;
+  std::map<PeerIndex, std::uint32_t> queries_;  ///< How many each peer's witness has been sent.
 };
 
 }  // namespace sennit::reliable
