@@ -296,7 +296,11 @@ class SurvivalRun {
     for (auto rank = ranks_.begin(); rank != ranks_.end();) {
       if (Rank& victim = *rank++; host_of(victim) == host) end(victim, true, off_for);
     }
-    if (off_for > Duration::zero()) world_.witnesses.forget(host);
+    if (off_for == Duration::zero()) return;
+    world_.witnesses.forget(host);
+    // Only ICMP can now tell its ranks from the far side of a partition. Where that takes a broken flow, a minority is
+    // right to wait, so it is held to an answer only once the flows are mended.
+    world_.network.broken_paths().heal_by(world_.now() + off_for + kTimeout / 2);
   }
 
   void partition(std::uint32_t side, Duration length, bool one_way) {

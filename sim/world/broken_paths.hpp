@@ -3,6 +3,7 @@
 // a hash of the seed, so every shard of a simulation agrees.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <unordered_map>
@@ -31,6 +32,8 @@ class BrokenPaths {
 
   /// `flow` is any number that differs between the flows from one host to the other.
   bool drops(std::uint32_t from_host, std::uint32_t to_host, std::uint8_t rail, std::uint64_t flow, Time now) const;
+  /// The faults end by then, if they would have lasted longer.
+  void heal_by(Time when) { faults_.last_for = std::min(faults_.last_for, when - begin_); }
   /// `host` sends to `other` or receives from it. Returns when the path between them is open.
   Time use(std::uint32_t host, std::uint32_t other, Time now);
 

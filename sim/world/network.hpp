@@ -59,6 +59,7 @@ class Network {
   Network(Scheduler& scheduler, Trace& trace, const Topology& topology, std::uint64_t seed);
 
   const Topology& topology() const { return topology_; }
+  BrokenPaths& broken_paths() { return broken_paths_; }
   NetworkFaults& network_faults() { return network_faults_; }
   /// Since the last call.
   Traffic take_traffic() { return std::exchange(traffic_, {}); }

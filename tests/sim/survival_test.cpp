@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "faults/seed_sweep.hpp"
+#include "survival/combined_plan.hpp"
 #include "survival/large_recovery.hpp"
 #include "survival/survival_run.hpp"
 
@@ -17,6 +18,20 @@ TEST(Survival, NorDoTheyInJobsOfManyMachines) {
   const SeedSweepResult result =
       run_seed_sweep({.first_seed = kFirstWideSurvivalSeed, .runs = 12, .run = run_survival});
   for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+}
+
+TEST(Survival, NorWhereHubsDetoursAndAdaptersMeet) {
+  const SeedSweepResult result = run_seed_sweep({.first_seed = kFirstCombinedSeed, .runs = 100, .run = run_survival});
+  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  const auto expect_reached = [](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; };
+  result.marks.for_each_of_survival(expect_reached);
+  result.marks.for_each_of_combined(expect_reached);
+}
+
+TEST(Survival, AMinorityHearsOfExitsThoughFlowsAreBroken) {
+  for (const std::uint64_t seed : {347, 407, 410, 446, 603, 643, 734, 980, 982, 1005}) {
+    EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
+  }
 }
 
 /// The job has 80 machines that take 100 us for a packet.
