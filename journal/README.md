@@ -33,6 +33,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [recovery.md](recovery.md): a job that goes on after a failure: epochs, agreement, and the quorum that was wrong twice.
 - [lifetimes.md](lifetimes.md): what holds state about a peer, what ends it, and the test of each crossing.
 - [restarts.md](restarts.md): being told of a restart, and sessions that lapse while idle.
+- [epochs.md](epochs.md): a new epoch on the same sockets, fork, and what the combined seeds found.
 - [crashes.md](crashes.md): proving a crash at once, and when a minority may go on.
 - [tail-loss.md](tail-loss.md): finding a lost last packet without pestering a busy peer.
 - [congestion.md](congestion.md): one budget at the receiver, cut only by loss that looks like a queue.

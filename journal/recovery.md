@@ -10,9 +10,10 @@ job go on: every survivor is told, all agree on who is gone, and they go on with
 | An epoch in every tag, as ULFM's context ids | Takes bits from the application, and does nothing for writes and atomics in flight, or for a send that nobody will match. |
 | Epochs in the messaging layer | Every mechanism would have to know how to drop part of its state. |
 | New endpoints on new ports | Clean, but 8,000 new addresses must be agreed on, and an old port can be given out again. |
-| **New endpoints on the same ports, under a key derived from the epoch** | Chosen. Aborting the old one ends every kind of operation by a path that exists already, a written-off rank is refused like a stranger, and a change of view is a few bytes. |
+| **New endpoints on the same ports, under a key derived from the epoch** | Chosen. Aborting the old one ends every kind of operation by a path that exists already, a written-off rank is shut out like a stranger, and a change of view is a few bytes. |
 
 The core gained two small things, `Endpoint::abort` and `EndpointOptions::epoch`. The price is that sessions open afresh after a recovery.
+At first the ports were closed and bound again; [epochs.md](epochs.md) says why they no longer are.
 
 ULFM leaves revoking to the application, and needs five or six calls to get back to full size. Here a failure always revokes, and `recover` is
 the one call. `finish` is the second, and cannot be done without: whether the job is over must be agreed like anything else.
