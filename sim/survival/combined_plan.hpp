@@ -30,6 +30,7 @@ class CombinedPlan {
   class Started final : public paths::Directory {
    public:
     void add(const Address& address) { addresses_.insert(address); }
+    std::size_t count() const override { return addresses_.size(); }
     bool contains(const Address& address) const override { return addresses_.contains(address); }
     void for_each(const std::function<void(const Address&)>& visit) const override {
       for (const Address& address : addresses_) visit(address);

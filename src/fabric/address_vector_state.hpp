@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <queue>
@@ -37,7 +38,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
     return entry != nullptr ? entry->value : kUnlistedPeer;
   }
 
-  std::size_t count() const override { return size(); }
+  std::size_t count() const override { return std::max(size(), relays_.size()); }
   bool contains(const Address& address) const override;
   void for_each(const std::function<void(const Address&)>& visit) const override;
 
