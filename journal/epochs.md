@@ -52,6 +52,9 @@ the socket was bound to next. The first version missed that for descriptors that
   talk to, so they knew no relay and no relay knew them. In netlab, a cut between two of six machines failed an all-reduce. Inserting every rank would
   have lengthened the gaps of their rate contract, so they got a list of relays without numbers, `AddressVector::set_relays`.
 - **One broken flow hid an exit.** In 40 of 4,000 seeds a minority waited for ever, because a witness had only one flow to the asker, and the asker only
-  one back. Both now vary their flows.
+  one back. Both now vary their flows. The same seeds failed again when path trials became bare envelopes of 61 bytes, since a witness answers nothing
+  smaller than its notice of 63. The notice's signature lost two of its 16 bytes.
 - **The checker asked too much after a power cut.** In 5 of those 40 no witness was left, and ICMP took a broken flow. That
   looks exactly like a partition, so the plan now mends its flows a minute after such a machine is back, and demands an answer then.
+- **Overload, in seed 1000008133.** Twenty ranks exchange up to a megabyte each in packets of 512 bytes, through tunnels that take 200 µs for one. The queues
+  overflow, live peers are given up, and every new epoch goes the same way.

@@ -8,7 +8,7 @@
 namespace sennit::wire {
 namespace {
 
-constexpr std::size_t kSignatureBytes = 16;
+constexpr std::size_t kSignatureBytes = 14;
 constexpr std::size_t kSignedEnd = ExitNotice::kBytes - kSignatureBytes;
 
 Digest signature_of(ConstBytes packet, const Secret& job_key) {
@@ -20,6 +20,8 @@ Digest signature_of(ConstBytes packet, const Secret& job_key) {
 bool is_answer(Kind kind) {
   return kind == Kind::exit_notice || kind == Kind::stateless_reset || kind == Kind::auth_reject;
 }
+
+static_assert(ExitNotice::kBytes <= Envelope::kBytes);
 
 }  // namespace
 

@@ -13,7 +13,7 @@
 namespace sennit::wire {
 
 struct ExitNotice {
-  static constexpr std::size_t kBytes = 63;
+  static constexpr std::size_t kBytes = 61;  ///< No more than a path trial, so that one may draw it.
   using Packet = std::array<std::byte, kBytes>;
 
   Address address;

@@ -29,7 +29,7 @@ TEST(Survival, NorWhereHubsDetoursAndAdaptersMeet) {
 }
 
 TEST(Survival, AMinorityHearsOfExitsThoughFlowsAreBroken) {
-  for (const std::uint64_t seed : {347, 407, 410, 446, 603, 643, 734, 980, 982, 1005}) {
+  for (const std::uint64_t seed : {24, 347, 407, 410, 446, 603, 643, 734, 980, 982, 1005}) {
     EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
   }
 }

@@ -7,7 +7,7 @@ local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13
 local PADDED_BYTES, SIGNATURE_BYTES, ENVELOPE_BYTES = 512, 16, 61
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
 local SESSION, HELLO, EXIT_NOTICE, EXIT_QUERY, ENVELOPE = 0, 1, 6, 7, 8
-local EXIT_BYTES = 63
+local EXIT_BYTES = 61
 
 local KINDS = { [0] = "session", "hello", "no-session", "refusal", [EXIT_NOTICE] = "exit notice",
   [EXIT_QUERY] = "exit query", [ENVELOPE] = "envelope" }
