@@ -26,6 +26,7 @@ MPI_UCX = {
 }
 MPI_OFI = {"OMPI_MCA_pml": "cm", "OMPI_MCA_mtl": "ofi", "OMPI_MCA_btl": "self,ofi", "OMPI_MCA_osc": "rdma"}
 PLUGIN = {"FI_PROVIDER_PATH": "{build}/lib"}
+MPI_SENNIT = {**MPI_OFI, **PLUGIN, "OMPI_MCA_opal_common_ofi_provider_include": "sennit"}
 RXM = {"FI_TCP_IFACE": "eth0", "FI_OFI_RXM_BUFFER_SIZE": "131072"}
 NET = {"FI_NET_IFACE": "eth0"}
 RXD = {"FI_UDP_IFACE": "eth0"}
@@ -34,7 +35,8 @@ RXD = {"FI_UDP_IFACE": "eth0"}
 RECIPES = {
     "sennit": (["sennit", "night"], {}),
     "sennit-plugin": (["night-libfabric", "--provider=sennit"], PLUGIN),
-    "sennit-mpi": (["night-mpi"], {**MPI_OFI, **PLUGIN, "OMPI_MCA_opal_common_ofi_provider_include": "sennit"}),
+    "sennit-mpi": (["night-mpi"], MPI_SENNIT),
+    "sennit-mpirun": (["night-mpi"], {**MPI_SENNIT, "FI_SENNIT_COMPLETION": "inject"}),  # as `sennit mpirun` sets it
     "mpi-tcp": (["night-mpi"], MPI_TCP),
     "mpi-ucx": (["night-mpi", "--flush-fetches"], MPI_UCX),
     "mpi-net": (["night-mpi"], {**MPI_OFI, **NET, "OMPI_MCA_opal_common_ofi_provider_include": "net"}),

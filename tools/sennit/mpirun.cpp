@@ -23,6 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kAnnouncement[] = "sennit: this rank's messages go through the plug-in";
+constexpr char kConfirmedSends[] = "--confirmed-sends";
 constexpr int kUnfinishedLineMs = 100;
 
 constexpr std::pair<const char*, const char*> kParameters[] = {
@@ -143,7 +144,12 @@ bool relay(const FileDescriptor& errors) {
   return filter.announced();
 }
 
-int run(const std::vector<std::string>& arguments) {
+int run(std::vector<std::string> arguments) {
+  // MPI promises no more of a standard send than that its buffer is free again, and Open MPI has its own confirmation
+  // for a synchronous one.
+  const bool confirmed = arguments.front() == kConfirmedSends;
+  if (confirmed) arguments.erase(arguments.begin());
+  setenv("FI_SENNIT_COMPLETION", confirmed ? "delivery" : "inject", confirmed ? 1 : 0);
   setenv("FI_PROVIDER_PATH", provider_path().c_str(), 1);
   setenv("FI_SENNIT_ANNOUNCE", kAnnouncement, 1);
   int ends[2];
@@ -157,13 +163,17 @@ int run(const std::vector<std::string>& arguments) {
   if (waitpid(child, &ending, 0) < 0) throw_system_error("wait for mpirun");
   const int status = WIFEXITED(ending) ? WEXITSTATUS(ending) : 128 + WTERMSIG(ending);
   if (announced) return status;
+  if (status != 0) {  // It may have refused to start, and has said why.
+    fmt::print(stderr, "sennit: mpirun ended with status {}, and no rank had opened the plug-in.\n", status);
+    return status;
+  }
   fmt::print(
       stderr,
       "sennit: THIS JOB DID NOT RUN ON SENNIT: no rank said, on standard error, that it had opened the plug-in.\n"
       "Check that the program is linked with Open MPI, that nothing overrules `--mca pml cm --mca mtl ofi`, and\n"
       "that every machine has libsennit-fi.so in {}. FI_LOG_LEVEL=info shows what libfabric found.\n",
       provider_path());
-  return status != 0 ? status : 1;
+  return 1;
 }
 
 const Command kMpirun("mpirun", "Start an Open MPI job on Sennit, and fail if it takes another transport",
@@ -171,7 +181,9 @@ const Command kMpirun("mpirun", "Start an Open MPI job on Sennit, and fail if it
                         app.footer(
                             "All arguments go to Open MPI's mpirun, after the flags that select Sennit:\n"
                             "  sennit mpirun -np 4 --host a.example.org:2,b.example.org:2 PROGRAM\n"
-                            "Every SENNIT_* and FI_* variable is passed on to the ranks.");
+                            "Every SENNIT_* and FI_* variable is passed on to the ranks.\n"
+                            "A standard send of up to 64 KiB completes once it is copied, as MPI allows. With\n"
+                            "--confirmed-sends as the first argument, it completes only once it is delivered.");
                         app.prefix_command();
                         app.set_help_flag();  // The program's own -h must reach it.
                         app.callback([&app] {

@@ -189,5 +189,25 @@ TEST_P(Programs, SennitMpirunFailsIfTheRanksTakeAnotherTransport) {
   EXPECT_THAT(result.output, HasSubstr("DID NOT RUN ON SENNIT"));
 }
 
+TEST_P(Programs, SennitMpirunBuffersStandardSendsUnlessToldNotToAndNeverSynchronousOnes) {
+  const auto run_with = [&](const char* flag) {
+    return run(fmt::format(R"(MPIRUN='sennit mpirun {}' launch --mca mpi_yield_when_idle 1 -np 2 \
+      /usr/bin/python3 -m mpi4py "$source/tests/plugin/programs/synchronous.py")",
+                           flag));
+  };
+  const ShellResult buffered = run_with(""), confirmed = run_with("--confirmed-sends");
+  EXPECT_THAT(buffered.output, HasSubstr("standard True, synchronous False"));
+  EXPECT_THAT(confirmed.output, HasSubstr("standard False, synchronous False"));
+  EXPECT_EQ(buffered.status, 0) << buffered;
+  EXPECT_EQ(confirmed.status, 0) << confirmed;
+}
+
+TEST(SennitMpirun, DoesNotBlameAnotherTransportIfMpirunRefusesToStart) {
+  const ShellResult result = shell(SENNIT_BUILD_DIR "/bin/sennit mpirun --no-such-flag -np 1 true");
+  EXPECT_NE(result.status, 0);
+  EXPECT_THAT(result.output, HasSubstr("no rank had opened the plug-in"));
+  EXPECT_THAT(result.output, Not(HasSubstr("DID NOT RUN")));
+}
+
 }  // namespace
 }  // namespace sennit::test
