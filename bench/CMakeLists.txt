@@ -51,6 +51,14 @@ if(openmpi_FOUND)
   target_link_libraries(pair-sweep PRIVATE PkgConfig::openmpi Sennit::sennit)
 endif()
 
+# For bench/instructions.
+if(openmpi_FOUND)
+  add_executable(pair-steps baselines/pair_steps.cpp)
+  target_compile_definitions(pair-steps PRIVATE OMPI_SKIP_MPICXX)
+  target_link_libraries(pair-steps PRIVATE PkgConfig::openmpi Sennit::sennit)
+  set_target_properties(pair-steps PROPERTIES ENABLE_EXPORTS ON)  # Its clock is for the plug-in too.
+endif()
+
 # For bench/collectives.
 if(openmpi_FOUND)
   add_executable(collectives-race baselines/collectives_race.cpp)
