@@ -7,8 +7,7 @@
 namespace sennit::wire {
 
 Cipher::Cipher(const Secret& job_key) : job_key_(job_key) {
-  const AesGcm::Implementation fastest = AesGcm::available().front();
-  for (CachedKey& cached : cache_) cached.gcm = AesGcm::make(fastest);
+  for (CachedKey& cached : cache_) cached.gcm = AesGcm::make();
 }
 
 AesGcm& Cipher::keyed(const KeyName& name) {

@@ -9,8 +9,11 @@ namespace {
 
 using Data = std::vector<std::byte>;
 
-class AesGcmImplementation : public testing::TestWithParam<AesGcm::Implementation> {
+class AesGcmImplementation : public testing::TestWithParam<std::string> {
  protected:
+  void SetUp() override {
+    if (!tested) GTEST_SKIP() << "ipsec-mb is not installed";
+  }
   void draw(Bytes bytes) {
     for (std::byte& byte : bytes) byte = std::byte(random.next());
   }
@@ -24,8 +27,8 @@ class AesGcmImplementation : public testing::TestWithParam<AesGcm::Implementatio
 
   Random random{1};
   std::array<std::byte, 24> header{};
-  const std::unique_ptr<AesGcm> tested = AesGcm::make(GetParam());
-  const std::unique_ptr<AesGcm> reference = AesGcm::make(AesGcm::Implementation::openssl);
+  const std::unique_ptr<AesGcm> tested = GetParam() == "openssl" ? AesGcm::make_openssl() : AesGcm::make_ipsec_mb();
+  const std::unique_ptr<AesGcm> reference = AesGcm::make_openssl();
 };
 
 TEST_P(AesGcmImplementation, AgreesWithOpenSslAtEverySizeAndWritesNothingBeyond) {
@@ -60,7 +63,7 @@ TEST_P(AesGcmImplementation, RefusesAnyFlippedBitInTheHeaderTextTagOrNonce) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Available, AesGcmImplementation, testing::ValuesIn(AesGcm::available()));
+INSTANTIATE_TEST_SUITE_P(Available, AesGcmImplementation, testing::Values("ipsec-mb", "openssl"));
 
 }  // namespace
 }  // namespace sennit::wire

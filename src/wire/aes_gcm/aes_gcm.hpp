@@ -1,14 +1,14 @@
 // AES-256-GCM (NIST SP 800-38D) under one key, for messages the size of a packet.
 //
-// On processors with vector AES instructions the work is done by kernel.hpp, which is several times as fast on a
-// packet as OpenSSL 3.0 (journal/encryption.md). Elsewhere OpenSSL does it. All give the same bytes.
+// The work is done by ipsec-mb where that is installed, because it is several times as fast on a packet as OpenSSL 3.0
+// (journal/encryption.md). Elsewhere OpenSSL does it. Both give the same bytes.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <memory>
-#include <vector>
 
+#include "base/byte_order.hpp"
 #include "sennit/buffers.hpp"
 
 namespace sennit::wire {
@@ -20,11 +20,11 @@ class AesGcm {
   /// Authenticated, but not encrypted.
   using Associated = std::span<const std::byte, 24>;
 
-  enum class Implementation : std::uint8_t { avx512, avx2, openssl };
-  /// Those that this processor can run, fastest first.
-  static std::vector<Implementation> available();
-  /// `set_key` must be called before it is used.
-  static std::unique_ptr<AesGcm> make(Implementation implementation);
+  /// The faster of the two below. `set_key` must be called before any of them is used.
+  static std::unique_ptr<AesGcm> make();
+  /// Null if the library is missing, or was when Sennit was built.
+  static std::unique_ptr<AesGcm> make_ipsec_mb();
+  static std::unique_ptr<AesGcm> make_openssl();
 
   virtual ~AesGcm() = default;
   virtual void set_key(const Key& key) = 0;
@@ -34,10 +34,12 @@ class AesGcm {
   /// Decrypts in place. Returns false, leaving garbage, unless the tag is right.
   virtual bool decrypt(std::uint64_t number, Associated associated, Bytes text, const Tag& tag) = 0;
 
- private:
-  static std::unique_ptr<AesGcm> make_avx512();
-  static std::unique_ptr<AesGcm> make_avx2();
-  static std::unique_ptr<AesGcm> make_openssl();
+ protected:
+  static std::array<std::byte, 12> nonce_of(std::uint64_t number) {
+    std::array<std::byte, 12> nonce{};
+    store(nonce.data(), number);
+    return nonce;
+  }
 };
 
 }  // namespace sennit::wire

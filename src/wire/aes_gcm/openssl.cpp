@@ -3,7 +3,6 @@
 
 #include <cstring>
 
-#include "base/byte_order.hpp"
 #include "sennit/status.hpp"
 #include "wire/aes_gcm/aes_gcm.hpp"
 
@@ -44,8 +43,7 @@ class OpenSslGcm final : public AesGcm {
 
  private:
   void transform(bool encrypting, std::uint64_t number, Associated associated, Bytes text) {
-    std::array<std::byte, 12> nonce{};
-    store(nonce.data(), number);
+    const std::array nonce = nonce_of(number);
     EVP_CIPHER_CTX* context = context_.get();
     int written = 0;
     require(EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, raw(nonce.data()), encrypting ? 1 : 0) == 1 &&

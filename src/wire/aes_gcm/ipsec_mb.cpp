@@ -1,0 +1,85 @@
+// AES-GCM by Intel's ipsec-mb. The library is large, so it is loaded only by a process that encrypts.
+#include "wire/aes_gcm/aes_gcm.hpp"
+
+#if defined(__x86_64__) && __has_include(<intel-ipsec-mb.h>)
+
+#include <dlfcn.h>
+#include <fmt/core.h>
+#include <intel-ipsec-mb.h>
+#include <openssl/crypto.h>
+
+#include <cstring>
+
+namespace sennit::wire {
+namespace {
+
+std::uint8_t* raw(const std::byte* bytes) { return reinterpret_cast<std::uint8_t*>(const_cast<std::byte*>(bytes)); }
+
+/// The functions for this processor. They keep no state but in their arguments, so all threads may share them.
+struct Functions {
+  aes_gcm_pre_t expand_key = nullptr;
+  aes_gcm_enc_dec_t encrypt = nullptr, decrypt = nullptr;
+};
+
+Functions load_functions() {
+  // Without these instructions the library would emulate them, slowly.
+  if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul")) return {};
+  void* library = dlopen(fmt::format("libIPSec_MB.so.{}", IMB_VERSION_NUM >> 16).c_str(), RTLD_NOW | RTLD_LOCAL);
+  if (library == nullptr) return {};
+#define SENNIT_LOAD(name) reinterpret_cast<decltype(&(name))>(dlsym(library, #name))
+  // Its structures change between minor versions, which share a file name.
+  if (SENNIT_LOAD(imb_get_version)() >> 8 != IMB_VERSION_NUM >> 8) return {};
+  const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(SENNIT_LOAD(alloc_mb_mgr)(0),
+                                                                 SENNIT_LOAD(free_mb_mgr));
+  if (!manager) return {};
+  SENNIT_LOAD(init_mb_mgr_auto)(manager.get(), nullptr);
+#undef SENNIT_LOAD
+  if (manager->imb_errno != 0) return {};
+  return {manager->gcm256_pre, manager->gcm256_enc, manager->gcm256_dec};
+}
+
+class IpsecMbGcm final : public AesGcm {
+ public:
+  explicit IpsecMbGcm(const Functions& functions) : functions_(functions) {}
+  IpsecMbGcm(const IpsecMbGcm&) = delete;
+  IpsecMbGcm& operator=(const IpsecMbGcm&) = delete;
+  ~IpsecMbGcm() override { OPENSSL_cleanse(&key_, sizeof key_); }
+
+  void set_key(const Key& key) override { functions_.expand_key(key.data(), &key_); }
+
+  Tag encrypt(std::uint64_t number, Associated associated, ConstBytes plain, std::byte* to) override {
+    if (to != plain.data()) std::memcpy(to, plain.data(), plain.size());
+    return transform(functions_.encrypt, number, associated, {to, plain.size()});
+  }
+
+  bool decrypt(std::uint64_t number, Associated associated, Bytes text, const Tag& tag) override {
+    return CRYPTO_memcmp(transform(functions_.decrypt, number, associated, text).data(), tag.data(), sizeof tag) == 0;
+  }
+
+ private:
+  Tag transform(aes_gcm_enc_dec_t function, std::uint64_t number, Associated associated, Bytes text) const {
+    gcm_context_data context;
+    Tag tag{};
+    function(&key_, &context, raw(text.data()), raw(text.data()), text.size(), raw(nonce_of(number).data()),
+             raw(associated.data()), associated.size(), raw(tag.data()), sizeof tag);
+    return tag;
+  }
+
+  alignas(64) gcm_key_data key_{};
+  const Functions& functions_;
+};
+
+}  // namespace
+
+std::unique_ptr<AesGcm> AesGcm::make_ipsec_mb() {
+  static const Functions functions = load_functions();
+  return functions.encrypt != nullptr ? std::make_unique<IpsecMbGcm>(functions) : nullptr;
+}
+
+}  // namespace sennit::wire
+
+#else
+
+std::unique_ptr<sennit::wire::AesGcm> sennit::wire::AesGcm::make_ipsec_mb() { return nullptr; }
+
+#endif
