@@ -12,6 +12,8 @@ using namespace sennit;
 
 namespace {
 
+const pid_t kRank = getpid();
+
 void fork_workers() {
   const pid_t launcher = getppid();
   for (const int signal : {0, SIGKILL}) {
@@ -32,6 +34,10 @@ void fork_workers() {
 }
 
 }  // namespace
+
+// To the leak checker, what only the parent's threads point at has leaked in a worker.
+// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" [[gnu::visibility("default")]] int __lsan_is_turned_off() { return getpid() != kRank ? 1 : 0; }
 
 int main(int argc, char**) try {
   const bool crashes = argc > 1;
