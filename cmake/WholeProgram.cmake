@@ -10,6 +10,10 @@ endif()
 set(small_blocks vector_loop:512:noalign,libcall:-1:noalign)
 set(strategies -mmemset-strategy=${small_blocks} -mmemcpy-strategy=${small_blocks})
 
+# Folding identical functions merges templates that differ only in their pointers' types. A whole-program link by g++ 12
+# once crashed inside one such list, so it is left off.
+list(APPEND strategies -fno-ipa-icf)
+
 target_compile_options(sennit_objects PRIVATE -flto -ffat-lto-objects -fno-plt ${strategies})
 target_link_options(sennit_objects INTERFACE
   "$<IF:$<BOOL:$<TARGET_PROPERTY:SENNIT_WHOLE_PROGRAM>>,-flto=auto,-fno-lto>" ${strategies})
