@@ -54,6 +54,8 @@ the socket was bound to next. The first version missed that for descriptors that
 - **One broken flow hid an exit.** In 40 of 4,000 seeds a minority waited for ever, because a witness had only one flow to the asker, and the asker only
   one back. Both now vary their flows. The same seeds failed again when path trials became bare envelopes of 61 bytes, since a witness answers nothing
   smaller than its notice of 63. The notice's signature lost two of its 16 bytes.
+- **A storm of queries.** In 5 of 5,000 seeds an exit query went in its path's envelope. The witness echoed the envelope's id, which drew another query,
+  without end. Queries now go bare.
 - **The checker asked too much after a power cut.** In 5 of those 40 no witness was left, and ICMP took a broken flow. That
   looks exactly like a partition, so the plan now mends its flows a minute after such a machine is back, and demands an answer then.
 - **Overload, in seed 1000008133.** Twenty ranks exchange up to a megabyte each in packets of 512 bytes, through tunnels that take 200 µs for one. The queues

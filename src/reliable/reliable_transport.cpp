@@ -190,7 +190,7 @@ class ReliableTransport final : public Transport {
         if (arrival.ecn_marked) input->saw_ecn_mark();
         input->take(packet);
       } else if (wire::is_about_exit(packet)) {
-        exit_proofs_.take(packet, now);
+        exit_proofs_.take(packet);
       } else {
         handshake_.take(*from, packet, now);
       }

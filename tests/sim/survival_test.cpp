@@ -34,6 +34,13 @@ TEST(Survival, AMinorityHearsOfExitsThoughFlowsAreBroken) {
   }
 }
 
+TEST(Survival, QueriesAndNoticesDoNotFeedEachOther) {
+  for (const std::uint64_t seed : {1443, 1565, 4816}) {
+    const SeedSweepResult result = run_seed_sweep({.first_seed = kFirstCombinedSeed + seed, .run = run_survival});
+    EXPECT_TRUE(result.findings.empty()) << "seed " << kFirstCombinedSeed + seed;
+  }
+}
+
 /// The job has 80 machines that take 100 us for a packet.
 void expect_quick_recovery(RecoveryScenario options) {
   ScenarioOptions scenario;

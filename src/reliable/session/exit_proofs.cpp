@@ -2,7 +2,7 @@
 
 namespace sennit::reliable {
 
-void ExitProofs::take(ConstBytes packet, Time now) {
+void ExitProofs::take(ConstBytes packet) {
   if (wire::kind_of(packet) == wire::Kind::exit_query) return;
   const auto notice = wire::verify_exit_notice(packet, shared_.options.witness_key.value_or(shared_.options.job_key));
   if (!notice) {
@@ -10,10 +10,10 @@ void ExitProofs::take(ConstBytes packet, Time now) {
     return;
   }
   const auto peer = shared_.peers.find(notice->address);
-  if (const Session* session = peer ? shared_.sessions.all().find(*peer) : nullptr) take(*peer, *session, *notice, now);
+  if (const Session* session = peer ? shared_.sessions.all().find(*peer) : nullptr) take(*peer, *session, *notice);
 }
 
-void ExitProofs::take(PeerIndex peer, const Session& session, const wire::ExitNotice& notice, Time now) {
+void ExitProofs::take(PeerIndex peer, const Session& session, const wire::ExitNotice& notice) {
   const bool connecting = session.state == Session::State::connecting && has_started(peer, session);
   const bool names_session = session.peer_incarnation != 0 && notice.incarnation == session.peer_incarnation;
   const bool answers_attempt = connecting && notice.echo == challenge_for(peer, session);
@@ -23,15 +23,15 @@ void ExitProofs::take(PeerIndex peer, const Session& session, const wire::ExitNo
     const bool said_fin = session.active != nullptr && session.active->fins_left != 0;
     active_sessions_.abort(peer, said_fin ? Errc::closed : Errc::peer_exited);
   } else if (connecting) {
-    query(peer, session, now);
+    query(peer, session);
   }
 }
 
-// No session can find a path to a peer that is gone, so queries that must be repeated take the flows in turn.
-void ExitProofs::query(PeerIndex peer, const Session& session, Time now) {
-  paths::Departure departure = shared_.paths.depart(shared_.peers.address_of(peer), {}, now);
-  const std::size_t turn = queries_[peer]++ % shared_.packet_builder.limits().flows;
-  if (departure.envelope.empty()) departure.flow = static_cast<std::uint8_t>(turn);
+// No session can find a path to a peer that is gone, so queries that must be repeated take the flows in turn. None
+// goes in an envelope: the witness would echo the envelope's id, and that notice would draw another query, for ever.
+void ExitProofs::query(PeerIndex peer, const Session& session) {
+  const auto flow = static_cast<std::uint8_t>(queries_[peer]++ % shared_.packet_builder.limits().flows);
+  const paths::Departure departure{.to = shared_.peers.address_of(peer), .flow = flow};
   shared_.packet_builder.send_or_drop(
       departure, wire::make_exit_query(challenge_for(peer, session), shared_.provider.address().port));
 }

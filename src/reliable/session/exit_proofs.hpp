@@ -23,7 +23,7 @@ class ExitProofs {
       : shared_(shared), active_sessions_(active_sessions) {}
 
   /// Takes a packet that `is_about_exit`.
-  [[gnu::noinline]] void take(ConstBytes packet, Time now);
+  [[gnu::noinline]] void take(ConstBytes packet);
   /// The machine of `to`, or its firewall, has returned a packet of ours.
   [[gnu::noinline]] void take_bounce(const Address& to, ConstBytes quoted, Time now);
   /// From now on, no answer to an earlier challenge ends an attempt.
@@ -37,8 +37,8 @@ class ExitProofs {
     std::uint64_t incarnation = 0;  ///< The latest that we had met when it came. A later one makes it void.
   };
 
-  void take(PeerIndex peer, const Session& session, const wire::ExitNotice& notice, Time now);
-  void query(PeerIndex peer, const Session& session, Time now);
+  void take(PeerIndex peer, const Session& session, const wire::ExitNotice& notice);
+  void query(PeerIndex peer, const Session& session);
   /// Otherwise nobody at its address means that it has yet to start.
   bool has_started(PeerIndex peer, const Session& session) const;
   std::uint64_t challenge_for(PeerIndex peer, const Session& session) const;
