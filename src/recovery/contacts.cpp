@@ -10,7 +10,7 @@ constexpr Tag kReportTag = Contacts::kFirstTag, kNeverSentTag = Contacts::kFirst
 // Some failures are reported at once, so trying again must not become a spin.
 constexpr Duration kRetryGap = 100ms;
 // When a rack is lost, hundreds of accusations are made within a second. They are flooded in batches.
-constexpr Duration kFloodGap = 20ms;
+constexpr Duration kFloodGap = 50ms;
 
 }  // namespace
 
@@ -39,7 +39,7 @@ void Contacts::ReportReceive::completed(const Completion& completion) {
   if (report->news != owner->membership_.news()) return;
   // The end is told both ways, so that neither waits for an acknowledgement from a process that has exited.
   sender.knows_end = owner->membership_.finished();
-  if (!sender.knows_end) sender.told.news = report->news.digest();
+  if (!sender.knows_end) sender.news = owner->membership_.news_for(sender.member);
 }
 
 void Contacts::Contact::completed(const Completion& completion) {
@@ -53,12 +53,12 @@ void Contacts::Contact::completed(const Completion& completion) {
 }
 
 void Contacts::Contact::failed(Errc reason) {
-  told = {};
+  news = votes = 0;
   resting_until = owner.now_ + kRetryGap;
   // A session may be left over from an earlier owner of the port. Its end says nothing of this one.
   if (reason == Errc::try_again || (reason == Errc::peer_restarted && !met)) return;
   if (reason != Errc::session_reset) reply.reset();
-  if (reason != Errc::session_reset && owner.membership_.finished()) told.news = owner.membership_.news().digest();
+  if (reason != Errc::session_reset && owner.membership_.finished()) news = owner.membership_.news_for(member);
   owner.membership_.contact_failed(member, reason, owner.channel_.last_words_of(member.monitor));
 }
 
@@ -93,8 +93,8 @@ Time Contacts::run(Time now) {
 
 Time Contacts::serve(Contact& contact, const Membership::Link& link) {
   if (contact.watching && !link.watched) channel_.cancel(contact);
-  const bool lacks =
-      (link.news != 0 && link.news != contact.told.news) || (link.votes != 0 && link.votes != contact.told.votes);
+  const std::uint64_t news = membership_.news_for(contact.member);
+  const bool lacks = (link.gets_news && news != contact.news) || (link.votes != 0 && link.votes != contact.votes);
   const bool must_watch = link.watched && !contact.watching,
              must_send = (lacks || contact.reply) && contact.sending.empty();
   if (!must_watch && !must_send) return kNever;
@@ -110,8 +110,7 @@ Time Contacts::serve(Contact& contact, const Membership::Link& link) {
     contact.sending = encode(membership_.report_for(contact.member, contact.reply.value_or(false)));
     status = post(Transfer::Kind::send, kReportTag, contact.sending);
     if (!status.ok()) contact.sending = {};
-    if (status.ok())
-      std::tie(contact.told, contact.reply) = std::pair(Membership::Link{false, flooded_, link.votes}, std::nullopt);
+    if (status.ok()) std::tie(contact.news, contact.votes, contact.reply) = std::tuple(news, link.votes, std::nullopt);
   }
   if (status.ok()) return kNever;
   contact.failed(status.code());

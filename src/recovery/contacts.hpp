@@ -45,11 +45,11 @@ class Contacts {
 
     Contacts& owner;
     const Member member;
-    Membership::Link told;      ///< The digests of the report that it has, or that is under way.
-    std::optional<bool> reply;  ///< Set while it is owed one: whether that needs the whole view.
-    bool watching = false;      ///< The receive is posted.
-    bool met = false;           ///< A report has passed, one way or the other.
-    bool knows_end = false;     ///< It has told us that the job has finished.
+    std::uint64_t news = 0, votes = 0;  ///< The digests of the report that it has, or that is under way.
+    std::optional<bool> reply;          ///< Set while it is owed one: whether that needs the whole view.
+    bool watching = false;              ///< The receive is posted.
+    bool met = false;                   ///< A report has passed, one way or the other.
+    bool knows_end = false;             ///< It has told us that the job has finished.
     std::vector<std::byte> sending;
     Time resting_until{};  ///< After a failure.
   };

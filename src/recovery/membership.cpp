@@ -98,7 +98,7 @@ void Membership::take(const Report& report) {
 
 // A neighbour is told all news anyway, and its report has merely crossed ours.
 void Membership::tell(const Member& member) {
-  const bool is_neighbour = (parent() != nullptr && *parent() == member) || is_among(neighbours_.children, member) ||
+  const bool is_neighbour = is_parent(member) || is_among(neighbours_.children, member) ||
                             is_among(neighbours_.ahead, member) || is_among(neighbours_.behind, member);
   if (standing_ != Standing::member || !is_neighbour) replies_.try_emplace(member, false);
 }
@@ -311,35 +311,41 @@ std::uint64_t Membership::votes_for_parent() const {
 
 Membership::Links Membership::links() const {
   Links links;
-  const std::uint64_t news = news_.digest();
-  if (standing_ == Standing::candidate && sponsor_) links[*sponsor_] = {true, 0, digest_of(news, is_ready(wish_))};
+  if (standing_ == Standing::candidate && sponsor_)
+    links[*sponsor_] = {true, false, digest_of(news_.digest(), is_ready(wish_))};
   if (standing_ != Standing::member) return links;
 
   for (const Member* member : neighbours_.second_ahead) links[*member].watched = true;
-  for (const Member* member : neighbours_.behind) links[*member].news = news;
-  for (const Member* member : neighbours_.ahead) links[*member] = {true, news};
+  for (const Member* member : neighbours_.behind) links[*member].gets_news = true;
+  for (const Member* member : neighbours_.ahead) links[*member] = {true, true};
   // Every view begins with its first ballot open, which the children need not be told.
   const auto [promised, proposed] = std::pair(tally_.promised, tally_.proposed);
   const std::uint64_t ballots =
       digest_of(view_->number, promised.round, promised.leader, proposed.round, proposed.leader);
   for (const Member* child : neighbours_.children)
-    links[*child] = {true, news, promised.round + proposed.round > 1 ? ballots : 0};
-  if (neighbours_.parent != nullptr) links[*neighbours_.parent] = {true, news, votes_for_parent()};
+    links[*child] = {true, true, promised.round + proposed.round > 1 ? ballots : 0};
+  if (neighbours_.parent != nullptr) links[*neighbours_.parent] = {true, true, votes_for_parent()};
   for (const Member& candidate : sponsored_) links[candidate].watched = true;
   // At the end the second of a machine is told too, in case its head is lost just then.
-  for (auto& [member, link] : links) link = finished() ? Link{.news = news} : link;
+  for (auto& [member, link] : links) link = finished() ? Link{.gets_news = true} : link;
 
   // A leader without a quorum needs the last words of all that are absent, and asks for a batch at a time.
   if (neighbours_.parent != nullptr || !deciding() || is_quorum(*view_, present_)) return links;
   for (std::size_t asked = 0; const Member& member : view_->members) {
     if (!present_.contains(member.slot) && !minority_.knows(member) && asked++ < radix_ * radix_)
-      links[member] = {true, news};
+      links[member] = {true, true};
   }
   return links;
 }
 
+// Who is suspected elsewhere matters only to a machine's head. Its other members hear of that in the proposal.
+std::uint64_t Membership::news_for(const Member& contact) const {
+  const bool inwards = overlay_ && contact.shares_machine(self_) && !is_parent(contact);
+  return inwards ? news_.digest(overlay_->local()) : news_.digest();
+}
+
 Report Membership::report_for(const Member& receiver, bool with_view) const {
-  const bool to_parent = parent() != nullptr && *parent() == receiver;
+  const bool to_parent = is_parent(receiver);
   return {.sender = self_,
           .receiver = receiver,
           .is_member = standing_ == Standing::member,

@@ -31,10 +31,11 @@ class Membership {
     not_needed,   ///< This candidate's slot is closed, or the job has finished.
   };
 
-  /// What a contact is owed: it is watched, and sent a report whenever one of the digests changes and is not 0.
+  /// What a contact is owed.
   struct Link {
     bool watched = false;
-    std::uint64_t news = 0, votes = 0;
+    bool gets_news = false;   ///< It is sent a report whenever `news_for` it changes,
+    std::uint64_t votes = 0;  ///< and whenever this digest does, unless it is 0.
   };
   using Links = std::map<Member, Link>;
 
@@ -82,6 +83,8 @@ class Membership {
   /// These two are good from `run` until the next input.
   Links links() const;
   Report report_for(const Member& receiver, bool with_view) const;
+  /// The digest of as much of the news as this contact needs.
+  std::uint64_t news_for(const Member& contact) const;
   /// Those that should have one report now, whether they are linked or not, and whether it needs the whole view.
   std::map<Member, bool> take_replies() { return std::exchange(replies_, {}); }
   std::vector<Accusation> take_accusations() { return std::exchange(accusations_, {}); }
@@ -90,7 +93,9 @@ class Membership {
   bool participates() const { return standing_ == Standing::candidate || standing_ == Standing::member; }
   /// Whether a change is due, so that this member votes.
   bool deciding() const { return standing_ == Standing::member && !finished() && (revoked() || wish_ == Wish::finish); }
-  const Member* parent() const { return sponsor_ ? &*sponsor_ : neighbours_.parent; }
+  bool is_parent(const Member& member) const {
+    return neighbours_.parent != nullptr ? *neighbours_.parent == member : sponsor_ == member;
+  }
   std::vector<Member> ready_candidates() const;
   std::uint64_t votes_for_parent() const;
 

@@ -37,6 +37,7 @@ Overlay::Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radi
   }
   starts_.push_back(order_.size());
   position_ += starts_[machine_];
+  for (const std::uint32_t rank : machines[machine_]) local_.append(members[rank].slot);
 }
 
 const Member* Overlay::first_of(const SlotSet& slots, std::size_t begin, std::size_t end) const {

@@ -34,6 +34,8 @@ class Overlay {
   Neighbours neighbours(const SlotSet& present, const SlotSet& possible) const;
   /// The leader, if these are the members that are not suspected. There is at least one.
   const Member& first_of(const SlotSet& present) const { return *first_of(present, 0, order_.size()); }
+  /// The members of this machine.
+  const SlotSet& local() const { return local_; }
 
  private:
   const Member& at(std::size_t position) const { return view_->members[order_[position]]; }
@@ -42,6 +44,7 @@ class Overlay {
 
   std::shared_ptr<const View> view_;
   std::uint32_t radix_;
+  SlotSet local_;
   std::vector<std::uint32_t> order_;        ///< By position: the rank. Machines are in the order of their lowest ranks.
   std::vector<std::uint32_t> starts_;       ///< By machine: its first position. One more entry ends the last.
   std::size_t machine_ = 0, position_ = 0;  ///< This member's.

@@ -89,10 +89,11 @@ struct Stream {
 
 }  // namespace
 
-std::uint64_t News::digest() const {
+std::uint64_t News::digest(const SlotSet& scope) const {
   std::uint64_t digest = mix(mix(job + view_number) + (revoked ? 1 : 0) + (stranded ? 2 : 0));
   for (const auto& [counter, slots] : suspicions.by_counter) {
-    for (const Slot bound : slots.bounds) digest = mix(digest + (std::uint64_t{bound} << 32 | counter));
+    const SlotSet covered = slots & scope;
+    for (const Slot bound : covered.bounds) digest = mix(digest + (std::uint64_t{bound} << 32 | counter));
   }
   return digest | 1;
 }

@@ -10,8 +10,8 @@ namespace sennit::recovery {
 
 /// What every member should hear at once, and so is flooded.
 struct News {
-  /// Never 0.
-  std::uint64_t digest() const;
+  /// It covers the suspicions of `scope` only, and is never 0.
+  std::uint64_t digest(const SlotSet& scope = {{0, kNoSlot}}) const;
   bool operator==(const News&) const = default;
 
   std::uint64_t job = 0;  ///< 0 if there is no view yet.
