@@ -22,7 +22,7 @@ struct RecoveryOptions {
   /// After this time the job shrinks, and goes on without the ranks that nobody has replaced. Zero takes no
   /// replacements. If ranks differ, the longest counts.
   Duration wait_for_replacements = kForever;
-  Duration timeout = kForever;  ///< Then `recover` throws `Errc::timed_out`, and may be called again.
+  Duration timeout = kForever;  ///< Then `recover` throws `Errc::timed_out`, and must be called again.
   OnWait on_wait{};
 };
 

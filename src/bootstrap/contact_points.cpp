@@ -9,7 +9,7 @@ using recovery::Membership;
 
 // How often a replacement inquires, and the job calls for one.
 constexpr Duration kRoundGap = std::chrono::milliseconds(100);
-// A replacement that has the view is kept informed by members. It inquires only in case all that it knows are gone.
+// A replacement that has been referred to members inquires again only in case all of them are gone.
 constexpr Duration kInformedRoundGap = std::chrono::seconds(2);
 // Each replacement fetches the view from one of these, so they share that work when many come at once.
 constexpr std::size_t kMembersAnnounced = 32;
@@ -47,18 +47,18 @@ void ContactPoints::take(const TransferResult& transfer) {
     std::vector<recovery::Member> members;
     for (const Member& member : referral->members) members.push_back(to_member(member.rank, member.rank_address));
     membership_.introduce_to(std::move(members));
+    referred_ = true;
   }
 }
 
 Time ContactPoints::run(Time now) {
-  const bool round_due = now >= next_round_;
-  if (round_due) next_round_ = now + kRoundGap;
   if (membership_.standing() == Membership::Standing::candidate) {
-    if (!round_due || now < next_inquiry_) return next_round_;
-    if (membership_.view()) next_inquiry_ = now + kInformedRoundGap;
+    const Time due = last_inquiry_ + (referred_ ? kInformedRoundGap : kRoundGap);
+    if (now < due) return due;
+    last_inquiry_ = now;
     inquire(local_);
     if (inquires_at_root_) inquire(root_);
-    return next_round_;
+    return now + kRoundGap;
   }
   if (membership_.standing() != Membership::Standing::member) return kNever;
 
@@ -72,7 +72,9 @@ Time ContactPoints::run(Time now) {
     if (speaks_for_job && root_ != local_ && view.phase != recovery::Phase::finished) announce(root_);
   }
   if (!speaks_for_job || view.vacant.empty()) return kNever;
-  for (const recovery::Slot slot : round_due ? view.vacant : std::vector<recovery::Slot>{}) {
+  if (now < next_round_) return next_round_;
+  next_round_ = now + kRoundGap;
+  for (const recovery::Slot slot : view.vacant) {
     const Address machine{membership_.last_running_view()->find(slot)->monitor.ip, root_.port};
     if (!busy_.contains(machine)) announce(machine);
   }

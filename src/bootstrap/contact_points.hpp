@@ -26,7 +26,7 @@ class ContactPoints {
   /// Until this is called only our own machine is asked, since thousands of ranks may merely be starting the job.
   void inquire_at_root() {
     inquires_at_root_ = true;
-    next_round_ = next_inquiry_ = {};
+    last_inquiry_ = {};
   }
   void take(const TransferResult& transfer);
   /// Returns when to call it again.
@@ -50,8 +50,8 @@ class ContactPoints {
   std::multiset<Address> busy_;  ///< Those that a request is on its way to.
   std::optional<std::uint32_t> announced_view_;
   std::optional<Refusal> refusal_;
-  bool inquires_at_root_ = false;
-  Time next_round_{}, next_inquiry_{};
+  bool inquires_at_root_ = false, referred_ = false;
+  Time next_round_{}, last_inquiry_{};
 };
 
 }  // namespace sennit::bootstrap

@@ -76,6 +76,8 @@ std::optional<Answer> Registry::answer_late(const Request& request, const Member
     }
     return rejoined;
   }
+  // A replacement gets the view from some member, so that this one machine need not send every one of them a table.
+  if (!known && announced_) return already_running();
   // A repeat: its address table is on the way.
   if (known && request.kind != Request::Kind::give_up) return std::nullopt;
   if (request.kind == Request::Kind::rejoin) {

@@ -39,12 +39,13 @@ void Membership::found(View view) {
   next_repeat_ = kNever;
 }
 
-// Those of its own machine come first, and other candidates begin with others.
+// Each candidate has its own order. It begins with one of its own machine, but only one: they may all have failed.
 void Membership::introduce_to(std::vector<Member> members) {
   std::erase_if(members, [this](const Member& member) { return member.monitor == self_.monitor; });
-  std::ranges::sort(members, {}, [this](const Member& member) {
-    return std::pair(!member.shares_machine(self_), digest_of(member.slot, self_.slot));
-  });
+  std::ranges::sort(members, {}, [this](const Member& member) { return digest_of(member.slot, self_.slot); });
+  const auto local =
+      std::ranges::find_if(members, [this](const Member& member) { return member.shares_machine(self_); });
+  if (local != members.end()) std::iter_swap(members.begin(), local);
   if (standing_ == Standing::candidate) introducers_ = std::move(members);
 }
 

@@ -36,6 +36,16 @@ TEST_F(RegistryTest, SendsOneAddressTableWhenTheLastRankArrives) {
   EXPECT_THAT(registry.abandon(), IsEmpty());
 }
 
+TEST_F(RegistryTest, SendsNoTableToTheReplacementsOfASurvivingJob) {
+  start();
+  ask(announce, 0);
+  EXPECT_THAT(ask(arrive, 1), IsEmpty());
+  ++rank_addresses[1].control_port;
+  const auto replies = ask(arrive, 1);
+  ASSERT_EQ(replies.size(), 1U);
+  EXPECT_EQ(std::get<Refusal>(replies[0].answer).code, Refusal::kAlreadyRunning);
+}
+
 TEST_F(RegistryTest, NamesTheMissingToAllWhoWait) {
   for (const Rank rank : {0, 2, 6}) ask(arrive, rank);
   const auto replies = ask(give_up, 2);

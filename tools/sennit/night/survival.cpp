@@ -11,7 +11,8 @@ namespace {
 struct Progress {
   std::uint64_t step = 0, times = 0;
   Duration step_age{};
-  Duration took{};  ///< This recovery, from when the night last moved.
+  Duration took{};    ///< This recovery, from when the night last moved.
+  Duration undone{};  ///< The part of that before the failure was noticed.
   night::Recoveries recoveries;
 };
 
@@ -28,6 +29,7 @@ class Survival {
         job_.finish();
         return report;
       } catch (const PeerFailed&) {
+        noticed_ = now();
         library_.recover();
       }
     }
@@ -40,8 +42,9 @@ class Survival {
     const auto keeper = static_cast<int>(world.all_reduce(claim, ReduceOp::max) & UINT32_MAX);
 
     const Time asked = now(), began = checkpoint_.began.value_or(asked);
-    Progress progress{checkpoint_.step, checkpoint_.times.size(), asked - began, asked - std::max(resumed_, began),
-                      recoveries_};
+    const Time moved = std::max(resumed_, began);
+    Progress progress{checkpoint_.step, checkpoint_.times.size(),          asked - began,
+                      asked - moved,    std::max(noticed_, moved) - moved, recoveries_};
     progress.recoveries.count = job_.epoch();
     progress.recoveries.total += progress.took;
     progress.recoveries.longest = std::max(progress.recoveries.longest, progress.took);
@@ -51,8 +54,10 @@ class Survival {
     world.broadcast(std::as_writable_bytes(std::span(times)), keeper);
 
     if (job_.rank() == 0) {
-      fmt::print(stderr, "night: recovery {} took {:.2f} s; going on from step {}\n", job_.epoch(),
-                 to_seconds(progress.took), progress.step);
+      fmt::print(stderr,
+                 "night: recovery {} took {:.2f} s; going on from step {}, which began {:.2f} s before the failure was "
+                 "noticed\n",
+                 job_.epoch(), to_seconds(progress.took), progress.step, to_seconds(progress.undone));
     }
     checkpoint_.step = static_cast<std::uint32_t>(progress.step);
     checkpoint_.times = std::move(times);
@@ -66,7 +71,7 @@ class Survival {
   Job& job_ = library_.job();
   night::Checkpoint checkpoint_;
   night::Recoveries recoveries_;
-  Time resumed_{};
+  Time resumed_{}, noticed_{};
 };
 
 }  // namespace
