@@ -39,13 +39,14 @@ class Library : public Backend {
   void advance(std::vector<Finished>& finished);
 
  protected:
-  /// Frees all that was allocated, and forgets the computing that is due.
+  /// Takes back all that was allocated, and forgets the computing that is due.
   void start_afresh();
 
  private:
   Bytes allocate(std::size_t size_bytes);
 
   std::vector<Bytes> mappings_;
+  std::size_t mappings_in_use_ = 0;  ///< The first so many. The others are from before `start_afresh`.
   std::optional<std::pair<Duration, Token>> computing_;
 };
 

@@ -90,8 +90,8 @@ void Monitor::run() {
 
 void Monitor::keep_record() {
   for (const auto& [member, reason, whole_machine, first] : membership_.take_accusations()) {
-    const char* who = membership_.standing() == Membership::Standing::candidate ? "the replacement of rank" : "rank";
-    log_.write(first ? LogLevel::warn : LogLevel::info, "{} {} suspects rank {} at {}{}: {}", who, options_.slot,
+    if (membership_.standing() == Membership::Standing::candidate) continue;  // It only finds its predecessor gone.
+    log_.write(first ? LogLevel::warn : LogLevel::info, "rank {} suspects rank {} at {}{}: {}", options_.slot,
                member.slot, member.monitor.to_string(), whole_machine ? ", and its whole machine" : "", name(reason));
   }
   const auto& view = membership_.view();
