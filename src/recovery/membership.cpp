@@ -8,7 +8,7 @@ namespace {
 
 // A silent member is written off only when nobody has been accused or has refuted for this part of the peer timeout, so
 // that one who is alive has the time to refute. See journal/recovery.md.
-constexpr int kGracesInTimeout = 8;
+constexpr int kGracesInTimeout = 16;
 // A candidate without a parent asks one more member after so long.
 constexpr Duration kAttemptGap = std::chrono::milliseconds(100);
 
