@@ -23,6 +23,7 @@ ProcessOptions process_options(const ScenarioOptions& scenario) {
   options.socket.limits.receive_bytes = scenario.socket_bytes;
   options.shares_liveness = true;
   options.core_wait = scenario.core_wait;
+  options.send_time = scenario.send_time;
   if (scenario.naive) {
     settings.send_queue = settings.receive_queue = settings.unexpected_messages = 1 << 24;
     settings.eager_bytes = 1 << 30;

@@ -33,9 +33,8 @@ class Incast {
     for (std::uint32_t i = 0; i < options_.warm_up; ++i) pass_round_ring();
     cluster_.take_traffic();
     const std::uint64_t packets_before = cluster_.total(&Statistics::packets_sent, first_sender_);
-    const std::uint64_t received_before = cluster_[0].process().statistics().packets_received;
+    first_receiver_before_ = cluster_[0].process().statistics();
     exchange(options_.message_bytes, {});
-    first_receivers_packets_ = cluster_[0].process().statistics().packets_received - received_before;
     return report(cluster_.total(&Statistics::packets_sent, first_sender_) - packets_before);
   }
 
@@ -108,8 +107,12 @@ class Incast {
     figures.add("times_ideal", 1.0 * last / ideal);
     figures.add("goodput_percent", 100.0 * transfer_time(times_.size()) / last);
     figures.add("senders_packets", packets);
-    figures.add("packets_at_receiver_per_sender",
-                1.0 * first_receivers_packets_ * options_.receivers / options_.senders);
+    const auto per_sender = [&](std::uint64_t Statistics::* count) {
+      return 1.0 * (cluster_[0].process().statistics().*count - first_receiver_before_.*count) * options_.receivers /
+             options_.senders;
+    };
+    figures.add("packets_at_receiver_per_sender", per_sender(&Statistics::packets_received));
+    figures.add("packets_from_receiver_per_sender", per_sender(&Statistics::packets_sent));
     for (const auto& [name, counter] : {std::pair("hellos_repeated", &Statistics::hellos_repeated),
                                         {"probes", &Statistics::probes},
                                         {"keepalives", &Statistics::keepalives},
@@ -128,7 +131,7 @@ class Incast {
   Cluster cluster_;
   std::vector<std::byte> source_, sink_;  ///< Shared by all, or 8 GB would not be enough.
   std::vector<Duration> times_;           ///< Of the sends that succeeded, in order.
-  std::uint64_t first_receivers_packets_ = 0;
+  Statistics first_receiver_before_;
   bool finished_ = false;
 };
 

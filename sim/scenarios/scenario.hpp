@@ -17,6 +17,7 @@ struct ScenarioOptions {
   double loss = 0;  ///< The chance for each packet between hosts.
   std::size_t socket_bytes = 2 << 20;
   Duration core_wait{};  ///< See `ProcessOptions`.
+  Duration send_time{};  ///< Likewise.
   /// Fixed windows, lock-step timers and unbounded buffering: the policy that the scenario is meant to break.
   bool naive = false;
   Duration naive_timeout = std::chrono::milliseconds(200);  ///< As in stock TCP.

@@ -58,6 +58,7 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       program_(program),
       wake_delay_(options.wake_delay),
       core_wait_(options.core_wait),
+      send_time_(options.send_time),
       clock_(options.socket.clock),
       messenger_(options.library.settings, statistics_, regions_, *this, options.most_expanded_peers),
       socket_(open_socket(world, node, options)),
@@ -164,7 +165,8 @@ Duration Process::charge_turn(Time now, bool busy) {
   charged_bytes_ += bytes;
   if (packets > 0 || !busy) {
     spinning_since_ = kNever;
-    return kTurnCost + kPacketCost * static_cast<int>(packets) + Duration(bytes / kBytesPerNanosecond);
+    return kTurnCost + kPacketCost * static_cast<int>(packets) + Duration(bytes / kBytesPerNanosecond) +
+           std::chrono::duration_cast<Duration>(send_time_ * socket_->take_work());
   }
   spinning_since_ = std::min(spinning_since_, now);
   if (now - spinning_since_ > kLongestSpin)

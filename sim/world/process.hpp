@@ -33,6 +33,7 @@ struct ProcessOptions {
   Duration wake_delay = std::chrono::microseconds(2);  ///< From a packet's arrival to the turn that takes it.
   bool shares_liveness = false;  ///< With the other processes of its host, which must have the same clock.
   Duration core_wait{};          ///< If not 0, a process that a packet wakes first waits up to so long for its core.
+  Duration send_time{};          ///< What sending a burst adds to a turn. Reading one adds a quarter of that.
 };
 
 class Process final : private Event, private Socket::Owner, private messaging::Sink {
@@ -82,7 +83,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   Node node_;
   Program& program_;
   Duration wake_delay_;
-  Duration core_wait_;
+  Duration core_wait_, send_time_;
   Clock clock_;
   Statistics statistics_;
   PeerTable peers_;

@@ -30,6 +30,7 @@ std::size_t Socket::send(std::span<const Burst> bursts) {
     check_limits(bursts[accepted]);
     emit(bursts[accepted++]);
   }
+  work_ += static_cast<double>(accepted);
   return accepted;
 }
 
@@ -72,6 +73,7 @@ std::size_t Socket::receive(std::span<Arrival> arrivals) {
   recycle_taken();
   std::size_t count = 0;
   while (count < arrivals.size() && has_waiting()) arrivals[count++] = next_arrival();
+  work_ += static_cast<double>(count) / 4;
   return count;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <utility>
 #include <vector>
 
 #include "sennit/datagram_provider.hpp"
@@ -39,6 +40,8 @@ class Socket : public DatagramProvider, private Listener {
   std::size_t receive(std::span<Arrival> arrivals) override;
   int wait_descriptor() const override { return -1; }
   bool prepare_to_sleep() override;
+  /// The kernel's work since the last call, in sends of a burst.
+  double take_work() { return std::exchange(work_, 0); }
 
  protected:
   void check_limits(const Burst& burst) const;
@@ -66,6 +69,7 @@ class Socket : public DatagramProvider, private Listener {
   std::vector<std::vector<std::byte>> merged_;  ///< Lent too.
   std::size_t taken_ = 0;
   std::size_t waiting_bytes_ = 0;
+  double work_ = 0;
 };
 
 }  // namespace sennit::sim

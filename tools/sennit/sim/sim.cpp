@@ -11,6 +11,7 @@
 #include "scenarios/all_to_all.hpp"
 #include "scenarios/collectives.hpp"
 #include "scenarios/flood.hpp"
+#include "scenarios/gather.hpp"
 #include "scenarios/hub.hpp"
 #include "scenarios/incast.hpp"
 #include "scenarios/night.hpp"
@@ -118,6 +119,8 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
   add_duration<std::milli>(command, "--naive-timeout-ms", options.naive_timeout, "Its one timer; 200 by default");
   add_duration<std::milli>(command, "--core-wait-ms", options.core_wait,
                            "The longest that a woken process waits for its core");
+  add_duration<std::micro>(command, "--send-us", options.send_time,
+                           "What a process takes to send a burst, on a core that it shares with polling ranks");
   add_duration<std::milli>(command, "--path-setup-ms", options.topology.path_setup,
                            "Delay of first packets between two hosts");
   add_duration<std::micro>(command, "--tunnel-us", options.topology.tunnel_time,
@@ -216,6 +219,14 @@ void define_hub(CLI::App& command) {
   define_scenario(command, 8, [options](const auto& scenario) { return sim::run_hub(scenario, *options); });
 }
 
+void define_gather(CLI::App& command) {
+  const auto options = std::make_shared<sim::GatherOptions>();
+  add_count(command, "--ranks", options->ranks, "How many processes", 2);
+  add_count(command, "--steps", options->steps, "Each has another root");
+  add_size(command, "--size", options->message_bytes, "Of each rank's message");
+  define_scenario(command, 8, [options](const auto& scenario) { return sim::run_gather(scenario, *options); });
+}
+
 void define_flood(CLI::App& command) {
   const auto options = std::make_shared<sim::FloodOptions>();
   add_count(command, "--senders", options->senders, "How many");
@@ -255,6 +266,7 @@ const Command kSim("sim", "Run the shipped protocol code on a simulated cluster"
   define_collectives(*sim.add_subcommand("collectives", "Every collective, with every byte checked"));
   define_incast(*sim.add_subcommand("incast", "Many senders hit one machine in the same instant"));
   define_hub(*sim.add_subcommand("hub", "Thousands wait for one process, which is paused, cut off or killed"));
+  define_gather(*sim.add_subcommand("gather", "All ranks add to one counter, and send much to one root"));
   define_flood(*sim.add_subcommand("flood", "Messages come long before their receives"));
   define_recovery(*sim.add_subcommand("recovery", "What one recovery of a large job costs"));
   define_night(*sim.add_subcommand("night", "A slice of the imaging night"));
