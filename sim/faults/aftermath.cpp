@@ -41,6 +41,7 @@ class Aftermath {
       }
       settle();
     }
+    cancel_receives();  // The workload may have posted a multi-receive during the last wait.
     for (const auto& actor : actors_) {
       if (!actor) continue;
       demand([&] { return actor->process().messenger().settled() ? "" : actor->incarnation().name() + " is busy"; });

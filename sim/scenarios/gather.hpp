@@ -1,5 +1,5 @@
-// A job that is hard on single ranks, shaped like bench/plugin/gather.cpp. In each step every rank takes a ticket from a
-// counter on rank 0, and sends a large message to that step's root. The root posts a few receives at a time, in rank
+// A job that is hard on single ranks, shaped like bench/plugin/gather.cpp. In each step every rank takes a ticket from
+// a counter on rank 0, and sends a large message to that step's root. The root posts a few receives at a time, in rank
 // order, so nearly all senders wait for it while it holds their unexpected messages. A tree starts the next step.
 #pragma once
 

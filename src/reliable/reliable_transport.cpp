@@ -63,6 +63,7 @@ class ReliableTransport final : public Transport {
       if (!far_behind && (count == 1 || totals.bytes_received >= enough_bytes)) break;
       count = read_some(now);
     }
+    shared_.liveness.set_unread(count != 0 ? now - std::min(arrivals_[count - 1].at.value_or(now), now) : Duration{});
     return more_may_have_arrived_;
   }
 
@@ -74,7 +75,7 @@ class ReliableTransport final : public Transport {
     timers_.reap_aborted(now);
     take_up_deferred(now);
     if (!wanted_.empty()) take_up_wanted(now);
-    if (handshake_.has_unsent()) handshake_.send_unsent(now);
+    if (handshake_.has_unsent()) handshake_.send_unsent(kArrivalsInSlice, now);
     return tx_scheduler_.run(now, moment, arrivals_flowing) || !wanted_.empty() || can_send_hellos();
   }
 
@@ -150,7 +151,6 @@ class ReliableTransport final : public Transport {
     const Time arrived = std::min(arrival.at.value_or(now), now);
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
     shared_.statistics.bytes_received += arrival.bytes.size();
-    tx_scheduler_.saw_arrival_wait(now - arrived);
     std::optional<PacketInput> input;
     std::uint64_t input_id = 0;
     for (Bytes rest = arrival.bytes; !rest.empty();) {
@@ -159,6 +159,9 @@ class ReliableTransport final : public Transport {
       ++shared_.statistics.packets_received;
       const Address* from = &arrival.from;
       if (packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::envelope) [[unlikely]] {
+        // A path trial is answered at once. Answering those that are seconds old would keep us from ever catching up.
+        const bool is_trial = packet.size() == wire::Envelope::kBytes;
+        if (is_trial && now - arrived > shared_.liveness.contract().longest_interval()) continue;
         // The packets before it must not count as having come by the path that it may confirm.
         if (input && !shared_.paths.repeats_last_envelope(packet)) {
           input->finish();

@@ -34,7 +34,7 @@ void Liveness::watch(PeerIndex peer, Time now) {
   if (watching(peer)) return;
   now_ = now;
   proofs_[peer] = ticks(now);
-  checks_.schedule(jittered(now + contract_.least_keepalive_interval(), now), peer);
+  checks_.schedule(jittered(now + contract_.shortest_interval(), now), peer);
   ++watched_;
 }
 
@@ -52,19 +52,21 @@ bool Liveness::alive_at(PeerIndex peer, Time then) {
   return true;
 }
 
-void Liveness::vouch(PeerIndex peer, Time then) {
-  if (!watching(peer) || between(proofs_[peer], ticks(then)) <= Duration::zero()) return;
+void Liveness::vouch(PeerIndex peer, Time then, Time now) {
+  if (!watching(peer)) return;
+  then = std::min(then, contract_.vouching_ends(peer, time_of(proofs_[peer], now), now));
+  if (between(proofs_[peer], ticks(then)) <= Duration::zero()) return;
   std::uint32_t& vouched = vouched_[peer];
   if (vouched == 0 || between(vouched, ticks(then)) > Duration::zero()) vouched = ticks(then);
 }
 
 Time Liveness::best_proof(PeerIndex peer, Time own_proof, Time now) {
-  if (const Time shared = contract_.neighbours_proof(peer, now); shared > own_proof) vouch(peer, shared);
+  if (const Time shared = contract_.neighbours_proof(peer, now); shared > own_proof) vouch(peer, shared, now);
   std::uint32_t* vouched = vouched_.find(peer);
   if (vouched == nullptr || *vouched == 0) return own_proof;
   const Time then = time_of(*vouched, now);
   if (then <= own_proof) *vouched = 0;  // Before it wraps.
-  return std::max(own_proof, std::min(then, contract_.vouching_ends(peer, own_proof)));
+  return std::max(own_proof, then);
 }
 
 Duration Liveness::silence(PeerIndex peer, Time now) const {
@@ -72,6 +74,7 @@ Duration Liveness::silence(PeerIndex peer, Time now) const {
 }
 
 void Liveness::run(Time now, Subject& subject) {
+  contract_.mark_awake(now);
   if (now < checks_.next_deadline()) return;
   now_ = now;
   clock_.timers_ran(checks_.next_deadline(), now);
@@ -90,16 +93,13 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
     unwatch(peer);
     return subject.give_up(peer, now);
   }
-  const RateContract::Evidence evidence{own_proof, proof, clock_.awake_between(proof, now)};
-  Time due = contract_.keepalive_due(peer, evidence, watched_, now);
-  const bool probes = due <= now;
-  if (probes) {
-    contract_.sent_keepalive(peer, evidence, now);
-    due = contract_.keepalive_due(peer, evidence, watched_, now);
-  }
-  Time next = std::min(jittered(std::max(due, now + milliseconds(1)), now), now + deadline_ - evidence.silence);
-  if (contract_.mark_awake(peer, now)) next = std::min(next, now + contract_.least_keepalive_interval());
-  checks_.schedule(next, peer);
+  const RateContract::Evidence evidence{own_proof, proof, clock_.awake_between(proof, now) - unread_, unread_};
+  contract_.join_roll_call(peer, now);
+  Time due = contract_.keepalive_due(peer, evidence, now);
+  const bool probes = due <= now && contract_.admit_keepalive(peer, evidence, now);
+  if (due <= now) due = contract_.keepalive_due(peer, evidence, now);
+  checks_.schedule(std::min(jittered(std::max(due, now + milliseconds(1)), now), now + deadline_ - evidence.silence),
+                   peer);
   if (probes) subject.probe(peer, now);
 }
 

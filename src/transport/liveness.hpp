@@ -48,17 +48,21 @@ class Liveness {
   bool alive_at(PeerIndex peer, Time then);
   /// The peer has answered something that we sent `then`, however long ago. Neighbours on this machine may learn of it.
   void answered(PeerIndex peer, Time then, bool padded, Time now) {
-    if (alive_at(peer, then) || padded) contract_.proved_alive(peer, then, padded, now);
+    // One that brings no news is a copy, or was overtaken.
+    const bool is_news = alive_at(peer, then) || !watching(peer);
+    contract_.answered(peer, then, padded && is_news, now);
   }
   /// Another process, of the peer's machine or of ours, has shown that the peer was alive `then`.
-  void vouch(PeerIndex peer, Time then);
+  void vouch(PeerIndex peer, Time then, Time now);
   /// How long ago a watched peer last proved to this process that it is alive.
   Duration silence(PeerIndex peer, Time now) const;
+  /// What arrived in the last `span` has yet to be read. The answers may be among it, so that time does not count.
+  void set_unread(Duration span) { unread_ = span; }
   /// Probes and gives up as due. Call it after taking in what has arrived.
   void run(Time now, Subject& subject);
-  Time next_deadline() const { return checks_.next_deadline(); }
+  Time next_deadline() const { return std::min(checks_.next_deadline(), contract_.next_mark()); }
   /// Whether we have been awake for a whole deadline since `then`.
-  bool past_deadline(Time then, Time now) const { return clock_.awake_between(then, now) >= deadline_; }
+  bool past_deadline(Time then, Time now) const { return clock_.awake_between(then, now) - unread_ >= deadline_; }
 
  private:
   static constexpr std::uint32_t kUnwatched = 0;
@@ -74,6 +78,7 @@ class Liveness {
   AwakeClock clock_{deadline_ / 32};
   RateContract contract_;
   Random random_;
+  Duration unread_{};
   Time now_{};                      ///< When a watch last began or was checked.
   PerPeer<std::uint32_t> proofs_;   ///< Our own last proof, in wrapping milliseconds made odd; or `kUnwatched`.
   PerPeer<std::uint32_t> vouched_;  ///< Likewise the last by another process, or 0. Few endpoints ever have any.

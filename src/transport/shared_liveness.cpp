@@ -1,7 +1,7 @@
 #include "transport/shared_liveness.hpp"
 
 #include <algorithm>
-#include <bit>
+#include <array>
 #include <optional>
 
 #include "base/byte_order.hpp"
@@ -31,6 +31,9 @@ Duration between(std::uint64_t earlier, std::uint64_t later) {
 bool has_wrapped(Duration age) { return age < -std::chrono::minutes(1); }
 
 using Neighbour = SharedLiveness::Neighbour;
+using Turns = SharedLiveness::Turns;
+
+constexpr std::array kTimesOfTurns{&Turns::probed, &Turns::asked, &Turns::answered, &Turns::patient};
 
 // A mark is, from the top, a time that wraps after three days, the part of an incarnation, and a port.
 constexpr int kPortBits = 16, kTimeShift = kPortBits + 8 * Neighbour::kIncarnationBytes;
@@ -57,11 +60,11 @@ std::uint64_t SharedLiveness::key_of(const Address& peer, std::uint64_t topic) {
 }
 
 std::atomic_ref<std::uint64_t> SharedLiveness::word_of(std::uint64_t key) const {
-  return std::atomic_ref(words_[1 + kMostNeighbours + key % (words_.size() - 1 - kMostNeighbours)]);
+  return std::atomic_ref(words_[kMostNeighbours + key % (words_.size() - kMostNeighbours)]);
 }
 
 std::atomic_ref<std::uint64_t> SharedLiveness::mark_at(std::uint64_t place) const {
-  return std::atomic_ref(words_[1 + place % kMostNeighbours]);
+  return std::atomic_ref(words_[place % kMostNeighbours]);
 }
 
 void SharedLiveness::write(std::uint64_t key, Time time) {
@@ -75,7 +78,20 @@ Time SharedLiveness::read(std::uint64_t key, Time now) const {
   const std::uint64_t note = word_of(key).load(std::memory_order_relaxed);
   const std::uint64_t present = note_of(key, now);
   if (!same_topic(note, present) || has_wrapped(between(note, present))) return kUnknown;
-  return now - std::max(between(note, present), Duration::zero());
+  return now - between(note, present);
+}
+
+void SharedLiveness::note(const Address& peer, const Turns& turns) {
+  for (std::uint64_t topic = 0; topic < kTimesOfTurns.size(); ++topic) {
+    if (const Time time = turns.*kTimesOfTurns[topic]; time != kUnknown) write(key_of(peer, ~topic), time);
+  }
+}
+
+Turns SharedLiveness::turns(const Address& peer, Time now) const {
+  Turns turns;
+  for (std::uint64_t topic = 0; topic < kTimesOfTurns.size(); ++topic)
+    turns.*kTimesOfTurns[topic] = read(key_of(peer, ~topic), now);
+  return turns;
 }
 
 void SharedLiveness::note_awake(std::uint16_t port, std::uint64_t incarnation, Time now) {
@@ -94,16 +110,6 @@ std::vector<Neighbour> SharedLiveness::awake(std::uint64_t rotation, Time now) c
   }
   if (!found.empty()) std::ranges::rotate(found, found.begin() + static_cast<std::ptrdiff_t>(rotation % found.size()));
   return found;
-}
-
-float SharedLiveness::loss() const {
-  const auto word = static_cast<std::uint32_t>(std::atomic_ref(words_[0]).load(std::memory_order_relaxed));
-  const auto share = std::bit_cast<float>(word);
-  return share >= 0 && share <= 1 ? share : 0;
-}
-
-void SharedLiveness::set_loss(float share) {
-  std::atomic_ref(words_[0]).store(std::bit_cast<std::uint32_t>(share), std::memory_order_relaxed);
 }
 
 }  // namespace sennit

@@ -11,6 +11,7 @@
 // then answered. All who share the memory must therefore share a clock and a network interface.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <span>
@@ -28,6 +29,14 @@ class SharedLiveness {
   /// Stands for whichever incarnation is at the address.
   static constexpr std::uint64_t kAnyIncarnation = 0;
 
+  /// What those who take turns in asking one peer have done so far.
+  struct Turns {
+    Time probed = kUnknown;    ///< When the last of them sent a probe of any size.
+    Time asked = kUnknown;     ///< When the last sent a padded one, whose answer will be a proof for all.
+    Time answered = kUnknown;  ///< When the latest packet left that has been answered.
+    Time patient = kUnknown;   ///< Until when the lateness of an answer suggests that the next is on its way.
+  };
+
   /// A process of this machine that was lately awake.
   struct Neighbour {
     using Age = std::chrono::duration<std::int64_t, std::ratio<16, 1000>>;
@@ -43,28 +52,21 @@ class SharedLiveness {
   /// The words, a few thousand or more, must be zero at first, and outlive this.
   explicit SharedLiveness(std::span<std::uint64_t> words) : words_(words) {}
 
-  void note_probe(const Address& peer, Time now) { write(key_of(peer, kProbe), now); }
-  Time last_probe(const Address& peer, Time now) const { return read(key_of(peer, kProbe), now); }
-
-  void note_answer(const Address& peer, Time now) { write(key_of(peer, kAnswer), now); }
-  Time last_answer(const Address& peer, Time now) const { return read(key_of(peer, kAnswer), now); }
+  /// Raises each of the times that it is given.
+  void note(const Address& peer, const Turns& turns);
+  Turns turns(const Address& peer, Time now) const;
 
   void note_proof(const Address& peer, std::uint64_t incarnation, Time then) { write(key_of(peer, incarnation), then); }
   Time last_proof(const Address& peer, std::uint64_t incarnation, Time now) const {
-    return read(key_of(peer, incarnation), now);
+    return std::min(read(key_of(peer, incarnation), now), now);
   }
 
   void note_awake(std::uint16_t port, std::uint64_t incarnation, Time now);
   /// In an order that depends on `rotation`.
   std::vector<Neighbour> awake(std::uint64_t rotation, Time now) const;
 
-  /// The share of this machine's keepalives that go unanswered by chance.
-  float loss() const;
-  void set_loss(float share);
-
  private:
   static constexpr std::size_t kMostNeighbours = 512;
-  static constexpr std::uint64_t kProbe = ~kAnyIncarnation, kAnswer = kProbe - 1;
 
   static std::uint64_t key_of(const Address& peer, std::uint64_t topic);
   std::atomic_ref<std::uint64_t> word_of(std::uint64_t key) const;
@@ -73,7 +75,7 @@ class SharedLiveness {
 
   std::atomic_ref<std::uint64_t> mark_at(std::uint64_t place) const;
 
-  /// The loss; then a hash table of the marks of those that are awake; then a direct-mapped table of the other notes.
+  /// A hash table of the marks of those that are awake; then a direct-mapped table of the other notes.
   std::span<std::uint64_t> words_;
 };
 

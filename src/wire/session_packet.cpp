@@ -1,7 +1,6 @@
 #include "wire/session_packet.hpp"
 
 #include <algorithm>
-#include <utility>
 
 #include "wire/cursor.hpp"
 
@@ -18,6 +17,7 @@ constexpr unsigned kHasEcho = 0x08;
 constexpr unsigned kMoreSackBlocks = 0x10;
 constexpr unsigned kPaddedProbe = 0x20;
 constexpr unsigned kPaddedAnswer = 0x40;
+constexpr unsigned kRetry = 0x80;
 
 constexpr std::uint64_t kAckDelayTooLong = kMostIn<3>;
 constexpr Duration kLongestProbeGap = std::chrono::minutes(1);
@@ -45,6 +45,7 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   ack.ack_request = AckRequest(flags & kAckRequestMask);
   ack.padded_probe = (flags & kPaddedProbe) != 0;
   ack.padded_answer = (flags & kPaddedAnswer) != 0;
+  ack.retry = (flags & kRetry) != 0;
   ack.more_sack_blocks = (flags & kMoreSackBlocks) != 0;
   ack.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
   ack.limit = ack.cumulative_ack + reader.get<3>();
@@ -59,7 +60,13 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   if (!parse_sack_blocks(reader, range_count, ack.cumulative_ack, storage)) return false;
   ack.sack_blocks = storage;
   out.data = out.data.subspan(ack.size_bytes());
-  if (ack.padded_probe || ack.padded_answer) ack.padding = std::exchange(out.data, {});
+  if (!ack.padded_probe && !ack.padded_answer) return true;
+  if (out.data.size() < AckFrame::kPaddingSizeBytes) return false;
+  const std::size_t padding = reader.get<AckFrame::kPaddingSizeBytes>();
+  out.data = out.data.subspan(AckFrame::kPaddingSizeBytes);
+  if (out.data.size() < padding) return false;
+  ack.padding = out.data.first(padding);
+  out.data = out.data.subspan(padding);
   return true;
 }
 
@@ -77,7 +84,8 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
   Writer writer(to);
   writer
       .put<1>(unsigned(ack.ack_request) | (ack.echo ? kHasEcho : 0) | (ack.more_sack_blocks ? kMoreSackBlocks : 0) |
-              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0))
+              (ack.padded_probe ? kPaddedProbe : 0) | (ack.padded_answer ? kPaddedAnswer : 0) |
+              (ack.retry ? kRetry : 0))
       .put<1>(ack.sack_blocks.size())
       .put<kOffsetBytes>(ack.cumulative_ack)
       .put_clamped<3>(ack.limit > ack.cumulative_ack ? ack.limit - ack.cumulative_ack : 0)

@@ -51,11 +51,14 @@ inline constexpr Duration kShortAckDelay = std::chrono::microseconds(100);  // j
 struct AckFrame {
   static constexpr std::size_t kFixedBytes = 30;
   static constexpr std::size_t kBytesPerSackBlock = 6;
+  static constexpr std::size_t kPaddingSizeBytes = 2;
 
   AckRequest ack_request = AckRequest::nothing;
-  // With either of these, the rest of the packet is padding, up to the least size in which data can travel.
+  // With either of these, the frame ends in as much padding as brings the packet to the least size in which data can
+  // travel. The size of the padding comes before it.
   bool padded_probe = false;   ///< It asks for a padded answer.
   bool padded_answer = false;  ///< The writer has had a padded probe.
+  bool retry = false;          ///< Earlier padded probes have gone unanswered.
   ConstBytes padding;          ///< Only as read. It may hold a roll call of the writer's machine.
   Duration probe_gap{};        ///< The writer's rate contract. It travels in whole milliseconds, up to a minute.
 

@@ -3,6 +3,7 @@
 
 #include "scenarios/all_to_all.hpp"
 #include "scenarios/flood.hpp"
+#include "scenarios/gather.hpp"
 #include "scenarios/hub.hpp"
 #include "scenarios/incast.hpp"
 #include "scenarios/night.hpp"
@@ -98,6 +99,26 @@ TEST(Incast, TheRootOfEightThousandThatHaveJustStartedStaysAlive) {
 // That such a root should be as slow as the real one.
 TEST(Incast, TheRootOfEightThousandThatHaveJustStartedMayBeAsSlow) {
   EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(50), 0).all_right());
+}
+
+/// Hosts of one core, which 32 polling ranks share.
+ScenarioOptions crowded_cores() {
+  ScenarioOptions scenario;
+  scenario.imitate_real_machines();
+  scenario.topology.nodes_per_host = 32;
+  scenario.topology.tunnel_time = std::chrono::microseconds(10);
+  scenario.core_wait = std::chrono::milliseconds(200);
+  return scenario;
+}
+
+TEST(Gather, ARootThatNeedsSecondsToAnswerEverybodyIsNotGivenUp) {
+  ScenarioOptions scenario = crowded_cores();
+  scenario.send_time = std::chrono::microseconds(1000);
+  EXPECT_TRUE(run_gather(scenario, {.ranks = 2000, .message_bytes = 100}).all_right());
+}
+
+TEST(Incast, TheWindowGrowsToCoverTheSendersWaitsForTheirCores) {
+  EXPECT_LT(run_incast(crowded_cores(), {.senders = 2000, .message_bytes = 16 << 10})["last_ms"], 6000);
 }
 
 TEST(Incast, CollapsesUnderTheNaivePolicy) {

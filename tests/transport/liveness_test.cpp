@@ -92,6 +92,25 @@ TEST_F(Watch, APeerThatAnswersIsSeldomProbedAndNeverGivenUp) {
   EXPECT_LT(probes, 120);
 }
 
+TEST_F(Watch, APeerWhoseAnswersComeSecondsLateIsNeitherGivenUpNorProbedHarder) {
+  for (int second = 0; second < 60; ++second) {
+    run_for(1s);
+    liveness.answered(kPeer, now - 4s, true, now);
+    if (second == 5) probes = 0;
+  }
+  EXPECT_FALSE(given_up);
+  EXPECT_LT(probes, 110);
+}
+
+TEST_F(Watch, TimeWhoseArrivalsAreUnreadDoesNotCountAgainstAPeer) {
+  liveness.set_unread(3s);
+  run_for(11s);
+  EXPECT_FALSE(given_up);
+  liveness.set_unread({});
+  run_for(1s);
+  EXPECT_TRUE(given_up);
+}
+
 TEST_F(Watch, AnOldProofTakesNothingFromANewerOne) {
   liveness.alive_at(kPeer, start + 2s);
   liveness.alive_at(kPeer, start + 1s);

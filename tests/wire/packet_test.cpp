@@ -53,6 +53,21 @@ TEST(SessionPacket, RefusesTruncationAndRangesOutOfOrder) {
   }
 }
 
+TEST(SessionPacket, PaddingComesBetweenTheAckFrameAndTheStreamBytes) {
+  std::vector<Range> storage;
+  SessionPacket parsed;
+  auto packet = packet_with({.padded_probe = true, .retry = true, .sent = kNearWrap + 200});
+  const std::size_t size_at = packet.size() - 3;
+  packet.resize(size_at + AckFrame::kPaddingSizeBytes + 10);
+  packet[size_at] = std::byte{7};
+  ASSERT_TRUE(parse(packet, {}, storage, parsed));
+  EXPECT_TRUE(parsed.ack.retry);
+  EXPECT_EQ(parsed.ack.padding.size(), 7U);
+  EXPECT_EQ(parsed.data.size(), 3U);
+  packet[size_at] = std::byte{11};
+  EXPECT_FALSE(parse(packet, {}, storage, parsed));
+}
+
 TEST(Hello, EveryBitIsSigned) {
   const Secret key = Secret::from_text("key");
   auto packet = sign({.nonce = 1, .echo = 2, .to = Address::ipv4(3, 4), .packet_bytes = 1472}, key);

@@ -107,7 +107,8 @@ local envelope_steps = compile("envelope.", ENVELOPE_LAYOUT)
 local control_steps, range_steps = compile("control.", CONTROL_LAYOUT), compile("range.", "distance:3 size:3")
 local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "first_meeting", "padded" })
 local session_flags = compile_flags("", { first = 0x10, "has_control", "retransmission" })
-local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "padded_probe", "padded_answer" })
+local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "padded_probe", "padded_answer",
+  "retry" })
 local record_flags = compile_flags("record.", { first = 0x10, "has_data", "untagged", "offer", "lean" })
 sennit.fields = fields
 
@@ -232,6 +233,10 @@ local function add_control(tree, packet, summary)
   add_flags(item, control_flags, first)
   local at, values = add_fields(item, control_steps, packet, HEADER_BYTES + 1)
   for _ = 1, values.ranges:tonumber() do at = at and add_fields(item, range_steps, packet, at) end
+  if at and has(first:uint(), 0x60) then -- Padding follows, after its size.
+    at = at + 2 <= packet:len() and at + 2 + packet(at, 2):le_uint()
+    if at and at > packet:len() then at = nil end
+  end
   summary[#summary + 1] = "received " .. tostring(values.received) .. " window " .. tostring(values.window)
   if ask ~= ASKS[0] then summary[#summary + 1] = ask end
   return ask and at
@@ -246,7 +251,6 @@ local function add_session(tree, packet, pinfo, summary, sealed)
   if sealed then return tree:add(fields.sealed, packet(at)) end
   if has(flags:uint(), 0x10) then at = add_control(tree, packet, summary) end
   if not at or at == packet:len() then return at end
-  if has(flags:uint(), 0x10) and has(packet(HEADER_BYTES, 1):uint(), 0x60) then return at end -- The rest is padding.
 
   local data, offset, name = packet(at), header.offset:tonumber(), tostring(pinfo.src) .. packet:raw(4, 8)
   summary[1] = summary[1] .. "+" .. data:len()

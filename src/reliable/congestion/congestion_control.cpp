@@ -8,6 +8,7 @@ namespace {
 // Packets that took this much longer than they could have met a queue. The packets of a burst also wait for each other.
 constexpr Duration kQueueDelay = std::chrono::microseconds(50);
 constexpr Duration kDelayPerPacket = std::chrono::microseconds(5);
+constexpr int kQueuesInLag = 4;
 
 }  // namespace
 
@@ -21,7 +22,10 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
 
   const bool met_queue = sample.queueing_delay.value_or(Duration::zero()) >
                          kQueueDelay + static_cast<int>(sample.packets) * kDelayPerPacket;
-  if (sample.new_bytes != 0) cwnd_.on_delivery(sample.new_bytes, met_queue, incast);
+  // Granted bytes count as in flight while their sender waits for its core, so the window must cover that wait too. A
+  // queue that is short beside it shows no bottleneck.
+  const bool at_bottleneck = met_queue && *sample.queueing_delay > sample.lag / kQueuesInLag;
+  if (sample.new_bytes != 0) cwnd_.on_delivery(sample.new_bytes, at_bottleneck, incast);
   const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
   const bool may_have_met_queue = met_queue || (incast && !sample.queueing_delay);
   suspects_overflow |= classifier_.observe(sample.leading, sample.missing, sample.longest_gap, may_have_met_queue);

@@ -28,6 +28,7 @@ struct CongestionSample {
   std::size_t longest_gap = 0;  ///< In packets.
   std::optional<Duration> queueing_delay;  ///< Not known until the sender's first RTT sample.
   Duration min_rtt = kForever;             ///< Over all of the endpoint's paths.
+  Duration lag{};                          ///< How long answers wait for processors, at either end.
   bool filled_gap = false;                 ///< A retransmission came, so an earlier gap was loss and not reordering.
   bool ecn_marked = false;
 };

@@ -45,11 +45,10 @@ void PacketInput::take(Bytes packet) {
   ++sample_.packets;
   last_timestamp_ = active_.in.saw_timestamp(parsed.header.timestamp, arrived_);
   if (!parsed.data.empty()) take_data(parsed, last_timestamp_);
-  if (parsed.header.has_ack) take_ack(parsed.ack, last_timestamp_);
+  if (parsed.header.has_ack) take_ack(parsed.ack, last_timestamp_, parsed.data.empty());
 }
 
 void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp) {
-  if (packet.data.size() >= ProviderLimits::least_packet_bytes) active_.full_size_arrived_at = arrived_;
   Reassembly& reassembly = active_.in.reassembly;
   const wire::Offset offset = packet.header.offset;
   const wire::Offset highest = reassembly.highest();
@@ -107,7 +106,7 @@ void PacketInput::note_gap(std::uint64_t bytes) {
   sample_.longest_gap = std::max(sample_.longest_gap, packets);
 }
 
-void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp) {
+void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp, bool alone) {
   reader_.finish();
   saw_ack_frame_ = true;
   const bool newest = active_.in.is_newest_ack(timestamp);
@@ -122,25 +121,16 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
   if (newest) shared_.liveness.contract().take_advertised(active_.peer, ack.probe_gap);
   if (active_.out.highest_echo() != echoed) note_path_works(proves_life);
   // An echo from the future proves nothing.
-  if (proves_life && ack.echo && wire::time_of(*ack.echo) <= now_ + kTimestampLead) {
+  if (ack.echo && wire::time_of(*ack.echo) <= now_ + kTimestampLead) {
     const Time asked = std::min(wire::time_of(*ack.echo), now_);
-    shared_.liveness.answered(active_.peer, asked, ack.padded_answer, now_);
-    if (ack.padded_answer) take_roll_call(shared_, active_.peer, ack.padding, asked);
+    if (proves_life) {
+      shared_.liveness.answered(active_.peer, asked, ack.padded_answer, now_);
+    } else {
+      shared_.liveness.contract().answered(active_.peer, asked, false, now_);
+    }
+    if (ack.padded_answer && alone) take_roll_call(shared_, active_.peer, ack.padding, asked, now_);
   }
-  if (!proves_life && newest && ack.echo) {
-    shared_.liveness.contract().heard(active_.peer, std::min(wire::time_of(*ack.echo), now_), now_);
-  }
-  if (!proves_life && active_.out.idle() && active_.in.stuck_for(now_) == Duration::zero()) {
-    // Data that has passed both ways is as good as padding.
-    shared_.liveness.alive_at(active_.peer, std::min(active_.full_size_sent_at, active_.full_size_arrived_at));
-  }
-  if (ack.padded_probe) {
-    active_.owes_padded_answer = true;
-    schedule_ack(AckUrgency::soon);
-    // If we need a proof too, our probe is piggybacked on the answer. That saves a packet, and gives one more try under
-    // heavy loss.
-    active_.owes_padded_probe |= !ack.padded_answer && long_silent(shared_, active_.peer, now_);
-  }
+  if (ack.padded_probe) take_padded_probe(ack);
   if (newest) {
     active_.in.take(ack);
     // The end of what it has sent is missing.
@@ -154,6 +144,17 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp)
   const bool prompt = ack.ack_request == wire::AckRequest::ack_shortly || ack.ack_request == wire::AckRequest::ack_soon;
   if (prompt && sample_.new_bytes != 0) active_.in.acks.peer_started_timer(arrived_);
   obey(ack.ack_request);
+}
+
+void PacketInput::take_padded_probe(const wire::AckFrame& ack) {
+  RateContract& contract = shared_.liveness.contract();
+  contract.join_roll_call(active_.peer, now_);
+  active_.padded_answers_owed = ack.retry ? contract.copies_of_answer(active_.peer, now_) : 1;
+  schedule_ack(AckUrgency::soon);
+  if (ack.retry) shared_.ready_list.mark_first(active_);
+  // If we need a proof too, our probe is piggybacked on the answer. That saves a packet, and gives one more try under
+  // heavy loss.
+  active_.owes_padded_probe |= !ack.padded_answer && long_silent(shared_, active_.peer, now_);
 }
 
 void PacketInput::note_path_works(bool proves_life) {
@@ -196,6 +197,7 @@ void PacketInput::judge_congestion() {
   if (rtt && incast) queueing_delay.presume_min_rtt(shared_.network.min_rtt);
   const Duration delay = queueing_delay.measure(last_timestamp_, arrived_, rtt);
   if (queueing_delay.has_rtt()) sample_.queueing_delay = delay;
+  sample_.lag = shared_.network.ack_latency.allowance();
   sample_.min_rtt = shared_.network.min_rtt;
   if (sample_.ecn_marked) shared_.statistics.packets_ecn_marked += sample_.packets;
   if (shared_.congestion.on_arrival(sample_, incast, active_.in.suspects_overflow, now_)) {

@@ -27,7 +27,9 @@ class PacketInput {
   /// Verifies the packet, and decrypts it if need be.
   bool unseal(Bytes& packet);
   void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
-  void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp);
+  /// `alone`: the packet holds no stream bytes.
+  void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp, bool alone);
+  void take_padded_probe(const wire::AckFrame& ack);
   void note_path_works(bool proves_life);
   void obey(wire::AckRequest ack_request);
   /// Tells congestion control about the run's delay, gaps and marks.

@@ -17,7 +17,7 @@ constexpr int kLevelOfStall = 3;
 // seems not to hear it, it gets smaller still.
 constexpr std::size_t kMostSackBlocks = 60;
 constexpr std::size_t kFewSackBlocks = 4;
-static_assert(wire::Envelope::kBytes + wire::Header::kBytes + AckFrame::kFixedBytes +
+static_assert(wire::Envelope::kBytes + wire::Header::kBytes + AckFrame::kFixedBytes + AckFrame::kPaddingSizeBytes +
                   kMostSackBlocks * AckFrame::kBytesPerSackBlock + wire::Cipher::kTrailerBytes <
               ProviderLimits::least_packet_bytes);
 
@@ -128,10 +128,7 @@ void ReceiveState::expect(bool afresh, Duration pto, Time now, NetworkEstimates&
 
 bool ReceiveState::run_timers(Time now, GrantScheduler& grants, NetworkEstimates& network) {
   acks.run_timer(now);
-  // An incast lasts until its slowest sender finishes. So under high random loss, the grant timer of a stalled sender
-  // backs off on only one expiry in four.
-  const bool steady = network.high_random_loss && credit.stalled && network.random.chance(0.75);
-  if (!grant_timer_.expire(now, !steady)) return false;
+  if (!grant_timer_.expire(now)) return false;
   ++network.statistics.grants_repeated;
   if (grant_timer_.level() >= kLevelOfStall && !credit.stalled) {
     credit.stalled = true;

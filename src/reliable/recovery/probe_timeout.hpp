@@ -27,16 +27,16 @@ class ProbeTimeout {
   void stop() { deadline_ = kNever; }
   void answered() { level_ = 0; }
 
-  /// If the deadline has passed, stops the timer and returns true. The next wait is longer if `backs_off`.
-  bool expire(Time now, bool backs_off = true) {
+  /// If the deadline has passed, stops the timer and returns true. The next wait is longer.
+  bool expire(Time now) {
     if (now < deadline_) return false;
     stop();
-    if (backs_off) level_ = std::min(level_ + 1, kHighestLevel);
+    level_ = std::min(level_ + 1, kHighestLevel);
     return true;
   }
   /// For a timer that is due, and may not probe yet.
   void postpone(Time now, Random& random) {
-    const Duration most = std::min((now - since_) / 4, 10 * kLongest);
+    const Duration most = std::min((now - since_) / 4, kLongest);
     deadline_ = now + random.between(most / 2, most);
   }
 

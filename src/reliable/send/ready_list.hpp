@@ -15,6 +15,12 @@ class ReadyList {
     quick_.push_back(active);
     ++small_;
   }
+  /// The same for a keepalive or the answer to a retry, which must not wait behind thousands of other sessions.
+  void mark_first(ActiveSession& active) {
+    drop_quick(active);
+    quick_.push_front(active);
+    ++small_;
+  }
   void hold(ActiveSession& active) {
     active.held = true;
     held_.push_back(active);

@@ -2,6 +2,7 @@
 
 #include "reliable/session/keepalive.hpp"
 #include "reliable/session/roll_call.hpp"
+#include "wire/cursor.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -29,21 +30,18 @@ bool Transmission::run(std::size_t most_packets) {
   // Only an acknowledgement frees records.
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.request_immediate_ack();
   choose_path(out_.must_probe());
+  const auto requests = [&] { return backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull(); };
+  // What is answered anyway may as well serve as a keepalive.
+  if (long_silent(shared_, active_.peer, now_) && (out_.sent() < out_.stream.end() || requests())) [[unlikely]] {
+    active_.owes_padded_probe = true;
+  }
   send_retransmissions();
   send_new_data();
-  const bool requests = backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull();
-  // A request for a grant is answered anyway, so it may as well serve as a keepalive.
-  if (requests && !sent_ack_ && long_silent(shared_, active_.peer, now_)) {
-    active_.owes_padded_probe = true;
-    shared_.liveness.contract().sent_probe(active_.peer, now_);
-  }
-  if (active_.owes_padded_probe || active_.owes_padded_answer) [[unlikely]] {
-    send_padded_ack();
-  }
   if (!sent_ack_ &&
-      (sent_new_data_ || requests || out_.must_probe() || active_.in.acks.urgency() >= AckUrgency::soon)) {
+      (sent_new_data_ || requests() || out_.must_probe() || pads() || active_.in.acks.urgency() >= AckUrgency::soon)) {
     send_lone_ack();
   }
+  while (active_.padded_answers_owed != 0 && !jammed_) send_lone_ack(Carries::copy);
 
   if (packets_ != 0) active_.last_packet_at = now_;
   if (sent_new_data_ || sent_retransmission_ || ack_request_ != wire::AckRequest::nothing) {
@@ -112,7 +110,7 @@ void Transmission::send_retransmissions() {
     wire::Range range = out_.loss_detector.first_loss();
     range.end = std::min(range.end, range.begin + payload_);
     // A small tail shares its packet with the ACK frame.
-    const bool alone = range.end == out_.stream.end() && range.size() + ack_bytes_ <= payload_;
+    const bool alone = !pads() && ack_fits_after(range);
     if (!send_packet(range, Carries::retransmission, alone)) return;
     ++shared_.statistics.retransmissions;
     shared_.trace(TraceEvent::retransmission, active_, range.size());
@@ -123,26 +121,27 @@ void Transmission::send_retransmissions() {
 void Transmission::send_new_data() {
   while (out_.sent() < out_.stream.end()) {
     const wire::Range range{out_.sent(), std::min(out_.stream.end(), out_.sent() + payload_)};
-    const bool ends_turn = range.end == out_.stream.end() && range.size() + ack_bytes_ <= payload_;
+    // A probe that is overdue travels alone, in case only packets of the least size get through.
+    const bool ends_turn = !(pads() && out_.must_probe()) && ack_fits_after(range);
     if (!send_packet(range, Carries::new_data, ends_turn)) return;
     sent_new_data_ = true;
   }
 }
 
-void Transmission::send_lone_ack() {
-  // Under a later timestamp than the data before it, so that its echo shows whether that was lost.
-  timestamp_ = 0;
-  send_packet({out_.sent(), out_.sent()}, Carries::new_data, true);
+bool Transmission::ack_fits_after(wire::Range range) const {
+  const std::size_t bytes = range.size() + ack_bytes_ + (pads() ? wire::AckFrame::kPaddingSizeBytes : 0);
+  return range.end == out_.stream.end() && bytes <= payload_;
 }
 
-void Transmission::send_padded_ack() {
+void Transmission::send_lone_ack(Carries carries) {
+  // Under a later timestamp than the data before it, so that its echo shows whether that was lost.
   timestamp_ = 0;
-  send_packet({out_.sent(), out_.sent()}, Carries::padding, true);
+  send_packet({out_.sent(), out_.sent()}, carries, true);
 }
 
 bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack) {
   PacketBuilder& packet_builder = shared_.packet_builder;
-  if (range.size() == 0 && packets_ != 0 && carries != Carries::padding) {
+  if (range.size() == 0 && packets_ != 0 && carries != Carries::copy) {
     packet_builder.begin_trailing_packet(departure_, active_.packet_bytes);
   } else if (jammed_ || !packet_builder.begin_packet(departure_, active_.packet_bytes)) {
     jammed_ = true;
@@ -151,7 +150,6 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
   ++packets_;
   // Not taken earlier, since turns that find no room come faster than the clock ticks, and would run ahead of it.
   if (timestamp_ == 0) timestamp_ = out_.next_timestamp(now_, departure_.lane);
-  if (range.size() >= ProviderLimits::least_packet_bytes) active_.full_size_sent_at = now_;
   if (carries == Carries::retransmission) {
     out_.sent_retransmission(range.size(), timestamp_);
   } else if (range.size() != 0) {
@@ -164,7 +162,7 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
                       .timestamp = timestamp_,
                       .has_ack = with_ack,
                       .retransmission = carries == Carries::retransmission});
-  if (with_ack) add_ack(range.begin, carries);
+  if (with_ack) add_ack(range, carries);
   shared_.cipher ? end_encrypted(range, with_ack) : end_checksummed(range);
   return true;
 }
@@ -190,26 +188,36 @@ void Transmission::end_encrypted(wire::Range range, bool with_ack) {
   packet_builder.mask_header();
 }
 
-void Transmission::add_ack(wire::Offset offset, Carries carries) {
-  const bool padded = carries == Carries::padding;
+void Transmission::add_ack(wire::Range range, Carries carries) {
+  RateContract& contract = shared_.liveness.contract();
   wire::AckFrame ack;
-  ack.probe_gap = shared_.liveness.contract().advertised_gap();
-  ack.padded_probe = padded && std::exchange(active_.owes_padded_probe, false);
-  ack.padded_answer = padded && std::exchange(active_.owes_padded_answer, false);
-  end_.has_data = packets_ > 1 || offset != out_.sent();
+  ack.probe_gap = contract.advertised_gap();
+  if (pads()) [[unlikely]] {
+    ack.padded_probe = active_.owes_padded_probe;
+    ack.padded_answer = active_.padded_answers_owed != 0;
+    ack.retry = ack.padded_probe && contract.retrying(active_.peer);
+    if (ack.padded_probe) contract.sent_probe(active_.peer, true, now_);
+    active_.padded_answers_owed -= ack.padded_answer ? 1 : 0;
+    active_.owes_padded_probe &= active_.padded_answers_owed != 0;
+  }
+  end_.has_data = packets_ > 1 || range.begin != out_.sent();
   end_.lone_packet = packets_ == 1 && carries == Carries::new_data;
   // In an incast the senders' timers are held back by the rate contract.
   end_.peer_times_it = active_.in.acks.peer_times_next_packet(now_) && !shared_.grants.incast();
   active_.in.describe(ack, shared_.grants, now_);
   out_.describe(ack, backlog_, can_go_on() ? std::nullopt : std::optional(end_), shared_.network);
   ack_request_ = ack.ack_request = std::max(ack_request_, ack.ack_request);
-  wire::write_ack(shared_.packet_builder.extend(ack_bytes_), ack, offset);
-  if (padded) {
-    const std::size_t padding =
-        shared_.payload_in(ProviderLimits::least_packet_bytes) - departure_.envelope.size() - ack_bytes_;
-    write_roll_call(shared_, active_.peer, {shared_.packet_builder.extend(padding), padding}, now_);
-  }
+  wire::write_ack(shared_.packet_builder.extend(ack_bytes_), ack, range.begin);
+  if (ack.padded_probe || ack.padded_answer) add_padding(range.size());
   sent_ack_ = true;
+}
+
+void Transmission::add_padding(std::size_t stream_bytes) {
+  constexpr std::size_t kSizeBytes = wire::AckFrame::kPaddingSizeBytes;
+  const std::size_t least = shared_.payload_in(ProviderLimits::least_packet_bytes);
+  const std::size_t size = least - std::min(least, departure_.envelope.size() + ack_bytes_ + kSizeBytes + stream_bytes);
+  wire::Writer(shared_.packet_builder.extend(kSizeBytes)).put<kSizeBytes>(size);
+  write_roll_call(shared_, active_.peer, {shared_.packet_builder.extend(size), size}, now_);
 }
 
 }  // namespace sennit::reliable

@@ -21,7 +21,7 @@ class Transmission {
   void send_last(wire::AckRequest last_request);
 
  private:
-  enum class Carries : std::uint8_t { new_data, retransmission, padding };
+  enum class Carries : std::uint8_t { new_data, retransmission, copy };
 
   /// Pulls records from the client until the stream holds `room` unsent bytes, or may take no more.
   void fill_stream(std::size_t room);
@@ -32,14 +32,18 @@ class Transmission {
   void send_retransmissions();
   /// Has a large burst built where the provider need not copy it.
   void send_new_data();
-  void send_lone_ack();
-  void send_padded_ack();
+  /// Whether the next ACK frame is a padded probe or answer.
+  bool pads() const { return active_.owes_padded_probe || active_.padded_answers_owed != 0; }
+  /// Whether these are the turn's last bytes, and leave room for the ACK frame in their packet.
+  bool ack_fits_after(wire::Range range) const;
+  void send_lone_ack(Carries carries = Carries::new_data);
   /// False if the packet builder is full.
   bool send_packet(wire::Range range, Carries carries, bool with_ack);
   // Each adds the stream bytes to the packet, and seals it.
   void end_checksummed(wire::Range range);
   void end_encrypted(wire::Range range, bool with_ack);
-  void add_ack(wire::Offset offset, Carries carries);
+  void add_ack(wire::Range range, Carries carries);
+  void add_padding(std::size_t stream_bytes);
 
   SharedState& shared_;
   ActiveSession& active_;

@@ -11,8 +11,8 @@ constexpr std::size_t kSliceBytes = 16 << 10;
 constexpr int kSessionsInSlice = 48;
 // A burst costs the kernel about as much as this many small sends.
 constexpr std::size_t kSendsInBurst = 3;
-constexpr Duration kLongestWaitBehind = std::chrono::milliseconds(1);
 constexpr Duration kDeviceRetry = std::chrono::microseconds(50);
+constexpr Duration kLongestDeviceRetry = std::chrono::milliseconds(1);
 
 std::size_t packets_in_turn(const ActiveSession& active) {
   // Smaller bursts keep the queues of several adapters level. See journal/adapters.md.
@@ -36,7 +36,6 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
   if (plan == Plan::hold_everything) return false;
   // Under heavy loss most packets draw a probe, and the acknowledgement is what the sender is waiting for.
   holding_acks_ = plan == Plan::hold_acks && !shared_.network.high_random_loss;
-  behind_ = arrivals_flowing && moment == Moment::waiting;
   const ActiveSession* held = ready_list.first_held();
   const bool keeps_holding =
       held && holding_acks_ && moment == Moment::posting && now - held->held_since < Coalescing::kLongestHold;
@@ -54,7 +53,7 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
   shared_.device_buffers.settle();
   // Many processes may be waiting for one device, so the longer it takes nothing, the more seldom it is asked.
   if (shared_.statistics.packets_sent != packets_sent) moved_at_ = now;
-  const Duration wait = std::clamp((now - moved_at_) / 4, kDeviceRetry, kLongestWaitBehind);
+  const Duration wait = std::clamp((now - moved_at_) / 4, kDeviceRetry, kLongestDeviceRetry);
   retry_at_ = jammed_ || shared_.device_buffers.waiting() ? now + wait : kNever;
   // Bulk is not finished before the caller leaves, since nothing would be read meanwhile.
   if (moment != Moment::waiting) return !jammed_ && plan == Plan::send_all && ready_list.has_quick();
@@ -121,15 +120,12 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now) {
 bool TxScheduler::acks_can_wait(ActiveSession& active, const Backlog& backlog, Time now) const {
   if ((backlog.bytes != 0 && !backlog.only_delivery_acks) || active.out.must_retransmit()) return false;
   active.held_since = std::min(active.held_since, now);
-  if (holding_acks_ && !active.is_urgent() && now - active.held_since < Coalescing::kLongestHold) return true;
-  // While packets queue for us, we are the bottleneck, and what an answer sets off would only join that queue.
-  return behind_ && now - active.turn_at < std::min(arrival_wait_, kLongestWaitBehind);
+  return holding_acks_ && !active.is_urgent() && now - active.held_since < Coalescing::kLongestHold;
 }
 
 [[gnu::flatten]] void TxScheduler::give_turn(ActiveSession& active, std::size_t most_packets, Time now) {
   if (!active.session->usable()) return;
   active.held_since = kNever;
-  active.turn_at = now;
   if (Transmission(shared_, active, now).run(most_packets)) shared_.ready_list.add_bulk(active);
   active_sessions_.arm(active, now);
 }

@@ -13,8 +13,6 @@ class TxScheduler {
 
   /// Returns whether more could be sent at once.
   bool run(Time now, Moment moment, bool arrivals_flowing);
-  /// The last packet had waited this long for us to read it.
-  void saw_arrival_wait(Duration wait) { arrival_wait_ = wait; }
   /// When `run` is next needed.
   Time next_deadline() const;
   /// The provider refuses packets for now.
@@ -33,11 +31,9 @@ class TxScheduler {
 
   SharedState& shared_;
   ActiveSessions& active_sessions_;
-  Duration arrival_wait_{};
   Time moved_at_{};            ///< When the provider last took a packet, or had none to refuse.
   Time retry_at_ = kNever;     ///< Set while the provider has no room, or holds memory that is wanted back.
   bool holding_acks_ = false;  ///< During this `run`.
-  bool behind_ = false;        ///< Likewise: more has probably arrived, and the caller will look at once.
   bool jammed_ = false;
 };
 

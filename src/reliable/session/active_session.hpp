@@ -26,11 +26,9 @@ struct ActiveSession {
   ReceiveState in;
 
   // See session/keepalive.hpp.
-  Time full_size_sent_at{},
-      full_size_arrived_at{};  ///< Of the last packets with data that were as large as padded ones.
   bool owes_padded_probe = false;
-  bool owes_padded_answer = false;
-  int failures_at_last_shrink = 0;  ///< Of `out.failed_retransmissions()`, those that larger packets account for.
+  std::uint8_t padded_answers_owed = 0;  ///< Copies of one answer.
+  int failures_at_last_shrink = 0;       ///< Of `out.failed_retransmissions()`, those that larger packets account for.
 
   /// Repeats the first hello, the confirmation or the FIN. It runs for as long as one is unanswered.
   ProbeTimeout handshake_timer;
@@ -38,7 +36,6 @@ struct ActiveSession {
   bool hello_padded = false;            ///< The peer's was, so our confirmation is.
   wire::Timestamp hello_timestamp = 0;  ///< The peer's, for our confirmation to echo.
 
-  Time turn_at{};            ///< When it last sent.
   Time held_since = kNever;  ///< When an acknowledgement that has yet to leave was first held back.
   Time last_packet_at{};     ///< Of the last packet either way.
   Time keep_until{};         ///< Set when packets shrink, so that it is not learned anew for every message.

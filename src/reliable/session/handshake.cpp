@@ -12,6 +12,8 @@ constexpr std::size_t kMostUnsent = 16384;  // Beyond that, a hello is lost like
 // A hello is answered by the peer's thread and not by its network, and that may be asleep.
 constexpr Duration kAnswerTime = std::chrono::microseconds(500);
 
+bool is_answer(const wire::Hello& hello) { return hello.echo != 0 && !hello.holds_open(); }
+
 }  // namespace
 
 void Handshake::begin_attempt(PeerIndex peer, Time now) {
@@ -97,7 +99,9 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       ++shared_.statistics.dropped_stale_hello;
       break;
     case Sessions::Verdict::answer:
-      send(peer, shared_.sessions.answer_to(peer, hello, now), hello.padded, now);
+      for (int copies = hello.padded ? shared_.liveness.contract().copies_of_answer(peer, now) : 1; copies != 0;
+           --copies)
+        send(peer, shared_.sessions.answer_to(peer, hello, now), hello.padded, now);
       break;
     case Sessions::Verdict::open:
       open(peer, hello, now);
@@ -108,7 +112,11 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
     case Sessions::Verdict::reconfirm:
       if (session.active != nullptr) session.active->echo_in_hellos(hello);
       // A second answer to our first hellos shows only that the peer is behind with its reading.
-      if (hello.echo == session.nonce && session.active != nullptr && session.active->shaking_hands()) break;
+      if (hello.echo == session.nonce && session.active != nullptr && session.active->shaking_hands()) {
+        if (hello.padded)
+          shared_.liveness.answered(peer, std::min(Sessions::challenged_at(hello, now), now), true, now);
+        break;
+      }
       send(peer, shared_.sessions.hello_to(peer, hello.timestamp, now), hello.padded, now);
       break;
   }
@@ -185,14 +193,24 @@ void Handshake::take_stateless_reset(const Address& from, std::uint64_t session_
 // (see keepalive.hpp).
 void Handshake::send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now, const paths::Turn& turn) {
   hello.padded = echoes_padded || long_silent(shared_, peer, now);
-  if (unsent_.size() < kMostUnsent) unsent_.emplace_back(hello, turn);
-  send_unsent(now);
+  if (unsent_.size() >= kMostUnsent) return;
+  if (hello.padded && hello.echo == 0) shared_.liveness.contract().sent_probe(peer, true, now);
+  // Answering thousands of first hellos as they are read would leave all that came after them unread for seconds. So
+  // answers wait for a turn of sending, and those that are proofs of liveness go first.
+  is_answer(hello) && !hello.padded ? unsent_.emplace_back(hello, turn) : unsent_.emplace_front(hello, turn);
+  if (!is_answer(hello)) send_unsent(1, now);
 }
 
-void Handshake::send_unsent(Time now) {
+void Handshake::send_unsent(std::size_t most, Time now) {
   PacketBuilder& packets = shared_.packet_builder;
-  while (!unsent_.empty() && !packets.full()) {
-    const auto& [hello, turn] = unsent_.front();
+  for (; most != 0 && !unsent_.empty() && !packets.full(); --most) {
+    auto& [hello, turn] = unsent_.front();
+    const Session& session = shared_.sessions[*shared_.peers.find(hello.to)];
+    if (is_answer(hello) && session.usable() && session.peer_nonce == hello.echo) {
+      unsent_.pop_front();  // The answer to a repeat has overtaken it.
+      continue;
+    }
+    hello.timestamp = wire::timestamp_of(now);
     const paths::Departure departure = shared_.paths.depart(hello.to, turn, now);
     if (!packets.send_or_drop(departure, wire::sign(hello, shared_.options.job_key, !departure.envelope.empty())))
       return;

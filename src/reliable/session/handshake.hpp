@@ -22,7 +22,7 @@ class Handshake {
   void send_hello(PeerIndex peer, Time now);
   /// Hellos for which the provider had no room wait in order, since nothing else would remember to answer them.
   bool has_unsent() const { return !unsent_.empty(); }
-  [[gnu::noinline]] void send_unsent(Time now);
+  [[gnu::noinline]] void send_unsent(std::size_t most, Time now);
   /// From now on, opens only the sessions that we are asking for.
   void turn_away_newcomers() { closing_ = true; }
 

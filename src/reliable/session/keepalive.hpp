@@ -3,8 +3,8 @@
 // A path can carry small packets and drop all that hold data, so a small answer alone does not show that a peer is
 // within reach. A session is *in doubt* once the peer has been silent, or either stream has been stuck, for a fraction
 // of a second. While it is in doubt, probes and hellos are padded to the least size in which data can travel, the peer
-// pads its answers to them, and only such an answer, or data of that size both ways, proves liveness. QUIC pads its
-// Initial and PATH_CHALLENGE packets for the same reason (RFC 9000, sections 8.2 and 14.1).
+// pads its answers to them, and only such an answer proves liveness. QUIC pads its Initial and PATH_CHALLENGE packets
+// for the same reason (RFC 9000, sections 8.2 and 14.1). New data carries probes and answers for free.
 //
 // Invariant: a session whose path cannot carry data both ways gains no proof later than a second into the trouble,
 // whatever else happens meanwhile. So one deadline covers death, partitions, black holes and any sequence of them.

@@ -28,8 +28,8 @@ void write_roll_call(SharedState& shared, PeerIndex peer, Bytes padding, Time no
   }
 }
 
-void take_roll_call(SharedState& shared, PeerIndex peer, ConstBytes padding, Time asked) {
-  shared.liveness.contract().machine_answered(peer, asked);
+void take_roll_call(SharedState& shared, PeerIndex peer, ConstBytes padding, Time asked, Time now) {
+  shared.liveness.contract().machine_answered(peer, asked, now);
   Address address = shared.peers.address_of(peer);
   for (; padding.size() >= kEntryBytes; padding = padding.subspan(kEntryBytes)) {
     wire::Reader reader(padding.data());
@@ -39,10 +39,11 @@ void take_roll_call(SharedState& shared, PeerIndex peer, ConstBytes padding, Tim
     const Neighbour::Age age(reader.get<1>());
     const auto listed = shared.peers.find(address);
     const Session* session = listed ? shared.sessions.all().find(*listed) : nullptr;
-    if (session == nullptr || !session->usable() || Neighbour::part_of(session->peer_incarnation) != incarnation) {
-      continue;
+    if (session == nullptr) continue;
+    const bool any_incarnation = session->state == Session::State::connecting;
+    if (any_incarnation || Neighbour::part_of(session->peer_incarnation) == incarnation) {
+      shared.liveness.vouch(*listed, asked - age, now);
     }
-    shared.liveness.vouch(*listed, asked - age);
   }
 }
 

@@ -1,8 +1,8 @@
 // How a process that thousands wait for learns that they are alive, without asking each of them.
 //
-// A process that waits for such a peer marks itself awake in its machine's shared memory twice a second. When one of
-// them answers a padded probe of that peer's, the padding lists the neighbours that are awake: port, part of the
-// incarnation, and the age of the mark. So one exchange with a machine covers all of its processes.
+// A process that waits for such a hub, or is asked by one, marks itself awake in its machine's shared memory twice a
+// second. When one of them answers a padded probe of that peer's, the padding lists the neighbours that are awake:
+// port, part of the incarnation, and the age of the mark. So one exchange with a machine covers all of its processes.
 //
 // Invariant: a listed process ran no earlier than its age before the probe left, and its machine carried that probe
 // both ways. A process that is paused or dead drops out of the list, and is then probed for itself.
@@ -15,6 +15,6 @@ namespace sennit::reliable {
 /// Fills the padding of an answer to `peer`. Zeros are an empty list.
 void write_roll_call(SharedState& shared, PeerIndex peer, Bytes padding, Time now);
 /// `peer` has answered the probe that left at `asked`, with this padding.
-void take_roll_call(SharedState& shared, PeerIndex peer, ConstBytes padding, Time asked);
+void take_roll_call(SharedState& shared, PeerIndex peer, ConstBytes padding, Time asked, Time now);
 
 }  // namespace sennit::reliable

@@ -11,7 +11,7 @@ constexpr int kSessionsInSlice = 64;
 }  // namespace
 
 void SessionTimers::run_timers(Time now) {
-  shared_.liveness.contract().set_conditions(shared_.network.ack_latency.allowance(), shared_.network.high_random_loss);
+  shared_.liveness.contract().set_conditions(shared_.network.ack_latency.allowance(), shared_.network.lossy());
   shared_.liveness.run(now, keepalive_);
   ActiveSession* active = nullptr;
   for (int i = 0; i < kSessionsInSlice && (active = active_sessions_.next_due(now)); ++i) on_timeout(*active, now);
@@ -37,6 +37,11 @@ void SessionTimers::on_timeout(ActiveSession& active, Time now) {
     } else {
       ++shared_.statistics.hellos_repeated;
       handshake_.repeat(active, now);
+      // The answer to a confirmation proves nothing, and this one has taken a keepalive's turn.
+      if (active.session->usable() && shared_.liveness.contract().retrying(active.peer)) {
+        active.owes_padded_probe = true;
+        shared_.ready_list.mark_first(active);
+      }
     }
   }
   if (active.session->usable()) {
@@ -65,7 +70,7 @@ void SessionTimers::run_stream_timers(ActiveSession& active, Time now) {
 void SessionTimers::obey_contract(ProbeTimeout& timer, PeerIndex peer, Time now) {
   if (now < timer.deadline()) return;
   RateContract& contract = shared_.liveness.contract();
-  if (contract.admit_probe(peer, timer.since(), shared_.network.lossy(), now)) return;
+  if (contract.admit_probe(peer, timer.since(), now)) return;
   timer.postpone(now, shared_.network.random);
 }
 

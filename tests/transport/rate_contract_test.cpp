@@ -1,0 +1,60 @@
+#include "transport/rate_contract.hpp"
+
+#include <gtest/gtest.h>
+
+namespace sennit {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kDeadline = 8500ms;
+
+/// Two processes of one machine in a job of 8,000, and two peers on another machine.
+struct Contract : testing::Test {
+  RateContract::Setting setting(std::uint32_t phantom_peers) {
+    return {.peers = &peers,
+            .job_size = 8000,
+            .phantom_peers = phantom_peers,
+            .incarnation_of = [](PeerIndex) { return 1; },
+            .open_shared = [this] { return &shared; }};
+  }
+
+  std::vector<std::uint64_t> words = std::vector<std::uint64_t>(4096);
+  SharedLiveness shared{words};
+  PeerTable peers;
+  const PeerIndex peer = peers.intern(Address::ipv4(0x0a000001, 7000));
+  const PeerIndex other = peers.intern(Address::ipv4(0x0a000001, 7001));
+  RateContract we{kDeadline, setting(0)}, neighbour{kDeadline, setting(0)};
+  const Time start{100h};
+  const RateContract::Evidence silent{start, start, 2s, {}};
+};
+
+TEST_F(Contract, OnlyAProbeWhoseAnswerWouldBeAProofTakesTheMachinesTurn) {
+  neighbour.sent_probe(peer, false, start + 2s);
+  EXPECT_LE(we.keepalive_due(peer, silent, start + 2s), start + 2s);
+  neighbour.sent_probe(peer, true, start + 2s);
+  EXPECT_GT(we.keepalive_due(peer, silent, start + 2s), start + 2s);
+}
+
+TEST_F(Contract, ASmallAnswerToANeighbourVouchesForNoAttemptAtASession) {
+  neighbour.answered(peer, start, false, start + 1ms);
+  EXPECT_EQ(shared.last_proof(peers.address_of(peer), SharedLiveness::kAnyIncarnation, start + 1s),
+            SharedLiveness::kUnknown);
+}
+
+TEST_F(Contract, APeerThatTheRollCallLeavesOutDoesNotTakeItsMachinesTurn) {
+  RateContract hub(kDeadline, setting(8000));
+  hub.machine_answered(peer, start, start + 1ms);
+  hub.admit_keepalive(other, {start - 3s, start - 3s, 5s, {}}, start + 2s);
+  EXPECT_LE(hub.keepalive_due(peer, silent, start + 2s), start + 2s);
+}
+
+TEST_F(Contract, APacketIsRepeatedAtOnceWhenALaterOneOfTheMachineHasBeenAnswered) {
+  ASSERT_TRUE(neighbour.admit_probe(peer, start, start + 1s));
+  EXPECT_FALSE(we.admit_probe(peer, start, start + 1100ms));
+  neighbour.answered(peer, start + 1s, true, start + 1100ms);
+  EXPECT_TRUE(we.admit_probe(peer, start, start + 1100ms));
+}
+
+}  // namespace
+}  // namespace sennit
