@@ -176,7 +176,9 @@ void PathSearch::guess(const Address& peer, Search& search, Time now) {
 }
 
 bool PathSearch::may_guess(Guess turn, std::uint64_t subject, Duration gap, const Search& search, Time now) {
-  const Duration machines_gap = now < at_risk_from(search) ? kGuessGap : kGuessGapAtRisk;
+  // In a small job there are too few to guess for it to matter.
+  const Duration usual = std::min(10 * kTrialGapPerProcess * shared_.job_size(), kGuessGap);
+  const Duration machines_gap = now < at_risk_from(search) ? usual : kGuessGapAtRisk;
   return shared_.notes.take_turn(turn, subject, gap, now) &&
          shared_.notes.take_turn(turn, kAllPeers, machines_gap, now, kGuessesAtOnce);
 }
@@ -189,6 +191,8 @@ bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
   if (!may_guess(Guess::direct_trial, AddressHash{}(peer), turn, search, now)) return false;
   const Path& base = present.relayed ? default_path : present;
   Path path = direct_trial(peer, base, ++search.direct_trials);
+  // It may have broken since, so some trials go without it.
+  if (search.flow_that_arrives && random_.chance(0.75)) path.reply_flow = *search.flow_that_arrives;
   // A firewall may pass no other path than the default one, and loss may hide that a candidate works.
   const bool has_candidate = search.candidate && !search.candidate->path.relayed;
   if ((present != default_path || has_candidate) && random_.chance(0.4)) {

@@ -24,6 +24,9 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, Time
       break;
     case Step::search:
     case Step::challenge:
+      if (Search* search = shared_.peers.search(peer); search != nullptr && !path.relayed) {
+        search->flow_that_arrives = envelope.flow;
+      }
       return shared_.send_step(peer, path, now, Step::response, envelope.timestamp);
     case Step::response:
       if (recent) take_response(envelope, path, sent, now);

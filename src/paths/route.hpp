@@ -41,6 +41,7 @@ struct Search {
   std::optional<Candidate> candidate;
   Time won_at{};                   ///< When the latest response was counted. One to an earlier challenge is not.
   std::uint16_t heeded_relay = 0;  ///< The `short_name` of the last relay that was tried on a neighbour's word.
+  std::optional<std::uint8_t> flow_that_arrives;  ///< The peer's, on which a challenge of its own has come.
   std::uint16_t direct_trials = 0;
   std::uint8_t wins = 0;  ///< Responses that have been counted since the search began or the path changed.
   bool trying = false;    ///< A trial has been sent.
