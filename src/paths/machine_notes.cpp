@@ -73,8 +73,7 @@ Duration MachineNotes::patience(Time now) {
   return faded > now ? (faded - now) / kFading : Duration::zero();
 }
 
-void MachineNotes::raise_patience(Duration patience, Time now) {
-  if (patience <= this->patience(now)) return;
+void MachineNotes::set_patience(Duration patience, Time now) {
   word(0).store((now + kFading * patience).time_since_epoch().count(), std::memory_order_relaxed);
 }
 

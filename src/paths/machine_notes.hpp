@@ -43,9 +43,14 @@ class MachineNotes {
 
   /// The silence that working paths have lately been seen to keep. It fades steadily to zero.
   Duration patience(Time now);
-  void raise_patience(Duration patience, Time now);
+  void set_patience(Duration patience, Time now);
+  /// When a process of this machine last proved a path broken.
+  void note_proof(Time now) { write(kProof, {.at = now}); }
+  std::optional<Answer> last_proof(Time now) { return read(kProof, now); }
 
  private:
+  static constexpr std::uint64_t kProof = ~std::uint64_t{0};
+
   std::atomic_ref<std::uint64_t> word(std::size_t index);
   std::atomic_ref<std::uint64_t> word_for(std::uint64_t key);
   void write(std::uint64_t key, const Answer& note);

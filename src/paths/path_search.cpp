@@ -29,12 +29,14 @@ constexpr int kWinsToMove = 4;
 
 }  // namespace
 
-Duration PathSearch::least_patience() const {
-  return std::max(kLeastPatience, kPatiencePerProcess * shared_.job_size());
+bool PathSearch::paths_are_breaking(Time now) const {
+  const auto proof = shared_.notes.last_proof(now);
+  return proof && now - proof->at < shared_.options.deadline;
 }
 
 Duration PathSearch::patience(Time now) const {
-  return std::min(std::max(shared_.notes.patience(now), least_patience()), shared_.options.deadline / 4);
+  const Duration for_job = paths_are_breaking(now) ? Duration::zero() : kPatiencePerProcess * shared_.job_size();
+  return std::min(std::max({shared_.notes.patience(now), kLeastPatience, for_job}), shared_.options.deadline / 4);
 }
 
 // Trials back off geometrically. Once the longest outage that must be survived is about to end, many are needed at
@@ -88,7 +90,9 @@ void PathSearch::heed_neighbours(const Address& peer, Search& search, Time now) 
 
 void PathSearch::end(const Address& peer, const Search& search, Time now) {
   const Duration mistake = std::min(2 * (now - search.since), kMostGrowthOfPatience * search.first_patience);
-  if (!search.moved) shared_.notes.raise_patience(std::min(mistake, shared_.options.deadline / 4), now);
+  if (!search.moved && mistake > shared_.notes.patience(now)) {
+    shared_.notes.set_patience(std::min(mistake, shared_.options.deadline / 4), now);
+  }
   shared_.peers.end_search(peer);
 }
 
@@ -117,6 +121,8 @@ bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Tim
   search->won_at = now + wire::kTick;
   if (++search->wins >= kWinsToMove) {
     for (const Guess turn : {Guess::direct_trial, Guess::detour_trial}) shared_.notes.rest(turn, kAllPeers);
+    shared_.notes.set_patience(shared_.notes.patience(now) / 2, now);
+    shared_.notes.note_proof(now);
     return true;
   }
   // A late response is a sign of overload, and the answer on the present path is then probably close behind it.
@@ -164,8 +170,8 @@ void PathSearch::try_present_path(const Address& peer, Search& search, Time now)
 }
 
 void PathSearch::guess(const Address& peer, Search& search, Time now) {
-  // One lost probe says nothing about a path, however long ago it left.
-  if (search.probed_at == search.since && now < at_risk_from(search)) return;
+  // One lost probe says little about a path, however long ago it left.
+  if (search.probed_at == search.since && now < at_risk_from(search) && !paths_are_breaking(now)) return;
   const Time direct_from = search.since + patience(now), detour_from = detours_from(peer, search, now);
   search.due = std::max(search.due, std::min(direct_from, detour_from));
   search.detours_turn = !search.detours_turn;
@@ -187,7 +193,8 @@ bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
   const Path present = shared_.path_to(peer), default_path{.next_hop = peer};
   if (present == default_path && shared_.options.flows == 1 && !shared_.has_several_pairs(peer)) return false;
   // Nobody stands between to count these, so the larger the job, the faster they back off.
-  const Duration turn = std::min((now - search.since) / 2, kTrialGapPerProcess * shared_.job_size());
+  const Duration turn = std::min((now - search.since) / (paths_are_breaking(now) ? kTrialsPerSilence : 2),
+                                 kTrialGapPerProcess * shared_.job_size());
   if (!may_guess(Guess::direct_trial, AddressHash{}(peer), turn, search, now)) return false;
   const Path& base = present.relayed ? default_path : present;
   Path path = direct_trial(peer, base, ++search.direct_trials);

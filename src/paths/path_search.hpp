@@ -34,7 +34,8 @@ class PathSearch {
   Time next_deadline() const { return shared_.peers.has_searches() ? next_deadline_ : kNever; }
 
  private:
-  Duration least_patience() const;
+  /// Whether this machine has lately proved one broken. The next silence is then likelier to be another.
+  bool paths_are_breaking(Time now) const;
   Duration patience(Time now) const;
   /// From then on the session may soon fail, and that costs more than any trial.
   Time at_risk_from(const Search& search) const { return search.since + shared_.options.deadline / 2; }
