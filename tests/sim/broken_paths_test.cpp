@@ -63,6 +63,26 @@ TEST(OverloadedNetwork, TakesNoDetourWhereNoPathIsBroken) {
   EXPECT_LT(figures["paths_changed"], 10);
 }
 
+TEST(OverloadedNetwork, IsSentHardlyAnyTrials) {
+  ScenarioOptions scenario{.topology = {.nodes_per_host = 16}};
+  scenario.imitate_real_machines();
+  scenario.topology.tunnel_time = 10us;
+  scenario.core_wait = 300ms;
+  const Figures figures = run_night(scenario, {.steps = 6, .step_bytes = 200'000}, 128);
+  ASSERT_TRUE(figures.all_right());
+  EXPECT_EQ(figures["paths_changed"], 0);
+  EXPECT_LT(figures["path_trials"], figures["packets_per_process_and_step"] * 128 * 6 / 1000);
+}
+
+// Alone, a session needs a guess and three races, and has first tried other flows in vain.
+TEST(CutBetweenMachines, IsFoundOnceAndNotByEachOfTheirSessions) {
+  const ScenarioOptions scenario{.topology = {.nodes_per_host = 16, .path_faults = {.cut_pairs = 0.25}}};
+  const Figures figures = run_night(scenario, {.steps = 6, .step_bytes = 50'000}, 128);
+  ASSERT_TRUE(figures.all_right());
+  EXPECT_GT(figures["detours_taken"], 100);
+  EXPECT_LT(figures["path_trials"], 1.5 * figures["detours_taken"]);
+}
+
 TEST(ColdStart, TheNightFinishesWherePathsTakeLongerThanTheDeadlineToOpenOrNeverDo) {
   const ScenarioOptions scenario{
       .topology = {.path_faults = {.cut_pairs = 0.28, .longest_opening = 10s, .idle_close = 30s}}};
