@@ -1,6 +1,7 @@
 #include "paths/path_search.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace sennit::paths {
 namespace {
@@ -152,8 +153,12 @@ void PathSearch::take_step(const Address& peer, Search& search, Time now) {
       candidate != nullptr && candidate->tries_left != 0 && now >= candidate->due) {
     --candidate->tries_left;
     candidate->due = now + 2 * candidate->round_trip;
-    if (candidate->round_trip != Duration::zero()) try_present_path(peer, search, now);
-    challenge(peer, search, candidate->path, Step::challenge, now);
+    const bool races = candidate->round_trip != Duration::zero();
+    if (races) try_present_path(peer, search, now);
+    // Most silences are false alarms, which the present path alone can end at half the cost.
+    if (!races || std::exchange(search.present_path_tried, true)) {
+      challenge(peer, search, candidate->path, Step::challenge, now);
+    }
   } else {
     guess(peer, search, now);
   }
@@ -183,7 +188,7 @@ void PathSearch::guess(const Address& peer, Search& search, Time now) {
 
 bool PathSearch::may_guess(Guess turn, std::uint64_t subject, Duration gap, const Search& search, Time now) {
   // In a small job there are too few to guess for it to matter.
-  const Duration usual = std::min(10 * kTrialGapPerProcess * shared_.job_size(), kGuessGap);
+  const Duration usual = std::min(2 * kTrialGapPerProcess * shared_.job_size(), kGuessGap);
   const Duration machines_gap = now < at_risk_from(search) ? usual : kGuessGapAtRisk;
   return shared_.notes.take_turn(turn, subject, gap, now) &&
          shared_.notes.take_turn(turn, kAllPeers, machines_gap, now, kGuessesAtOnce);
@@ -192,9 +197,9 @@ bool PathSearch::may_guess(Guess turn, std::uint64_t subject, Duration gap, cons
 bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
   const Path present = shared_.path_to(peer), default_path{.next_hop = peer};
   if (present == default_path && shared_.options.flows == 1 && !shared_.has_several_pairs(peer)) return false;
-  // Nobody stands between to count these, so the larger the job, the faster they back off.
-  const Duration turn = std::min((now - search.since) / (paths_are_breaking(now) ? kTrialsPerSilence : 2),
-                                 kTrialGapPerProcess * shared_.job_size());
+  // The peer may be a hub that the whole job waits for, and nobody stands between to count these.
+  Duration turn = kTrialGapPerProcess * shared_.job_size();
+  if (paths_are_breaking(now)) turn = std::min(turn, (now - search.since) / kTrialsPerSilence);
   if (!may_guess(Guess::direct_trial, AddressHash{}(peer), turn, search, now)) return false;
   const Path& base = present.relayed ? default_path : present;
   Path path = direct_trial(peer, base, ++search.direct_trials);
@@ -214,7 +219,9 @@ bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
   const auto machine = static_cast<std::uint64_t>(machine_of(peer));
   if (!may_guess(Guess::detour_trial, machine, gap(search, now) / 2, search, now)) return false;
   const auto relay = shared_.relay_pool->draw(peer, shared_.path_to(peer).next_hop, shared_.notes, random_, now);
-  if (relay) challenge(peer, search, {.next_hop = *relay, .relayed = true}, Step::search, now);
+  // Guesses that proofs keep paying for need not be counted by the relays too.
+  const Step step = paths_are_breaking(now) && now < at_risk_from(search) ? Step::challenge : Step::search;
+  if (relay) challenge(peer, search, {.next_hop = *relay, .relayed = true}, step, now);
   return relay.has_value();
 }
 

@@ -46,11 +46,12 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, Time
 
 void PathValidation::take_response(const wire::Envelope& envelope, const Path& path, Time sent, Time now) {
   const Address& peer = envelope.source;
-  const bool is_better = merit(peer, path) > merit(peer, shared_.path_to(peer));
+  const Path present = shared_.path_to(peer);
+  const bool is_better = merit(peer, path) > merit(peer, present);
   if (!search_.responded(peer, path, sent, now) && !is_better) return;
   if (Route* route = move(peer, path, sent, now)) {
     route->to_confirm = envelope.timestamp;
-    shared_.send_step(peer, path, now, Step::confirm, envelope.timestamp);
+    if (path != present) shared_.send_step(peer, path, now, Step::confirm, envelope.timestamp);
   }
 }
 

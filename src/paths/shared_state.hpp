@@ -25,9 +25,9 @@ struct Options {
   std::function<std::span<std::uint64_t>()> open_shared_notes{};  ///< See `MachineNotes`.
 };
 
-/// With this gap for each process of the job, or ten times as much for each relay, a silent machine is sent some
-/// hundreds of trials a second.
-inline constexpr Duration kTrialGapPerProcess = std::chrono::microseconds(250);
+/// Where each machine keeps this gap for each process of the job, or each relay ten times as much for each relay, a
+/// silent machine is sent about a hundred trials a second.
+inline constexpr Duration kTrialGapPerProcess = std::chrono::milliseconds(1);
 
 /// Timestamps are rounded down to a tick.
 inline bool not_before(Time sent, Time limit) { return sent + wire::kTick > limit; }
