@@ -54,7 +54,8 @@ void forge_hello(Data& packet, Input& input) {
   }
   hello->from.port += input.below(2);
   hello->packet_bytes += input.number();
-  hello->first_session = input.flag();
+  hello->nothing_taken = input.flag();
+  hello->introduction = input.flag();
   std::ranges::copy(wire::sign(*hello, Conversation::key()), packet.begin());
 }
 

@@ -32,6 +32,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [lives.md](lives.md): the handshake, incarnations, and when a deadline starts.
 - [recovery.md](recovery.md): a job that goes on after a failure: epochs, agreement, and the quorum that was wrong twice.
 - [lifetimes.md](lifetimes.md): what holds state about a peer, what ends it, and the test of each crossing.
+- [first-contact.md](first-contact.md): a request in the first packet, and what stops its replay.
 - [restarts.md](restarts.md): being told of a restart, and sessions that lapse while idle.
 - [epochs.md](epochs.md): a new epoch on the same sockets, fork, and what the combined seeds found.
 - [crashes.md](crashes.md): proving a crash at once, and when a minority may go on.
@@ -45,7 +46,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [paths.md](paths.md): probes that try other paths, a pool of relays, and not mistaking a slow peer for a broken path.
 - [adapters.md](adapters.md): striping bursts over several adapters.
 - [bulk.md](bulk.md): why splicing was removed, and what else bulk tried on a clean network.
-- [parity.md](parity.md): one parity packet for each burst, and when it pays.
+- [parity.md](parity.md): one parity packet for each burst, and why it was removed.
 - [checksum.md](checksum.md): the CRC's real cost, and copying while summing.
 
 ## Providers

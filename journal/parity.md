@@ -1,4 +1,6 @@
-# One parity packet for each burst
+# One parity packet for each burst: built, and removed
+
+The last commit that has it is 9735ddb. "Remove parity packets, which gained nothing between real processes" (1b5579e) took it out; the last section says why.
 
 **The problem.** At 1% loss the night took 1.2 to 1.3 times as long as without loss. A step of 8 ranks loses 46 packets, and each costs a
 prompt ACK, a retransmission and its ACK. The simulator suggested that a parity packet would bring this down to 1.1.
@@ -34,6 +36,16 @@ one run each. Time in ms, and the 99th-percentile step.
 | 200 µs | 237; 4.1 | 215; 5.1 |
 | 1 ms | 846; 13.5 | 734; 10.8 |
 
-**The choice.** The receiver asks for parity when the chance that a full burst loses exactly one packet, times the minimum RTT, exceeds parity's cost of 10 µs.
+**The first choice.** The receiver asked for parity when the chance that a full burst loses exactly one packet, times the minimum RTT, exceeds parity's cost of 10 µs.
 At 1% loss that is a round trip above 35 µs. The same rule turns it off when loss is rare, and when it is so heavy that bursts lose several packets. So netlab's `lossy`
 runs without it.
+
+**Removed.** It was to stay only if it gained 5% on a realistic workload between real processes. `bench/compare -s 4x1 -r 5 --steps 300`, in turns, on
+cores of their own; the build with parity also had link-time optimisation, which the other lacked:
+
+| the night, s | with parity | without | parity packets |
+|---|---|---|---|
+| `lossy` | 0.97 (0.93-1.01) | 0.93 (0.83-0.98) | 4 |
+| `lossy` with `netlab delay 200` | 3.06 (2.83-3.54) | 3.13 (2.88-3.33) | 21,344 |
+
+Even on the long lossy path that it was built for, it gained 2%, well within the noise, and its 99th-percentile step was no better (43 ms against 23).

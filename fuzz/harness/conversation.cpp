@@ -18,9 +18,9 @@ Conversation::Party::Party(unsigned side, const reliable::Options& options, bool
 }
 
 Conversation::Conversation(Input& input, bool encrypted, bool trusting)
-    : options_{.settings = cramped_settings(input.get()), .job_key = key(), .incarnation_secret = key()},
-      trusting_(trusting) {
+    : options_{.settings = cramped_settings(input.get()), .job_key = key()}, trusting_(trusting) {
   options_.settings.encrypt = encrypted;
+  informed_ = input.below(4);
   if (input.flag()) options_.first_offset = (std::uint64_t{1} << 48) - 1000;
   restart(0);
   restart(1);
@@ -32,7 +32,11 @@ const Secret& Conversation::key() {
 }
 
 void Conversation::restart(unsigned side) {
-  options_.incarnation_secret = Secret(options_.incarnation_secret.sign("next incarnation", {}));
+  options_.incarnation = incarnations_[side];
+  incarnations_[side] += 2;
+  const unsigned other = 1 - side;
+  const std::uint64_t named = (informed_ >> side & 1) == 0 ? 0 : incarnations_[other] - (parties_[other] ? 2 : 0);
+  options_.named_incarnation = [named](PeerIndex) { return named; };
   parties_[side].emplace(side, options_, trusting_);
 }
 

@@ -41,6 +41,8 @@ class Conversation {
  private:
   reliable::Options options_;
   bool trusting_;
+  unsigned informed_ = 0;  ///< A bit for each side that is told the other's incarnation as it starts.
+  std::array<std::uint64_t, 2> incarnations_{1, 2};  ///< The next of each side.
   Time now_{std::chrono::hours(1)};
   std::array<std::optional<Party>, 2> parties_;
 };

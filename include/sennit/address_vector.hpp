@@ -24,6 +24,10 @@ class SENNIT_API AddressVector {
 
   /// Gives the address the lowest free number. An address that is listed already keeps the number it has.
   Peer insert(const Address& address);
+  /// The same, and names the incarnation that is there, from `Endpoint::incarnation` of an endpoint that is enabled.
+  /// The first operation then needs no round trip to open a session. It is meant for that incarnation: if the peer has
+  /// restarted since, and `restarted` was not called, it fails with `peer_restarted`, as it would in an open session.
+  Peer insert(const Address& address, std::uint64_t incarnation);
   /// Points a number at another address. What is pending stays with the old one.
   /// Refused if the address is listed under another number.
   Status replace(Peer peer, const Address& address);

@@ -28,6 +28,10 @@ struct EndpointOptions {
   bool peers_have_started = false;
   /// Only endpoints of the same epoch talk to each other. To any other they are silent. See `successor`.
   std::uint32_t epoch = 0;
+  /// If not 0, the endpoint takes this incarnation and draws none, so that all of a process's can share one. It must be
+  /// random, and must never be given to two endpoints at one address: the second would accept replays of the first's
+  /// packets, and reuse its encryption nonces.
+  std::uint64_t incarnation = 0;
 };
 
 /// Where an endpoint reports. Completions for a null queue are dropped; counters still count them.
@@ -66,6 +70,8 @@ class SENNIT_API Endpoint {
   ~Endpoint();
 
   Address address() const;
+  /// A random number that tells this endpoint from all others that ever have its address. A `successor` keeps it.
+  std::uint64_t incarnation() const;
   /// Whether it has been enabled and not closed.
   bool is_open() const;
   /// Replaces the two counters of `Bindings` on an enabled endpoint. Throws `Error` if one is of another domain.

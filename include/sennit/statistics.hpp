@@ -71,6 +71,7 @@ namespace sennit {
   X(shm_bytes_sent, "bytes sent through shared memory")                                            \
   X(shm_bytes_received, "bytes received through shared memory")                                    \
   X(shm_single_copy_bytes, "of those, bytes read straight from the sender's memory")                   \
+  X(introductions, "sessions opened by sending at once, without a challenge") \
   X(sessions_opened, "sessions opened")                                                            \
   X(sessions_failed, "sessions, or attempts at one, that failed")
 // clang-format on

@@ -7,13 +7,44 @@ namespace sennit::sim {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+std::uint64_t library_incarnation(const Ledger& ledger, std::uint32_t number) {
+  return mix(mix(ledger.plan.seed) + number) | 1;
+}
+
+/// In a third of the runs every process is told the incarnations that run as it starts, as in a job, and so introduces
+/// itself. In another third it is told half of them, and in the rest none.
+std::vector<std::uint64_t> names_at_start(const Ledger& ledger, const Incarnation& self) {
+  Random random(library_incarnation(ledger, self.number));
+  const double share = static_cast<double>(mix(ledger.plan.seed) % 3) / 2;
+  std::vector<std::uint64_t> names(ledger.current.size());
+  for (Node node = 0; node < names.size(); ++node) {
+    const Incarnation* peer = ledger.current[node];
+    const bool starts_with_us = self.number < names.size();  // The first of each node has the node's number.
+    if (random.chance(share) && (starts_with_us || peer != nullptr))
+      names[node] = library_incarnation(ledger, starts_with_us ? node : peer->number);
+  }
+  return names;
+}
+
+}  // namespace
+
 Actor::Actor(World& world, Ledger& ledger, Checkers& checkers, Node node)
     : world_(world),
       ledger_(ledger),
       checkers_(checkers),
       incarnation_(ledger.add_incarnation(node, world.now())),
-      process_(world, node, ledger.plan.processes[node], *this) {
+      named_(names_at_start(ledger, incarnation_)),
+      process_(world, node, options(), *this) {
   world_.trace.say("{} starts", incarnation_.name());
+}
+
+ProcessOptions Actor::options() const {
+  ProcessOptions options = ledger_.plan.processes[node()];
+  options.library.incarnation = library_incarnation(ledger_, incarnation_.number);
+  options.named_incarnation = [this](Node peer) { return named_[peer]; };
+  return options;
 }
 
 Actor::~Actor() {
@@ -115,6 +146,7 @@ void Actor::cancel(Op& receive) {
 void Actor::tell_of(const Incarnation& restarted) {
   world_.trace.say("{} is told of {}", incarnation_.name(), restarted.name());
   told_of_.push_back(&restarted);
+  named_[restarted.node] = 0;
   process_.messenger().ping(process_.peer(restarted.node)).check();
   process_.posted();
 }

@@ -37,6 +37,7 @@ class Actor final : public Program {
   void close(Duration linger);
 
  private:
+  ProcessOptions options() const;
   Time run(Time now) override;
   void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
@@ -58,6 +59,7 @@ class Actor final : public Program {
   std::multimap<Time, std::function<void()>> tasks_;
   std::map<const Op*, Claim> claims_;  ///< By peek.
   std::vector<const Incarnation*> told_of_;
+  std::vector<std::uint64_t> named_;  ///< For each node, the incarnation that the library was told of, or 0.
   Process process_;
 };
 

@@ -163,6 +163,7 @@ std::uint64_t any_magnitude(Random& random, std::uint64_t most) {
 Plan Plan::draw(std::uint64_t seed) {
   Random random(seed);
   Plan plan;
+  plan.seed = seed;
   const Duration until_wrap = any_magnitude(random, 40s);
   plan.start = Time(Duration(kWrap * (1 + random.below(100))) - until_wrap);
   plan.topology = draw_topology(random);

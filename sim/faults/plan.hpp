@@ -62,6 +62,7 @@ struct Plan {
   /// Several lines, for people.
   std::string describe() const;
 
+  std::uint64_t seed = 0;
   Time start;
   Time healed;  ///< From here on there are no more faults, and every deadline that one started has passed.
   Topology topology;

@@ -85,10 +85,13 @@ Cluster::Cluster(const ScenarioOptions& options, Node nodes)
   ProcessOptions process = process_options(options);
   // The ranks of a real job hold everybody's address. Here they learn one when they need it, to save memory.
   process.library.job_size = nodes;
+  const auto incarnation_of = [seed = mix(options.seed)](Node node) { return mix(seed + node) | 1; };
+  if (!options.challenge) process.named_incarnation = incarnation_of;
   for (Node node = 0; node < nodes; ++node) {
     Random host(options.seed + topology().host_of(node));
     process.socket.clock = {now(), host.between({}, std::chrono::hours(1000)),
                             (2 * host.fraction() - 1) * Clock::kMostDrift};
+    process.library.incarnation = incarnation_of(node);
     members_.push_back(std::make_unique<Member>(*this, world_of(node), node, process));
   }
 }

@@ -127,6 +127,9 @@ Figures run_night(const ScenarioOptions& scenario, const night::Options& options
   figures.add("slowest_step", std::ranges::max(job.front()->rank().step_times()));
   figures.add("packets_per_process_and_step", 1.0 * traffic.packets / ranks / (options.steps + options.warmup_steps));
   figures.add("probes_percent", 100.0 * cluster.total(&Statistics::probes) / traffic.packets);
+  figures.add("hellos_repeated_percent", 100.0 * cluster.total(&Statistics::hellos_repeated) / traffic.packets);
+  figures.add("duplicates_percent", 100.0 * cluster.total(&Statistics::dropped_duplicate) / traffic.packets);
+  figures.add("grants_repeated_percent", 100.0 * cluster.total(&Statistics::grants_repeated) / traffic.packets);
   figures.add("dropped_percent", 100.0 * traffic.overflows() / traffic.packets);
   figures.add("retransmitted_percent", 100.0 * cluster.total(&Statistics::retransmissions) / traffic.packets);
   figures.add("striped_percent",

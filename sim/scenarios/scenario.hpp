@@ -19,6 +19,7 @@ struct ScenarioOptions {
   Duration core_wait{};  ///< See `ProcessOptions`.
   Duration send_time{};  ///< Likewise.
   /// Fixed windows, lock-step timers and unbounded buffering: the policy that the scenario is meant to break.
+  bool challenge = false;  ///< Processes do not know each other's incarnations, as they do in a job.
   bool naive = false;
   Duration naive_timeout = std::chrono::milliseconds(200);  ///< As in stock TCP.
   std::uint64_t seed = 1;

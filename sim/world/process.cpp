@@ -23,8 +23,8 @@ std::unique_ptr<Socket> open_socket(World& world, Node node, const ProcessOption
   return std::make_unique<Socket>(world, node, options.socket);
 }
 
-reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDirectory& directory, World& world,
-                                      Node node) {
+reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDirectory& directory,
+                                      const PeerTable& peers, World& world, Node node) {
   reliable::Options options = process.library;
   if (process.shares_liveness) {
     options.open_shared_liveness = [&world, node] {
@@ -34,9 +34,12 @@ reliable::Options for_new_incarnation(const ProcessOptions& process, const JobDi
       return world.host_memories[world.topology().host_of(node)].open_path_notes();
     };
   }
-  Digest incarnation;
-  for (std::byte& byte : incarnation) byte = std::byte(world.random.next());
-  options.incarnation_secret = Secret(incarnation);
+  if (options.incarnation == 0) options.incarnation = world.random.next() | 1;
+  if (process.named_incarnation) {
+    options.named_incarnation = [&world, &peers, named = process.named_incarnation](PeerIndex peer) {
+      return named(world.topology().node_at(peers.address_of(peer)));
+    };
+  }
   if (options.directory == nullptr) options.directory = &directory;
   options.witness_key = Witnesses::key();
   options.on_meeting = [&world, node](const Address& peer) { world.witnesses.met(node, peer); };
@@ -63,7 +66,7 @@ Process::Process(World& world, Node node, const ProcessOptions& options, Program
       messenger_(options.library.settings, statistics_, regions_, *this, options.most_expanded_peers),
       socket_(open_socket(world, node, options)),
       transport_(reliable::make_transport(*socket_, messenger_, peers_, statistics_,
-                                          for_new_incarnation(options, directory_, world, node))) {
+                                          for_new_incarnation(options, directory_, peers_, world, node))) {
   socket_->set_owner(*this);
   messenger_.attach(*transport_);
   world.witnesses.opened(node, transport_->incarnation());

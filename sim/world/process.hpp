@@ -24,8 +24,10 @@ class Program : public messaging::Sink {
 };
 
 struct ProcessOptions {
-  /// Its secrets are replaced by seeded ones.
-  reliable::Options library{.job_key = Secret({}), .incarnation_secret = Secret({})};
+  /// Its key is replaced, and an incarnation of 0 by a seeded one.
+  reliable::Options library{.job_key = Secret({})};
+  /// The incarnation that the application names for a node, or 0.
+  std::function<std::uint64_t(Node)> named_incarnation;
   std::size_t most_expanded_peers = messaging::kMostExpandedPeers;
   std::uint32_t epoch = 0;  ///< As in `EndpointOptions`.
   SocketOptions socket;

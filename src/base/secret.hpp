@@ -32,6 +32,8 @@ class Secret {
 
 /// From the operating system's generator, as `Secret::generate`.
 std::uint64_t unguessable_number();
+/// The same, but never 0.
+std::uint64_t draw_incarnation();
 
 /// Compares in time that does not depend on the contents.
 bool same_signature(ConstBytes a, ConstBytes b);

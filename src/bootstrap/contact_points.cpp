@@ -103,7 +103,7 @@ void ContactPoints::announce(const Address& at) {
     request.members.push_back(
         {member.slot,
          slots_,
-         {member.application(), member.collectives_port, member.monitor.port, member.incarnation}});
+         {member.application(), member.collectives_port, member.monitor.port, 0, member.incarnation}});
   }
   send(at, request);
 }

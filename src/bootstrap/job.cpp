@@ -60,7 +60,7 @@ struct Job::State : JobState {
   void adopt_address_table();
   Group world_of(std::uint32_t epoch) const;
   void abort_world(Group& old_world, Rank restarted) const;
-  Member self() const { return {rank, size, {address, control->address().port}}; }
+  Member self() const { return {rank, size, rank_address()}; }
   Survival& surviving();
 
   const int exceptions_in_flight = std::uncaught_exceptions();
@@ -108,7 +108,8 @@ void Job::State::register_rank(const JoinWait& wait) {
 }
 
 void Job::State::adopt_address_table() {
-  for (const RankAddress& rank_address : address_table.rank_addresses) peers.insert(rank_address.address);
+  for (const RankAddress& member : address_table.rank_addresses)
+    list_rank(member.address, member.control(), member.incarnation);
   start_collectives();
   world = world_of(address_table.epoch);
   for (std::uint32_t age = 1; rejoined && age <= std::min(address_table.epoch, kEpochsToAbort); ++age) {
@@ -121,7 +122,6 @@ void Job::State::adopt_address_table() {
 Group Job::State::world_of(std::uint32_t epoch) const {
   std::vector<Address> members;
   for (const RankAddress& member : address_table.rank_addresses) members.push_back(member.control());
-  control->peers().set_relays(members);
   return collectives->make_group(collectives::derive_context({}, epoch), std::move(members), rank);
 }
 
@@ -135,7 +135,8 @@ void Job::State::abort_world(Group& old_world, Rank restarted) const {
 void Job::State::take_back(const Address& old_address) {
   if (old_address == address || old_address.ip != address.ip) return;
   try {
-    endpoint = Endpoint(domain, peers, queue, {.address = old_address, .peers_have_started = true});
+    endpoint = Endpoint(domain, peers, queue,
+                        {.address = old_address, .peers_have_started = true, .incarnation = incarnation});
     address = old_address;
   } catch (const Error&) {
     return;  // The port has been taken since. The others learn the new one from `refresh`.
@@ -147,7 +148,7 @@ Job Job::join(const JoinOptions& options) {
   Launch launch = read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
   auto state = make_process_bound<State>(completed(options.settings, launch, wait), launch);
-  state->control = std::make_unique<Mailbox>(state->domain, Address{state->address.ip});
+  state->control = std::make_unique<Mailbox>(state->domain, Address{state->address.ip}, state->incarnation);
   if (launch.size > 1) state->find_root(launch, pmix, options.survive, wait);
   if (options.survive) {
     state->survival.emplace(*state).join(wait);
@@ -207,6 +208,7 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   for (const Member& member : rejoined.members) {
     RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);
     job.peers.restarted(Peer(member.rank), member.rank_address.address).check();
+    job.control->peers().insert(member.rank_address.control(), member.rank_address.incarnation);
     rank_address = member.rank_address;
     ranks.push_back(static_cast<int>(member.rank));
   }

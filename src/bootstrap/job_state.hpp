@@ -14,6 +14,14 @@ struct JobState {
     if (collectives) collectives->close();
   }
 
+  RankAddress rank_address() const {
+    return {.address = address, .control_port = control->address().port, .incarnation = incarnation};
+  }
+  /// Gives the next rank its number, and lets both endpoints reach it without a challenge.
+  void list_rank(const Address& application, const Address& collectives_address, std::uint64_t its_incarnation) {
+    peers.insert(application, its_incarnation);
+    control->peers().insert(collectives_address, its_incarnation);
+  }
   /// Hands the control endpoint over to the collectives.
   void start_collectives() {
     collectives = make_process_bound<collectives::Runtime>(
@@ -37,6 +45,7 @@ struct JobState {
   /// table.
   Endpoint endpoint{domain, peers, queue, {.peers_have_started = true}};
   Address address = endpoint.address();
+  const std::uint64_t incarnation = endpoint.incarnation();
   Address root;
 };
 

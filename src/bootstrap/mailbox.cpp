@@ -10,10 +10,10 @@ constexpr Duration kLingerAfterFailure = std::chrono::milliseconds(500);
 
 }  // namespace
 
-Mailbox::Mailbox(Domain& domain, const Address& address)
+Mailbox::Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation)
     : peers_(domain),
       queue_(domain),
-      endpoint_(domain, peers_, queue_, {.address = address, .peers_have_started = true}) {}
+      endpoint_(domain, peers_, queue_, {.address = address, .peers_have_started = true, .incarnation = incarnation}) {}
 
 Mailbox::Mailbox(Domain& domain, Mailbox& predecessor, std::uint32_t epoch)
     : peers_(domain), queue_(domain), endpoint_(predecessor.endpoint_.successor(peers_, queue_, epoch)) {}

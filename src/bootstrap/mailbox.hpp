@@ -30,7 +30,7 @@ struct TransferResult {
 /// from them, as by an exception.
 class Mailbox {
  public:
-  Mailbox(Domain& domain, const Address& address);
+  Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation = 0);
   /// Takes the other's sockets over, as `Endpoint::successor` does.
   Mailbox(Domain& domain, Mailbox& predecessor, std::uint32_t epoch);
   ~Mailbox();

@@ -13,7 +13,7 @@ constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2;  // An address table's fla
 
 using Ip = decltype(Address::ip);
 
-static_assert(sizeof(Member) == 32 && std::has_unique_object_representations_v<Member>, "sent as it lies in memory");
+static_assert(sizeof(Member) == 40 && std::has_unique_object_representations_v<Member>, "sent as it lies in memory");
 
 template <class... Fields>
 void put(Message& out, const Fields&... fields) {
@@ -36,9 +36,8 @@ bool take_members(ConstBytes in, std::vector<Member>& members) {
 }
 
 void put_body(Message& out, const AddressTable& address_table) {
-  const bool has_monitors = std::ranges::any_of(address_table.rank_addresses, [](const RankAddress& rank_address) {
-    return rank_address.monitor_port != 0 || rank_address.incarnation != 0;
-  });
+  const bool has_monitors = std::ranges::any_of(
+      address_table.rank_addresses, [](const RankAddress& rank_address) { return rank_address.monitor_port != 0; });
   put(out, address_table.epoch,
       std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0)));
   for (auto rank_address = address_table.rank_addresses.begin(); rank_address != address_table.rank_addresses.end();) {
@@ -47,8 +46,8 @@ void put_body(Message& out, const AddressTable& address_table) {
                                   [&](const RankAddress& next) { return next.address.ip != ip; });
     put(out, ip, static_cast<std::uint32_t>(end - rank_address));
     for (; rank_address != end; ++rank_address) {
-      put(out, rank_address->address.port, rank_address->control_port);
-      if (has_monitors) put(out, rank_address->monitor_port, rank_address->incarnation);
+      put(out, rank_address->address.port, rank_address->control_port, rank_address->incarnation);
+      if (has_monitors) put(out, rank_address->monitor_port);
     }
   }
 }
@@ -73,9 +72,9 @@ std::optional<Answer> decode_address_table(ConstBytes in) {
     std::uint32_t count = 0;
     if (!take(in, rank_address.address.ip, count)) return std::nullopt;
     for (; count > 0; --count) {
-      if (!take(in, rank_address.address.port, rank_address.control_port)) return std::nullopt;
-      if ((flags & kHasMonitors) != 0 && !take(in, rank_address.monitor_port, rank_address.incarnation))
+      if (!take(in, rank_address.address.port, rank_address.control_port, rank_address.incarnation))
         return std::nullopt;
+      if ((flags & kHasMonitors) != 0 && !take(in, rank_address.monitor_port)) return std::nullopt;
       address_table.rank_addresses.push_back(rank_address);
     }
   }

@@ -21,9 +21,9 @@ using Message = std::vector<std::byte>;
 struct RankAddress {
   Address address;
   std::uint16_t control_port = 0;
-  // Both are 0 unless the job survives failures.
-  std::uint16_t monitor_port = 0;
-  std::uint16_t incarnation = 0;
+  std::uint16_t monitor_port = 0;  ///< 0 unless the job survives failures.
+  std::uint16_t padding = 0;
+  std::uint64_t incarnation = 0;  ///< Of all the rank's endpoints, in every epoch.
 
   Address control() const { return {address.ip, control_port}; }
   bool operator==(const RankAddress&) const = default;
@@ -48,7 +48,7 @@ struct Request {
     inquire,   ///< Answered with the members that were last announced, if any were.
   };
   static constexpr std::size_t kMaxMembers = 64;
-  static constexpr std::size_t kMaxBytes = 2560;
+  static constexpr std::size_t kMaxBytes = 3072;
 
   Kind kind = Kind::arrive;
   std::uint32_t epoch = 0;
@@ -57,7 +57,7 @@ struct Request {
   bool operator==(const Request&) const = default;
 };
 
-/// Every rank's addresses. Neighbouring ranks on one machine share its IP address, so a rank costs 4 bytes.
+/// Every rank's addresses. Neighbouring ranks on one machine share its IP address, so a rank costs 12 bytes.
 struct AddressTable {
   std::uint32_t epoch = 0;  ///< How many times a rank has rejoined.
   bool pass_on = false;     ///< The receiver sends it on down the tree.

@@ -18,7 +18,6 @@ constexpr Duration kLinger = std::chrono::milliseconds(200);
 
 recovery::Member complete(Monitor::Options& options, const Address& monitor) {
   options.rank_address.monitor_port = monitor.port;
-  options.rank_address.incarnation = static_cast<std::uint16_t>(unguessable_number());
   return to_member(options.slot, options.rank_address);
 }
 
@@ -28,7 +27,7 @@ Monitor::Monitor(Fabric& fabric, Options options)
     : options_(std::move(options)),
       log_(fabric.settings()),
       domain_(fabric),
-      mailbox_(domain_, Address{options_.rank_address.address.ip}),
+      mailbox_(domain_, Address{options_.rank_address.address.ip}, options_.rank_address.incarnation),
       membership_(complete(options_, mailbox_.address()), fabric.settings().peer_timeout),
       contacts_(channel_, membership_, options_.slots) {
   if (options_.root) contact_points_.emplace(fabric, mailbox_, membership_, *options_.root, options_.slots);

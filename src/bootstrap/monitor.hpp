@@ -34,7 +34,7 @@ class Monitor {
   /// Once the job has finished, this first lets the neighbours hear of that.
   ~Monitor();
 
-  /// With the monitor's port and the incarnation filled in.
+  /// With the monitor's port filled in.
   const RankAddress& rank_address() const { return options_.rank_address; }
 
   /// Returns `action(membership)`, and has the thread act on whatever that has changed.

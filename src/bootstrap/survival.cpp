@@ -44,7 +44,7 @@ Survival::Survival(JobState& job)
     : job_(job),
       monitor_(job.fabric, {.slot = job.rank,
                             .slots = job.size,
-                            .rank_address = {job.address, job.control->address().port},
+                            .rank_address = job.rank_address(),
                             .root = job.size > 1 ? std::optional(job.root) : std::nullopt,
                             .on_revoked = [this](std::uint32_t epoch) {
                               try {
@@ -171,11 +171,10 @@ void Survival::enter_epoch() {
   job_.size = static_cast<std::uint32_t>(view_->members.size());
   std::vector<Address> controls, monitors;
   for (const recovery::Member& member : view_->members) {
-    job_.peers.insert(member.application());
+    job_.list_rank(member.application(), member.collectives(), member.incarnation);
     controls.push_back(member.collectives());
     monitors.push_back(member.monitor);
   }
-  job_.control->peers().set_relays(controls);
   monitor_.set_relays(std::move(monitors));
   job_.start_collectives();
   job_.world =

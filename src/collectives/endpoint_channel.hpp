@@ -6,8 +6,7 @@
 
 namespace sennit::collectives {
 
-/// The channel of a real job. Members enter the address vector when they are first used, so a large group costs
-/// little there. Background transfers are counted by `background`, whose descriptor wakes the driver.
+/// The channel of a real job. Background transfers are counted by `background`, whose descriptor wakes the driver.
 class EndpointChannel final : public Channel {
  public:
   EndpointChannel(Endpoint& endpoint, AddressVector& peers, Counter& background)

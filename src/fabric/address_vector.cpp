@@ -22,6 +22,11 @@ Peer AddressVectorState::insert(const Address& address) {
   return number = lowest;
 }
 
+Peer AddressVectorState::insert(const Address& address, std::uint64_t incarnation) {
+  incarnations_[table_.intern(address)] = incarnation;
+  return insert(address);
+}
+
 Status AddressVectorState::replace(Peer peer, const Address& address) try {
   const std::optional<PeerIndex> old_index = index_of(peer);
   if (!old_index) return Errc::unknown_peer;
@@ -40,6 +45,7 @@ Status AddressVectorState::restarted(Peer peer, const Address& address) try {
   const std::optional<PeerIndex> was_at = index_of(peer);
   if (!was_at) return Errc::unknown_peer;
   if (const Status moved = replace(peer, address); !moved.ok()) return moved;
+  if (std::uint64_t* named = incarnations_.find(table_.intern(address))) *named = 0;
   const std::vector<Stack*>& stacks = domain().inspector.stacks();
   for (Stack* stack : stacks) {
     if (&stack->peers() == this) stack->fence_old_incarnation(*was_at, table_.intern(address));
@@ -100,6 +106,11 @@ AddressVector::~AddressVector() = default;
 Peer AddressVector::insert(const Address& address) {
   const auto locked = state_->lock();
   return fabric::setting_up([&] { return state_->insert(address); });
+}
+
+Peer AddressVector::insert(const Address& address, std::uint64_t incarnation) {
+  const auto locked = state_->lock();
+  return fabric::setting_up([&] { return state_->insert(address, incarnation); });
 }
 
 Status AddressVector::replace(Peer peer, const Address& address) {

@@ -22,6 +22,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   const PeerTable& table() const { return table_; }
 
   Peer insert(const Address& address);
+  Peer insert(const Address& address, std::uint64_t incarnation);
   Status replace(Peer peer, const Address& address);
   Status restarted(Peer peer, const Address& address);
   Status remove(Peer peer);
@@ -36,6 +37,11 @@ class AddressVectorState : public InDomain, public paths::Directory {
   Peer number_of(PeerIndex index) const {
     const Entry<Peer>* entry = numbers_.find(index);
     return entry != nullptr ? entry->value : kUnlistedPeer;
+  }
+  /// 0 unless the application has named one.
+  std::uint64_t incarnation_of(PeerIndex index) const {
+    const std::uint64_t* named = incarnations_.find(index);
+    return named != nullptr ? *named : 0;
   }
 
   std::size_t count() const override { return std::max(size(), relays_.size()); }
@@ -54,6 +60,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   PeerTable table_;
   ChunkedArray<Entry<PeerIndex>, Peer> indexes_;
   PerPeer<Entry<Peer>> numbers_;
+  PerPeer<std::uint64_t> incarnations_;
   std::uint32_t numbers_given_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;
   mutable std::vector<Address> relays_;  ///< Sorted when first searched, which most jobs never do.

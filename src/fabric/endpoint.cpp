@@ -109,6 +109,8 @@ Inspection Endpoint::inspect() const {
 
 void Endpoint::abort(Status reason) { state_->abort(reason.ok() ? Errc::closed : reason); }
 
+std::uint64_t Endpoint::incarnation() const { return state_->incarnation(); }
+
 void Endpoint::end_epoch(Status reason) { state_->end_epoch(reason == Errc::ok ? Errc::revoked : reason); }
 
 Endpoint Endpoint::successor(AddressVector& peers, CompletionQueue& queue, std::uint32_t epoch) {

@@ -138,6 +138,7 @@ std::shared_ptr<EndpointState> EndpointState::successor(const std::shared_ptr<Ad
     port_.take_sockets(next->port_);  // For another try.
     throw;
   }
+  port_.give_up_incarnation();
   return next;
 }
 

@@ -23,6 +23,10 @@ class EndpointState : public InDomain {
   void enable(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
   void count_remote_accesses(const Counter* reads, const Counter* writes);
   const Address& address() const { return port_.address(); }
+  std::uint64_t incarnation() const {
+    const auto locked = lock();
+    return port_.incarnation();
+  }
 
   /// Runs `call(messenger)`, which returns a `Status`, and then sends what that has queued.
   template <class Options, class Call>

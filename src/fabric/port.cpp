@@ -28,6 +28,7 @@ Port::Port(const FabricState& fabric, const EndpointOptions& options)
       peers_have_started_(options.peers_have_started),
       epoch_(options.epoch),
       key_(key_of(fabric, epoch_)),
+      incarnation_(options.incarnation != 0 ? options.incarnation : draw_incarnation()),
       settings_(fabric.settings()),
       interfaces_(interfaces_for(settings_, options.address)) {
   settings_.interface = interfaces_.front();
@@ -41,6 +42,7 @@ Port::Port(const FabricState& fabric, const Port& predecessor, std::uint32_t epo
       peers_have_started_(predecessor.peers_have_started_),
       epoch_(epoch),
       key_(key_of(fabric, epoch_)),
+      incarnation_(predecessor.incarnation_),
       settings_(predecessor.settings_),
       interfaces_(predecessor.interfaces_),
       address_(predecessor.address_) {

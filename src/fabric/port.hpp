@@ -22,6 +22,9 @@ class Port {
   const Settings& settings() const { return settings_; }
   bool peers_have_started() const { return peers_have_started_; }
   std::uint32_t epoch() const { return epoch_; }
+  std::uint64_t incarnation() const { return incarnation_; }
+  /// For when a successor runs under it. Another successor might take the same epoch, and so must not have it too.
+  void give_up_incarnation() { incarnation_ = draw_incarnation(); }
   /// The job's, or one made from it for the endpoint's epoch.
   const Secret& key() const { return key_; }
   bool binds_kernel_port() const { return selection_.binds_kernel_port(); }
@@ -46,6 +49,7 @@ class Port {
   const bool peers_have_started_;
   const std::uint32_t epoch_;
   const Secret key_;
+  std::uint64_t incarnation_;
   Settings settings_;
   std::vector<std::string> interfaces_;
   std::unique_ptr<Sockets> sockets_;

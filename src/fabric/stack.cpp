@@ -84,7 +84,8 @@ void Stack::open_datagrams() {
   };
   const reliable::Options options{.settings = port_.settings(),
                                   .job_key = port_.key(),
-                                  .incarnation_secret = Secret::generate(),
+                                  .incarnation = port_.incarnation(),
+                                  .named_incarnation = [this](PeerIndex peer) { return peers_->incarnation_of(peer); },
                                   .peers_have_started = port_.peers_have_started(),
                                   .epoch = port_.epoch(),
                                   .open_shared_liveness = [this] { return open_shared_liveness(); },

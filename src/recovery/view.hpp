@@ -24,7 +24,7 @@ struct Member {
   Address monitor;  ///< Where it speaks the membership protocol. Its other endpoints have the same IP address.
   std::uint16_t application_port = 0;
   std::uint16_t collectives_port = 0;
-  std::uint16_t incarnation = 0;  ///< Random.
+  std::uint64_t incarnation = 0;  ///< Of all three endpoints, in every epoch.
 
   Address application() const { return {monitor.ip, application_port}; }
   Address collectives() const { return {monitor.ip, collectives_port}; }

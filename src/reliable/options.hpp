@@ -24,8 +24,10 @@ struct FixedPolicy {
 struct Options {
   Settings settings;
   Secret job_key;
-  /// Fresh for each incarnation. The incarnation, the session ids and all jitter follow from it.
-  Secret incarnation_secret;
+  /// Random and not 0. It must never be used twice with one address and key, since all nonces follow from the three.
+  std::uint64_t incarnation = 0;
+  /// The incarnation that the application has named for a peer, or 0.
+  std::function<std::uint64_t(PeerIndex)> named_incarnation = [](PeerIndex) { return std::uint64_t{0}; };
   bool peers_have_started = false;  ///< As in `EndpointOptions`.
   std::uint32_t epoch = 0;          ///< As in `EndpointOptions`. `job_key` is this epoch's.
   /// Where each session's stream starts counting. The simulator starts near the end, to see the wrap.

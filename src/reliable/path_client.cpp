@@ -21,7 +21,7 @@ paths::Options PathClient::options() const {
           .detours = settings.detours,
           .relay_rate = settings.relay_rate,
           .deadline = settings.peer_timeout,
-          .seed = shared_.options.incarnation_secret.derive("paths"),
+          .seed = mix(shared_.options.incarnation ^ PeerTable::hash_of(shared_.provider.address())),
           .open_shared_notes = shared_.options.open_path_notes};
 }
 

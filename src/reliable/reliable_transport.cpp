@@ -151,6 +151,7 @@ class ReliableTransport final : public Transport {
     const Time arrived = std::min(arrival.at.value_or(now), now);
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
     shared_.statistics.bytes_received += arrival.bytes.size();
+    shared_.network.read_after(now - arrived);
     std::optional<PacketInput> input;
     std::uint64_t input_id = 0;
     for (Bytes rest = arrival.bytes; !rest.empty();) {
@@ -177,9 +178,18 @@ class ReliableTransport final : public Transport {
         input->finish();
         input.reset();
       }
+      const ConstBytes hello = in_session ? wire::detach_hello(packet) : ConstBytes{};
       if (!input && in_session) {
         input_id = wire::id_of(packet);
-        const auto peer = shared_.sessions.addressed_by(input_id);
+        auto peer = shared_.sessions.addressed_by(input_id);
+        if (!peer && !hello.empty()) [[unlikely]] {
+          handshake_.take(*from, hello, now);
+          peer = shared_.sessions.addressed_by(input_id);
+          if (!peer) {
+            ++shared_.statistics.dropped_no_session;  // The hello has drawn the only answer that is due.
+            continue;
+          }
+        }
         if (peer && !active_sessions_.admits(*peer, now)) {
           ++shared_.statistics.dropped_no_room;
           continue;
@@ -225,10 +235,7 @@ class ReliableTransport final : public Transport {
     }
     shared_.liveness.watch(peer, now);
     if (session.state == Session::State::connecting) {
-      // The root of a gather only listens. Its thousands of first hellos would cross its senders', and delay its
-      // answers.
-      if (session.active == nullptr && (has_backlog || !active_sessions_.many()))
-        handshake_.repeat(active_sessions_.of(peer, now), now);
+      if (session.active == nullptr) handshake_.greet(peer, has_backlog, now);
     } else if (has_backlog && session.active == nullptr && active_sessions_.scarce()) {
       ++shared_.statistics.sends_deferred;
       deferred_.push_back(peer);

@@ -22,7 +22,7 @@ SharedState::SharedState(DatagramProvider& provider, TransportClient& client, Pe
       statistics(statistics),
       options(given),
       cipher(options.settings.encrypt ? std::make_optional<wire::Cipher>(options.job_key) : std::nullopt),
-      network(statistics, options.incarnation_secret.derive("jitter")),
+      network(statistics, options.incarnation ^ PeerTable::hash_of(provider.address())),
       packet_builder(provider, statistics),
       device_buffers(provider, packet_builder, client),
       sessions(options, provider.address(), packet_builder.limits().packet_bytes, peers),

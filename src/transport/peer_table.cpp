@@ -27,13 +27,14 @@ std::optional<PeerIndex> PeerTable::find(const Address& address) const {
   return index == kEmpty ? std::nullopt : std::optional(PeerIndex{index});
 }
 
-std::size_t PeerTable::slot_of(const Address& address) const {
+std::uint64_t PeerTable::hash_of(const Address& address) {
   const std::uint64_t high = load<std::uint64_t>(address.ip.data());
   const std::uint64_t low = load<std::uint64_t>(address.ip.data() + 8);
-  const std::size_t mask = slots_.size() - 1;
-  std::size_t slot = mix(mix(high + address.port) ^ low) & mask;
-  while (slots_[slot] != kEmpty && address_of(PeerIndex{slots_[slot]}) != address) slot = (slot + 1) & mask;
-  return slot;
+  return mix(mix(mix(high) + address.port) ^ low);
+}
+
+std::size_t PeerTable::slot_of(const Address& address) const {
+  return probe(short_hash_of(address), [&](PeerIndex peer) { return address_of(peer) == address; });
 }
 
 void PeerTable::grow() {

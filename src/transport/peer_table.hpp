@@ -21,20 +21,38 @@ using PerPeer = ChunkedArray<T, PeerIndex>;
 /// Every address that the application has named or that has proved to hold the job's key.
 class PeerTable {
  public:
-  /// A packet names its session by this many bits of index.
-  static constexpr std::uint32_t kMaxPeers = 1 << 24;
+  /// A packet names its sender by this many bits of the hash of its address.
+  static constexpr int kShortHashBits = 24;
+  static constexpr std::uint32_t kMaxPeers = 1 << kShortHashBits;
+
+  /// The same in every process.
+  static std::uint64_t hash_of(const Address& address);
+  static std::uint32_t short_hash_of(const Address& address) { return hash_of(address) % kMaxPeers; }
 
   /// The address's index, new if need be. Throws `Error` when the table is full.
   PeerIndex intern(const Address& address);
   /// As `intern`, for an address that a peer claims: nothing if it is new, and `most` have come in this way before.
   std::optional<PeerIndex> admit(const Address& address, std::size_t most);
   std::optional<PeerIndex> find(const Address& address) const;
+  /// The first peer that `matches`, among a few that include all with this short hash.
+  template <class Predicate>
+  std::optional<PeerIndex> find_if(std::uint32_t short_hash, Predicate matches) const {
+    const std::uint32_t index = slots_[probe(short_hash, matches)];
+    return index == kEmpty ? std::nullopt : std::optional(PeerIndex{index});
+  }
   const Address& address_of(PeerIndex peer) const { return *addresses_.find(peer); }
   std::uint32_t size() const { return size_; }
 
  private:
   static constexpr std::uint32_t kEmpty = ~0U;
 
+  /// The slot of the first match, or else the empty one that ends the search.
+  template <class Predicate>
+  std::size_t probe(std::uint32_t short_hash, Predicate matches) const {
+    std::size_t slot = short_hash * slots_.size() >> kShortHashBits;
+    while (slots_[slot] != kEmpty && !matches(PeerIndex{slots_[slot]})) slot = (slot + 1) & (slots_.size() - 1);
+    return slot;
+  }
   std::size_t slot_of(const Address& address) const;
   void grow();
 

@@ -12,8 +12,9 @@ constexpr std::size_t kEpochBytes = 4, kSignatureBytes = 16;
 constexpr std::size_t kSignedEnd = Hello::kBytes - kSignatureBytes;
 constexpr std::size_t kPaddedInEnvelope = Hello::kPaddedBytes - Envelope::kBytes;
 constexpr unsigned kEncrypted = 0x10;  // Beside the kind.
-constexpr unsigned kFirstSession = 0x20;
+constexpr unsigned kNothingTaken = 0x20;
 constexpr unsigned kPadded = 0x40;
+constexpr unsigned kIntroduction = 0x80;
 
 bool is_padded(ConstBytes packet) { return packet.size() == Hello::kPaddedBytes || packet.size() == kPaddedInEnvelope; }
 
@@ -29,8 +30,8 @@ std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_e
   std::vector<std::byte> packet(hello.padded ? (in_envelope ? kPaddedInEnvelope : Hello::kPaddedBytes) : Hello::kBytes);
   Writer(&packet[kChecksumBytes])
       .put<8>(hello.nonce)
-      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.first_session ? kFirstSession : 0) |
-              (hello.padded ? kPadded : 0))
+      .put<1>(unsigned(Kind::hello) | (hello.encrypted ? kEncrypted : 0) | (hello.nothing_taken ? kNothingTaken : 0) |
+              (hello.padded ? kPadded : 0) | (hello.introduction ? kIntroduction : 0))
       .put<8>(hello.echo)
       .put<8>(hello.next_nonce)
       .put<8>(hello.incarnation)
@@ -57,7 +58,8 @@ std::optional<Hello> verify(ConstBytes packet, const Secret& job_key) {
   hello.nonce = reader.get<8>();
   const auto flags = reader.get<1>();
   hello.encrypted = (flags & kEncrypted) != 0;
-  hello.first_session = (flags & kFirstSession) != 0;
+  hello.nothing_taken = (flags & kNothingTaken) != 0;
+  hello.introduction = (flags & kIntroduction) != 0;
   hello.padded = (flags & kPadded) != 0;
   if (hello.padded != padded) return std::nullopt;
   hello.echo = reader.get<8>();

@@ -27,7 +27,8 @@ struct Hello {
   std::uint16_t packet_bytes = 0;  ///< The largest that the sender can take.
   std::uint32_t epoch = 0;         ///< The job's, as in `EndpointOptions`. Each has a key of its own.
   bool encrypted = false;
-  bool first_session = false;  ///< The sender has held no other session with the incarnation that it is answering.
+  bool nothing_taken = false;  ///< No session packet of the incarnation that it answers has ever reached the sender.
+  bool introduction = false;   ///< It answers no challenge: the sender has worked `echo` out for itself.
   bool padded = false;
 
   bool holds_open() const { return next_nonce != 0; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "wire/cursor.hpp"
+#include "wire/hello.hpp"
 
 namespace sennit::wire {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 // Beside the kind, in the prefix.
 constexpr unsigned kHasAck = 0x10;
 constexpr unsigned kRetransmission = 0x20;
+constexpr unsigned kHasHello = 0x40;
 
 // In an ACK frame's first byte.
 constexpr unsigned kAckRequestMask = 0x07;
@@ -54,6 +56,7 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
   const std::uint64_t delay = reader.get<3>();
   ack.ack_delay = delay != kAckDelayTooLong ? std::optional(static_cast<std::int64_t>(delay) * kTick) : std::nullopt;
   ack.reordering = std::chrono::microseconds(reader.get<2>());
+  ack.packet_bytes = static_cast<std::uint16_t>(reader.get<2>());
   ack.sent = out.header.offset + reader.get<3>();
   ack.backlog = reader.get<4>();
   ack.probe_gap = std::min<Duration>(std::chrono::milliseconds(reader.get<2>()), kLongestProbeGap);
@@ -75,7 +78,8 @@ bool parse_ack(const ExpectedNumbers& expected, std::vector<Range>& storage, Ses
 void write_header(std::byte* to, const Header& header) {
   Writer(to + kChecksumBytes)
       .put<8>(header.session_id)
-      .put<1>(unsigned(Kind::session) | (header.has_ack ? kHasAck : 0) | (header.retransmission ? kRetransmission : 0))
+      .put<1>(unsigned(Kind::session) | (header.has_ack ? kHasAck : 0) | (header.retransmission ? kRetransmission : 0) |
+              (header.has_hello ? kHasHello : 0))
       .put<kOffsetBytes>(header.offset)
       .put<kTimestampBytes>(header.timestamp);
 }
@@ -92,6 +96,7 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
       .put<kTimestampBytes>(ack.echo.value_or(0))
       .put_clamped<3>(ack.ack_delay ? *ack.ack_delay / kTick : kAckDelayTooLong)
       .put_clamped<2>(std::chrono::ceil<std::chrono::microseconds>(ack.reordering).count())
+      .put<2>(ack.packet_bytes)
       .put_clamped<3>(ack.sent - offset)
       .put_clamped<4>(ack.backlog)
       .put_clamped<2>(ack.probe_gap / std::chrono::milliseconds(1));
@@ -100,6 +105,14 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
 
 bool is_retransmission(ConstBytes packet) {
   return (Reader(&packet[kPrefixBytes - 1]).get<1>() & kRetransmission) != 0;
+}
+
+ConstBytes detach_hello(Bytes& packet) {
+  if ((Reader(&packet[kPrefixBytes - 1]).get<1>() & kHasHello) == 0) return {};
+  if (packet.size() < Header::kBytes + Hello::kBytes) return {};
+  const ConstBytes hello = packet.last(Hello::kBytes);
+  packet = packet.first(packet.size() - Hello::kBytes);
+  return hello;
 }
 
 bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out) {

@@ -33,6 +33,7 @@ struct Header {
   Timestamp timestamp = 0;
   bool has_ack = false;
   bool retransmission = false;  ///< These bytes were sent before.
+  bool has_hello = false;       ///< A hello follows the packet in the same datagram, outside its checksum or tag.
 };
 
 /// What an ACK frame asks of its reader.
@@ -49,7 +50,7 @@ inline constexpr Duration kMaxAckDelay = std::chrono::milliseconds(2);
 inline constexpr Duration kShortAckDelay = std::chrono::microseconds(100);  // journal/ack-policy.md
 
 struct AckFrame {
-  static constexpr std::size_t kFixedBytes = 30;
+  static constexpr std::size_t kFixedBytes = 32;
   static constexpr std::size_t kBytesPerSackBlock = 6;
   static constexpr std::size_t kPaddingSizeBytes = 2;
 
@@ -70,6 +71,7 @@ struct AckFrame {
   std::optional<Timestamp> echo;       ///< The highest timestamp seen.
   std::optional<Duration> ack_delay;   ///< How long ago that arrived, unless it was seconds.
   Duration reordering{};               ///< How far packets have lately been overtaken.
+  std::uint16_t packet_bytes = 0;      ///< The largest packet that the writer takes.
 
   // About the writer's stream.
   Offset sent = 0;
@@ -100,6 +102,8 @@ struct SessionPacket {
 bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out);
 
 bool is_retransmission(ConstBytes packet);
+/// Cuts the hello that follows a session packet off it, and returns that. Neither has been verified.
+ConstBytes detach_hello(Bytes& packet);
 
 /// In the stream, a record is the size of its header (1 byte), that of its payload (3), the header and the payload.
 inline constexpr std::size_t kRecordPrefixBytes = 4;

@@ -21,7 +21,7 @@ TEST(Messages, SurviveTheRoundTrip) {
 }
 
 TEST(Messages, TheAddressTableOfTheLargeJobIsSmall) {
-  EXPECT_LE(encode(AddressTable{.rank_addresses = test::rank_addresses(8000, 8)}).size(), 53'000U);
+  EXPECT_LE(encode(AddressTable{.rank_addresses = test::rank_addresses(8000, 8)}).size(), 117'000U);
   EXPECT_LE(encode(AddressTable{.rank_addresses = test::rank_addresses(8000, 1)}).size(), max_answer_bytes(8000));
   EXPECT_LE(encode(Rejoined{1, std::vector(8000, kMember)}).size(), max_answer_bytes(8000));
 }

@@ -15,6 +15,10 @@ TEST(Run, StartsAJobOnEveryMixOfProviders) {
   }
 }
 
+TEST(Run, FirstContactInAJobNeedsNoChallenge) {
+  expect_all_ok(shell("sennit run -n 4 --providers udp -- job_rank introduce"), 4);
+}
+
 TEST(Run, EveryRankIsReachableOnceAnyHasJoined) {
   expect_all_ok(shell("sennit run -n 100 --providers shm -- job_rank hasty"), 100);
 }

@@ -32,7 +32,7 @@ class Mesh final : Directory {
           *this, client, client.peers, client.statistics,
           {.settings = settings,
            .job_key = Secret::from_text("key"),
-           .incarnation_secret = Secret::from_text(std::to_string(number)),
+           .incarnation = mix(number + 1),
            .directory = &mesh,
            .on_reroute = [this](PeerIndex, const PeerPath& path) { changes.push_back(path); }});
     }

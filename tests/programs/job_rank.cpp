@@ -45,6 +45,16 @@ void send_at_once(Job& job) {
   for (int i = 0; i < 2; ++i) require(job.queue().next()->check().peer == opposite, "the peer in a completion");
 }
 
+/// Over datagrams, the first message between two ranks waits for no handshake.
+void introduce(Job& job) {
+  job.barrier();
+  const bool sends = job.rank() % 2 == 0;
+  const auto partner = Peer(job.rank() ^ 1);
+  (sends ? job.endpoint().send(partner, 0, {}) : job.endpoint().receive(kAnyPeer, 0, {})).check();
+  job.queue().next()->check();
+  require(job.endpoint().statistics().introductions == (sends ? 1 : 0), "the number of introductions");
+}
+
 void gather(Job& job) {
   for (const std::size_t size : {0, 1, 100, 300'000, 3}) {
     const auto all = job.all_gather_bytes(std::vector(size, std::byte(job.rank())));
@@ -100,9 +110,15 @@ void await_signal(Job& job) {
 }  // namespace
 
 int main(int, char** argv) try {
-  const std::map<std::string, void (*)(Job&)> scenarios{
-      {"ring", ring}, {"hasty", send_at_once}, {"gather", gather},        {"uneven", gather_unevenly},
-      {"die", die},   {"restart", restart},    {"pause", pause_for_file}, {"signal", await_signal}};
+  const std::map<std::string, void (*)(Job&)> scenarios{{"ring", ring},
+                                                        {"hasty", send_at_once},
+                                                        {"gather", gather},
+                                                        {"uneven", gather_unevenly},
+                                                        {"die", die},
+                                                        {"restart", restart},
+                                                        {"pause", pause_for_file},
+                                                        {"signal", await_signal},
+                                                        {"introduce", introduce}};
   Job job = Job::join({.timeout = std::chrono::seconds(number_in("JOIN_SECONDS", 120))});
   scenarios.at(argv[1])(job);
   fmt::print("ok {} of {}\n", job.rank(), job.size());

@@ -21,12 +21,15 @@ using Packet = std::vector<std::byte>;
 class Side final : public DatagramProvider, public TransportClient {
  public:
   Side(std::uint16_t port, std::string_view incarnation, std::string_view key = "key", bool encrypt = false,
-       Time /*born*/ = {})
-      : address_(Address::ipv4(0x7f000001, port)) {
+       std::size_t packet_bytes = ProviderLimits{}.packet_bytes)
+      : incarnation(Secret::from_text(incarnation).derive("")),
+        address_(Address::ipv4(0x7f000001, port)),
+        packet_bytes_(packet_bytes) {
     transport = make_transport(*this, *this, peers, statistics,
                                {.settings = {.encrypt = encrypt},
                                 .job_key = Secret::from_text(key),
-                                .incarnation_secret = Secret::from_text(incarnation),
+                                .incarnation = this->incarnation,
+                                .named_incarnation = [this](PeerIndex) { return named; },
                                 .first_offset = (std::uint64_t{1} << 48) - 5000});
   }
 
@@ -36,7 +39,9 @@ class Side final : public DatagramProvider, public TransportClient {
   }
 
   Address address() const override { return address_; }
-  ProviderLimits limits() const override { return {.burst_packets = 44, .receive_bytes = 1 << 20}; }
+  ProviderLimits limits() const override {
+    return {.packet_bytes = packet_bytes_, .burst_packets = 44, .receive_bytes = 1 << 20};
+  }
   int wait_descriptor() const override { return -1; }
   std::size_t send(std::span<const Burst> bursts) override {
     for (const Burst& burst : bursts) {
@@ -84,6 +89,8 @@ class Side final : public DatagramProvider, public TransportClient {
     waiting = false;
   }
 
+  const std::uint64_t incarnation;
+  std::uint64_t named = 0;  ///< The incarnation that it takes its peer to have, if any.
   PeerTable peers;
   Statistics statistics;
   std::unique_ptr<Transport> transport;
@@ -106,6 +113,7 @@ class Side final : public DatagramProvider, public TransportClient {
   }
 
   Address address_;
+  std::size_t packet_bytes_;
   Packet current_;
   std::array<std::byte, 3000> landing_{};
   std::uint64_t sent_ = 0;

@@ -77,7 +77,7 @@ TEST_F(Waking, NorInASessionThatOpensThen) { expect_failure_for_stuck_answer(); 
 // Found by `sennit sim faults --seed 9376719`: a first hello counted only from the birth of the incarnation that
 // answered it.
 TEST_F(Waking, NorDoesAnIncarnationThatStartsLate) {
-  Side late{2, "late", "key", false, wire.now + 7s};
+  Side late{2, "late"};
   wire.state = [this, born = wire.now + 7s](const Side&, Packet& packet) -> std::optional<Duration> {
     return wire.now < born || packet.size() > kLargestThatPasses ? std::nullopt : std::optional<Duration>(20us);
   };

@@ -3,7 +3,7 @@
 
 local sennit = Proto("sennit", "Sennit")
 
-local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 30, 105, 24
+local PREFIX_BYTES, HEADER_BYTES, CONTROL_BYTES, HELLO_BYTES, TRAILER_BYTES = 13, 24, 32, 105, 24
 local PADDED_BYTES, SIGNATURE_BYTES, ENVELOPE_BYTES = 512, 16, 61
 local RECORD_PREFIX_BYTES, MAX_RECORD_HEADER = 4, 80
 local SESSION, HELLO, EXIT_NOTICE, EXIT_QUERY, ENVELOPE = 0, 1, 6, 7, 8
@@ -21,7 +21,8 @@ local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 f
 local EXIT_LAYOUT = "address:16 port:2 incarnation:8 last_words:8"
 local ENVELOPE_LAYOUT = "step:1 flows:1 source:16 source_port:2 via:16 via_port:2 timestamp:5 echo:5"
 local HEADER_LAYOUT = "offset:6 timestamp:5"
-local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 ahead:3 backlog:4 probe_gap_ms:2"
+local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 packet_bytes:2 ahead:3 backlog:4 "
+  .. "probe_gap_ms:2"
 local RECORDS = {
   [0] = { "notices", "" },
   { "message", "id:4 tag:8 data:8?" },
@@ -105,8 +106,8 @@ local hello_steps, header_steps = compile("hello.", HELLO_LAYOUT), compile("", H
 local exit_steps = compile("exit.", EXIT_LAYOUT)
 local envelope_steps = compile("envelope.", ENVELOPE_LAYOUT)
 local control_steps, range_steps = compile("control.", CONTROL_LAYOUT), compile("range.", "distance:3 size:3")
-local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "first_meeting", "padded" })
-local session_flags = compile_flags("", { first = 0x10, "has_control", "retransmission" })
+local hello_flags = compile_flags("hello.", { first = 0x10, "encrypts", "nothing_taken", "padded", "introduction" })
+local session_flags = compile_flags("", { first = 0x10, "has_control", "retransmission", "has_hello" })
 local control_flags = compile_flags("control.", { first = 0x08, "has_echo", "more_ranges", "padded_probe", "padded_answer",
   "retry" })
 local record_flags = compile_flags("record.", { first = 0x10, "has_data", "untagged", "offer", "lean" })
@@ -305,6 +306,10 @@ for byte = 0, 255 do
   crc_table[byte] = crc
 end
 
+local function has_hello(tvb)
+  return bit.band(tvb(PREFIX_BYTES - 1, 1):uint(), 0xcf) == 0x40 and tvb:len() >= HEADER_BYTES + HELLO_BYTES
+end
+
 -- With offloads, a capture shows many packets as one datagram. The first ends where its checksum holds, or, if it is
 -- encrypted and so has none, where its id comes again. Returns its size and state.
 local function first_packet(tvb, in_envelope)
@@ -313,7 +318,7 @@ local function first_packet(tvb, in_envelope)
     local next_id = bytes:find(bytes:sub(5, 12), HEADER_BYTES, true)
     local size = next_id and next_id - 5 or #bytes
     local next_is_wrapped = next_id and in_envelope and size > ENVELOPE_BYTES
-    return next_is_wrapped and size - ENVELOPE_BYTES or size, "sealed"
+    return size - (next_is_wrapped and ENVELOPE_BYTES or 0) - (has_hello(tvb) and HELLO_BYTES or 0), "sealed"
   end
   for size = 5, #bytes do
     crc = bit.bxor(crc_table[bit.band(bit.bxor(crc, bytes:byte(size)), 0xff)], bit.rshift(crc, 8))
@@ -341,8 +346,10 @@ end
 
 sennit:register_heuristic("udp", function(tvb, pinfo, root)
   if tvb:len() < PREFIX_BYTES then return false end
-  if has(tvb(PREFIX_BYTES - 1, 1):uint(), 0xcc) and not is_envelope(tvb) and tvb:len() ~= EXIT_BYTES then return false end
-  if select(2, first_packet(tvb)) ~= "good" then return false end
+  local checked = has_hello(tvb) and tvb(tvb:len() - HELLO_BYTES):tvb() or tvb
+  local is_unusual = has(tvb(PREFIX_BYTES - 1, 1):uint(), 0xcc) and not has_hello(tvb)
+  if is_unusual and not is_envelope(tvb) and tvb:len() ~= EXIT_BYTES then return false end
+  if select(2, first_packet(checked)) ~= "good" then return false end
   pinfo.conversation = sennit
   return sennit.dissector(tvb, pinfo, root) > 0
 end)

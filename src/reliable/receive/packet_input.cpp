@@ -43,6 +43,7 @@ void PacketInput::take(Bytes packet) {
     return;
   }
   ++sample_.packets;
+  active_.session->took_packet = true;
   last_timestamp_ = active_.in.saw_timestamp(parsed.header.timestamp, arrived_);
   if (!parsed.data.empty()) take_data(parsed, last_timestamp_);
   if (parsed.header.has_ack) take_ack(parsed.ack, last_timestamp_, parsed.data.empty());
@@ -65,6 +66,7 @@ void PacketInput::take_data(const wire::SessionPacket& packet, wire::Timestamp t
     if (!packet.header.retransmission) active_.in.saw_reordered(timestamp, arrived_);  // By its own retransmission.
   } else if (kept == Reassembly::Kept::no_room) {
     ++shared_.statistics.dropped_no_room;
+    active_.in.forget_reordering();
   } else if ((offset != highest || packet.header.retransmission || active_.in.striped) && is_striped()) {
     take_striped(packet.header, offset < highest, timestamp);
   } else if (offset > highest) {
@@ -133,6 +135,7 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp,
   if (ack.padded_probe) take_padded_probe(ack);
   if (newest) {
     active_.in.take(ack);
+    active_.limit_packets(ack.packet_bytes);
     // The end of what it has sent is missing.
     const wire::Offset highest = active_.in.reassembly.highest();
     if (ack.sent > highest) {
@@ -213,7 +216,7 @@ void PacketInput::finish() {
   active_.last_packet_at = now_;
   active_.heard = true;
   active_.out.set_withheld(false);
-  if (active_.fins_left == 0) active_.handshake_timer = {};
+  active_.confirming = false;
 
   judge_congestion();
   // While there is a gap, every arrival is evidence that the sender needs: its retransmission may be lost too.

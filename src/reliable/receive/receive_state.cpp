@@ -96,16 +96,18 @@ void ReceiveState::time_gap(Time now) {
   }
 }
 
-std::span<const wire::Range> ReceiveState::blocks_to_report() const {
+std::span<const wire::Range> ReceiveState::blocks_to_report(bool brief) const {
   return reassembly.ranges().first(
-      std::min(reassembly.ranges().size(), credit.stalled ? kFewSackBlocks : kMostSackBlocks));
+      std::min(reassembly.ranges().size(), brief || credit.stalled ? kFewSackBlocks : kMostSackBlocks));
 }
 
-std::size_t ReceiveState::ack_bytes() const { return AckFrame{.sack_blocks = blocks_to_report()}.size_bytes(); }
+std::size_t ReceiveState::ack_bytes(bool brief) const {
+  return AckFrame{.sack_blocks = blocks_to_report(brief)}.size_bytes();
+}
 
-void ReceiveState::describe(AckFrame& ack, const GrantScheduler& grants, Time now) {
+void ReceiveState::describe(AckFrame& ack, const GrantScheduler& grants, bool brief, Time now) {
   ack.cumulative_ack = reassembly.in_order();
-  ack.sack_blocks = blocks_to_report();
+  ack.sack_blocks = blocks_to_report(brief);
   ack.more_sack_blocks = ack.sack_blocks.size() < reassembly.ranges().size();
   ack.limit = grants.announce(credit);
   ack.echo = timestamp_;
@@ -120,9 +122,9 @@ void ReceiveState::expect(bool afresh, Duration pto, Time now, NetworkEstimates&
   } else if (afresh || !grant_timer_.running()) {
     // The sender's own probe is the quicker remedy for all but a lost grant, so this waits for two.
     grant_timer_.start(now,
-                       2 * (pto + network.allowance_for(network.ack_latency.allowance())) +
-                           (network.lossy() ? Duration::zero() : NetworkEstimates::kDelayedAckWait),
-                       network.random);
+                       2 * pto + (network.lossy() ? Duration::zero() : NetworkEstimates::kDelayedAckWait) +
+                           network.ack_latency.allowance(),
+                       network.ack_latency.allowance(), network.random);
   }
 }
 

@@ -32,6 +32,8 @@ class ReceiveState {
   }
   /// A first copy has filled a gap: it was overtaken and not lost.
   void saw_reordered(wire::Timestamp timestamp, Time arrived);
+  /// A packet beyond a gap had to be dropped. It must be sent again even if the gap fills, so waiting gains nothing.
+  void forget_reordering() { reordering_ = {}; }
   /// Whether no ACK frame with a later timestamp has come.
   bool is_newest_ack(wire::Timestamp timestamp);
   /// Takes in the peer's half of its newest ACK frame.
@@ -50,9 +52,9 @@ class ReceiveState {
   /// How long the stream's next byte is known to have been sent, and has not come.
   Duration stuck_for(Time now) const { return stuck_since_ == kNever ? Duration::zero() : now - stuck_since_; }
 
-  /// Fills in our half of an ACK frame.
-  void describe(wire::AckFrame& ack, const GrantScheduler& grants, Time now);
-  std::size_t ack_bytes() const;
+  /// Fills in our half of an ACK frame. A `brief` one leaves room for a hello.
+  void describe(wire::AckFrame& ack, const GrantScheduler& grants, bool brief, Time now);
+  std::size_t ack_bytes(bool brief) const;
 
   /// Times the bytes that were granted, if any are expected. `afresh` restarts a running timer.
   void expect(bool afresh, Duration pto, Time now, NetworkEstimates& network);
@@ -69,7 +71,7 @@ class ReceiveState {
   }
 
  private:
-  std::span<const wire::Range> blocks_to_report() const;
+  std::span<const wire::Range> blocks_to_report(bool brief) const;
 
   std::optional<wire::Timestamp> timestamp_;  ///< The peer's highest.
   Time timestamp_arrived_{};

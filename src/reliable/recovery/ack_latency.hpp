@@ -1,9 +1,10 @@
-// How much longer than usual answers are taking, although nothing is lost.
+// How much later than the network explains an answer may come, because its sender waits for a core.
 //
-// Where ranks share a core, an answer comes within a millisecond or after a hundred, by the scheduler's whim, and a
-// smoothed round trip says nothing about the next. Probes sent meanwhile only add to the load. So the endpoint follows
-// a high percentile of the time to an answer, and all of its timers allow for it. While packets are being lost a late
-// probe costs time too, and the percentile is lower. journal/real-machines.md has the measurements.
+// Where ranks share a core, an answer comes within a millisecond or after hundreds, by the scheduler's whim. No single
+// timeout can tell that from a loss, but the endpoint sees afterwards which it was, as in the Eifel algorithms (RFC
+// 3522 and 4015). All its timers share one allowance. An answer that comes later than allowed raises it, and every real
+// loss lowers it, so needless timeouts stay in proportion to real losses: nearly none where nothing is lost, however
+// late the machines are, and quick probes where much is. journal/tail-loss.md has the measurements.
 #pragma once
 
 #include <algorithm>
@@ -14,27 +15,28 @@ namespace sennit::reliable {
 
 class AckLatency {
  public:
-  static constexpr Duration kLongest = std::chrono::milliseconds(200);
-
-  void answered_after(Duration wait, bool lossy) {
-    const int prompt_per_late = lossy ? kPromptPerLateWhenLossy : kPromptPerLate;
-    if (wait > percentile_) {
-      percentile_ = std::min({percentile_ + percentile_ / kStep, wait, kLongest});
-    } else if (percentile_ > kUsual) {
-      percentile_ = std::max(percentile_ - percentile_ / (kStep * prompt_per_late), kUsual);
+  /// An answer has come this much later than a timeout without any allowance, or sooner if it is negative. While
+  /// packets are being lost, one straggler must not slow the repair of all that follow, so the allowance only doubles.
+  void answered(Duration lateness, bool lossy) {
+    if (lateness <= allowance_) {
+      allowance_ -= allowance_ / kAnswersRemembered;
+    } else {
+      allowance_ = std::min({lateness, lossy ? 2 * allowance_ + kLeastStep : kLongest, kLongest});
     }
   }
+  void lost() { allowance_ -= allowance_ / kLossesRemembered; }
 
   /// Zero on machines that keep up.
-  Duration allowance() const { return percentile_ - kUsual; }
+  Duration allowance() const { return allowance_; }
 
  private:
-  static constexpr Duration kUsual = std::chrono::milliseconds(5);  // Timers allow for this much anyway.
-  static constexpr int kStep = 4;
-  static constexpr int kPromptPerLate = 64;
-  static constexpr int kPromptPerLateWhenLossy = 4;
+  /// Beyond this, a keepalive is about to ask anyway.
+  static constexpr Duration kLongest = std::chrono::milliseconds(400);
+  static constexpr Duration kLeastStep = std::chrono::microseconds(30);
+  static constexpr int kAnswersRemembered = 256;
+  static constexpr int kLossesRemembered = 4;
 
-  Duration percentile_ = kUsual;
+  Duration allowance_{};
 };
 
 }  // namespace sennit::reliable

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "base/random.hpp"
@@ -24,18 +23,18 @@ class NetworkEstimates {
 
   NetworkEstimates(Statistics& statistics, std::uint64_t seed) : statistics(statistics), random(seed) {}
 
-  void saw_loss() { lossy_until_packet_ = packets() + kPacketsOfRecentLoss; }
+  void saw_loss() {
+    lossy_until_packet_ = packets() + kPacketsOfRecentLoss;
+    ack_latency.lost();
+  }
   bool lossy() const { return packets() < lossy_until_packet_; }
 
-  /// A peer that was asked for a prompt answer took this long to get round to it.
-  void saw_answer_held(Duration held) {
-    typical_hold_ += (std::min(held, 4 * typical_hold_ + kHoldStep) - typical_hold_) / 16;
+  /// A packet has waited this long for us to read it. Peers are likely to be as late, and this shows it before any
+  /// timer has fired in vain.
+  void read_after(Duration wait) {
+    if (!lossy() && 2 * wait - kDelayedAckWait > ack_latency.allowance())
+      ack_latency.answered(2 * wait - kDelayedAckWait, false);
   }
-  /// Probing a peer that is merely busy makes it busier, so timers allow this much beyond the round trip.
-  Duration time_to_answer() const { return allowance_for(std::max(typical_hold_ * 3 / 2, ack_latency.allowance())); }
-  /// How much of a delay that was seen before a timer allows for. While packets are being lost it is little: what was
-  /// learnt in a busy phase of a job outlasts it, and then all ranks idle while one waits for its timer.
-  Duration allowance_for(Duration delay) const { return lossy() ? std::min(delay, kMostAllowanceAmidLoss) : delay; }
 
   Statistics& statistics;
   Random random;
@@ -48,13 +47,9 @@ class NetworkEstimates {
  private:
   static constexpr std::uint64_t kPacketsOfRecentLoss = 32768;  // journal/tail-loss.md
 
-  static constexpr Duration kMostAllowanceAmidLoss = std::chrono::milliseconds(20);  // journal/rate-contract.md
-  static constexpr Duration kHoldStep = std::chrono::microseconds(100);              // One long pause says little.
-
   std::uint64_t packets() const { return statistics.packets_sent + statistics.packets_received; }
 
   std::uint64_t lossy_until_packet_ = 0;
-  Duration typical_hold_{};
 };
 
 }  // namespace sennit::reliable

@@ -16,12 +16,20 @@ namespace sennit::reliable {
 
 class ProbeTimeout {
  public:
-  /// Waits for `first_wait`, backed off by the expiries since the last answer, and up to half as long again.
-  void start(Time now, Duration first_wait, Random& random) {
+  /// Waits for `first_wait`, backed off by the expiries since the last answer, and up to half as long again. The
+  /// `allowance` for late peers comes on top.
+  void start(Time now, Duration first_wait, Duration allowance, Random& random) {
     if (level_ == 0) since_ = now;
     const Duration backed_off = first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2;
     const Duration wait = std::max(first_wait, std::min(backed_off, kLongest));
-    deadline_ = now + random.between(wait, wait + wait / 2);
+    allowance_ = allowance;
+    deadline_ = now + random.between(wait, wait + wait / 2) + allowance;
+  }
+  /// Moves the deadline of a running timer on, if peers have turned out to be later than was known at its start.
+  void allow(Duration allowance) {
+    if (allowance <= allowance_) return;
+    deadline_ += allowance - allowance_;
+    allowance_ = allowance;
   }
   void start_exactly(Time deadline) { deadline_ = deadline; }
   void stop() { deadline_ = kNever; }
@@ -53,6 +61,7 @@ class ProbeTimeout {
 
   Time deadline_ = kNever;
   Time since_{};
+  Duration allowance_{};
   int level_ = 0;
 };
 

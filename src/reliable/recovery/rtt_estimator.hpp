@@ -31,12 +31,6 @@ class RttEstimator {
     return guess;
   }
 
-  /// The peer took this long to answer a first hello. Until the first sample, no answer is expected sooner.
-  void handshake_took(Duration wait) {
-    srtt_ = std::max(srtt_, wait);
-    rttvar_ = std::max(rttvar_, wait / 2);
-  }
-
   Duration srtt() const { return srtt_; }
   Duration if_measured() const { return measured_ ? srtt_ : Duration::zero(); }
   /// An answer that takes longer than this is probably not coming.

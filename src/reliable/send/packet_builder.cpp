@@ -166,6 +166,13 @@ Bytes PacketBuilder::end_plain_packet() {
   return {packet_, packet_size_};
 }
 
+void PacketBuilder::append(ConstBytes bytes) {
+  add_plain(bytes);
+  SENNIT_ASSERT(envelope_size_ + packet_size_ <= waiting_.back().packet_bytes);
+  waiting_.back().bytes += bytes.size();
+  waiting_bytes_ += bytes.size();
+}
+
 bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes packet) {
   if (departure.envelope.size() + packet.size() > limits_.packet_bytes) return true;
   if (!begin_packet(departure, limits_.packet_bytes)) return false;

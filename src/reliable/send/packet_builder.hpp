@@ -55,6 +55,8 @@ class PacketBuilder {
   Bytes end_plain_packet();
   /// Masks the packet that has just ended, if its departure asks for that.
   void mask_header();
+  /// Adds bytes behind the packet that has just ended, which must have left room for them.
+  void append(ConstBytes bytes);
   /// Sends a finished packet, or returns false if there is no room. One that is too large is dropped.
   bool send_or_drop(const paths::Departure& departure, ConstBytes packet);
 

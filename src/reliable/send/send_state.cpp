@@ -5,9 +5,6 @@
 namespace sennit::reliable {
 namespace {
 
-// At 30% loss, two seconds between outages must still allow enough retransmissions for one to get through.
-constexpr Duration kMostRetransmissionDelay = std::chrono::milliseconds(40);
-
 // What one lane's queue may hold beyond another's before anything has shown it. See journal/adapters.md.
 constexpr Duration kLeastSkew = std::chrono::microseconds(1000);
 
@@ -66,7 +63,9 @@ void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, const std::
   const bool starved = backlog != 0 && demand > limit_;
   const bool requests = starved && (must_request() || must_probe_);
   // A probe repeats the request, so an answer to any copy will do. Else a slow peer's answers would all be too old.
-  if (requests && (must_request() || request_timestamp_ == 0)) request_timestamp_ = timestamp_;
+  const bool awaits_answer = std::exchange(awaits_answer_, false);
+  if ((requests && must_request()) || ((requests || awaits_answer) && request_timestamp_ == 0))
+    request_timestamp_ = timestamp_;
   told_demand_ = starved ? demand : 0;
 
   if (std::exchange(must_probe_, false)) {
@@ -88,19 +87,26 @@ void SendState::arm_pto(wire::AckRequest request, Time gone, NetworkEstimates& n
   restart_timer(gone, network);
 }
 
+Duration SendState::time_to_answer(const NetworkEstimates& network) const {
+  // Without recent loss, an unanswered first packet is more likely to be part of an incast than lost at random.
+  const bool wants_prompt_ack = prompt_timestamp_ != 0 && (network.lossy() || (echoed_ == 0 && probe_.level() > 0));
+  return rtt_.pto() + (wants_prompt_ack ? prompt_delay_ : NetworkEstimates::kDelayedAckWait);
+}
+
+void SendState::note_lateness(Time arrived, NetworkEstimates& network) const {
+  const Duration expected = time_to_answer(network);
+  Duration lateness = arrived - wire::time_of(echoed_) - expected;
+  // A peer that is late for a probe too has most likely read it together with the packet that it asks about.
+  if (lateness > Duration::zero() && probe_.level() > 0)
+    lateness = std::max(lateness, arrived - probe_.since() - expected);
+  network.ack_latency.answered(lateness, network.lossy());
+}
+
 void SendState::restart_timer(Time now, NetworkEstimates& network) {
   if (network.fixed_policy && !loss_detector.empty()) {
     probe_.start_exactly(now + network.fixed_policy->timeout);
   } else if (!loss_detector.empty() || request_timestamp_ != 0) {
-    // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
-    const Duration retransmission_delay =
-        failed_retransmissions_ > 2 ? std::min(stuck_for(now) / 8, kMostRetransmissionDelay) : Duration::zero();
-    // Without recent loss, an unanswered first packet is more likely to be part of an incast than lost at random.
-    const bool wants_prompt_ack = prompt_timestamp_ != 0 && (network.lossy() || (echoed_ == 0 && probe_.level() > 0));
-    probe_.start(now,
-                 rtt_.pto() + network.time_to_answer() + retransmission_delay +
-                     (wants_prompt_ack ? prompt_delay_ : NetworkEstimates::kDelayedAckWait),
-                 network.random);
+    probe_.start(now, time_to_answer(network), network.ack_latency.allowance(), network.random);
   } else {
     // A peer that has our request repeats a grant that is lost. In case it has forgotten us, keepalives repeat the
     // request.
@@ -121,16 +127,11 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
     must_probe_ = false;
     const bool answers_request = request_timestamp_ != 0 && echoed_ >= request_timestamp_;
     // When both sides speak after a quiet time, each echoes something old that nobody was waiting on.
-    if (answers_request || loss_detector.awaited_since(echoed_)) {
-      const Duration wait = arrived - wire::time_of(echoed_);
-      network.ack_latency.answered_after(wait, network.lossy());
-    }
+    if (answers_request || loss_detector.awaited_since(echoed_)) note_lateness(arrived, network);
     if (answers_request) request_timestamp_ = 0;
     if (ack.ack_delay) {
       const Duration sample = std::max(arrived - wire::time_of(echoed_) - *ack.ack_delay, Duration::zero());
       sample_ = sample;
-      if (echoed_ == prompt_timestamp_)
-        network.saw_answer_held(std::max(*ack.ack_delay - prompt_delay_, Duration::zero()));
       rtt_.add(sample);
       network.typical_rtt.add(sample);
       network.min_rtt = std::min(network.min_rtt, sample);
@@ -144,15 +145,15 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
   const bool news = ack.cumulative_ack >= stream.acknowledged() && loss_detector.acknowledge(ack);
   detect_lost(now, network);
   if (answers || news) {
-    probe_.answered();
+    // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
+    if (!retransmissions_keep_failing()) probe_.answered();
     restart_timer(now, network);
   }
   return true;
 }
 
 void SendState::detect_lost(Time now, NetworkEstimates& network) {
-  const Duration reordering_window =
-      reordering_ == Duration::zero() ? reordering_ : rtt_.srtt() + reordering_ * 5 / 4 + network.time_to_answer();
+  const Duration reordering_window = reordering_ == Duration::zero() ? reordering_ : rtt_.srtt() + reordering_ * 5 / 4;
   const bool had_losses = loss_detector.has_losses();
   // In a striped session, the reordering that the peer reports is the skew between the lanes.
   loss_time_ = loss_detector.striped() ? loss_detector.detect_lost(now, {}, reordering_window + rtt_.pto() + kLeastSkew)
@@ -168,7 +169,6 @@ bool SendState::run_timers(Time now, std::size_t packet_payload, NetworkEstimate
   if (now >= loss_time_) detect_lost(now, network);
   if (!probe_.expire(now)) return false;
   must_probe_ = true;
-  ++network.statistics.probes;
   if (network.fixed_policy) loss_detector.declare_tail_lost(kMaxRecordPayload, now);
   // Where packets are being lost, a small tail is its own probe, which saves a round trip.
   if (network.lossy()) loss_detector.declare_tail_lost(packet_payload, now);

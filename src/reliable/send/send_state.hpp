@@ -34,6 +34,8 @@ class SendState {
   wire::Timestamp highest_echo() const { return echoed_; }
   bool must_probe() const { return must_probe_; }
   void request_immediate_ack() { must_probe_ = true; }
+  /// The same, and the probe timeout runs until the peer has answered, even with no data in flight.
+  void insist_on_answer() { must_probe_ = awaits_answer_ = true; }
   /// While the peer may have given the session up, the stream takes nothing, and a request for a grant goes first.
   void set_withheld(bool withheld) { withheld_ = withheld; }
   /// Whether the ACK frame just described carries a request for a grant.
@@ -70,19 +72,22 @@ class SendState {
   /// Whether, beyond being idle, it waits for no answer and no grant.
   bool finished() const { return idle() && next_deadline() == kNever && must_request(); }
   const RttEstimator& rtt() const { return rtt_; }
-  void handshake_took(Duration wait) { rtt_.handshake_took(wait); }
 
  private:
   static constexpr int kFewFailedRetransmissions = 3;
 
   void detect_lost(Time now, NetworkEstimates& network);
+  /// How long the answer to our last transmission takes, if the peer is not late.
+  Duration time_to_answer(const NetworkEstimates& network) const;
+  /// Call when `echoed_` has just answered something that was awaited.
+  void note_lateness(Time arrived, NetworkEstimates& network) const;
   void restart_timer(Time now, NetworkEstimates& network);
 
   wire::Offset sent_ = 0;
   wire::Offset limit_ = 0;
   wire::Offset told_demand_ = 0;
   wire::Timestamp timestamp_ = 0;          ///< The last that we used.
-  wire::Timestamp request_timestamp_ = 0;  ///< Of a request for a grant that the peer is not known to have; else 0.
+  wire::Timestamp request_timestamp_ = 0;  ///< Of a request, mostly for a grant, that is unanswered; else 0.
   wire::Timestamp echoed_ = 0;             ///< The highest that has come back; 0 before any.
   wire::Timestamp prompt_timestamp_ = 0;   ///< Of the last request for a prompt ACK, until that has come; else 0.
   wire::Offset prompt_end_ = 0;            ///< What had been sent by then.
@@ -95,6 +100,7 @@ class SendState {
   ProbeTimeout probe_;
   int failed_retransmissions_ = 0;
   bool must_probe_ = false;
+  bool awaits_answer_ = false;  ///< The next ACK frame is to be timed as a request is.
   bool withheld_ = false;
 };
 

@@ -23,9 +23,14 @@ Transmission::Transmission(SharedState& shared, ActiveSession& active, Time now)
       out_(active.out),
       now_(now),
       payload_(shared.payload_in(active.packet_bytes)),
-      ack_bytes_(active.in.ack_bytes()) {}
+      ack_bytes_(active.in.ack_bytes(active.confirming)) {}
 
 bool Transmission::run(std::size_t most_packets) {
+  if (active_.confirming) [[unlikely]] {
+    hello_ =
+        wire::sign(shared_.sessions.hello_to(active_.peer, active_.hello_timestamp, now_), shared_.options.job_key);
+    payload_ -= hello_.size();
+  }
   fill_stream(most_packets == 0 ? 0 : most_packets * payload_ - std::min(ack_bytes_, payload_ / 2));
   // Only an acknowledgement frees records.
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.request_immediate_ack();
@@ -161,9 +166,10 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
                       .offset = range.begin,
                       .timestamp = timestamp_,
                       .has_ack = with_ack,
-                      .retransmission = carries == Carries::retransmission});
+                      .retransmission = carries == Carries::retransmission, .has_hello = !hello_.empty()});
   if (with_ack) add_ack(range, carries);
   shared_.cipher ? end_encrypted(range, with_ack) : end_checksummed(range);
+  if (!hello_.empty()) packet_builder.append(hello_);
   return true;
 }
 
@@ -192,6 +198,7 @@ void Transmission::add_ack(wire::Range range, Carries carries) {
   RateContract& contract = shared_.liveness.contract();
   wire::AckFrame ack;
   ack.probe_gap = contract.advertised_gap();
+  ack.packet_bytes = active_.session->packet_bytes;
   if (pads()) [[unlikely]] {
     ack.padded_probe = active_.owes_padded_probe;
     ack.padded_answer = active_.padded_answers_owed != 0;
@@ -204,7 +211,7 @@ void Transmission::add_ack(wire::Range range, Carries carries) {
   end_.lone_packet = packets_ == 1 && carries == Carries::new_data;
   // In an incast the senders' timers are held back by the rate contract.
   end_.peer_times_it = active_.in.acks.peer_times_next_packet(now_) && !shared_.grants.incast();
-  active_.in.describe(ack, shared_.grants, now_);
+  active_.in.describe(ack, shared_.grants, active_.confirming, now_);
   out_.describe(ack, backlog_, can_go_on() ? std::nullopt : std::optional(end_), shared_.network);
   ack_request_ = ack.ack_request = std::max(ack_request_, ack.ack_request);
   wire::write_ack(shared_.packet_builder.extend(ack_bytes_), ack, range.begin);
@@ -215,7 +222,8 @@ void Transmission::add_ack(wire::Range range, Carries carries) {
 void Transmission::add_padding(std::size_t stream_bytes) {
   constexpr std::size_t kSizeBytes = wire::AckFrame::kPaddingSizeBytes;
   const std::size_t least = shared_.payload_in(ProviderLimits::least_packet_bytes);
-  const std::size_t size = least - std::min(least, departure_.envelope.size() + ack_bytes_ + kSizeBytes + stream_bytes);
+  const std::size_t used = departure_.envelope.size() + ack_bytes_ + kSizeBytes + stream_bytes + hello_.size();
+  const std::size_t size = least - std::min(least, used);
   wire::Writer(shared_.packet_builder.extend(kSizeBytes)).put<kSizeBytes>(size);
   write_roll_call(shared_, active_.peer, {shared_.packet_builder.extend(size), size}, now_);
 }

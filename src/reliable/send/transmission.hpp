@@ -55,6 +55,7 @@ class Transmission {
   std::size_t ack_bytes_;          ///< Of our ACK frame.
   std::uint64_t backlog_ = 0;      ///< What the client has left.
   std::size_t packets_ = 0;
+  std::vector<std::byte> hello_;  ///< The confirmation that follows each packet, if the peer may not hold the session.
   TurnEnd end_;
   wire::AckRequest ack_request_ = wire::AckRequest::nothing;
   bool sent_retransmission_ = false;

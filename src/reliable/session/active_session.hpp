@@ -3,6 +3,7 @@
 #include "reliable/receive/receive_state.hpp"
 #include "reliable/send/send_state.hpp"
 #include "reliable/session/sessions.hpp"
+#include "sennit/datagram_provider.hpp"
 #include "wire/replay_window.hpp"
 
 namespace sennit::reliable {
@@ -30,10 +31,10 @@ struct ActiveSession {
   std::uint8_t padded_answers_owed = 0;  ///< Copies of one answer.
   int failures_at_last_shrink = 0;       ///< Of `out.failed_retransmissions()`, those that larger packets account for.
 
-  /// Repeats the first hello, the confirmation or the FIN. It runs for as long as one is unanswered.
+  /// Repeats the first hello or the FIN. It runs for as long as one is unanswered.
   ProbeTimeout handshake_timer;
-  bool first_session = false;           ///< For our confirmation to say.
-  bool hello_padded = false;            ///< The peer's was, so our confirmation is.
+  bool confirming = false;   ///< The peer may not hold the session, so every packet carries our confirmation.
+  bool introducing = false;  ///< We opened the session unasked, and have seen no hello to echo.
   wire::Timestamp hello_timestamp = 0;  ///< The peer's, for our confirmation to echo.
 
   Time held_since = kNever;  ///< When an acknowledgement that has yet to leave was first held back.
@@ -43,11 +44,15 @@ struct ActiveSession {
   ListHook<ActiveSession> quick_hook;
   ListHook<ActiveSession> bulk_hook;
 
-  /// Whether our first hello or confirmation is unanswered, so that the peer may not hold the session.
-  bool shaking_hands() const { return handshake_timer.running() && fins_left == 0; }
   void echo_in_hellos(const wire::Hello& hello) {
     hello_timestamp = hello.timestamp;
-    hello_padded = hello.padded;
+    introducing = false;
+  }
+  /// The peer takes no larger packets than this. In a session that we introduced, its first ACK frame says so.
+  void limit_packets(std::uint16_t most) {
+    if (most >= session->packet_bytes || most < ProviderLimits::least_packet_bytes) return;
+    session->packet_bytes = most;
+    packet_bytes = std::min(packet_bytes, most);
   }
   /// Whether it has something to send that somebody is blocked on.
   bool is_urgent() const {

@@ -54,7 +54,8 @@ void ActiveSessions::rewind(ActiveSession& active, Time now) {
 }
 
 bool ActiveSessions::idle(const ActiveSession& active) {
-  return active.out.finished() && active.in.idle() && !active.handshake_timer.running() && !ReadyList::lists(active);
+  return active.out.finished() && active.in.idle() && !active.handshake_timer.running() && !active.confirming &&
+         !ReadyList::lists(active);
 }
 
 Time ActiveSessions::reclaim_at(const ActiveSession& active) const {

@@ -66,8 +66,10 @@ bool ExitProofs::has_started(PeerIndex peer, const Session& session) const {
 }
 
 std::uint64_t ExitProofs::challenge_for(PeerIndex peer, const Session& session) const {
-  return shared_.options.incarnation_secret.derive("exit challenge",
-                                                   {bytes_of(peer), bytes_of(session.epoch), bytes_of(generation_)});
+  const std::uint32_t epoch = session.epoch;
+  return shared_.options.job_key.derive(
+      "exit challenge", {bytes_of(shared_.options.incarnation), bytes_of(shared_.peers.address_of(peer)),
+                         bytes_of(epoch), bytes_of(generation_)});
 }
 
 }  // namespace sennit::reliable

@@ -63,7 +63,7 @@ void GracefulClose::send_fin(ActiveSession& active, Time now) {
     return;
   }
   active.handshake_timer.answered();
-  active.handshake_timer.start(now, active.out.rtt().pto() + kFinGap, shared_.network.random);
+  active.handshake_timer.start(now, active.out.rtt().pto() + kFinGap, {}, shared_.network.random);
   active_sessions_.arm(active, now);
 }
 

@@ -9,9 +9,6 @@ using wire::Kind;
 
 constexpr std::size_t kMostUnsent = 16384;  // Beyond that, a hello is lost like any other.
 
-// A hello is answered by the peer's thread and not by its network, and that may be asleep.
-constexpr Duration kAnswerTime = std::chrono::microseconds(500);
-
 bool is_answer(const wire::Hello& hello) { return hello.echo != 0 && !hello.holds_open(); }
 
 }  // namespace
@@ -23,24 +20,31 @@ void Handshake::begin_attempt(PeerIndex peer, Time now) {
   shared_.liveness.alive_at(peer, now);
 }
 
+void Handshake::greet(PeerIndex peer, bool has_backlog, Time now) {
+  const auto foreseen = shared_.client.has_met(peer) ? std::nullopt : shared_.sessions.foresee_answer(peer);
+  if (foreseen && has_backlog) return introduce(peer, *foreseen, now);
+  // One that only listens leaves the first word to the peer, if that costs no time or there are thousands of them.
+  if (has_backlog || (!foreseen && !active_sessions_.many())) repeat(active_sessions_.of(peer, now), now);
+}
+
+void Handshake::introduce(PeerIndex peer, const wire::Hello& foreseen, Time now) {
+  ActiveSession& active = adopt(peer, foreseen, now);
+  active_sessions_.rewind(active, now);
+  active.introducing = true;
+  confirm(active);
+  ++shared_.statistics.sessions_opened;
+  ++shared_.statistics.introductions;
+  shared_.client.session_opened(peer, false);
+}
+
 void Handshake::send_hello(PeerIndex peer, Time now) {
-  const Session& session = shared_.sessions[peer];
-  ActiveSession* active = session.active;
-  const wire::Timestamp echo = active != nullptr ? active->hello_timestamp : 0;
-  send(peer, shared_.sessions.hello_to(peer, echo, now), active != nullptr && active->hello_padded, now,
-       {.is_probe = true});
+  send(peer, shared_.sessions.hello_to(peer, 0, now), false, now, {.is_probe = true});
 }
 
 void Handshake::repeat(ActiveSession& active, Time now) {
   send_hello(active.peer, now);
-  time_repeat(active, now);
-}
-
-void Handshake::time_repeat(ActiveSession& active, Time now) {
-  active.handshake_timer.start(
-      now,
-      active.out.rtt().pto() + shared_.network.allowance_for(shared_.network.ack_latency.allowance()) + kAnswerTime,
-      shared_.network.random);
+  active.handshake_timer.start(now, active.out.rtt().pto() + NetworkEstimates::kDelayedAckWait,
+                               shared_.network.ack_latency.allowance(), shared_.network.random);
   active_sessions_.arm(active, now);
 }
 
@@ -92,6 +96,7 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
   const Session& session = shared_.sessions[peer];
   if (session.close_reason != Errc::ok) active_sessions_.end_session(peer, session.close_reason, now);
   if (closing_ && session.state == Session::State::closed) return;
+  if (hello.introduction && shared_.client.has_met(peer)) shared_.sessions.require_challenge(peer);
 
   shared_.liveness.contract().meet(peer);
   switch (shared_.sessions.judge(peer, hello, now)) {
@@ -106,32 +111,30 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
     case Sessions::Verdict::open:
       open(peer, hello, now);
       break;
-    case Sessions::Verdict::confirmed:
-      confirmed(active_sessions_.of(peer, now), now);
-      break;
-    case Sessions::Verdict::reconfirm:
-      if (session.active != nullptr) session.active->echo_in_hellos(hello);
+    case Sessions::Verdict::reconfirm: {
+      ActiveSession& active = active_sessions_.of(peer, now);
+      active.echo_in_hellos(hello);
       // A second answer to our first hellos shows only that the peer is behind with its reading.
-      if (hello.echo == session.nonce && session.active != nullptr && session.active->shaking_hands()) {
-        if (hello.padded)
-          shared_.liveness.answered(peer, std::min(Sessions::challenged_at(hello, now), now), true, now);
-        break;
+      if (hello.echo != session.nonce || !active.confirming) {
+        confirm(active);
+      } else if (hello.padded) {
+        shared_.liveness.answered(peer, std::min(Sessions::challenged_at(hello, now), now), true, now);
       }
-      send(peer, shared_.sessions.hello_to(peer, hello.timestamp, now), hello.padded, now);
       break;
+    }
   }
 }
 
 void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   const Session& session = shared_.sessions[peer];
   const bool new_incarnation = session.peer_incarnation != 0 && session.peer_incarnation != hello.incarnation;
-  const bool first_session = session.peer_incarnation != hello.incarnation;
-  // The peer gave the nonce of our session to our predecessor too, and opened with that one. It never held ours and
-  // has taken nothing from it, so the streams carry on in the new session and nothing need fail.
-  const bool carries_on = session.state == Session::State::open && !first_session && hello.first_session &&
-                          hello.nonce != session.peer_nonce && session.active != nullptr;
+  const bool same_incarnation = session.peer_incarnation == hello.incarnation;
+  // The peer has turned our introduction down, or gave the nonce of our session to our predecessor too and opened with
+  // that one. Neither side has taken anything from the other, so the streams carry on in the new session.
+  const bool carries_on = session.state == Session::State::open && same_incarnation && hello.nothing_taken &&
+                          !session.took_packet && hello.nonce != session.peer_nonce && session.active != nullptr;
   // The peer gave up a dormant session, which has carried nothing of what waits to be sent. So that need not fail.
-  const bool lapsed = !first_session && !carries_on && active_sessions_.dormant(peer, now) &&
+  const bool lapsed = same_incarnation && !carries_on && active_sessions_.dormant(peer, now) &&
                       (session.active == nullptr || session.active->out.idle()) && shared_.client.session_lapsed(peer);
   if (lapsed) {
     ++shared_.statistics.sessions_replaced;
@@ -141,38 +144,44 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
     active_sessions_.end_session(peer, new_incarnation ? Errc::peer_restarted : Errc::session_reset, now);
     if (closing_) return;
   }
-  shared_.sessions.open(peer, hello);
-  shared_.liveness.contract().meet(peer);
-  ActiveSession& active = active_sessions_.of(peer, now);
+  ActiveSession& active = adopt(peer, hello, now);
   if (!carries_on) active_sessions_.rewind(active, now);
-  active.heard = true;
-  shared_.paths.answered(hello.from, now);
-  active.out.set_withheld(false);
-  active.first_session = first_session;
-  active.echo_in_hellos(hello);
-  active.handshake_timer.answered();
-  // The answer may have been on its way for seconds, and its sender dead for as long.
-  const Time challenged = Sessions::challenged_at(hello, now);
-  shared_.liveness.answered(peer, challenged, hello.padded, now);
-  const Duration rtt = now - challenged;
-  // When thousands make contact at once, only hellos may ever meet an empty queue.
-  shared_.network.min_rtt = std::min(shared_.network.min_rtt, rtt);
-  if (hello.holds_open()) {
-    confirmed(active, now);
-  } else {
-    active.out.handshake_took(shared_.network.allowance_for(rtt));
-    repeat(active, now);
-  }
-  shared_.paths.session_opened(hello.from, now);
-  shared_.ready_list.mark_ready(active);
+  // An introduction may be of any age, so it proves nothing about the peer or the path.
+  if (!hello.introduction) take_answer(active, hello, now);
+  if (!hello.holds_open() || carries_on) confirm(active);
   ++(carries_on ? shared_.statistics.sessions_carried_on : shared_.statistics.sessions_opened);
   if (!carries_on) shared_.client.session_opened(peer, new_incarnation);
 }
 
-void Handshake::confirmed(ActiveSession& active, Time now) {
-  if (active.fins_left == 0) active.handshake_timer = {};
-  shared_.paths.answered(shared_.peers.address_of(active.peer), now);
-  active.in.acks.schedule(AckUrgency::soon, now);
+ActiveSession& Handshake::adopt(PeerIndex peer, const wire::Hello& hello, Time now) {
+  shared_.sessions.open(peer, hello);
+  shared_.liveness.contract().meet(peer);
+  ActiveSession& active = active_sessions_.of(peer, now);
+  active.heard = true;
+  active.out.set_withheld(false);
+  active.echo_in_hellos(hello);
+  active.handshake_timer = {};
+  shared_.ready_list.mark_ready(active);
+  return active;
+}
+
+void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, Time now) {
+  // The answer may have been on its way for seconds, and its sender dead for as long.
+  const Time challenged = Sessions::challenged_at(hello, now);
+  shared_.liveness.answered(active.peer, challenged, hello.padded, now);
+  const Duration rtt = now - challenged;
+  // When thousands make contact at once, only hellos may ever meet an empty queue.
+  shared_.network.min_rtt = std::min(shared_.network.min_rtt, rtt);
+  shared_.network.ack_latency.answered(rtt - active.out.rtt().pto() - NetworkEstimates::kDelayedAckWait,
+                                       shared_.network.lossy());
+  shared_.paths.answered(hello.from, now);
+  shared_.paths.session_opened(hello.from, now);
+}
+
+void Handshake::confirm(ActiveSession& active) {
+  if (active.fins_left != 0) return;
+  active.confirming = true;
+  active.out.insist_on_answer();
   shared_.ready_list.mark_ready(active);
 }
 
@@ -183,9 +192,9 @@ void Handshake::take_stateless_reset(const Address& from, std::uint64_t session_
   ActiveSession& active = active_sessions_.of(*peer, now);
   if (active.fins_left != 0) {
     active_sessions_.abort(*peer, Errc::closed);
-  } else if (!active.handshake_timer.running()) {
+  } else if (!active.confirming) {
     ++shared_.statistics.sessions_reconfirmed;
-    repeat(active, now);
+    confirm(active);
   }
 }
 

@@ -23,7 +23,6 @@ void Keepalive::probe(PeerIndex peer, Time now) {
   ActiveSession& active = active_sessions_.of(peer, now);
   active.out.request_immediate_ack();
   active.owes_padded_probe |= in_doubt(shared_, active, now);
-  if (active.shaking_hands()) handshake_.send_hello(peer, now);
   shared_.ready_list.mark_first(active);
 }
 

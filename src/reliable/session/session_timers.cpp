@@ -37,11 +37,6 @@ void SessionTimers::on_timeout(ActiveSession& active, Time now) {
     } else {
       ++shared_.statistics.hellos_repeated;
       handshake_.repeat(active, now);
-      // The answer to a confirmation proves nothing, and this one has taken a keepalive's turn.
-      if (active.session->usable() && shared_.liveness.contract().retrying(active.peer)) {
-        active.owes_padded_probe = true;
-        shared_.ready_list.mark_first(active);
-      }
     }
   }
   if (active.session->usable()) {
@@ -54,20 +49,22 @@ void SessionTimers::on_timeout(ActiveSession& active, Time now) {
 }
 
 void SessionTimers::run_stream_timers(ActiveSession& active, Time now) {
-  // While the confirmation is unanswered, repeating it is the only probe that is sent.
-  if (!active.shaking_hands() && !shared_.network.fixed_policy) {
+  if (!shared_.network.fixed_policy) {
     obey_contract(active.out.probe_timeout(), active.peer, now);
     obey_contract(active.in.grant_timeout(), active.peer, now);
   }
-  if (active.out.run_timers(now, shared_.lone_payload(active), shared_.network))
+  if (active.out.run_timers(now, shared_.lone_payload(active), shared_.network)) {
     shared_.trace(TraceEvent::probe, active);
+    ++(active.confirming ? shared_.statistics.hellos_repeated : shared_.statistics.probes);
+  }
   if (active.in.run_timers(now, shared_.grants, shared_.network)) active.out.request_immediate_ack();
   if (active.out.must_probe() && in_doubt(shared_, active, now)) active.owes_padded_probe = true;
   const bool must_send = active.is_urgent() || active.in.acks.urgency() == AckUrgency::soon;
-  if (must_send && !active.shaking_hands()) shared_.ready_list.mark_ready(active);
+  if (must_send) shared_.ready_list.mark_ready(active);
 }
 
 void SessionTimers::obey_contract(ProbeTimeout& timer, PeerIndex peer, Time now) {
+  if (now >= timer.deadline()) timer.allow(shared_.network.ack_latency.allowance());
   if (now < timer.deadline()) return;
   RateContract& contract = shared_.liveness.contract();
   if (contract.admit_probe(peer, timer.since(), now)) return;

@@ -9,12 +9,12 @@
 namespace sennit::reliable {
 namespace {
 
-// The low bits of a nonce, and of a session id, are the peer's index under a secret mask: finding the session of a
-// packet takes no hash table.
-constexpr std::uint64_t kIndexBits = PeerTable::kMaxPeers - 1;
+// The low bits of a nonce, and of a session id, are the short hash of the peer's address under a secret mask. So the
+// peer table finds the session of a packet from whichever port it comes.
+constexpr std::uint64_t kPeerBits = PeerTable::kMaxPeers - 1;
 
-std::uint64_t draw(const Secret& incarnation_secret, std::string_view purpose, std::uint64_t which = 0) {
-  return incarnation_secret.derive(purpose, {bytes_of(which)});
+SipHash keyed_hash(const Secret& job_key, std::string_view purpose) {
+  return SipHash(load<SipHash::Key>(job_key.sign(purpose, {}).data()));
 }
 
 }  // namespace
@@ -24,32 +24,42 @@ Sessions::Sessions(const Options& options, const Address& own_address, std::size
       peers_(peers),
       own_address_(own_address),
       packet_bytes_(packet_bytes),
-      incarnation_(std::max<std::uint64_t>(draw(options.incarnation_secret, "incarnation"), 1)),
-      index_mask_(draw(options.incarnation_secret, "index mask") & kIndexBits),
-      id_hash_(load<SipHash::Key>(options.job_key.sign("sennit session id 1", {}).data())) {}
+      id_hash_(keyed_hash(options.job_key, "sennit session id 1")),
+      nonce_hash_(keyed_hash(options.job_key, "sennit nonce 1")),
+      seed_(seed_of(options.incarnation, own_address)) {}
 
 // Both nonces go into the id, because two incarnations of a peer may have been offered the same nonce of ours. So does
 // the job's key, because whoever takes a dead peer's port is sent both nonces.
 std::uint64_t Sessions::session_id(std::uint64_t receiver_nonce, std::uint64_t sender_nonce) const {
-  return receiver_nonce ^ (id_hash_(receiver_nonce, sender_nonce) & ~kIndexBits);
+  return receiver_nonce ^ (id_hash_(receiver_nonce, sender_nonce) & ~kPeerBits);
 }
 
-PeerIndex Sessions::index_in(std::uint64_t nonce_or_id) const {
-  return PeerIndex{static_cast<std::uint32_t>(nonce_or_id & kIndexBits) ^ index_mask_};
+std::uint64_t Sessions::seed_of(std::uint64_t incarnation, const Address& address) const {
+  return nonce_hash_(incarnation, PeerTable::hash_of(address));
+}
+
+std::uint64_t Sessions::nonce_for(std::uint64_t seed, const Address& peer, std::uint32_t epoch) const {
+  const std::uint64_t hash = PeerTable::hash_of(peer);
+  return std::max(nonce_hash_(seed + epoch, hash) & ~kPeerBits, kPeerBits + 1) | ((hash ^ seed) & kPeerBits);
 }
 
 std::uint64_t Sessions::next_nonce(PeerIndex peer, const Session& session) const {
-  const std::uint64_t random =
-      draw(options_.incarnation_secret, "nonce", std::uint64_t{session.epoch} << 32 | number(peer));
-  return std::max(random & ~kIndexBits, kIndexBits + 1) | (number(peer) ^ index_mask_);
+  return nonce_for(seed_, peers_.address_of(peer), session.epoch);
+}
+
+template <class Predicate>
+std::optional<PeerIndex> Sessions::find(std::uint64_t nonce_or_id, Predicate matches) const {
+  return peers_.find_if((nonce_or_id ^ seed_) & kPeerBits, [&](PeerIndex peer) {
+    const Session* session = sessions_.find(peer);
+    return session != nullptr && matches(peer, *session);
+  });
 }
 
 std::optional<PeerIndex> Sessions::addressed_by(std::uint64_t id) const {
-  const Session* session = sessions_.find(index_in(id));
-  if (!session || session->state != Session::State::open) return std::nullopt;
-  const std::uint64_t expected =
-      session->active ? session->active->ids.incoming : session_id(session->nonce, session->peer_nonce);
-  return expected == id ? std::optional(index_in(id)) : std::nullopt;
+  return find(id, [&](PeerIndex, const Session& session) {
+    if (session.state != Session::State::open || ((session.nonce ^ id) & kPeerBits) != 0) return false;
+    return id == (session.active ? session.active->ids.incoming : session_id(session.nonce, session.peer_nonce));
+  });
 }
 
 SessionIds Sessions::ids_of(const Session& session) const {
@@ -57,22 +67,34 @@ SessionIds Sessions::ids_of(const Session& session) const {
 }
 
 std::optional<PeerIndex> Sessions::connecting_with(std::uint64_t nonce) const {
-  const PeerIndex peer = index_in(nonce);
-  const Session* session = sessions_.find(peer);
-  if (!session || session->state != Session::State::connecting) return std::nullopt;
-  return next_nonce(peer, *session) == nonce ? std::optional(peer) : std::nullopt;
+  return find(nonce, [&](PeerIndex peer, const Session& session) {
+    if (session.state == Session::State::connecting) return next_nonce(peer, session) == nonce;
+    return session.nonce == nonce && !session.took_packet && session.active != nullptr && session.active->introducing;
+  });
 }
 
 wire::KeyName Sessions::outgoing_key(const Session& session) const {
-  return {session.nonce, session.peer_nonce, incarnation_, session.peer_incarnation};
+  return {session.nonce, session.peer_nonce, incarnation(), session.peer_incarnation};
 }
 
 wire::KeyName Sessions::incoming_key(const Session& session) const {
-  return {session.peer_nonce, session.nonce, session.peer_incarnation, incarnation_};
+  return {session.peer_nonce, session.nonce, session.peer_incarnation, incarnation()};
 }
 
 Time Sessions::challenged_at(const wire::Hello& hello, Time now) {
   return wire::time_of(wire::widen_own_timestamp(hello.echo_timestamp, wire::timestamp_of(now)));
+}
+
+bool Sessions::is_fresh(PeerIndex peer, const Session& session, const wire::Hello& hello, Time now) const {
+  if (hello.introduction) {
+    // It may be of any age. So it is taken only while nothing here speaks of another incarnation at its address.
+    const std::uint64_t named = options_.named_incarnation(peer);
+    return !session.needs_challenge && (named == 0 || named == hello.incarnation);
+  }
+  const Time challenged = challenged_at(hello, now);
+  const Time* voided_until = voided_until_.find(peer);
+  return challenged <= now && now - challenged < options_.settings.peer_timeout &&
+         (voided_until == nullptr || challenged >= *voided_until);
 }
 
 Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time now) {
@@ -84,15 +106,11 @@ Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time
   const bool still_offered = hello.nonce == session.peer_nonce && !hello.holds_open();
   if (session.state == Session::State::open && still_offered) return Verdict::reconfirm;
 
-  const Time challenged = challenged_at(hello, now);
-  const Time* voided_until = voided_until_.find(peer);
-  const bool recent = challenged <= now && now - challenged < options_.settings.peer_timeout &&
-                      (voided_until == nullptr || challenged >= *voided_until);
-  if (recent && hello.echo == next_nonce(peer, session)) return Verdict::open;
+  if (hello.echo == next_nonce(peer, session) && is_fresh(peer, session, hello, now)) return Verdict::open;
 
   if (session.state == Session::State::open) {
     const bool this_session = hello.nonce == session.peer_nonce && hello.echo == session.nonce;
-    if (this_session && hello.holds_open()) return Verdict::confirmed;
+    if (this_session && hello.holds_open()) return Verdict::ignore;
     // It doubts the session before ours. Answering would replace the one that it is about to hear of.
     if (hello.next_nonce == session.peer_nonce) return Verdict::reconfirm;
   }
@@ -105,6 +123,16 @@ void Sessions::start_connecting(PeerIndex peer) {
   ++live_;
 }
 
+std::optional<wire::Hello> Sessions::foresee_answer(PeerIndex peer) {
+  const Session& session = sessions_[peer];
+  const std::uint64_t named = options_.named_incarnation(peer);
+  if (named == 0 || session.needs_challenge) return std::nullopt;
+  return wire::Hello{.nonce = nonce_for(seed_of(named, peers_.address_of(peer)), own_address_, 0),
+                     .echo = next_nonce(peer, session),
+                     .incarnation = named,
+                     .packet_bytes = static_cast<std::uint16_t>(packet_bytes_)};
+}
+
 void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
   Session& session = sessions_[peer];
   if (session.state == Session::State::closed) ++live_;
@@ -114,7 +142,9 @@ void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
              .sent = options_.first_offset,
              .received = options_.first_offset,
              .active = session.active,
-             .epoch = session.epoch + 1,
+             .epoch = session.epoch + 1U,
+             .needs_challenge = true,
+             .took_packet = session.took_packet && session.peer_incarnation == hello.incarnation,
              .packet_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(packet_bytes_, hello.packet_bytes)),
              .state = Session::State::open};
   if (options_.settings.encrypt) replay_floor(peer) = 0;
@@ -127,7 +157,15 @@ void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
 void Sessions::close(PeerIndex peer) {
   Session& session = sessions_[peer];
   if (session.state != Session::State::closed) --live_;
-  session = {.peer_incarnation = session.peer_incarnation, .epoch = session.epoch + 1};
+  session = {.peer_incarnation = session.peer_incarnation,
+             .epoch = session.epoch + 1U,
+             .needs_challenge = true,
+             .took_packet = session.took_packet};
+}
+
+void Sessions::void_challenges(PeerIndex peer, Time now) {
+  require_challenge(peer);
+  voided_until_[peer] = wire::time_of(wire::timestamp_of(now));
 }
 
 wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, Time now) {
@@ -136,7 +174,7 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
   return {.nonce = open ? session.nonce : next_nonce(peer, session),
           .echo = open ? session.peer_nonce : 0,
           .next_nonce = open ? next_nonce(peer, session) : 0,
-          .incarnation = incarnation_,
+          .incarnation = incarnation(),
           .timestamp = wire::timestamp_of(now),
           .echo_timestamp = peer_timestamp,
           .from = own_address_,
@@ -144,13 +182,17 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
           .packet_bytes = static_cast<std::uint16_t>(packet_bytes_),
           .epoch = options_.epoch,
           .encrypted = options_.settings.encrypt,
-          .first_session = open && session.active != nullptr && session.active->first_session};
+          .nothing_taken = !session.took_packet,
+          .introduction = open && session.active != nullptr && session.active->introducing};
 }
 
 wire::Hello Sessions::answer_to(PeerIndex peer, const wire::Hello& hello, Time now) {
   wire::Hello answer = hello_to(peer, hello.timestamp, now);
   if (answer.holds_open()) answer.nonce = std::exchange(answer.next_nonce, 0);
-  answer.first_session = sessions_[peer].peer_incarnation != hello.incarnation;
+  // The peer may open a session with this answer, so a late introduction must not take our nonce first.
+  require_challenge(peer);
+  answer.nothing_taken |= sessions_[peer].peer_incarnation != hello.incarnation;
+  answer.introduction = false;
   answer.echo = hello.holds_open() ? hello.next_nonce : hello.nonce;
   return answer;
 }

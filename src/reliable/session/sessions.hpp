@@ -1,18 +1,24 @@
 // Who is admitted, and which of a peer's incarnations we are talking to (P5).
 //
-// A session is a pair of nonces, one from each side. For every peer we always have a *next* nonce, a secret function
-// of our incarnation, the peer and an epoch, so offering it costs no state. A session opens only on a hello that echoes
-// that nonce, with a recent timestamp of ours: only the answer to a current challenge. Opening or ending a session
-// moves the epoch on, so nothing said before can open another, and a delayed hello from an old incarnation cannot evict
-// the new one.
+// A session is a pair of nonces, one from each side. For every peer we always have a *next* nonce, a keyed hash
+// of our incarnation, both addresses and an epoch, so offering it costs no state. A session opens only on a hello that
+// echoes that nonce, with a recent timestamp of ours: only the answer to a current challenge. Opening or ending a
+// session moves the epoch on, so nothing said before can open another, and a delayed hello from an old incarnation
+// cannot evict the new one.
 //
 //     A -> B   hello(a)                 a first hello
 //     B -> A   hello(b, echo a)         an answer: A opens, and may send data at once
-//     A -> B   hello(a, echo b, next)   a confirmation: B opens. Repeated until B is heard in the session.
+//     A -> B   hello(a, echo b, next)   a confirmation: B opens. It rides on every packet until B is heard.
 //
 // This is TCP's three-way handshake with the state of SYN cookies, that is none, and with simultaneous open.
 // The rules are the same on both sides, so two first hellos that cross open one session. A side that doubts its session
 // sends the confirmation again; a peer that does not hold the session answers `next`, which replaces it.
+//
+// The very first session of two addresses needs no challenge, as with QUIC's 0-RTT (RFC 9001, section 4.6). Whoever
+// holds the job's key and knows the peer's incarnation can work out the peer's nonce for epoch 0. So it opens at once,
+// and sends the confirmation, marked as an *introduction*, on its first packets. That nonce serves only once in an
+// incarnation's life, which is what stops a replay. A peer that turns an introduction down answers it like any other
+// confirmation, and the handshake goes on from there. journal/first-contact.md has the reasoning.
 #pragma once
 
 #include <cstdint>
@@ -42,7 +48,10 @@ struct Session {
   wire::Offset received = 0;
   ActiveSession* active = nullptr;
   QueueingDelay queueing_delay;
-  std::uint32_t epoch = 0;
+  std::uint32_t epoch : 30 = 0;  ///< How often a session, or an attempt at one, has opened or ended.
+  /// The time for introductions is over: the epoch has moved, we have answered a hello, or we were told of a restart.
+  std::uint32_t needs_challenge : 1 = false;
+  std::uint32_t took_packet : 1 = false;  ///< A session packet of `peer_incarnation` has been taken in, in any session.
   std::uint16_t packet_bytes = 0;
   State state = State::closed;
   /// If set, the session is about to be ended for this reason, and carries nothing more.
@@ -65,7 +74,6 @@ class Sessions {
     ignore,
     answer,     ///< Send `answer_to` it.
     open,       ///< It answers our challenge. End the present session, if any, and `open` the new one.
-    confirmed,  ///< The peer holds our present session.
     reconfirm,  ///< The peer has yet to hear that we hold it.
   };
 
@@ -77,7 +85,7 @@ class Sessions {
   /// Whose open session an arriving packet belongs to.
   std::optional<PeerIndex> addressed_by(std::uint64_t session_id) const;
   SessionIds ids_of(const Session& session) const;
-  /// To whom we are sending first hellos with this nonce.
+  /// To whom we are sending first hellos, or introductions, with this nonce.
   std::optional<PeerIndex> connecting_with(std::uint64_t nonce) const;
   wire::KeyName outgoing_key(const Session& session) const;
   wire::KeyName incoming_key(const Session& session) const;
@@ -88,23 +96,32 @@ class Sessions {
   static Time challenged_at(const wire::Hello& hello, Time now);
   Verdict judge(PeerIndex peer, const wire::Hello& hello, Time now);
   void start_connecting(PeerIndex peer);
-  /// After the verdict `open`.
+  /// What the peer would answer to a first hello, if that can be known without asking.
+  std::optional<wire::Hello> foresee_answer(PeerIndex peer);
+  /// After the verdict `open`, or with a foreseen answer.
   void open(PeerIndex peer, const wire::Hello& hello);
   void close(PeerIndex peer);
+  void require_challenge(PeerIndex peer) { sessions_[peer].needs_challenge = true; }
   /// Makes answers to what we sent before `now` too old to open a session. Our nonce stays: if it changed, a live peer
   /// could open a session with the old one while we open another with the new one, and both would fail.
-  void void_challenges(PeerIndex peer, Time now) { voided_until_[peer] = wire::time_of(wire::timestamp_of(now)); }
+  void void_challenges(PeerIndex peer, Time now);
 
   /// A first hello, or in an open session a confirmation, which echoes `peer_timestamp`.
   wire::Hello hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, Time now);
   wire::Hello answer_to(PeerIndex peer, const wire::Hello& hello, Time now);
 
-  std::uint64_t incarnation() const { return incarnation_; }
+  std::uint64_t incarnation() const { return options_.incarnation; }
   /// How many are open or being attempted.
   std::size_t live() const { return live_; }
 
  private:
-  PeerIndex index_in(std::uint64_t nonce_or_id) const;
+  /// The peer that a nonce of ours, or an incoming session id, stands for, if its session `matches`.
+  template <class Predicate>
+  std::optional<PeerIndex> find(std::uint64_t nonce_or_id, Predicate matches) const;
+  /// What all nonces of one endpoint are made from.
+  std::uint64_t seed_of(std::uint64_t incarnation, const Address& address) const;
+  std::uint64_t nonce_for(std::uint64_t seed, const Address& peer, std::uint32_t epoch) const;
+  bool is_fresh(PeerIndex peer, const Session& session, const wire::Hello& hello, Time now) const;
   std::uint64_t session_id(std::uint64_t receiver_nonce, std::uint64_t sender_nonce) const;
   std::uint64_t next_nonce(PeerIndex peer, const Session& session) const;
 
@@ -112,9 +129,9 @@ class Sessions {
   const PeerTable& peers_;
   Address own_address_;
   std::size_t packet_bytes_;
-  std::uint64_t incarnation_;
-  std::uint32_t index_mask_;
   SipHash id_hash_;
+  SipHash nonce_hash_;
+  std::uint64_t seed_;
   PerPeer<Session> sessions_;
   PerPeer<std::uint64_t> replay_floors_;  ///< Takes no memory without encryption.
   PerPeer<Time> voided_until_;            ///< Takes no memory until the application reports a restart.

@@ -115,6 +115,7 @@ sim::ScenarioOptions& define_scenario(CLI::App& command, std::uint32_t processes
   add_size(command, "--ecn", options.topology.ecn_threshold_bytes, "Mark packets that find more than this in a queue");
   add_size(command, "--socket", options.socket_bytes, "Each receive buffer");
   command.add_option("--loss", arguments->loss_percent, "Percent of packets lost")->check(CLI::Range(0.0, 99.0));
+  command.add_flag("--challenge", options.challenge, "Every session opens by a challenge, as outside a job");
   command.add_flag("--naive", options.naive, "Fixed windows, lock-step timers and unbounded buffering");
   add_duration<std::milli>(command, "--naive-timeout-ms", options.naive_timeout, "Its one timer; 200 by default");
   add_duration<std::milli>(command, "--core-wait-ms", options.core_wait,
