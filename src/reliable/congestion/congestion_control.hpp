@@ -50,6 +50,7 @@ class CongestionControl {
   LossClassifier classifier_;
   ProbeRtt probe_rtt_;
   Duration baseline_ = kForever;  ///< The minimum RTT under which the classifier has learned what it knows.
+  bool queue_stands_ = false;     ///< The last packets whose delay was known had met a bottleneck.
 };
 
 }  // namespace sennit::reliable
