@@ -161,12 +161,12 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
     out_.sent_new(range.size(), timestamp_);
   }
 
-  wire::write_header(packet_builder.extend(wire::Header::kBytes),
-                     {.session_id = active_.ids.outgoing,
-                      .offset = range.begin,
-                      .timestamp = timestamp_,
-                      .has_ack = with_ack,
-                      .retransmission = carries == Carries::retransmission, .has_hello = !hello_.empty()});
+  wire::write_header(packet_builder.extend(wire::Header::kBytes), {.session_id = active_.ids.outgoing,
+                                                                   .offset = range.begin,
+                                                                   .timestamp = timestamp_,
+                                                                   .has_ack = with_ack,
+                                                                   .retransmission = carries == Carries::retransmission,
+                                                                   .has_hello = !hello_.empty()});
   if (with_ack) add_ack(range, carries);
   shared_.cipher ? end_encrypted(range, with_ack) : end_checksummed(range);
   if (!hello_.empty()) packet_builder.append(hello_);
