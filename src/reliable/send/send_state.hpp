@@ -33,6 +33,8 @@ class SendState {
   /// The latest of our timestamps that the peer has answered.
   wire::Timestamp highest_echo() const { return echoed_; }
   bool must_probe() const { return must_probe_; }
+  /// Whether that probe follows a silence, and is not merely the first packet of a session.
+  bool suspects_silence() const { return must_probe_ && !awaits_answer_; }
   void request_immediate_ack() { must_probe_ = true; }
   /// The same, and the probe timeout runs until the peer has answered, even with no data in flight.
   void insist_on_answer() { must_probe_ = awaits_answer_ = true; }

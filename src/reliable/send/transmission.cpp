@@ -34,7 +34,7 @@ bool Transmission::run(std::size_t most_packets) {
   fill_stream(most_packets == 0 ? 0 : most_packets * payload_ - std::min(ack_bytes_, payload_ / 2));
   // Only an acknowledgement frees records.
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.request_immediate_ack();
-  choose_path(out_.must_probe());
+  choose_path(out_.suspects_silence());
   const auto requests = [&] { return backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull(); };
   // What is answered anyway may as well serve as a keepalive.
   if (long_silent(shared_, active_.peer, now_) && (out_.sent() < out_.stream.end() || requests())) [[unlikely]] {
