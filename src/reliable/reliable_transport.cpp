@@ -151,7 +151,7 @@ class ReliableTransport final : public Transport {
     const Time arrived = std::min(arrival.at.value_or(now), now);
     const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
     shared_.statistics.bytes_received += arrival.bytes.size();
-    shared_.network.read_after(now - arrived);
+    shared_.network.suspect_lateness(now - arrived);
     std::optional<PacketInput> input;
     std::uint64_t input_id = 0;
     for (Bytes rest = arrival.bytes; !rest.empty();) {

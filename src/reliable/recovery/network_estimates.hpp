@@ -29,11 +29,12 @@ class NetworkEstimates {
   }
   bool lossy() const { return packets() < lossy_until_packet_; }
 
-  /// A packet has waited this long for us to read it. Peers are likely to be as late, and this shows it before any
-  /// timer has fired in vain.
-  void read_after(Duration wait) {
-    if (!lossy() && 2 * wait - kDelayedAckWait > ack_latency.allowance())
-      ack_latency.answered(2 * wait - kDelayedAckWait, false);
+  /// Something other than an answer suggests that peers are this late: a packet has waited so long for us to read it,
+  /// or a first packet to a peer is still unanswered. Until a loss is seen that is believed, with as much again to
+  /// spare, so that an endpoint which has just started need not let each of its timers fire in vain.
+  void suspect_lateness(Duration wait) {
+    const Duration lateness = 2 * (wait - kDelayedAckWait);
+    if (lateness > ack_latency.allowance() && !lossy()) ack_latency.answered(lateness, false);
   }
 
   Statistics& statistics;

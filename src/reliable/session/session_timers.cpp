@@ -35,7 +35,7 @@ void SessionTimers::on_timeout(ActiveSession& active, Time now) {
     if (active.fins_left != 0) {
       close_.send_fin(active, now);
     } else {
-      ++shared_.statistics.hellos_repeated;
+      repeating_hello(active.handshake_timer, now);
       handshake_.repeat(active, now);
     }
   }
@@ -55,12 +55,22 @@ void SessionTimers::run_stream_timers(ActiveSession& active, Time now) {
   }
   if (active.out.run_timers(now, shared_.lone_payload(active), shared_.network)) {
     shared_.trace(TraceEvent::probe, active);
-    ++(active.confirming ? shared_.statistics.hellos_repeated : shared_.statistics.probes);
+    if (active.confirming) {
+      repeating_hello(active.out.probe_timeout(), now);
+    } else {
+      ++shared_.statistics.probes;
+    }
   }
   if (active.in.run_timers(now, shared_.grants, shared_.network)) active.out.request_immediate_ack();
   if (active.out.must_probe() && in_doubt(shared_, active, now)) active.owes_padded_probe = true;
   const bool must_send = active.is_urgent() || active.in.acks.urgency() == AckUrgency::soon;
   if (must_send) shared_.ready_list.mark_ready(active);
+}
+
+void SessionTimers::repeating_hello(const ProbeTimeout& timer, Time now) {
+  ++shared_.statistics.hellos_repeated;
+  // Only once for each peer, or a dead one would slow every timer down.
+  if (timer.level() == 1) shared_.network.suspect_lateness(now - timer.since());
 }
 
 void SessionTimers::obey_contract(ProbeTimeout& timer, PeerIndex peer, Time now) {

@@ -29,6 +29,7 @@ class SessionTimers {
  private:
   void on_timeout(ActiveSession& active, Time now);
   void run_stream_timers(ActiveSession& active, Time now);
+  void repeating_hello(const ProbeTimeout& timer, Time now);
   /// Postpones a timer that is due, unless the contract admits its probe.
   void obey_contract(ProbeTimeout& timer, PeerIndex peer, Time now);
   [[gnu::noinline]] void end(PeerIndex peer, Time now);
