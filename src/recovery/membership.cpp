@@ -1,6 +1,7 @@
 #include "recovery/membership.hpp"
 
 #include "base/assert.hpp"
+#include "base/byte_order.hpp"
 #include "base/random.hpp"
 
 namespace sennit::recovery {
@@ -39,10 +40,14 @@ void Membership::found(View view) {
   next_repeat_ = kNever;
 }
 
-// Each candidate has its own order. It begins with one of its own machine, but only one: they may all have failed.
+// The candidates of a machine ask in one order, and those of other machines in others. They begin with a member of
+// their own machine, but only with one, since all there may have failed.
 void Membership::introduce_to(std::vector<Member> members) {
   std::erase_if(members, [this](const Member& member) { return member.monitor == self_.monitor; });
-  std::ranges::sort(members, {}, [this](const Member& member) { return digest_of(member.slot, self_.slot); });
+  const auto machine = load<std::uint64_t>(&self_.monitor.ip[8]);
+  std::ranges::sort(members, {}, [&](const Member& member) {
+    return digest_of(member.slot, member.shares_machine(self_) ? self_.slot : machine);
+  });
   const auto local =
       std::ranges::find_if(members, [this](const Member& member) { return member.shares_machine(self_); });
   if (local != members.end()) std::iter_swap(members.begin(), local);
@@ -75,6 +80,8 @@ void Membership::take(const Report& report) {
   if (standing_ == Standing::candidate && !sponsor_ && may_sponsor)
     std::tie(sponsor_, next_repeat_) = std::pair(sender, kNever);
   if (sponsor_ && sponsor_->monitor == sender.monitor && (sponsor_ != sender || !report.is_member)) sponsor_.reset();
+  if (!view_ && sponsor_ == sender && !report.candidates.empty())
+    replies_.try_emplace(report.candidates.front(), false);
   if (!view_) return void(early_[sender] = report);
   minority_.heard_from(sender, *view_);
   if (report.receiver != self_) replies_.try_emplace(sender, false);  // It must learn that the port has a new owner.
@@ -84,7 +91,9 @@ void Membership::take(const Report& report) {
   if (!report.is_member && !view_->contains(sender) && is_member) {
     take_from_candidate(report, far_behind);
   } else if (!report.is_member && !view_->contains(sender)) {
-    if (report.to_parent) replies_.try_emplace(sender, false);  // It must look for another.
+    // It must look for another parent, or was sent here for the view.
+    if (report.to_parent || (news.job == 0 && participates()))
+      replies_[sender] = !report.to_parent && sender.shares_machine(self_);
   } else if (far_behind) {
     replies_[sender] |= news.job != 0 || report.to_parent;
   } else if (news.view_number < view_->number) {
@@ -126,6 +135,7 @@ void Membership::enter(View view, Change change) {
   ready_below_.clear();
   for (const Member& candidate : sponsored_) replies_.try_emplace(candidate, false);
   std::erase_if(sponsored_, [this](const Member& candidate) { return view_->contains(candidate); });
+  std::erase_if(view_holders_, [this](const auto& entry) { return !sponsored_.contains(entry.second); });
   if (sponsor_ && (is_member || !view_->contains(*sponsor_))) sponsor_.reset();
 
   const Suspicions before = std::exchange(news_.suspicions, {});
@@ -180,9 +190,13 @@ void Membership::take_from_member(const Report& report) {
 void Membership::take_from_candidate(const Report& report, bool far_behind) {
   const Member& sender = report.sender;
   const News& news = report.news;
+  const bool is_new = report.to_parent && sponsored_.insert(sender).second;
+  if (is_new) look_for_predecessor(sender);
+  // The view crosses the network once for a machine. Its other candidates are sent to the first, unless they ask again.
+  const bool sent_on = is_new && news.job == 0 && !sender.shares_machine(self_) &&
+                       !view_holders_.try_emplace(sender.monitor.ip, sender).second;
   if (!report.to_parent || far_behind || news.view_number < view_->number)
-    replies_[sender] |= report.to_parent && far_behind;
-  if (report.to_parent && sponsored_.insert(sender).second) look_for_predecessor(sender);
+    replies_[sender] |= report.to_parent && far_behind && !sent_on;
   if (news.job == 0 || news.view_number != view_->number || finished()) return;
   ready_below_[sender] = report.candidates;
   // A candidate may be cut off, so it accuses nobody of silence. But an exit is certain, whoever saw it.
@@ -201,6 +215,7 @@ void Membership::contact_failed(const Member& contact, Errc reason, std::optiona
   if (reason == Errc::session_reset && in_view) revoke();
   if (!means_exit(reason) && !means_silence(reason)) return;
   sponsored_.erase(contact);
+  std::erase_if(view_holders_, [&](const auto& entry) { return entry.second == contact; });
   if (sponsor_ == contact) sponsor_.reset();
   if (!in_view) return;
   // Last words are no longer to be had from a port that has a new owner, or from a machine that has gone silent since.
@@ -347,6 +362,8 @@ std::uint64_t Membership::news_for(const Member& contact) const {
 
 Report Membership::report_for(const Member& receiver, bool with_view) const {
   const bool to_parent = is_parent(receiver);
+  const auto holder = sponsored_.contains(receiver) ? view_holders_.find(receiver.monitor.ip) : view_holders_.end();
+  const bool refers = holder != view_holders_.end() && holder->second != receiver;
   return {.sender = self_,
           .receiver = receiver,
           .is_member = standing_ == Standing::member,
@@ -354,7 +371,9 @@ Report Membership::report_for(const Member& receiver, bool with_view) const {
           .failed = failed_slot(),
           .news = news_,
           .tally = tally_,
-          .candidates = to_parent ? ready_candidates() : std::vector<Member>{},
+          .candidates = to_parent ? ready_candidates()
+                        : refers  ? std::vector{holder->second}
+                                  : std::vector<Member>{},
           .last_change = last_change_,
           .view = with_view ? std::optional(*view_) : std::nullopt};
 }

@@ -131,10 +131,11 @@ class Membership {
   Time grace_ends_{}, next_repeat_{};
 
   std::map<Member, std::vector<Member>>
-      ready_below_;                  ///< What each child and candidate has last reported in this view.
-  std::set<Member> sponsored_;       ///< The candidates whose parent this member is.
-  std::optional<Member> sponsor_;    ///< This candidate's parent.
-  std::vector<Member> introducers_;  ///< Whom it asks to be that, in turn.
+      ready_below_;             ///< What each child and candidate has last reported in this view.
+  std::set<Member> sponsored_;  ///< The candidates whose parent this member is.
+  std::map<decltype(Address::ip), Member> view_holders_;  ///< By machine: the first of them, which got the view.
+  std::optional<Member> sponsor_;                         ///< This candidate's parent.
+  std::vector<Member> introducers_;                       ///< Whom it asks to be that, in turn.
   std::size_t attempts_ = 0;
   std::map<Member, Report> early_;  ///< The latest from each sender, while there is no view to make sense of it.
 

@@ -28,9 +28,11 @@ struct Report {
   Slot failed = kNoSlot;   ///< See `Membership::failed_slot`.
   News news;
   Tally tally;
-  std::vector<Member> candidates;  ///< To a parent: those that are ready, at the sender and below it.
-  Change last_change;              ///< The one that made the view. It brings a receiver up to date that is one behind.
-  std::optional<View> view;        ///< For a receiver that is further behind.
+  /// To a parent: those that are ready, at the sender and below it. To a candidate: one on its machine that has the
+  /// view.
+  std::vector<Member> candidates;
+  Change last_change;        ///< The one that made the view. It brings a receiver up to date that is one behind.
+  std::optional<View> view;  ///< For a receiver that is further behind.
 
   bool operator==(const Report&) const = default;
 };

@@ -70,6 +70,33 @@ TEST(Membership, ManyWaitingReplacementsFloodNoMachine) {
   }
 }
 
+TEST(Membership, TheViewCrossesTheNetworkOnceForAMachineOfReplacements) {
+  Membership sponsor(member_in(0), kPeerTimeout);
+  sponsor.found(view_of(16, kPerMachine));
+  std::map<Slot, Membership> candidates;
+  for (Slot slot = 16; slot < 16 + kPerMachine; ++slot) {
+    candidates.try_emplace(slot, member_in(slot), kPeerTimeout).first->second.introduce_to({member_in(0)});
+  }
+  int views_sent = 0;
+  std::set<Slot> has_asked;
+  const auto step = [&](Membership& from) {
+    from.run(kStart);
+    std::map<Member, bool> owed = from.take_replies();
+    if (&from != &sponsor && !from.links().empty() && has_asked.insert(from.self().slot).second) owed[member_in(0)];
+    for (const auto& [to, with_view] : owed) {
+      views_sent += &from == &sponsor && with_view ? 1 : 0;
+      if (to.slot == 0 || to.slot >= 16)
+        (to.slot == 0 ? sponsor : candidates.at(to.slot)).take(from.report_for(to, with_view));
+    }
+  };
+  for (int round = 0; round < 5; ++round) {
+    for (auto& [slot, candidate] : candidates) step(candidate);
+    step(sponsor);
+  }
+  EXPECT_EQ(views_sent, 1);
+  for (const auto& [slot, candidate] : candidates) EXPECT_NE(candidate.view(), nullptr) << slot;
+}
+
 class WatchedMachine : public testing::Test {
  protected:
   WatchedMachine() {
