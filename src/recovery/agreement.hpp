@@ -1,7 +1,7 @@
 // Agreement on the one change that ends a view: single-decree Paxos (Lamport, 1998) among that view's members.
 //
 // A member keeps a tally of all the votes that it has heard of, its own included. Tallies merge in any order and by any
-// route, as in Gossip consensus and ULFM's ERA (Herault et al., 2015), so nothing here depends on the tree or on time.
+// route, as in ULFM's agreement (Herault et al., 2015), so nothing here depends on the tree or on time.
 //
 // The leader proposes once every member has promised or is suspected: the highest earlier proposal if there is one, and
 // otherwise what the members' wishes call for. The change is decided once every member has accepted it or is suspected.

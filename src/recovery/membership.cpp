@@ -77,17 +77,20 @@ void Membership::take(const Report& report) {
   if (view_ && news.job != 0 && news.job != view_->job) return;
   if (news.job != 0 && participates()) catch_up(report);
   const bool may_sponsor = report.is_member && news.view_number >= news_.view_number && !introducers_.empty();
-  if (standing_ == Standing::candidate && !sponsor_ && may_sponsor)
-    std::tie(sponsor_, next_repeat_) = std::pair(sender, kNever);
+  if (standing_ == Standing::candidate && !sponsor_ && may_sponsor) {
+    sponsor_ = sender;
+    next_repeat_ = kNever;
+  }
   if (sponsor_ && sponsor_->monitor == sender.monitor && (sponsor_ != sender || !report.is_member)) sponsor_.reset();
   if (!view_ && sponsor_ == sender && !report.candidates.empty())
     replies_.try_emplace(report.candidates.front(), false);
-  if (!view_) return void(early_[sender] = report);
+  if (!view_) early_[sender] = report;
+  if (!view_) return;
   minority_.heard_from(sender, *view_);
   if (report.receiver != self_) replies_.try_emplace(sender, false);  // It must learn that the port has a new owner.
 
-  const bool is_member = standing_ == Standing::member,
-             far_behind = news.job == 0 || news.view_number + 1 < view_->number;
+  const bool is_member = standing_ == Standing::member;
+  const bool far_behind = news.job == 0 || news.view_number + 1 < view_->number;
   if (!report.is_member && !view_->contains(sender) && is_member) {
     take_from_candidate(report, far_behind);
   } else if (!report.is_member && !view_->contains(sender)) {
@@ -127,8 +130,9 @@ void Membership::enter(View view, Change change) {
   const bool is_next = view_ && view.number == view_->number + 1, is_member = view.contains(self_);
   SENNIT_ASSERT(!is_member || is_next || !view_);
   if (standing_ == Standing::member && !is_member) end_as(Standing::written_off);
-  if (!view_ || view.epoch != view_->epoch) std::tie(wish_, reported_failure_) = std::pair(Wish::none, kNoSlot);
-  if (wish_ == Wish::finish) wish_ = Wish::none;
+  const bool new_epoch = !view_ || view.epoch != view_->epoch;
+  if (new_epoch) reported_failure_ = kNoSlot;
+  if (new_epoch || wish_ == Wish::finish) wish_ = Wish::none;
   view_ = std::make_shared<const View>(std::move(view));
   last_change_ = std::move(change);
   minority_.forget_all_but(*view_);
@@ -138,7 +142,8 @@ void Membership::enter(View view, Change change) {
   std::erase_if(view_holders_, [this](const auto& entry) { return !sponsored_.contains(entry.second); });
   if (sponsor_ && (is_member || !view_->contains(*sponsor_))) sponsor_.reset();
 
-  const Suspicions before = std::exchange(news_.suspicions, {});
+  const Suspicions before = std::move(news_.suspicions);
+  news_ = {.job = view_->job, .view_number = view_->number, .revoked = view_->phase == Phase::halted || !is_member};
   members_ = {};
   for (const Member& member : view_->members) {
     members_.append(member.slot);
@@ -147,8 +152,6 @@ void Membership::enter(View view, Change change) {
   }
   if (is_next && view_->phase != Phase::finished) news_.suspicions.merge(before, members_);
   minority_.heard_from(self_, *view_);
-  std::tie(news_.job, news_.view_number) = std::pair(view_->job, view_->number);
-  news_.revoked = view_->phase == Phase::halted || !is_member;
   followed_.reset();
 
   if (is_member) {
