@@ -66,7 +66,7 @@ TEST(LargeRecovery, FindsASilentRackInOneTimeout) {
 }
 
 TEST(Survival, SeedsThatOnceFailedPass) {
-  for (const std::uint64_t seed : {9909, 15875, 18539, 19353, 25404, 32600, 67648, 75857}) {
+  for (const std::uint64_t seed : {135, 675, 9909, 15875, 18539, 19353, 25404, 32600, 41797, 67648, 75857}) {
     EXPECT_EQ(run_survival(seed).violation, "") << "seed " << seed;
   }
 }
