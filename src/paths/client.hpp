@@ -21,6 +21,8 @@ class Client {
   virtual void send(const Departure& departure, ConstBytes body) = 0;
   /// Soon sends the peer a probe or a hello, by whatever is then its path.
   virtual void probe(const Address& peer) = 0;
+  /// How much of the deadline, after which the peer is given up, has passed.
+  virtual Duration time_against(const Address& peer, Time now) = 0;
   /// Nothing, unless a session with the peer is open.
   virtual std::optional<Nonces> session_with(const Address& peer) const = 0;
   /// The peer has a new path that is known to work. What was sent on the old one may be lost.

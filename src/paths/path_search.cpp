@@ -44,17 +44,17 @@ Duration PathSearch::patience(Time now) const {
 // once, because broken flows and lost packets may each spoil most of them.
 Duration PathSearch::gap(const Search& search, Time now) const {
   const Duration silence = now - search.since, deadline = shared_.options.deadline;
-  if (now >= at_risk_from(search)) return deadline / 512;
+  if (search.at_risk) return deadline / 512;
   return std::min(std::max(silence, search.first_patience) / kTrialsPerSilence, deadline / 64);
 }
 
 Time PathSearch::detours_from(const Address& peer, const Search& search, Time now) const {
   if (!shared_.relay_pool || peer.ip == shared_.own().ip) return kNever;
+  // In a large job a session gets few direct trials, and all of them may meet broken flows.
+  if (search.at_risk) return now;
   const auto answer = shared_.notes.last_answer(machine_of(peer), now);
   const Time machine_silent = answer && answer->relay == 0 ? std::max(answer->at, search.since) : search.since;
-  // In a large job a session gets few direct trials, and all of them may meet broken flows.
-  return std::min(machine_silent + std::min(kPatiencesBeforeDetour * patience(now), kLongestMachineSilence),
-                  at_risk_from(search));
+  return machine_silent + std::min(kPatiencesBeforeDetour * patience(now), kLongestMachineSilence);
 }
 
 void PathSearch::schedule(Search& search, Time due) {
@@ -146,6 +146,7 @@ void PathSearch::run(Time now) {
 }
 
 void PathSearch::take_step(const Address& peer, Search& search, Time now) {
+  search.at_risk = shared_.client.time_against(peer, now) > shared_.options.deadline / 2;
   const Duration wait = gap(search, now);
   search.due = now + random_.between(wait, wait * 5 / 4);
   heed_neighbours(peer, search, now);
@@ -176,8 +177,9 @@ void PathSearch::try_present_path(const Address& peer, Search& search, Time now)
 
 void PathSearch::guess(const Address& peer, Search& search, Time now) {
   // One lost probe says little about a path, however long ago it left.
-  if (search.probed_at == search.since && now < at_risk_from(search) && !paths_are_breaking(now)) return;
-  const Time direct_from = search.since + patience(now), detour_from = detours_from(peer, search, now);
+  if (search.probed_at == search.since && !search.at_risk && !paths_are_breaking(now)) return;
+  const Time direct_from = search.at_risk ? now : search.since + patience(now);
+  const Time detour_from = detours_from(peer, search, now);
   search.due = std::max(search.due, std::min(direct_from, detour_from));
   search.detours_turn = !search.detours_turn;
   const auto detour = [&] { return now >= detour_from && try_detour(peer, search, now); };
@@ -189,7 +191,7 @@ void PathSearch::guess(const Address& peer, Search& search, Time now) {
 bool PathSearch::may_guess(Guess turn, std::uint64_t subject, Duration gap, const Search& search, Time now) {
   // In a small job there are too few to guess for it to matter.
   const Duration usual = std::min(2 * kTrialGapPerProcess * shared_.job_size(), kGuessGap);
-  const Duration machines_gap = now < at_risk_from(search) ? usual : kGuessGapAtRisk;
+  const Duration machines_gap = search.at_risk ? kGuessGapAtRisk : usual;
   return shared_.notes.take_turn(turn, subject, gap, now) &&
          shared_.notes.take_turn(turn, kAllPeers, machines_gap, now, kGuessesAtOnce);
 }
@@ -220,7 +222,7 @@ bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
   if (!may_guess(Guess::detour_trial, machine, gap(search, now) / 2, search, now)) return false;
   const auto relay = shared_.relay_pool->draw(peer, shared_.path_to(peer).next_hop, shared_.notes, random_, now);
   // Guesses that proofs keep paying for need not be counted by the relays too.
-  const Step step = paths_are_breaking(now) && now < at_risk_from(search) ? Step::challenge : Step::search;
+  const Step step = paths_are_breaking(now) && !search.at_risk ? Step::challenge : Step::search;
   if (relay) challenge(peer, search, {.next_hop = *relay, .relayed = true}, step, now);
   return relay.has_value();
 }

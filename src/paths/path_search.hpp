@@ -37,8 +37,6 @@ class PathSearch {
   /// Whether this machine has lately proved one broken. The next silence is then likelier to be another.
   bool paths_are_breaking(Time now) const;
   Duration patience(Time now) const;
-  /// From then on the session may soon fail, and that costs more than any trial.
-  Time at_risk_from(const Search& search) const { return search.since + shared_.options.deadline / 2; }
   /// The time between two trials.
   Duration gap(const Search& search, Time now) const;
   /// When the search may begin to try detours.

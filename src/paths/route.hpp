@@ -45,6 +45,7 @@ struct Search {
   std::uint16_t direct_trials = 0;
   std::uint8_t wins = 0;  ///< Responses that have been counted since the search began or the path changed.
   bool trying = false;    ///< A trial has been sent.
+  bool at_risk = false;   ///< The peer is halfway to being given up, and that would cost more than any trial.
   bool present_path_tried = false;
   bool detours_turn = false;
   bool moved = false;

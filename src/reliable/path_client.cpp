@@ -29,6 +29,11 @@ void PathClient::send(const paths::Departure& departure, ConstBytes body) {
   shared_.packet_builder.send_or_drop(departure, body);
 }
 
+Duration PathClient::time_against(const Address& peer, Time now) {
+  const std::optional<PeerIndex> index = shared_.peers.find(peer);
+  return index ? shared_.liveness.time_against(*index, now) : Duration::zero();
+}
+
 void PathClient::probe(const Address& peer) {
   if (const std::optional<PeerIndex> index = shared_.peers.find(peer)) to_probe_.push_back(*index);
 }

@@ -21,6 +21,7 @@ class PathClient final : public paths::Client {
   paths::Options options() const;
 
   void send(const paths::Departure& departure, ConstBytes body) override;
+  Duration time_against(const Address& peer, Time now) override;
   void probe(const Address& peer) override;
   std::optional<Nonces> session_with(const Address& peer) const override;
   void rerouted(const Address& peer, const paths::Path& path, Time now) override;

@@ -73,6 +73,11 @@ Duration Liveness::silence(PeerIndex peer, Time now) const {
   return watching(peer) ? between(*proofs_.find(peer), ticks(now)) : Duration::zero();
 }
 
+Duration Liveness::time_against(PeerIndex peer, Time now) {
+  if (!watching(peer)) return Duration::zero();
+  return clock_.awake_between(best_proof(peer, time_of(proofs_[peer], now), now), now) - unread_;
+}
+
 void Liveness::run(Time now, Subject& subject) {
   contract_.mark_awake(now);
   if (now < checks_.next_deadline()) return;

@@ -56,6 +56,8 @@ class Liveness {
   void vouch(PeerIndex peer, Time then, Time now);
   /// How long ago a watched peer last proved to this process that it is alive.
   Duration silence(PeerIndex peer, Time now) const;
+  /// How much of its deadline a watched peer has used up, counting what others have vouched.
+  Duration time_against(PeerIndex peer, Time now);
   /// What arrived in the last `span` has yet to be read. The answers may be among it, so that time does not count.
   void set_unread(Duration span) { unread_ = span; }
   /// Probes and gives up as due. Call it after taking in what has arrived.
