@@ -76,6 +76,11 @@ void PathSearch::probed(const Address& peer, Time now) {
   schedule(search, search.candidate ? now : now + std::min(search.first_patience, kLongestMachineSilence));
 }
 
+bool PathSearch::neighbours_take_detour(const Address& peer, Time now) const {
+  const auto answer = shared_.notes.last_answer(machine_of(peer), now);
+  return answer && answer->relay != 0;
+}
+
 void PathSearch::heed_neighbours(const Address& peer, Search& search, Time now) {
   const auto answer = shared_.notes.last_answer(machine_of(peer), now);
   if (!shared_.relay_pool || !answer || answer->relay == 0 || answer->relay == search.heeded_relay) return;

@@ -25,6 +25,8 @@ class PathSearch {
 
   /// Reliability is sending the peer something that it must answer at once.
   void probed(const Address& peer, Time now);
+  /// Whether the peer's machine last answered this one by a detour.
+  bool neighbours_take_detour(const Address& peer, Time now) const;
   /// The peer has answered. `route` is null on the default path.
   void answered(const Address& peer, Route* route, Time now);
   /// The peer has responded on this path to a challenge that left at `sent`. Returns whether to use it.

@@ -16,7 +16,7 @@ Departure bare(const Path& path) { return {path.next_hop, path.adapter, path.flo
 }  // namespace
 
 Departure Paths::choose_departure(const Address& peer, const Turn& turn, Time now) {
-  if (turn.is_probe) search_.probed(peer, now);
+  if (turn.is_probe || (turn.is_first && search_.neighbours_take_detour(peer, now))) search_.probed(peer, now);
   Route* route = shared_.peers.route(peer);
   if (route != nullptr) {
     route->used_at = now;

@@ -16,6 +16,7 @@ namespace sennit::paths {
 /// What reliability is about to send to one peer.
 struct Turn {
   bool is_probe = false;  ///< The peer must answer it at once.
+  bool is_first = false;  ///< It opens a session.
   std::size_t bytes = 0;
   bool is_bulk = false;  ///< It may go by any adapter.
   /// The peer will know it only by where it comes from.
@@ -41,7 +42,7 @@ class Paths {
       : shared_(client, statistics, job_key, options) {}
 
   Departure depart(const Address& peer, const Turn& turn, Time now) {
-    if (!turn.is_probe && shared_.peers.empty()) [[likely]] {
+    if (!turn.is_probe && !turn.is_first && shared_.peers.empty()) [[likely]] {
       return {.to = peer};
     }
     return choose_departure(peer, turn, now);

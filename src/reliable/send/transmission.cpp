@@ -69,7 +69,8 @@ void Transmission::choose_path(bool is_probe) {
   // Small messages and retransmissions are waited for, so they stay on the path that is surest.
   const std::size_t new_bytes = out_.stream.end() - out_.sent();
   const bool is_bulk = new_bytes > kMostPacketsOfSmallTurn * payload_ && !out_.must_retransmit();
-  const paths::Turn turn{.is_probe = is_probe, .bytes = new_bytes, .is_bulk = is_bulk};
+  const paths::Turn turn{
+      .is_probe = is_probe, .is_first = out_.must_probe() && !is_probe, .bytes = new_bytes, .is_bulk = is_bulk};
   departure_ = shared_.paths.depart(shared_.peers.address_of(active_.peer), turn, now_);
   payload_ -= departure_.envelope.size();
 }
