@@ -22,7 +22,7 @@ constexpr Duration kLongestMachineSilence = 1s;
 
 // How many guesses of each kind a machine may make while none of them proves a path broken.
 constexpr int kGuessesAtOnce = 16;
-constexpr Duration kGuessGap = 500ms, kGuessGapAtRisk = 4ms;
+constexpr Duration kGuessGap = 500ms;
 constexpr std::uint64_t kAllPeers = 0;
 
 constexpr int kTrialsPerSilence = 6;
@@ -43,9 +43,8 @@ Duration PathSearch::patience(Time now) const {
 // Trials back off geometrically. Once the longest outage that must be survived is about to end, many are needed at
 // once, because broken flows and lost packets may each spoil most of them.
 Duration PathSearch::gap(const Search& search, Time now) const {
-  const Duration silence = now - search.since, deadline = shared_.options.deadline;
-  if (search.at_risk) return deadline / 512;
-  return std::min(std::max(silence, search.first_patience) / kTrialsPerSilence, deadline / 64);
+  if (search.at_risk) return kLeastPatience;
+  return std::min(std::max(now - search.since, search.first_patience), kLongestMachineSilence) / kTrialsPerSilence;
 }
 
 Time PathSearch::detours_from(const Address& peer, const Search& search, Time now) const {
@@ -155,16 +154,8 @@ void PathSearch::take_step(const Address& peer, Search& search, Time now) {
   const Duration wait = gap(search, now);
   search.due = now + random_.between(wait, wait * 5 / 4);
   heed_neighbours(peer, search, now);
-  if (Search::Candidate* candidate = search.candidate ? &*search.candidate : nullptr;
-      candidate != nullptr && candidate->tries_left != 0 && now >= candidate->due) {
-    --candidate->tries_left;
-    candidate->due = now + 2 * candidate->round_trip;
-    const bool races = candidate->round_trip != Duration::zero();
-    if (races) try_present_path(peer, search, now);
-    // Most silences are false alarms, which the present path alone can end at half the cost.
-    if (!races || std::exchange(search.present_path_tried, true)) {
-      challenge(peer, search, candidate->path, Step::challenge, now);
-    }
+  if (search.candidate && search.candidate->tries_left != 0 && now >= search.candidate->due) {
+    race(peer, search, now);
   } else {
     guess(peer, search, now);
   }
@@ -173,11 +164,22 @@ void PathSearch::take_step(const Address& peer, Search& search, Time now) {
   }
 }
 
-// A relay may pass challenges and drop data, so only reliability's own probe can clear a detour.
-void PathSearch::try_present_path(const Address& peer, Search& search, Time now) {
-  const Path present = shared_.path_to(peer);
-  if (present.relayed || search.moved) return shared_.client.probe(peer);
-  challenge(peer, search, present, Step::challenge, now);
+void PathSearch::race(const Address& peer, Search& search, Time now) {
+  Search::Candidate& candidate = *search.candidate;
+  --candidate.tries_left;
+  candidate.due = now + 2 * candidate.round_trip;
+  // A neighbour has run the races for a candidate that has yet to respond to us.
+  if (candidate.round_trip != Duration::zero()) {
+    // A relay may pass challenges and drop data, so only reliability's own probe can clear a detour.
+    if (const Path present = shared_.path_to(peer); present.relayed || search.moved) {
+      shared_.client.probe(peer);
+    } else {
+      challenge(peer, search, present, Step::challenge, now);
+    }
+    // Most silences are false alarms, which the present path alone can end at half the cost.
+    if (!std::exchange(search.present_path_tried, true)) return;
+  }
+  challenge(peer, search, candidate.path, Step::challenge, now);
 }
 
 void PathSearch::guess(const Address& peer, Search& search, Time now) {
@@ -196,7 +198,7 @@ void PathSearch::guess(const Address& peer, Search& search, Time now) {
 bool PathSearch::may_guess(Guess turn, std::uint64_t subject, Duration gap, const Search& search, Time now) {
   // In a small job there are too few to guess for it to matter.
   const Duration usual = std::min(2 * kTrialGapPerProcess * shared_.job_size(), kGuessGap);
-  const Duration machines_gap = search.at_risk ? kGuessGapAtRisk : usual;
+  const Duration machines_gap = search.at_risk ? kLeastPatience / 2 : usual;
   return shared_.notes.take_turn(turn, subject, gap, now) &&
          shared_.notes.take_turn(turn, kAllPeers, machines_gap, now, kGuessesAtOnce);
 }
@@ -208,15 +210,15 @@ bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
   Duration turn = kTrialGapPerProcess * shared_.job_size();
   if (paths_are_breaking(now)) turn = std::min(turn, (now - search.since) / kTrialsPerSilence);
   if (!may_guess(Guess::direct_trial, AddressHash{}(peer), turn, search, now)) return false;
-  const Path& base = present.relayed ? default_path : present;
-  Path path = direct_trial(peer, base, ++search.direct_trials);
-  // It may have broken since, so some trials go without it.
-  if (search.flow_that_arrives && random_.chance(0.75)) path.reply_flow = *search.flow_that_arrives;
-  // A firewall may pass no other path than the default one, and loss may hide that a candidate works.
-  const bool has_candidate = search.candidate && !search.candidate->path.relayed;
-  if ((present != default_path || has_candidate) && random_.chance(0.4)) {
-    path = has_candidate && (present == default_path || random_.chance(0.5)) ? search.candidate->path : default_path;
-    --search.direct_trials;
+  // Now and then a known path is tried again: loss may hide that a candidate works, and a firewall may pass no other
+  // than the default one. The flow on which the peer is known to get through may have broken since.
+  const std::uint64_t lot = random_.below(4);
+  Path path = default_path;
+  if (lot == 0 && search.candidate && !search.candidate->path.relayed) {
+    path = search.candidate->path;
+  } else if (lot != 1 || present == default_path) {
+    path = direct_trial(peer, present.relayed ? default_path : present, ++search.direct_trials);
+    if (lot != 2) path.reply_flow = search.flow_that_arrives.value_or(path.reply_flow);
   }
   challenge(peer, search, path, Step::search, now);
   return true;

@@ -49,7 +49,9 @@ class PathSearch {
   void end(const Address& peer, const Search& search, Time now);
   void heed_neighbours(const Address& peer, Search& search, Time now);
   void take_step(const Address& peer, Search& search, Time now);
-  void try_present_path(const Address& peer, Search& search, Time now);
+  /// Challenges the present path and then the candidate.
+  void race(const Address& peer, Search& search, Time now);
+  /// Challenges a path of which nothing is known, if the time for that has come.
   void guess(const Address& peer, Search& search, Time now);
   bool may_guess(MachineNotes::Turn turn, std::uint64_t subject, Duration gap, const Search& search, Time now);
   bool try_direct(const Address& peer, Search& search, Time now);
