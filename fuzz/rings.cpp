@@ -76,6 +76,9 @@ class Party final : TransportNotes {
 
  private:
   void request_send(PeerIndex) override {}
+  bool send_now(PeerIndex, const PushedRecords& records) override {
+    return close_reason_ == Errc::ok && writer_.send_now(records);
+  }
   void watch(PeerIndex) override {}
   void abort(PeerIndex, Errc reason) override { close_reason_ = reason; }
 

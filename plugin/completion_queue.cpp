@@ -80,7 +80,7 @@ fi_ops_cq* CompletionQueue::table_for(fi_cq_format format) {
 }
 
 CompletionQueue::CompletionQueue(Domain& domain, const fi_cq_attr& attributes, void* context)
-    : Object(context), domain_(domain), native_(domain.native()) {
+    : Object(context), domain_(domain), native_(domain.native()), client_reads_until_empty_(open_mpi_is_client()) {
   ops = table_for(attributes.format);
   check_wait_object(attributes.wait_obj);
   require((attributes.flags & FI_PEER) == 0, FI_EBADFLAGS, "Sennit cannot serve as another provider's peer");
@@ -118,8 +118,16 @@ ssize_t CompletionQueue::read_from(void* entries, std::size_t count, fi_addr_t* 
   if (count == 0 && !has_entries()) return -FI_EAGAIN;  // Clients drive progress this way.
   auto* const out = static_cast<Entry*>(entries);
   if (holding_.load(std::memory_order_relaxed)) return deliver_held<Entry>({out, count}, sources);
+  if (just_emptied_.load(std::memory_order_relaxed)) {
+    just_emptied_.store(false, std::memory_order_relaxed);
+    return -FI_EAGAIN;
+  }
   Batch batch;
-  return deliver(batch.first(native_.poll(batch.room(count))), out, sources);
+  const std::span<Completion> room = batch.room(count);
+  const std::size_t polled = native_.poll(room);
+  if (polled == 0) return -FI_EAGAIN;
+  if (client_reads_until_empty_ && polled < room.size()) just_emptied_.store(true, std::memory_order_relaxed);
+  return deliver(batch.first(polled), out, sources);
 }
 
 template <class Entry>

@@ -12,6 +12,16 @@ constexpr std::size_t kLeastCapacity = 16;
 
 }  // namespace
 
+void QueueState::push_when_full(const Completion& completion) noexcept {
+  if (make_room()) {
+    entries_.push_back(completion);
+  } else {
+    ++lost_;
+  }
+  ++size_;
+  ready_.raise();
+}
+
 bool QueueState::make_room() noexcept try {
   if (first_ > entries_.size() / 2) {
     entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(std::exchange(first_, 0)));
@@ -23,16 +33,24 @@ bool QueueState::make_room() noexcept try {
   return false;
 }
 
-std::size_t QueueState::take(std::span<Completion> out) {
-  std::size_t count = std::min(out.size(), entries_.size() - first_);
-  std::copy_n(entries_.data() + first_, count, out.data());
+inline std::size_t QueueState::take(std::span<Completion> out) {
+  if (size_ == 0) return 0;
+  const std::size_t count = std::min(out.size(), size_ - lost_);
+  for (std::size_t at = 0; at < count; ++at) out[at] = entries_[first_ + at];
   first_ += count;
-  if (first_ < entries_.size()) return count;
+  size_ -= count;
+  if (size_ != lost_) return count;
   entries_.clear();
   first_ = 0;
-  for (; count < out.size() && lost_ != 0; --lost_) {
-    out[count++] = {.status = {Errc::out_of_resources, Outcome::may_have_happened}};
-  }
+  if (lost_ != 0) return count + take_lost(out.subspan(count));
+  ready_.lower();
+  return count;
+}
+
+std::size_t QueueState::take_lost(std::span<Completion> out) {
+  const std::size_t count = std::min(out.size(), lost_);
+  std::ranges::fill(out.first(count), Completion{.status = {Errc::out_of_resources, Outcome::may_have_happened}});
+  size_ = lost_ -= count;
   if (lost_ == 0) ready_.lower();
   return count;
 }

@@ -44,7 +44,10 @@ class EndpointState : public InDomain {
       stack_->stop(Errc::out_of_resources);  // The call was accepted, so this gives it its completion.
       return {};
     }
-    if (stack_->messenger().take_transmit_due()) progress().posted(more_follows(options));
+    // A send may have left already, but what is held back elsewhere waits for any post.
+    if (stack_->messenger().take_transmit_due() || std::is_same_v<Options, SendOptions>) {
+      progress().posted(more_follows(options));
+    }
     if (status == Errc::try_again) [[unlikely]] {
       progress().poll();  // Or a caller who only injects would wait for the progress thread.
     }

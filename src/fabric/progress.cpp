@@ -31,14 +31,6 @@ Progress::~Progress() {
   progress_thread_.reset();
 }
 
-void Progress::posted(bool more) {
-  wind_clock();
-  if (more) poller_.more_follows();
-  const bool holding_back = more || poller_.transmit_posted();
-  polled_since_sleep_ = true;
-  if (leader_ == nullptr) handoff_.posted(poller_.clock(), holding_back);
-}
-
 void Progress::poll(WaitPredicate predicate) {
   for (int passes = 1;; ++passes) {
     const Time now = poller_.read_clock();
@@ -53,7 +45,7 @@ void Progress::poll(WaitPredicate predicate) {
     // It may be doing a little work between its polls, so it is not made to idle. It is spared system calls instead.
     if (step == SpinPolicy::Step::relax) {
       poller_.rest_sockets(now);
-    } else {
+    } else if (step == SpinPolicy::Step::offer_core) {
       rest(step);
     }
     // Looking at memory alone is over so soon that the clock would take as long again.
@@ -98,9 +90,10 @@ void Progress::recall_watchers() {
   while (watchers_ != 0) std::this_thread::sleep_for(std::chrono::microseconds(20));
 }
 
-Progress::Pass Progress::pass(Time now, WaitPredicate predicate, bool idle) {
+[[gnu::always_inline, gnu::flatten]] inline Progress::Pass Progress::pass(Time now, WaitPredicate predicate,
+                                                                          bool idle) {
   polled_since_sleep_ = true;
-  const bool traffic = (idle && poller_.spin_on_busiest(now)) || poller_.receive(now);
+  const bool traffic = poller_.receive(now, idle);
   const bool satisfied = predicate.met();
   const bool more = poller_.transmit(now, satisfied ? Moment::returning : Moment::waiting);
   return {traffic || more, satisfied || predicate.met()};
@@ -119,7 +112,7 @@ void Progress::rest(SpinPolicy::Step step) {
   spin_.offered_core(offered, poller_.read_clock());
 }
 
-void Progress::leave(Time now, bool with_results) {
+inline void Progress::leave(Time now, bool with_results) {
   if (leader_ == nullptr) handoff_.served(now, with_results && poller_.holding_back(now));
 }
 

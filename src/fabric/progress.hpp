@@ -74,11 +74,17 @@ class Progress {
     }
   }
   /// After transports were left notes. With `more`, they may wait for the next call.
-  void posted(bool more = false);
+  void posted(bool more = false) {
+    wind_clock();
+    if (more) poller_.more_follows();
+    const bool holding_back = more || poller_.transmit_posted();
+    polled_since_sleep_ = true;
+    if (leader_ == nullptr) handoff_.posted(poller_.clock(), holding_back);
+  }
   /// A bounded slice of work. Once the predicate is met, what a reply could carry is held back for one.
   void poll(WaitPredicate predicate);
   /// The same for a caller that wants nothing in particular.
-  void poll();
+  [[gnu::noinline]] void poll();
   /// Makes progress until the predicate is met, and returns whether it was in time.
   bool wait(WaitPredicate predicate, Duration timeout);
   /// The caller is about to sleep elsewhere.
@@ -99,7 +105,7 @@ class Progress {
   };
 
   Pass pass(Time now, WaitPredicate predicate, bool idle = false);
-  void rest(SpinPolicy::Step step);
+  [[gnu::noinline]] void rest(SpinPolicy::Step step);
   void leave(Time now, bool with_results);
   /// Returns whether the predicate was met in time, or nothing if the leader is in others' way.
   std::optional<bool> lead(WaitPredicate predicate, Time& now, Time deadline, Time long_after);

@@ -40,13 +40,28 @@ void Reporter::count_remote_accesses(const Counter* reads, const Counter* writes
   std::tie(remote_reads_, remote_writes_) = std::pair(bound(reads, peers_), bound(writes, peers_));
 }
 
+// The first branch is a shortcut for the commonest completion, and does just what `report` would.
 void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
+  QueueState* queue = queue_for(completion);
+  const Peer number = peers_.number_of(peer);
+  if (counter == nullptr && enqueue && completion.status.ok() && queue != nullptr && number != kUnlistedPeer) {
+    completion.peer = number;
+    return queue->push(completion);
+  }
+  report(completion, peer, counter, enqueue);
+}
+
+inline QueueState* Reporter::queue_for(const Completion& completion) const {
+  return is_outgoing(completion.operation) ? send_queue_.get() : receive_queue_.get();
+}
+
+void Reporter::report(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
   if (!completion.status.ok()) note_failure(completion, peer);
   if (counter != nullptr) {
     if (counter == RequestState::marker()) return finish_request(completion, peer);
     Access::state(*counter)->count(completion.status);
   }
-  QueueState* queue = is_outgoing(completion.operation) ? send_queue_.get() : receive_queue_.get();
+  QueueState* queue = queue_for(completion);
   if (!enqueue || queue == nullptr) return;
   name_peer(completion, peer);
   queue->push(completion);

@@ -37,6 +37,8 @@ class Reporter final : public messaging::Sink {
 
  private:
   [[gnu::cold]] void note_failure(Completion& completion, PeerIndex peer) const noexcept;
+  [[gnu::noinline]] void report(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue);
+  QueueState* queue_for(const Completion& completion) const;
   void name_peer(Completion& completion, PeerIndex peer) const;
   void finish_request(Completion& completion, PeerIndex peer) const;
 

@@ -59,10 +59,17 @@ bool Router::is_local(PeerIndex peer) const {
   return locator_ != nullptr && locator_->locate(peer) == shm::Presence::ours;
 }
 
-void Router::abort(PeerIndex peer, Errc reason) {
-  const Record* record = records_.find(peer);
-  if (record == nullptr || record->route == Route::none) return;
-  note(peer, [&](Transport& transport) { transport.abort(peer, reason); });
+void Router::note(PeerIndex peer, void (TransportNotes::*leave)(PeerIndex)) try {
+  PolledTransport* polled = in_use_for(peer);
+  ((polled != nullptr ? *polled : transport_of(assign(peer))).noted().*leave)(peer);
+} catch (const std::bad_alloc&) {
+  break_down();
+}
+
+void Router::abort(PeerIndex peer, Errc reason) try {
+  if (PolledTransport* polled = in_use_for(peer)) polled->noted().abort(peer, reason);
+} catch (const std::bad_alloc&) {
+  break_down();
 }
 
 void Router::opened(PeerIndex peer, Route route, bool new_incarnation) {

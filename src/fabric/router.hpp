@@ -39,13 +39,19 @@ class Router final : public TransportNotes {
   }
 
   void request_send(PeerIndex peer) override {
-    note(peer, [&](Transport& transport) { transport.request_send(peer); });
+    PolledTransport* polled = in_use_for(peer);
+    if (polled == nullptr || !polled->in_pass()) return note(peer, &TransportNotes::request_send);
+    try {
+      polled->noted().request_send(peer);
+    } catch (const std::bad_alloc&) {
+      break_down();
+    }
+  }
+  bool send_now(PeerIndex peer, const PushedRecords& records) override {
+    return over_shm(peer) && polled_shm_->in_pass() && locator_->send_now(peer, records);
   }
   void watch(PeerIndex peer) override {
-    if (const Record* record = records_.find(peer); record && record->route == Route::shm && locator_->watching(peer)) {
-      return;
-    }
-    note(peer, [&](Transport& transport) { transport.watch(peer); });
+    if (!over_shm(peer) || !locator_->watching(peer)) note(peer, &TransportNotes::watch);
   }
   void abort(PeerIndex peer, Errc reason) override;
   /// Whether there is a session with the peer, or an attempt at one.
@@ -72,6 +78,8 @@ class Router final : public TransportNotes {
    public:
     Gate(Router& router, Route route) : router_(router), client_(router.client_), route_(route) {}
 
+    // A session that does not serve its peer has been dismissed, and so aborted.
+    TransportClient& record_handler() override { return client_; }
     CallerState caller_state() const override { return client_.caller_state(); }
     Backlog backlog(PeerIndex peer) const override { return serves(peer) ? client_.backlog(peer) : Backlog{}; }
     bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) override {
@@ -108,15 +116,18 @@ class Router final : public TransportNotes {
   };
 
   PolledTransport& transport_of(Route route) const { return route == Route::shm ? *polled_shm_ : *polled_datagrams_; }
-  // The client is in mid-step when it leaves a note, and could not cope with an exception.
-  template <class Leave>
-  void note(PeerIndex peer, Leave leave) try {
+  PolledTransport* in_use_for(PeerIndex peer) const {
     const Record* record = records_.find(peer);
-    leave(transport_of(record != nullptr && record->route != Route::none ? record->route : assign(peer)).noted());
-  } catch (const std::bad_alloc&) {
-    (polled_shm_ != nullptr ? polled_shm_ : polled_datagrams_)->break_down();
+    return record != nullptr && record->route != Route::none ? &transport_of(record->route) : nullptr;
   }
-  bool has_route(PeerIndex peer) const;
+  bool over_shm(PeerIndex peer) const {
+    const Record* record = records_.find(peer);
+    return record != nullptr && record->route == Route::shm;
+  }
+  [[gnu::noinline]] void note(PeerIndex peer, void (TransportNotes::*leave)(PeerIndex));
+  /// The client is in mid-step when it leaves a note, and could not cope with an exception.
+  [[gnu::cold]] void break_down() { (polled_shm_ != nullptr ? polled_shm_ : polled_datagrams_)->break_down(); }
+  [[gnu::noinline]] bool has_route(PeerIndex peer) const;
   bool has_met(PeerIndex peer) const;
   [[gnu::cold]] Route assign(PeerIndex peer);
   Route choose(PeerIndex peer) const;

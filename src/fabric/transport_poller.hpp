@@ -1,11 +1,13 @@
 // The transports of a domain's endpoints, and which of them each pass of progress polls.
 //
-// While there are few, every pass polls them all. The exception is a transport whose polling costs a system call: while
-// it is quiet and another is busy, it is polled only now and then. Where there are many transports, the quiet ones are
+// While there are few, a pass polls them all, with one exception: beside a busy transport, one that has long been quiet
+// is polled only now and then. Choosing costs more than a look at shared memory does, so the choice is kept as a plan
+// for the passes of the next microseconds. Where there are many transports, the quiet ones are
 // parked: their descriptors and deadlines are watched together, at one system call for all. Only the parked ones are in
 // the epoll set, because a socket pays for being in one with every packet.
 //
-// The invariant is that a transport is either awake, or parked with its descriptor and its next deadline watched.
+// The invariant is that a transport is either awake, or parked with its descriptor and its next deadline watched; and
+// that every transport with notes, or that holds something back, is in the plan.
 #pragma once
 
 #include <poll.h>
@@ -58,6 +60,8 @@ class PolledTransport {
   ~PolledTransport();
 
   Transport& transport() const { return transport_; }
+  /// Whether the next pass, or else a new plan, is sure to look at it.
+  bool in_pass() const { return planned_; }
   /// The transport, for whoever leaves it something to do: it is run at the next opportunity.
   inline Transport& noted();
   /// For whoever caught `bad_alloc` from the transport where the transport cannot be destroyed. It fails instead of
@@ -79,7 +83,7 @@ class PolledTransport {
   bool noted_ = false;
   bool broken_ = false;
   bool holding_ = false;  ///< It held something back when the caller last left.
-  bool polled_ = false;   ///< In this pass.
+  bool planned_ = false;
   Time last_traffic_{};
   Time next_poll_{};
   Time alarm_ = kNever;  ///< Its earliest entry among the set's alarms.
@@ -89,18 +93,19 @@ class TransportPoller {
  public:
   TransportPoller();
 
-  /// Takes in what has arrived, and returns whether there was anything.
-  bool receive(Time now);
+  /// Takes in what has arrived, and returns whether there was anything. For an `idle` caller, transports in memory are
+  /// polled many times over while only they are busy, which notices a message sooner than whole passes would.
+  bool receive(Time now, bool idle);
   /// Whether the last `receive` may have done more than look at memory.
   bool made_system_call() const { return made_system_call_; }
-  /// For a caller with nothing to do. If only transports in memory are busy, it polls the last that had traffic many
-  /// times over, which notices a message sooner than whole passes would. Returns whether one came.
-  bool spin_on_busiest(Time now);
   /// Runs the transports that the last `receive` polled and those with notes. Returns whether more could be sent at
   /// once.
   bool transmit(Time now, Moment moment);
   /// Runs only the transports with notes. Returns whether anything is left for later.
-  bool transmit_posted();
+  bool transmit_posted() {
+    posts_waiting_ = 0;
+    return any_unsent_ && transmit_unsent();
+  }
   /// A post waits for those that follow. A long run still starts to leave, so that the receiver works meanwhile.
   void more_follows() {
     if (++posts_waiting_ % kMostPostsWaiting == 0) transmit_early();
@@ -120,7 +125,9 @@ class TransportPoller {
 
   /// After a pass that found nothing: the passes of the next moment leave out the transports that cost a system call.
   void rest_sockets(Time now) {
-    if (now >= sockets_rest_until_) sockets_rest_until_ = now + kSocketRest;
+    if (now < sockets_rest_until_) return;
+    sockets_rest_until_ = now + kSocketRest;
+    drop_plan();
   }
 
   /// A fresh reading of the clock.
@@ -137,32 +144,41 @@ class TransportPoller {
   static constexpr unsigned kMostPostsWaiting = 16;
   static constexpr unsigned kPostsWorthASystemCall = 2 * kMostPostsWaiting;  ///< Once in a run.
 
-  void transmit_early();
+  void drop_plan() { plan_until_ = Time{}; }
+  [[gnu::noinline]] void plan(Time now);
+  [[gnu::noinline]] void add_to_plan(PolledTransport& polled);
+  bool receive_planned(Time now);
+  [[gnu::noinline]] bool spin_on_planned(Time now);
+  [[gnu::noinline]] bool transmit_on_socket(PolledTransport& polled, Time& now, Moment moment);
+  [[gnu::noinline]] bool transmit_unsent();
+  [[gnu::noinline]] void transmit_early();
   /// Lets a transport send what must not wait for the caller's return. Returns whether it would have gone on.
   bool transmit_and_leave(PolledTransport& polled, Time now, Moment moment);
-  void wake(PolledTransport& polled);
   void unpark_ready(Time now);
   void park_quiet(Time now, Duration quiet_for);
   template <class Visit>
-  void for_each_awake(Visit visit);
+  void for_each_in(const std::vector<PolledTransport*>& transports, Visit visit);
+  [[gnu::cold]] static void give_up(PolledTransport& polled);
 
   FileDescriptor epoll_;
   std::unordered_map<int, PolledTransport*> by_descriptor_;
   std::vector<PolledTransport*> awake_;  ///< With room for all, so that waking never allocates.
+  std::vector<PolledTransport*> plan_;   ///< Those of them that a pass looks at. Likewise with room for all.
   TimerHeap<int> alarms_;                ///< The descriptors of parked transports, by deadline.
   Time clock_{};
   Time busy_until_{};  ///< Until then, some transport counts as busy.
   Time next_full_pass_{};
   Time sockets_rest_until_{};
-  PolledTransport* last_busy_ = nullptr;
+  Time plan_until_{};
   unsigned posts_waiting_ = 0;
   bool made_system_call_ = false;
+  bool any_unsent_ = false;  ///< Whether a transport may have notes, or be holding something back.
 };
 
 Transport& PolledTransport::noted() {
-  noted_ = true;
-  if (!awake_) [[unlikely]] {
-    set_.wake(*this);
+  noted_ = set_.any_unsent_ = true;
+  if (!planned_) [[unlikely]] {
+    set_.add_to_plan(*this);
   }
   return transport_;
 }

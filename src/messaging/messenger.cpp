@@ -9,6 +9,13 @@ namespace sennit::messaging {
 struct Messenger::Parts : Mechanisms {
   using Mechanisms::Mechanisms;
 
+  [[gnu::noinline]] void take_any(PeerState& peer_state, ConstBytes header, std::size_t payload_size,
+                                  ConstBytes first) {
+    RecordInput(*this, peer_state).take_any(header, payload_size, first);
+    // What a dead peer has left here must go when its session does, so the peer is watched though nobody waits for it.
+    if (peer_state.keeps_for_peer()) shared.peer_states.watch(peer_state);
+  }
+
   /// Fails and forgets all that there was with a peer. Returns how many injects were lost.
   std::uint64_t end_session(PeerState& peer_state, Errc reason) {
     sender.session_ended(peer_state);
@@ -169,9 +176,9 @@ void Messenger::released(std::uint64_t loan) {
   PeerStates& peer_states = parts_->shared.peer_states;
   PeerState* peer_state = peer_states.get(peer);
   if (peer_state == nullptr) return peer_states.abort(peer, Errc::out_of_resources);
-  RecordInput(*parts_, *peer_state).record_arrived(header, payload_size, first);
-  // What a dead peer has left here must go when its session does, so the peer is watched though nobody waits for it.
-  if (peer_state->keeps_for_peer()) peer_states.watch(*peer_state);
+  if (!RecordInput(*parts_, *peer_state).take_predicted(header, payload_size, first)) {
+    parts_->take_any(*peer_state, header, payload_size, first);
+  }
   peer_states.tidy(*peer_state);
 }
 

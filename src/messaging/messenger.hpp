@@ -29,7 +29,8 @@ enum class Posting : std::uint8_t {
 inline constexpr std::size_t kMostExpandedPeers = 2048;
 
 /// One endpoint's messaging. Not thread-safe. A posting call only leaves notes with the transport: its caller then
-/// runs `Transport::transmit`, if `take_transmit_due` says so. `SendOptions::more` is that caller's business.
+/// runs `Transport::transmit`, if `take_transmit_due` says so. A send without `SendOptions::more` may leave at once, by
+/// `TransportNotes::send_now`.
 class Messenger final : public TransportClient {
  public:
   /// Copies what it needs of the settings; the others must outlive it.

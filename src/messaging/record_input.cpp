@@ -56,11 +56,27 @@ bool RecordInput::Payload::settle(const HeaderReader& header) {
       payload.data());
 }
 
-void RecordInput::record_arrived(ConstBytes bytes, std::size_t payload_size, ConstBytes first) {
-  if (!peer_state_.aborted && !take_expected(bytes, payload_size, first)) take_any(bytes, payload_size, first);
+// The next commonest: the delivery ACK of one message that left whole. This shortcut must do exactly what
+// `take_control_message` would, or nothing.
+[[gnu::flatten]] inline bool RecordInput::take_lone_delivery_ack(ConstBytes header, std::size_t payload_size) {
+  if (header.size() != 2 + sizeof(Done) || payload_size != 0 ||
+      load<RecordKind>(header.data()) != RecordKind::control_messages ||
+      load<ControlMessageKind>(&header[1]) != ControlMessageKind::done) {
+    return false;
+  }
+  Request* request = mechanisms_.requests.find(peer_state_, load<Done>(&header[2]).id);
+  if (request == nullptr || request->stage != Stage::announced || request == peer_state_.streaming) return false;
+  mechanisms_.requests.answer(peer_state_, *request, {});
+  return true;
 }
 
-void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, const ConstBytes& first) {
+bool RecordInput::take_predicted(ConstBytes header, std::size_t payload_size, ConstBytes first) {
+  return !peer_state_.aborted &&
+         (take_lone_delivery_ack(header, payload_size) || take_expected(header, payload_size, first));
+}
+
+void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, ConstBytes first) {
+  if (peer_state_.aborted) return;
   HeaderReader header(bytes);
   Payload payload{payload_size, first};
   if (take_record(header, payload) || peer_state_.aborted) [[likely]] {

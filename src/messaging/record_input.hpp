@@ -9,8 +9,11 @@ class RecordInput {
  public:
   RecordInput(Mechanisms& mechanisms, PeerState& peer_state) : mechanisms_(mechanisms), peer_state_(peer_state) {}
 
+  /// The short path, after TCP's header prediction. It takes the two commonest records, which leave nothing behind to
+  /// keep for the peer. For any other it does nothing, and returns false.
+  bool take_predicted(ConstBytes header, std::size_t payload_size, ConstBytes first);
   /// A malformed record aborts the session.
-  void record_arrived(ConstBytes header, std::size_t payload_size, ConstBytes first);
+  void take_any(ConstBytes header, std::size_t payload_size, ConstBytes first);
   Landing landing();
   void landed(std::size_t size);
 
@@ -26,7 +29,7 @@ class RecordInput {
   };
 
   bool take_expected(ConstBytes header, std::size_t payload_size, ConstBytes first);
-  [[gnu::noinline]] void take_any(ConstBytes header, std::size_t payload_size, const ConstBytes& first);
+  bool take_lone_delivery_ack(ConstBytes header, std::size_t payload_size);
   bool take_record(HeaderReader& header, Payload& payload);
   bool take_message(std::uint8_t first_byte, HeaderReader& header, Payload& payload);
   bool take_rma_operation(std::uint8_t first_byte, HeaderReader& header, Payload& payload);

@@ -6,6 +6,9 @@
 // and says how much payload fits. So priorities, packing and backpressure are decided once, above every transport, at
 // the last moment; and nothing waits in a stream behind data that cannot move.
 //
+// There is one short path. When the client has nothing queued for a peer, it may push a new record instead, and a
+// transport that could send it at once does so. Any transport may always refuse.
+//
 // The transport calls its client only from `receive` and `transmit`. The client may leave `TransportNotes`
 // at any time, also from within those calls.
 #pragma once
@@ -42,6 +45,14 @@ struct OutRecord {
   bool draws_response = false;
 };
 
+/// All that the client has for one peer: one record, and perhaps before it one that is only a header. Each header lies
+/// at the start of `kMaxRecordHeader` bytes that may be read.
+struct PushedRecords {
+  ConstBytes first_header;  ///< Empty if there is only one record.
+  ConstBytes header;
+  ConstBytes payload;
+};
+
 /// What the client could send to one peer now, given room.
 struct Backlog {
   std::uint64_t bytes = 0;          ///< Headers and payloads, roughly; 0 exactly when there is nothing.
@@ -71,6 +82,9 @@ struct CallerState {
 class TransportClient {
  public:
   virtual ~TransportClient() = default;
+
+  /// Whom to call about the records of a session that is open and not aborted, if that is quicker than calling this.
+  virtual TransportClient& record_handler() { return *this; }
 
   virtual CallerState caller_state() const { return {}; }
   virtual Backlog backlog(PeerIndex peer) const = 0;
@@ -117,6 +131,9 @@ class TransportNotes {
 
   /// The client has records for the peer: open a session if need be, and pull until the backlog is empty.
   virtual void request_send(PeerIndex peer) = 0;
+  /// In place of `request_send`, and only from a post. Either copies the records into an open session, watches the peer
+  /// and needs no `transmit` for them, or does nothing and returns false. It neither calls the client nor throws.
+  virtual bool send_now(PeerIndex /*peer*/, const PushedRecords& /*records*/) { return false; }
   /// Open a session if need be, and end it if the peer falls silent while `waiting_on` holds.
   /// `request_send` implies this.
   virtual void watch(PeerIndex peer) = 0;

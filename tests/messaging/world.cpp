@@ -45,8 +45,29 @@ void Node::peer_changed(PeerEvent& event, PeerIndex) {
   events.push_back(event);
 }
 
-World::World(std::size_t nodes, const Settings& settings, std::uint64_t seed) : random_(seed), wires_(nodes * nodes) {
-  while (nodes_.size() < nodes) nodes_.push_back(std::make_unique<Node>(settings, nodes));
+World::World(std::size_t nodes, const Settings& settings, std::uint64_t seed)
+    : share_of_pushes_taken(seed % 2 == 0 ? 0.5 : 0), random_(seed), wires_(nodes * nodes) {
+  while (nodes_.size() < nodes) {
+    const auto from = PeerIndex(nodes_.size());
+    nodes_.emplace_back(std::make_unique<Node>(settings, nodes))->take_pushed =
+        [this, from](PeerIndex to, const PushedRecords& records) { return take_pushed(from, to, records); };
+  }
+}
+
+bool World::take_pushed(PeerIndex from, PeerIndex to, const PushedRecords& records) {
+  if (share_of_pushes_taken == 0 || !random_.chance(share_of_pushes_taken)) return false;
+  const ScarceMemory::Scope plenty(false);
+  const auto put_on_wire = [&](ConstBytes header, ConstBytes payload) {
+    wire_bytes += header.size() + payload.size();
+    ++wire_records;
+    wire(from, to).push_back({{Data(header.begin(), header.end()), Data(payload.begin(), payload.end())}});
+  };
+  if (!records.first_header.empty()) put_on_wire(records.first_header, {});
+  put_on_wire(records.header, records.payload);
+  // The messenger has said that this is all it has, so `check_notes` will object to any backlog that is left.
+  (*this)[from].asked_to_send[number(to)] = false;
+  (*this)[from].watched[number(to)] = true;
+  return true;
 }
 
 std::size_t World::any_room() {

@@ -1,5 +1,6 @@
 // Messengers joined by an in-memory transport that is as awkward as the interface allows: it offers any room, cuts
-// payloads anywhere, reads them late, and returns loans in any order. One seed decides it all.
+// payloads anywhere, reads them late, and returns loans in any order. One seed decides it all. With an even
+// seed it also takes half of the records that are pushed.
 #pragma once
 
 #include <deque>
@@ -38,9 +39,11 @@ struct Node final : Sink, TransportNotes {
   void accessed(RemoteAccess access, Counter* region_counter) override;
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
   void request_send(PeerIndex peer) override { asked_to_send[number(peer)] = watched[number(peer)] = true; }
+  bool send_now(PeerIndex peer, const PushedRecords& records) override { return take_pushed(peer, records); }
   void watch(PeerIndex peer) override { watched[number(peer)] = true; }
   void abort(PeerIndex peer, Errc reason) override { aborted[number(peer)] = reason; }
 
+  std::function<bool(PeerIndex, const PushedRecords&)> take_pushed;
   Statistics statistics;
   RegionTable regions;
   Messenger messenger;
@@ -80,6 +83,7 @@ class World {
   void forge(PeerIndex from, PeerIndex to, WireRecord record);
 
   bool hold_loans = false;
+  double share_of_pushes_taken;
   std::function<void(WireRecord&)> tamper;  ///< Sees each record just before it arrives.
   std::uint64_t wire_bytes = 0, wire_records = 0, cuts = 0;
 
@@ -97,6 +101,7 @@ class World {
 
   std::deque<Flight>& wire(PeerIndex from, PeerIndex to) { return wires_[number(from) * nodes_.size() + number(to)]; }
   std::size_t any_room();
+  bool take_pushed(PeerIndex from, PeerIndex to, const PushedRecords& records);
   void begin_arrival(PeerIndex from, PeerIndex to, Flight& flight);
   bool release_one();
   bool carry_out_abort(PeerIndex node, PeerIndex peer);

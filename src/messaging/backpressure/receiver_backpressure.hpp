@@ -93,7 +93,7 @@ class ReceiverBackpressure {
   PeerState& state_of(const BackpressureState& backpressure) const {
     return *shared_.peer_states.find(backpressure.peer);
   }
-  void wake_for(PeerIndex source);
+  [[gnu::noinline]] void wake_for(PeerIndex source);
   void share_room(PeerState& peer_state);
   void wake(BackpressureState& backpressure);
   void answered(BackpressureState& backpressure);

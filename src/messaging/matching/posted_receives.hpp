@@ -65,7 +65,7 @@ class PostedReceives {
   Receive* earliest_in(const ReceiveList& list, const Envelope& envelope);
   bool catch_up(const ReceiveList& list);
   void index(const Receive& receive);
-  void unindex(const Receive& receive);
+  [[gnu::noinline]] void unindex(const Receive& receive);
   Receive* look_up(const Envelope& envelope, bool any_source) const;
 
   const Slab<Receive>& receives_;

@@ -72,7 +72,8 @@ bool Receives::post(Receive& receive) {
       fail(receive, Errc::out_of_resources);
       return false;
     }
-    if (source->posted.empty()) shared_.peer_states.watch(*source);
+    // Whatever else waits for the peer has had it watched.
+    if (source->posted.empty() && !source->requests.any()) shared_.peer_states.watch(*source);
   }
   posted_.add(source, receive);
   posted_peeks_ += receive.is_peek();

@@ -37,7 +37,7 @@ class ReturnedMessages {
   using Messages = std::map<Claim, Message>;
 
   bool is_fenced(PeerIndex peer, Claim claim) const;
-  bool give_earliest(Receive& receive);
+  [[gnu::noinline]] bool give_earliest(Receive& receive);
   /// Returns whether the message was taken, which a peek that only looks does not do.
   bool give(Receive& receive, Messages::iterator entry);
 

@@ -17,14 +17,19 @@ Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const R
   if (refusal != Errc::ok) return refusal;
   receive->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
   if (returned_.satisfy(*receive)) return {};
-
-  // A receive that is gone still reads as not accepting: nothing can have taken its place yet.
-  while (UnexpectedMessage* unexpected = unexpected_.find(receive->pattern)) {
-    give_unexpected(*receive, *unexpected);
-    if (!receive->accepting) return {};
-  }
+  if (!unexpected_.empty() && fill_from_unexpected(*receive)) return {};
   if (receives_.post(*receive)) backpressure_.receive_posted(from);
   return {};
+}
+
+// Returns whether the receive is done with. One that is gone still reads as not accepting, because nothing can have
+// taken its place yet.
+[[gnu::noinline, gnu::flatten]] bool TagMatcher::fill_from_unexpected(Receive& receive) {
+  while (UnexpectedMessage* unexpected = unexpected_.find(receive.pattern)) {
+    give_unexpected(receive, *unexpected);
+    if (!receive.accepting) return true;
+  }
+  return false;
 }
 
 Status TagMatcher::peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options) {

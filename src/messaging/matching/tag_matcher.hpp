@@ -64,6 +64,7 @@ class TagMatcher {
   bool candidate_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
   bool match(PeerState& peer_state, const MessageHeader& message, ConstBytes first, std::uint64_t posted_before);
   bool give(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes first);
+  bool fill_from_unexpected(Receive& receive);
   void give_unexpected(Receive& receive, UnexpectedMessage& unexpected);
   UnexpectedMessage* keep(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
   void show(Receive& peek, const MessageHeader& message, Status status, Claim claim = {});

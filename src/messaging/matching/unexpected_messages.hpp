@@ -40,6 +40,8 @@ class UnexpectedMessages {
     const PeerState* peer_state = shared_.peer_states.find(pattern.source);
     return peer_state ? index_.earliest(peer_state->unexpected.unclaimed, pattern, any) : nullptr;
   }
+  /// Whether none is unclaimed.
+  bool empty() const { return arrived_.empty(); }
   void remove(PeerState& peer_state, UnexpectedMessage& unexpected);
 
   Claim claim(PeerState& peer_state, UnexpectedMessage& unexpected);

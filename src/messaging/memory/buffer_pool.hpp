@@ -68,7 +68,7 @@ class BufferPool {
   template <class Byte>
   [[gnu::noinline]] bool refer_to_list(Buffer& buffer, std::span<const std::span<Byte>> pieces);
   std::byte* pop_spare(std::size_t index);
-  std::byte* make(std::size_t size);
+  [[gnu::noinline]] std::byte* make(std::size_t size);
 
   std::array<std::byte*, kClasses> spare_{};
   IntrusiveList<Block, &Block::hook> blocks_;

@@ -60,12 +60,15 @@ class PeerStates {
     transmit_due_ = true;
     if (transport_) transport_->request_send(peer_state.peer);
   }
+  bool send_now(const PeerState& peer_state, const PushedRecords& records) {
+    return transport_ != nullptr && transport_->send_now(peer_state.peer, records);
+  }
   void watch(const PeerState& peer_state) {
     transmit_due_ = true;
     if (transport_) transport_->watch(peer_state.peer);
   }
   /// Gives the session up. Its state stays, untouched by the peer, until the transport says that it has ended.
-  void abort(PeerIndex peer, Errc reason);
+  [[gnu::noinline, gnu::cold]] void abort(PeerIndex peer, Errc reason);
   bool take_transmit_due() { return std::exchange(transmit_due_, false); }
 
  private:
@@ -82,7 +85,7 @@ class PeerStates {
   }
   PeerState copy_of_compacted(PeerIndex peer) const;
   [[gnu::noinline, gnu::cold]] PeerState* find_compacted(PeerIndex peer);
-  PeerState* lend(PeerIndex peer);
+  [[gnu::noinline]] PeerState* lend(PeerIndex peer);
   PeerState* open(PeerIndex peer);
   [[gnu::noinline, gnu::cold]] void expand_into(PeerState& peer_state);
   [[gnu::noinline, gnu::cold]] void compact_down();

@@ -6,13 +6,11 @@ namespace sennit::messaging {
 
 void ControlMessages::next_record(PeerState& peer_state, OutRecord& record) {
   SENNIT_ASSERT(!peer_state.control_messages.blocks.empty());
-  ControlMessageBlock& block = *peer_state.control_messages.blocks.pop_front();
+  const ConstBytes header = front(peer_state);
   begin_header(record, RecordKind::control_messages);
-  std::memcpy(record.header, block.header.data(), block.size);
-  record.header_size = block.size;
-  peer_state.control_messages.answers -= block.answers;
-  if (--peer_state.control_messages.block_count == 0) peer_state.control_messages = {};
-  blocks_.give_back(block);
+  std::memcpy(record.header, header.data(), header.size());
+  record.header_size = header.size();
+  pop(peer_state);
 }
 
 void ControlMessages::drop_all(PeerState& peer_state) {

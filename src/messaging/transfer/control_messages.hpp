@@ -62,6 +62,17 @@ class ControlMessages {
   }
   /// The peer's queue must not be empty.
   void next_record(PeerState& peer_state, OutRecord& record);
+  /// The header that `next_record` would give, or nothing. If that is sent by other means, `pop` must follow.
+  static ConstBytes front(const PeerState& peer_state) {
+    const ControlMessageBlock* block = peer_state.control_messages.blocks.front();
+    return block ? ConstBytes(block->header.data(), block->size) : ConstBytes();
+  }
+  void pop(PeerState& peer_state) {
+    ControlMessageBlock& block = *peer_state.control_messages.blocks.pop_front();
+    peer_state.control_messages.answers -= block.answers;
+    if (--peer_state.control_messages.block_count == 0) peer_state.control_messages = {};
+    blocks_.give_back(block);
+  }
   void drop_all(PeerState& peer_state);
 
  private:

@@ -10,6 +10,20 @@ RecordKind kind_for(const Request& request, bool whole) {
   return whole ? RecordKind::unawaited_message : RecordKind::unawaited_message_head;
 }
 
+/// Makes the record of a message that is in one piece and leaves whole. Its payload is not on loan.
+[[gnu::always_inline]] inline void write_whole_message(const Request& request, OutRecord& record) {
+  const ConstBytes payload(request.buffer.data, request.buffer.size);
+  begin_header(record, kind_for(request, true), (request.has_data ? kHasData : 0) | (request.untagged ? kUntagged : 0));
+  append(record, request.id);
+  append(record, request.tag);
+  if (request.has_data) append(record, request.data);
+  if (payload.size() > kInlineBytes) {
+    record.payload = payload;
+  } else {
+    copy_bytes(record.header + std::exchange(record.header_size, record.header_size + payload.size()), payload);
+  }
+}
+
 }  // namespace
 
 Status RendezvousSender::send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options,
@@ -21,12 +35,35 @@ Status RendezvousSender::send(PeerIndex to, Tag tag, const ConstIoVec& data, con
 }
 
 inline Status RendezvousSender::post(const Requests::Draft& draft, Tag tag) {
-  return requests_.post(draft, [&](Request& request) {
+  const auto describe = [&](Request& request) {
     request.untagged = draft.options.untagged;
     request.tag = draft.options.untagged ? 0 : tag;
     request.until = eager_size(request);
     ++shared_.statistics.messages_sent;
+  };
+  return requests_.post(draft, describe, [&](PeerState& peer_state, Request& request) {
+    return !draft.options.more && send_now(peer_state, request);
   });
+}
+
+// Control messages go first, as they would if the transport pulled. They are mostly the delivery ACK of the message
+// that this one answers.
+inline bool RendezvousSender::send_now(PeerState& peer_state, Request& request) {
+  const bool queued = (peer_state.requests.queued_bytes | peer_state.requests.rma_bytes | peer_state.owed_bytes) != 0 ||
+                      peer_state.control_messages.block_count > 1;
+  if (queued || peer_state.held || peer_state.header_only || peer_state.aborted || request.buffer.pieces != 0 ||
+      request.until != request.buffer.size) {
+    return false;
+  }
+  std::array<std::byte, kMaxRecordHeader> header{};
+  OutRecord record{.header = header.data()};
+  write_whole_message(request, record);
+  const PushedRecords records{ControlMessages::front(peer_state), {header.data(), record.header_size}, record.payload};
+  if (!shared_.peer_states.send_now(peer_state, records)) return false;
+  if (peer_state.control_messages.block_count != 0) shared_.control_messages.pop(peer_state);
+  request.moved = request.until;
+  request.handed = true;
+  return true;
 }
 
 // A buffered send is an inject and an immediate completion. Where there is no room for the copy it is an ordinary send,
@@ -82,19 +119,14 @@ bool RendezvousSender::next_candidate(PeerState& peer_state, OutRecord& record) 
 bool RendezvousSender::next_message(PeerState& peer_state, std::size_t room, OutRecord& record) {
   Request* request = peer_state.requests[Stage::queued].front();
   if (request == nullptr || peer_state.streaming || peer_state.held || request->buffer.size > kInlineBytes ||
-      request->buffer.pieces != 0 || request->untagged) {
+      request->buffer.pieces != 0) {
     return next_any_message(peer_state, room, record);
   }
-  const ConstBytes payload(request->buffer.data, request->buffer.size);
-  peer_state.requests.queued_bytes -= kTypicalHeader + payload.size();
+  peer_state.requests.queued_bytes -= kTypicalHeader + request->buffer.size;
   Requests::move(peer_state, *request, Stage::announced);
-  request->moved = payload.size();
+  request->moved = request->buffer.size;
   request->handed = true;
-  begin_header(record, kind_for(*request, true), request->has_data ? kHasData : 0);
-  append(record, request->id);
-  append(record, request->tag);
-  if (request->has_data) append(record, request->data);
-  copy_bytes(record.header + std::exchange(record.header_size, record.header_size + payload.size()), payload);
+  write_whole_message(*request, record);
   return true;
 }
 

@@ -143,7 +143,7 @@ void Requests::answer(PeerState& peer_state, Request& request, Status status) {
   if (request.injected && status == Errc::peer_closed) ++peer_state.requests.lost_injects;
   leave(peer_state, request);
   complete(request);
-  if (peer_state.requests.started == 0) lift_fence(peer_state);
+  if (peer_state.requests.started == 0 && !peer_state.requests[Stage::fenced].empty()) lift_fence(peer_state);
 }
 
 bool Requests::all_unsent(const PeerState& peer_state) {

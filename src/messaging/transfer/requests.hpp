@@ -35,6 +35,11 @@ class Requests {
   /// Admits a request, has `describe(request)` fill in what is special to its kind, and starts it.
   template <class Describe>
   Status post(const Draft& draft, Describe describe) {
+    return post(draft, describe, [](PeerState&, Request&) { return false; });
+  }
+  /// The same for a message that `send_now(peer_state, request)` may send whole, so that it is never queued.
+  template <class Describe, class SendNow>
+  Status post(const Draft& draft, Describe describe, SendNow send_now) {
     PeerState* peer_state = shared_.peer_states.get(draft.peer);
     if (peer_state == nullptr) return Errc::out_of_resources;
     Request* request = nullptr;
@@ -44,7 +49,13 @@ class Requests {
     }
     describe(*request);
     posted_bytes_ += request->until;
-    start_or_fence(*peer_state, *request);
+    if (!request->fence && peer_state->requests[Stage::fenced].empty() && send_now(*peer_state, *request)) {
+      request->stage = Stage::announced;
+      peer_state->requests[Stage::announced].push_back(*request);
+      ++peer_state->requests.started;
+    } else {
+      start_or_fence(*peer_state, *request);
+    }
     return {};
   }
 
@@ -84,7 +95,7 @@ class Requests {
   /// Whether a copy of this size fits the limits now.
   bool has_room_for_copy(PeerIndex peer, std::size_t size) const;
   /// Somebody begins to wait for all that has been posted: asks peers for the delivery ACKs that they may be deferring.
-  void await_all();
+  [[gnu::noinline]] void await_all();
 
   void released(std::uint32_t id);
   void answer(PeerState& peer_state, Request& request, Status status);
@@ -109,7 +120,7 @@ class Requests {
   void start_or_fence(PeerState& peer_state, Request& request);
   void start(PeerState& peer_state, Request& request);
   void leave(PeerState& peer_state, Request& request);
-  void lift_fence(PeerState& peer_state);
+  [[gnu::noinline]] void lift_fence(PeerState& peer_state);
   void complete(Request& request);
 
   SharedState& shared_;

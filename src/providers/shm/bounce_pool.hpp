@@ -46,7 +46,7 @@ class BouncePool {
   std::size_t offset_of(const Block& block) const {
     return static_cast<std::size_t>(&block - blocks_.data()) * kBlockBytes;
   }
-  void prefetch_slice();
+  [[gnu::noinline]] void prefetch_slice();
 
   FileDescriptor file_;
   Segment memory_;
@@ -69,7 +69,7 @@ class BouncePool::Lease {
   /// Copies a payload for the frame at this position, and returns its offset in the pool.
   std::size_t place(ConstBytes payload, std::uint64_t frame);
   /// Returns the blocks that the reader has passed. It costs a cache miss if any is held.
-  void release_consumed();
+  [[gnu::noinline]] void release_consumed();
   std::size_t held_bytes() const { return count_ * kBlockBytes; }
   bool empty() const { return count_ == 0; }
 

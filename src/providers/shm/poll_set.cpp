@@ -11,8 +11,7 @@ bool PollSet::deactivate(PolledSession& session) {
   return !session.active_;
 }
 
-void PollSet::confirm_announcements() {
-  if (unconfirmed_.empty()) return;
+void PollSet::confirm_all() {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   for (PolledSession* session : unconfirmed_) {
     session->unconfirmed_ = false;

@@ -11,6 +11,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "providers/shm/session.hpp"
@@ -38,13 +39,16 @@ class PollSet {
     active_.push_back(&session);
     session.active_ = true;
   }
+  /// So that `announce` need not allocate while there are so many sessions.
+  void reserve(std::size_t sessions) { unconfirmed_.reserve(std::bit_ceil(sessions)); }
   /// Before a session goes. Not from within `poll`.
   void forget(PolledSession& session) {
     if (session.active_) std::erase(active_, &session);
     if (session.unconfirmed_) std::erase(unconfirmed_, &session);
   }
 
-  /// Calls `serve(session)` for each active session that has news or can resume sending, and returns whether any had.
+  /// Calls `serve(session, awaited)` for each active session that has news or can resume sending, and returns whether
+  /// any had. `awaited` means that the last poll found nothing at all, so the news has only just come.
   template <class Serve>
   bool poll(Serve serve) {
     bool any = false;
@@ -53,7 +57,7 @@ class PollSet {
       if (has_work(session)) {
         session.idle_polls_ = 0;
         session.want_room(false);
-        serve(session);
+        serve(session, empty_polls_ != 0);
         any = true;
       } else if (++session.idle_polls_ == kPollsUntilIdle) {
         session.writer().release_consumed_blocks();
@@ -78,7 +82,9 @@ class PollSet {
       session.unconfirmed_ = true;
     }
   }
-  void confirm_announcements();
+  void confirm_announcements() {
+    if (!unconfirmed_.empty()) confirm_all();
+  }
 
   /// Announces the sleep, and returns false if there is work after all.
   bool prepare_to_sleep(Doorbell& doorbell);
@@ -90,7 +96,8 @@ class PollSet {
   static constexpr std::uint32_t kPollsUntilIdle = 3;
 
   static bool has_work(PolledSession& session) { return session.has_news() || session.writer().resumable(); }
-  static bool deactivate(PolledSession& session);
+  [[gnu::noinline]] static bool deactivate(PolledSession& session);
+  [[gnu::noinline]] void confirm_all();
 
   std::vector<PolledSession*> active_, unconfirmed_;
   std::uint64_t empty_polls_ = 0;

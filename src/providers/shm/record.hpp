@@ -3,6 +3,9 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
+
+#include "transport/transport.hpp"
 
 namespace sennit::shm {
 
@@ -39,5 +42,16 @@ class RecordWord {
  private:
   std::uint32_t bits_ = 0;
 };
+
+/// Copies in whole steps, or GCC would use `rep movsq`. So it may go on to `kMaxRecordHeader` on both sides.
+inline void copy_header(std::byte* to, const std::byte* from, std::size_t size) {
+  constexpr std::size_t kStep = 16;
+  static_assert(kMaxRecordHeader % kStep == 0);
+#pragma GCC unroll 5
+  for (std::size_t at = 0; at < kMaxRecordHeader; at += kStep) {
+    std::memcpy(to + at, from + at, kStep);
+    if (at + kStep >= size) break;
+  }
+}
 
 }  // namespace sennit::shm

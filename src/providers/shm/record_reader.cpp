@@ -11,9 +11,6 @@ namespace {
 // A slice is short, so that its delivery ACKs set the sender going while we work on the next. Each record counts for
 // this much besides its payload.
 constexpr std::size_t kSliceBytes = 64 << 10, kRecordWeight = kSliceBytes / 16;
-// Headers are copied in whole steps, or GCC would use `rep movsq`. The ring's slack has a line to spare for the excess.
-constexpr std::size_t kHeaderStep = 16;
-static_assert(kMaxRecordHeader % kHeaderStep == 0);
 constexpr std::size_t kStagingBytes = 8 << 10;
 
 // Without the fence the compiler might check one reading of the peer's memory and use another.
@@ -45,7 +42,7 @@ void RecordReader::ask_for_protocols() {
   update(memory_.our_side().single_copy_classes, copies_wanted_ == 0 ? classes : 0);
 }
 
-void RecordReader::receive(Errc& close_reason) {
+void RecordReader::receive(Errc& close_reason, Frames frames) {
   if (unread_.size != 0) [[unlikely]] {
     if (!take_copy(close_reason)) return;
     ring_.consume(stalled_frame_size_);
@@ -64,6 +61,7 @@ void RecordReader::receive(Errc& close_reason) {
       return;
     }
     ring_.consume(size);
+    if (frames == Frames::one) return;
   }
 }
 
@@ -76,10 +74,7 @@ std::size_t RecordReader::deliver(ConstBytes frame, Errc& close_reason) {
       break;
     }
     std::array<std::byte, kMaxRecordHeader> copy;
-    for (std::size_t at = 0; at < kMaxRecordHeader; at += kHeaderStep) {
-      std::memcpy(copy.data() + at, frame.data() + sizeof word + at, kHeaderStep);
-      if (at + kHeaderStep >= word.header_size()) break;
-    }
+    copy_header(copy.data(), frame.data() + sizeof word, word.header_size());  // The ring has a line of slack for this.
     const ConstBytes header(copy.data(), word.header_size());
     const std::byte* rest = frame.data() + sizeof word + header.size();
     const std::size_t size = word.payload_size();

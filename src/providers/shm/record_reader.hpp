@@ -18,6 +18,9 @@
 
 namespace sennit::shm {
 
+/// How many frames to take. A look beyond the last one is a cache miss, so it pays only if another is likely.
+enum class Frames : std::uint8_t { one, many };
+
 class RecordReader {
  public:
   RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics, const HandshakeResult& memory);
@@ -28,7 +31,7 @@ class RecordReader {
   /// Whether the sender has other copying to do, so that its share of two copies does not overlap with ours.
   void set_sender_busy(bool busy) { sender_busy_ = busy; }
   /// Delivers a bounded number of records, and none once `close_reason` is set. Sets it if the session cannot go on.
-  void receive(Errc& close_reason);
+  void receive(Errc& close_reason, Frames frames = Frames::many);
 
  private:
   /// What is left of a payload that was sent by address.
@@ -39,7 +42,7 @@ class RecordReader {
 
   /// Returns what the frame counts for in a slice.
   std::size_t deliver(ConstBytes frame, Errc& close_reason);
-  void deliver_distant(ConstBytes header, RecordWord word, Reference reference, Errc& close_reason);
+  [[gnu::noinline]] void deliver_distant(ConstBytes header, RecordWord word, Reference reference, Errc& close_reason);
   void read_from_sender(Errc& close_reason);
   void ask_for_copy();
   /// Lands the sender's copy, if that has been made. Returns whether the payload is now complete.

@@ -22,8 +22,6 @@ constexpr std::size_t kMaxRingPayload = kMaxFrameBody - kFullFrame - sizeof(Reco
 constexpr std::size_t kFramesAtOnce = 32;
 // A single copy of this much would keep the reader from its other peers for about 0.1 ms.
 constexpr std::size_t kMaxSingleCopy = 1 << 20;
-// Less than this is over before the next message of an exchange, and can be prefetched for in the gaps.
-constexpr std::size_t kBulkBytes = 4 * kBlockBytes;
 static_assert(kMaxSingleCopy <= RecordWord::kMaxPayload);
 
 }  // namespace
@@ -64,6 +62,38 @@ bool RecordWriter::send(const Errc& close_reason) {
     return false;
   }
   return true;
+}
+
+bool RecordWriter::send_now(const PushedRecords& records) {
+  if (stalled() || !ring_.has_room()) return false;
+  const ConstBytes payload = records.payload;
+  if (payload.size() > kSmallPayload) return send_now_through_pool(records);
+  std::byte* rest = draft_headers(records, Place::ring);
+  if (!payload.empty()) std::memcpy(rest, payload.data(), payload.size());
+  ring_.publish(draft_, static_cast<std::size_t>(rest - draft_.body()) + payload.size());
+  return true;
+}
+
+bool RecordWriter::send_now_through_pool(const PushedRecords& records) {
+  if (records.payload.size() >= kLeastSingleCopy || !lease_.has_room()) return false;
+  std::byte* rest = draft_headers(records, Place::bounce_pool);
+  store(rest, copy_to_pool(records.payload));
+  ring_.publish(draft_, static_cast<std::size_t>(rest - draft_.body()) + sizeof(Reference));
+  return true;
+}
+
+// Returns where the payload, or its reference, belongs.
+[[gnu::always_inline]] inline std::byte* RecordWriter::draft_headers(const PushedRecords& records, Place place) {
+  std::byte* at = draft_.body();
+  const auto draft = [&at](ConstBytes header, Place payload_place, std::size_t payload_size) {
+    store(at, RecordWord(header.size(), payload_place, payload_size));
+    copy_header(at + sizeof(RecordWord), header.data(), header.size());
+    at += sizeof(RecordWord) + header.size();
+  };
+  statistics_.shm_bytes_sent += records.first_header.size() + records.header.size() + records.payload.size();
+  if (!records.first_header.empty()) draft(records.first_header, Place::ring, 0);
+  draft(records.header, place, records.payload.size());
+  return at;
 }
 
 // Blocks that we hold will come back, and are worth waiting for. If other sessions hold them all, they may not.
@@ -124,12 +154,10 @@ bool RecordWriter::copy_on_request(Side& ours, Spill& spill) {
   return false;
 }
 
-bool RecordWriter::peer_has_bulk_to_read() {
-  const auto enough = [this] { return loaned_bytes_ + lease_.held_bytes() >= kBulkBytes; };
-  if (!enough()) return false;
+bool RecordWriter::bulk_still_unread() {
   release_read_loans();
   lease_.release_consumed();
-  return enough();
+  return bulk_unread();
 }
 
 void RecordWriter::release_loans_before(std::uint64_t position) {

@@ -33,6 +33,10 @@ class RecordWriter {
   /// Sends a bounded number of records, and none once `close_reason` is set. Returns whether more could be sent at
   /// once.
   bool send(const Errc& close_reason);
+  /// Writes one frame with these records, unless it would have to wait for room or might use a single copy.
+  bool send_now(const PushedRecords& records);
+  /// A frame is about to be written. The reader polls its line, which takes long to fetch.
+  void prefetch_next_frame() const { ring_.prefetch_next_frame(); }
   /// Whether records wait for room, or payloads to be read from our memory: whether the reader's progress matters.
   bool stalled() const { return blocked_ || loan_count_ != 0; }
   /// Whether it is worth calling `send` again.
@@ -49,7 +53,7 @@ class RecordWriter {
   /// Copies what the peer has failed to read from our memory, if it asks for that. Returns whether it must be notified.
   bool copy_on_request(Side& ours, Spill& spill);
   /// Whether the peer's core has a large transfer of ours to copy just now.
-  bool peer_has_bulk_to_read();
+  bool peer_has_bulk_to_read() { return bulk_unread() && bulk_still_unread(); }
   void release_consumed_blocks() { lease_.release_consumed(); }
 
   /// Once the peer has been told that the session is over, and so will trust nothing more that it reads from our
@@ -64,11 +68,17 @@ class RecordWriter {
     ConstBytes payload;
   };
   static constexpr std::size_t kMostLoans = 32;
+  /// Less than this is over before the next message of an exchange, and can be prefetched for in the gaps.
+  static constexpr std::size_t kBulkBytes = 4 * kBlockBytes;
 
+  bool bulk_unread() const { return loaned_bytes_ + lease_.held_bytes() >= kBulkBytes; }
+  [[gnu::noinline]] bool bulk_still_unread();
   std::size_t payload_room();
   RecordWord write_record(std::byte* at, const OutRecord& record, std::size_t room, std::uint32_t single_copy_classes);
+  [[gnu::noinline]] bool send_now_through_pool(const PushedRecords& records);
+  std::byte* draft_headers(const PushedRecords& records, Place place);
   BounceReference copy_to_pool(ConstBytes payload);
-  void release_loans_before(std::uint64_t position);
+  [[gnu::noinline]] void release_loans_before(std::uint64_t position);
 
   const PeerIndex peer_;
   TransportClient& client_;

@@ -77,6 +77,7 @@ class RingWriter {
 
   std::uint64_t position() const { return cursor_.position(); }
 
+  void prefetch_next_frame() const { prefetch_for_write(cursor_.body()); }
   /// The frame is drafted elsewhere, so that the line which the reader polls is written in one go and crosses once.
   void publish(const FrameDraft& draft, std::size_t body_size) {
     SENNIT_ASSERT(body_size != 0 && body_size <= kMaxFrameBody);

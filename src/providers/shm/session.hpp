@@ -24,12 +24,12 @@ class Session {
   bool send() { return writer_.send(close_reason_); }
   bool has_news() const { return reader_.has_frame() || has_notice(); }
   /// Gives the client a bounded number of records, and answers probes.
-  void receive() {
+  void receive(Frames frames = Frames::many) {
     if (has_notice()) [[unlikely]] {
       take_notice();
     }
     reader_.set_sender_busy(writer_.peer_has_bulk_to_read());
-    reader_.receive(close_reason_);
+    reader_.receive(close_reason_, frames);
     if (reader_.take_copy_request()) [[unlikely]] {
       notify();
     }
@@ -46,7 +46,7 @@ class Session {
   }
   bool peer_wants_room() const { return theirs_.wants_room.load(std::memory_order_relaxed) != 0; }
   /// Flags and wakes the peer as needed, if it has anything to do.
-  void signal_if_owed();
+  [[gnu::noinline]] void signal_if_owed();
   void set_polling(bool polling) { update(ours_.polling, polling); }
   /// Before we look away, and after we are back: whether we need a signal when the peer has read something.
   void want_room(bool wanted) { update(ours_.wants_room, wanted); }
@@ -72,10 +72,10 @@ class Session {
 
  private:
   bool has_notice() const { return theirs_.notices.load(std::memory_order_acquire) != notices_seen_; }
-  void take_notice();
+  [[gnu::noinline]] void take_notice();
   void post_notice();
   /// Has the peer look at our control words, even if it sleeps.
-  void notify();
+  [[gnu::noinline]] void notify();
   void wake();
 
   const PeerIndex peer_;

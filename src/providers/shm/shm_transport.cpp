@@ -78,7 +78,26 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   }
 
   void request_send(PeerIndex peer) override {
-    if (const Record* record = records_.find(peer); record == nullptr || !record->noted) note(peer);
+    Record* record = records_.find(peer);
+    if (record != nullptr && record->noted) return;
+    if (record == nullptr || noted_.size() == noted_.capacity()) return note(peer);
+    record->noted = true;
+    noted_.push_back(peer);
+  }
+  // A post sends what is held for other peers too, so it is left to `transmit` if there is any.
+  [[gnu::flatten]] bool send_now(PeerIndex peer, const PushedRecords& records) override {
+    Record* record = records_.find(peer);
+    if (record == nullptr || !record->session || noted_.size() != (record->noted ? 1 : 0) || closing_) return false;
+    PolledSession& session = *record->session;
+    if (session.close_reason() != Errc::ok || !liveness_.watching(peer) || !session.writer().send_now(records)) {
+      return false;
+    }
+    poll_set_.announce(session);
+    record->noted = false;
+    noted_.clear();
+    deferral_over_ = false;
+    hold_.end(Moment::posting);
+    return true;
   }
   bool watching(PeerIndex peer) const override {
     const Record* record = records_.find(peer);
@@ -96,8 +115,9 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   bool receive(Time now) override {
     const bool slept = doorbell_.end_sleep();
-    if (doorbell_.any_flag()) doorbell_.take_flags([this](std::uint32_t flag) { activate_flagged(flag); });
-    bool any = poll_set_.poll([&](PolledSession& session) { take_in(session, now); });
+    if (doorbell_.any_flag()) activate_flagged();
+    hold_.polled(now);
+    bool any = poll_set_.poll([&](PolledSession& session, bool awaited) { take_in(session, awaited, now); });
     if (poll_set_.idle()) {
       poll_set_.confirm_announcements();
       bounce_pool_.prefetch_returned();
@@ -109,16 +129,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   }
 
   bool transmit(Time now, Moment moment) override {
-    if (now >= next_timer_) [[unlikely]] {
-      run_timers(now);
+    if (now >= std::min(next_timer_, deferred_until_)) [[unlikely]] {
+      return run_timers_and_transmit(now, moment);
     }
-    if (now >= deferred_until_) [[unlikely]] {
-      send_deferred();
-    }
-    if (noted_.empty()) return false;
-    if (moment != Moment::posting && hold_back_acks(now, moment)) return false;
-    serve_noted(now, moment);
-    return !noted_.empty();
+    return !noted_.empty() && transmit_noted(now, moment);
   }
 
   Time next_deadline() const override { return noted_.empty() ? std::min(next_timer_, deferred_until_) : Time{}; }
@@ -161,20 +175,39 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     if (!std::exchange(records_[peer].noted, true)) noted_.push_back(peer);
   }
 
+  [[gnu::noinline]] bool run_timers_and_transmit(Time now, Moment moment) {
+    if (now >= next_timer_) run_timers(now);
+    if (now >= deferred_until_) send_deferred();
+    return !noted_.empty() && transmit_noted(now, moment);
+  }
+
+  [[gnu::noinline]] bool transmit_noted(Time now, Moment moment) {
+    return (moment == Moment::posting || !hold_back_acks(now, moment)) && serve_noted(now, moment);
+  }
+
   /// Sets aside the peers that are owed only delivery ACKs for which nobody waits. Returns whether nothing is to be
   /// sent now.
   bool hold_back_acks(Time now, Moment moment) {
-    Backlog last_kept;
-    std::erase_if(noted_, [&](PeerIndex peer) {
-      const Backlog backlog = client_.backlog(peer);
-      if (backlog.deferrable && backlog.bytes <= kMostDeferredBytes && defer(peer, now)) return true;
-      last_kept = backlog;
-      return false;
-    });
-    return noted_.empty() || (moment == Moment::returning && noted_.size() == 1 && hold_.begin(last_kept));
+    if (noted_.size() > 1) defer_all_but_last(now);
+    const Backlog backlog = backlog_to(noted_.back());
+    if (defer(noted_.back(), backlog, now)) {
+      noted_.pop_back();
+      return noted_.empty();
+    }
+    return moment == Moment::returning && noted_.size() == 1 && hold_.begin(backlog, now);
   }
 
-  bool defer(PeerIndex peer, Time now) {
+  [[gnu::noinline]] void defer_all_but_last(Time now) {
+    const auto last = noted_.end() - 1;
+    noted_.erase(
+        std::remove_if(noted_.begin(), last, [&](PeerIndex peer) { return defer(peer, backlog_to(peer), now); }), last);
+  }
+
+  /// Only good for deciding to wait: `serve` still finds out whether the peer is ours to serve.
+  Backlog backlog_to(PeerIndex peer) const { return shared_.client.backlog(peer); }
+
+  bool defer(PeerIndex peer, const Backlog& backlog, Time now) {
+    if (!backlog.deferrable || backlog.bytes > kMostDeferredBytes) return false;
     Record& record = records_[peer];
     if (closing_ || deferral_over_ || !record.session || record.session->close_reason() != Errc::ok ||
         record.session->writer().stalled() || !liveness_.watching(peer)) {
@@ -198,12 +231,14 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     deferred_until_ = kNever;
   }
 
-  void serve_noted(Time now, Moment moment) {
+  /// Returns whether more could be sent at once.
+  [[gnu::noinline]] bool serve_noted(Time now, Moment moment) {
     hold_.end(moment);
     deferral_over_ = false;
     const std::size_t count = noted_.size();
     for (std::size_t i = 0; i < count; ++i) serve(noted_[i], now);
     noted_.erase(noted_.begin(), noted_.begin() + static_cast<std::ptrdiff_t>(count));
+    return !noted_.empty();
   }
 
   void serve(PeerIndex peer, Time now) {
@@ -227,7 +262,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     if (session.close_reason() != Errc::ok) end_session(peer, session.close_reason());
   }
 
-  void serve_without_session(Record& record, PeerIndex peer, Time now) {
+  [[gnu::noinline]] void serve_without_session(Record& record, PeerIndex peer, Time now) {
     record.noted = false;
     if (record.abort_reason != Errc::ok) return end_session(peer, record.abort_reason);
     if (connections_.connecting(peer)) return;
@@ -249,28 +284,36 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   // Receiving.
 
-  void take_in(PolledSession& session, Time now) {
+  // A frame that was awaited is likely to be alone, and to be answered, if only by a delivery ACK.
+  [[gnu::noinline, gnu::flatten]] void take_in(PolledSession& session, bool awaited, Time now) {
     const bool was_stalled = session.writer().stalled();
-    session.receive();
+    if (awaited) session.writer().prefetch_next_frame();
+    session.receive(awaited ? Frames::one : Frames::many);
     session.writer().release_read_loans();
     poll_set_.announce(session);
     Record& record = records_[session.peer()];
     if (now >= record.next_proof) [[unlikely]] {
-      liveness_.alive_at(session.peer(), now);
-      record.next_proof = now + kProofGap;
-      session.set_high_fan_in(open_sessions_ > kHighFanIn);
+      note_liveness(record, now);
     }
-    if (was_stalled || record.deferred || session.close_reason() != Errc::ok) note(session.peer());
+    if (was_stalled || (record.deferred && !record.noted) || session.close_reason() != Errc::ok) note(session.peer());
   }
 
-  void activate_flagged(std::uint32_t flag) {
-    for (std::uint32_t index = flag; index < peers_.size(); index += DoorbellBitmap::kFlags) {
-      const Record* record = records_.find(PeerIndex{index});
-      if (record != nullptr && record->session) poll_set_.activate(*record->session);
-    }
+  [[gnu::noinline]] void note_liveness(Record& record, Time now) {
+    liveness_.alive_at(record.session->peer(), now);
+    record.next_proof = now + kProofGap;
+    record.session->set_high_fan_in(open_sessions_ > kHighFanIn);
   }
 
-  bool listen(Time now) {
+  [[gnu::noinline]] void activate_flagged() {
+    doorbell_.take_flags([this](std::uint32_t flag) {
+      for (std::uint32_t index = flag; index < peers_.size(); index += DoorbellBitmap::kFlags) {
+        const Record* record = records_.find(PeerIndex{index});
+        if (record != nullptr && record->session) poll_set_.activate(*record->session);
+      }
+    });
+  }
+
+  [[gnu::noinline]] bool listen(Time now) {
     poll_set_.confirm_announcements();
     const bool any = connections_.listen(now);
     next_listen_ = connections_.expects_message(now) ? now : now + kListenGap;
@@ -297,6 +340,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
       end_session(peer, record.session->close_reason());
     }
     record.last_incarnation = result.incarnation;
+    poll_set_.reserve(open_sessions_ + 1);
     record.session = std::make_unique<PolledSession>(peer, std::move(result), shared_, notifier_);
     record.session->abort(record.abort_reason);
     record.session->set_high_fan_in(++open_sessions_ > kHighFanIn);
@@ -406,7 +450,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   FileDescriptor marker_;
   Liveness liveness_;
   FrameDraft draft_;
-  const RecordWriter::Shared shared_{client_, statistics_, bounce_pool_, draft_};
+  const RecordWriter::Shared shared_{client_.record_handler(), statistics_, bounce_pool_, draft_};
 
   PerPeer<Record> records_;
   std::vector<std::unique_ptr<PolledSession>> retired_;  ///< Ended, but their peers may be paused in mid-copy.

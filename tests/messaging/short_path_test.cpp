@@ -1,0 +1,53 @@
+// Sends that the transport takes straight from their post. The fuzzes mix them with all else.
+#include "fixture.hpp"
+
+namespace sennit::messaging::test {
+namespace {
+
+class ShortPath : public Fixture {
+ protected:
+  void SetUp() override { world().share_of_pushes_taken = 1; }
+
+  const Data payload = pattern(8, 1);
+  Data buffer = Data(8);
+};
+
+TEST_F(ShortPath, SendLeavesFromItsPostAndCompletesOnlyOnceReceived) {
+  ASSERT_OK(a()->send(kB, 7, payload, {.context = context(1)}));
+  EXPECT_EQ(world().wire_records, 1U);
+  EXPECT_FALSE(a()->take_transmit_due());
+  EXPECT_TRUE(still_pending(a(), 1));
+  ASSERT_OK(b()->receive(kAnySource, 0, buffer, {.context = context(2), .ignore = 7}));
+  ASSERT_OK(outcome(a(), 1).status);
+  EXPECT_EQ(buffer, payload);
+}
+
+TEST_F(ShortPath, ReplyCarriesTheDeliveryAck) {
+  ASSERT_OK(b()->receive(kA, 7, buffer, {}));
+  ASSERT_OK(a()->send(kB, 7, payload, {.context = context(1)}));
+  ASSERT_TRUE(world().deliver(kA, kB));
+  ASSERT_OK(b()->send(kA, 7, payload, {}));
+  EXPECT_EQ(b()->backlog(kA).bytes, 0U);
+  ASSERT_TRUE(world().deliver(kB, kA));
+  EXPECT_TRUE(a().take(1));
+}
+
+TEST_F(ShortPath, SendOvertakesNeitherAQueuedMessageNorAFence) {
+  ASSERT_OK(a()->send(kB, 7, payload, {.more = true}));
+  ASSERT_OK(a()->send(kB, 7, payload, {}));
+  EXPECT_EQ(world().wire_records, 0U);
+  ASSERT_OK(a()->send(kC, 7, payload, {}));
+  ASSERT_OK(a()->send(kC, 7, payload, {.fence = true}));
+  ASSERT_OK(a()->send(kC, 7, payload, {}));
+  EXPECT_EQ(world().wire_records, 1U);
+}
+
+TEST_F(ShortPath, SendWhoseSessionEndsMayHaveHappened) {
+  ASSERT_OK(a()->send(kB, 7, payload, {.context = context(1)}));
+  EXPECT_FALSE(a()->session_lapsed(kB));
+  world().cut(kA, kB);
+  EXPECT_STATUS(outcome(a(), 1).status, peer_unreachable, may_have_happened);
+}
+
+}  // namespace
+}  // namespace sennit::messaging::test
