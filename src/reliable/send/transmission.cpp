@@ -36,9 +36,10 @@ bool Transmission::run(std::size_t most_packets) {
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.request_immediate_ack();
   choose_path(out_.suspects_silence());
   const auto requests = [&] { return backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull(); };
-  // What is answered anyway may as well serve as a keepalive.
-  if (long_silent(shared_, active_.peer, now_) && (out_.sent() < out_.stream.end() || requests())) [[unlikely]] {
-    active_.owes_padded_probe = true;
+  // What is answered anyway may as well serve as a keepalive. Once the proof is overdue, so may any ACK of data.
+  if (long_silent(shared_, active_.peer, now_)) [[unlikely]] {
+    active_.owes_padded_probe |= out_.sent() < out_.stream.end() || requests() ||
+                                 (active_.in.expects_bytes() && shared_.liveness.contract().retrying(active_.peer));
   }
   send_retransmissions();
   send_new_data();
