@@ -1,8 +1,9 @@
-// A job that is hard on one rank, written as many libfabric programs are: every rank polls without ever sleeping.
+// A job that is hard on single ranks, written as many libfabric programs are: every rank polls without ever sleeping.
 //
-// In each step every rank takes a ticket from a counter at rank 0, and sends it 64 to 256 KB. Rank 0 posts 32 receives
-// at a time, in rank order, so nearly all senders wait for it while it holds their unexpected messages. It checks every
-// byte and every ticket, and then starts the next step through a tree. bench/gather runs this on netlab.
+// In each step every rank takes a ticket from a counter at rank 0, and sends 64 to 256 KB to that step's root. The root
+// posts 32 receives at a time, in rank order, so nearly all senders wait for it while it holds their unexpected
+// messages. It checks every byte and every ticket, and then starts the next step through a tree. bench/gather runs this
+// on netlab.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -35,31 +36,36 @@ Bytes bytes_in(Words& words) { return std::as_writable_bytes(std::span(words)); 
 
 class Gather {
  public:
-  explicit Gather(const std::string& provider) : library_(provider) {
+  Gather(const std::string& provider, bool yields) : library_(provider, yields) {
     library_.allocate_window(sizeof(std::uint64_t));
     library_.share_windows();
   }
 
-  bool is_root() const { return rank_ == 0; }
+  bool reports() const { return rank_ == 0; }
   int ranks() const { return ranks_; }
   std::uint64_t wrong() const { return wrong_; }
   void finish() { library_.linger(); }
 
-  void run_step(int step) {
-    is_root() ? collect(step) : contribute(step);
-    if (!is_root()) complete({.kind = Request::Kind::receive, .peer = (rank_ - 1) / kFanOut, .tag = kRelease});
+  /// The roots are spread over the job, and so over its machines.
+  void run_step(int step, int steps) {
+    root_ = static_cast<int>(std::int64_t{step} * ranks_ / steps);
+    const int place = (rank_ + ranks_ - root_) % ranks_;
+    place == 0 ? collect(step) : contribute(step);
+    if (place != 0) complete({.kind = Request::Kind::receive, .peer = rank_at((place - 1) / kFanOut), .tag = kRelease});
     int children = 0;
-    for (int child = rank_ * kFanOut + 1; child <= rank_ * kFanOut + kFanOut && child < ranks_; ++child, ++children) {
-      library_.post({.kind = Request::Kind::send, .peer = child, .tag = kRelease});
+    for (int child = place * kFanOut + 1; child <= place * kFanOut + kFanOut && child < ranks_; ++child, ++children) {
+      library_.post({.kind = Request::Kind::send, .peer = rank_at(child), .tag = kRelease});
     }
     await(children);
   }
 
  private:
+  int rank_at(int place) const { return (root_ + place) % ranks_; }
+
   void contribute(int step) {
     Words words = contribution(rank_, step);
     complete({.kind = Request::Kind::fetch_add, .buffer = bytes_in(words).first(sizeof words[0])});
-    complete({.kind = Request::Kind::send, .tag = kData, .buffer = bytes_in(words)});
+    complete({.kind = Request::Kind::send, .peer = root_, .tag = kData, .buffer = bytes_in(words)});
   }
 
   void collect(int step) {
@@ -69,7 +75,7 @@ class Gather {
     int next = 1;
     const auto post = [&](Token slot) {
       if (next == ranks_) return;
-      senders[slot] = next++;
+      senders[slot] = rank_at(next++);
       library_.post({Request::Kind::receive, senders[slot], kData, 0, bytes_in(buffers[slot]), slot});
     };
     for (Token slot = 0; slot < kReceivesAtOnce; ++slot) post(slot);
@@ -98,18 +104,19 @@ class Gather {
 
   FabricLibrary library_;
   int rank_ = library_.place().rank, ranks_ = library_.place().ranks;
+  int root_ = 0;
   std::uint64_t wrong_ = 0;
 };
 
-int run(const std::string& provider, int steps) {
-  Gather gather(provider);
+int run(const std::string& provider, int steps, bool yields) {
+  Gather gather(provider, yields);
   std::vector<double> seconds;
   for (int step = 0; step < steps; ++step) {
     const Time start = now();
-    gather.run_step(step);
+    gather.run_step(step, steps);
     seconds.push_back(to_seconds(now() - start));
   }
-  if (gather.is_root()) {
+  if (gather.reports()) {
     const double first = seconds.front();
     std::ranges::sort(seconds);
     fmt::print(
@@ -118,6 +125,7 @@ int run(const std::string& provider, int steps) {
         gather.ranks(), gather.wrong(), first, seconds[seconds.size() / 2], seconds.back());
     std::fflush(stdout);
   }
+  if (gather.wrong() != 0) fmt::print(stderr, "plugin-gather: a root found {} wrong\n", gather.wrong());
   gather.finish();
   return gather.wrong() == 0 ? 0 : 1;
 }
@@ -131,8 +139,10 @@ int main(int argc, char** argv) try {
   int steps = 5;
   app.add_option("--provider", provider, "Such as 'tcp;ofi_rxm' or sennit");
   app.add_option("--steps", steps)->check(CLI::PositiveNumber);
+  bool yields = false;
+  app.add_flag("--yield", yields, "Offer the core after each poll that finds nothing");
   CLI11_PARSE(app, argc, argv);
-  return sennit::night::run(provider, steps);
+  return sennit::night::run(provider, steps, yields);
 } catch (const std::exception& error) {
   fmt::print(stderr, "plugin-gather: {}\n", error.what());
   return 1;
