@@ -122,8 +122,8 @@ class RateContract {
   Turns turns_with(PeerIndex peer, Time now);
   /// The turns of all who ask on our behalf, or on the peer's.
   Turns turns_with(PeerIndex peer, const Evidence& evidence, Time now);
-  /// Until when an answer that comes now, to what was sent `then`, suggests that the next is still on its way.
-  Time patience_after(Time then, Time now) const { return now + std::min(2 * (now - then), longest_interval()); }
+  /// The next value of `Turns::patient`, when an answer comes now to what was sent `then`.
+  Time patience_after(Time patient, Time then, Time now) const;
 
   Duration deadline_;
   Setting setting_;
