@@ -9,8 +9,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// So that a wall of due checks cannot keep the caller from its packets.
-constexpr int kChecksPerRun = 64;
 // Ticks wrap, so a proof from 25 days ago would pass for one from the future. This is well beyond any deadline.
 constexpr Duration kOldestProof = std::chrono::days(7);
 
@@ -83,7 +81,7 @@ void Liveness::run(Time now, Subject& subject) {
   if (now < checks_.next_deadline()) return;
   now_ = now;
   clock_.timers_ran(checks_.next_deadline(), now);
-  for (int i = 0; i < kChecksPerRun; ++i) {
+  for (int i = 0; i < kPeersInSlice; ++i) {
     const auto due = checks_.pop_due(now);
     if (!due) break;
     check(*due, now, subject);

@@ -14,6 +14,9 @@ enum class PeerIndex : std::uint32_t {};
 
 constexpr std::uint32_t number(PeerIndex peer) { return static_cast<std::uint32_t>(peer); }
 
+/// How many peers one call of a transport serves at most in each of its tasks, so that none keeps it from its packets.
+inline constexpr int kPeersInSlice = 48;
+
 /// Each layer's small record for every peer.
 template <class T>
 using PerPeer = ChunkedArray<T, PeerIndex>;

@@ -8,7 +8,6 @@ namespace {
 // What is small enough to go ahead of other peers' bulk.
 constexpr std::size_t kQuickPackets = 4;
 constexpr std::size_t kSliceBytes = 16 << 10;
-constexpr int kSessionsInSlice = 48;
 // A burst costs the kernel about as much as this many small sends.
 constexpr std::size_t kSendsInBurst = 3;
 constexpr Duration kDeviceRetry = std::chrono::microseconds(50);
@@ -63,11 +62,9 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
 void TxScheduler::serve_ready_list(Time now) {
   ReadyList& ready_list = shared_.ready_list;
   ActiveSession* active = nullptr;
-  for (int i = 0; i < kSessionsInSlice && has_room() && (active = ready_list.next_quick()); ++i)
-    serve_quick(*active, now);
+  for (int i = 0; i < kPeersInSlice && has_room() && (active = ready_list.next_quick()); ++i) serve_quick(*active, now);
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
-  for (int i = 0; i < kSessionsInSlice && (i == 0 ? !blocked() : has_room()) && (active = ready_list.next_bulk());
-       ++i) {
+  for (int i = 0; i < kPeersInSlice && (i == 0 ? !blocked() : has_room()) && (active = ready_list.next_bulk()); ++i) {
     give_turn(*active, packets_in_turn(*active), now);
   }
 }

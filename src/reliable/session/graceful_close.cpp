@@ -10,9 +10,6 @@ namespace {
 // At 30% loss, the peer misses all of them 4 times in a thousand million.
 constexpr std::uint8_t kFins = 16;
 constexpr Duration kFinGap = std::chrono::milliseconds(1);
-constexpr int kFinsInSlice = 32;
-constexpr Duration kFirstDrainGap = std::chrono::microseconds(100);
-constexpr Duration kLongestDrainGap = 2 * kFinGap;
 
 }  // namespace
 
@@ -30,10 +27,8 @@ std::size_t GracefulClose::lingering_peers() const {
 
 void GracefulClose::run(Time now) {
   if (!begun_ || now < next_drain_) return;
-  // Checks thin out, since what is left after the first few waits for a slow peer.
-  drain_gap_ = std::clamp(drain_gap_ * 5 / 4, kFirstDrainGap, kLongestDrainGap);
-  next_drain_ = now + drain_gap_;
-  int fins_in_slice = kFinsInSlice;
+  next_drain_ = now + kFinGap;
+  int fins_in_slice = kPeersInSlice;
   std::erase_if(to_close_, [&](PeerIndex peer) {
     const Session& session = shared_.sessions[peer];
     if (session.state == Session::State::closed || session.close_reason != Errc::ok) return true;

@@ -36,7 +36,6 @@ class GracefulClose {
   bool begun_ = false;
   std::vector<PeerIndex> to_close_;  ///< Peers that have not been sent a FIN yet.
   Time next_drain_{};
-  Duration drain_gap_{};
 };
 
 }  // namespace sennit::reliable

@@ -4,17 +4,12 @@
 #include "reliable/send/transmission.hpp"
 
 namespace sennit::reliable {
-namespace {
-
-constexpr int kSessionsInSlice = 64;
-
-}  // namespace
 
 void SessionTimers::run_timers(Time now) {
   shared_.liveness.contract().set_conditions(shared_.network.ack_latency.allowance(), shared_.network.lossy());
   shared_.liveness.run(now, keepalive_);
   ActiveSession* active = nullptr;
-  for (int i = 0; i < kSessionsInSlice && (active = active_sessions_.next_due(now)); ++i) on_timeout(*active, now);
+  for (int i = 0; i < kPeersInSlice && (active = active_sessions_.next_due(now)); ++i) on_timeout(*active, now);
   close_.run(now);
   for (const PeerIndex peer : shared_.path_client.take_probes()) {
     if (shared_.sessions[peer].state != Session::State::closed) keepalive_.probe(peer, now);
