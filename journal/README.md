@@ -43,7 +43,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [fewer-sends.md](fewer-sends.md): where a step's time goes, a way to measure 1%, and some thirty ideas of which four paid.
 - [coalescing.md](coalescing.md): one rule in place of three predictors of the caller's habits.
 - [ack-policy.md](ack-policy.md): from two or three packets for each small message to about 1.3.
-- [paths.md](paths.md): probes that try other paths, a pool of relays, and not mistaking a slow peer for a broken path.
+- [paths.md](paths.md): not mistaking a slow peer for a broken path, a pool of relays, and the full queue of a device.
 - [adapters.md](adapters.md): striping bursts over several adapters.
 - [bulk.md](bulk.md): why splicing was removed, and what else bulk tried on a clean network.
 - [parity.md](parity.md): one parity packet for each burst, and why it was removed.
