@@ -52,6 +52,7 @@ namespace sennit {
   X(packets_relayed, "packets forwarded for others")                                               \
   X(relay_refusals, "packets not forwarded or answered: over budget, or not allowed")              \
   X(dropped_envelopes, "envelopes that were damaged, forged, or relayed with detours off")         \
+  X(packets_predicted, "small packets that were taken in by the short path") \
   X(offset_wraps, "packets in which the stream offset wrapped")                                    \
   X(hellos_repeated, "handshake packets sent again")                                               \
   X(sessions_reconfirmed, "sessions checked because the peer seemed not to hold them")                 \

@@ -12,17 +12,21 @@ template <class T>
 class Pool {
  public:
   T& take() {
-    if (free_.empty()) return all_.emplace_back();
+    if (free_.empty()) free_.push_back(&all_.emplace_back());
     T& object = *free_.back();
     free_.pop_back();
+    ++lent_;
     return object;
   }
-  void give_back(T& object) { free_.push_back(&object); }
+  void give_back(T& object) {
+    free_.push_back(&object);
+    --lent_;
+  }
   /// Frees every object, if none is out.
   void trim() {
     if (lent() == 0) *this = {};
   }
-  std::size_t lent() const { return all_.size() - free_.size(); }
+  std::size_t lent() const { return lent_; }
 
   /// Calls `visit(object)` for every object, lent or not.
   template <class Visit>
@@ -33,6 +37,7 @@ class Pool {
  private:
   std::deque<T> all_;
   std::vector<T*> free_;
+  std::size_t lent_ = 0;
 };
 
 }  // namespace sennit

@@ -17,15 +17,17 @@ class TimerHeap {
     if (entries_.size() == entries_.capacity()) entries_.reserve(entries_.size() + entries_.size() / 8 + kLeastGrowth);
     entries_.push_back({when.time_since_epoch().count(), what});
     std::ranges::push_heap(entries_, kLater);
+    next_ = std::min(next_, when);
   }
 
-  Time next_deadline() const { return entries_.empty() ? kNever : entries_.front().when(); }
+  Time next_deadline() const { return next_; }
 
   std::optional<T> pop_due(Time now) {
-    if (entries_.empty() || entries_.front().when() > now) return std::nullopt;
+    if (next_ > now || entries_.empty()) return std::nullopt;
     std::ranges::pop_heap(entries_, kLater);
     const T what = entries_.back().what;
     entries_.pop_back();
+    next_ = entries_.empty() ? kNever : entries_.front().when();
     if (entries_.empty() && entries_.capacity() > kKeptCapacity) entries_ = std::vector<Entry>();
     return what;
   }
@@ -44,6 +46,7 @@ class TimerHeap {
   static constexpr auto kLater = [](const Entry& a, const Entry& b) { return a.ticks > b.ticks; };
 
   std::vector<Entry> entries_;
+  Time next_ = kNever;  ///< Of the first entry. Every poll asks for it.
 };
 
 }  // namespace sennit

@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "base/earliest.hpp"
 #include "paths/path_search.hpp"
 #include "paths/path_validation.hpp"
 #include "paths/relay.hpp"
@@ -61,7 +62,7 @@ class Paths {
   bool repeats_last_envelope(ConstBytes bytes) const;
 
   [[gnu::noinline]] void run_timers(Time now);
-  Time next_deadline() const { return std::min({expire_at_, search_.next_deadline(), relay_.next_deadline()}); }
+  Time next_deadline() const { return earliest(expire_at_, search_.next_deadline(), relay_.next_deadline()); }
 
   void begin_close() { relay_.begin_close(); }
   bool lingers() const { return relay_.lingers(); }

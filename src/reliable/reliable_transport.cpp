@@ -35,13 +35,11 @@ class ReliableTransport final : public Transport {
       shared_.ready_list.mark_ready(*active);
       if (shared_.liveness.watching(peer)) return;
     }
-    wanted_.push_back(peer);
+    want(peer);
   }
 
   void watch(PeerIndex peer) override {
-    if (shared_.sessions[peer].state == Session::State::closed || !shared_.liveness.watching(peer)) {
-      wanted_.push_back(peer);
-    }
+    if (shared_.sessions[peer].state == Session::State::closed || !shared_.liveness.watching(peer)) want(peer);
   }
 
   void abort(PeerIndex peer, Errc reason) override { active_sessions_.abort(peer, reason); }
@@ -52,36 +50,27 @@ class ReliableTransport final : public Transport {
 
   [[gnu::flatten]] bool receive(Time now) override {
     shared_.coalescing.polling(now);
-    const Statistics& totals = shared_.statistics;
-    const std::uint64_t most_packets = totals.packets_received + kPacketsWhenFarBehind;
-    const std::uint64_t enough_bytes = totals.bytes_received + kBytesWorthAnswering;
-    std::size_t count = read_some(now);
+    const std::size_t count = shared_.provider.receive(arrivals_);
     more_may_have_arrived_ = count != 0;
-    while (count != 0 && totals.packets_received < most_packets) {
-      const bool far_behind = now - arrivals_[count - 1].at.value_or(now) > kFarBehind;
-      // A lone arrival is likely to be all, and to be waited for.
-      if (!far_behind && (count == 1 || totals.bytes_received >= enough_bytes)) break;
-      count = read_some(now);
+    if (count > 1 || (count == 1 && !take_predicted(arrivals_[0], now))) {
+      read_on(count, now);
+    } else {
+      shared_.liveness.set_unread({});
     }
-    shared_.liveness.set_unread(count != 0 ? now - std::min(arrivals_[count - 1].at.value_or(now), now) : Duration{});
-    return more_may_have_arrived_;
+    return count != 0;
   }
 
   [[gnu::flatten]] bool transmit(Time now, Moment moment) override {
-    // While posting, the caller has not looked at what has arrived, so no answer can be called late.
     const bool arrivals_flowing = std::exchange(more_may_have_arrived_, false);
-    const Duration slack = arrivals_flowing ? kTimerSlack : Duration::zero();
-    if (moment != Moment::posting && now - slack >= timers_.next_deadline()) timers_.run_timers(now);
-    timers_.reap_aborted(now);
-    take_up_deferred(now);
-    if (!wanted_.empty()) take_up_wanted(now);
-    if (handshake_.has_unsent()) handshake_.send_unsent(kArrivalsInSlice, now);
+    if (now >= timers_.next_deadline() || !wanted_.empty() || !deferred_.empty() || handshake_.has_unsent()) {
+      do_chores(now, moment, arrivals_flowing);
+    }
     return tx_scheduler_.run(now, moment, arrivals_flowing) || !wanted_.empty() || can_send_hellos();
   }
 
   void caller_left(Time now) override { shared_.coalescing.caller_left(now); }
 
-  Time next_deadline() const override {
+  [[gnu::flatten]] Time next_deadline() const override {
     if (!wanted_.empty() || can_send_hellos()) return Time{};
     return std::min(timers_.next_deadline(), tx_scheduler_.next_deadline());
   }
@@ -138,10 +127,39 @@ class ReliableTransport final : public Transport {
  private:
   bool can_send_hellos() const { return handshake_.has_unsent() && !tx_scheduler_.jammed(); }
 
-  std::size_t read_some(Time now) {
-    const std::size_t count = shared_.provider.receive(arrivals_);
-    for (const Arrival& arrival : std::span(arrivals_).first(count)) take(arrival, now);
-    return count;
+  [[gnu::noinline]] void want(PeerIndex peer) { wanted_.push_back(peer); }
+
+  static Duration waited(const Arrival& arrival, Time now) { return now - std::min(arrival.at.value_or(now), now); }
+
+  bool take_predicted(const Arrival& arrival, Time now) {
+    return waited(arrival, now) <= kFarBehind && short_path_.receive(arrival, now);
+  }
+
+  /// Takes in the `count` arrivals that have been read, and reads more while that is worth it.
+  [[gnu::noinline, gnu::flatten]] void read_on(std::size_t count, Time now) {
+    const Statistics& totals = shared_.statistics;
+    const std::uint64_t most_packets = totals.packets_received + kPacketsWhenFarBehind;
+    const std::uint64_t enough_bytes = totals.bytes_received + kBytesWorthAnswering;
+    for (; count != 0; count = shared_.provider.receive(arrivals_)) {
+      for (const Arrival& arrival : std::span(arrivals_).first(count)) {
+        if (!take_predicted(arrival, now)) take(arrival, now);
+      }
+      // A lone arrival is likely to be all, and to be waited for.
+      const bool enough = count == 1 || totals.bytes_received >= enough_bytes;
+      if (totals.packets_received >= most_packets || (enough && waited(arrivals_[count - 1], now) <= kFarBehind)) break;
+    }
+    shared_.liveness.set_unread(count != 0 ? waited(arrivals_[count - 1], now) : Duration{});
+  }
+
+  /// All that `transmit` does besides serving the ready list.
+  [[gnu::noinline]] void do_chores(Time now, Moment moment, bool arrivals_flowing) {
+    // While posting, the caller has not looked at what has arrived, so no answer can be called late.
+    const Duration slack = arrivals_flowing ? kTimerSlack : Duration::zero();
+    if (moment != Moment::posting && now - slack >= timers_.next_deadline()) timers_.run_timers(now);
+    timers_.reap_aborted(now);
+    take_up_deferred(now);
+    if (!wanted_.empty()) take_up_wanted(now);
+    if (handshake_.has_unsent()) handshake_.send_unsent(kArrivalsInSlice, now);
   }
 
   void take(const Arrival& arrival, Time now) {
@@ -248,6 +266,7 @@ class ReliableTransport final : public Transport {
   ActiveSessions active_sessions_{shared_};
   Handshake handshake_{shared_, active_sessions_};
   ExitProofs exit_proofs_{shared_, active_sessions_};
+  ShortPath short_path_{shared_, active_sessions_};
   TxScheduler tx_scheduler_{shared_, active_sessions_};
   SessionTimers timers_{shared_, active_sessions_, handshake_};
 

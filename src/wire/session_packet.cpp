@@ -21,6 +21,7 @@ constexpr unsigned kPaddedProbe = 0x20;
 constexpr unsigned kPaddedAnswer = 0x40;
 constexpr unsigned kRetry = 0x80;
 
+constexpr std::size_t kBytesFromSentOn = 9;  // In the fixed part of an ACK frame.
 constexpr std::uint64_t kAckDelayTooLong = kMostIn<3>;
 constexpr Duration kLongestProbeGap = std::chrono::minutes(1);
 
@@ -101,6 +102,41 @@ void write_ack(std::byte* to, const AckFrame& ack, Offset offset) {
       .put_clamped<4>(ack.backlog)
       .put_clamped<2>(ack.probe_gap / std::chrono::milliseconds(1));
   for (const Range& range : ack.sack_blocks) writer.put<3>(range.begin - ack.cumulative_ack).put<3>(range.size());
+}
+
+bool is_whole_turn(ConstBytes packet) {
+  if (packet.size() < WholeTurn::kBytes) return false;
+  Reader frame(&packet[Header::kBytes]), writers_stream(&packet[WholeTurn::kBytes - kBytesFromSentOn]);
+  return Reader(&packet[kPrefixBytes - 1]).get<1>() == (unsigned(Kind::session) | kHasAck) &&
+         frame.get<2>() == kHasEcho && writers_stream.get<3>() == packet.size() - WholeTurn::kBytes &&
+         writers_stream.get<4>() == 0;
+}
+
+WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
+  Reader reader(&packet[kPrefixBytes]);
+  WholeTurn turn;
+  turn.offset = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.incoming);
+  turn.timestamp = reader.get<kTimestampBytes>();
+  reader.get<2>();
+  turn.cumulative_ack = widen<kOffsetBytes>(reader.get<kOffsetBytes>(), expected.outgoing);
+  turn.limit = turn.cumulative_ack + reader.get<3>();
+  turn.echo = widen_own_timestamp(reader.get<kTimestampBytes>(), expected.now);
+  return turn;
+}
+
+[[gnu::flatten]] void write_whole_turn(std::byte* to, std::uint64_t session_id, const WholeTurn& turn,
+                                       std::size_t data_bytes, std::uint16_t packet_bytes, Duration probe_gap) {
+  write_header(to, {.session_id = session_id, .offset = turn.offset, .timestamp = turn.timestamp, .has_ack = true});
+  AckFrame ack;
+  ack.probe_gap = probe_gap;
+  ack.cumulative_ack = turn.cumulative_ack;
+  ack.limit = turn.limit;
+  ack.echo = turn.echo;
+  ack.ack_delay = turn.ack_delay;
+  ack.reordering = turn.reordering;
+  ack.packet_bytes = packet_bytes;
+  ack.sent = turn.offset + data_bytes;
+  write_ack(to + Header::kBytes, ack, turn.offset);
 }
 
 bool is_retransmission(ConstBytes packet) {

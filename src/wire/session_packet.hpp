@@ -101,6 +101,24 @@ struct SessionPacket {
 /// Returns false if the packet is malformed. The ACK frame's ranges are kept in `storage`.
 bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out);
 
+/// The commonest packet, which has a fixed layout: all that its sender had to send, for the first time, under an ACK
+/// frame that has an echo, reports no gap and asks for nothing. These functions are quicker forms of those above.
+struct WholeTurn {
+  static constexpr std::size_t kBytes = Header::kBytes + AckFrame::kFixedBytes;
+
+  Offset offset = 0;
+  Timestamp timestamp = 0;  ///< Short, as read.
+  Offset cumulative_ack = 0;
+  Offset limit = 0;
+  Timestamp echo = 0;
+  Duration ack_delay{}, reordering{};  ///< Written, and not read.
+};
+
+bool is_whole_turn(ConstBytes packet);
+WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected);
+void write_whole_turn(std::byte* to, std::uint64_t session_id, const WholeTurn& turn, std::size_t data_bytes,
+                      std::uint16_t packet_bytes, Duration probe_gap);
+
 bool is_retransmission(ConstBytes packet);
 /// Cuts the hello that follows a session packet off it, and returns that. Neither has been verified.
 ConstBytes detach_hello(Bytes& packet);

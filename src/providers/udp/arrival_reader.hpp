@@ -32,8 +32,7 @@ class ArrivalReader {
 
   /// As `recvmmsg`.
   long fill(std::size_t slots);
-  Arrival describe(std::size_t index);
-  void reset(std::size_t index);
+  void describe(std::size_t index, Arrival& arrival);
 
   int descriptor_;
   Bounces& bounces_;

@@ -22,15 +22,6 @@ bool may_be_refused_offload(int error) {
 /// In the socket's buffer, or in the queue of its device.
 bool is_lack_of_room(int error) { return error == EAGAIN || error == ENOBUFS; }
 
-/// As `sendmmsg` for one message, by the cheapest call that will do.
-int send_one(int descriptor, const msghdr& message) {
-  const bool plain = message.msg_iovlen == 1 && message.msg_control == nullptr;
-  const ssize_t sent = plain ? ::syscall(SYS_sendto, descriptor, message.msg_iov->iov_base, message.msg_iov->iov_len, 0,
-                                         message.msg_name, message.msg_namelen)
-                             : ::syscall(SYS_sendmsg, descriptor, &message, 0);
-  return sent < 0 ? -1 : 1;
-}
-
 }  // namespace
 
 BurstSender::BurstSender(const Socket& socket)
@@ -42,7 +33,21 @@ BurstSender::BurstSender(const Socket& socket)
 
 std::size_t BurstSender::send(std::span<const Burst> bursts) {
   if (bursts.empty() || !tx_socket_.has_room()) return 0;
-  if (device_queue_.refusing() && now() < device_queue_.retry_at()) return 0;
+  if (device_queue_.refusing()) return now() < device_queue_.retry_at() ? 0 : send_any(bursts);
+  return bursts.size() == 1 && send_lone_packet(bursts.front()) ? 1 : send_any(bursts);
+}
+
+bool BurstSender::send_lone_packet(const Burst& burst) {
+  if (burst.flow != 0 || burst.pieces.size() != 1 || burst.pieces.front().bytes.size() > burst.packet_bytes)
+    return false;
+  const ConstBytes packet = burst.pieces.front().bytes;
+  const SocketAddress to = SocketAddress::from(burst.to);
+  if (::syscall(SYS_sendto, tx_socket_.descriptor(), packet.data(), packet.size(), 0, &to, to.size()) >= 0) return true;
+  bounces_.suspect();
+  return false;
+}
+
+[[gnu::flatten]] std::size_t BurstSender::send_any(std::span<const Burst> bursts) {
   std::size_t accepted = 0;
   while (accepted < bursts.size()) {
     const Burst& first = bursts[accepted];
@@ -126,8 +131,8 @@ void BurstSender::ask_to_segment(msghdr& message, std::size_t packet_bytes) {
 int BurstSender::flush(std::uint8_t flow) {
   const int descriptor = descriptor_of(flow);
   const auto send_all = [&]() -> int {
-    return messages_.size() == 1 ? send_one(descriptor, messages_.front().msg_hdr)
-                                 : ::syscall(SYS_sendmmsg, descriptor, messages_.data(), messages_.size(), 0);
+    if (messages_.size() != 1) return ::syscall(SYS_sendmmsg, descriptor, messages_.data(), messages_.size(), 0);
+    return ::syscall(SYS_sendmsg, descriptor, &messages_.front().msg_hdr, 0) < 0 ? -1 : 1;
   };
   int sent = send_all();
   if (sent != std::ssize(messages_)) [[unlikely]] {

@@ -28,6 +28,10 @@ class BurstSender {
     alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(std::uint16_t))];
   };
 
+  /// By the cheapest call, if the burst is one packet in one piece. Whatever fails is left to `send_any`.
+  bool send_lone_packet(const Burst& burst);
+  [[gnu::noinline]] std::size_t send_any(std::span<const Burst> bursts);
+
   // Each returns how many bursts, from the first, are done with. None means that there is no room, and `errno` says
   // where.
   std::size_t send_whole(std::span<const Burst> bursts);

@@ -117,7 +117,10 @@ wire::Offset GrantScheduler::announce(Credit& credit) const {
 void GrantScheduler::forget(Credit& credit) {
   SENNIT_ASSERT(credit.counted <= in_flight_ && (!credit.active || senders_ != 0));
   in_flight_ -= credit.counted;
-  if (credit.active && --senders_ == 0) queue_ = std::vector<Waiter>();
+  if (credit.active && --senders_ == 0) {
+    queue_ = std::vector<Waiter>();
+    write_off_at_ = kNever;
+  }
   credit = {};
 }
 

@@ -2,6 +2,7 @@
 
 #include "reliable/session/keepalive.hpp"
 #include "reliable/session/roll_call.hpp"
+#include "reliable/short_path.hpp"
 
 namespace sennit::reliable {
 namespace {
@@ -121,7 +122,10 @@ void PacketInput::take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp,
   active_.out.stream.acknowledge(ack.cumulative_ack, shared_.records,
                                  [&](const SentRecord& record) { shared_.device_buffers.retire(record); });
   if (newest) shared_.liveness.contract().take_advertised(active_.peer, ack.probe_gap);
-  if (active_.out.highest_echo() != echoed) note_path_works(proves_life);
+  if (active_.out.highest_echo() != echoed) {
+    note_path_works(proves_life);
+    learnt_all_ = proves_life;
+  }
   // An echo from the future proves nothing.
   if (ack.echo && wire::time_of(*ack.echo) <= now_ + kTimestampLead) {
     const Time asked = std::min(wire::time_of(*ack.echo), now_);
@@ -233,6 +237,15 @@ void PacketInput::finish() {
   active_.in.expect(sample_.new_bytes != 0, active_.out.rtt().pto(), now_, shared_.network);
   shared_.ready_list.mark_ready(active_);
   active_sessions_.arm(active_, now_);
+  predict();
+}
+
+void PacketInput::predict() {
+  if (!active_.in.reassembly.ranges().empty()) {
+    active_.predicted_until = {};
+  } else if (learnt_all_ && !shared_.cipher && !shared_.network.fixed_policy) {
+    active_.predicted_until = now_ + ShortPath::kPrediction;
+  }
 }
 
 }  // namespace sennit::reliable

@@ -34,6 +34,8 @@ class PacketInput {
   void obey(wire::AckRequest ack_request);
   /// Tells congestion control about the run's delay, gaps and marks.
   void judge_congestion();
+  /// Opens the short path for a while, or closes it.
+  void predict();
   bool is_striped();
   void take_striped(const wire::Header& header, bool overtaken, wire::Timestamp timestamp);
   void note_gap(std::uint64_t bytes);
@@ -51,6 +53,7 @@ class PacketInput {
   wire::Timestamp last_timestamp_ = 0;
   AckUrgency urgency_ = AckUrgency::none;
   bool saw_ack_frame_ = false;
+  bool learnt_all_ = false;  ///< A new echo has measured the path, and has proved the peer alive.
 };
 
 }  // namespace sennit::reliable

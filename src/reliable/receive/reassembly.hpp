@@ -68,6 +68,9 @@ class Reassembly {
     return Kept::kept;
   }
 
+  /// The caller has handed the next bytes on itself. Nothing may be waiting.
+  void pass(std::size_t bytes) { in_order_ += bytes; }
+
   /// Gives back every page.
   void drop_waiting(PagePool& pool);
 

@@ -116,6 +116,29 @@ void ReceiveState::describe(AckFrame& ack, const GrantScheduler& grants, bool br
   acks.sent();
 }
 
+bool ReceiveState::predicts(const wire::WholeTurn& turn) const {
+  return caught_up() && turn.offset == reassembly.in_order() &&
+         wire::widen_peer_timestamp(turn.timestamp, *timestamp_) > *timestamp_;
+}
+
+void ReceiveState::take_predicted(const wire::WholeTurn& turn, std::size_t data_bytes, Time arrived) {
+  *timestamp_ = ack_timestamp_ = wire::widen_peer_timestamp(turn.timestamp, *timestamp_);
+  timestamp_arrived_ = arrived;
+  reassembly.pass(data_bytes);
+  credit.arrived = credit.demand = reassembly.in_order();
+  credit.ceiling = credit.arrived + kMaxWindow;
+  credit.limit = std::max(credit.limit, credit.arrived);
+}
+
+void ReceiveState::describe(wire::WholeTurn& turn, const GrantScheduler& grants, Time now) {
+  turn.cumulative_ack = reassembly.in_order();
+  turn.limit = grants.announce(credit);
+  turn.echo = *timestamp_;
+  turn.ack_delay = std::max(now - timestamp_arrived_, Duration::zero());
+  turn.reordering = reordering_;
+  acks.sent();
+}
+
 void ReceiveState::expect(bool afresh, Duration pto, Time now, NetworkEstimates& network) {
   if (credit.expected() == 0 || network.fixed_policy) {
     grant_timer_.stop();

@@ -56,6 +56,16 @@ class ReceiveState {
   void describe(wire::AckFrame& ack, const GrantScheduler& grants, bool brief, Time now);
   std::size_t ack_bytes(bool brief) const;
 
+  // For the short path.
+
+  /// Whether all that the peer is known to have sent, or to want to send, has arrived.
+  bool caught_up() const { return credit.active && credit.demand == reassembly.in_order() && stuck_since_ == kNever; }
+  /// Whether the packet is the next of such a stream, and the latest to have left.
+  bool predicts(const wire::WholeTurn& turn) const;
+  /// Moves the stream on. Delivering the bytes is left to the caller.
+  void take_predicted(const wire::WholeTurn& turn, std::size_t data_bytes, Time arrived);
+  void describe(wire::WholeTurn& turn, const GrantScheduler& grants, Time now);
+
   /// Times the bytes that were granted, if any are expected. `afresh` restarts a running timer.
   void expect(bool afresh, Duration pto, Time now, NetworkEstimates& network);
   /// Returns whether the peer should be asked where its bytes are.

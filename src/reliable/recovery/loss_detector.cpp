@@ -41,6 +41,16 @@ bool LossDetector::acknowledge(const wire::AckFrame& ack) {
   return progress.any;
 }
 
+bool LossDetector::acknowledge_in_order(wire::Offset cumulative_ack, wire::Timestamp echo) {
+  auto left = sent_ranges_.begin();
+  while (left != sent_ranges_.end() && left->range.end <= cumulative_ack) ++left;
+  for (const SentRange& sent_range : std::span(left, sent_ranges_.end())) {
+    if (sent_range.range.begin < cumulative_ack || sent_range.timestamp <= echo) return false;
+  }
+  sent_ranges_.erase(sent_ranges_.begin(), left);
+  return true;
+}
+
 void LossDetector::note_arrival(Position position, Progress& progress) {
   newest_arrived_ = std::max(newest_arrived_, position);
   Position& on_lane = progress.newest_on_lane[position.first % kLanes];

@@ -33,6 +33,9 @@ class LossDetector {
   /// Forgets the ranges that the frame acknowledges, and marks as overtaken those that left before something that has
   /// arrived. Returns whether any bytes were newly acknowledged.
   bool acknowledge(const wire::AckFrame& ack);
+  /// The same for a frame without SACK blocks, but only if it ends on a range and all that is left was sent after its
+  /// echo, so that nothing is overtaken. Returns whether that was so.
+  bool acknowledge_in_order(wire::Offset cumulative_ack, wire::Timestamp echo);
   /// Declares lost the overtaken ranges that left at least `reordering_window` ago, or `skew_window` ago if they were
   /// overtaken only on other lanes. Returns when to call again.
   Time detect_lost(Time now, Duration reordering_window, Duration skew_window = {});

@@ -19,9 +19,12 @@ class ProbeTimeout {
   /// Waits for `first_wait`, backed off by the expiries since the last answer, and up to half as long again. The
   /// `allowance` for late peers comes on top.
   void start(Time now, Duration first_wait, Duration allowance, Random& random) {
-    if (level_ == 0) since_ = now;
-    const Duration backed_off = first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2;
-    const Duration wait = std::max(first_wait, std::min(backed_off, kLongest));
+    Duration wait = first_wait;
+    if (level_ == 0) {
+      since_ = now;
+    } else {
+      wait = std::max(first_wait, std::min(first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2, kLongest));
+    }
     allowance_ = allowance;
     deadline_ = now + random.between(wait, wait + wait / 2) + allowance;
   }

@@ -96,11 +96,11 @@ void PacketBuilder::start_packet(const paths::Departure& departure) {
 
 // If the ring has room, this leaves `head_` at its start.
 bool PacketBuilder::has_room_for_burst() {
-  if (waiting_.size() >= kMostWaitingBursts) return false;
-  if (unfinished_.empty() && waiting_.empty()) {
+  if (idle()) {
     head_ = 0;  // An empty ring starts again from the part that is still in the cache.
     return true;
   }
+  if (waiting_.size() >= kMostWaitingBursts) return false;
   const std::size_t tail = unfinished_.empty() ? waiting_.front().staging_start : unfinished_.front();
   if (head_ < tail) return head_ + burst_room_ < tail;
   if (head_ + burst_room_ < staging_bytes_) return true;
@@ -182,11 +182,11 @@ bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes p
   return true;
 }
 
-bool PacketBuilder::flush() {
-  note_finished();
-  while (!waiting_.empty() && unfinished_.size() < limits_.send_depth) {
+[[gnu::flatten]] bool PacketBuilder::offer() {
+  if (accepted_ != finished_) note_finished(provider_.unfinished_sends());
+  while (!waiting_.empty() && accepted_ - finished_ < limits_.send_depth) {
     offered_.clear();
-    const std::size_t count = std::min(waiting_.size(), limits_.send_depth - unfinished_.size());
+    const std::size_t count = std::min<std::size_t>(waiting_.size(), limits_.send_depth - (accepted_ - finished_));
     for (std::size_t i = 0; i < count; ++i) {
       const Draft& draft = waiting_[i];
       const std::size_t end = i + 1 < waiting_.size() ? waiting_[i + 1].first_piece : pieces_.size();
@@ -198,31 +198,30 @@ bool PacketBuilder::flush() {
     }
     const std::size_t taken = provider_.send(offered_);
     retire(taken);
-    note_finished();
     if (taken < count) break;
   }
   return waiting_.empty() && !full();
 }
 
 void PacketBuilder::retire(std::size_t bursts) {
+  const std::size_t held = provider_.unfinished_sends();
   for (const Draft& draft : std::span(waiting_).first(bursts)) {
-    unfinished_.push_back(draft.staging_start);
+    if (held != 0) unfinished_.push_back(draft.staging_start);
     waiting_bytes_ -= draft.bytes;
     statistics_.packets_sent += draft.packets;
     statistics_.bytes_sent += draft.bytes;
   }
   accepted_ += bursts;
+  note_finished(held);
   const std::size_t pieces = bursts < waiting_.size() ? waiting_[bursts].first_piece : pieces_.size();
   waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(bursts));
   pieces_.erase(pieces_.begin(), pieces_.begin() + static_cast<std::ptrdiff_t>(pieces));
   for (Draft& draft : waiting_) draft.first_piece -= pieces;
 }
 
-void PacketBuilder::note_finished() {
-  if (unfinished_.empty()) return;
-  for (const std::size_t held = provider_.unfinished_sends(); unfinished_.size() > held; ++finished_) {
-    unfinished_.pop_front();
-  }
+void PacketBuilder::note_finished(std::size_t held) {
+  finished_ = accepted_ - std::min<Ticket>(held, accepted_ - finished_);
+  while (!unfinished_.empty() && unfinished_.size() > held) unfinished_.pop_front();
 }
 
 }  // namespace sennit::reliable

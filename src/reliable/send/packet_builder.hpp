@@ -61,10 +61,11 @@ class PacketBuilder {
   bool send_or_drop(const paths::Departure& departure, ConstBytes packet);
 
   /// Offers the provider what waits. Returns whether it took everything, and there is room for more.
-  bool flush();
+  bool flush() { return idle() ? !full() : offer(); }
   /// Whether a packet found no room, and nothing has left or finished since.
   bool full() const { return full_at_ == accepted_ + finished_; }
-  bool device_busy() const { return !unfinished_.empty(); }
+  /// Whether nothing waits, and the device holds nothing.
+  bool idle() const { return waiting_.empty() && accepted_ == finished_; }
   bool empty() const { return waiting_.empty(); }
   std::size_t waiting_bytes() const { return waiting_bytes_; }
 
@@ -84,12 +85,13 @@ class PacketBuilder {
   };
 
   bool joins_last_burst(const paths::Departure& departure, std::size_t packet_bytes) const;
-  /// Whether the burst is in a buffer of the provider's, which is written around the cache.
   bool has_room_for_burst();
   void begin_burst(const paths::Departure& departure, std::size_t packet_bytes);
   void start_packet(const paths::Departure& departure);
   void sum_staged();
-  void note_finished();
+  [[gnu::noinline]] bool offer();
+  /// The device has finished all bursts but the last `held`.
+  void note_finished(std::size_t held);
   void retire(std::size_t bursts);
 
   DatagramProvider& provider_;
@@ -108,7 +110,7 @@ class PacketBuilder {
   std::size_t waiting_bytes_ = 0;
   Ticket accepted_ = 0;
   Ticket finished_ = 0;
-  std::optional<Ticket> full_at_;
+  Ticket full_at_ = ~Ticket{0};
 
   // The packet being built.
   std::byte* packet_ = nullptr;  ///< After its envelope.

@@ -57,7 +57,7 @@ class ReadyList {
   std::size_t large() const { return large_; }
   bool has_quick() const { return !quick_.empty(); }
   bool has_bulk() const { return !bulk_.empty(); }
-  bool has_work() const { return !quick_.empty() || !bulk_.empty(); }
+  bool empty() const { return small_ + large_ == 0; }
   static bool lists(const ActiveSession& active) { return active.quick_hook.linked() || active.bulk_hook.linked(); }
 
  private:

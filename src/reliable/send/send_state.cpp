@@ -8,6 +8,8 @@ namespace {
 // What one lane's queue may hold beyond another's before anything has shown it. See journal/adapters.md.
 constexpr Duration kLeastSkew = std::chrono::microseconds(1000);
 
+constexpr std::size_t kFewRecordsInFlight = 32;
+
 }  // namespace
 
 SendState::SendState(wire::Offset start, const NetworkEstimates& network, Time now)
@@ -149,6 +151,35 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
     if (!retransmissions_keep_failing()) probe_.answered();
     restart_timer(now, network);
   }
+  return true;
+}
+
+bool SendState::may_send_whole_turn(std::size_t bytes) const {
+  // As in `credit`, one packet needs no grant. The count keeps a stream of tiny records within the general caps.
+  return calm() && sent_ == stream.end() && (sent_ + bytes <= limit_ || sent_ == stream.acknowledged()) &&
+         stream.record_count() < kFewRecordsInFlight;
+}
+
+wire::Timestamp SendState::sent_whole_turn(Time now, NetworkEstimates& network) {
+  sent_new(stream.end() - sent_, next_timestamp(now));
+  told_demand_ = 0;
+  restart_timer(now, network);
+  return timestamp_;
+}
+
+bool SendState::take_if_predicted(const wire::WholeTurn& turn, Time now, NetworkEstimates& network) {
+  if (!calm() || turn.cumulative_ack < stream.acknowledged() || turn.cumulative_ack > sent_ || turn.echo < echoed_ ||
+      turn.echo > timestamp_ || !loss_detector.acknowledge_in_order(turn.cumulative_ack, turn.echo)) {
+    return false;
+  }
+  limit_ = turn.limit;
+  echoed_ = turn.echo;
+  if (turn.cumulative_ack >= prompt_end_) prompt_timestamp_ = 0;
+  if (turn.cumulative_ack == stream.acknowledged()) return true;
+  progressed_at_ = now;
+  failed_retransmissions_ = 0;
+  probe_.answered();
+  restart_timer(now, network);
   return true;
 }
 

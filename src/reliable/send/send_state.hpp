@@ -59,6 +59,15 @@ class SendState {
   /// The peer has probed us. If our last small packet has had time to arrive and has not, it goes with the answer.
   void probe_tail(std::size_t packet_payload, Time probe_arrived);
 
+  // For the short path.
+
+  /// Whether up to so many new bytes may leave in one packet that asks for nothing.
+  bool may_send_whole_turn(std::size_t bytes) const;
+  /// The rest of the stream leaves in such a packet. Returns its timestamp.
+  wire::Timestamp sent_whole_turn(Time now, NetworkEstimates& network);
+  /// As `take`, but it measures nothing. Does nothing and returns false if the frame may show a loss.
+  bool take_if_predicted(const wire::WholeTurn& turn, Time now, NetworkEstimates& network);
+
   /// Returns whether an answer has become overdue, so that a probe must go.
   bool run_timers(Time now, std::size_t packet_payload, NetworkEstimates& network);
   ProbeTimeout& probe_timeout() { return probe_; }
@@ -78,6 +87,8 @@ class SendState {
  private:
   static constexpr int kFewFailedRetransmissions = 3;
 
+  /// Whether it waits for nothing but plain acknowledgements.
+  bool calm() const { return !must_probe_ && request_timestamp_ == 0 && !loss_detector.has_losses(); }
   void detect_lost(Time now, NetworkEstimates& network);
   /// How long the answer to our last transmission takes, if the peer is not late.
   Duration time_to_answer(const NetworkEstimates& network) const;

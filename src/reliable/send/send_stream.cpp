@@ -22,7 +22,7 @@ SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_
     return nullptr;
   }
   wire::Writer(record.head.data()).put<1>(out.header_size).put<3>(out.payload.size());
-  record.head_size = static_cast<std::uint8_t>(wire::kRecordPrefixBytes + out.header_size);
+  record.head_size = static_cast<std::uint32_t>(wire::kRecordPrefixBytes + out.header_size);
   record.begin = end_;
   record.payload = out.payload;
   record.loan = out.loan;

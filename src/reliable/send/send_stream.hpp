@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <memory>
 #include <optional>
 
@@ -31,7 +32,7 @@ struct SentRecord {
   bool lent = false;                      ///< It has had a key, so the device may still be reading it.
   bool draws_response = false;
   bool changing = false;
-  std::uint8_t head_size = 0;
+  std::uint32_t head_size = 0;  ///< If it were a byte, g++ would copy heads with a slow loop of its own.
   std::array<std::byte, wire::kRecordPrefixBytes + kMaxRecordHeader> head;
 
   wire::Offset end() const { return begin + head_size + payload.size(); }
@@ -65,6 +66,16 @@ class SendStream {
       const ConstBytes piece = rest.first(std::min<std::uint64_t>(rest.size(), range.size()));
       take(piece, in_head ? std::nullopt : cursor_->key);
       range.begin += piece.size();
+    }
+  }
+
+  /// Copies the last so many bytes, which must be whole records.
+  void copy_last(std::size_t size, std::byte* to) const {
+    for (const SentRecord* record = records_.back(); size != 0; record = record->hook.previous) {
+      size -= record->head_size + record->payload.size();
+      std::memcpy(to + size, record->head.data(), record->head_size);
+      if (!record->payload.empty())
+        std::memcpy(to + size + record->head_size, record->payload.data(), record->payload.size());
     }
   }
 

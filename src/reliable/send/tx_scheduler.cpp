@@ -28,54 +28,65 @@ Coalescing::Plan TxScheduler::make_plan(Time now, Moment moment, bool arrivals_f
   return shared_.coalescing.leaving(shared_.client.caller_state(), moment, sends, now);
 }
 
+bool TxScheduler::idle() const {
+  return shared_.ready_list.empty() && shared_.grants.waiting() == 0 && shared_.packet_builder.idle() &&
+         retry_at_ == kNever && !shared_.device_buffers.waiting();
+}
+
 bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
+  const Coalescing::Plan plan = make_plan(now, moment, arrivals_flowing);
+  return plan != Coalescing::Plan::hold_everything && !idle() && serve(now, moment, plan);
+}
+
+[[gnu::flatten]] bool TxScheduler::serve(Time now, Moment moment, Coalescing::Plan plan) {
   using Plan = Coalescing::Plan;
   ReadyList& ready_list = shared_.ready_list;
-  const Plan plan = make_plan(now, moment, arrivals_flowing);
-  if (plan == Plan::hold_everything) return false;
   // Under heavy loss most packets draw a probe, and the acknowledgement is what the sender is waiting for.
   holding_acks_ = plan == Plan::hold_acks && !shared_.network.high_random_loss;
   const ActiveSession* held = ready_list.first_held();
   const bool keeps_holding =
       held && holding_acks_ && moment == Moment::posting && now - held->held_since < Coalescing::kLongestHold;
   if (!keeps_holding) ready_list.release_held();
-  issue_grants(now);
+  if (shared_.grants.waiting() != 0) issue_grants(now);
 
   // Nothing new is built while the provider refuses the old: it would be stale by the time it left.
-
   const std::uint64_t packets_sent = shared_.statistics.packets_sent;
   if (!jammed_) moved_at_ = now;
-  jammed_ = jammed_ && !shared_.packet_builder.flush();
-  serve_ready_list(now);
+  if (!jammed_ || shared_.packet_builder.flush()) serve_ready_list(now);
   jammed_ = !shared_.packet_builder.flush();
 
   shared_.device_buffers.settle();
-  // Many processes may be waiting for one device, so the longer it takes nothing, the more seldom it is asked.
-  if (shared_.statistics.packets_sent != packets_sent) moved_at_ = now;
-  const Duration wait = std::clamp((now - moved_at_) / 4, kDeviceRetry, kLongestDeviceRetry);
-  retry_at_ = jammed_ || shared_.device_buffers.waiting() ? now + wait : kNever;
+  retry_at_ = kNever;
+  if (jammed_ || shared_.device_buffers.waiting()) [[unlikely]] {
+    // Many processes may be waiting for one device, so the longer it takes nothing, the more seldom it is asked.
+    if (shared_.statistics.packets_sent != packets_sent) moved_at_ = now;
+    retry_at_ = now + std::clamp((now - moved_at_) / 4, kDeviceRetry, kLongestDeviceRetry);
+  }
   // Bulk is not finished before the caller leaves, since nothing would be read meanwhile.
   if (moment != Moment::waiting) return !jammed_ && plan == Plan::send_all && ready_list.has_quick();
-  return !jammed_ && (ready_list.has_work() || ready_list.first_held());
+  return !jammed_ && !ready_list.empty();
 }
 
 void TxScheduler::serve_ready_list(Time now) {
   ReadyList& ready_list = shared_.ready_list;
-  ActiveSession* active = nullptr;
-  for (int i = 0; i < kPeersInSlice && has_room() && (active = ready_list.next_quick()); ++i) serve_quick(*active, now);
+  for (int i = 0; i < kPeersInSlice && ready_list.has_quick() && has_room(); ++i)
+    serve_quick(*ready_list.next_quick(), now);
   // Bulk gets one turn however many small things there were, or a steady stream of them would starve it.
-  for (int i = 0; i < kPeersInSlice && (i == 0 ? !blocked() : has_room()) && (active = ready_list.next_bulk()); ++i) {
-    give_turn(*active, packets_in_turn(*active), now);
+  for (int i = 0; i < kPeersInSlice && ready_list.has_bulk() && (i == 0 ? !shared_.packet_builder.full() : has_room());
+       ++i) {
+    ActiveSession& active = *ready_list.next_bulk();
+    give_turn(active, packets_in_turn(active), now);
   }
 }
 
 Time TxScheduler::next_deadline() const {
-  const bool has_work =
-      shared_.ready_list.has_work() || shared_.ready_list.first_held() || !shared_.packet_builder.empty();
+  const bool has_work = !shared_.ready_list.empty() || !shared_.packet_builder.empty();
   return has_work && !jammed_ ? Time{} : retry_at_;
 }
 
-bool TxScheduler::has_room() const { return !blocked() && shared_.packet_builder.waiting_bytes() < kSliceBytes; }
+bool TxScheduler::has_room() const {
+  return !shared_.packet_builder.full() && shared_.packet_builder.waiting_bytes() < kSliceBytes;
+}
 
 void TxScheduler::issue_grants(Time now) {
   while (const Credit* credit = shared_.grants.grant_next(now)) {
@@ -92,7 +103,7 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now) {
   Backlog backlog = shared_.client.backlog(active.peer);
   if (backlog.deferrable) {  // It leaves with the next packet, which is the delayed ACK at the latest.
     active.in.acks.schedule(AckUrgency::delayed, now);
-    active_sessions_.arm(active, now);
+    active_sessions_.arm_for_streams(active, now);
     backlog = {};
   }
   const bool urgent = active.is_urgent();
@@ -106,7 +117,8 @@ void TxScheduler::serve_quick(ActiveSession& active, Time now) {
       active.in.invite(backlog.reply_bytes, shared_.grants);
       issue_grants(now);
     }
-    give_turn(active, kQuickPackets + 1, now);
+    active.held_since = kNever;
+    if (!short_path_.send(active, backlog.bytes, now)) give_turn(active, kQuickPackets + 1, now);
   } else if (shared_.ready_list.is_next(active) || !urgent) {
     shared_.ready_list.add_bulk(active);
   } else {

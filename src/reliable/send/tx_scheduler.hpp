@@ -1,6 +1,6 @@
 #pragma once
 
-#include "reliable/session/active_sessions.hpp"
+#include "reliable/short_path.hpp"
 
 namespace sennit::reliable {
 
@@ -19,18 +19,20 @@ class TxScheduler {
   bool jammed() const { return jammed_; }
 
  private:
-  void issue_grants(Time now);
+  bool idle() const;
+  [[gnu::noinline]] bool serve(Time now, Moment moment, Coalescing::Plan plan);
+  [[gnu::noinline]] void issue_grants(Time now);
   Coalescing::Plan make_plan(Time now, Moment moment, bool arrivals_flowing);
   void serve_ready_list(Time now);
   void serve_quick(ActiveSession& active, Time now);
   /// Whether all that the session has is acknowledgements, grants and delivery ACKs, and they are better sent later.
   bool acks_can_wait(ActiveSession& active, const Backlog& backlog, Time now) const;
   [[gnu::noinline]] void give_turn(ActiveSession& active, std::size_t most_packets, Time now);
-  bool blocked() const { return jammed_ || shared_.packet_builder.full(); }
   bool has_room() const;
 
   SharedState& shared_;
   ActiveSessions& active_sessions_;
+  ShortPath short_path_{shared_, active_sessions_};
   Time moved_at_{};            ///< When the provider last took a packet, or had none to refuse.
   Time retry_at_ = kNever;     ///< Set while the provider has no room, or holds memory that is wanted back.
   bool holding_acks_ = false;  ///< During this `run`.

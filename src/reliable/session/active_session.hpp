@@ -37,6 +37,7 @@ struct ActiveSession {
   bool introducing = false;  ///< We opened the session unasked, and have seen no hello to echo.
   wire::Timestamp hello_timestamp = 0;  ///< The peer's, for our confirmation to echo.
 
+  Time predicted_until{};    ///< See short_path.hpp. Until then, nothing is amiss and no backlog waits for the peer.
   Time held_since = kNever;  ///< When an acknowledgement that has yet to leave was first held back.
   Time last_packet_at{};     ///< Of the last packet either way.
   Time keep_until{};         ///< Set when packets shrink, so that it is not learned anew for every message.

@@ -49,6 +49,7 @@ bool ActiveSessions::dormant(PeerIndex peer, Time now) const {
 
 void ActiveSessions::rewind(ActiveSession& active, Time now) {
   active.packet_bytes = active.session->packet_bytes;
+  active.predicted_until = {};
   active.out = SendState(active.session->sent, shared_.network, now);
   active.in = ReceiveState(active.peer, active.session->received);
 }

@@ -39,7 +39,11 @@ class ActiveSessions {
   bool reclaim(ActiveSession& active, Time now);
 
   /// Makes sure that the active session comes up by the earliest of its deadlines.
-  void arm(ActiveSession& active, Time now);
+  [[gnu::noinline]] void arm(ActiveSession& active, Time now);
+  /// The same, if only the timers of its streams can have been brought forward. Mostly an earlier entry covers them.
+  void arm_for_streams(ActiveSession& active, Time now) {
+    if (std::min(active.out.next_deadline(), active.in.next_deadline()) < active.timer_at) arm(active, now);
+  }
   ActiveSession* next_due(Time now);
   Time next_deadline() const { return aborted_.empty() ? timers_.next_deadline() : Time{}; }
 

@@ -21,8 +21,7 @@ void GracefulClose::begin() {
 }
 
 std::size_t GracefulClose::lingering_peers() const {
-  return std::max<std::size_t>(shared_.sessions.live(),
-                               shared_.packet_builder.empty() && !shared_.packet_builder.device_busy() ? 0 : 1);
+  return std::max<std::size_t>(shared_.sessions.live(), shared_.packet_builder.idle() ? 0 : 1);
 }
 
 void GracefulClose::run(Time now) {

@@ -181,6 +181,7 @@ void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, Tim
 void Handshake::confirm(ActiveSession& active) {
   if (active.fins_left != 0) return;
   active.confirming = true;
+  active.predicted_until = {};
   active.out.insist_on_answer();
   shared_.ready_list.mark_ready(active);
 }

@@ -1,5 +1,6 @@
 #include "reliable/session/session_timers.hpp"
 
+#include "base/earliest.hpp"
 #include "reliable/recovery/path_mtu.hpp"
 #include "reliable/send/transmission.hpp"
 
@@ -19,8 +20,8 @@ void SessionTimers::run_timers(Time now) {
 
 Time SessionTimers::next_deadline() const {
   if (shared_.path_client.wants_probes()) return Time{};
-  return std::min({active_sessions_.next_deadline(), shared_.liveness.next_deadline(), close_.next_deadline(),
-                   shared_.paths.next_deadline()});
+  return earliest(active_sessions_.next_deadline(), shared_.liveness.next_deadline(), close_.next_deadline(),
+                  shared_.paths.next_deadline());
 }
 
 void SessionTimers::on_timeout(ActiveSession& active, Time now) {

@@ -62,6 +62,15 @@ std::optional<PeerIndex> Sessions::addressed_by(std::uint64_t id) const {
   });
 }
 
+ActiveSession* Sessions::active_for(std::uint64_t id) const {
+  ActiveSession* active = nullptr;
+  const auto matches = [&](PeerIndex, const Session& session) {
+    active = session.active;
+    return active != nullptr && active->ids.incoming == id;
+  };
+  return find(id, matches) ? active : nullptr;
+}
+
 SessionIds Sessions::ids_of(const Session& session) const {
   return {session_id(session.peer_nonce, session.nonce), session_id(session.nonce, session.peer_nonce)};
 }

@@ -84,6 +84,8 @@ class Sessions {
 
   /// Whose open session an arriving packet belongs to.
   std::optional<PeerIndex> addressed_by(std::uint64_t session_id) const;
+  /// The same, but only among active sessions, and whether they are open or not.
+  ActiveSession* active_for(std::uint64_t session_id) const;
   SessionIds ids_of(const Session& session) const;
   /// To whom we are sending first hellos, or introductions, with this nonce.
   std::optional<PeerIndex> connecting_with(std::uint64_t nonce) const;

@@ -1,0 +1,106 @@
+#include "reliable/pair.hpp"
+
+namespace sennit::reliable::testing {
+namespace {
+
+constexpr std::uint64_t kMessageBytes = 100;
+
+struct ShortPath : ::testing::Test {
+  /// Each side sends one small message, and both arrive. Returns how long that took.
+  Duration exchange() {
+    const Time began = wire.now;
+    sent += kMessageBytes;
+    a.send_to(b, kMessageBytes);
+    b.send_to(a, kMessageBytes);
+    EXPECT_TRUE(wire.run(a, b, 5s, [&] { return a.received == sent && b.received == sent; }));
+    return wire.now - began;
+  }
+  /// Until the next packet for `b` will be predicted.
+  void warm_up() {
+    for (int i = 0; i < 1000 && b.statistics.packets_predicted == 0; ++i) exchange();
+    ASSERT_NE(b.statistics.packets_predicted, 0U);
+  }
+  /// Does this to the next packet from `a`, and nothing to any other.
+  void strike_once(const std::function<std::optional<Duration>(Packet&)>& fault) {
+    wire.state = [this, fault, struck = false](const Side& from, Packet& packet) mutable {
+      return &from == &a && !std::exchange(struck, true) ? fault(packet) : 20us;
+    };
+  }
+
+  Side a{1, "a"}, b{2, "b"};
+  Wire wire;
+  std::uint64_t sent = 0;
+};
+
+TEST_F(ShortPath, TakesNearlyAllSmallPacketsAndKeepsTheSessionAliveBeyondItsDeadline) {
+  wire.state = [](const Side&, Packet&) { return 60us; };
+  a.waiting = b.waiting = true;
+  std::uint64_t exchanges = 0;
+  for (const Time end = wire.now + 10s; wire.now < end; ++exchanges) exchange();
+  EXPECT_GT(b.statistics.packets_predicted, exchanges * 9 / 10);
+  EXPECT_LT(b.statistics.packets_received, exchanges + 10);  // No keepalive was needed.
+  EXPECT_EQ(b.statistics.offset_wraps, 1U);
+  EXPECT_TRUE(a.endings.empty() && b.endings.empty());
+}
+
+TEST_F(ShortPath, TheLastPacketIsAcknowledgedWithoutAProbe) {
+  warm_up();
+  EXPECT_TRUE(wire.run(a, b, 3ms, [&] { return a.loans_out + b.loans_out == 0; }));
+}
+
+TEST_F(ShortPath, ALostLastPacketIsRepeated) {
+  warm_up();
+  strike_once([](Packet&) { return std::nullopt; });
+  EXPECT_LT(exchange(), 20ms);
+  EXPECT_EQ(a.statistics.retransmissions, 1U);
+}
+
+TEST_F(ShortPath, TheNextPacketShowsALossAtOnce) {
+  warm_up();
+  strike_once([](Packet&) { return std::nullopt; });
+  a.send_to(b, kMessageBytes);
+  wire.run(a, b, 5us);
+  a.send_to(b, kMessageBytes);
+  EXPECT_TRUE(wire.run(a, b, 200us, [&] { return b.received == sent + 2 * kMessageBytes; }));
+}
+
+TEST_F(ShortPath, ACorruptPacketIsNotDelivered) {
+  warm_up();
+  strike_once([](Packet& packet) {
+    packet.back() ^= std::byte{1};
+    return 20us;
+  });
+  exchange();
+  EXPECT_EQ(b.statistics.dropped_corrupt, 1U);
+}
+
+TEST_F(ShortPath, ACopyIsNotDelivered) {
+  warm_up();
+  wire.copies = [] { return 2; };
+  for (int i = 0; i < 100; ++i) exchange();
+  EXPECT_GE(b.statistics.dropped_duplicate, 100U);
+}
+
+TEST_F(ShortPath, BulkThatWaitsForAGrantGoesOnAmidSmallPackets) {
+  warm_up();
+  constexpr std::uint64_t kBulk = 3'000'000;
+  a.send_to(b, kBulk);
+  for (int i = 0; i < 1000 && b.received != sent + kBulk; ++i) {
+    b.send_to(a, kMessageBytes);
+    wire.run(a, b, 10us);
+  }
+  EXPECT_EQ(b.received, sent + kBulk);
+}
+
+TEST_F(ShortPath, AnAbortedSessionDeliversNothingMore) {
+  warm_up();
+  a.send_to(b, kMessageBytes);
+  a.transport->transmit(wire.now, Moment::waiting);
+  b.transport->abort(b.peers.intern(a.address()), Errc::session_reset);
+  b.incoming = std::exchange(a.outgoing, {});
+  b.transport->receive(wire.now);
+  EXPECT_EQ(b.received, sent);
+}
+
+}  // namespace
+}  // namespace sennit::reliable::testing
