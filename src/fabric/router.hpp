@@ -51,7 +51,8 @@ class Router final : public TransportNotes {
     return over_shm(peer) && polled_shm_->in_pass() && locator_->send_now(peer, records);
   }
   void watch(PeerIndex peer) override {
-    if (!over_shm(peer) || !locator_->watching(peer)) note(peer, &TransportNotes::watch);
+    const PolledTransport* polled = in_use_for(peer);
+    if (polled == nullptr || !polled->transport().watching(peer)) note(peer, &TransportNotes::watch);
   }
   void abort(PeerIndex peer, Errc reason) override;
   /// Whether there is a session with the peer, or an attempt at one.

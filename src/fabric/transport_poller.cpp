@@ -205,7 +205,7 @@ bool TransportPoller::transmit_unsent() {
     polled.last_traffic_ = now;  // An answer is on its way.
     const bool more =
         cheap ? polled.transport_.transmit(now, Moment::posting) : transmit_and_leave(polled, now, Moment::posting);
-    left |= more || polled.transport_.next_deadline() <= now;
+    left |= more || (cheap ? polled.transport_.next_deadline() <= now : polled.holding_);
   });
   return left;
 }

@@ -38,8 +38,12 @@ class ReliableTransport final : public Transport {
     want(peer);
   }
 
+  bool watching(PeerIndex peer) const override {
+    const Session* session = shared_.sessions.all().find(peer);
+    return session != nullptr && session->state != Session::State::closed && shared_.liveness.watching(peer);
+  }
   void watch(PeerIndex peer) override {
-    if (shared_.sessions[peer].state == Session::State::closed || !shared_.liveness.watching(peer)) want(peer);
+    if (!watching(peer)) want(peer);
   }
 
   void abort(PeerIndex peer, Errc reason) override { active_sessions_.abort(peer, reason); }

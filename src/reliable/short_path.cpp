@@ -2,7 +2,7 @@
 
 namespace sennit::reliable {
 
-[[gnu::flatten]] bool ShortPath::receive(const Arrival& arrival, Time now) {
+[[gnu::hot, gnu::flatten]] bool ShortPath::receive(const Arrival& arrival, Time now) {
   const ConstBytes packet = arrival.bytes;
   if (!wire::is_whole_turn(packet) || packet.size() > arrival.packet_bytes || arrival.bounced || arrival.ecn_marked) {
     return false;
@@ -30,7 +30,7 @@ void ShortPath::deliver(ActiveSession& active, ConstBytes data, Time now) {
   const wire::Offset end = active.in.reassembly.in_order();
   if (wire::wraps({end - data.size(), end})) ++shared_.statistics.offset_wraps;
   active.in.acks.schedule(AckUrgency::delayed, now);
-  RecordReader reader(shared_.client, active.peer, active.in.position, active.session->close_reason);
+  RecordReader reader(client_, active.peer, active.in.position, active.session->close_reason);
   if (!reader.read(data)) active_sessions_.abort(active.peer, Errc::protocol_error);
   reader.finish();
 }
@@ -41,9 +41,9 @@ bool ShortPath::pull_all(ActiveSession& active, std::size_t room) {
   // A record's head comes on top of its payload, and is smaller than the least useful grant.
   while (stream.end() + kLeastUsefulGrant <= end) {
     const std::size_t payload_room = end - stream.end() - (kLeastUsefulGrant - 1);
-    if (stream.pull(shared_.client, active.peer, payload_room, shared_.records) == nullptr) break;
+    if (stream.pull(client_, active.peer, payload_room, shared_.records) == nullptr) break;
     if (!active.session->usable()) break;
-    if (shared_.client.backlog(active.peer).bytes == 0) return true;
+    if (client_.backlog(active.peer).bytes == 0) return true;
   }
   return false;
 }

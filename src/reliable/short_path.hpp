@@ -37,6 +37,7 @@ class ShortPath {
 
   SharedState& shared_;
   ActiveSessions& active_sessions_;
+  TransportClient& client_ = shared_.client.record_handler();
 };
 
 }  // namespace sennit::reliable

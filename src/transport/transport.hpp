@@ -158,6 +158,9 @@ struct PathState {
 
 class Transport : public TransportNotes {
  public:
+  /// Whether `watch` would change nothing, so that the transport need not be run for it.
+  virtual bool watching(PeerIndex /*peer*/) const { return false; }
+
   // Work. Each call does a bounded slice. Repeat with a fresh time for as long as it returns true.
 
   /// Takes in what has arrived. Returns whether there was anything.

@@ -25,8 +25,6 @@ class LocalTransport : public Transport {
  public:
   /// A few system calls that never block, even if the peer is paused. True of this moment only.
   virtual Presence locate(PeerIndex peer) = 0;
-  /// Whether `watch` would change nothing, so that the transport need not be run for it.
-  virtual bool watching(PeerIndex peer) const = 0;
 };
 
 /// `key` is that of `epoch`, which is as in `EndpointOptions`. The listener, the client, the table and the statistics

@@ -38,7 +38,7 @@ bool TxScheduler::run(Time now, Moment moment, bool arrivals_flowing) {
   return plan != Coalescing::Plan::hold_everything && !idle() && serve(now, moment, plan);
 }
 
-[[gnu::flatten]] bool TxScheduler::serve(Time now, Moment moment, Coalescing::Plan plan) {
+[[gnu::hot, gnu::flatten]] bool TxScheduler::serve(Time now, Moment moment, Coalescing::Plan plan) {
   using Plan = Coalescing::Plan;
   ReadyList& ready_list = shared_.ready_list;
   // Under heavy loss most packets draw a probe, and the acknowledgement is what the sender is waiting for.
