@@ -62,7 +62,11 @@ design's figures are from an idle machine of 32 cores.
 | one pair, one way | 83-104% | 65 ms | 98-111%, 140 ms |
 | a quarter of the pairs | 71-77% | 84 ms; 238 at an earlier commit | 69-74%, 256 ms |
 
-With nothing broken, 4 hosts of 8 ranks on one core each sent no trial in three nights of 20 steps. The first design sent 42 to 219, and 6 to 36 queries.
+`sennit sim faults --seed 1000017000001 --runs 100000` had no violation at `0a167f6`. Earlier sweeps found the faults in the table above, and one
+that is not this layer's: seed 1000013051967 at `59bb091`, where a restart in mid-handshake reset the new session.
+
+With nothing broken, 4 hosts of 8 ranks on one core each sent no trial in three nights of 20 steps. The first design sent 42 to 219, and 6 to 36 queries. Three
+alternating nights of 60 steps took 2.60-2.69 s against 2.66-2.87 on `lossy`, and 4.96-5.02 against 4.92-5.15 on `shallow`.
 
 Simulated, `sennit sim night --ranks 2048 --steps 4 --step-bytes 50000`, one run each, as the median and the slowest step in ms:
 
