@@ -94,7 +94,7 @@ Figures run_gather(const ScenarioOptions& scenario, const GatherOptions& options
   std::uint64_t summed = 0;
   for (const Rank& rank : ranks) summed += rank.tickets_summed();
   const std::uint64_t tickets = std::uint64_t{options.ranks} * options.steps;
-  figures.expect("tickets_summed", summed, tickets * (tickets - 1) / 2);
+  figures.expect("tickets_summed", summed, 0.5 * tickets * (tickets - 1));
   figures.add("time", cluster.now() - start);
   for (const auto& [name, count] : {std::pair("packets", &Statistics::packets_sent),
                                     {"hellos_repeated", &Statistics::hellos_repeated},

@@ -67,6 +67,7 @@ class RateContract {
   bool admit_probe(PeerIndex peer, Time since, Time now);
   /// Counts a packet that asks for an answer.
   void sent_probe(PeerIndex peer, bool padded, Time now);
+  /// Also brings `retrying` up to date.
   Time keepalive_due(PeerIndex peer, const Evidence& evidence, Time now);
   /// Counts a keepalive that is due. Returns false for a retry that must be left out, because there are thousands.
   bool admit_keepalive(PeerIndex peer, const Evidence& evidence, Time now);

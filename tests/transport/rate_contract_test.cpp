@@ -36,6 +36,11 @@ TEST_F(Contract, OnlyAProbeWhoseAnswerWouldBeAProofTakesTheMachinesTurn) {
   EXPECT_GT(we.keepalive_due(peer, silent, start + 2s), start + 2s);
 }
 
+TEST_F(Contract, APeerThatHasNeverAnsweredIsRetriedAsUnderLossInTheSecondHalfOfTheDeadline) {
+  we.sent_probe(peer, true, start + 5s);
+  EXPECT_LT(we.keepalive_due(peer, {start, start, 5s, {}}, start + 5s), start + 5300ms);
+}
+
 TEST_F(Contract, ASmallAnswerToANeighbourVouchesForNoAttemptAtASession) {
   neighbour.answered(peer, start, false, start + 1ms);
   EXPECT_EQ(shared.last_proof(peers.address_of(peer), SharedLiveness::kAnyIncarnation, start + 1s),
