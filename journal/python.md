@@ -37,7 +37,8 @@ is posted before the old one is dropped, so the old one put back what the new on
 
 Every match gets the next number of its endpoint, which costs the short path an increment and a store. That number orders the returned
 messages, tells whether one came before its sender's restart, and belongs to no other endpoint, so to no other epoch. A returned message
-outlives its sender's closing or failing, as an unread completion does: it was delivered, and dropping it would make a live sender's success false.
+outlives its sender's closing. At first it outlived a failed session too, which P5 forbids. Dropping it in silence would make a live sender's
+success false, so the receive that would have had it now fails, as with a half-received message.
 
 Python decides only *when* to withdraw. Two rules make the polling loop exact. A receive that was given up is withdrawn before another gets its
 buffer. And when it is dropped with a message, the same call made since then is withdrawn too and posted again behind it. We did not let a new

@@ -102,7 +102,9 @@ class SENNIT_API Endpoint {
   bool cancel(void* context);
   /// For a tagged receive that succeeded although you wanted to cancel it: copies its message back, for the next
   /// receive or peek that matches it, ahead of all that has not matched yet. The message is dropped once its sender is
-  /// known to have restarted, and refused if that is known already or if it came to another endpoint or epoch.
+  /// known to have restarted, and refused if that is known already or if it came to another endpoint or epoch,
+  /// or if its peer has been removed or replaced since. If its session fails, so does the receive that would have had
+  /// it.
   Status put_back(const Completion& received, ConstBytes bytes);
 
   Status read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options = {});

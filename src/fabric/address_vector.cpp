@@ -33,6 +33,7 @@ Status AddressVectorState::replace(Peer peer, const Address& address) try {
   const PeerIndex index = table_.intern(address);
   Peer& number = numbers_[index].value;
   if (number != kUnlistedPeer && number != peer) return Errc::invalid_argument;
+  if (index != *old_index) tell_of_renumbering(peer);
   numbers_[*old_index] = {};
   number = peer;
   indexes_[peer].value = index;
@@ -61,12 +62,19 @@ Status AddressVectorState::restarted(Peer peer, const Address& address) try {
 Status AddressVectorState::remove(Peer peer) try {
   const std::optional<PeerIndex> index = index_of(peer);
   if (!index) return Errc::unknown_peer;
+  tell_of_renumbering(peer);
   free_numbers_.push(peer);
   numbers_[*index] = {};
   indexes_[peer] = {};
   return {};
 } catch (const std::bad_alloc&) {
   return Errc::out_of_resources;
+}
+
+void AddressVectorState::tell_of_renumbering(Peer peer) {
+  for (Stack* stack : domain().inspector.stacks()) {
+    if (&stack->peers() == this) stack->renumbered(peer);
+  }
 }
 
 void AddressVectorState::set_relays(std::vector<Address> addresses) {

@@ -55,6 +55,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
     Id value{static_cast<std::uint32_t>(kUnlistedPeer)};
   };
 
+  void tell_of_renumbering(Peer peer);
   const std::vector<Address>& sorted_relays() const;
 
   PeerTable table_;

@@ -31,12 +31,7 @@ void EndpointState::count_remote_accesses(const Counter* reads, const Counter* w
 }
 
 Status EndpointState::put_back(const Completion& received, ConstBytes bytes) {
-  return post(ReceiveOptions{}, [&](messaging::Messenger& messenger) -> Status {
-    const AddressVectorState& peers = stack_->peers();
-    const std::optional<PeerIndex> from =
-        received.address != Address{} ? peers.table().find(received.address) : peers.index_of(received.peer);
-    return from ? messenger.put_back(*from, received, bytes) : Errc::unknown_peer;
-  });
+  return post(ReceiveOptions{}, [&](messaging::Messenger&) { return stack_->put_back(received, bytes); });
 }
 
 Status EndpointState::flush(Duration timeout) {
@@ -122,6 +117,7 @@ void EndpointState::end_epoch(Status reason) {
   if (inherited()) return;
   const auto locked = lock();
   port_.keep_sockets();
+  if (stack_) stack_->leave_epoch();
   stop(reason);
 }
 

@@ -108,6 +108,17 @@ void Stack::register_with_witnesses() {
                         datagrams_ ? datagrams_->incarnation() : 0, port_.peers_have_started());
 }
 
+Status Stack::put_back(const Completion& received, ConstBytes bytes) {
+  std::optional<PeerIndex> from;
+  if (received.address != Address{}) {
+    from = peers_->table().find(received.address);
+  } else if (const auto since = renumbered_.find(received.peer);
+             since == renumbered_.end() || received.claim >= since->second) {
+    from = peers_->index_of(received.peer);
+  }
+  return from ? messenger_.put_back(*from, received, bytes) : Errc::unknown_peer;
+}
+
 void Stack::leave_last_words(std::uint64_t words) {
   register_with_witnesses();
   if (registration_) registration_->leave_last_words(words);
@@ -167,6 +178,7 @@ CloseReport Stack::close(Duration linger) {
     if (polled_datagrams_) polled_datagrams_->noted().begin_close();
     progress.posted();
     progress.wait([&] { return lingering_peers() == 0; }, deadline - now());
+    if (polled_datagrams_) polled_datagrams_->noted().cut_close_short(now());
   } catch (const std::bad_alloc&) {
     stop(Errc::out_of_resources);
   }

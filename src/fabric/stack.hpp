@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -36,12 +37,20 @@ class Stack {
   void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at);
   bool fencing() const { return health_ == Errc::ok && messenger_.pinging(); }
 
+  /// The number no longer stands for the address that it did, so it does not name the sender of any earlier message.
+  void renumbered(Peer peer) { renumbered_[peer] = messenger_.next_claim(); }
+
   // As on `Endpoint`.
+  Status put_back(const Completion& received, ConstBytes bytes);
   void leave_last_words(std::uint64_t words);
   std::optional<std::uint64_t> last_words_of(PeerIndex peer);
 
   /// Ok while the transports run, and afterwards why they do not.
   Status health() const { return health_; }
+  /// Comes before `stop` if the endpoint will have a successor.
+  void leave_epoch() {
+    if (shm_) shm_->leave_epoch();
+  }
   /// Ends the transports, and with them every pending operation.
   void stop(Status cause);
   /// Closes as `Endpoint::close` says, or returns the report of whatever did so before.
@@ -67,6 +76,7 @@ class Stack {
   Reporter reporter_;
   messaging::Messenger messenger_;
   Router router_;
+  std::map<Peer, Claim> renumbered_;
   std::optional<Registration> registration_;
   std::optional<MachineMemory> machine_memory_, path_notes_;
   std::optional<SharedLiveness> shared_liveness_;

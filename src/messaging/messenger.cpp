@@ -79,6 +79,8 @@ Status Messenger::put_back(PeerIndex from, const Completion& received, ConstByte
   return parts_->matcher.returned().put_back(from, received, bytes);
 }
 
+Claim Messenger::next_claim() const { return parts_->matcher.receives().next_claim(); }
+
 void Messenger::fence_returned_messages(PeerIndex peer) { parts_->matcher.returned().fence(peer); }
 
 Status Messenger::read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
@@ -207,6 +209,7 @@ bool Messenger::session_lapsed(PeerIndex peer) {
   if (peer_state == nullptr || peer_state->aborted || !Requests::all_unsent(*peer_state)) return false;
   parts_->sender.session_ended(*peer_state);
   parts_->matcher.session_ended(*peer_state, Errc::session_reset);
+  parts_->matcher.returned().session_failed(peer, Errc::session_reset);
   PeerEvent event{.reason = Errc::session_reset, .lost_injects = parts_->forget_session(*peer_state)};
   parts_->shared.sink.peer_changed(event, peer);
   parts_->shared.sink.operations_moved(peer);
@@ -223,6 +226,7 @@ void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
 void Messenger::session_ended(PeerIndex peer, Errc reason) {
   PeerEvent event{.kind = reason == Errc::peer_closed ? PeerEvent::Kind::closed : PeerEvent::Kind::failed,
                   .reason = reason};
+  if (reason != Errc::closed && reason != Errc::peer_closed) parts_->matcher.returned().session_failed(peer, reason);
   if (PeerState* peer_state = parts_->shared.peer_states.find(peer)) {
     event.lost_injects = parts_->end_session(*peer_state, reason == Errc::closed ? Errc::canceled : reason);
   }

@@ -54,6 +54,8 @@ class Messenger final : public TransportClient {
   Status discard(Claim claim, const ReceiveOptions& options);
   bool cancel(void* context);
   Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes);
+  /// Above the claim of every message that has matched so far.
+  Claim next_claim() const;
   /// For a peer with no session that is known to have restarted: nothing that came from it can be put back any more.
   void fence_returned_messages(PeerIndex peer);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);

@@ -93,6 +93,7 @@ class ReliableTransport final : public Transport {
     timers_.begin_close();
     shared_.paths.begin_close();
   }
+  void cut_close_short(Time now) override { timers_.cut_close_short(now); }
   std::size_t lingering_peers() const override {
     return std::max<std::size_t>(timers_.lingering_peers(), shared_.paths.lingers() ? 1 : 0);
   }

@@ -192,6 +192,8 @@ class Transport : public TransportNotes {
   /// After `begin_close`: how many peers are still owed something. The transport may be destroyed at any time, and
   /// then touches no payload again; it does not call the client from its destructor.
   virtual std::size_t lingering_peers() const = 0;
+  /// The time for closing has run out. Tells the peers that still linger once, unless the destructor does so anyway.
+  virtual void cut_close_short(Time /*now*/) {}
 
   // Exits, for a transport whose peers may be on other machines.
 

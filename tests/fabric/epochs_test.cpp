@@ -70,6 +70,34 @@ TEST_P(Epochs, ASendToAPeerThatIsAheadWaitsToBeRevoked) {
   EXPECT_FALSE(b.queue.next(0s));
 }
 
+TEST_P(Epochs, APeerThatEndsItsEpochFirstIsNotBlamed) {
+  expect_exchange(1);
+  const std::vector<std::byte> large(8 << 20);
+  std::vector<std::byte> buffer(large.size());
+  a.endpoint.receive(to_b, 1, buffer).check();
+  a.endpoint.send(to_b, 2, large).check();
+  b.await_message(kAnyPeer, 2);
+  begin_epoch(b, 1);
+  EXPECT_FALSE(a.queue.next(200ms));
+  a.endpoint.send(to_b, 3, {}).check();
+  EXPECT_FALSE(a.queue.next(200ms));
+  EXPECT_FALSE(a.endpoint.next_event());
+  a.endpoint.end_epoch(Status(Errc::revoked).caused_by(7));
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(a.next().failed_rank(), 7);
+}
+
+TEST_P(Epochs, APeerThatHasLeftTheEpochIsGivenUpAsASilentOneIs) {
+  Settings impatient = settings;
+  impatient.peer_timeout = 1s;
+  Node left_behind(impatient);
+  const Peer peer = left_behind.peers.insert(b.endpoint.address());
+  left_behind.endpoint.inject(peer, 1, {}).check();
+  b.finish(b.endpoint.receive(kAnyPeer, 1, {}));
+  left_behind.endpoint.flush().check();
+  begin_epoch(b, 1);
+  EXPECT_EQ(left_behind.outcome(left_behind.endpoint.receive(peer, 1, {})), Errc::peer_unreachable);
+}
+
 TEST_P(Epochs, TheAddressIsHeldBetweenEpochsAndThroughAFailureToBeginOne) {
   const Address address = b.endpoint.address();
   b.endpoint.end_epoch();

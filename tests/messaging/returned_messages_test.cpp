@@ -51,6 +51,22 @@ TEST_F(PutBack, AMessageOutlivesItsSendersClosing) {
   EXPECT_EQ(receive().data, 1);
 }
 
+TEST_F(PutBack, AMessageThatIsLostWithItsSessionFailsTheReceiveThatItWouldHaveHad) {
+  for (const std::uint64_t value : {1, 2}) send(value);
+  const Completion early = receive(), late = receive();
+  ASSERT_OK(put_back(early));
+  world().cut(kA, kB, Errc::peer_exited);
+  ASSERT_OK(put_back(late));
+  got = 0;
+  for (int i = 0; i < 2; ++i) {
+    const Completion lost = receive();
+    EXPECT_EQ(lost.status, Errc::peer_exited);
+    EXPECT_EQ(lost.size, 0);
+  }
+  EXPECT_EQ(got, 0);
+  EXPECT_TRUE(nothing_is_left());
+}
+
 TEST_F(PutBack, NothingOutlivesItsSendersIncarnation) {
   for (const std::uint64_t value : {1, 2, 3}) send(value);
   const Completion claimed = receive(), waiting = receive(), late = receive();

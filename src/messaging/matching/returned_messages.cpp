@@ -48,6 +48,17 @@ void ReturnedMessages::fence(PeerIndex peer) {
   });
 }
 
+void ReturnedMessages::session_failed(PeerIndex peer, Errc reason) {
+  const Failure failure{receives_.next_claim(), reason};
+  if (!try_allocating([&] { failures_[peer] = failure; })) failure_of_all_ = failure;
+}
+
+Errc ReturnedMessages::loss_of(PeerIndex peer, Claim claim) const {
+  const auto failure = failures_.find(peer);
+  if (failure != failures_.end() && claim < failure->second.first_after) return failure->second.reason;
+  return claim < failure_of_all_.first_after ? failure_of_all_.reason : Errc::ok;
+}
+
 bool ReturnedMessages::is_fenced(PeerIndex peer, Claim claim) const {
   const auto fence = fences_.find(peer);
   return claim < fence_for_all_ || (fence != fences_.end() && claim < fence->second);
@@ -66,6 +77,11 @@ bool ReturnedMessages::give(Receive& receive, Messages::iterator entry) {
   auto& [claim, message] = *entry;
   const Role role = receive.role;
   const Receives::Share share = receives_.assign(receive, message.header);
+  if (const Errc loss = loss_of(message.header.envelope.peer, claim); loss != Errc::ok) {
+    receives_.conclude(receive, message.header, {}, loss);
+    messages_.erase(entry);
+    return true;
+  }
   receive.order = static_cast<std::uint64_t>(claim);  // So that it keeps its place if it is put back again.
   receive.buffer.write(0, ConstBytes(message.bytes).first(share.size));
   const bool truncated = role == Role::receive && share.size < message.bytes.size();

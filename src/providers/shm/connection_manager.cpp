@@ -59,6 +59,10 @@ void ConnectionManager::cancel(PeerIndex peer) {
   if (const auto attempt = wanted_.extract(peer); attempt && attempt.mapped() != nullptr) close(*attempt.mapped());
 }
 
+void ConnectionManager::end_offered(Ending ending) {
+  for (Connection& connection : outgoing_) connection.handshake.result().end(ending);
+}
+
 void ConnectionManager::retry_due(Time now) {
   if (now < next_round_) return;
   next_round_ = kNever;

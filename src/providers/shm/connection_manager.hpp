@@ -34,6 +34,8 @@ class ConnectionManager {
 
   void connect(PeerIndex peer);
   void cancel(PeerIndex peer);
+  /// Ends the sessions that we have offered, which their servers may have opened already.
+  void end_offered(Ending ending);
   bool connecting(PeerIndex peer) const { return wanted_.contains(peer); }
   std::size_t pending() const { return wanted_.size(); }
   /// Whether a handshake message is expected soon.

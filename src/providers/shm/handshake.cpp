@@ -6,10 +6,12 @@
 
 namespace sennit::shm {
 
-HandshakeResult::~HandshakeResult() {
+HandshakeResult::~HandshakeResult() { end(Ending::reset); }
+
+void HandshakeResult::end(Ending ending) const {
   if (session_memory.as<SessionMemory>() == nullptr) return;
   Ending open = Ending::none;
-  our_side().ending.compare_exchange_strong(open, Ending::reset);
+  our_side().ending.compare_exchange_strong(open, ending);
   our_side().notices.fetch_add(1);
 }
 

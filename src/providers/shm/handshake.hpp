@@ -45,6 +45,9 @@ struct HandshakeResult {
   /// For a session of an endpoint with itself, which reads the very ring that it writes. Throws `Error`.
   static HandshakeResult to_self(const Identity& self);
 
+  /// Ends the session that the peer may have opened already, unless it has been ended.
+  void end(Ending ending) const;
+
   Side& our_side() const { return session_memory.as<SessionMemory>()->sides[ours]; }
   Side& their_side() const { return session_memory.as<SessionMemory>()->sides[theirs]; }
   Spill& our_spill() const { return session_memory.as<SessionMemory>()->spills[ours]; }

@@ -26,11 +26,15 @@ inline constexpr std::size_t kBouncePoolBytes = kBlocks * kBlockBytes;
 
 enum class Ending : std::uint32_t {
   none,
-  closed,  ///< What is in the ring still counts.
-  reset,   ///< It does not.
+  closed,      ///< What is in the ring still counts.
+  reset,       ///< It does not.
+  left_epoch,  ///< It does, and the peer lives on in another epoch.
 };
 
-constexpr Errc reason_for(Ending ending) { return ending == Ending::closed ? Errc::peer_closed : Errc::session_reset; }
+constexpr Errc reason_for(Ending ending) {
+  if (ending == Ending::left_epoch) return Errc::revoked;
+  return ending == Ending::closed ? Errc::peer_closed : Errc::session_reset;
+}
 
 /// One side's half of a session. Only that side writes it, so its death at any instruction leaves nothing locked.
 struct Side {

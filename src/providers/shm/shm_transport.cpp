@@ -57,10 +57,12 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation), {.lossless = true}) {}
 
   ~ShmTransport() override {
-    records_.for_each([](PeerIndex, Record& record) {
-      if (record.session) record.session->end(Ending::closed);
+    connections_.end_offered(farewell_ == Ending::closed ? Ending::reset : farewell_);
+    records_.for_each([this](PeerIndex, Record& record) {
+      if (record.session) record.session->end(farewell_);
     });
   }
+  void leave_epoch() override { farewell_ = Ending::left_epoch; }
 
   Presence locate(PeerIndex peer) override {
     const Address& address = peers_.address_of(peer);
@@ -151,7 +153,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     closing_ = true;
     records_.for_each([this](PeerIndex peer, Record& record) {
       record.may_connect_while_closing = record.noted;
-      if (record.session) note(peer);
+      if (record.session || record.left_epoch) note(peer);
     });
   }
   std::size_t lingering_peers() const override {
@@ -167,6 +169,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     bool noted = false;
     bool deferred = false;  ///< It is in `deferred_`.
     bool may_connect_while_closing = false;
+    bool left_epoch = false;  ///< The session is gone, but the client sees only a peer that is silent.
   };
 
   // Sending.
@@ -265,6 +268,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   [[gnu::noinline]] void serve_without_session(Record& record, PeerIndex peer, Time now) {
     record.noted = false;
     if (record.abort_reason != Errc::ok) return end_session(peer, record.abort_reason);
+    if (record.left_epoch) return closing_ ? end_session(peer, Errc::closed) : start_watch(peer, now);
     if (connections_.connecting(peer)) return;
     if (closing_ && !std::exchange(record.may_connect_while_closing, false)) return end_session(peer, Errc::closed);
     start_watch(peer, now);
@@ -339,6 +343,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
       record.session->abort(new_incarnation ? Errc::peer_restarted : Errc::session_reset);
       end_session(peer, record.session->close_reason());
     }
+    if (record.left_epoch) end_session(peer, Errc::peer_restarted);
     record.last_incarnation = result.incarnation;
     poll_set_.reserve(open_sessions_ + 1);
     record.session = std::make_unique<PolledSession>(peer, std::move(result), shared_, notifier_);
@@ -360,6 +365,12 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   void end_session(PeerIndex peer, Errc reason) {
     Record& record = records_[peer];
+    // Such a peer has not failed, and whoever ends our own epoch will say who has.
+    record.left_epoch = reason == Errc::revoked && record.session;
+    if (record.left_epoch) {
+      retire(std::move(record.session), Ending::reset);
+      return note(peer);
+    }
     record.abort_reason = Errc::ok;
     connections_.cancel(peer);
     if (record.session) retire(std::move(record.session), reason == Errc::closed ? Ending::closed : Ending::reset);
@@ -419,6 +430,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   }
 
   bool needs(PeerIndex peer) const override {
+    if (records_.find(peer)->left_epoch) return client_.waiting_on(peer);
     Session* session = records_.find(peer)->session.get();
     return session ? session->writer().unread() || session->writer().stalled() || client_.waiting_on(peer)
                    : connections_.connecting(peer);
@@ -466,6 +478,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   Time next_sweep_ = kNever;
   DeliveryAckHold hold_;
   bool closing_ = false;
+  Ending farewell_ = Ending::closed;
 };
 
 }  // namespace

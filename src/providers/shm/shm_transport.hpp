@@ -25,6 +25,8 @@ class LocalTransport : public Transport {
  public:
   /// A few system calls that never block, even if the peer is paused. True of this moment only.
   virtual Presence locate(PeerIndex peer) = 0;
+  /// Comes just before the transport is destroyed. To its peers it then falls silent, where it would have closed.
+  virtual void leave_epoch() = 0;
 };
 
 /// `key` is that of `epoch`, which is as in `EndpointOptions`. The listener, the client, the table and the statistics

@@ -50,6 +50,14 @@ void GracefulClose::run(Time now) {
   });
 }
 
+void GracefulClose::cut_short(Time now) {
+  for (const PeerIndex peer : std::exchange(to_close_, {})) {
+    if (!shared_.sessions[peer].usable()) continue;
+    Transmission(shared_, active_sessions_.of(peer, now), now).send_last(wire::AckRequest::fin);
+    shared_.packet_builder.flush();
+  }
+}
+
 void GracefulClose::send_fin(ActiveSession& active, Time now) {
   Transmission(shared_, active, now).send_last(wire::AckRequest::fin);
   if (--active.fins_left == 0) {

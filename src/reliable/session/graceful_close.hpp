@@ -4,7 +4,7 @@
 // acknowledgement. The peer ends the session and answers with a stateless reset. That answer can be lost after the
 // peer has gone, so FINs are counted, not timed: there is no state like TCP's TIME-WAIT.
 //
-// Invariant: the first FIN leaves only once all of our stream is acknowledged.
+// Invariant: the first FIN leaves only once all of our stream is acknowledged, or the time for that has run out.
 #pragma once
 
 #include <vector>
@@ -26,6 +26,8 @@ class GracefulClose {
   /// Sends FINs to some of the peers that have everything by now.
   void run(Time now);
   Time next_deadline() const { return begun_ && lingering_peers() != 0 ? next_drain_ : kNever; }
+  /// Sends one FIN to each peer that has had none, whatever it still lacks.
+  void cut_short(Time now);
   /// Sends a FIN, and sets the timer that repeats it.
   void send_fin(ActiveSession& active, Time now);
 

@@ -23,6 +23,7 @@ class SessionTimers {
   }
 
   void begin_close() { close_.begin(); }
+  void cut_close_short(Time now) { close_.cut_short(now); }
   bool closing() const { return close_.begun(); }
   std::size_t lingering_peers() const { return close_.lingering_peers(); }
 

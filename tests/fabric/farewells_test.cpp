@@ -1,0 +1,64 @@
+// What a peer's closing, moving or renumbering leaves behind.
+#include <gtest/gtest.h>
+
+#include <atomic>
+
+#include "security/tap.hpp"
+#include "support/node.hpp"
+
+namespace sennit::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Farewells, ACloseThatRunsOutOfTimeStillSaysSo) {
+  Settings settings = private_settings("udp");
+  Node staying(settings);
+  settings.providers = "tap";
+  std::atomic<bool> cut = false;
+  Node leaving(settings, {}, Tap::with([&](Bytes packet) {
+                 if (cut && packet.size() > 500) packet.back() ^= std::byte{1};
+               }));
+  const Peer stayer = leaving.peers.insert(staying.endpoint.address());
+  staying.endpoint.receive(staying.peers.insert(leaving.endpoint.address()), 2, {}).check();
+  staying.endpoint.receive(kAnyPeer, 1, {}).check();
+  leaving.finish(leaving.endpoint.send(stayer, 1, {}));
+  staying.finish(1);
+  cut = true;
+  const std::vector<std::byte> never_arrives(800);
+  leaving.endpoint.send(stayer, 3, never_arrives).check();
+  EXPECT_EQ(leaving.endpoint.close(10ms).unconfirmed_peers, 1);
+  EXPECT_EQ(staying.next().status, Errc::peer_closed);
+}
+
+class PutBackUnderANumber : public testing::Test {
+ protected:
+  Completion message_from(Node& sender) {
+    sender.endpoint.inject(sender.peers.insert(receiver.endpoint.address()), 1, {}).check();
+    return receiver.finish(receiver.endpoint.receive(kAnyPeer, 1, {}));
+  }
+  bool has_message() { return receiver.outcome(receiver.endpoint.peek(kAnyPeer, 1, PeekAction::look)).ok(); }
+
+  const Settings settings = private_settings("udp");
+  Node receiver{settings}, first{settings}, second{settings};
+  const Peer peer = receiver.peers.insert(first.endpoint.address());
+};
+
+TEST_F(PutBackUnderANumber, AnOldIncarnationsMessageIsRefusedThoughTheNewOneHasCalledFromElsewhere) {
+  const Completion old_message = message_from(first), new_message = message_from(second);
+  receiver.peers.restarted(peer, second.endpoint.address()).check();
+  EXPECT_FALSE(receiver.endpoint.put_back(old_message, {}).ok());
+  EXPECT_FALSE(has_message());
+  EXPECT_TRUE(receiver.endpoint.put_back(new_message, {}).ok());
+}
+
+TEST_F(PutBackUnderANumber, AMessageIsNotAscribedToTheNextHolderOfTheNumber) {
+  const Completion message = message_from(first);
+  receiver.peers.remove(peer).check();
+  ASSERT_EQ(receiver.peers.insert(second.endpoint.address()), peer);
+  EXPECT_EQ(receiver.endpoint.put_back(message, {}), Errc::unknown_peer);
+  EXPECT_TRUE(receiver.endpoint.put_back(message_from(second), {}).ok());
+}
+
+}  // namespace
+}  // namespace sennit::test
