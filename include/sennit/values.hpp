@@ -101,8 +101,7 @@ enum class Commutative : bool { no, yes };
 struct Reduction {
   /// Sets `result[i] = left[i] op right[i]` for `count` elements. `result` may be the same array as either operand.
   /// It may run on a thread of the library, though under none of its locks and never twice at once. It must not wait
-  /// for a collective or destroy the job, and destroying the function itself must not use a group. If it throws, the
-  /// collective fails.
+  /// for a collective or destroy the job. If it throws, the collective fails.
   using Combine = std::function<void(void* result, const void* left, const void* right, std::size_t count)>;
 
   Reduction(ReduceOp built_in = ReduceOp::sum) : op(built_in) {}

@@ -16,6 +16,14 @@ constexpr milliseconds kStandBy{1};
 // Also after a failure, since the last messages of calls that succeeded may be waiting for a short outage to end.
 constexpr Duration kLinger = std::chrono::seconds(10);
 
+Collective referring_to(const Reduction::Combine& operation, const Collective& call) {
+  Collective same{call.kind, call.in, call.out, call.reduction.op, call.root, call.counts, call.receive_counts};
+  same.reduction.commutative = call.reduction.commutative;
+  same.reduction.element = call.reduction.element;
+  if (operation) same.reduction.combine = std::cref(operation);
+  return same;
+}
+
 }  // namespace
 
 Runtime::Runtime(Resources resources)
@@ -61,13 +69,15 @@ void Runtime::close() {
   }
   drain_queue(lock);
   wake_waiters();
+  destroy_ended_operations(lock);
 }
 
 std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collective, CallOptions options,
                                    const OnWait& on_wait) {
   Lock lock = enter();
   options.deferred = &computations_;
-  std::shared_ptr<Call> call = engine_.start(group, collective, std::move(options));
+  std::shared_ptr<Call> call =
+      engine_.start(group, referring_to(collective.reduction.combine, collective), std::move(options));
   if (on_wait) wait_interruptibly(lock, group, *call, on_wait);
   while (!call->done()) advance(lock, kForever);
   if (call->failure()) wake_waiters();
@@ -93,8 +103,12 @@ void Runtime::wait_interruptibly(Lock& lock, Communicator& group, const Call& ca
 }
 
 Request Runtime::start(Communicator& group, const Collective& collective) {
-  const Lock lock = enter();
+  std::list<Reduction::Combine> copy;
+  if (collective.reduction.combine) copy.push_back(collective.reduction.combine);
+  const auto operation = copy.empty() ? std::nullopt : std::optional(copy.begin());
+  Lock lock = enter();
   if (closed_) throw Error(Errc::closed, "the group's job has ended");
+  operations_.splice(operations_.end(), copy);
   const auto call = std::make_shared<std::weak_ptr<Call>>();
   const auto promise =
       std::make_shared<RequestPromise>(resources_.domain, [self = shared_from_this(), call](Duration timeout) {
@@ -102,7 +116,8 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
         if (const auto pending = call->lock(); pending && !pending->done()) self->advance(waiting, timeout);
       });
   Request request = promise->request();
-  std::function<void(const Call&)> complete = [promise](const Call& done) {
+  std::function<void(const Call&)> complete = [this, promise, operation](const Call& done) {
+    if (operation) ended_operations_.splice(ended_operations_.end(), operations_, *operation);
     Status status;
     if (const auto& failure = done.failure()) {
       status = Status(failure->code, Outcome::may_have_happened).caused_by(failure->revocation.failed_rank());
@@ -110,13 +125,14 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
     promise->complete({.status = status, .operation = Operation::collective});
   };
   try {
-    *call = engine_.start(group, collective,
+    *call = engine_.start(group, referring_to(operation ? **operation : collective.reduction.combine, collective),
                           {.background = true, .deferred = &computations_, .on_done = std::move(complete)});
   } catch (...) {
     request.detach();
     throw;
   }
   if (group.failure()) wake_waiters();
+  destroy_ended_operations(lock);
   return request;
 }
 
@@ -189,6 +205,16 @@ void Runtime::dispatch(Lock& lock, std::span<const Completion> completions) {
   }
   if (channel_.has_buffered() && !std::exchange(looking_regularly_, true)) background_counter_.add(1);
   if (!computations_.empty() && !computing_) run_computations(lock);
+  destroy_ended_operations(lock);
+}
+
+void Runtime::destroy_ended_operations(Lock& lock) {
+  if (ended_operations_.empty()) return;
+  std::list<Reduction::Combine> ended;
+  ended.swap(ended_operations_);
+  lock.unlock();
+  ended.clear();
+  lock.lock();
 }
 
 void Runtime::run_computations(Lock& lock) {

@@ -6,10 +6,11 @@
 // that only those transfers touch, so it costs blocking calls nothing.
 //
 // A reduction's own operation is the application's code. It may take the application's locks or, as a garbage collector
-// does, destroy groups. So it never runs under the mutex.
+// does, destroy groups. So it is never run, copied or destroyed under the mutex: the engine only refers to it.
 #pragma once
 
 #include <condition_variable>
+#include <list>
 #include <mutex>
 #include <thread>
 
@@ -64,6 +65,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void advance(Lock& lock, Duration timeout);
   void dispatch(Lock& lock, std::span<const Completion> completions);
   void run_computations(Lock& lock);
+  void destroy_ended_operations(Lock& lock);
   void drain_queue(Lock& lock);
   void wake_waiters();
   void run_background();
@@ -79,6 +81,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   bool driving_ = false;  ///< A thread is waiting on the queue, without the mutex.
   std::size_t followers_ = 0;
   Computations computations_;
+  std::list<Reduction::Combine> operations_, ended_operations_;  ///< Our copies, for calls that do not block.
   bool computing_ = false;  ///< A thread is running those, one after another, without the mutex.
   bool closed_ = false;
   bool looking_regularly_ = false;  ///< The background thread looks each second for buffered sends that have failed.
