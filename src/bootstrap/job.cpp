@@ -102,7 +102,7 @@ void Job::State::register_rank(const JoinWait& wait) {
   rejoined = address_table.rank_addresses[rank] != self().rank_address;
   if (rejoined) {
     take_back(address_table.rank_addresses[rank].address);
-    refuse_if_held(domain, self(), address_table.rank_addresses[rank]);
+    refuse_if_held(domain, self(), address_table.rank_addresses[rank], wait);
     address_table = Registration(*control, root, self(), bootstrap::Request::Kind::rejoin).run(wait);
   }
 }

@@ -20,6 +20,17 @@ TEST(Joining, ASecondClaimantOfARunningRankIsRefusedAndTheJobGoesOn) {
   }
 }
 
+TEST(Joining, ARankThatIsPausedBrieflyKeepsItsPlace) {
+  const ShellResult result = job_script(kRanks + R"(
+      RANK=0 job_rank pause 2>$dir/said & started
+      RANK=1 job_rank pause & holder=$!; started
+      until grep -qs joined $dir/said; do sleep 0.05; done
+      kill -STOP $holder; (sleep 3; kill -CONT $holder) &
+      RANK=1 timeout 20 job_rank ring; touch $GO_FILE; wait_all)");
+  EXPECT_THAT(result.output, HasSubstr("rank 1 is taken by a running process"));
+  expect_all_ok(result, 2);
+}
+
 TEST(Joining, OfTwoClaimantsBeforeTheStartOneIsRefused) {
   const ShellResult result = job_script(kRanks + R"(
       export WORLD_SIZE=3
