@@ -44,6 +44,7 @@ class EndpointHandle {
   }
 
   Requests requests{*this};  ///< First, so that the buffers outlive the endpoint.
+  bool recovering = false;   ///< `recover` has been called, and has yet to return.
 
  private:
   struct Alone {

@@ -23,11 +23,13 @@ void revoke(EndpointHandle& self) {
 
 std::pair<std::vector<int>, std::vector<int>> recover(EndpointHandle& self, double wait_for_replacements,
                                                       double timeout) {
-  revoke(self);
+  if (!self.recovering) revoke(self);  // Otherwise the job may be in the next epoch already.
+  self.recovering = true;
   GilReleased released;
   const Recovery recovery = self.job().recover({.wait_for_replacements = timeout_from_seconds(wait_for_replacements),
                                                 .timeout = timeout_from_seconds(timeout),
                                                 .on_wait = [&] { released.check_signals(); }});
+  self.recovering = false;
   return {recovery.lost, recovery.replacements};
 }
 

@@ -169,13 +169,18 @@ void Survival::enter_epoch() {
   if (view_->epoch != 0) endpoints_.enter(view_->epoch);
   job_.rank = static_cast<Rank>(view_->position_of(slot));
   job_.size = static_cast<std::uint32_t>(view_->members.size());
-  std::vector<Address> controls, monitors;
+  std::vector<Address> monitors;
   for (const recovery::Member& member : view_->members) {
     job_.list_rank(member.application(), member.collectives(), member.incarnation);
-    controls.push_back(member.collectives());
     monitors.push_back(member.monitor);
   }
   monitor_.set_relays(std::move(monitors));
+  entered_.reset();
+}
+
+void Survival::open_world() {
+  std::vector<Address> controls;
+  for (const recovery::Member& member : view_->members) controls.push_back(member.collectives());
   job_.start_collectives();
   job_.world =
       job_.collectives->make_group(collectives::derive_context({}, view_->epoch), std::move(controls), job_.rank);
@@ -186,6 +191,7 @@ void Survival::enter_epoch() {
 
 // A rank whose `recover` has timed out still counts as ready, and enters the epoch only when it calls again.
 bool Survival::await_the_others(Time deadline, const std::function<void()>& on_wait) {
+  if (!entered_) open_world();
   Status status;
   while ((status = all_entered_.wait(std::clamp(deadline - now(), Duration::zero(), kInterruptPeriod)).status) ==
          Errc::timed_out) {
@@ -235,7 +241,7 @@ void Survival::log_recovery() {
           "rank {} is in epoch {}, with {} lost and {} new; seconds since it learned of the failure: called `recover` "
           "{:.2f}, agreed on the lost {:.2f}, all were ready {:.2f}, entered {:.2f}, all had entered {:.2f}",
           job_.rank, view_->epoch, unreported_->lost.size(), unreported_->replacements.size(), after(*called_),
-          after(milestones.halted), after(milestones.resumed), after(entered_), after(now()));
+          after(milestones.halted), after(milestones.resumed), after(*entered_), after(now()));
 }
 
 bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
@@ -251,13 +257,14 @@ bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline
   revoke();
   discard_completions();
 
-  const Time waiting_ends = deadline_after(began, options.wait_for_replacements);
+  const Time waiting_ends = deadline_after(*called_, options.wait_for_replacements);
   wish_for(options.wait_for_replacements <= Duration::zero() ? Wish::shrink : Wish::replace_all);
   if (options.wait_for_replacements > Duration::zero() && waiting_ends < deadline &&
       !wait(over, waiting_ends, options.on_wait))
     wish_for(Wish::replace_some);
   if (!wait(over, deadline, options.on_wait)) return false;
   throw_unless_member();
+  if (monitor_.wait_until(&Membership::finished, began)) throw Error(Errc::closed, "the job has finished");
   return true;
 }
 

@@ -44,6 +44,8 @@ class Survival {
   void discard_completions();
   /// Makes the latest running view the application's.
   void enter_epoch();
+  /// This needs descriptors and a thread. If it throws, the next `recover` tries again, and still reports the recovery.
+  void open_world();
   /// These two return false if the deadline comes first.
   bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
   bool await_the_others(Time deadline, const std::function<void()>& on_wait);
@@ -58,7 +60,7 @@ class Survival {
   sennit::Request all_entered_;         ///< The barrier with which a later epoch begins.
   std::optional<Recovery> unreported_;  ///< Set from entering an epoch until `recover` returns.
   std::optional<Time> called_;          ///< When `recover` was first called for the recovery that is under way.
-  Time entered_{};                      ///< When the present epoch was.
+  std::optional<Time> entered_;         ///< When the present epoch's world was opened.
 
   Monitor monitor_;  ///< Last, because its thread uses the rest.
 };

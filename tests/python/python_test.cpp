@@ -27,6 +27,15 @@ TEST(Python, AJobSurvivesWithAReplacementOrWithout) {
   expect_all_ok(python("-n 3 --keep-going", "tests/python/surviving.py shrink || true"), 2);
 }
 
+TEST(Python, RecoverMayBeCalledInSlices) {
+  expect_all_ok(python("-n 2", "tests/python/recovering_in_slices.py late"), 2);
+  expect_all_ok(python("-n 3 --keep-going", "tests/python/recovering_in_slices.py shrink || true"), 2);
+}
+
+TEST(Python, ARecoverThatRunsOutOfDescriptorsStillReportsTheLoss) {
+  expect_all_ok(python("-n 3 --keep-going", "tests/python/recovering_without_descriptors.py || true"), 2);
+}
+
 TEST(Python, TwoRanksOverSharedMemory) {
   const ShellResult result = python("-n 2 --providers shm", "tests/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;
