@@ -36,7 +36,9 @@ Runtime::Runtime(Resources resources)
     stop_.descriptor();
     background_ = start_library_thread("sennit-groups", [this] { run_background(); });
   } catch (...) {
-    resources_.endpoint.close(Duration::zero());  // The engine has receives posted.
+    // The engine has receives posted, whose completions no later runtime must see. A recovery may yet use the port.
+    resources_.endpoint.end_epoch();
+    while (resources_.queue.next(Duration::zero())) continue;
     throw;
   }
 }
