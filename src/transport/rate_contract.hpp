@@ -114,6 +114,7 @@ class RateContract {
   SharedLiveness* open_shared();
   Duration peers_gap(PeerIndex peer);
   Duration gap(PeerIndex peer) { return std::max(peers_gap(peer), advertised_gap()); }
+  Duration last_resort() const { return deadline_ * 7 / 8; }
   Time last_asked(PeerIndex peer, Time now);
   /// Our turns with the peer's machine. Null unless we are a hub, and the peer is not a far larger one.
   Turns* machine_of(PeerIndex peer);

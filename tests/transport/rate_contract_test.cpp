@@ -54,6 +54,15 @@ TEST_F(Contract, APeerThatTheRollCallLeavesOutDoesNotTakeItsMachinesTurn) {
   EXPECT_LE(hub.keepalive_due(peer, silent, start + 2s), start + 2s);
 }
 
+TEST_F(Contract, ADeadPeerCannotKeepItsMachinesTurn) {
+  RateContract hub(kDeadline, setting(8000));
+  const Time now = start + 2s;
+  hub.admit_keepalive(other, silent, now);
+  EXPECT_GE(hub.keepalive_due(other, silent, now) - now, (hub.keepalive_due(peer, silent, now) - now) * 6 / 5);
+  hub.admit_keepalive(other, {start - 5s, start - 5s, 8s, {}}, now + 1s);
+  EXPECT_LE(hub.keepalive_due(peer, silent, now + 1s), now + 1s);
+}
+
 TEST_F(Contract, APacketIsRepeatedAtOnceWhenALaterOneOfTheMachineHasBeenAnswered) {
   ASSERT_TRUE(neighbour.admit_probe(peer, start, start + 1s));
   EXPECT_FALSE(we.admit_probe(peer, start, start + 1100ms));
