@@ -28,7 +28,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 
 ## Reliability
 
-- [rate-contract.md](rate-contract.md): bounded control traffic at any size, liveness by the machine, and one deadline.
+- [rate-contract.md](rate-contract.md): bounded control traffic at any size, liveness by the machine, overloaded hubs, and what a gather waited for.
 - [lives.md](lives.md): the handshake, incarnations, and when a deadline starts.
 - [recovery.md](recovery.md): a job that goes on after a failure: epochs, agreement, and the quorum that was wrong twice.
 - [lifetimes.md](lifetimes.md): what holds state about a peer, what ends it, and the test of each crossing.

@@ -32,7 +32,7 @@ was back within 200 µs, yet it cost on the critical path. Now only bulk starts 
 Since then a caller's habit may start one too: see [fewer-sends.md](fewer-sends.md).
 
 **4** came from the gather at 8 x 3 on `wire`, where rank 0 spent a third of its time acknowledging each arrival behind a
-gap. The 99th-percentile step fell from 17.0 ms to 12.3, and the wall from 0.97 s to 0.84 (3 runs each).
+gap. The 99th-percentile step fell from 17.0 ms to 12.3, and the wall from 0.97 s to 0.84 (3 runs each). Later it gained nothing, and [was removed](rate-contract.md#mechanisms-that-went-and-the-count-of-constants).
 
 **Room for the control block.** A device with little room could be filled with repairs turn after turn, so that the peer never heard
 from us. At first a link remembered that and sent its control block first in the next turn (c5caf24). Now the outbox keeps 512 bytes
