@@ -32,11 +32,12 @@ inline constexpr std::size_t kPrefetchDistance = 4096;
   __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(at) + kPrefetchDistance), 0, 2);
 }
 
-/// For a walk through `rest` that is about to use its first `step` bytes: asks the cache for as many, a page further
-/// on.
-[[gnu::always_inline]] inline void prefetch_ahead(ConstBytes rest, std::size_t step) {
-  const std::size_t end = std::min(rest.size(), kPrefetchDistance + step);
-  for (std::size_t at = kPrefetchDistance; at < end; at += kCacheLine) __builtin_prefetch(rest.data() + at, 0, 2);
+/// For a walk through `buffer` that is about to write `step` bytes at `offset`: takes as many lines for writing, a page
+/// further on, and at the start also the first page's. See journal/short-path-udp.md.
+[[gnu::always_inline]] inline void prefetch_for_writing_ahead(Bytes buffer, std::size_t offset, std::size_t step) {
+  const std::size_t end = std::min(buffer.size(), offset + kPrefetchDistance + step);
+  for (std::size_t at = offset == 0 ? 0 : offset + kPrefetchDistance; at < end; at += kCacheLine)
+    prefetch_for_write(buffer.data() + at);
 }
 
 }  // namespace sennit

@@ -48,7 +48,11 @@ class Router final : public TransportNotes {
     }
   }
   bool send_now(PeerIndex peer, const PushedRecords& records) override {
-    return over_shm(peer) && polled_shm_->in_pass() && locator_->send_now(peer, records);
+    const Record* record = records_.find(peer);
+    if (record == nullptr) return false;
+    if (record->route == Route::shm) return polled_shm_->in_pass() && locator_->send_now(peer, records);
+    return record->route == Route::datagram && polled_datagrams_->in_pass() &&
+           polled_datagrams_->noted().send_now(peer, records);
   }
   void watch(PeerIndex peer) override {
     const PolledTransport* polled = in_use_for(peer);
@@ -120,10 +124,6 @@ class Router final : public TransportNotes {
   PolledTransport* in_use_for(PeerIndex peer) const {
     const Record* record = records_.find(peer);
     return record != nullptr && record->route != Route::none ? &transport_of(record->route) : nullptr;
-  }
-  bool over_shm(PeerIndex peer) const {
-    const Record* record = records_.find(peer);
-    return record != nullptr && record->route == Route::shm;
   }
   [[gnu::noinline]] void note(PeerIndex peer, void (TransportNotes::*leave)(PeerIndex));
   /// The client is in mid-step when it leaves a note, and could not cope with an exception.

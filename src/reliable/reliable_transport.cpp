@@ -38,6 +38,8 @@ class ReliableTransport final : public Transport {
     want(peer);
   }
 
+  bool send_now(PeerIndex peer, const PushedRecords& records) override { return short_path_.push(peer, records); }
+
   bool watching(PeerIndex peer) const override {
     const Session* session = shared_.sessions.all().find(peer);
     return session != nullptr && session->state != Session::State::closed && shared_.liveness.watching(peer);
@@ -56,19 +58,24 @@ class ReliableTransport final : public Transport {
     shared_.coalescing.polling(now);
     const std::size_t count = shared_.provider.receive(arrivals_);
     more_may_have_arrived_ = count != 0;
+    timer_slack_ = count != 0 ? kTimerSlack : Duration::zero();
     if (count > 1 || (count == 1 && !take_predicted(arrivals_[0], now))) {
       read_on(count, now);
     } else {
       shared_.liveness.set_unread({});
+      // All that came before this packet has been read, so no earlier timer has an answer among what is left.
+      if (count != 0) timer_slack_ = std::min(waited(arrivals_[0], now), kTimerSlack);
     }
     return count != 0;
   }
 
   [[gnu::flatten]] bool transmit(Time now, Moment moment) override {
     const bool arrivals_flowing = std::exchange(more_may_have_arrived_, false);
-    if (now >= timers_.next_deadline() || !wanted_.empty() || !deferred_.empty() || handshake_.has_unsent()) {
-      do_chores(now, moment, arrivals_flowing);
-    }
+    // While posting, the caller has not looked at what has arrived, so no answer can be called late.
+    const Duration slack = std::exchange(timer_slack_, {});
+    if (moment != Moment::posting && now - slack >= timers_.next_deadline()) timers_.run_timers(now);
+    if (active_sessions_.has_aborted() || !wanted_.empty() || !deferred_.empty() || handshake_.has_unsent())
+      start_and_end(now);
     return tx_scheduler_.run(now, moment, arrivals_flowing) || !wanted_.empty() || can_send_hellos();
   }
 
@@ -156,11 +163,8 @@ class ReliableTransport final : public Transport {
     shared_.liveness.set_unread(count != 0 ? waited(arrivals_[count - 1], now) : Duration{});
   }
 
-  /// All that `transmit` does besides serving the ready list.
-  [[gnu::noinline]] void do_chores(Time now, Moment moment, bool arrivals_flowing) {
-    // While posting, the caller has not looked at what has arrived, so no answer can be called late.
-    const Duration slack = arrivals_flowing ? kTimerSlack : Duration::zero();
-    if (moment != Moment::posting && now - slack >= timers_.next_deadline()) timers_.run_timers(now);
+  /// Ends the sessions that were aborted, and starts those that are wanted.
+  [[gnu::noinline]] void start_and_end(Time now) {
     timers_.reap_aborted(now);
     take_up_deferred(now);
     if (!wanted_.empty()) take_up_wanted(now);
@@ -282,6 +286,7 @@ class ReliableTransport final : public Transport {
   std::optional<paths::Unwrapped> unwrapped_;
   std::vector<wire::Range> range_storage_;
   bool more_may_have_arrived_ = false;
+  Duration timer_slack_{};  ///< How long a timer that is due waits, in the next `transmit`.
 };
 
 }  // namespace

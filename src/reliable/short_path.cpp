@@ -48,11 +48,33 @@ bool ShortPath::pull_all(ActiveSession& active, std::size_t room) {
   return false;
 }
 
+[[gnu::hot, gnu::flatten]] bool ShortPath::push(PeerIndex peer, const PushedRecords& records) {
+  const Session* session = shared_.sessions.all().find(peer);
+  ActiveSession* active = session != nullptr ? session->active : nullptr;
+  // A post reads no clock, so the prediction may have run out. The general path then sends what was pushed.
+  if (active == nullptr || !records.payload.empty() || !predicted(*active, Time{}) ||
+      !shared_.liveness.watching(peer)) {
+    return false;
+  }
+  SendStream& stream = active->out.stream;
+  const std::size_t room = room_in_packet(*active);
+  const std::size_t unsent = stream.end() - active->out.sent();
+  if (unsent + 2 * kLeastUsefulGrant > room || !active->out.may_send_whole_turn(room) || shared_.records.spare() < 2) {
+    return false;
+  }
+  if (!records.first_header.empty()) stream.push(records.first_header, shared_.records);
+  stream.push(records.header, shared_.records);
+  active->pushed = true;
+  shared_.ready_list.mark_ready(*active);
+  return true;
+}
+
 bool ShortPath::send(ActiveSession& active, std::uint64_t backlog, Time now) {
   SendState& out = active.out;
-  const std::size_t room = active.packet_bytes - wire::WholeTurn::kBytes - wire::Envelope::kBytes;
-  if (!predicted(active, now) || backlog - 1 >= room - kLeastUsefulGrant || !out.may_send_whole_turn(room) ||
-      active.owes_padded_probe || active.padded_answers_owed != 0 || !pull_all(active, room)) {
+  const std::size_t room = room_in_packet(active);
+  const std::size_t bytes = out.stream.end() - out.sent() + backlog;
+  if (!predicted(active, now) || bytes == 0 || bytes + kLeastUsefulGrant > room || !out.may_send_whole_turn(room) ||
+      active.owes_padded_probe || active.padded_answers_owed != 0 || (backlog != 0 && !pull_all(active, room))) {
     return false;
   }
   const wire::Range range{out.sent(), out.stream.end()};

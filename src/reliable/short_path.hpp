@@ -23,13 +23,19 @@ class ShortPath {
 
   /// Takes the arrival in if it is the predicted packet, and returns whether it was.
   [[gnu::noinline]] bool receive(const Arrival& arrival, Time now);
-  /// Sends all of the client's `backlog` bytes in one packet, and returns whether it did. If not, it may have pulled
-  /// records into the stream.
+  /// As `TransportNotes::send_now`. The records wait in the stream for the session's next turn.
+  bool push(PeerIndex peer, const PushedRecords& records);
+  /// Sends what was pushed, and all of the client's `backlog` bytes, in one packet, and returns whether it did. If not,
+  /// it may have pulled records into the stream.
   bool send(ActiveSession& active, std::uint64_t backlog, Time now);
 
  private:
   bool predicted(const ActiveSession& active, Time now) const {
     return now < active.predicted_until && active.session->usable() && !shared_.network.lossy();
+  }
+  /// For stream bytes in the predicted packet, on any path.
+  static std::size_t room_in_packet(const ActiveSession& active) {
+    return active.packet_bytes - wire::WholeTurn::kBytes - wire::Envelope::kBytes;
   }
   void deliver(ActiveSession& active, ConstBytes data, Time now);
   /// Returns whether the client has nothing left, and the stream's unsent bytes fit in `room`.

@@ -1,4 +1,5 @@
 #include "reliable/pair.hpp"
+#include "wire/session_packet.hpp"
 
 namespace sennit::reliable::testing {
 namespace {
@@ -100,6 +101,59 @@ TEST_F(ShortPath, AnAbortedSessionDeliversNothingMore) {
   b.incoming = std::exchange(a.outgoing, {});
   b.transport->receive(wire.now);
   EXPECT_EQ(b.received, sent);
+}
+
+// One loss closes the short path for long, so it takes many fresh sessions to meet the first fault in every state.
+TEST(ShortPathUnderFaults, EveryByteArrivesOnceAndInOrder) {
+  std::uint64_t predicted = 0;
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    Side a(1, "a"), b(2, "b");
+    Wire wire;
+    wire.copies = [&] { return random.chance(0.02) ? 2 : 1; };
+    wire.state = [&](const Side&, Packet& packet) -> std::optional<Duration> {
+      if (random.chance(0.003)) return std::nullopt;
+      if (random.chance(0.003)) packet[random.below(packet.size())] ^= std::byte{4};
+      return random.chance(0.005) ? random.between(20us, 3ms) : 20us;
+    };
+    std::array<std::uint64_t, 2> sent{};
+    for (int i = 0; i < 200; ++i) {
+      const std::size_t from = random.below(2);
+      const std::uint64_t bytes = 1 + random.below(random.chance(0.02) ? 200'000 : 1400);
+      from == 0 ? a.send_to(b, bytes) : b.send_to(a, bytes);
+      sent[from] += bytes;
+      wire.run(a, b, random.between(1us, random.chance(0.02) ? 4ms : 50us));
+    }
+    ASSERT_TRUE(wire.run(
+        a, b, 2s, [&] { return b.received == sent[0] && a.received == sent[1] && a.loans_out + b.loans_out == 0; }));
+    predicted += a.statistics.packets_predicted + b.statistics.packets_predicted;
+  }
+  EXPECT_GT(predicted, 10'000U);
+}
+
+// The side's client checks no headers, so a pushed record shows only in the bytes that the stream has carried.
+TEST_F(ShortPath, PushedRecordsLeaveWithTheNextTurnEvenIfThePredictionHasRunOut) {
+  warm_up();
+  // A push never allocates, so several records must have been in flight before.
+  for (int i = 0; i < 4; ++i) {
+    a.send_to(b, kMessageBytes);
+    b.send_to(a, kMessageBytes);
+    sent += kMessageBytes;
+    wire.run(a, b, 1us);
+  }
+  for (const Duration pause : {0us, 1500us}) {
+    for (int i = 0; i < 3; ++i) exchange();
+    const std::array<std::byte, kMaxRecordHeader> header{};
+    const PushedRecords records{.first_header = std::span(header).first(3), .header = std::span(header).first(9)};
+    ASSERT_TRUE(a.transport->send_now(a.peers.intern(b.address()), records));
+    wire.now += pause;
+    a.transport->transmit(wire.now, Moment::waiting);
+    ASSERT_EQ(a.outgoing.size(), 1U);
+    EXPECT_EQ(a.outgoing.front().size(), wire::WholeTurn::kBytes + 2 * wire::kRecordPrefixBytes + 12);
+  }
+  exchange();
+  EXPECT_EQ(a.statistics.retransmissions, 0U);
 }
 
 }  // namespace

@@ -61,6 +61,7 @@ class PeerStates {
     if (transport_) transport_->request_send(peer_state.peer);
   }
   bool send_now(const PeerState& peer_state, const PushedRecords& records) {
+    transmit_due_ = true;
     return transport_ != nullptr && transport_->send_now(peer_state.peer, records);
   }
   void watch(const PeerState& peer_state) {

@@ -243,7 +243,8 @@ void PacketInput::finish() {
 void PacketInput::predict() {
   if (!active_.in.reassembly.ranges().empty()) {
     active_.predicted_until = {};
-  } else if (learnt_all_ && !shared_.cipher && !shared_.network.fixed_policy) {
+  } else if (learnt_all_ && active_.out.sent() == active_.out.stream.end() && !shared_.cipher &&
+             !shared_.network.fixed_policy) {
     active_.predicted_until = now_ + ShortPath::kPrediction;
   }
 }

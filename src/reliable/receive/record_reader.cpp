@@ -25,7 +25,7 @@ std::size_t RecordReader::read_payload(ConstBytes bytes) {
   if (filled_ == 0) landing_ = client_.landing(peer_);
   const std::size_t size = std::min({bytes.size(), std::size_t{position_.payload_left}, landing_.size - filled_});
   if (landing_.data != nullptr) {
-    prefetch_ahead({landing_.data + filled_, landing_.size - filled_}, size);
+    prefetch_for_writing_ahead({landing_.data, landing_.size}, filled_, size);
     std::memcpy(landing_.data + filled_, bytes.data(), size);
   }
   filled_ += size;

@@ -213,7 +213,12 @@ void PacketBuilder::retire(std::size_t bursts) {
   }
   accepted_ += bursts;
   note_finished(held);
-  const std::size_t pieces = bursts < waiting_.size() ? waiting_[bursts].first_piece : pieces_.size();
+  if (bursts == waiting_.size()) {
+    waiting_.clear();
+    pieces_.clear();
+    return;
+  }
+  const std::size_t pieces = waiting_[bursts].first_piece;
   waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(bursts));
   pieces_.erase(pieces_.begin(), pieces_.begin() + static_cast<std::ptrdiff_t>(pieces));
   for (Draft& draft : waiting_) draft.first_piece -= pieces;

@@ -156,7 +156,7 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
 
 bool SendState::may_send_whole_turn(std::size_t bytes) const {
   // As in `credit`, one packet needs no grant. The count keeps a stream of tiny records within the general caps.
-  return calm() && sent_ == stream.end() && (sent_ + bytes <= limit_ || sent_ == stream.acknowledged()) &&
+  return calm() && (sent_ + bytes <= limit_ || sent_ == stream.acknowledged()) &&
          stream.record_count() < kFewRecordsInFlight;
 }
 

@@ -21,6 +21,17 @@ SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_
     pool.give_back(record);
     return nullptr;
   }
+  append(record, out);
+  return &record;
+}
+
+void SendStream::push(ConstBytes header, Pool<SentRecord>& pool) {
+  SentRecord& record = pool.take();
+  std::memcpy(&record.head[wire::kRecordPrefixBytes], header.data(), kMaxRecordHeader);
+  append(record, {.header_size = header.size()});
+}
+
+void SendStream::append(SentRecord& record, const OutRecord& out) {
   wire::Writer(record.head.data()).put<1>(out.header_size).put<3>(out.payload.size());
   record.head_size = static_cast<std::uint32_t>(wire::kRecordPrefixBytes + out.header_size);
   record.begin = end_;
@@ -33,7 +44,6 @@ SentRecord* SendStream::pull(TransportClient& client, PeerIndex peer, std::size_
   records_.push_back(record);
   ++record_count_;
   end_ = record.end();
-  return &record;
 }
 
 void SendStream::detach(ConstBytes memory) {

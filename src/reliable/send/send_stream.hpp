@@ -50,6 +50,9 @@ class SendStream {
   /// Asks the client for a record and appends it. Null if it has none.
   SentRecord* pull(TransportClient& client, PeerIndex peer, std::size_t payload_room, Pool<SentRecord>& pool);
 
+  /// Appends a record that is only a header, of which `kMaxRecordHeader` bytes may be read.
+  void push(ConstBytes header, Pool<SentRecord>& pool);
+
   /// Calls `take(bytes, key)` for each piece of the range, in order.
   template <class Take>
   void read(wire::Range range, Take take) {
@@ -97,6 +100,9 @@ class SendStream {
   void detach(ConstBytes memory);
 
  private:
+  /// The record already holds its header.
+  void append(SentRecord& record, const OutRecord& out);
+
   IntrusiveList<SentRecord, &SentRecord::hook> records_;
   SentRecord* cursor_ = nullptr;  ///< Where the last read ended. The next is usually near.
   wire::Offset acknowledged_;

@@ -50,7 +50,8 @@ bool Transmission::run(std::size_t most_packets) {
   while (active_.padded_answers_owed != 0 && !jammed_) send_lone_ack(Carries::copy);
 
   if (packets_ != 0) active_.last_packet_at = now_;
-  if (backlog_ != 0) active_.predicted_until = {};  // The next ACK must put the session on the ready list.
+  // The next ACK must put the session on the ready list, and the short path sends only whole records.
+  if (backlog_ != 0 || out_.sent() < out_.stream.end()) active_.predicted_until = {};
   if (sent_new_data_ || sent_retransmission_ || ack_request_ != wire::AckRequest::nothing) {
     // A turn's packets leave one after another, and the answer's clock starts with the last.
     const std::size_t ahead = shared_.packet_builder.waiting_bytes() / active_.packet_bytes;

@@ -100,17 +100,18 @@ void TxScheduler::issue_grants(Time now) {
 
 void TxScheduler::serve_quick(ActiveSession& active, Time now) {
   if (!active.session->usable()) return;
-  Backlog backlog = shared_.client.backlog(active.peer);
-  if (backlog.deferrable) {  // It leaves with the next packet, which is the delayed ACK at the latest.
+  Backlog backlog = client_.backlog(active.peer);
+  const bool pushed = std::exchange(active.pushed, false);
+  if (backlog.deferrable && !pushed) {  // It leaves with the next packet, which is the delayed ACK at the latest.
     active.in.acks.schedule(AckUrgency::delayed, now);
     active_sessions_.arm_for_streams(active, now);
     backlog = {};
   }
   const bool urgent = active.is_urgent();
-  if (!urgent && backlog.bytes == 0 && active.in.acks.urgency() != AckUrgency::soon) return;
+  if (!urgent && !pushed && backlog.bytes == 0 && active.in.acks.urgency() != AckUrgency::soon) return;
 
   const std::size_t payload = shared_.payload_in(active.packet_bytes);
-  if (acks_can_wait(active, backlog, now)) {
+  if (!pushed && acks_can_wait(active, backlog, now)) {
     shared_.ready_list.hold(active);
   } else if (backlog.bytes <= kQuickPackets * payload) {
     if (backlog.reply_bytes >= payload && !shared_.grants.incast()) {

@@ -32,6 +32,7 @@ class TxScheduler {
 
   SharedState& shared_;
   ActiveSessions& active_sessions_;
+  TransportClient& client_ = shared_.client.record_handler();
   ShortPath short_path_{shared_, active_sessions_};
   Time moved_at_{};            ///< When the provider last took a packet, or had none to refuse.
   Time retry_at_ = kNever;     ///< Set while the provider has no room, or holds memory that is wanted back.

@@ -14,8 +14,9 @@ struct ActiveSession {
   std::uint16_t packet_bytes = 0;  ///< The session's, unless large packets have been vanishing.
   std::uint8_t fins_left = 0;
   bool final_ack_requested = false;  ///< We are closing, and have asked for its last acknowledgement.
-  bool held = false;                 ///< Which list `quick_hook` is in.
-  bool heard = false;                ///< A packet of the peer's has arrived since the active session was lent.
+  bool pushed = false;  ///< Its stream holds records that the client has pushed, and it has had no turn since.
+  bool held = false;    ///< Which list `quick_hook` is in.
+  bool heard = false;   ///< A packet of the peer's has arrived since the active session was lent.
   Session* session = nullptr;
   SessionIds ids;  ///< Kept here, because each costs a keyed hash.
 

@@ -49,6 +49,7 @@ class ActiveSessions {
 
   /// Stops a session's traffic now, and leaves ending it to `next_aborted`'s caller. Safe from within the client.
   void abort(PeerIndex peer, Errc reason);
+  bool has_aborted() const { return !aborted_.empty(); }
   std::optional<PeerIndex> next_aborted();
   /// Ends the session or the attempt at one, and tells the client.
   void end_session(PeerIndex peer, Errc reason, Time now);
