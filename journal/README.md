@@ -11,6 +11,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [second-version-speed.md](second-version-speed.md): the second version against the first, the baselines and its targets, with every run.
 - [rivals.md](rivals.md): making Open MPI, UCX and libfabric as fast as they can be.
 - [one-host.md](one-host.md): the whole path between two processes of one machine, step by step.
+- [short-path-udp.md](short-path-udp.md): header prediction for datagrams, from 11,750 instructions to 6,900, and what that is worth in time.
 - [two-hosts.md](two-hosts.md): where a small message's time goes between two.
 
 ## Messaging and the fabric
