@@ -39,6 +39,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [crashes.md](crashes.md): proving a crash at once, and when a minority may go on.
 - [tail-loss.md](tail-loss.md): finding a lost last packet without pestering a busy peer.
 - [congestion.md](congestion.md): one budget at the receiver, cut only by loss that looks like a queue.
+- [collapse.md](collapse.md): when most packets are lost, whatever is repeated must be paid for by what arrives.
 - [incast.md](incast.md): what thousands of simulated senders changed in grants and congestion.
 - [packing.md](packing.md): what may wait to share a packet.
 - [fewer-sends.md](fewer-sends.md): where a step's time goes, a way to measure 1%, and some thirty ideas of which four paid.

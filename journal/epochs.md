@@ -59,5 +59,5 @@ the socket was bound to next. The first version missed that for descriptors that
 - **The checker asked too much after a power cut.** In 5 of those 40 no witness was left, and ICMP took a broken flow. That
   looks exactly like a partition, so the plan now mends its flows a minute after such a machine is back, and demands an answer then.
 - **Overload, in seed 1000008133.** Twenty ranks exchange up to a megabyte each in packets of 512 bytes, through tunnels that take 200 µs for one. The queues
-  overflow, live peers are given up, and every new epoch goes the same way. **This is not mended.** Of the 8,000 seeds from 1000020000, three failed, all with
+  overflow, live peers are given up, and every new epoch goes the same way. [collapse.md](collapse.md) has the cure. Of the 8,000 seeds from 1000020000, three failed, all with
   such tunnels and with half or more of their packets dropped at full queues: 1000023499, 1000026985 and 1000027305.

@@ -8,6 +8,9 @@
 // A hub is asked by machines, and not by their processes. Those take turns, and share what they learn through
 // `SharedLiveness`. The hub likewise asks one process of each machine, which answers for all in a roll call.
 //
+// Silence from many peers at once may be our own machine's overload, which more probes would keep up. So beyond a
+// trickle, the probes and retries to all peers together must be paid for by answers (journal/collapse.md).
+//
 // Invariant: however long a hub is silent, a machine asks it at most four times a second, apart from a geometric
 // back-off at the start and the last second before the deadline. journal/rate-contract.md derives the constants.
 #pragma once
@@ -75,7 +78,10 @@ class RateContract {
   bool retrying(PeerIndex peer) { return records_[peer].retrying; }
   /// The peer has answered what we sent `then`. `padded`: in packets large enough to prove that data can pass.
   void answered(PeerIndex peer, Time then, bool padded, Time now);
-  /// It did so with a roll call of its machine.
+  /// Some peer has answered a packet for the first time. That pays for two probes, which is enough at 30% loss each
+  /// way.
+  void earn_probes() { probe_budget_.add(2); }
+  /// The peer has answered with a roll call of its machine.
   void machine_answered(PeerIndex peer, Time then, Time now);
   /// No peer is watched any more.
   void forget_machines() { machines_ = {}; }
@@ -111,10 +117,11 @@ class RateContract {
     std::uint32_t patient = 0;  ///< As in `Turns`, in the same ticks, which here wrap after 25 days.
   };
 
+  /// The silence after which there is nothing to lose by asking often.
+  Duration last_resort() const { return deadline_ - deadline_ / 8; }
   SharedLiveness* open_shared();
   Duration peers_gap(PeerIndex peer);
   Duration gap(PeerIndex peer) { return std::max(peers_gap(peer), advertised_gap()); }
-  Duration last_resort() const { return deadline_ * 7 / 8; }
   Time last_asked(PeerIndex peer, Time now);
   /// Our turns with the peer's machine. Null unless we are a hub, and the peer is not a far larger one.
   Turns* machine_of(PeerIndex peer);
@@ -139,6 +146,7 @@ class RateContract {
   Time next_mark_ = kNever, marks_end_{};
   // To all peers together.
   RateLimit retries_{std::chrono::microseconds(500), 64};
+  RateLimit probe_budget_{std::chrono::milliseconds(10), 64};
   RateLimit copies_{std::chrono::milliseconds(5), 64};
 };
 

@@ -31,6 +31,21 @@ TEST(SendState, StopsProbingOnceAnyCopyOfItsRequestIsAnswered) {
   EXPECT_EQ(out.next_deadline(), kNever);
 }
 
+TEST(SendState, WithASpentBudgetEachAnswerIsWorthOneRetransmission) {
+  Statistics statistics;
+  NetworkEstimates network(statistics, 1);
+  network.retransmission_budget.on_retransmitted(network.retransmission_budget.bytes());
+  const Time now = Time{} + 1s;
+  SendState out(0, network, now);
+  out.sent_new(100'000, out.next_timestamp(now));
+  for (int answers = 0; answers < 3; ++answers) {
+    ASSERT_TRUE(out.take({.echo = out.next_timestamp(now)}, true, now, now, network));
+    ASSERT_TRUE(out.must_retransmit());
+    out.sent_retransmission(1'400, out.next_timestamp(now));
+    EXPECT_FALSE(out.must_retransmit());
+  }
+}
+
 // In a lock-step job both sides speak at once, so each echoes a timestamp from the step before.
 TEST(SendState, TheQuietBetweenStepsIsNoLag) {
   Statistics statistics;

@@ -194,6 +194,12 @@ TEST(AllToAll, GivesTheSameRunEveryTimeOnSeveralThreads) {
   EXPECT_EQ(first["packets"], second["packets"]);
 }
 
+// A host that sends more than its tunnel carries hears nothing, so every peer seems to need asking again.
+TEST(AllToAll, GivesNobodyUpThoughItOverloadsEveryHost) {
+  const ScenarioOptions scenario{.topology = {.nodes_per_host = 3, .tunnel_time = std::chrono::microseconds(200)}};
+  EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 24, .message_bytes = 400 << 10}).all_right());
+}
+
 TEST(AllToAll, RepeatsASendThatFindsTheQueueFull) {
   EXPECT_TRUE(run_all_to_all({.settings = {.send_queue = 2}}, {.ranks = 24}).all_right());
 }

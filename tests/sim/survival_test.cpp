@@ -34,6 +34,12 @@ TEST(Survival, AMinorityHearsOfExitsThoughFlowsAreBroken) {
   }
 }
 
+TEST(Survival, CollectivesThatOverloadEveryHostStillEnd) {
+  for (const std::uint64_t seed : {8133, 23499, 26985, 27305}) {
+    EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
+  }
+}
+
 TEST(Survival, QueriesAndNoticesDoNotFeedEachOther) {
   for (const std::uint64_t seed : {1443, 1565, 4816}) {
     const SeedSweepResult result = run_seed_sweep({.first_seed = kFirstCombinedSeed + seed, .run = run_survival});

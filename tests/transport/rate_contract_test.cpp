@@ -41,6 +41,22 @@ TEST_F(Contract, APeerThatHasNeverAnsweredIsRetriedAsUnderLossInTheSecondHalfOfT
   EXPECT_LT(we.keepalive_due(peer, {start, start, 5s, {}}, start + 5s), start + 5300ms);
 }
 
+TEST(ProbeBudget, AnEndpointThatHearsNothingProbesLittleHoweverManyPeersItHas) {
+  RateContract contract(kDeadline, {});
+  const Time start{100h};
+  const auto probes_in_a_second = [&](Time from, bool answered) {
+    int probes = 0;
+    for (int i = 0; i < 5000; ++i) {
+      if (!contract.admit_probe(PeerIndex(i % 250), start, from + i * 200us)) continue;
+      ++probes;
+      if (answered && probes % 2 == 0) contract.earn_probes();
+    }
+    return probes;
+  };
+  EXPECT_LT(probes_in_a_second(start + 1s, false), 200);
+  EXPECT_GT(probes_in_a_second(start + 2s, true), 4000);
+}
+
 TEST_F(Contract, ASmallAnswerToANeighbourVouchesForNoAttemptAtASession) {
   neighbour.answered(peer, start, false, start + 1ms);
   EXPECT_EQ(shared.last_proof(peers.address_of(peer), SharedLiveness::kAnyIncarnation, start + 1s),

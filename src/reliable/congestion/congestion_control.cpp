@@ -28,6 +28,7 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   // The senders of an incast share one queue, so a newcomer whose delay is not yet known meets what the last one met.
   if (sample.queueing_delay || !incast) queue_stands_ = at_bottleneck;
   if (sample.new_bytes != 0) cwnd_.on_delivery(sample.new_bytes, queue_stands_, incast);
+  cwnd_.on_loss(sample.missing);
   const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
   const bool may_have_met_queue = met_queue || (incast && !sample.queueing_delay);
   suspects_overflow |= classifier_.observe(sample.leading, sample.missing, sample.longest_gap, may_have_met_queue);

@@ -42,6 +42,10 @@ void CongestionWindow::on_delivery(std::size_t bytes, bool met_queue, bool incas
   SENNIT_ASSERT(least_ <= window_ && window_ <= most_);
 }
 
+void CongestionWindow::on_stall(std::size_t bytes) {
+  if (recovery_left_ > 0) window_ = std::max(least_, window_ - static_cast<double>(bytes));
+}
+
 bool CongestionWindow::on_congestion() {
   if (recovery_left_ > 0) return false;
   recovery_left_ = reduced_from_ = window_;

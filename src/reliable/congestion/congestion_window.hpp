@@ -21,9 +21,15 @@ class CongestionWindow {
   void set_draining(bool draining) { draining_ = draining; }
 
   void on_delivery(std::size_t bytes, bool met_queue, bool incast);
+  /// Packets that are lost have left the network too. If only arrivals ended a recovery, then the more was lost, the
+  /// more seldom the window would be reduced.
+  void on_loss(std::size_t packets) { recovery_left_ -= static_cast<double>(packets) * packet_bytes_; }
+  /// So much of a grant has been taken back. During a recovery the network is the likely cause, so nobody else gets it.
+  void on_stall(std::size_t bytes);
   /// A sender had to ask for more than it was given.
   void on_limited() { growth_left_ = 2 * window_; }
-  /// Returns whether the window was reduced, which it is not until the data granted before the last reduction has come.
+  /// Returns whether the window was reduced, which it is not until the data granted before the last reduction has come
+  /// or been lost.
   bool on_congestion();
 
  private:

@@ -55,6 +55,7 @@ void GrantScheduler::update(Credit& credit) {
   if (!credit.active) ++senders_;
   credit.active = true;
   SENNIT_ASSERT(credit.counted <= in_flight_);
+  if (credit.stalled) cwnd_.on_stall(credit.counted);
   in_flight_ -= credit.counted;
   credit.counted = credit.stalled ? 0 : credit.expected();
   in_flight_ += credit.counted;

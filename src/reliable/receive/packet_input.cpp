@@ -165,6 +165,7 @@ void PacketInput::take_padded_probe(const wire::AckFrame& ack) {
 }
 
 void PacketInput::note_path_works(bool proves_life) {
+  shared_.liveness.contract().earn_probes();
   const Address& address = shared_.peers.address_of(active_.peer);
   // A relay that passes probes and drops data must not keep the session from looking for another.
   if ((!proves_life || active_.out.retransmissions_keep_failing()) && shared_.paths.on_detour(address)) return;

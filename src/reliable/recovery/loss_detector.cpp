@@ -22,7 +22,7 @@ void LossDetector::sent(wire::Range range, wire::Timestamp timestamp) {
   }
 }
 
-bool LossDetector::acknowledge(const wire::AckFrame& ack) {
+std::uint64_t LossDetector::acknowledge(const wire::AckFrame& ack) {
   Progress progress{ack.echo};
   if (ack.echo) note_arrival({*ack.echo, 0}, progress);
   std::size_t at = remove({0, ack.cumulative_ack}, 0, progress);
@@ -38,7 +38,7 @@ bool LossDetector::acknowledge(const wire::AckFrame& ack) {
     sent_range.state = on_its_lane ? State::within_reordering_window : State::behind_other_lane;
   }
   if (lost_ranges_ != 0) lost_ranges_ = std::ranges::count(sent_ranges_, State::lost, &SentRange::state);
-  return progress.any;
+  return progress.bytes;
 }
 
 bool LossDetector::acknowledge_in_order(wire::Offset cumulative_ack, wire::Timestamp echo) {
@@ -67,7 +67,7 @@ std::size_t LossDetector::remove(wire::Range arrived, std::size_t at, Progress& 
   auto first = sent_ranges_.begin() + static_cast<std::ptrdiff_t>(at);
   auto last = first;
   for (; last != sent_ranges_.end() && last->range.begin < arrived.end; ++last) {
-    progress.any = true;
+    progress.bytes += std::min(last->range.end, arrived.end) - last->range.begin;
     // If its last transmission is later than any that the peer has seen, an earlier copy arrived, which proves nothing.
     if (progress.echo && last->timestamp <= *progress.echo) {
       note_arrival({last->timestamp, std::min(last->range.end, arrived.end)}, progress);

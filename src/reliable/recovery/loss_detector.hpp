@@ -31,8 +31,8 @@ class LossDetector {
   void sent(wire::Range range, wire::Timestamp timestamp);
 
   /// Forgets the ranges that the frame acknowledges, and marks as overtaken those that left before something that has
-  /// arrived. Returns whether any bytes were newly acknowledged.
-  bool acknowledge(const wire::AckFrame& ack);
+  /// arrived. Returns how many bytes were newly acknowledged.
+  std::uint64_t acknowledge(const wire::AckFrame& ack);
   /// The same for a frame without SACK blocks, but only if it ends on a range and all that is left was sent after its
   /// echo, so that nothing is overtaken. Returns whether that was so.
   bool acknowledge_in_order(wire::Offset cumulative_ack, wire::Timestamp echo);
@@ -68,7 +68,7 @@ class LossDetector {
   struct Progress {
     std::optional<wire::Timestamp> echo;
     std::array<Position, kLanes> newest_on_lane{};
-    bool any = false;
+    std::uint64_t bytes = 0;
   };
 
   /// Removes `arrived` from `sent_ranges_`, searching from index `at`. Returns the index of the first entry beyond it.

@@ -5,6 +5,7 @@
 #include "base/random.hpp"
 #include "reliable/options.hpp"
 #include "reliable/recovery/ack_latency.hpp"
+#include "reliable/recovery/retransmission_budget.hpp"
 #include "reliable/recovery/rtt_estimator.hpp"
 #include "sennit/statistics.hpp"
 #include "wire/session_packet.hpp"
@@ -42,6 +43,7 @@ class NetworkEstimates {
   RttEstimator typical_rtt;
   Duration min_rtt = kForever;
   AckLatency ack_latency;
+  RetransmissionBudget retransmission_budget;
   bool high_random_loss = false;  ///< So much is lost at random that a dozen losses in a row are to be expected.
   std::optional<FixedPolicy> fixed_policy;
 

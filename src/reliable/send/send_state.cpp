@@ -35,7 +35,7 @@ bool SendState::may_overdraw(std::size_t packet_payload) const {
 // If the oldest bytes are lost again and again, our other retransmissions may be what displaces them: they then go
 // alone.
 bool SendState::must_retransmit() const {
-  return loss_detector.has_losses() &&
+  return loss_detector.has_losses() && may_retransmit_ != 0 &&
          (!retransmissions_keep_failing() || loss_detector.first_loss().begin == stream.acknowledged());
 }
 
@@ -54,6 +54,7 @@ void SendState::sent_new(std::size_t bytes, wire::Timestamp timestamp) {
 
 void SendState::sent_retransmission(std::size_t bytes, wire::Timestamp timestamp) {
   if (loss_detector.first_loss().begin == stream.acknowledged() && !must_probe_) ++failed_retransmissions_;
+  may_retransmit_ -= std::min<std::uint64_t>(may_retransmit_, bytes);
   loss_detector.retransmitted(bytes, timestamp);
 }
 
@@ -144,9 +145,12 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
     failed_retransmissions_ = 0;
   }
   if (ack.cumulative_ack >= prompt_end_ && request_timestamp_ == 0) prompt_timestamp_ = 0;
-  const bool news = ack.cumulative_ack >= stream.acknowledged() && loss_detector.acknowledge(ack);
+  const std::uint64_t delivered = ack.cumulative_ack >= stream.acknowledged() ? loss_detector.acknowledge(ack) : 0;
   detect_lost(now, network);
-  if (answers || news) {
+  if (answers || delivered != 0) {
+    network.retransmission_budget.on_delivered(delivered);
+    // An answer is always worth one packet, so that a spent budget stops no stream for good.
+    may_retransmit_ = network.fixed_policy ? sent_ : std::max<std::uint64_t>(network.retransmission_budget.bytes(), 1);
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
     if (!retransmissions_keep_failing()) probe_.answered();
     restart_timer(now, network);
@@ -192,17 +196,21 @@ void SendState::detect_lost(Time now, NetworkEstimates& network) {
   if (loss_detector.has_losses() && !had_losses) network.saw_loss();
 }
 
+void SendState::declare_tail_lost(std::size_t most_bytes, Time sent_by) {
+  if (loss_detector.declare_tail_lost(most_bytes, sent_by)) may_retransmit_ = most_bytes;
+}
+
 void SendState::probe_tail(std::size_t packet_payload, Time probe_arrived) {
-  loss_detector.declare_tail_lost(packet_payload, probe_arrived - rtt_.srtt());
+  declare_tail_lost(packet_payload, probe_arrived - rtt_.srtt());
 }
 
 bool SendState::run_timers(Time now, std::size_t packet_payload, NetworkEstimates& network) {
   if (now >= loss_time_) detect_lost(now, network);
   if (!probe_.expire(now)) return false;
   must_probe_ = true;
-  if (network.fixed_policy) loss_detector.declare_tail_lost(kMaxRecordPayload, now);
+  if (network.fixed_policy) declare_tail_lost(kMaxRecordPayload, now);
   // Where packets are being lost, a small tail is its own probe, which saves a round trip.
-  if (network.lossy()) loss_detector.declare_tail_lost(packet_payload, now);
+  if (network.lossy()) declare_tail_lost(packet_payload, now);
   return true;
 }
 

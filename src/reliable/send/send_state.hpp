@@ -94,11 +94,14 @@ class SendState {
   Duration time_to_answer(const NetworkEstimates& network) const;
   /// Call when `echoed_` has just answered something that was awaited.
   void note_lateness(Time arrived, NetworkEstimates& network) const;
+  void declare_tail_lost(std::size_t most_bytes, Time sent_by);
   void restart_timer(Time now, NetworkEstimates& network);
 
   wire::Offset sent_ = 0;
   wire::Offset limit_ = 0;
   wire::Offset told_demand_ = 0;
+  /// The bytes that may be retransmitted before the next ACK frame. Any remainder is enough for a whole packet.
+  std::uint64_t may_retransmit_ = 0;
   wire::Timestamp timestamp_ = 0;          ///< The last that we used.
   wire::Timestamp request_timestamp_ = 0;  ///< Of a request, mostly for a grant, that is unanswered; else 0.
   wire::Timestamp echoed_ = 0;             ///< The highest that has come back; 0 before any.

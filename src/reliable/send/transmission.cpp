@@ -122,6 +122,7 @@ void Transmission::send_retransmissions() {
     const bool alone = !pads() && ack_fits_after(range);
     if (!send_packet(range, Carries::retransmission, alone)) return;
     ++shared_.statistics.retransmissions;
+    shared_.network.retransmission_budget.on_retransmitted(range.size());
     shared_.trace(TraceEvent::retransmission, active_, range.size());
     sent_retransmission_ = true;
   }

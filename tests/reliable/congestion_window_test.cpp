@@ -1,0 +1,32 @@
+#include "reliable/congestion/congestion_window.hpp"
+
+#include <gtest/gtest.h>
+
+namespace sennit::reliable {
+namespace {
+
+constexpr std::size_t kPacket = 1024;
+
+TEST(CongestionWindow, IsReducedAgainOnceAWindowHasBeenLost) {
+  CongestionWindow cwnd(kPacket, 1 << 20);
+  const std::size_t packets = cwnd.window() / kPacket;
+  ASSERT_TRUE(cwnd.on_congestion());
+  cwnd.on_loss(packets - 1);
+  EXPECT_FALSE(cwnd.on_congestion());
+  cwnd.on_loss(1);
+  EXPECT_TRUE(cwnd.on_congestion());
+}
+
+TEST(CongestionWindow, LosesAGrantThatIsTakenBackOnlyDuringARecovery) {
+  CongestionWindow cwnd(kPacket, 1 << 20);
+  const std::size_t initial = cwnd.window();
+  cwnd.on_stall(8 * kPacket);
+  EXPECT_EQ(cwnd.window(), initial);
+  ASSERT_TRUE(cwnd.on_congestion());
+  const std::size_t reduced = cwnd.window();
+  cwnd.on_stall(8 * kPacket);
+  EXPECT_EQ(cwnd.window(), reduced - 8 * kPacket);
+}
+
+}  // namespace
+}  // namespace sennit::reliable
