@@ -205,7 +205,7 @@ void PacketInput::judge_congestion() {
   if (rtt && incast) queueing_delay.presume_min_rtt(shared_.network.min_rtt);
   const Duration delay = queueing_delay.measure(last_timestamp_, arrived_, rtt);
   if (queueing_delay.has_rtt()) sample_.queueing_delay = delay;
-  sample_.lag = shared_.network.ack_latency.allowance();
+  sample_.lag = shared_.network.wait_for_cores();
   sample_.min_rtt = shared_.network.min_rtt;
   if (sample_.ecn_marked) shared_.statistics.packets_ecn_marked += sample_.packets;
   if (shared_.congestion.on_arrival(sample_, incast, active_.in.suspects_overflow, now_)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/random.hpp"
@@ -37,6 +38,9 @@ class NetworkEstimates {
     const Duration lateness = 2 * (wait - kDelayedAckWait);
     if (lateness > ack_latency.allowance() && !lossy()) ack_latency.answered(lateness, false);
   }
+
+  /// The part of the allowance that only waiting for cores explains. A busy network alone accounts for the rest.
+  Duration wait_for_cores() const { return std::max(ack_latency.allowance() - kDelayedAckWait, Duration::zero()); }
 
   Statistics& statistics;
   Random random;
