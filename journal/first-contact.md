@@ -37,6 +37,31 @@ between two ranks that had never spoken reached whoever was there. We considered
 first packet. That compares two clocks, one of which may have stood still in a suspended machine, and the price of a mistake is a message
 delivered twice. A program has to handle that error for every peer that it has spoken to anyway.
 
+## Who knows an incarnation
+
+All endpoints of a rank share one, in every epoch, so the address table grows by 8 bytes a rank: from 53 to 117 KB at 8,000. The
+collectives' endpoint lists every rank for this. The monitors still open by the challenge: they watch their neighbours in the tree from the start,
+and want a session before there is anything to say.
+
+A libfabric name is a `sockaddr_in`, whose eight spare bytes a client may leave uninitialised in an address that it builds. Rubbish taken for an incarnation would
+fail the first operation, so 16 bits are a check and the incarnation has only 48. That is used only where the kernel chose the port, so that two incarnations seldom
+share an address at all. A `sockaddr_in6` has no room.
+
+## What it gained
+
+[tail-loss.md](tail-loss.md#one-allowance-learned-from-late-answers-and-real-losses) has the night on real processes. Simulated, in a gather of 4 KB from 7,999 at 100 µs a packet
+(`sennit sim incast --senders 7999 --size 4K --first-contact --per-host 8 --round-trip-us 1000 --queue 64M --socket 8M --tunnel-us 100`), the hub receives 6.9 packets
+a sender and sends 3.8, in 8.6 s. With `--challenge` it is 7.6 and 4.6, in 9.7 s. Five are needed; the rest are repeats and keepalives from senders that wait in the hub's queue.
+
+A nonce used to cost an HMAC, several times for each hello, and is now a SipHash. A first contact signs one hello and verifies one, where it took three of each.
+
+An incast at first contact got worse at first: 3.3% of packets were dropped, against 2.6%. The cause was older. A sender's queueing delay is unknown until its first
+round trip, which ends with its message, so the window grew as if there were no queue. A newcomer is now presumed to meet what the last sender met. Simulated,
+`sennit sim incast --first-contact` went from 87% goodput to 97%, with 1.2% drops. One run with a slow receiver and 64 KB messages took 8% longer, and one with 4 KB 11% less.
+
+**Not done.** A session that has been silent for 4.25 s is [dormant](restarts.md#sessions-that-lapse), and its next use still costs a round trip. In a whole night, rather than
+a slice, most contacts are of that kind.
+
 ## The checks
 
 A third of the simulator's fault runs name every incarnation, a third half of them, and a third none. The planted bug `forgets_ended_sessions`

@@ -17,8 +17,8 @@ most of all to the slowest rank: 20 probes for each rank and step at 8 hosts x 3
 | plus the time that peers have taken to answer | 0.85 | 36,000 | 1.05 | 41,000 |
 | plus twice that | 0.79 | 13,000 | 1.05 | 18,000 |
 
-The times are within the noise of a loaded machine, about 5%; the packets are not. We allow one and a half times. In
-ping-pong that is 3 µs, so its tail is untouched.
+The times are within the noise of a loaded machine, about 5%; the packets are not. We allowed one and a half times, until the
+allowance below replaced it.
 
 **Sending small packets twice** (4fbc14c, removed in ce0476d). A second copy in the same offloaded send costs about 1 µs and
 makes a lost receipt a hundred times rarer, so timers could be 600 µs slacker. On `lossy`, medians of 5: 0.411 s against
@@ -28,3 +28,37 @@ reason we did not build parity packets: at 10% loss the night already takes only
 
 **Backing off faster** after the first probe changed nothing on `lossy`, since nearly all probes are first ones, and cost
 the simulated incast at 30% loss 4 points of goodput. It was dropped.
+
+## One allowance, learned from late answers and real losses
+
+**The problem.** On real machines 97 to 99% of all retransmissions were of packets that had arrived, and 178,000 hellos were repeated in 12 steps. Four
+estimates said how long an answer might take: the typical hold, a percentile of late answers, the handshake's time, and a delay for retransmissions.
+But one real loss capped them at 20 ms for the next 32,768 packets, which is a whole run for most ranks, and each started from nothing.
+
+**The principle.** A timeout cannot tell lateness from loss, but the endpoint learns afterwards which it was. So one allowance serves all its timers. An
+answer that comes later than allowed raises it, and each real loss lowers it by a quarter. Needless timeouts thus stay in proportion to real losses. Without loss
+it jumps to the lateness seen, and decays by 1/256 with each answer; amid loss it at most doubles. A late peer reads a packet and its probe together and
+echoes only the probe, so such an answer is timed from the first packet. A timer that is due looks at the allowance again before it fires.
+
+**The start.** Most repeated hellos were in the first step, when a rank's 35 timers all fired before any answer could teach it anything. So, until a loss is seen,
+two things count as evidence: how long packets waited for this endpoint itself, and a first packet that is still unanswered. The second took the path
+trials of `OverloadedNetwork.IsSentHardlyAnyTrials` from 175 to about 4. A large first timeout, as QUIC has, was not built: on a lossy network every job would pay it.
+
+**Real processes.** 8 netlab hosts on `wire`, each pinned to one core with 32 ranks, `bench/machine ... sennit night --steps 12`, three runs each in turns.
+The last row also has [introductions](first-contact.md); the two were not measured apart. Each run sends 1.6 million packets.
+
+| | wall, s | hellos repeated | duplicates | path trials | probes |
+|---|---|---|---|---|---|
+| 029b97a | 5.8, 5.8, 6.3 | 6,300-8,100 | 1,300-1,500 | 6,600-7,200 | 9,600-10,000 |
+| 59bb091, just before | 5.5, 5.7, 6.4 | 5,400-6,100 | 1,600-1,800 | 0 | 6,800-7,500 |
+| d0d0117 | 3.9, 4.0, 4.1 | 150-270 | 0-72 | 0-2 | 1,000-1,300 |
+
+Three more runs of the last, in turns with the first, took 3.4 to 3.7 s.
+
+**Where loss is real.** `bench/compare -s 4x2 -r 5 --steps 200`, 59bb091 against d0d0117: `lossy` took 0.974 s (0.90-1.15) and 0.968 (0.90-1.04).
+`shallow` took 3.59 s (3.56-3.64) and 3.68 (3.55-3.88), with half as many probes but 0.59% of packets dropped against 0.43%. A second series, on a loaded machine, gave
+4.02 and 4.22. So `shallow` seems 2 to 5% slower, and the cause is not known. Our guess, that congestion control took a small allowance for a wait for cores, was wrong:
+leaving the first 5 ms out of that gave 4.20.
+
+**The price.** On machines that are late by hundreds of milliseconds, a lost last packet is found that late too. Simulated with 1% loss and waits of up to
+1 ms for a core, the night took 3% longer.
