@@ -1,7 +1,6 @@
 #include "recovery/overlay.hpp"
 
 #include <cmath>
-#include <map>
 
 namespace sennit::recovery {
 namespace {
@@ -22,22 +21,29 @@ std::vector<std::size_t> ring_distances(std::size_t size) {
 Overlay::Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radix)
     : view_(std::move(view)), radix_(radix) {
   const std::vector<Member>& members = view_->members;
-  std::map<decltype(Address::ip), std::size_t> numbers;
-  std::vector<std::vector<std::uint32_t>> machines;
-  for (std::size_t rank = 0, machine = 0; rank < members.size(); ++rank) {
-    if (rank == 0 || !members[rank].shares_machine(members[rank - 1]))
-      machine = numbers.try_emplace(members[rank].monitor.ip, numbers.size()).first->second;
-    machines.resize(numbers.size());
-    if (members[rank].slot == self) std::tie(machine_, position_) = std::pair(machine, machines[machine].size());
-    machines[machine].push_back(rank);
+  struct Run {
+    std::uint32_t begin, end, lowest;  ///< Consecutive ranks on one machine, and the lowest of all there.
+  };
+  std::vector<Run> runs;
+  for (std::uint32_t rank = 0; rank < members.size(); ++rank) {
+    if (rank == 0 || !members[rank].shares_machine(members[rank - 1])) runs.push_back({rank, rank, rank});
+    ++runs.back().end;
   }
-  for (const std::vector<std::uint32_t>& ranks : machines) {
-    starts_.push_back(order_.size());
-    order_.insert(order_.end(), ranks.begin(), ranks.end());
+  std::ranges::stable_sort(runs, {}, [&](const Run& run) { return members[run.begin].monitor.ip; });
+  for (std::size_t i = 1; i < runs.size(); ++i) {
+    if (members[runs[i].begin].shares_machine(members[runs[i - 1].begin])) runs[i].lowest = runs[i - 1].lowest;
+  }
+  std::ranges::stable_sort(runs, {}, &Run::lowest);
+  order_.reserve(members.size());
+  for (const Run& run : runs) {
+    if (run.begin == run.lowest) starts_.push_back(order_.size());
+    for (std::uint32_t rank = run.begin; rank < run.end; ++rank) order_.push_back(rank);
   }
   starts_.push_back(order_.size());
-  position_ += starts_[machine_];
-  for (const std::uint32_t rank : machines[machine_]) local_.append(members[rank].slot);
+  position_ = std::ranges::find(order_, view_->position_of(self)) - order_.begin();
+  machine_ = std::ranges::upper_bound(starts_, position_) - starts_.begin() - 1;
+  for (std::size_t position = starts_[machine_]; position < starts_[machine_ + 1]; ++position)
+    local_.append(at(position).slot);
 }
 
 const Member* Overlay::first_of(const SlotSet& slots, std::size_t begin, std::size_t end) const {
