@@ -13,7 +13,7 @@ using recovery::Membership;
 using recovery::Phase;
 using recovery::Slot;
 
-constexpr Duration kSettling = 1s, kIdling = 2s;
+constexpr Duration kSettling = 3s, kIdling = 2s;
 constexpr std::size_t kMembersAnnounced = 32;
 
 /// A rank's monitor, and an application that does nothing but recover.

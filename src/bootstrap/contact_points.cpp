@@ -53,11 +53,14 @@ void ContactPoints::take(const TransferResult& transfer) {
 
 Time ContactPoints::run(Time now) {
   if (membership_.standing() == Membership::Standing::candidate) {
+    // The job's own server says in answer to an arrival whether the job is running. It has enough to do while all
+    // start.
+    if (local_ == root_ && !inquires_at_root_) return kNever;
     const Time due = last_inquiry_ + (referred_ ? kInformedRoundGap : kRoundGap);
     if (now < due) return due;
     last_inquiry_ = now;
     inquire(local_);
-    if (inquires_at_root_) inquire(root_);
+    if (inquires_at_root_ && root_ != local_) inquire(root_);
     return now + kRoundGap;
   }
   if (membership_.standing() != Membership::Standing::member) return kNever;
