@@ -31,7 +31,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 
 - [rate-contract.md](rate-contract.md): bounded control traffic at any size, liveness by the machine, overloaded hubs, and what a gather waited for.
 - [lives.md](lives.md): the handshake, incarnations, and when a deadline starts.
-- [recovery.md](recovery.md): a job that goes on after a failure: epochs, agreement, and the quorum that was wrong twice.
+- [recovery.md](recovery.md): a job that goes on after a failure: epochs, agreement over a tree of machines, and the quorum that was wrong twice.
 - [lifetimes.md](lifetimes.md): what holds state about a peer, what ends it, and the test of each crossing.
 - [first-contact.md](first-contact.md): a request in the first packet, and what stops its replay.
 - [restarts.md](restarts.md): being told of a restart, and sessions that lapse while idle.

@@ -18,19 +18,71 @@ At first the ports were closed and bound again; [epochs.md](epochs.md) says why 
 ULFM leaves revoking to the application, and needs five or six calls to get back to full size. Here a failure always revokes, and `recover` is
 the one call. `finish` is the second, and cannot be done without: whether the job is over must be agreed like anything else.
 
-## Noticing
-
-A tree would notice a lost rack one level at a time, 8.5 s for each. So every member is watched by up to eight others at geometric
-distances, and all the lost are missed together. A watch is only a receive that names its peer.
-
 ## Agreeing
 
-Each change of view is one round of Paxos, in a star round the lowest live member. A tree would spare that member 8,000 small exchanges, but must be repaired
-when its own nodes fail in mid-round, and recoveries are rare. There is one message, the sender's whole state, so a lost session needs no
-reasoning about what was lost.
-
+Each change of view is one round of Paxos. There is one message, the sender's whole state, so a lost session needs no reasoning about what was lost.
 Losing members and admitting replacements are separate changes. A survivor thus hears at once that it is written off, and the quorum shrinks with
 the job while it waits.
+
+### From a star to a tree
+
+At first the round was a star about the lowest live member, on the guess that recoveries are rare and a tree is hard to repair in mid-round. On
+64 real machines a night of 8,000 hung when 250 replacements came at once. Spacing the repeats as RTCP does was not the cure: on 1,000 machines the job had not recovered
+from the loss of one after two minutes, and on 250 it took 15 s. `sennit sim recovery` shows why, at 100 µs a packet and with one machine gone silent:
+
+@OLD@
+
+| option | verdict |
+|---|---|
+| Suspicions go to the leader, and are not flooded | Tried. Losing 250 of 8,000 took 0.94 million reports in place of 6.4, but the leader still handled 91,000. |
+| A small committee of acceptors | Not built. It dies with three machines, and "all are ready" must be gathered from everybody anyway. |
+| A tree that adds up counts | Not built. A subtree that changes parents is counted twice, so every repair needs a new ballot. |
+| A heap, whose orphans go to the nearest live ancestor | Not built. Losing the first 30 of 1,000 machines at a fan-out of 16 gives the leader some 240 children. |
+| **A k-nomial tree that merges sets of voters** | Chosen. A set is the same by whatever route it comes, so safety knows nothing of the tree, and a subtree's set is one run of slots. A lost parent's successor takes its place, so the fan-out is bounded whoever fails. |
+
+The tree keeps its shape from one running view to the next, so the agreement uses sessions and tunnels that the watches have kept open.
+
+### Noticing
+
+A tree alone would find a lost rack one timeout at a time, and news of its own root has nowhere to go. So machines also stand in a ring. At first every rank had
+eight watches and gossiped along sixteen edges. Now only heads speak between machines, and the busiest of 125 machines handles 78 idle packets a second where it handled 328.
+
+A watcher that accused a whole machine for its head's silence would let one paused process endanger its neighbours. One that waited for each rank would take
+8.5 s for each. So it watches two, and the second accuses all. With 30% of 250 machines lost at random, some had no watcher left, and the recovery took 9.2 s from the first detection.
+
+A silent member is written off only after a grace, in which it may refute. That was 1.7 s while a minority's right to go on depended on it. Over the same 4,000 survival seeds:
+
+| grace | ranks written off |
+|---|---|
+| 1.7 s | 881 |
+| 1.06 s | 902 |
+| **0.53 s** | 989 |
+| 0.53 s, but 2.1 s after any refutation | 967 |
+
+Of 24 seeds that were looked at, most of those that lose more have a fault that lasts 9 to 10.2 s, which now costs a replacement. The fourth line's extra rule was not worth its gain.
+
+### Replacements
+
+A replacement used to report to the leader and to 16 neighbours, and was sent the address table by the first machine and the view by up to eight members. Now it has one parent, and
+the view crosses the network once for its machine. A replacement on its predecessor's port found two holes (survival seeds 135 and 675). A session that is left over
+from the predecessor ends as `peer_restarted`, which was held against the new member; that now counts only once a report has passed. And the new owner of a port answered a watch
+that was meant for the old, for ever; a report now names its receiver, and any other process says who it is.
+
+### Where a real recovery's time goes
+
+Eight namespaces had one core and 32 ranks each, and one's ranks were killed. The job went on 1.5 to 1.7 s after the detection; with 8 ranks each, 0.35 s. The first guess was a timer, since the agreement on the
+lost took 1.3 s of that. But `perf` shows the victim's core about 90% busy throughout: 0.8 s for the 32 replacements' start, and 0.25 s for the launcher's witness, which answers late meanwhile. Entering the epoch and
+its barrier take 0.1 to 0.2 s. The survivors' monitors had used 0.35 s of each core, as every exit was flooded to every rank; now only heads hear who is suspected elsewhere.
+
+The night then repeats one or two steps. At 32 ranks a core that costs more than the recovery.
+
+### The end of a job
+
+`finish` used to press the news on its neighbours for one second. A rank that was cut off for three, just after its vote, then found everybody gone. It now waits until each neighbour has heard or
+has been given up. The price is a wait of one timeout when a neighbour dies unseen at that moment.
+
+`recover` ended in a barrier without a timeout, so a rank whose own call had timed out held up all others. Withdrawing its readiness was rejected: ranks that poll `recover` between
+other work might never all be ready at once. The barrier is now a request, whose wait the next call takes up.
 
 ## The quorum, and the wrong guesses
 
@@ -38,11 +90,8 @@ A plain majority would leave a job of two stuck after one kill. The first guess 
 count. That is wrong: a rank that is written off during a pause wakes after the job has ended, finds all the others gone, and goes on alone. The
 rule that holds is in [crashes.md](crashes.md#minorities).
 
-Under a one-way cut, one side's reset starts the other's deadline afresh (seed 9909). So a silent member is written off only
-after a further fifth of the timeout, which is longer than the gap between keepalives. That made a silent machine cost 10.2 s in place of 8.5.
-
-Of the next 75,000 seeds six failed, for two reasons. The same reset kept a rank from learning of a one-way cut within 10 s, so a reset now
-revokes too. And a replacement that died as it was admitted could leave its port to its own successor, which then answered the watches
+Of the first 85,000 seeds seven failed. Under a one-way cut, one side's reset starts the other's deadline afresh (seed 9909), which kept a rank from learning of
+the cut within 10 s. So a reset now revokes too. And a replacement that died as it was admitted could leave its port to its own successor, which then answered the watches
 meant for it, for ever. A process now declares that whoever had its port before has exited.
 
 The third guess was that a machine's kernel would report its killed processes promptly. It answers each other machine once a second, and of 33 such faults several took
@@ -54,6 +103,10 @@ The bootstrap server dies with machine 0. Every machine therefore keeps a contac
 has nobody to ask, so the job also calls on the machines of its vacant slots.
 
 ## Results
+
+@RESULTS@
+
+### With the star, at 24 ranks
 
 `bench/survive --faults 200 --gap 0.25 --step-bytes 100KB --seed 559670981` ran the night on 8 hosts of 3 ranks at 1% loss, on a machine that was
 busy with other work. It finished after 193 recoveries with `wrong` 0. The times include starting the replacements. For pauses and partitions they
@@ -83,39 +136,9 @@ Without a fault, on an idle machine, 12 runs each with and without `--survive` i
 
 Both differences are within the noise, which is 2 to 3% for such a mean.
 
-## The hang at 8,000 ranks
-
-On 64 real machines, a night of 8,000 recovered from one crash in 10 s, and then hung when 250 replacements came at once. The first guess was
-inquiries, since the bootstrap servers were busy. But every replacement had the view within 5 s, and the servers were merely spinning between
-cheap requests. The monitors' time went to merging reports that held no news. The cause below is inferred from that and from the code.
-
-Every waiting member repeated its vote twice in a peer timeout, and every candidate its report 16 times, to up to 33 members. So the leader was
-offered 2,300 reports a second, and sent 1,900. It read four in a run, and a run can cost a pass over all members. Once reports
-come faster than they are read, each step of the agreement waits behind a longer queue than the last.
-
-| change | before | after |
-|---|---|---|
-| Repeats are spaced by the number of senders, as in RTCP. Jobs of up to 1,024 with up to 32 vacancies keep their timing. | 2,300 a second at the leader | 300 |
-| The receives grow with the contacts. | 4 reports for each run of the leader | 66 |
-| A new candidate is no news to the other contacts. | a report to every candidate for each arrival | one report |
-| A candidate that has the view inquires every 2 s. | up to 5,000 inquiries a second | 250 |
-| Old suspicions are dismissed in one pass. | two searches for each | none |
-
-These figures are calculated, and `membership_test.cpp` checks the first. The price is that a vote that is lost without its sender's knowing is
-repeated only after 33 s in a job of 8,000. Forgetting refuted suspicions at a change of view would shorten reports too, but a member that had missed
-the refutation would then accuse again, so they stay.
-
-The hang itself was not reproduced. Killing 250 ranks on 6 cores of an overloaded machine gave, in single runs and without the third change:
-
-| ranks | before | after |
-|---|---|---|
-| 500 | 22.8 s | 16.5 s |
-| 1,000 | not recovered in 36 s | the same |
-
-A second pair of runs of 500, with all changes and under more load, says nothing: neither version had started the job by the time of the kill, or 42 s later.
-
 ## Left undone
 
 - A job that loses its majority to silence stops, and is not started again from a checkpoint on disk.
-- A lasting cut between the leader and one member, which the others can both reach and no detour mends, holds a recovery up until it heals.
-- A job of 8,000 has recovered from the loss of one rank only. The run that lost 250 hung, and has not been repeated since the changes above.
+- A lasting cut between two neighbours in the tree, which no detour mends, slows the agreement to the pace of its repeats, and revokes each epoch after one timeout.
+- A head that is killed in the moment between the decision to finish and passing it on leaves its machine to the second rank that other machines tell. If both die, the rest need proof of all exits.
+- A witness tells up to 64 peers of each dead endpoint, twice. With 32 ranks a machine that alone is thousands of packets on the victim.
