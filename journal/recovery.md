@@ -30,7 +30,11 @@ At first the round was a star about the lowest live member, on the guess that re
 64 real machines a night of 8,000 hung when 250 replacements came at once. Spacing the repeats as RTCP does was not the cure: on 1,000 machines the job had not recovered
 from the loss of one after two minutes, and on 250 it took 15 s. `sennit sim recovery` shows why, at 100 µs a packet and with one machine gone silent:
 
-@OLD@
+| ranks, 8 a machine | star: seconds from the detection | packets at the busiest machine | tree | packets |
+|---|---|---|---|---|
+| 500 | 3.8 | 30,700 | | |
+| 1,000 | 7.6 | 102,900 | 0.82 | 810 |
+| 8,000 | the simulation was stopped after 25 minutes | | 0.68 to 1.10 | 1,020 to 1,150 |
 
 | option | verdict |
 |---|---|
@@ -104,7 +108,37 @@ has nobody to ask, so the job also calls on the machines of its vacant slots.
 
 ## Results
 
-@RESULTS@
+[docs/recovery.md](../docs/recovery.md#how-large-a-recovery-has-been-shown-to-work) has the figures for 8,000 ranks.
+
+### Growth
+
+Simulated, with the leader's machine killed. With one rank a machine, the tree between machines is that of a job eight times the size.
+
+| machines | levels | the leader's children on other machines | seconds | packets at the busiest machine |
+|---|---|---|---|---|
+@GROW@
+| 1,000, of 8 ranks | 4 | 22 | 0.34 | 1,770 |
+| 12,500, of 8 ranks: **on paper** | 5 | 31 | about 0.6 | about 3,600 |
+
+The last line scales the line above it by the children, and adds the larger view. That is the one thing that grows with the job: 15 bytes a rank, or 1,250 packets at 100,000, once for each replaced
+machine. Each rank also keeps two views in memory, 8 MB at that size, and passes over them a few times in a recovery.
+
+### Real processes
+
+`bench/survive --faults 70 --gap 0.25 --step-bytes 100KB` ran twice, each time with 67 recoveries and `wrong` 0. During much of the first, the machine had a load of over 1,000.
+
+| fault | median, s | worst | in the first run: median | worst |
+|---|---|---|---|---|
+| a rank killed | 0.31 | 0.49 | 1.11 | 8.60 |
+| a second killed during the recovery | 0.36 | 0.48 | 1.50 | 4.71 |
+| a machine's processes killed, with their launcher | 0.73 | 0.93 | 1.45 | 9.71 |
+| a machine silent | 8.69 | 9.10 | 9.14 | 15.83 |
+| that, and a rank killed meanwhile | 8.92 | 9.55 | 12.95 | 15.74 |
+| a pause of 10 to 12 s | 0.46 | 0.59 | 0.39 | 0.58 |
+| a partition of 10 to 12 s | 0.76 | 2.04 | 0.89 | 4.40 |
+
+Starting 1,000 ranks on 6 cores failed three times in a row: the bootstrap server never got through its queue. Every starting rank was inquiring there ten times a second, in case it
+was a replacement. Ranks beside the server no longer do, and the job has started since. It is still close to what 6 cores can bear.
 
 ### With the star, at 24 ranks
 
