@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <memory>
+#include <utility>
 #include <vector>
 
 namespace sennit {
@@ -12,6 +13,15 @@ namespace sennit {
 template <class T, class Index = std::size_t>
 class ChunkedArray {
  public:
+  ChunkedArray() = default;
+  ChunkedArray(ChunkedArray&& other) noexcept { *this = std::move(other); }
+  ChunkedArray& operator=(ChunkedArray&& other) noexcept {
+    chunks_ = std::exchange(other.chunks_, {});
+    end_ = std::exchange(other.end_, 0);
+    return *this;
+  }
+  ~ChunkedArray() = default;
+
   T& operator[](Index index) {
     T* element = find(index);
     return element ? *element : add_chunk_for(index);
@@ -20,13 +30,13 @@ class ChunkedArray {
   /// Null if neither this element nor a neighbour was ever touched.
   T* find(Index index) const {
     const auto at = static_cast<std::size_t>(index);
-    return at / kChunk < chunks_.size() && chunks_[at / kChunk] ? &(*chunks_[at / kChunk])[at % kChunk] : nullptr;
+    return at < end_ && chunks_[at / kChunk] ? &(*chunks_[at / kChunk])[at % kChunk] : nullptr;
   }
 
   /// Calls `visit(index, element)` for every element that `find` finds. For closing and reports, not for progress.
   template <class Visit>
   void for_each(Visit visit) const {
-    for (std::size_t at = 0; at < chunks_.size() * kChunk; ++at) {
+    for (std::size_t at = 0; at < end_; ++at) {
       if (T* element = find(static_cast<Index>(at))) visit(static_cast<Index>(at), *element);
     }
   }
@@ -35,6 +45,7 @@ class ChunkedArray {
   [[gnu::noinline]] T& add_chunk_for(Index index) {
     const std::size_t chunk = static_cast<std::size_t>(index) / kChunk;
     if (chunk >= chunks_.size()) chunks_.resize(chunk + 1);
+    end_ = chunks_.size() * kChunk;
     chunks_[chunk] = std::make_unique<std::array<T, kChunk>>();
     return *find(index);
   }
@@ -42,6 +53,7 @@ class ChunkedArray {
   // A chunk has 24 bytes of overhead, so small elements come in larger ones.
   static constexpr std::size_t kChunk = sizeof(T) <= 8 ? 256 : 64;
   std::vector<std::unique_ptr<std::array<T, kChunk>>> chunks_;
+  std::size_t end_ = 0;  ///< Of the last chunk. Every message makes a dozen look-ups, so this is not worked out anew.
 };
 
 }  // namespace sennit

@@ -28,7 +28,7 @@ class OwningProcess {
   bool operator==(const OwningProcess&) const = default;
 
  private:
-  [[noreturn]] static void refuse();
+  [[noreturn, gnu::noinline]] static void refuse();
 
   /// How many forks lie between the process that loaded the library and this one. It changes only in a new child, which
   /// has one thread.

@@ -29,9 +29,14 @@ class AddressVectorState : public InDomain, public paths::Directory {
   void set_relays(std::vector<Address> addresses);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
 
-  std::optional<PeerIndex> index_of(Peer peer) const {
+  /// Null if the number is not in use.
+  const PeerIndex* find_index(Peer peer) const {
     const Entry<PeerIndex>* entry = indexes_.find(peer);
-    return entry != nullptr && entry->value != kNoIndex ? std::optional(entry->value) : std::nullopt;
+    return entry != nullptr && entry->value != kNoIndex ? &entry->value : nullptr;
+  }
+  std::optional<PeerIndex> index_of(Peer peer) const {
+    const PeerIndex* index = find_index(peer);
+    return index != nullptr ? std::optional(*index) : std::nullopt;
   }
   /// `kUnlistedPeer` if it has no number.
   Peer number_of(PeerIndex index) const {

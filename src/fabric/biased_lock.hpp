@@ -59,11 +59,11 @@ class BiasedLock {
       wake_revoker();
     }
   }
-  void wake_revoker();
-  void lock_mutex();
+  [[gnu::noinline]] void wake_revoker();
+  [[gnu::noinline]] void lock_mutex();
   void revoke_bias();
   void count_streak();
-  void step_aside();
+  [[gnu::noinline]] void step_aside();
 
   std::atomic<void*> bias_owner_ = nullptr;
   std::atomic<std::uint32_t> owner_inside_ = 0;  ///< Also a futex.

@@ -36,7 +36,8 @@ bool QueueState::make_room() noexcept try {
 inline std::size_t QueueState::take(std::span<Completion> out) {
   if (size_ == 0) return 0;
   const std::size_t count = std::min(out.size(), size_ - lost_);
-  for (std::size_t at = 0; at < count; ++at) out[at] = entries_[first_ + at];
+  const Completion* entry = entries_.data() + first_;
+  for (Completion& completion : out.first(count)) completion = *entry++;
   first_ += count;
   size_ -= count;
   if (size_ != lost_) return count;
@@ -83,7 +84,7 @@ CompletionQueue::CompletionQueue(CompletionQueue&&) noexcept = default;
 CompletionQueue& CompletionQueue::operator=(CompletionQueue&&) noexcept = default;
 CompletionQueue::~CompletionQueue() = default;
 
-std::size_t CompletionQueue::poll(std::span<Completion> out) {
+[[gnu::flatten, gnu::hot]] std::size_t CompletionQueue::poll(std::span<Completion> out) {
   const auto locked = state_->lock();
   return state_->poll(out);
 }

@@ -30,12 +30,13 @@ Address Endpoint::address() const { return state_->address(); }
 
 void Endpoint::count_remote_accesses(Counter* reads, Counter* writes) { state_->count_remote_accesses(reads, writes); }
 
-Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
+[[gnu::flatten, gnu::hot]] Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
   return state_->post_to(
       to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.send(peer, tag, data, options); });
 }
 
-Status Endpoint::inject(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
+[[gnu::flatten, gnu::hot]] Status Endpoint::inject(Peer to, Tag tag, const ConstIoVec& data,
+                                                   const SendOptions& options) {
   return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.send(peer, tag, data, options, messaging::Posting::inject);
   });
@@ -43,7 +44,8 @@ Status Endpoint::inject(Peer to, Tag tag, const ConstIoVec& data, const SendOpti
 
 Status Endpoint::flush(Duration timeout) { return state_->flush(timeout); }
 
-Status Endpoint::receive(Peer from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
+[[gnu::flatten, gnu::hot]] Status Endpoint::receive(Peer from, Tag tag, const IoVec& buffer,
+                                                    const ReceiveOptions& options) {
   return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
     return messenger.receive(peer, tag, buffer, options);
   });

@@ -31,14 +31,15 @@ class EndpointState : public InDomain {
   /// Runs `call(messenger)`, which returns a `Status`, and then sends what that has queued.
   template <class Options, class Call>
   Status post(const Options& options, Call call) {
-    if (inherited()) [[unlikely]] {
+    Progress& progress = this->progress();
+    if (progress.inherited()) [[unlikely]] {
       return Errc::closed;
     }
-    const auto locked = lock();
-    if (const Status refusal = refusal_of(options.counter); !refusal.ok()) [[unlikely]] {
-      return refusal;
+    const std::scoped_lock locked(progress);
+    if (options.counter != nullptr || !stack_ || !stack_->running()) [[unlikely]] {
+      if (const Status refusal = refusal_of(options.counter); !refusal.ok()) return refusal;
     }
-    progress().wind_clock();
+    progress.wind_clock();
     Status status;
     if (!try_allocating([&] { status = call(stack_->messenger()); })) [[unlikely]] {
       stack_->stop(Errc::out_of_resources);  // The call was accepted, so this gives it its completion.
@@ -46,10 +47,10 @@ class EndpointState : public InDomain {
     }
     // A send may have left already, but what is held back elsewhere waits for any post.
     if (stack_->messenger().take_transmit_due() || std::is_same_v<Options, SendOptions>) {
-      progress().posted(more_follows(options));
+      progress.posted(more_follows(options));
     }
     if (status == Errc::try_again) [[unlikely]] {
-      progress().poll();  // Or a caller who only injects would wait for the progress thread.
+      progress.poll();  // Or a caller who only injects would wait for the progress thread.
     }
     return status;
   }
@@ -59,8 +60,8 @@ class EndpointState : public InDomain {
   Status post_to(Peer peer, const Options& options, Call call) {
     return post(options, [&](messaging::Messenger& messenger) -> Status {
       if (std::is_same_v<Options, ReceiveOptions> && peer == kAnyPeer) return call(messenger, messaging::kAnySource);
-      const std::optional<PeerIndex> index = stack_->peers().index_of(peer);
-      if (!index) return Errc::unknown_peer;
+      const PeerIndex* index = stack_->peers().find_index(peer);
+      if (index == nullptr) return Errc::unknown_peer;
       return stack_->router().admits(*index) ? call(messenger, *index) : Errc::no_route;
     });
   }
@@ -99,7 +100,7 @@ class EndpointState : public InDomain {
     if (stack_) return stack_->health();
     return closed_unused_ ? Errc::closed : Errc::invalid_argument;
   }
-  Status refusal_of(const Counter* counter) const {
+  [[gnu::noinline]] Status refusal_of(const Counter* counter) const {
     return counter == nullptr || counter == RequestState::marker() || shares_domain_with(counter)
                ? health()
                : Errc::invalid_argument;

@@ -51,7 +51,7 @@ class HandoffTimer {
 
  private:
   Duration shrink_gap();
-  void resume_caller();
+  [[gnu::noinline]] void resume_caller();
   void set(Time when);
 
   FileDescriptor timer_;

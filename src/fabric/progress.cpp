@@ -116,7 +116,8 @@ inline void Progress::leave(Time now, bool with_results) {
   if (leader_ == nullptr) handoff_.served(now, with_results && poller_.holding_back(now));
 }
 
-std::optional<bool> Progress::lead(WaitPredicate predicate, Time& now, Time deadline, Time long_after) {
+[[gnu::flatten, gnu::hot]] std::optional<bool> Progress::lead(WaitPredicate predicate, Time& now, Time deadline,
+                                                              Time long_after) {
   for (bool idle = false;; now = poller_.read_clock()) {
     if (handoff_.caller_in_charge()) handoff_.served(now);
     const auto [busy, satisfied] = pass(now, predicate, idle);

@@ -110,9 +110,9 @@ class Progress {
   /// Returns whether the predicate was met in time, or nothing if the leader is in others' way.
   std::optional<bool> lead(WaitPredicate predicate, Time& now, Time deadline, Time long_after);
   /// Returns whether another caller came meanwhile.
-  bool sleep_as_leader(Time now, Time deadline);
+  [[gnu::noinline]] bool sleep_as_leader(Time now, Time deadline);
   void follow(WaitPredicate predicate, Time deadline, bool standing_by);
-  void wake_waiters();
+  [[gnu::noinline]] void wake_waiters();
   void run_progress_thread(const SideTask& side_task);
   bool take_over(PollList& watched);
 

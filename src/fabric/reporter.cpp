@@ -41,7 +41,7 @@ void Reporter::count_remote_accesses(const Counter* reads, const Counter* writes
 }
 
 // The first branch is a shortcut for the commonest completion, and does just what `report` would.
-void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
+[[gnu::hot]] void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
   QueueState* queue = queue_for(completion);
   const Peer number = peers_.number_of(peer);
   if (counter == nullptr && enqueue && completion.status.ok() && queue != nullptr && number != kUnlistedPeer) {

@@ -47,11 +47,11 @@ class Router final : public TransportNotes {
       break_down();
     }
   }
+  // A session in shared memory that has not been aborted is the one that serves its peer.
   bool send_now(PeerIndex peer, const PushedRecords& records) override {
+    if (locator_ != nullptr && polled_shm_->in_pass() && locator_->send_now(peer, records)) return true;
     const Record* record = records_.find(peer);
-    if (record == nullptr) return false;
-    if (record->route == Route::shm) return polled_shm_->in_pass() && locator_->send_now(peer, records);
-    return record->route == Route::datagram && polled_datagrams_->in_pass() &&
+    return record != nullptr && record->route == Route::datagram && polled_datagrams_->in_pass() &&
            polled_datagrams_->noted().send_now(peer, records);
   }
   void watch(PeerIndex peer) override {
@@ -132,7 +132,7 @@ class Router final : public TransportNotes {
   bool has_met(PeerIndex peer) const;
   [[gnu::cold]] Route assign(PeerIndex peer);
   Route choose(PeerIndex peer) const;
-  bool datagrams_reach(PeerIndex peer) const;
+  [[gnu::noinline]] bool datagrams_reach(PeerIndex peer) const;
   bool is_local(PeerIndex peer) const;
   void opened(PeerIndex peer, Route route, bool new_incarnation);
   void ended(PeerIndex peer, Route route, Errc reason);

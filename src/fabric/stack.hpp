@@ -47,12 +47,13 @@ class Stack {
 
   /// Ok while the transports run, and afterwards why they do not.
   Status health() const { return health_; }
+  bool running() const { return health_.ok(); }
   /// Comes before `stop` if the endpoint will have a successor.
   void leave_epoch() {
     if (shm_) shm_->leave_epoch();
   }
   /// Ends the transports, and with them every pending operation.
-  void stop(Status cause);
+  [[gnu::noinline]] void stop(Status cause);
   /// Closes as `Endpoint::close` says, or returns the report of whatever did so before.
   CloseReport close(Duration linger);
 

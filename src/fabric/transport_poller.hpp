@@ -133,7 +133,7 @@ class TransportPoller {
   /// A fresh reading of the clock.
   Time read_clock();
   /// The last reading, unless that is more than a few milliseconds old. It is several times cheaper.
-  Time recent_time();
+  [[gnu::noinline]] Time recent_time();
   /// Where the last reading is kept.
   const Time& clock() const { return clock_; }
 
@@ -158,7 +158,7 @@ class TransportPoller {
   void park_quiet(Time now, Duration quiet_for);
   template <class Visit>
   void for_each_in(const std::vector<PolledTransport*>& transports, Visit visit);
-  [[gnu::cold]] static void give_up(PolledTransport& polled);
+  [[gnu::noinline, gnu::cold]] static void give_up(PolledTransport& polled);
 
   FileDescriptor epoll_;
   std::unordered_map<int, PolledTransport*> by_descriptor_;

@@ -50,13 +50,13 @@ Messenger::~Messenger() = default;
 
 void Messenger::attach(TransportNotes& transport) { parts_->shared.peer_states.attach(transport); }
 
-[[gnu::flatten]] Status Messenger::send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options,
-                                        Posting posting) {
+[[gnu::flatten, gnu::hot]] Status Messenger::send(PeerIndex to, Tag tag, const ConstIoVec& data,
+                                                  const SendOptions& options, Posting posting) {
   return parts_->sender.send(to, tag, data, options, posting == Posting::inject);
 }
 
-[[gnu::flatten]] Status Messenger::receive(PeerIndex from, Tag tag, const IoVec& buffer,
-                                           const ReceiveOptions& options) {
+[[gnu::flatten, gnu::hot]] Status Messenger::receive(PeerIndex from, Tag tag, const IoVec& buffer,
+                                                     const ReceiveOptions& options) {
   parts_->shared.peer_states.compact_surplus();
   return parts_->matcher.receive(from, tag, buffer, options);
 }
@@ -92,8 +92,8 @@ Status Messenger::write(PeerIndex to, RemoteAddress target, const ConstIoVec& da
   return parts_->initiator.write(to, target, data, options, posting == Posting::inject);
 }
 
-[[gnu::flatten]] Status Messenger::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic,
-                                          const SendOptions& options, Posting posting) {
+[[gnu::flatten, gnu::hot]] Status Messenger::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic,
+                                                    const SendOptions& options, Posting posting) {
   return parts_->initiator.atomic(to, target, atomic, options, posting == Posting::inject);
 }
 
@@ -153,11 +153,11 @@ CallerState Messenger::caller_state() const {
           .receives = static_cast<std::uint32_t>(parts_->matcher.receives().all().lent())};
 }
 
-[[gnu::flatten]] Backlog Messenger::backlog(PeerIndex peer) const {
+[[gnu::flatten, gnu::hot]] Backlog Messenger::backlog(PeerIndex peer) const {
   return parts_->shared.peer_states.inspect(peer, [](const PeerState& peer_state) { return backlog_of(peer_state); });
 }
 
-[[gnu::flatten]] bool Messenger::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) {
+[[gnu::flatten, gnu::hot]] bool Messenger::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) {
   PeerState* peer_state = parts_->shared.peer_states.find(peer);
   if (peer_state == nullptr || !schedule_record(*parts_, *peer_state, payload_room, record)) return false;
   parts_->shared.peer_states.tidy(*peer_state);
@@ -173,12 +173,12 @@ void Messenger::released(std::uint64_t loan) {
   }
 }
 
-[[gnu::flatten]] void Messenger::record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size,
-                                                ConstBytes first) {
+[[gnu::flatten, gnu::hot]] void Messenger::record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size,
+                                                          ConstBytes first) {
   PeerStates& peer_states = parts_->shared.peer_states;
   PeerState* peer_state = peer_states.get(peer);
   if (peer_state == nullptr) return peer_states.abort(peer, Errc::out_of_resources);
-  if (!RecordInput(*parts_, *peer_state).take_predicted(header, payload_size, first)) {
+  if (!RecordInput(*parts_, *peer_state).take_predicted(header, payload_size, first)) [[unlikely]] {
     parts_->take_any(*peer_state, header, payload_size, first);
   }
   peer_states.tidy(*peer_state);

@@ -44,7 +44,7 @@ bool RecordInput::Payload::settle(const HeaderReader& header) {
   const bool has_data = (first_byte & kHasData) != 0;
   const std::size_t fields_end = 1 + sizeof(MessageFields) + (has_data ? sizeof(std::uint64_t) : 0);
   if (!is_whole_message(static_cast<RecordKind>(first_byte & ~kHasData)) || header.size() < fields_end ||
-      first.size() != payload_size || (payload_size != 0 && header.size() != fields_end)) {
+      first.size() != payload_size || (payload_size != 0 && header.size() != fields_end)) [[unlikely]] {
     return false;
   }
   const auto id = load<std::uint32_t>(&header[1 + offsetof(MessageFields, id)]);
@@ -65,7 +65,9 @@ bool RecordInput::Payload::settle(const HeaderReader& header) {
     return false;
   }
   Request* request = mechanisms_.requests.find(peer_state_, load<Done>(&header[2]).id);
-  if (request == nullptr || request->stage != Stage::announced || request == peer_state_.streaming) return false;
+  if (request == nullptr || request->stage != Stage::announced || request == peer_state_.streaming) [[unlikely]] {
+    return false;
+  }
   mechanisms_.requests.answer(peer_state_, *request, {});
   return true;
 }

@@ -41,18 +41,26 @@ void pass_turn(PeerState& peer_state) {
   return false;
 }
 
+Backlog backlog_with(const PeerState& peer_state, std::uint64_t control_messages, std::uint64_t rest) {
+  const Urgency urgency = control_messages != 0 && rest == 0 ? peer_state.control_messages.urgency : Urgency::urgent;
+  return {.bytes = control_messages + rest,
+          .only_delivery_acks = urgency != Urgency::urgent,
+          .deferrable = urgency == Urgency::deferrable};
+}
+
 }  // namespace
 
 Backlog backlog_of(const PeerState& peer_state) {
   if (peer_state.aborted) return {};
   const std::uint64_t control_messages = ControlMessages::backlog(peer_state);
-  const std::uint64_t rest =
-      peer_state.owed_bytes + RendezvousSender::backlog(peer_state) + Initiator::backlog(peer_state);
-  const Urgency urgency = control_messages != 0 && rest == 0 ? peer_state.control_messages.urgency : Urgency::urgent;
-  return {.bytes = control_messages + rest,
-          .only_delivery_acks = urgency != Urgency::urgent,
-          .reply_bytes = Initiator::next_read_bytes(peer_state),
-          .deferrable = urgency == Urgency::deferrable};
+  if (!peer_state.requests.any() && peer_state.owed_bytes == 0 && !peer_state.held) {
+    return backlog_with(peer_state, control_messages, 0);
+  }
+  Backlog backlog =
+      backlog_with(peer_state, control_messages,
+                   peer_state.owed_bytes + RendezvousSender::backlog(peer_state) + Initiator::backlog(peer_state));
+  backlog.reply_bytes = Initiator::next_read_bytes(peer_state);
+  return backlog;
 }
 
 bool schedule_record(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {

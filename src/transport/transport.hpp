@@ -45,8 +45,10 @@ struct OutRecord {
   bool draws_response = false;
 };
 
-/// All that the client has for one peer: one record, and perhaps before it one that is only a header. Each header lies
-/// at the start of `kMaxRecordHeader` bytes that may be read.
+/// So that a pushed header can be copied in whole steps, it may be read and sent up to the next multiple of this.
+inline constexpr std::size_t kPushedHeaderPadding = 16;
+
+/// All that the client has for one peer: one record, and perhaps before it one that is only a header.
 struct PushedRecords {
   ConstBytes first_header;  ///< Empty if there is only one record.
   ConstBytes header;

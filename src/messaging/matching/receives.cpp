@@ -7,7 +7,13 @@
 namespace sennit::messaging {
 namespace {
 
-inline Completion completion_of(const Receive& receive, const MessageHeader& message, Receives::Share placed) {
+Operation operation_of(const Receive& receive) {
+  if (receive.is_peek()) return Operation::peek;
+  return receive.role == Role::discard ? Operation::discard : Operation::receive;
+}
+
+inline Completion completion_of(const Receive& receive, Operation operation, const MessageHeader& message,
+                                Receives::Share placed) {
   const Buffer& buffer = receive.buffer;
   return {.context = receive.context,
           .tag = message.envelope.tag,
@@ -16,9 +22,7 @@ inline Completion completion_of(const Receive& receive, const MessageHeader& mes
           .message_size = message.size,
           .buffer = (buffer.pieces == 0 ? buffer.data : buffer.at(0).data()) + placed.start,
           .label = receive.label,
-          .operation = receive.is_peek()               ? Operation::peek
-                       : receive.role == Role::discard ? Operation::discard
-                                                       : Operation::receive,
+          .operation = operation,
           .untagged = receive.pattern.untagged,
           .has_data = message.has_data};
 }
@@ -97,7 +101,7 @@ Receives::Share Receives::assign(Receive& receive, const MessageHeader& message)
 
 void Receives::conclude(Receive& receive, const MessageHeader& message, Share placed, Status status, Claim claim) {
   const bool finished = --receive.outstanding == 0 && !receive.accepting;
-  Completion completion = completion_of(receive, message, placed);
+  Completion completion = completion_of(receive, operation_of(receive), message, placed);
   completion.claim = receive.role == Role::receive ? Claim{receive.order} : claim;
   completion.status = status;
   completion.buffer_released = finished && receive.ending == Errc::ok && receive.role == Role::multi_receive;
@@ -109,7 +113,7 @@ void Receives::conclude(Receive& receive, const MessageHeader& message, Share pl
 void Receives::succeed(PeerState& peer_state, Receive& receive, const MessageHeader& message) {
   receive.accepting = false;
   if (receive.hook.linked()) posted_.remove(receive.pattern.source == kAnySource ? nullptr : &peer_state, receive);
-  Completion completion = completion_of(receive, message, {0, message.size});
+  Completion completion = completion_of(receive, Operation::receive, message, {0, message.size});
   completion.claim = Claim{next_claim_++};
   shared_.note_end({true, slot_of(receive.id)}, completion, peer_state.peer);
   shared_.report(completion, peer_state.peer, receive.counter, receive.quiet);
@@ -155,7 +159,7 @@ void Receives::stop_accepting(Receive& receive) {
 
 void Receives::retire(Receive& receive) {
   if (receive.ending != Errc::ok) [[unlikely]] {
-    Completion completion = completion_of(receive, {.envelope = {receive.pattern.tag}}, {});
+    Completion completion = completion_of(receive, operation_of(receive), {.envelope = {receive.pattern.tag}}, {});
     completion.status = receive.ending;
     completion.buffer_released = receive.role == Role::multi_receive;
     shared_.note_end({true, slot_of(receive.id)}, completion, receive.pattern.source);

@@ -29,10 +29,12 @@ class TagMatcher {
   /// A shortcut for a message that has come whole. It applies only if the oldest receive matches, is a plain one and
   /// has room; otherwise it does nothing and returns false.
   bool place_expected(PeerState& peer_state, const MessageHeader& message, const std::byte* payload) {
-    if (peer_state.eager_delivery || peer_state.unexpected.arriving || peer_state.backpressure) return false;
+    if (peer_state.eager_delivery || peer_state.unexpected.arriving || peer_state.backpressure) [[unlikely]] {
+      return false;
+    }
     Receive* receive = receives_.posted().oldest(peer_state);
     if (receive == nullptr || !receive->pattern.matches(message.envelope) || receive->role != Role::receive ||
-        receive->buffer.pieces != 0 || receive->buffer.size < message.size) {
+        receive->buffer.pieces != 0 || receive->buffer.size < message.size) [[unlikely]] {
       return false;
     }
     receiver_.deliver_whole(peer_state, *receive, message, {payload, message.size});

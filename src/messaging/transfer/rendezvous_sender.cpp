@@ -5,6 +5,9 @@
 namespace sennit::messaging {
 namespace {
 
+static_assert(1 + sizeof(MessageFields) + sizeof(std::uint64_t) + kInlineBytes + kPushedHeaderPadding <=
+              kMaxRecordHeader);
+
 RecordKind kind_for(const Request& request, bool whole) {
   if (request.awaited) return whole ? RecordKind::message : RecordKind::message_head;
   return whole ? RecordKind::unawaited_message : RecordKind::unawaited_message_head;
@@ -28,11 +31,18 @@ RecordKind kind_for(const Request& request, bool whole) {
 
 Status RendezvousSender::send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options,
                               bool injected) {
-  if (options.buffered && !injected) [[unlikely]] {
+  if (options.buffered && !injected) {
     if (const std::optional<Status> status = send_buffered(to, tag, data, options)) return *status;
   }
-  return post({Operation::send, to, data.pieces(), options, injected || options.copy, injected}, tag);
+  const std::span<const ConstBytes> pieces = data.pieces();
+  const bool copy = injected || options.copy;
+  if (pieces.size() != 1) return post_pieces({Operation::send, to, pieces, options, copy, injected}, tag);
+  // Each of these two calls is compiled for what is known of it.
+  if (copy) return post({Operation::send, to, pieces.first(1), options, true, injected}, tag);
+  return post({Operation::send, to, pieces.first(1), options}, tag);
 }
+
+Status RendezvousSender::post_pieces(const Requests::Draft& draft, Tag tag) { return post(draft, tag); }
 
 inline Status RendezvousSender::post(const Requests::Draft& draft, Tag tag) {
   const auto describe = [&](Request& request) {
@@ -52,12 +62,14 @@ inline bool RendezvousSender::send_now(PeerState& peer_state, Request& request) 
   const bool queued = (peer_state.requests.queued_bytes | peer_state.requests.rma_bytes | peer_state.owed_bytes) != 0 ||
                       peer_state.control_messages.block_count > 1;
   if (queued || peer_state.held || peer_state.header_only || peer_state.aborted || request.buffer.pieces != 0 ||
-      request.until != request.buffer.size) {
+      request.until != request.buffer.size) [[unlikely]] {
     return false;
   }
-  std::array<std::byte, kMaxRecordHeader> header{};
-  OutRecord record{.header = header.data()};
+  std::array<std::byte, kMaxRecordHeader> header;
+  OutRecord record;
+  record.header = header.data();
   write_whole_message(request, record);
+  store(&header[record.header_size], std::array<std::byte, kPushedHeaderPadding>{});
   const PushedRecords records{ControlMessages::front(peer_state), {header.data(), record.header_size}, record.payload};
   if (!shared_.peer_states.send_now(peer_state, records)) return false;
   if (peer_state.control_messages.block_count != 0) shared_.control_messages.pop(peer_state);

@@ -41,11 +41,13 @@ class RendezvousSender {
 
  private:
   Status post(const Requests::Draft& draft, Tag tag);
+  [[gnu::noinline]] Status post_pieces(const Requests::Draft& draft, Tag tag);
   /// The short path: a message that has nothing to queue behind leaves from its post, if the transport can take it.
   bool send_now(PeerState& peer_state, Request& request);
   /// Returns nothing if the send cannot be buffered.
-  [[gnu::noinline, gnu::flatten]] std::optional<Status> send_buffered(PeerIndex to, Tag tag, const ConstIoVec& data,
-                                                                      const SendOptions& options);
+  [[gnu::noinline, gnu::flatten, gnu::hot]] std::optional<Status> send_buffered(PeerIndex to, Tag tag,
+                                                                                const ConstIoVec& data,
+                                                                                const SendOptions& options);
   std::uint64_t eager_size(const Request& request) const {
     return request.buffer.size <= kInlineBytes ? request.buffer.size
                                                : std::min(request.buffer.size, shared_.eager_bytes);

@@ -36,7 +36,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   const std::size_t cost = BufferPool::cost(copy_size);
   PeerState::Requests::Usage& usage = peer_state.requests.usage[draft.operation != Operation::send];
   const bool has_room = places_.admits(usage.count, 1) && (cost == 0 || copies_.admits(usage.copied_bytes, cost));
-  if (!has_room && !draft.ping) {
+  if (!has_room && !draft.ping) [[unlikely]] {
     ++shared_.statistics.posts_backpressured;
     return Errc::try_again;
   }
@@ -86,7 +86,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   return Errc::ok;
 }
 
-void Requests::start_or_fence(PeerState& peer_state, Request& request) {
+[[gnu::flatten]] void Requests::start_or_fence(PeerState& peer_state, Request& request) {
   RequestList& fenced = peer_state.requests[Stage::fenced];
   if (request.ping || (fenced.empty() && !(request.fence && peer_state.requests.started != 0)))
     return start(peer_state, request);
@@ -138,7 +138,9 @@ void Requests::released(std::uint32_t id) {
 void Requests::answer(PeerState& peer_state, Request& request, Status status) {
   request.answered = true;
   request.status = status;
-  if (request.loans != 0) return move(peer_state, request, Stage::awaiting);
+  if (request.loans != 0) [[unlikely]] {
+    return move(peer_state, request, Stage::awaiting);
+  }
   // A closing peer refuses messages before it sends its FIN; they belong in the event all the same.
   if (request.injected && status == Errc::peer_closed) ++peer_state.requests.lost_injects;
   leave(peer_state, request);

@@ -43,7 +43,7 @@ class Requests {
     PeerState* peer_state = shared_.peer_states.get(draft.peer);
     if (peer_state == nullptr) return Errc::out_of_resources;
     Request* request = nullptr;
-    if (const Errc refusal = admit(*peer_state, draft, request); refusal != Errc::ok) {
+    if (const Errc refusal = admit(*peer_state, draft, request); refusal != Errc::ok) [[unlikely]] {
       shared_.peer_states.tidy(*peer_state);
       return refusal;
     }
@@ -117,7 +117,7 @@ class Requests {
 
  private:
   Errc admit(PeerState& peer_state, const Draft& draft, Request*& admitted);
-  void start_or_fence(PeerState& peer_state, Request& request);
+  [[gnu::noinline]] void start_or_fence(PeerState& peer_state, Request& request);
   void start(PeerState& peer_state, Request& request);
   void leave(PeerState& peer_state, Request& request);
   [[gnu::noinline]] void lift_fence(PeerState& peer_state);

@@ -47,8 +47,7 @@ class PollSet {
     if (session.unconfirmed_) std::erase(unconfirmed_, &session);
   }
 
-  /// Calls `serve(session, awaited)` for each active session that has news or can resume sending, and returns whether
-  /// any had. `awaited` means that the last poll found nothing at all, so the news has only just come.
+  /// Calls `serve(session)` for each active session that has news or can resume sending, and returns whether any had.
   template <class Serve>
   bool poll(Serve serve) {
     bool any = false;
@@ -57,7 +56,7 @@ class PollSet {
       if (has_work(session)) {
         session.idle_polls_ = 0;
         session.want_room(false);
-        serve(session, empty_polls_ != 0);
+        serve(session);
         any = true;
       } else if (++session.idle_polls_ == kPollsUntilIdle) {
         session.writer().release_consumed_blocks();

@@ -34,6 +34,8 @@ class RecordWord {
   std::size_t header_size() const { return bits_ & 0x7f; }
   Place place() const { return Place{bits_ >> 7 & 3}; }
   std::size_t payload_size() const { return bits_ >> 9; }
+  /// Whether this is a well-formed record without a payload, as small messages and control messages are.
+  bool is_only_header() const { return bits_ - 1 < kMaxRecordHeader; }
   /// What the record takes of its frame.
   std::size_t size() const {
     return sizeof bits_ + header_size() + (place() == Place::ring ? payload_size() : sizeof(Reference));
@@ -43,9 +45,9 @@ class RecordWord {
   std::uint32_t bits_ = 0;
 };
 
-/// Copies in whole steps, or GCC would use `rep movsq`. So it may go on to `kMaxRecordHeader` on both sides.
+/// Copies in whole steps, or GCC would use `rep movsq`. So it may go a little past the end on both sides.
 inline void copy_header(std::byte* to, const std::byte* from, std::size_t size) {
-  constexpr std::size_t kStep = 16;
+  constexpr std::size_t kStep = kPushedHeaderPadding;
   static_assert(kMaxRecordHeader % kStep == 0);
 #pragma GCC unroll 5
   for (std::size_t at = 0; at < kMaxRecordHeader; at += kStep) {

@@ -21,6 +21,14 @@ T load_once(const std::byte* from) {
   return value;
 }
 
+using Header = std::array<std::byte, kMaxRecordHeader>;
+
+// The ring has a line of slack for what is copied beyond the header.
+ConstBytes copied_header(ConstBytes record, RecordWord word, Header& copy) {
+  copy_header(copy.data(), record.data() + sizeof word, word.header_size());
+  return {copy.data(), word.header_size()};
+}
+
 }  // namespace
 
 RecordReader::RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics,
@@ -42,7 +50,7 @@ void RecordReader::ask_for_protocols() {
   update(memory_.our_side().single_copy_classes, copies_wanted_ == 0 ? classes : 0);
 }
 
-void RecordReader::receive(Errc& close_reason, Frames frames) {
+void RecordReader::receive(Errc& close_reason) {
   if (unread_.size != 0) [[unlikely]] {
     if (!take_copy(close_reason)) return;
     ring_.consume(stalled_frame_size_);
@@ -61,21 +69,27 @@ void RecordReader::receive(Errc& close_reason, Frames frames) {
       return;
     }
     ring_.consume(size);
-    if (frames == Frames::one) return;
   }
 }
 
 std::size_t RecordReader::deliver(ConstBytes frame, Errc& close_reason) {
   std::size_t bytes = 0;
+  Header copy;
   while (!frame.empty() && close_reason == Errc::ok) {
     const auto word = frame.size() < sizeof(RecordWord) ? RecordWord() : load_once<RecordWord>(frame.data());
-    if (word.header_size() == 0 || word.header_size() > kMaxRecordHeader || word.size() > frame.size()) {
+    if (word.is_only_header() && word.header_size() + sizeof word <= frame.size()) [[likely]] {
+      client_.record_arrived(peer_, copied_header(frame, word, copy), 0, {});
+      statistics_.shm_bytes_received += word.header_size();
+      bytes += kRecordWeight;
+      frame = frame.subspan(sizeof word + word.header_size());
+      continue;
+    }
+    const std::size_t record_size = word.size();
+    if (word.header_size() == 0 || word.header_size() > kMaxRecordHeader || record_size > frame.size()) [[unlikely]] {
       close_reason = Errc::protocol_error;
       break;
     }
-    std::array<std::byte, kMaxRecordHeader> copy;
-    copy_header(copy.data(), frame.data() + sizeof word, word.header_size());  // The ring has a line of slack for this.
-    const ConstBytes header(copy.data(), word.header_size());
+    const ConstBytes header = copied_header(frame, word, copy);
     const std::byte* rest = frame.data() + sizeof word + header.size();
     const std::size_t size = word.payload_size();
     if (word.place() == Place::ring) [[likely]] {
@@ -83,12 +97,12 @@ std::size_t RecordReader::deliver(ConstBytes frame, Errc& close_reason) {
     } else {
       deliver_distant(header, word, load_once<Reference>(rest), close_reason);
       // Nothing may overtake a payload that is still to come. An honest sender ends the frame with it.
-      if (unread_.size != 0 && word.size() != frame.size() && close_reason == Errc::ok)
+      if (unread_.size != 0 && record_size != frame.size() && close_reason == Errc::ok)
         close_reason = Errc::protocol_error;
     }
     statistics_.shm_bytes_received += header.size() + size;
     bytes += size + kRecordWeight;
-    frame = frame.subspan(word.size());
+    frame = frame.subspan(record_size);
   }
   return bytes;
 }

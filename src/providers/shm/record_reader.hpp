@@ -18,9 +18,6 @@
 
 namespace sennit::shm {
 
-/// How many frames to take. A look beyond the last one is a cache miss, so it pays only if another is likely.
-enum class Frames : std::uint8_t { one, many };
-
 class RecordReader {
  public:
   RecordReader(PeerIndex peer, TransportClient& client, Statistics& statistics, const HandshakeResult& memory);
@@ -31,7 +28,7 @@ class RecordReader {
   /// Whether the sender has other copying to do, so that its share of two copies does not overlap with ours.
   void set_sender_busy(bool busy) { sender_busy_ = busy; }
   /// Delivers a bounded number of records, and none once `close_reason` is set. Sets it if the session cannot go on.
-  void receive(Errc& close_reason, Frames frames = Frames::many);
+  void receive(Errc& close_reason);
 
  private:
   /// What is left of a payload that was sent by address.

@@ -35,8 +35,8 @@ class RecordWriter {
   bool send(const Errc& close_reason);
   /// Writes one frame with these records, unless it would have to wait for room or might use a single copy.
   bool send_now(const PushedRecords& records);
-  /// A frame is about to be written. The reader polls its line, which takes long to fetch.
-  void prefetch_next_frame() const { ring_.prefetch_next_frame(); }
+  /// Something has come from the peer, to which we will probably reply, if only with a delivery ACK.
+  void expect_reply() { ring_.expect_reply(); }
   /// Whether records wait for room, or payloads to be read from our memory: whether the reader's progress matters.
   bool stalled() const { return blocked_ || loan_count_ != 0; }
   /// Whether it is worth calling `send` again.

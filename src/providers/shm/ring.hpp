@@ -77,14 +77,20 @@ class RingWriter {
 
   std::uint64_t position() const { return cursor_.position(); }
 
-  void prefetch_next_frame() const { prefetch_for_write(cursor_.body()); }
+  /// The reader is polling the next frame's line. Taking that back is slow, so it begins while the reply is being made.
+  void expect_reply() {
+    prefetch_for_write(cursor_.body());
+    frames_unanswered_ = 0;
+  }
   /// The frame is drafted elsewhere, so that the line which the reader polls is written in one go and crosses once.
   void publish(const FrameDraft& draft, std::size_t body_size) {
     SENNIT_ASSERT(body_size != 0 && body_size <= kMaxFrameBody);
     const RingCursor frame = cursor_;
     cursor_.pass(body_size);
     std::byte* start = frame.body() - kFrameWordBytes;
-    prefetch_for_write(start + kPrefetchAhead);
+    const bool streaming = ++frames_unanswered_ > kLongestReply;
+    if (streaming) prefetch_next_lines();
+    if (streaming || kFrameWordBytes + body_size > kCacheLine) prefetch_for_write(start + kPrefetchAhead);
     // Old bytes where the next frame will start could pass for its word.
     if (inside_frame_[cursor_.line()]) cursor_.word().store(0, std::memory_order_relaxed);
     inside_frame_[cursor_.line()] = false;
@@ -100,12 +106,22 @@ class RingWriter {
  private:
   /// Far enough to leave alone the lines that a waiting reader looks at.
   static constexpr std::size_t kPrefetchAhead = 8 * kCacheLine;
+  /// A delivery ACK and a message. More frames than this with nothing in return are a stream.
+  static constexpr std::uint64_t kLongestReply = 2;
+  static constexpr std::size_t kLinesTakenInStream = 4;
 
+  // A reader that keeps up with a stream draws in the next lines, and each of our stores would then wait its turn for
+  // one. Outside a stream they are better left with the reader, whose look beyond our frame then hits its cache.
+  void prefetch_next_lines() const {
+    for (std::size_t line = 0; line < kLinesTakenInStream; ++line)
+      prefetch_for_write(cursor_.body() + line * kCacheLine);
+  }
   bool fits() const { return position() - known_consumed_ <= kRingBytes - kMaxFrameBytes; }
 
   RingCursor cursor_;
   const std::atomic<std::uint64_t>& consumed_;
   std::uint64_t known_consumed_ = 0;
+  std::uint64_t frames_unanswered_ = 0;  ///< Since something last came from the peer.
   /// Kept here because a look at the line itself would fetch it from the reader's cache.
   std::array<bool, (kRingBytes + kMaxFrameBytes) / kCacheLine> inside_frame_{};
 };

@@ -24,12 +24,12 @@ class Session {
   bool send() { return writer_.send(close_reason_); }
   bool has_news() const { return reader_.has_frame() || has_notice(); }
   /// Gives the client a bounded number of records, and answers probes.
-  void receive(Frames frames = Frames::many) {
+  void receive() {
     if (has_notice()) [[unlikely]] {
       take_notice();
     }
     reader_.set_sender_busy(writer_.peer_has_bulk_to_read());
-    reader_.receive(close_reason_, frames);
+    reader_.receive(close_reason_);
     if (reader_.take_copy_request()) [[unlikely]] {
       notify();
     }

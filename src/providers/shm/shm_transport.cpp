@@ -87,11 +87,14 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     noted_.push_back(peer);
   }
   // A post sends what is held for other peers too, so it is left to `transmit` if there is any.
-  [[gnu::flatten]] bool send_now(PeerIndex peer, const PushedRecords& records) override {
+  [[gnu::flatten, gnu::hot]] bool send_now(PeerIndex peer, const PushedRecords& records) override {
     Record* record = records_.find(peer);
-    if (record == nullptr || !record->session || noted_.size() != (record->noted ? 1 : 0) || closing_) return false;
+    if (record == nullptr || !record->session || noted_.size() != (record->noted ? 1 : 0) || closing_) [[unlikely]] {
+      return false;
+    }
     PolledSession& session = *record->session;
-    if (session.close_reason() != Errc::ok || !liveness_.watching(peer) || !session.writer().send_now(records)) {
+    if (session.close_reason() != Errc::ok || !liveness_.watching(peer) || !session.writer().send_now(records))
+        [[unlikely]] {
       return false;
     }
     poll_set_.announce(session);
@@ -119,7 +122,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     const bool slept = doorbell_.end_sleep();
     if (doorbell_.any_flag()) activate_flagged();
     hold_.polled(now);
-    bool any = poll_set_.poll([&](PolledSession& session, bool awaited) { take_in(session, awaited, now); });
+    bool any = poll_set_.poll([&](PolledSession& session) { take_in(session, now); });
     if (poll_set_.idle()) {
       poll_set_.confirm_announcements();
       bounce_pool_.prefetch_returned();
@@ -288,11 +291,10 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   // Receiving.
 
-  // A frame that was awaited is likely to be alone, and to be answered, if only by a delivery ACK.
-  [[gnu::noinline, gnu::flatten]] void take_in(PolledSession& session, bool awaited, Time now) {
+  [[gnu::noinline, gnu::flatten, gnu::hot]] void take_in(PolledSession& session, Time now) {
     const bool was_stalled = session.writer().stalled();
-    if (awaited) session.writer().prefetch_next_frame();
-    session.receive(awaited ? Frames::one : Frames::many);
+    session.receive();
+    session.writer().expect_reply();
     session.writer().release_read_loans();
     poll_set_.announce(session);
     Record& record = records_[session.peer()];
