@@ -2,7 +2,8 @@
 // them if they go together, so a lone ACK is held while the application looks at the message. If no reply follows, the
 // ACK is late, at worst until the progress thread takes over. So only an endpoint that has sent many ACKs holds one,
 // and it stops for a while after each miss. A reply that comes only after some computing is a miss too, since the peer
-// may have been kept from its own. TCP's ping-pong mode makes the same guess.
+// may have been kept from its own. So is a peer that waits for the ACK alone: in an exchange, holding makes the two
+// sides take turns. TCP's ping-pong mode makes the same guess.
 #pragma once
 
 #include <cstdint>
@@ -28,15 +29,17 @@ class DeliveryAckHold {
 
   /// Whatever waited is about to be sent.
   void end(Moment moment) {
-    if (std::exchange(holding_, false) && moment != Moment::posting) chances_to_skip_ = kChancesSkippedAfterMiss;
+    if (std::exchange(holding_, false) && moment != Moment::posting) missed();
   }
+
+  void missed() { chances_to_skip_ = kChancesSkippedAfterMiss; }
 
   /// The caller has come back to poll. A post reads no clock, so this is when a reply is found to have been late. It
   /// takes two in a row to count, because an interrupt can make one late.
   void polled(Time now) {
     if (reply_due_ == kNever) return;
     const bool late = now > std::exchange(reply_due_, kNever);
-    if (std::exchange(was_late_, late) && late) chances_to_skip_ = kChancesSkippedAfterMiss;
+    if (std::exchange(was_late_, late) && late) missed();
   }
 
  private:

@@ -12,7 +12,7 @@
 namespace sennit::shm {
 
 /// Raised with every change to this file, to the frames of ring.hpp and record.hpp, or to the handshake.
-inline constexpr std::uint16_t kLayoutVersion = 6;
+inline constexpr std::uint16_t kLayoutVersion = 7;
 
 /// Processors fetch lines in pairs, so words with different writers are kept this far apart.
 inline constexpr std::size_t kApart = 2 * kCacheLine;
@@ -52,6 +52,8 @@ struct Side {
   std::atomic<std::uint32_t> copies_wanted, wanted_size;
   std::atomic<std::uint64_t> wanted_address;
   std::atomic<std::uint32_t> copies_made;  ///< The other side's `copies_wanted`, once its bytes are in our `Spill`.
+  /// Raised now and then while this side waits with no receive posted, so that delivery ACKs are not held from it.
+  std::atomic<std::uint32_t> ack_waits;
 
   alignas(kApart) std::atomic<std::uint64_t> consumed;  ///< How far this side has read the other's ring.
 

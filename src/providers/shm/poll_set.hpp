@@ -48,8 +48,9 @@ class PollSet {
   }
 
   /// Calls `serve(session)` for each active session that has news or can resume sending, and returns whether any had.
-  template <class Serve>
-  bool poll(Serve serve) {
+  /// Calls `on_pause(session)` once whenever one has had neither for a few polls.
+  template <class Serve, class OnPause>
+  bool poll(Serve serve, OnPause on_pause) {
     bool any = false;
     for (std::size_t i = 0; i < active_.size(); ++i) {
       PolledSession& session = *active_[i];
@@ -59,7 +60,7 @@ class PollSet {
         serve(session);
         any = true;
       } else if (++session.idle_polls_ == kPollsUntilIdle) {
-        session.writer().release_consumed_blocks();
+        on_pause(session);
       } else if (session.idle_polls_ * active_.size() > kIdlePolls && deactivate(session)) [[unlikely]] {
         active_[i--] = active_.back();
         active_.pop_back();

@@ -35,6 +35,15 @@ class Session {
     }
   }
   void set_high_fan_in(bool high_fan_in) { update(ours_.high_fan_in, high_fan_in); }
+  /// We are waiting, and not for a reply. The peer is told only now and then, since that costs it a cache miss.
+  void waiting_for_ack() {
+    if (++ack_waits_ % kAckWaitsPerNotice == 0) ours_.ack_waits.store(ack_waits_, std::memory_order_relaxed);
+  }
+  /// Whether the peer has said so since the last call.
+  bool take_peer_waited_for_ack() {
+    const std::uint32_t waits = theirs_.ack_waits.load(std::memory_order_relaxed);
+    return std::exchange(peer_ack_waits_, waits) != waits;
+  }
   /// Gives the client all that a peer who will write no more has left.
   void receive_rest();
 
@@ -71,6 +80,8 @@ class Session {
   bool holds_blocks();
 
  private:
+  static constexpr std::uint32_t kAckWaitsPerNotice = 16;
+
   bool has_notice() const { return theirs_.notices.load(std::memory_order_acquire) != notices_seen_; }
   [[gnu::noinline]] void take_notice();
   void post_notice();
@@ -86,6 +97,8 @@ class Session {
   DoorbellBitmap& bitmap_;
   std::uint32_t notices_seen_ = 0;
   std::uint32_t notices_sent_ = 0;
+  std::uint32_t ack_waits_ = 0;
+  std::uint32_t peer_ack_waits_ = 0;
   Errc close_reason_ = Errc::ok;
   RecordReader reader_;
   RecordWriter writer_;

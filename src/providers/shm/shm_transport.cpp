@@ -122,7 +122,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     const bool slept = doorbell_.end_sleep();
     if (doorbell_.any_flag()) activate_flagged();
     hold_.polled(now);
-    bool any = poll_set_.poll([&](PolledSession& session) { take_in(session, now); });
+    bool any = poll_set_.poll([&](PolledSession& session) { take_in(session, now); },
+                              [this](PolledSession& session) { traffic_paused(session); });
     if (poll_set_.idle()) {
       poll_set_.confirm_announcements();
       bounce_pool_.prefetch_returned();
@@ -295,6 +296,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     const bool was_stalled = session.writer().stalled();
     session.receive();
     session.writer().expect_reply();
+    if (session.take_peer_waited_for_ack()) hold_.missed();
     session.writer().release_read_loans();
     poll_set_.announce(session);
     Record& record = records_[session.peer()];
@@ -302,6 +304,12 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
       note_liveness(record, now);
     }
     if (was_stalled || (record.deferred && !record.noted) || session.close_reason() != Errc::ok) note(session.peer());
+  }
+
+  [[gnu::noinline]] void traffic_paused(PolledSession& session) {
+    session.writer().release_consumed_blocks();
+    const CallerState caller = shared_.client.caller_state();
+    if (caller.receives == 0 && caller.awaited_sends != 0) session.waiting_for_ack();
   }
 
   [[gnu::noinline]] void note_liveness(Record& record, Time now) {
