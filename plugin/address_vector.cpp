@@ -34,21 +34,21 @@ int AddressVector::bind(::fid* other, std::uint64_t /*flags*/) {
 int AddressVector::insert(const void* names, std::size_t count, fi_addr_t* numbers, std::uint64_t flags,
                           void* context) {
   const std::size_t stride = size_of_format(domain_->address_format());
-  std::vector<std::optional<Address>> addresses(count);
+  std::vector<Name> addresses(count);
   for (std::size_t i = 0; i < count; ++i) {
-    addresses[i] = read_address(static_cast<const std::byte*>(names) + i * stride, stride);
+    const std::byte* name = static_cast<const std::byte*>(names) + i * stride;
+    if (const auto address = read_address(name, stride)) addresses[i] = {address, read_incarnation(name, *address)};
   }
   return insert_all(addresses, numbers, flags, context);
 }
 
 int AddressVector::insert_service(const char* node, const char* service, fi_addr_t* number, std::uint64_t flags,
                                   void* context) {
-  const std::optional<Address> address = resolve(node, service, domain_->address_format());
-  return insert_all({&address, 1}, number, flags, context);
+  const Name name{resolve(node, service, domain_->address_format())};
+  return insert_all({&name, 1}, number, flags, context);
 }
 
-int AddressVector::insert_all(std::span<const std::optional<Address>> addresses, fi_addr_t* numbers,
-                              std::uint64_t flags, void* context) {
+int AddressVector::insert_all(std::span<const Name> addresses, fi_addr_t* numbers, std::uint64_t flags, void* context) {
   require((flags & FI_AV_USER_ID) == 0, FI_EBADFLAGS, "Sennit does not offer FI_AV_USER_ID");
   require(!reports_by_event_ || events_, FI_ENOEQ, "an address vector with FI_EVENT needs an event queue");
   std::size_t inserted = 0;
@@ -69,16 +69,20 @@ int AddressVector::insert_all(std::span<const std::optional<Address>> addresses,
   return 0;
 }
 
-fi_addr_t AddressVector::insert_one(const std::optional<Address>& address) {
+fi_addr_t AddressVector::insert_one(const Name& name) {
+  const auto& [address, incarnation] = name;
   if (!address || is_wildcard(*address)) return FI_ADDR_NOTAVAIL;
   std::unique_lock lock(mutex_);
   const std::optional<Peer> listed = native_.find(*address);
   if (listed) ++repeats_[*listed];
   const bool inserted_before = listed || removed_.erase(*address) != 0;
-  const Peer peer = native_.insert(*address);
+  const Peer peer = native_.insert(*address, incarnation);
   lock.unlock();
+  if (!inserted_before) return to_fi_addr(peer);
   // Inserting an address again is libfabric's only way to say that a peer is back.
-  if (inserted_before) native_.restarted(peer, *address).check();
+  native_.restarted(peer, *address).check();
+  lock.lock();
+  if (native_.find(*address) == peer) native_.insert(*address, incarnation);  // `restarted` has forgotten it.
   return to_fi_addr(peer);
 }
 
@@ -99,7 +103,7 @@ int AddressVector::remove(fi_addr_t* numbers, std::size_t count, std::uint64_t /
 int AddressVector::lookup(fi_addr_t number, void* name, std::size_t* length) {
   const std::optional<Address> address = native_.address_of(to_peer(number));
   require(address.has_value(), FI_EINVAL, "the address vector has no such entry");
-  SocketAddress(*address, domain_->address_format()).copy_to(name, length);
+  SocketAddress(*address, domain_->address_format(), native_.incarnation_of(to_peer(number))).copy_to(name, length);
   return 0;
 }
 

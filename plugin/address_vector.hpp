@@ -36,9 +36,13 @@ class AddressVector : public Object<AddressVector, fid_av, FI_CLASS_AV> {
   int lookup(fi_addr_t number, void* name, std::size_t* length);
   const char* to_text(const void* name, char* text, std::size_t* length);
 
-  int insert_all(std::span<const std::optional<Address>> addresses, fi_addr_t* numbers, std::uint64_t flags,
-                 void* context);
-  fi_addr_t insert_one(const std::optional<Address>& address);
+  struct Name {
+    std::optional<Address> address;
+    std::uint64_t incarnation = 0;
+  };
+
+  int insert_all(std::span<const Name> addresses, fi_addr_t* numbers, std::uint64_t flags, void* context);
+  fi_addr_t insert_one(const Name& name);
 
   static fi_ops_av table;
   Use<Domain> domain_;

@@ -29,6 +29,9 @@ EndpointOptions options_for(const void* name, std::size_t size, Domain& domain) 
   EndpointOptions options{.address = read_address(name, size)};
   require(options.address || name == nullptr, FI_EINVAL, "the endpoint's name is no IP socket address");
   if (options.address && is_wildcard(*options.address)) options.address->ip = domain.default_address().ip;
+  // A port that the client chose may see many incarnations, and its name must read back as it was given.
+  const bool any_port = !options.address || options.address->port == 0;
+  if (any_port && domain.address_format() == FI_SOCKADDR_IN) options.incarnation = draw_short_incarnation();
   return options;
 }
 
@@ -199,7 +202,9 @@ int Endpoint::set_option(int level, int name, const void* value, std::size_t siz
 }
 
 int Endpoint::get_name(void* name, std::size_t* size) {
-  return SocketAddress(native_.address(), domain_->address_format()).copy_to(name, size) ? 0 : -FI_ETOOSMALL;
+  const std::uint64_t incarnation = enabled_ ? native_.incarnation() : 0;
+  return SocketAddress(native_.address(), domain_->address_format(), incarnation).copy_to(name, size) ? 0
+                                                                                                      : -FI_ETOOSMALL;
 }
 
 int Endpoint::set_name(void* name, std::size_t size) {

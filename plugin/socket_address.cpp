@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 #include <rdma/fabric.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -14,6 +15,16 @@ namespace {
 
 constexpr std::size_t kMappedIpv4Offset = 12;
 
+constexpr std::uint64_t kIncarnationBits = (std::uint64_t{1} << 48) - 1;
+
+/// The top bit is always set, as it is in no pointer and no small number.
+std::uint64_t with_check(std::uint64_t incarnation, const Address& address) {
+  constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15, kTopBit = std::uint64_t{1} << 63;
+  std::uint64_t hash = (incarnation + address.port) * kMultiplier;
+  for (const std::uint8_t byte : address.ip) hash = (hash ^ byte) * kMultiplier;
+  return kTopBit | (hash & ~kIncarnationBits) | incarnation;
+}
+
 int family_of(std::uint32_t format) {
   if (format == FI_SOCKADDR_IN) return AF_INET;
   return format == FI_SOCKADDR_IN6 ? AF_INET6 : AF_UNSPEC;
@@ -21,10 +32,14 @@ int family_of(std::uint32_t format) {
 
 }  // namespace
 
-SocketAddress::SocketAddress(const Address& address, std::uint32_t format) : size_(size_of_format(format)) {
+SocketAddress::SocketAddress(const Address& address, std::uint32_t format, std::uint64_t incarnation)
+    : size_(size_of_format(format)) {
   if (format == FI_SOCKADDR_IN) {
     storage_.v4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
     std::memcpy(&storage_.v4.sin_addr, &address.ip[kMappedIpv4Offset], sizeof(in_addr));
+    const std::uint64_t spare =
+        incarnation != 0 && incarnation <= kIncarnationBits ? with_check(incarnation, address) : 0;
+    std::memcpy(storage_.v4.sin_zero, &spare, sizeof spare);
   } else {
     storage_.v6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
     std::memcpy(&storage_.v6.sin6_addr, address.ip.data(), sizeof(in6_addr));
@@ -55,6 +70,20 @@ std::optional<Address> read_address(const void* bytes, std::size_t size) {
   Address address{.port = ntohs(v6.sin6_port)};
   std::memcpy(address.ip.data(), &v6.sin6_addr, sizeof(in6_addr));
   return address;
+}
+
+std::uint64_t draw_short_incarnation() {
+  std::uint64_t random = 0;
+  return getentropy(&random, sizeof random) == 0 ? random & kIncarnationBits : 0;
+}
+
+std::uint64_t read_incarnation(const void* bytes, const Address& address) {
+  sockaddr_in v4;
+  std::memcpy(&v4, bytes, sizeof(v4));
+  std::uint64_t spare = 0;
+  std::memcpy(&spare, v4.sin_zero, sizeof spare);
+  const std::uint64_t incarnation = spare & kIncarnationBits;
+  return v4.sin_family == AF_INET && spare == with_check(incarnation, address) ? incarnation : 0;
 }
 
 std::optional<Address> resolve(const char* node, const char* service, std::uint32_t format) {

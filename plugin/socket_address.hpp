@@ -1,4 +1,8 @@
 // To libfabric, an endpoint's name is a `sockaddr_in` or `sockaddr_in6`.
+//
+// A `sockaddr_in` has eight unused bytes. An endpoint whose port the kernel chose puts its incarnation there, so that
+// peers can open their first session with it at once. Clients may leave anything in those bytes of an address that
+// they build themselves, so two of them are a check on the other six and the address.
 #pragma once
 
 #include <netinet/in.h>
@@ -14,8 +18,9 @@ namespace sennit::plugin {
 /// An address in the form that clients see.
 class SocketAddress {
  public:
-  /// `format` is FI_SOCKADDR_IN or FI_SOCKADDR_IN6. An IPv4 address fits both.
-  SocketAddress(const Address& address, std::uint32_t format);
+  /// `format` is FI_SOCKADDR_IN or FI_SOCKADDR_IN6. An IPv4 address fits both. An incarnation is left out if it is too
+  /// long.
+  SocketAddress(const Address& address, std::uint32_t format, std::uint64_t incarnation = 0);
 
   void* data() { return &storage_; }
   std::size_t size() const { return size_; }
@@ -35,6 +40,11 @@ std::size_t size_of_format(std::uint32_t format);
 
 /// Nothing if these bytes are no IP socket address. They need not be aligned.
 std::optional<Address> read_address(const void* bytes, std::size_t size);
+
+/// An incarnation that fits into a name, or 0 if there are no random bytes to be had.
+std::uint64_t draw_short_incarnation();
+/// The incarnation in a name that `read_address` has accepted, or 0.
+std::uint64_t read_incarnation(const void* bytes, const Address& address);
 
 /// Looks up a host and a port, or reads one of libfabric's "fi_sockaddr_in://host:port" strings. A null `node` is the
 /// wildcard address. `format` restricts the family, unless it is FI_FORMAT_UNSPEC or FI_SOCKADDR.

@@ -43,6 +43,8 @@ class SENNIT_API AddressVector {
   void set_relays(std::vector<Address> addresses);
 
   std::optional<Address> address_of(Peer peer) const;
+  /// What was named for the peer, or 0.
+  std::uint64_t incarnation_of(Peer peer) const;
   std::optional<Peer> find(const Address& address) const;
   std::size_t size() const;
 

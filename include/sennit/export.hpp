@@ -1,4 +1,4 @@
 #pragma once
 
 /// Marks what the shared library exports. Everything else is hidden.
-#define SENNIT_API __attribute__((visibility("default")))
+#define SENNIT_API [[gnu::visibility("default")]]

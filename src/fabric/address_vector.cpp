@@ -150,6 +150,12 @@ std::optional<Address> AddressVector::address_of(Peer peer) const {
   return index ? std::optional(state_->table().address_of(*index)) : std::nullopt;
 }
 
+std::uint64_t AddressVector::incarnation_of(Peer peer) const {
+  const auto locked = state_->lock();
+  const std::optional<PeerIndex> index = state_->index_of(peer);
+  return index ? state_->incarnation_of(*index) : 0;
+}
+
 std::optional<Peer> AddressVector::find(const Address& address) const {
   const auto locked = state_->lock();
   const std::optional<PeerIndex> index = state_->table().find(address);

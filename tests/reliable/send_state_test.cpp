@@ -69,5 +69,55 @@ TEST(SendState, TheQuietBetweenStepsIsNoLag) {
   EXPECT_EQ(network.ack_latency.allowance(), Duration::zero());
 }
 
+/// One sender of single packets, on a network with no delay, whose peer answers when it is told to.
+struct LatePeer : testing::Test {
+  /// Returns how many probes left before the peer, which reads them all together, answered.
+  int answered_after(Duration wait) {
+    const Time arrived = now, answered = now + wait;
+    out.sent_new(100, out.next_timestamp(now));
+    wire::AckFrame answer{.cumulative_ack = out.sent(), .echo = send_frame(), .ack_delay = answered - arrived};
+    int probes = 0;
+    for (; out.next_deadline() < answered; ++probes) {
+      now = out.next_deadline();
+      out.run_timers(now, 0, network);
+      answer.echo = send_frame();
+      answer.ack_delay = answered - now;
+    }
+    now = answered;
+    EXPECT_TRUE(out.take(answer, true, now, now, network));
+    return probes;
+  }
+  wire::Timestamp send_frame() {
+    const wire::Timestamp timestamp = out.next_timestamp(now);
+    wire::AckFrame frame;
+    out.describe(frame, 0, TurnEnd{.has_data = true}, network);
+    out.arm_pto(frame.ack_request, now, network);
+    return timestamp;
+  }
+
+  Statistics statistics;
+  NetworkEstimates network{statistics, 1};
+  Random random{1};
+  Time now = Time{} + 1s;
+  SendState out{0, network, now};
+};
+
+TEST_F(LatePeer, IsHardlyProbedAlthoughAPacketWasLostOnce) {
+  network.saw_loss();
+  for (int i = 0; i < 50; ++i) answered_after(random.between(1ms, 200ms));
+  int probes = 0;
+  for (int i = 0; i < 1000; ++i) probes += answered_after(random.between(1ms, 200ms));
+  EXPECT_LT(probes, 100);
+}
+
+TEST_F(LatePeer, IsProbedQuicklyAgainOnceLossIsCommon) {
+  for (int i = 0; i < 50; ++i) answered_after(200ms);
+  for (int i = 0; i < 40; ++i) {
+    network.saw_loss();
+    answered_after(10us);
+  }
+  EXPECT_GT(answered_after(1ms), 0);
+}
+
 }  // namespace
 }  // namespace sennit::reliable

@@ -55,6 +55,23 @@ TEST(Objects, ClosingAnEndpointDropsItsReceivesSilently) {
   EXPECT_TRUE(client.stays_quiet());
 }
 
+TEST(AddressVector, ANameCarriesItsIncarnationAndRubbishInItsPlaceIsIgnored) {
+  const Client client, other;
+  const auto looked_up = [&](const sockaddr_in& name) {
+    sockaddr_in found{};
+    std::size_t size = sizeof(found);
+    must(fi_av_lookup(client.peers.get(), client.insert(name), &found, &size));
+    return std::bit_cast<std::array<std::uint64_t, 2>>(found)[1];
+  };
+  const std::uint64_t spare = std::bit_cast<std::array<std::uint64_t, 2>>(other.name())[1];
+  EXPECT_NE(spare, 0U);
+  EXPECT_EQ(looked_up(other.name()), spare);
+
+  sockaddr_in hand_made = loopback(1);
+  std::ranges::fill(hand_made.sin_zero, 0xab);
+  EXPECT_EQ(looked_up(hand_made), 0U);
+}
+
 TEST(AddressVector, NumbersAreReusedOnceRemovedAsOftenAsInserted) {
   const Client client;
   fi_addr_t first = client.insert(loopback(1));
