@@ -84,7 +84,7 @@ class SENNIT_API PeerFailed : public Error {
 /// Throws `PeerFailed` if the code is a peer's failure, and otherwise `Error`.
 [[noreturn]] SENNIT_API void throw_error(Errc code, const std::string& message, std::optional<int> failed_rank);
 
-class [[nodiscard]] Status {
+class [[nodiscard]] SENNIT_API Status {
  public:
   constexpr Status() = default;
   /// A refusal: the operation did not happen.
@@ -108,7 +108,7 @@ class [[nodiscard]] Status {
   constexpr bool operator==(Errc code) const { return code_ == code; }
 
   /// As `explain(code())`, with the failed rank.
-  SENNIT_API std::string describe() const;
+  std::string describe() const;
   /// Throws `Error` unless ok.
   void check() const {
     if (!ok()) throw_error(code_, describe(), failed_rank());
