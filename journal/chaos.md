@@ -22,7 +22,7 @@ dropping, and only a share, with every handshake, takes the detour.
 
 ## What it found
 
-Each has a script in `tests/chaos`. All three concern when errors come. No run showed a wrong byte, a duplicate, a
+Each has a script in `tests/chaos/tests`. All three concern when errors come. No run showed a wrong byte, a duplicate, a
 wrong order, a false success or a crash.
 
 1. **A new life inherited the old session's deadline**, or a pending handshake's. While large packets were being dropped,
@@ -195,7 +195,7 @@ faults; the commands are in `docs/promises.md` at f35330e) were clean, and 200,0
 No real process had been in a crowd under faults, so `--bystanders` now fills the address vector; a hello
 caught on loopback has the flag 0x40 with it, and not without. A loss within 1,024 packets switches most of the crowd's rules off, and
 the lab loses 0.3% at all times, so two of the three campaigns had a clean network. The simulator puts 3% of its processes in a crowd. With
-all of them there (`crowding >= 0.97` made `true` in `sim/faults/plan.cpp`), `--seed 9600001 --runs 100000` was clean.
+all of them there (`crowding >= 0.97` made `true` in `tests/sim/faults/plan.cpp`), `--seed 9600001 --runs 100000` was clean.
 
 ### What it found
 
@@ -365,7 +365,7 @@ unplugging an adapter had moved out of a job's first steps when a speed test bes
 
 Two are looser, with reason. Fault runs with hubs wait 600 s and not 60 s for a transfer, since one that was not stuck needed about a minute. Demanding that some operation
 end in every 60 s was tried, and fails that same transfer; a count of delivered bytes would do. And a peer with a long gap may be probed 12 times in 7 s,
-where it was 5, while `tests/sim` holds the hub's total to its budget.
+where it was 5, while `tests/sim/tests` holds the hub's total to its budget.
 
 ## An eighth reading, after parity and splicing
 
@@ -384,7 +384,7 @@ wrong, lost, repeated or reordered message or atomic.
 | ba2f91a | the encrypted trial with delay, seed 143961 | 37 | 43,014 deliveries, 12,173 rebuilt | none |
 | ba2f91a | the chaos run of seed 131387 with the mended injector, beside those two | 1,000 | 24.8 M operations; the injector at most 0.39 s behind | 1 of P5: the worker's stamp |
 
-The changes to `src/recovery` and `src/bootstrap` after ba2f91a are not covered. One run on them was void: its build had been interrupted, and no client could start.
+The changes to `src/job/membership` and `src/job/bootstrap` after ba2f91a are not covered. One run on them was void: its build had been interrupted, and no client could start.
 
 The counts of rebuilt packets are lower bounds, since a killed process does not report its last ones. The chaos workers send too few long bursts to
 exercise parity, so parity has hardly met damaged or replayed packets between real processes. `tests/reliable` does damage and repeat them.

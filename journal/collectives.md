@@ -108,5 +108,5 @@ messages in turn; a flag in a shared segment would avoid that, but the public in
 - In that second run the reduce-scatter of 8-byte blocks took 338 simulated ms, where the first, with 8 larger segments, took
   13. The seed and the transport had changed too, and the cause was not looked for. Reducing to one rank and scattering down
   the tree would probably serve such small blocks better.
-- `tests/collectives/faults_test.cpp` pauses ranks beyond the deadline amid calls. 6,000 seeds (`COLLECTIVES_SEEDS=6000`) gave
+- `tests/job/collectives/faults_test.cpp` pauses ranks beyond the deadline amid calls. 6,000 seeds (`COLLECTIVES_SEEDS=6000`) gave
   no hang and no wrong result.

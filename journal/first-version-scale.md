@@ -168,7 +168,7 @@ arrived in order. The target is 32 MiB.
 | shm, 10 million of 4 KB | 24.7 MiB | 7.2 MiB | 1,092,172 times | 43 s |
 | shm, 10,000 of 8 MiB | 19.3 MiB | 2.1 MiB | all fit the queue | 48 s |
 
-20,000 `MPI_Isend`s, a barrier and then the receives, last message first, is a test: `tests/plugin/programs/deep_queue.py`.
+20,000 `MPI_Isend`s, a barrier and then the receives, last message first, is a test: `tests/bindings/libfabric/programs/deep_queue.py`.
 
 ### Matching
 

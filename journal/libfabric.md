@@ -125,7 +125,7 @@ both, at `e1a4cc1` and a load of 45, the margin under loss stands, but the tie w
 We lose the ring's latency. The likely cause is P1: each hop's send waits for word of its match, where TCP's ends in the
 socket buffer. We have not proved that.
 
-hpcc and the two mpi4py programs of `tests/plugin/programs` also passed on 6 ranks at 10% loss: over `direct`, with
+hpcc and the two mpi4py programs of `tests/bindings/libfabric/programs` also passed on 6 ranks at 10% loss: over `direct`, with
 `SENNIT_EARLY_BYTES=64K`, and with `SENNIT_EARLY_MESSAGES=16`. A job of collectives came through a cut of 4 s.
 
 ## Faults that were not ours

@@ -14,7 +14,7 @@ The third was chosen: it costs no byte, and 0.1's zeros already mean version 1. 
 rank that joins a 0.1 job gets `version_mismatch` at once, and a 0.1 rank that joins a 0.2 job gets its old text about keys. The bits are
 unsigned, as the whole refusal is, so a forger who could cause one error can now choose between two.
 
-The soname was `libsennit.so.0` while CMake's package matched on the minor version. Both now come from `cmake/Version.cmake`.
+The soname was `libsennit.so.0` while CMake's package matched on the minor version. Both now come from `packaging/cmake/Version.cmake`.
 
 ## Proving that Open MPI used the plug-in
 

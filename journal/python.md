@@ -46,7 +46,7 @@ call simply take the old one's place, since a program that keeps both would have
 receives that run at once, a later one may have shown its message before an earlier one is given up.
 
 `wait_for` with a timeout of 0 cancels its task before the first step, so the request never saw it. A request is therefore a
-coroutine itself, and asyncio throws the cancellation straight into it. `tests/python/cancellation.py` cancels at random moments, in mid-message too.
+coroutine itself, and asyncio throws the cancellation straight into it. `tests/bindings/python/cancellation.py` cancels at random moments, in mid-message too.
 
 ## The collector inside a reduction
 

@@ -34,7 +34,7 @@ virtual cores lie: when they were far apart on the Intel machine, one run gave 5
 | A helper that carries bulk on a spare core; huge pages for staging | Not built. The first would cost the night CPU, where every core has a rank. | |
 
 Link-time optimisation had one trap. An archive of objects that hold both kinds of code is indexed by the symbols of the
-unoptimised kind, and a plain link then loads members twice: see `cmake/WholeProgram.cmake`.
+unoptimised kind, and a plain link then loads members twice: see `packaging/cmake/WholeProgram.cmake`.
 
 ## The first figures
 

@@ -27,15 +27,15 @@ The rest of the journal keeps the words of its time. These tables translate them
 | old | new |
 |---|---|
 | `reliable/commons` | `reliable/shared_state` |
-| `reliable/weather` | `reliable/recovery/network_estimates` |
+| `reliable/weather` | `reliable/loss/network_estimates` |
 | `reliable/greeter` | `reliable/session/handshake` |
 | `reliable/link` | `reliable/session/active_session` |
 | `reliable/links` | `reliable/session/active_sessions` |
 | `reliable/warden` | `reliable/session/session_timers` |
 | `reliable/silence` | `reliable/session/last_outage` |
-| `reliable/round_trip` | `reliable/recovery/rtt_estimator` |
-| `reliable/loss_recovery` | `reliable/recovery/loss_detector` |
-| `reliable/lag` | `reliable/recovery/ack_latency` |
+| `reliable/round_trip` | `reliable/loss/rtt_estimator` |
+| `reliable/loss_recovery` | `reliable/loss/loss_detector` |
+| `reliable/lag` | `reliable/loss/ack_latency` |
 | `reliable/grants` | `reliable/congestion/receiver_credit` |
 | `reliable/congestion` | `reliable/congestion/congestion_window` |
 | `reliable/queue_gauge` | `reliable/congestion/queueing_delay` |

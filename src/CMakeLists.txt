@@ -1,13 +1,14 @@
-sennit_sources(sources .)
+sennit_sources(sources . ${PROJECT_SOURCE_DIR}/bindings/c)
 add_library(sennit_objects OBJECT ${sources})
 target_include_directories(sennit_objects PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(sennit_objects PUBLIC fmt::fmt OpenSSL::Crypto PkgConfig::isal Threads::Threads ${CMAKE_DL_LIBS})
+target_include_directories(sennit_objects PRIVATE ${PROJECT_SOURCE_DIR})
 # Only its header: libpmix is loaded at run time, under the launchers that have it.
 pkg_check_modules(pmix REQUIRED pmix)
 target_include_directories(sennit_objects SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})
 # The loops that combine arrays are vectorised by a pragma. It needs no OpenMP library.
-set_source_files_properties(collectives/combine.cpp PROPERTIES COMPILE_OPTIONS -fopenmp-simd)
-include(${PROJECT_SOURCE_DIR}/cmake/WholeProgram.cmake)
+set_source_files_properties(job/collectives/combine.cpp PROPERTIES COMPILE_OPTIONS -fopenmp-simd)
+include(${PROJECT_SOURCE_DIR}/packaging/cmake/WholeProgram.cmake)
 
 # The library with its insides showing, for the simulator, the tools and the unit tests.
 add_library(sennit_internal STATIC)

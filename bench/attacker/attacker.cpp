@@ -1,6 +1,6 @@
 #include "attacker.hpp"
 
-#include "providers/udp/socket_address.hpp"
+#include "base/socket_address.hpp"
 #include "wire/hello.hpp"
 
 namespace sennit::bench {
@@ -14,7 +14,7 @@ Attacker::Attacker(const Address& victim, std::optional<Address> source)
     : victim_(victim), socket_(own_or_throw(socket(AF_INET, SOCK_DGRAM, 0), "open a UDP socket")) {
   if (!source) return;
   const int on = 1;
-  const auto from = udp::SocketAddress::from(*source);
+  const auto from = SocketAddress::from(*source);
   if (setsockopt(socket_.get(), IPPROTO_IP, IP_TRANSPARENT, &on, sizeof on) != 0 ||
       bind(socket_.get(), &from.generic, from.size()) != 0) {
     throw_system_error("send from " + source->to_string());
@@ -41,19 +41,19 @@ void Attacker::send(Trick trick) {
 }
 
 void Attacker::send(ConstBytes packet) {
-  const auto to = udp::SocketAddress::from(victim_);
+  const auto to = SocketAddress::from(victim_);
   if (sendto(socket_.get(), packet.data(), packet.size(), 0, &to.generic, to.size()) >= 0) bytes_sent_ += packet.size();
 }
 
 std::vector<std::size_t> Attacker::take_answers() {
   std::vector<std::size_t> sizes;
   for (;;) {
-    udp::SocketAddress from{};
+    SocketAddress from{};
     socklen_t from_size = sizeof from;
     const ssize_t size = recvfrom(socket_.get(), nullptr, 0, MSG_DONTWAIT | MSG_TRUNC, &from.generic, &from_size);
     if (size < 0) return sizes;
     // Others may still be sending to whoever had this port before us.
-    if (udp::to_address(from.generic) == victim_) sizes.push_back(size);
+    if (to_address(from.generic) == victim_) sizes.push_back(size);
   }
 }
 

@@ -116,7 +116,7 @@ def parse(label, build):
     for change in changes:
         contender.change(change)
     if not Path(contender.command()[0]).exists():
-        sys.exit(f"compare: {contender.command()[0]} is not built; `scripts/install-packages bench` has what it needs")
+        sys.exit(f"compare: {contender.command()[0]} is not built; `packaging/install-packages bench` has what it needs")
     return contender
 
 

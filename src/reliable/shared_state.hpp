@@ -4,8 +4,8 @@
 
 #include "reliable/congestion/congestion_control.hpp"
 #include "reliable/congestion/receiver_credit.hpp"
+#include "reliable/loss/network_estimates.hpp"
 #include "reliable/path_client.hpp"
-#include "reliable/recovery/network_estimates.hpp"
 #include "reliable/send/coalescing.hpp"
 #include "reliable/send/device_buffers.hpp"
 #include "reliable/send/packet_builder.hpp"

@@ -6,6 +6,7 @@
 
 #include "base/chunked_array.hpp"
 #include "sennit/address.hpp"
+#include "sennit/limits.hpp"
 
 namespace sennit {
 
@@ -27,6 +28,7 @@ class PeerTable {
   /// A packet names its sender by this many bits of the hash of its address.
   static constexpr int kShortHashBits = 24;
   static constexpr std::uint32_t kMaxPeers = 1 << kShortHashBits;
+  static_assert(kMaxPeers == Limits::peers);
 
   /// The same in every process.
   static std::uint64_t hash_of(const Address& address);

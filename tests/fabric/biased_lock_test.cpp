@@ -1,4 +1,4 @@
-#include "fabric/biased_lock.hpp"
+#include "fabric/progress/biased_lock.hpp"
 
 #include <gtest/gtest.h>
 

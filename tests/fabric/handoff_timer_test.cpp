@@ -1,4 +1,4 @@
-#include "fabric/handoff_timer.hpp"
+#include "fabric/progress/handoff_timer.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fabric/machine_memory.hpp"
+#include "fabric/stack/machine_memory.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fabric/spin_policy.hpp"
+#include "fabric/progress/spin_policy.hpp"
 
 #include <gtest/gtest.h>
 

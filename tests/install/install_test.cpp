@@ -70,9 +70,9 @@ TEST(Install, EveryCommandAndSettingIsInTheManual) {
 TEST(Install, WithoutAptTheMissingPackagesAreListed) {
   const ShellResult result = job_script("source=" SENNIT_SOURCE_DIR R"(
     mkdir $dir/bin; ln -s $(which bash dirname g++ as cmake make pkg-config) $dir/bin
-    PATH=$dir/bin $source/scripts/install-packages build && echo "went on without ninja"
+    PATH=$dir/bin $source/packaging/install-packages build && echo "went on without ninja"
     ln -s $(which ninja) $dir/bin
-    PATH=$dir/bin $source/scripts/install-packages build && echo "went on with ninja")");
+    PATH=$dir/bin $source/packaging/install-packages build && echo "went on with ninja")");
   EXPECT_EQ(occurrences(result, "ninja-build"), 1) << result;
   EXPECT_EQ(occurrences(result, "went on"), 1) << result;
   EXPECT_THAT(result.output, HasSubstr("went on with ninja"));

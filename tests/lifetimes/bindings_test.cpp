@@ -8,7 +8,7 @@
 #include "support/node.hpp"
 
 #ifdef SENNIT_WITH_PLUGIN
-#include "plugin/api/client.hpp"
+#include "bindings/libfabric/api/client.hpp"
 #endif
 
 namespace sennit::test {

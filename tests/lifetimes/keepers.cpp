@@ -7,7 +7,7 @@
 #ifdef SENNIT_WITH_PLUGIN
 #include <arpa/inet.h>
 
-#include "plugin/api/client.hpp"
+#include "bindings/libfabric/api/client.hpp"
 #endif
 
 namespace sennit::test {

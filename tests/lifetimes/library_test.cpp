@@ -6,7 +6,7 @@
 #include <atomic>
 #include <thread>
 
-#include "collectives/runtime.hpp"
+#include "job/collectives/runtime.hpp"
 #include "lifetimes/scene.hpp"
 #include "providers/udp/udp_provider.hpp"
 #include "support/memory.hpp"

@@ -3,8 +3,8 @@
 
 #include <thread>
 
+#include "base/socket_address.hpp"
 #include "providers/udp/socket.hpp"
-#include "providers/udp/socket_address.hpp"
 #include "support/node.hpp"
 
 namespace sennit::test {
@@ -71,7 +71,7 @@ TEST(Inspection, CountsWhatTheKernelAndTheAdapterDropped) {
     CompletionQueue queue(domain);
     Endpoint endpoint(domain);  // Until it is enabled, nobody takes its packets.
     const udp::Socket socket(settings);
-    const auto to = udp::SocketAddress::from(endpoint.address());
+    const auto to = SocketAddress::from(endpoint.address());
     const std::vector<char> noise(30'000);
     for (int i = 0; i < 1000; ++i) {
       sendto(socket.descriptor(), noise.data(), noise.size(), 0, &to.generic, to.size());

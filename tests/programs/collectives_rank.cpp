@@ -13,7 +13,7 @@
 #include <thread>
 
 #include "base/random.hpp"
-#include "scenarios/checked_collective.hpp"
+#include "sim/scenarios/checked_collective.hpp"
 
 using namespace sennit;
 using namespace std::chrono_literals;

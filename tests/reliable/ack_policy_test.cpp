@@ -1,4 +1,4 @@
-#include "reliable/recovery/ack_policy.hpp"
+#include "reliable/loss/ack_policy.hpp"
 
 #include <gtest/gtest.h>
 

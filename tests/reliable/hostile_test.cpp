@@ -1,8 +1,8 @@
 // What a peer that holds the key can say to the reliable layer's mechanisms, and what a recording can.
 #include "reliable/congestion/receiver_credit.hpp"
+#include "reliable/loss/loss_detector.hpp"
 #include "reliable/pair.hpp"
 #include "reliable/receive/reassembly.hpp"
-#include "reliable/recovery/loss_detector.hpp"
 
 namespace sennit::reliable::testing {
 namespace {

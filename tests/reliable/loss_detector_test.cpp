@@ -1,4 +1,4 @@
-#include "reliable/recovery/loss_detector.hpp"
+#include "reliable/loss/loss_detector.hpp"
 
 #include <gtest/gtest.h>
 

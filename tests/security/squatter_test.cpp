@@ -1,7 +1,7 @@
 // Somebody without the key who sits at an address while its owner is away, and so hears what is sent there.
 #include "base/random.hpp"
+#include "base/socket_address.hpp"
 #include "providers/shm/local_socket.hpp"
-#include "providers/udp/socket_address.hpp"
 #include "security/victim.hpp"
 #include "wire/hello.hpp"
 #include "wire/session_packet.hpp"
@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 /// Draws a hello from the dead process's peer, which shows both nonces, and sends a FIN under every id that follows.
 void speak_for_the_dead(const Address& dead, const Address& mourner, const Channel& test) {
   const FileDescriptor port(socket(AF_INET, SOCK_DGRAM, 0));
-  const auto here = udp::SocketAddress::from(dead), there = udp::SocketAddress::from(mourner);
+  const auto here = SocketAddress::from(dead), there = SocketAddress::from(mourner);
   ASSERT_EQ(bind(port.get(), &here.generic, here.size()), 0);
   const auto send = [&](ConstBytes packet) {
     sendto(port.get(), packet.data(), packet.size(), 0, &there.generic, there.size());

@@ -9,7 +9,7 @@
 #include <optional>
 #include <vector>
 
-#include "fabric/machine_memory.hpp"
+#include "fabric/stack/machine_memory.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit::fabric {

@@ -5,9 +5,9 @@
 #include <array>
 #include <ctime>
 
+#include "base/socket_address.hpp"
 #include "providers/udp/arrival_clock.hpp"
 #include "providers/udp/socket.hpp"
-#include "providers/udp/socket_address.hpp"
 
 namespace sennit::udp {
 

@@ -7,7 +7,7 @@
 // After <ctime>, since it uses `timespec` without declaring it.
 #include <linux/errqueue.h>
 
-#include "providers/udp/socket_address.hpp"
+#include "base/socket_address.hpp"
 
 namespace sennit::udp {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <vector>
 
+#include "base/socket_address.hpp"
 #include "providers/udp/device_queue.hpp"
 #include "providers/udp/flow_sockets.hpp"
-#include "providers/udp/socket_address.hpp"
 #include "providers/udp/tx_socket.hpp"
 
 namespace sennit::udp {

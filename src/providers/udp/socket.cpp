@@ -10,7 +10,7 @@
 #include <cerrno>
 #include <climits>
 
-#include "providers/udp/socket_address.hpp"
+#include "base/socket_address.hpp"
 #include "providers/udp/vacant_port.hpp"
 #include "sennit/status.hpp"
 

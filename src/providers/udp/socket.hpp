@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "base/file_descriptor.hpp"
+#include "base/interface.hpp"
 #include "providers/udp/bounces.hpp"
-#include "providers/udp/interface.hpp"
 #include "sennit/datagram_provider.hpp"
 
 namespace sennit::udp {

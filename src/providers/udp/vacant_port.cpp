@@ -6,7 +6,7 @@
 #include <cerrno>
 #include <string>
 
-#include "providers/udp/socket_address.hpp"
+#include "base/socket_address.hpp"
 
 namespace sennit::udp {
 namespace {

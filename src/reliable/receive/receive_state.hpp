@@ -1,11 +1,11 @@
 #pragma once
 
 #include "reliable/congestion/receiver_credit.hpp"
+#include "reliable/loss/ack_policy.hpp"
+#include "reliable/loss/network_estimates.hpp"
+#include "reliable/loss/probe_timeout.hpp"
 #include "reliable/receive/reassembly.hpp"
 #include "reliable/receive/record_reader.hpp"
-#include "reliable/recovery/ack_policy.hpp"
-#include "reliable/recovery/network_estimates.hpp"
-#include "reliable/recovery/probe_timeout.hpp"
 
 namespace sennit::reliable {
 

@@ -3,10 +3,10 @@
 #include <optional>
 #include <utility>
 
-#include "reliable/recovery/ack_policy.hpp"
-#include "reliable/recovery/loss_detector.hpp"
-#include "reliable/recovery/network_estimates.hpp"
-#include "reliable/recovery/probe_timeout.hpp"
+#include "reliable/loss/ack_policy.hpp"
+#include "reliable/loss/loss_detector.hpp"
+#include "reliable/loss/network_estimates.hpp"
+#include "reliable/loss/probe_timeout.hpp"
 #include "reliable/send/send_stream.hpp"
 
 namespace sennit::reliable {

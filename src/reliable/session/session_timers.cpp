@@ -1,7 +1,7 @@
 #include "reliable/session/session_timers.hpp"
 
 #include "base/earliest.hpp"
-#include "reliable/recovery/path_mtu.hpp"
+#include "reliable/loss/path_mtu.hpp"
 #include "reliable/send/transmission.hpp"
 
 namespace sennit::reliable {

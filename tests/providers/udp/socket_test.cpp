@@ -9,8 +9,8 @@
 #include <cstdlib>
 #include <functional>
 
+#include "base/socket_address.hpp"
 #include "providers/datagram/packets.hpp"
-#include "providers/udp/socket_address.hpp"
 #include "providers/udp/udp_provider.hpp"
 #include "sennit/status.hpp"
 
@@ -45,7 +45,7 @@ TEST(UdpSocket, AnotherUserCannotBindThePortWhileASecondSocketIsOpened) {
   std::jthread thief([&] {
     ::syscall(SYS_setresuid, 65534, 65534, 65534);  // The system call changes only this thread.
     const FileDescriptor own(::socket(AF_INET, SOCK_DGRAM, 0));
-    const auto wanted = udp::SocketAddress::from(socket.address());
+    const auto wanted = SocketAddress::from(socket.address());
     const int on = 1;
     for (const int option : {SO_REUSEADDR, SO_REUSEPORT}) ::setsockopt(own.get(), SOL_SOCKET, option, &on, sizeof on);
     while (!done) ASSERT_NE(::bind(own.get(), &wanted.generic, wanted.size()), 0);

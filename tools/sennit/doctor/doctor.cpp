@@ -5,12 +5,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/clock.hpp"
-#include "bootstrap/hosts.hpp"
+#include "base/interface.hpp"
 #include "command.hpp"
 #include "doctor/machine.hpp"
 #include "doctor/path.hpp"
 #include "doctor/survey.hpp"
-#include "providers/udp/interface.hpp"
+#include "job/bootstrap/hosts.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::tool::doctor {
@@ -37,7 +37,7 @@ Findings examine_path_to_host(const Options& options, Settings settings) try {
   settings.port = options.port;
   const std::string host = with_port(options.host, options.port);
   if (settings.interface.empty()) settings.interface = bootstrap::interface_towards(host, {}, now());
-  const Address here = udp::choose_interface(udp::list_interfaces(), settings.interface).address;
+  const Address here = choose_interface(list_interfaces(), settings.interface).address;
   const Address other = bootstrap::resolve_root(host, here, now());
   if (other == Address{here.ip, options.port}) throw Error(Errc::invalid_argument, options.host + " is this machine");
   if (!options.json) fmt::print(stderr, "waiting for the doctor at {} ...\n", other.to_string());

@@ -21,8 +21,8 @@ namespace sennit::tool::doctor {
 namespace {
 
 Finding check_interface(const udp::Socket& socket, const Settings& settings) {
-  const udp::Interface& chosen = socket.interface();
-  std::string text = fmt::format("{} ({})", chosen.name, udp::host_text(chosen.address));
+  const Interface& chosen = socket.interface();
+  std::string text = fmt::format("{} ({})", chosen.name, host_text(chosen.address));
   if (!chosen.has_carrier) {
     return {"interface", Grade::problem, text + " has no carrier",
             "check its cable, or set SENNIT_INTERFACE to another"};
@@ -32,9 +32,9 @@ Finding check_interface(const udp::Socket& socket, const Settings& settings) {
             "to reach others, set SENNIT_INTERFACE to a network interface that is up"};
   }
   std::string others;
-  for (const udp::Interface& other : udp::list_interfaces()) {
+  for (const Interface& other : list_interfaces()) {
     if (other.loopback || !other.has_carrier || other.name == chosen.name) continue;
-    others += fmt::format(" {} ({})", other.name, udp::host_text(other.address));
+    others += fmt::format(" {} ({})", other.name, host_text(other.address));
   }
   if (others.empty() || !settings.interface.empty()) return {"interface", Grade::ok, text};
   return {"interface", Grade::note, text + " was chosen over" + others,

@@ -6,7 +6,7 @@
 #include <map>
 #include <numeric>
 
-#include "providers/udp/interface.hpp"
+#include "base/interface.hpp"
 #include "sennit/sennit.hpp"
 
 namespace sennit::tool::doctor {
@@ -120,7 +120,7 @@ Findings name_bad_machines(std::vector<Pair> pairs, const std::vector<std::strin
 Findings report(std::vector<Pair> pairs, const std::vector<Card>& machines) {
   std::vector<std::string> names;
   names.reserve(machines.size());
-  for (const Card& card : machines) names.push_back(udp::host_text(card.address));
+  for (const Card& card : machines) names.push_back(host_text(card.address));
   const std::size_t all = names.size() * (names.size() - 1) / 2;
   Findings findings{{"survey", pairs.empty() ? Grade::ok : Grade::note,
                      fmt::format("{} pairs of {} machines tried, of which {} answer on the direct path", all,

@@ -3,11 +3,11 @@
 #include <sched.h>
 
 #include "base/job_key.hpp"
-#include "bootstrap/bootstrap_server.hpp"
-#include "bootstrap/hosts.hpp"
-#include "bootstrap/launch.hpp"
 #include "command.hpp"
 #include "fabric/witness/witness.hpp"
+#include "job/bootstrap/bootstrap_server.hpp"
+#include "job/bootstrap/hosts.hpp"
+#include "job/bootstrap/launch.hpp"
 #include "run/supervisor.hpp"
 
 namespace sennit::tool {

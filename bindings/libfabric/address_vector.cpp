@@ -1,0 +1,118 @@
+#include "bindings/libfabric/address_vector.hpp"
+
+#include <vector>
+
+#include "bindings/libfabric/socket_address.hpp"
+
+namespace sennit::plugin {
+
+fi_ops_av AddressVector::table = {
+    .size = sizeof(fi_ops_av),
+    .insert = Call<&AddressVector::insert>::from_c,
+    .insertsvc = Call<&AddressVector::insert_service>::from_c,
+    .insertsym = NotOffered<"symmetric insertion">::from_c,
+    .remove = Call<&AddressVector::remove>::from_c,
+    .lookup = Call<&AddressVector::lookup>::from_c,
+    .straddr = Call<&AddressVector::to_text>::from_c,
+    .av_set = NotOffered<"address vector sets">::from_c,
+};
+
+AddressVector::AddressVector(Domain& domain, const fi_av_attr& attributes, void* context)
+    : Object(context),
+      domain_(domain),
+      native_(domain.native()),
+      reports_by_event_((attributes.flags & FI_EVENT) != 0) {
+  ops = &table;
+  require(attributes.name == nullptr, FI_ENOSYS, "address vectors cannot be shared between processes");
+}
+
+int AddressVector::bind(::fid* other, std::uint64_t /*flags*/) {
+  events_ = EventQueue::from(other);
+  return 0;
+}
+
+int AddressVector::insert(const void* names, std::size_t count, fi_addr_t* numbers, std::uint64_t flags,
+                          void* context) {
+  const std::size_t stride = size_of_format(domain_->address_format());
+  std::vector<Name> addresses(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::byte* name = static_cast<const std::byte*>(names) + i * stride;
+    if (const auto address = read_address(name, stride)) addresses[i] = {address, read_incarnation(name, *address)};
+  }
+  return insert_all(addresses, numbers, flags, context);
+}
+
+int AddressVector::insert_service(const char* node, const char* service, fi_addr_t* number, std::uint64_t flags,
+                                  void* context) {
+  const Name name{resolve(node, service, domain_->address_format())};
+  return insert_all({&name, 1}, number, flags, context);
+}
+
+int AddressVector::insert_all(std::span<const Name> addresses, fi_addr_t* numbers, std::uint64_t flags, void* context) {
+  require((flags & FI_AV_USER_ID) == 0, FI_EBADFLAGS, "Sennit does not offer FI_AV_USER_ID");
+  require(!reports_by_event_ || events_, FI_ENOEQ, "an address vector with FI_EVENT needs an event queue");
+  std::size_t inserted = 0;
+  for (std::size_t i = 0; i < addresses.size(); ++i) {
+    const fi_addr_t number = insert_one(addresses[i]);
+    const int error = number == FI_ADDR_NOTAVAIL ? FI_EADDRNOTAVAIL : 0;
+    inserted += error == 0 ? 1 : 0;
+    if (numbers != nullptr) numbers[i] = number;
+    if (!reports_by_event_) {
+      if ((flags & FI_SYNC_ERR) != 0) static_cast<int*>(context)[i] = error;
+    } else if (error != 0) {
+      events_->write_error({.fid = &fid, .context = context, .data = i, .err = error, .prov_errno = error});
+    }
+  }
+  if (!reports_by_event_) return static_cast<int>(inserted);
+  const fi_eq_entry done{.fid = &fid, .context = context, .data = inserted};
+  events_->write(FI_AV_COMPLETE, &done, sizeof(done), 0);
+  return 0;
+}
+
+fi_addr_t AddressVector::insert_one(const Name& name) {
+  const auto& [address, incarnation] = name;
+  if (!address || is_wildcard(*address)) return FI_ADDR_NOTAVAIL;
+  std::unique_lock lock(mutex_);
+  const std::optional<Peer> listed = native_.find(*address);
+  if (listed) ++repeats_[*listed];
+  const bool inserted_before = listed || removed_.erase(*address) != 0;
+  const Peer peer = native_.insert(*address, incarnation);
+  lock.unlock();
+  if (!inserted_before) return to_fi_addr(peer);
+  // Inserting an address again is libfabric's only way to say that a peer is back.
+  native_.restarted(peer, *address).check();
+  lock.lock();
+  if (native_.find(*address) == peer) native_.insert(*address, incarnation);  // `restarted` has forgotten it.
+  return to_fi_addr(peer);
+}
+
+int AddressVector::remove(fi_addr_t* numbers, std::size_t count, std::uint64_t /*flags*/) {
+  const std::lock_guard lock(mutex_);
+  for (const fi_addr_t number : std::span(numbers, count)) {
+    const auto repeated = repeats_.find(to_peer(number));
+    if (repeated == repeats_.end()) {
+      if (const auto address = native_.address_of(to_peer(number))) removed_.insert(*address);
+      native_.remove(to_peer(number)).check();
+    } else if (--repeated->second == 0) {
+      repeats_.erase(repeated);
+    }
+  }
+  return 0;
+}
+
+int AddressVector::lookup(fi_addr_t number, void* name, std::size_t* length) {
+  const std::optional<Address> address = native_.address_of(to_peer(number));
+  require(address.has_value(), FI_EINVAL, "the address vector has no such entry");
+  SocketAddress(*address, domain_->address_format(), native_.incarnation_of(to_peer(number))).copy_to(name, length);
+  return 0;
+}
+
+const char* AddressVector::to_text(const void* name, char* text, std::size_t* length) {
+  const std::optional<Address> address = read_address(name, size_of_format(domain_->address_format()));
+  require(address.has_value(), FI_EINVAL, "this is no IP socket address");
+  const std::string whole = (address->is_ipv4() ? "fi_sockaddr_in://" : "fi_sockaddr_in6://") + address->to_string();
+  copy_text(whole, text, std::exchange(*length, whole.size() + 1));
+  return text;
+}
+
+}  // namespace sennit::plugin

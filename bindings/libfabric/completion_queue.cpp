@@ -1,0 +1,254 @@
+#include "bindings/libfabric/completion_queue.hpp"
+
+#include <algorithm>
+
+#include "bindings/libfabric/address_vector.hpp"
+#include "bindings/libfabric/entry.hpp"
+#include "bindings/libfabric/open_mpi.hpp"
+#include "bindings/libfabric/provider.hpp"
+#include "bindings/libfabric/waiting.hpp"
+
+namespace sennit::plugin {
+namespace {
+
+/// Set in `prov_errno`, beside the `Errc`, when `err_data` holds the failure's description.
+constexpr int kDescribed = 1 << 8;
+
+/// Room for one poll. It is left uninitialized, since most polls find nothing.
+class Batch {
+ public:
+  Batch() {}
+  std::span<Completion> room(std::size_t wanted = kSize) { return {completions_, std::min(wanted, kSize)}; }
+  std::span<const Completion> first(std::size_t count) const { return {completions_, count}; }
+
+ private:
+  static constexpr std::size_t kSize = 32;
+  union {
+    Completion completions_[kSize];
+  };
+};
+
+bool is_inject(const Completion& completion) {
+  return (completion.label & label::kInjected) != 0 || completion.buffered;
+}
+
+/// An inject claims nothing, so it need not report what its receiver chose to do. No other provider can report that,
+/// and clients written for them crash on an error entry without a context.
+bool is_receivers_affair(const Completion& completion) {
+  return is_inject(completion) && completion.operation == Operation::send &&
+         (completion.status == Errc::truncated || completion.status == Errc::peer_closed);
+}
+
+/// An answer that the client asked for. It needs no description, and a probing loop should not pay for one.
+bool is_routine(const Completion& failure) {
+  return failure.status == Errc::no_message || failure.status == Errc::canceled;
+}
+
+template <class Entry>
+void deliver_one(const Completion& completion, Entry* entries, fi_addr_t* sources, std::size_t index) {
+  fill(entries[index], completion);
+  if (sources != nullptr) sources[index] = to_fi_addr(completion.peer);
+}
+
+}  // namespace
+
+template <class Entry>
+fi_ops_cq CompletionQueue::table = {
+    .size = sizeof(fi_ops_cq),
+    .read = Call<&CompletionQueue::read<Entry>>::from_c,
+    .readfrom = Call<&CompletionQueue::read_from<Entry>>::from_c,
+    .readerr = Call<&CompletionQueue::read_error>::from_c,
+    .sread = Call<&CompletionQueue::wait_and_read<Entry>>::from_c,
+    .sreadfrom = Call<&CompletionQueue::wait_and_read_from<Entry>>::from_c,
+    .signal = Call<&CompletionQueue::signal>::from_c,
+    .strerror = Call<&CompletionQueue::explain_error>::from_c,
+};
+
+fi_ops_cq* CompletionQueue::table_for(fi_cq_format format) {
+  switch (format) {
+    case FI_CQ_FORMAT_UNSPEC:
+    case FI_CQ_FORMAT_CONTEXT:
+      return &table<fi_cq_entry>;
+    case FI_CQ_FORMAT_MSG:
+      return &table<fi_cq_msg_entry>;
+    case FI_CQ_FORMAT_DATA:
+      return &table<fi_cq_data_entry>;
+    case FI_CQ_FORMAT_TAGGED:
+      return &table<fi_cq_tagged_entry>;
+  }
+  refuse(FI_EINVAL, "no such completion format");
+}
+
+CompletionQueue::CompletionQueue(Domain& domain, const fi_cq_attr& attributes, void* context)
+    : Object(context), domain_(domain), native_(domain.native()), client_reads_until_empty_(open_mpi_is_client()) {
+  ops = table_for(attributes.format);
+  check_wait_object(attributes.wait_obj);
+  require((attributes.flags & FI_PEER) == 0, FI_EBADFLAGS, "Sennit cannot serve as another provider's peer");
+}
+
+int CompletionQueue::control(int command, void* argument) { return describe_wait_object(native_, command, argument); }
+
+bool CompletionQueue::has_entries() {
+  if (holding_) {
+    domain_->native().progress();
+  } else {
+    hold_a_batch();
+  }
+  return holding_;
+}
+
+bool CompletionQueue::prepare_to_sleep() { return !holding_ && native_.prepare_to_sleep(); }
+
+void CompletionQueue::forget_canceled(std::uint32_t endpoint_label) {
+  while (hold_a_batch() > 0) continue;
+  const std::lock_guard lock(mutex_);
+  std::erase_if(held_, [&](const Completion& completion) {
+    return completion.status == Errc::canceled && label::same_endpoint(completion.label, endpoint_label);
+  });
+  holding_ = !held_.empty();
+}
+
+template <class Entry>
+ssize_t CompletionQueue::read(void* entries, std::size_t count) {
+  return read_from<Entry>(entries, count, nullptr);
+}
+
+template <class Entry>
+ssize_t CompletionQueue::read_from(void* entries, std::size_t count, fi_addr_t* sources) {
+  if (count == 0 && !has_entries()) return -FI_EAGAIN;  // Clients drive progress this way.
+  auto* const out = static_cast<Entry*>(entries);
+  if (holding_.load(std::memory_order_relaxed)) return deliver_held<Entry>({out, count}, sources);
+  if (just_emptied_.load(std::memory_order_relaxed)) {
+    just_emptied_.store(false, std::memory_order_relaxed);
+    return -FI_EAGAIN;
+  }
+  Batch batch;
+  const std::span<Completion> room = batch.room(count);
+  const std::size_t polled = native_.poll(room);
+  if (polled == 0) return -FI_EAGAIN;
+  if (client_reads_until_empty_ && polled < room.size()) just_emptied_.store(true, std::memory_order_relaxed);
+  return deliver(batch.first(polled), out, sources);
+}
+
+template <class Entry>
+ssize_t CompletionQueue::wait_and_read(void* entries, std::size_t count, const void* threshold, int timeout_ms) {
+  return wait_and_read_from<Entry>(entries, count, nullptr, threshold, timeout_ms);
+}
+
+// The threshold is a hint, which libfabric lets a provider ignore.
+template <class Entry>
+ssize_t CompletionQueue::wait_and_read_from(void* entries, std::size_t count, fi_addr_t* sources,
+                                            const void* /*threshold*/, int timeout_ms) {
+  const Time start = timeout_ms > 0 ? std::chrono::steady_clock::now() : Time();
+  const std::uint64_t heeded = heeded_signals_;
+  // The library's wait also ends for entries that another thread holds back, and for some that nobody is told about.
+  for (Duration left = to_timeout(timeout_ms); count > 0 && left > Duration::zero();) {
+    if (signals_ != heeded) {
+      heeded_signals_ = signals_.load();
+      break;
+    }
+    Batch batch;
+    auto* const out = static_cast<Entry*>(entries);
+    const ssize_t result = holding_ ? deliver_held<Entry>({out, count}, sources)
+                                    : deliver(batch.first(native_.wait(batch.room(count), left)), out, sources);
+    if (result != -FI_EAGAIN) return result;
+    if (timeout_ms > 0) left = start + to_timeout(timeout_ms) - std::chrono::steady_clock::now();
+  }
+  return read_from<Entry>(entries, count, sources);
+}
+
+template <class Entry>
+ssize_t CompletionQueue::deliver(std::span<const Completion> polled, Entry* entries, fi_addr_t* sources) {
+  std::size_t count = 0;
+  for (; count < polled.size() && polled[count].status.ok(); ++count) {
+    deliver_one(polled[count], entries, sources, count);
+  }
+  if (count < polled.size()) [[unlikely]] {
+    hold(polled.subspan(count));
+    if (count == 0) return deliver_held<Entry>({entries, polled.size()}, sources);
+  }
+  return count > 0 ? static_cast<ssize_t>(count) : -FI_EAGAIN;
+}
+
+template <class Entry>
+ssize_t CompletionQueue::deliver_held(std::span<Entry> entries, fi_addr_t* sources) {
+  const std::lock_guard lock(mutex_);
+  if (held_.empty()) return -FI_EAGAIN;
+  if (!held_.front().status.ok()) return -FI_EAVAIL;
+  std::size_t count = 0;
+  for (; count < entries.size() && !held_.empty() && held_.front().status.ok(); ++count) {
+    deliver_one(held_.front(), entries.data(), sources, count);
+    drop_oldest_held();
+  }
+  return static_cast<ssize_t>(count);
+}
+
+void CompletionQueue::hold(std::span<const Completion> polled) {
+  const std::lock_guard lock(mutex_);
+  for (const Completion& completion : polled) {
+    if (!completion.status.ok() && !is_routine(completion)) log(FI_LOG_WARN, completion.describe());
+    if (!is_receivers_affair(completion)) held_.push_back(completion);
+  }
+  holding_ = !held_.empty();
+  native_.interrupt();  // A reader that sleeps in the library cannot see these.
+}
+
+std::size_t CompletionQueue::hold_a_batch() {
+  Batch batch;
+  const std::size_t count = native_.poll(batch.room());
+  if (count > 0) hold(batch.first(count));
+  return count;
+}
+
+void CompletionQueue::drop_oldest_held() {
+  held_.pop_front();
+  holding_.store(!held_.empty(), std::memory_order_relaxed);
+}
+
+ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flags*/) {
+  if (!holding_) hold_a_batch();  // A client that learns of failures from a counter comes here first.
+  const std::lock_guard lock(mutex_);
+  if (held_.empty() || held_.front().status.ok()) return -FI_EAGAIN;
+  const Completion failure = held_.front();
+  drop_oldest_held();
+  if (is_inject(failure)) {
+    show_once(failure.describe());  // Few clients expect this entry, and so explain it.
+    if (open_mpi_is_client()) return -to_fi_errno(failure.status.code());  // It ends the job in good order for this.
+  }
+  fill(*entry, failure);
+  entry->olen = failure.status == Errc::truncated ? std::max(failure.message_size, failure.size) - failure.size : 0;
+  entry->err = to_fi_errno(failure.status.code());
+  entry->prov_errno = static_cast<int>(failure.status.code());
+  attach_description(*entry, failure);
+  return 1;
+}
+
+// Since API 1.5 the entry ends in `err_data_size`, by which a client may provide a buffer of its own.
+void CompletionQueue::attach_description(fi_cq_err_entry& entry, const Completion& failure) {
+  const bool has_size = domain_->api_version() >= FI_VERSION(1, 5);
+  // An entry that is reused still points at our buffer, with the size of the last text.
+  const bool client_buffer =
+      has_size && entry.err_data_size > 0 && entry.err_data && entry.err_data != error_text_.data();
+  std::size_t size = 0;
+  if (!client_buffer) entry.err_data = error_text_.data();
+  if (!is_routine(failure)) {
+    size = copy_text(failure.describe(), entry.err_data, client_buffer ? entry.err_data_size : error_text_.size());
+    entry.prov_errno |= kDescribed;
+  }
+  if (has_size) entry.err_data_size = size;
+}
+
+int CompletionQueue::signal() {
+  ++signals_;
+  native_.interrupt();
+  return 0;
+}
+
+const char* CompletionQueue::explain_error(int code, const void* data, char* text, std::size_t room) {
+  const bool described = (code & kDescribed) != 0 && data != nullptr;
+  const char* const whole =
+      described ? static_cast<const char*>(data) : explain(static_cast<Errc>(code & ~kDescribed)).data();
+  return copy_text(whole, text, room) > 0 ? text : whole;
+}
+
+}  // namespace sennit::plugin

@@ -1,0 +1,72 @@
+// libfabric reads successes and failures through different calls, where Sennit has one queue. Successes go straight
+// from the library to the client. A failure, with whatever was polled behind it, is held back until the client has
+// asked for it; only then is a lock taken.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <span>
+
+#include "bindings/libfabric/domain.hpp"
+#include "sennit/completion_queue.hpp"
+
+namespace sennit::plugin {
+
+/// `fid_cq`.
+class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
+ public:
+  CompletionQueue(Domain& domain, const fi_cq_attr& attributes, void* context);
+
+  int control(int command, void* argument);
+  sennit::CompletionQueue& native() { return native_; }
+
+  /// Makes progress, and says whether there is anything to read.
+  bool has_entries();
+  bool prepare_to_sleep();
+  /// Drops the completions of what closing an endpoint canceled: libfabric promises that there are none.
+  void forget_canceled(std::uint32_t endpoint_label);
+
+ private:
+  template <class Entry>
+  static fi_ops_cq table;
+  static fi_ops_cq* table_for(fi_cq_format format);
+
+  template <class Entry>
+  ssize_t read(void* entries, std::size_t count);
+  template <class Entry>
+  ssize_t read_from(void* entries, std::size_t count, fi_addr_t* sources);
+  template <class Entry>
+  ssize_t wait_and_read(void* entries, std::size_t count, const void* threshold, int timeout_ms);
+  template <class Entry>
+  ssize_t wait_and_read_from(void* entries, std::size_t count, fi_addr_t* sources, const void* threshold,
+                             int timeout_ms);
+  ssize_t read_error(fi_cq_err_entry* entry, std::uint64_t flags);
+  int signal();
+  const char* explain_error(int code, const void* data, char* text, std::size_t room);
+
+  template <class Entry>
+  ssize_t deliver(std::span<const Completion> polled, Entry* entries, fi_addr_t* sources);
+  template <class Entry>
+  ssize_t deliver_held(std::span<Entry> entries, fi_addr_t* sources);
+  void hold(std::span<const Completion> polled);
+  std::size_t hold_a_batch();
+  void drop_oldest_held();
+  void attach_description(fi_cq_err_entry& entry, const Completion& failure);
+
+  Use<Domain> domain_;
+  sennit::CompletionQueue native_;
+  /// Open MPI follows each read that finds something with another, before it lets the program reply. If the first has
+  /// emptied the queue, the second is answered at once. Other clients may not come back so soon, and get a real poll.
+  const bool client_reads_until_empty_;
+  std::atomic<bool> just_emptied_ = false;
+  std::atomic<bool> holding_ = false;  ///< Whether `held_` has anything, for reading without the lock.
+  std::atomic<std::uint64_t> signals_ = 0;
+  std::atomic<std::uint64_t> heeded_signals_ = 0;  ///< `signals_`, as of the last wait that one of them ended.
+  std::mutex mutex_;
+  std::deque<Completion> held_;
+  std::array<char, kErrorTextBytes> error_text_{};
+};
+
+}  // namespace sennit::plugin

@@ -1,0 +1,54 @@
+#include "bindings/libfabric/counter.hpp"
+
+#include "bindings/libfabric/waiting.hpp"
+
+namespace sennit::plugin {
+namespace {
+
+std::uint64_t read_value(Counter& counter) { return counter.native().value(); }
+std::uint64_t read_errors(Counter& counter) { return counter.native().errors(); }
+
+int add_value(Counter& counter, std::uint64_t count) {
+  counter.native().add(count);
+  return 0;
+}
+
+int add_errors(Counter& counter, std::uint64_t count) {
+  counter.native().add(0, count);
+  return 0;
+}
+
+template <void (sennit::Counter::*kSet)(std::uint64_t)>
+int set(Counter& counter, std::uint64_t count) {
+  (counter.native().*kSet)(count);
+  return 0;
+}
+
+int wait_for(Counter& counter, std::uint64_t threshold, int timeout_ms) {
+  const Status status = counter.native().wait(threshold, to_timeout(timeout_ms));
+  if (status.ok()) return 0;
+  return status == Errc::timed_out ? -FI_ETIMEDOUT : -FI_EAVAIL;
+}
+
+fi_ops_cntr table = {
+    .size = sizeof(fi_ops_cntr),
+    .read = Call<&read_value>::from_c,
+    .readerr = Call<&read_errors>::from_c,
+    .add = Call<&add_value>::from_c,
+    .set = Call<&set<&sennit::Counter::set_value>>::from_c,
+    .wait = Call<&wait_for>::from_c,
+    .adderr = Call<&add_errors>::from_c,
+    .seterr = Call<&set<&sennit::Counter::set_errors>>::from_c,
+};
+
+}  // namespace
+
+Counter::Counter(Domain& domain, const fi_cntr_attr& attributes, void* context)
+    : Object(context), domain_(domain), native_(domain.native()) {
+  ops = &table;
+  check_wait_object(attributes.wait_obj);
+}
+
+int Counter::control(int command, void* argument) { return describe_wait_object(native_, command, argument); }
+
+}  // namespace sennit::plugin

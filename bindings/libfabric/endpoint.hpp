@@ -1,0 +1,123 @@
+#pragma once
+
+#include <rdma/fi_cm.h>
+
+#include "bindings/libfabric/address_vector.hpp"
+#include "bindings/libfabric/completion_queue.hpp"
+#include "bindings/libfabric/counter.hpp"
+#include "bindings/libfabric/label.hpp"
+#include "sennit/endpoint.hpp"
+
+namespace sennit::plugin {
+
+/// `fid_ep`: what is bound to it, and how that and a call's flags become an operation's options. The posting calls
+/// themselves are in messages.cpp, remote_memory.cpp and atomics.cpp.
+class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
+ public:
+  Endpoint(Domain& domain, const fi_info& info, void* context);
+  ~Endpoint();
+
+  int bind(::fid* other, std::uint64_t flags);
+  int control(int command, void* argument);
+  /// How long closing or exiting may take. Any less, and an outage that must fail nothing could lose the last messages.
+  static constexpr Duration kLinger = std::chrono::seconds(10);
+
+  /// Lets what was sent arrive, for at most `linger`. Only the first call does anything.
+  void finish(Duration linger);
+
+  /// The library's endpoint, for posting to.
+  sennit::Endpoint& native() {
+    require(enabled_, FI_EOPBADSTATE, "the endpoint is not enabled");
+    return native_;
+  }
+
+  /// The flags of the calls that take none.
+  std::uint64_t transmit_flags() const { return transmit_.default_flags; }
+  std::uint64_t receive_flags() const { return receive_.default_flags; }
+
+  /// `kind` is the completion's flags: FI_TAGGED | FI_SEND, FI_RMA | FI_READ and so on.
+  SendOptions send_options(std::uint32_t kind, void* context, std::uint64_t flags, std::uint64_t data = 0) const {
+    const Use<Counter>& counter = (kind & FI_SEND) != 0 ? sends_ : (kind & FI_READ) != 0 ? reads_ : writes_;
+    return {.context = context,
+            .data = (flags & FI_REMOTE_CQ_DATA) != 0 ? std::optional(data) : std::nullopt,
+            .counter = native_of(counter),
+            .label = label_ | kind,
+            .untagged = (kind & FI_MSG) != 0,
+            .quiet = transmit_.is_quiet(flags),
+            .copy = (flags & FI_INJECT) != 0,
+            .fence = (flags & FI_FENCE) != 0,
+            .more = (flags & FI_MORE) != 0,
+            .buffered = buffers_sends_ && ((flags | transmit_.default_flags) & kStrongerThanInject) == 0};
+  }
+
+  /// For the `fi_inject` calls. Unlike `sennit::Endpoint::inject`, they owe the queue an entry if they fail.
+  SendOptions inject_options(std::uint32_t kind, std::uint64_t flags = 0, std::uint64_t data = 0) const {
+    SendOptions options = send_options(kind | label::kInjected, nullptr, flags | FI_INJECT, data);
+    options.quiet = true;
+    options.buffered = false;
+    return options;
+  }
+
+  /// `kind` is FI_MSG or FI_TAGGED.
+  ReceiveOptions receive_options(std::uint32_t kind, void* context, std::uint64_t flags, Tag ignore = 0) const {
+    const bool untagged = kind == FI_MSG;
+    return {.context = context,
+            .ignore = ignore,
+            .counter = native_of(receives_),
+            .label = label_ | kind | std::uint32_t{FI_RECV},
+            .untagged = untagged,
+            .quiet = receive_.is_quiet(flags),
+            .multi_min_free = untagged && (flags & FI_MULTI_RECV) != 0 ? std::optional(multi_min_free_) : std::nullopt};
+  }
+
+  /// Whom a receive listens to. Without FI_DIRECTED_RECV its address means nothing.
+  Peer source(fi_addr_t address) const {
+    return directed_receives_ && address != FI_ADDR_UNSPEC ? to_peer(address) : kAnyPeer;
+  }
+
+ private:
+  static constexpr std::uint64_t kStrongerThanInject =
+      FI_TRANSMIT_COMPLETE | FI_DELIVERY_COMPLETE | FI_MATCH_COMPLETE | FI_COMMIT_COMPLETE;
+
+  /// Transmitting or receiving.
+  struct Side {
+    Use<CompletionQueue> queue;
+    bool selective = false;
+    std::uint64_t default_flags = 0;
+
+    bool is_quiet(std::uint64_t flags) const { return selective && (flags & FI_COMPLETION) == 0; }
+  };
+
+  template <class T>
+  static auto native_of(const Use<T>& bound) -> decltype(&bound->native()) {
+    return bound ? &bound->native() : nullptr;
+  }
+
+  void bind_queue(CompletionQueue& queue, std::uint64_t flags);
+  void bind_counter(Counter& counter, std::uint64_t flags);
+  void enable();
+  Side& side_named_by(std::uint64_t flags);
+
+  ssize_t cancel(void* context);
+  int get_option(int level, int name, void* value, std::size_t* size);
+  int set_option(int level, int name, const void* value, std::size_t size);
+  int get_name(void* name, std::size_t* size);
+  int set_name(void* name, std::size_t size);
+
+  static fi_ops_ep table;
+  static fi_ops_cm naming_table;
+
+  Use<Domain> domain_;
+  Use<AddressVector> peers_;
+  Side transmit_, receive_;
+  Use<Counter> sends_, receives_, reads_, writes_, remote_reads_, remote_writes_;
+  sennit::Endpoint native_;
+  std::uint32_t label_;
+  std::size_t multi_min_free_;
+  bool directed_receives_;
+  bool buffers_sends_;
+  bool enabled_ = false;
+  std::atomic_flag finished_;
+};
+
+}  // namespace sennit::plugin

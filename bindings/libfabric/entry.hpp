@@ -1,0 +1,45 @@
+// A `Completion` in libfabric's terms.
+#pragma once
+
+#include <rdma/fi_eq.h>
+
+#include <cstring>
+
+#include "bindings/libfabric/label.hpp"
+#include "sennit/completion.hpp"
+
+namespace sennit::plugin {
+
+/// A claim waits in the `fi_context` that the client must provide from the peek until the receive.
+inline void store_claim(void* context, Claim claim) { std::memcpy(context, &claim, sizeof(claim)); }
+
+inline Claim stored_claim(const void* context) {
+  Claim claim;
+  std::memcpy(&claim, context, sizeof(claim));
+  return claim;
+}
+
+inline std::uint64_t flags_of(const Completion& completion) {
+  const std::uint64_t posted =
+      completion.operation == Operation::remote_write ? FI_RMA | FI_REMOTE_WRITE : completion.label & label::kFlags;
+  return posted | (completion.has_data ? FI_REMOTE_CQ_DATA : 0) | (completion.buffer_released ? FI_MULTI_RECV : 0);
+}
+
+/// Fills an entry of any format, the error entry included: each format is the one before it with more fields.
+template <class Entry>
+void fill(Entry& entry, const Completion& completion) {
+  const bool peeked = completion.operation == Operation::peek;
+  if (peeked && (completion.label & label::kClaiming) != 0) store_claim(completion.context, completion.claim);
+  entry.op_context = completion.context;
+  if constexpr (requires { entry.flags; }) {
+    entry.flags = flags_of(completion);
+    entry.len = peeked ? completion.message_size : completion.size;
+  }
+  if constexpr (requires { entry.data; }) {
+    entry.buf = completion.buffer;
+    entry.data = completion.data;
+  }
+  if constexpr (requires { entry.tag; }) entry.tag = completion.tag;
+}
+
+}  // namespace sennit::plugin

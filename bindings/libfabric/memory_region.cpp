@@ -1,0 +1,80 @@
+#include "bindings/libfabric/memory_region.hpp"
+
+#include "bindings/libfabric/io_vector.hpp"
+
+namespace sennit::plugin {
+namespace {
+
+Rights to_rights(std::uint64_t access) {
+  const bool read = (access & FI_REMOTE_READ) != 0;
+  if ((access & FI_REMOTE_WRITE) != 0) return read ? Rights::read_write : Rights::write;
+  return read ? Rights::read : Rights::none;
+}
+
+sennit::MemoryRegion register_natively(Domain& domain, const fi_mr_attr& attributes) {
+  const ScatterVector memory(attributes.mr_iov, attributes.iov_count);
+  RegionOptions options{.rights = to_rights(attributes.access)};
+  // MPICH and OpenSHMEM register the whole address space this way, and then name memory by its address.
+  options.sparse = attributes.iov_count == 1 && attributes.mr_iov[0].iov_base == nullptr;
+  if (domain.virtual_addresses() && attributes.iov_count > 0) {
+    options.base = reinterpret_cast<std::uintptr_t>(attributes.mr_iov[0].iov_base);
+  }
+  // The requested key means nothing without remote access, and clients then pass the same one for every region.
+  if (!domain.provider_keys() && options.rights != Rights::none) options.key = RegionKey{attributes.requested_key};
+  try {
+    return {domain.native(), memory.list(), options};
+  } catch (const Error& error) {
+    if (options.key && error.code() == Errc::invalid_argument) throw Refusal(FI_ENOKEY, error.what());
+    throw;
+  }
+}
+
+// Only the fields that `fi_mr_attr` had in API 1.0 are read: an older client's struct ends there.
+int register_attributes(Domain& domain, const fi_mr_attr* attributes, std::uint64_t flags, fid_mr** opened) {
+  require((flags & (FI_RMA_PMEM | FI_HMEM_DEVICE_ONLY)) == 0, FI_EBADFLAGS, "only ordinary memory can be registered");
+  require(attributes->offset == 0, FI_EINVAL, "a region's offset is reserved and must be 0");
+  *opened = new MemoryRegion(domain, *attributes);
+  return 0;
+}
+
+int register_vector(Domain& domain, const iovec* pieces, std::size_t count, std::uint64_t access, std::uint64_t offset,
+                    std::uint64_t key, std::uint64_t flags, fid_mr** opened, void* context) {
+  const fi_mr_attr attributes{pieces, count, access, offset, key, context};
+  return register_attributes(domain, &attributes, flags, opened);
+}
+
+int register_range(Domain& domain, const void* start, std::size_t size, std::uint64_t access, std::uint64_t offset,
+                   std::uint64_t key, std::uint64_t flags, fid_mr** opened, void* context) {
+  const iovec piece{const_cast<void*>(start), size};
+  return register_vector(domain, &piece, 1, access, offset, key, flags, opened, context);
+}
+
+}  // namespace
+
+fi_ops_mr registration_table = {
+    .size = sizeof(fi_ops_mr),
+    .reg = Call<&register_range>::from_c,
+    .regv = Call<&register_vector>::from_c,
+    .regattr = Call<&register_attributes>::from_c,
+};
+
+MemoryRegion::MemoryRegion(Domain& domain, const fi_mr_attr& attributes)
+    : Object(attributes.context), domain_(domain), native_(register_natively(domain, attributes)) {
+  key = static_cast<std::uint64_t>(native_.key());
+}
+
+int MemoryRegion::bind(::fid* other, std::uint64_t flags) {
+  if (other->fclass == FI_CLASS_EP) return 0;  // It is open through every endpoint of the domain already.
+  Counter& counter = Counter::from(other);
+  require(flags == FI_REMOTE_WRITE, FI_EBADFLAGS, "a region's counter counts FI_REMOTE_WRITE only");
+  native_.set_write_counter(&counter.native());
+  write_counter_ = counter;
+  return 0;
+}
+
+int MemoryRegion::control(int command, void* argument) {
+  // A region is born enabled, and follows its pages wherever they are mapped.
+  return command == FI_ENABLE || command == FI_REFRESH ? 0 : Object::control(command, argument);
+}
+
+}  // namespace sennit::plugin

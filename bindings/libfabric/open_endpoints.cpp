@@ -1,0 +1,62 @@
+#include "bindings/libfabric/open_endpoints.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <future>
+#include <thread>
+
+#include "bindings/libfabric/endpoint.hpp"
+
+namespace sennit::plugin {
+namespace {
+
+constexpr Duration kTimeToCleanUp = std::chrono::seconds(1);
+
+}  // namespace
+
+OpenEndpoints& OpenEndpoints::of_process() {
+  static auto* const list = new OpenEndpoints;  // Never destroyed: it is needed after the destructors have run.
+  return *list;
+}
+
+void OpenEndpoints::add(Endpoint& endpoint) {
+  const std::lock_guard lock(mutex_);
+  entries_.push_back({&endpoint, getpid()});
+  ++count_;
+}
+
+bool OpenEndpoints::remove(Endpoint& endpoint) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = std::ranges::find(entries_, &endpoint, &Entry::endpoint);
+  if (entry == entries_.end()) return true;
+  const bool ours = entry->opener == getpid();
+  entries_.erase(entry);
+  --count_;
+  return ours;
+}
+
+// A signal handler may have called `exit` while this thread held a domain's lock. So another thread does the work, and
+// we do not wait for it beyond its time.
+void OpenEndpoints::at_exit() {
+  if (of_process().count_ == 0) return;
+  try {
+    std::packaged_task<void()> work([] { of_process().finish_all(); });
+    const std::future<void> done = work.get_future();
+    std::thread(std::move(work)).detach();
+    done.wait_for(Endpoint::kLinger + kTimeToCleanUp);
+  } catch (...) {
+    refuse_for_exception();
+  }
+}
+
+void OpenEndpoints::finish_all() {
+  const std::lock_guard lock(mutex_);
+  const Time deadline = std::chrono::steady_clock::now() + Endpoint::kLinger;
+  for (const Entry& entry : entries_) {
+    const Duration left = deadline - std::chrono::steady_clock::now();
+    if (entry.opener == getpid()) entry.endpoint->finish(std::max(left, Duration::zero()));
+  }
+}
+
+}  // namespace sennit::plugin

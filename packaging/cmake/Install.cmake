@@ -1,0 +1,23 @@
+# `cmake --install` of the programs, and the files for find_package and pkg-config. The component `runtime` is what
+# the Python wheel carries.
+include(CMakePackageConfigHelpers)
+
+install(TARGETS sennit EXPORT Sennit LIBRARY COMPONENT runtime NAMELINK_COMPONENT development
+        INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS sennit_tool COMPONENT runtime)
+install(DIRECTORY include/sennit TYPE INCLUDE)
+# Where Wireshark looks for Lua plug-ins, given the same prefix.
+install(FILES tools/wireshark/sennit.lua DESTINATION ${CMAKE_INSTALL_LIBDIR}/wireshark/plugins)
+if(TARGET sennit-fi)
+  # Where libfabric looks, given the same prefix. With another, point FI_PROVIDER_PATH here.
+  install(TARGETS sennit-fi DESTINATION ${CMAKE_INSTALL_LIBDIR}/libfabric)
+endif()
+
+set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/Sennit)
+install(EXPORT Sennit NAMESPACE Sennit:: FILE SennitConfig.cmake DESTINATION ${package_dir})
+write_basic_package_version_file(SennitConfigVersion.cmake COMPATIBILITY ${SENNIT_COMPATIBILITY})
+install(FILES ${PROJECT_BINARY_DIR}/SennitConfigVersion.cmake DESTINATION ${package_dir})
+
+file(RELATIVE_PATH to_headers ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(packaging/cmake/sennit.pc.in sennit.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/sennit.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)

@@ -1,0 +1,165 @@
+#include "base/interface.hpp"
+
+#include <fmt/core.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <net/route.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <charconv>
+#include <fstream>
+#include <iterator>
+#include <memory>
+#include <optional>
+#include <set>
+#include <sstream>
+#include <tuple>
+
+#include "base/file_descriptor.hpp"
+#include "base/socket_address.hpp"
+#include "sennit/status.hpp"
+
+namespace sennit {
+namespace {
+
+constexpr unsigned kAddressBits = 128, kIpv4Bits = 32;
+/// IFF_LOWER_UP, which the C library does not name. IFF_RUNNING would trail a new link by up to a second.
+constexpr unsigned kLowerLayerUp = 1 << 16;
+
+struct Subnet {
+  Address base;
+  unsigned bits = kAddressBits;
+
+  bool contains(const Address& address) const {
+    for (unsigned bit = 0; bit < bits; ++bit) {
+      if ((address.ip[bit / 8] ^ base.ip[bit / 8]) & (0x80 >> bit % 8)) return false;
+    }
+    return address.is_ipv4() == base.is_ipv4();
+  }
+};
+
+/// A lone address is a subnet of one, except that "0.0.0.0" and "::" stand for their whole family.
+std::optional<Subnet> parse_subnet(std::string_view text) {
+  const std::string_view host = text.substr(0, text.find('/'));
+  const bool bare_ipv6 = host.find(':') != std::string_view::npos && !host.starts_with('[');
+  const auto base = Address::parse(bare_ipv6 ? fmt::format("[{}]:0", host) : fmt::format("{}:0", host));
+  if (!base) return std::nullopt;
+  const unsigned family_bits = base->is_ipv4() ? kIpv4Bits : kAddressBits;
+  unsigned bits = *base == Address{} || *base == Address::ipv4(0, 0) ? 0 : family_bits;
+  if (host.size() < text.size()) {
+    const auto [stop, error] = std::from_chars(text.begin() + host.size() + 1, text.end(), bits);
+    if (error != std::errc{} || stop != text.end() || bits > family_bits) return std::nullopt;
+  }
+  return Subnet{*base, kAddressBits - family_bits + bits};
+}
+
+/// Where one of the kernel's route tables keeps what matters here.
+struct RouteTable {
+  const char* path;
+  std::size_t name_column, prefix_column, flags_column;
+};
+
+std::set<std::string> default_route_interfaces(const RouteTable& table) {
+  std::set<std::string> names;
+  std::ifstream file(table.path);
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream words(line);
+    const std::vector<std::string> row(std::istream_iterator<std::string>(words), {});
+    if (row.size() <= std::max({table.name_column, table.prefix_column, table.flags_column})) continue;
+    const bool everywhere = row[table.prefix_column].find_first_not_of('0') == std::string::npos;
+    const bool rejects = std::strtoul(row[table.flags_column].c_str(), nullptr, 16) & RTF_REJECT;
+    if (everywhere && !rejects) names.insert(row[table.name_column]);
+  }
+  return names;
+}
+
+bool is_usable(const ifaddrs& entry) {
+  if (entry.ifa_addr == nullptr || !(entry.ifa_flags & IFF_UP)) return false;
+  if (entry.ifa_addr->sa_family != AF_INET6) return entry.ifa_addr->sa_family == AF_INET;
+  const auto six = load<sockaddr_in6>(entry.ifa_addr);
+  return !IN6_IS_ADDR_LINKLOCAL(&six.sin6_addr);
+}
+
+std::size_t read_mtu(const ifaddrs& entry) {
+  const FileDescriptor probe =
+      own_or_throw(::socket(entry.ifa_addr->sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a UDP socket");
+  ifreq request{};
+  std::string_view(entry.ifa_name).copy(request.ifr_name, sizeof request.ifr_name - 1);
+  return ::ioctl(probe.get(), SIOCGIFMTU, &request) == 0 ? request.ifr_mtu : 0;
+}
+
+auto merit(const Interface& interface) {
+  return std::tuple(interface.has_carrier, interface.has_default_route, !interface.loopback,
+                    interface.address.is_ipv4());
+}
+
+[[noreturn]] void throw_no_fit(std::span<const Interface> interfaces, std::string_view wanted) {
+  if (interfaces.empty()) throw Error(Errc::system, "no network interface is up (try `ip link set lo up`)");
+  std::string choices;
+  for (const Interface& interface : interfaces) {
+    choices += fmt::format("{}{} ({})", choices.empty() ? "" : ", ", interface.name, host_text(interface.address));
+  }
+  throw Error(Errc::bad_setting, fmt::format("no interface that is up fits '{}': set SENNIT_INTERFACE to a name, "
+                                             "address or subnet from among {}",
+                                             wanted, choices));
+}
+
+}  // namespace
+
+std::vector<Interface> list_interfaces() {
+  ifaddrs* first = nullptr;
+  if (::getifaddrs(&first) != 0) throw_system_error("list the network interfaces");
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
+  const auto routes4 = default_route_interfaces({"/proc/thread-self/net/route", 0, 7, 3});
+  const auto routes6 = default_route_interfaces({"/proc/thread-self/net/ipv6_route", 9, 1, 8});
+
+  std::vector<Interface> interfaces;
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    const std::size_t mtu = is_usable(*entry) ? read_mtu(*entry) : 0;
+    if (mtu == 0) continue;
+    const Address address = to_address(*entry->ifa_addr);
+    interfaces.push_back({.name = entry->ifa_name,
+                          .address = address,
+                          .mtu = mtu,
+                          .loopback = (entry->ifa_flags & IFF_LOOPBACK) != 0,
+                          .has_carrier = (entry->ifa_flags & kLowerLayerUp) != 0,
+                          .has_default_route = (address.is_ipv4() ? routes4 : routes6).contains(entry->ifa_name)});
+  }
+  return interfaces;
+}
+
+Interface choose_interface(std::span<const Interface> interfaces, std::string_view wanted) {
+  wanted = wanted.substr(0, wanted.find(','));
+  const std::optional<Subnet> subnet = parse_subnet(wanted);
+  // Loopback answers to all of 127.0.0.0/8, though it lists one address.
+  const bool loopback_alias =
+      subnet && subnet->bits == kAddressBits && parse_subnet("127.0.0.0/8")->contains(subnet->base);
+  std::optional<Interface> best;
+  for (Interface interface : interfaces) {
+    if (loopback_alias && interface.loopback) interface.address = subnet->base;
+    const bool fits = subnet ? subnet->contains(interface.address) : wanted.empty() || wanted == interface.name;
+    if (fits && (!best || merit(interface) > merit(*best))) best = interface;
+  }
+  if (!best) throw_no_fit(interfaces, wanted);
+  return *best;
+}
+
+std::vector<std::string> split_interfaces(std::string_view list) {
+  std::vector<std::string> entries;
+  for (std::size_t comma = 0; (comma = list.find(',')) != std::string_view::npos; list.remove_prefix(comma + 1)) {
+    entries.emplace_back(list.substr(0, comma));
+  }
+  entries.emplace_back(list);
+  if (entries.size() > 1 && std::ranges::count(entries, "") != 0) {
+    throw Error(Errc::bad_setting, "SENNIT_INTERFACE has an empty entry: write it as eth0,eth1");
+  }
+  return entries;
+}
+
+std::string host_text(const Address& address) {
+  const std::string text = address.to_string();
+  return address.is_ipv4() ? text.substr(0, text.rfind(':')) : text.substr(1, text.rfind(']') - 1);
+}
+
+}  // namespace sennit

@@ -1,0 +1,38 @@
+// Which of the machine's addresses a socket binds to. It binds to just one, because peers know an endpoint by its
+// address. An endpoint with several adapters has a socket on each.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sennit/address.hpp"
+
+namespace sennit {
+
+/// One address of a network interface.
+struct Interface {
+  std::string name;
+  Address address;  ///< With port 0.
+  std::size_t mtu = 0;
+  bool loopback = false;
+  bool has_carrier = true;
+  bool has_default_route = false;  ///< For this address's family.
+};
+
+/// Those that are up. IPv6 link-local addresses are left out: they mean nothing to a peer without a scope.
+std::vector<Interface> list_interfaces();
+
+/// `wanted` is a name, an address or a subnet. Among those that it fits, or all if it is empty, prefers the default
+/// route, then anything but loopback, then IPv4. Throws `Error`, listing the choices, if it fits none.
+Interface choose_interface(std::span<const Interface> interfaces, std::string_view wanted);
+
+/// The entries of a list such as "eth0,eth1". Given such a list, `choose_interface` heeds the first.
+std::vector<std::string> split_interfaces(std::string_view list);
+
+/// The address without its port.
+std::string host_text(const Address& address);
+
+}  // namespace sennit

@@ -1,0 +1,171 @@
+#include "sennit/address_vector.hpp"
+
+#include <algorithm>
+
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/address_vector_state.hpp"
+#include "fabric/stack/stack.hpp"
+
+namespace sennit::fabric {
+
+Peer AddressVectorState::insert(const Address& address) {
+  const PeerIndex index = table_.intern(address);
+  Peer& number = numbers_[index].value;
+  if (number != kUnlistedPeer) return number;
+  const Peer lowest = free_numbers_.empty() ? Peer{numbers_given_} : free_numbers_.top();
+  indexes_[lowest].value = index;
+  if (free_numbers_.empty()) {
+    ++numbers_given_;
+  } else {
+    free_numbers_.pop();
+  }
+  return number = lowest;
+}
+
+Peer AddressVectorState::insert(const Address& address, std::uint64_t incarnation) {
+  incarnations_[table_.intern(address)] = incarnation;
+  return insert(address);
+}
+
+Status AddressVectorState::replace(Peer peer, const Address& address) try {
+  const std::optional<PeerIndex> old_index = index_of(peer);
+  if (!old_index) return Errc::unknown_peer;
+  const PeerIndex index = table_.intern(address);
+  Peer& number = numbers_[index].value;
+  if (number != kUnlistedPeer && number != peer) return Errc::invalid_argument;
+  if (index != *old_index) tell_of_renumbering(peer);
+  numbers_[*old_index] = {};
+  number = peer;
+  indexes_[peer].value = index;
+  return {};
+} catch (const std::exception&) {
+  return Errc::out_of_resources;
+}
+
+Status AddressVectorState::restarted(Peer peer, const Address& address) try {
+  const std::optional<PeerIndex> was_at = index_of(peer);
+  if (!was_at) return Errc::unknown_peer;
+  if (const Status moved = replace(peer, address); !moved.ok()) return moved;
+  if (std::uint64_t* named = incarnations_.find(table_.intern(address))) *named = 0;
+  const std::vector<Stack*>& stacks = domain().inspector.stacks();
+  for (Stack* stack : stacks) {
+    if (&stack->peers() == this) stack->fence_old_incarnation(*was_at, table_.intern(address));
+  }
+  progress().posted();
+  progress().poll();
+  progress().wait([&] { return std::ranges::none_of(stacks, &Stack::fencing); }, kForever);
+  return {};
+} catch (const std::bad_alloc&) {
+  return Errc::out_of_resources;
+}
+
+Status AddressVectorState::remove(Peer peer) try {
+  const std::optional<PeerIndex> index = index_of(peer);
+  if (!index) return Errc::unknown_peer;
+  tell_of_renumbering(peer);
+  free_numbers_.push(peer);
+  numbers_[*index] = {};
+  indexes_[peer] = {};
+  return {};
+} catch (const std::bad_alloc&) {
+  return Errc::out_of_resources;
+}
+
+void AddressVectorState::tell_of_renumbering(Peer peer) {
+  for (Stack* stack : domain().inspector.stacks()) {
+    if (&stack->peers() == this) stack->renumbered(peer);
+  }
+}
+
+void AddressVectorState::set_relays(std::vector<Address> addresses) {
+  relays_ = std::move(addresses);
+  relays_sorted_ = false;
+}
+
+const std::vector<Address>& AddressVectorState::sorted_relays() const {
+  if (!std::exchange(relays_sorted_, true)) std::ranges::sort(relays_);
+  return relays_;
+}
+
+bool AddressVectorState::contains(const Address& address) const {
+  const std::optional<PeerIndex> index = table_.find(address);
+  return (index && number_of(*index) != kUnlistedPeer) || std::ranges::binary_search(sorted_relays(), address);
+}
+
+// The relays come first, so that all members of a job walk them in one order, whichever of them they have inserted.
+void AddressVectorState::for_each(const std::function<void(const Address&)>& visit) const {
+  std::ranges::for_each(sorted_relays(), visit);
+  for (std::uint32_t number = 0; number < numbers_given_; ++number) {
+    const auto index = index_of(Peer{number});
+    if (index && !std::ranges::binary_search(relays_, table_.address_of(*index))) visit(table_.address_of(*index));
+  }
+}
+
+}  // namespace sennit::fabric
+
+namespace sennit {
+
+AddressVector::AddressVector(Domain& domain)
+    : state_(fabric::make_state<fabric::AddressVectorState>(fabric::Access::state(domain))) {}
+AddressVector::AddressVector(AddressVector&&) noexcept = default;
+AddressVector& AddressVector::operator=(AddressVector&&) noexcept = default;
+AddressVector::~AddressVector() = default;
+
+Peer AddressVector::insert(const Address& address) {
+  const auto locked = state_->lock();
+  return fabric::setting_up([&] { return state_->insert(address); });
+}
+
+Peer AddressVector::insert(const Address& address, std::uint64_t incarnation) {
+  const auto locked = state_->lock();
+  return fabric::setting_up([&] { return state_->insert(address, incarnation); });
+}
+
+Status AddressVector::replace(Peer peer, const Address& address) {
+  if (state_->inherited()) return Errc::closed;
+  const auto locked = state_->lock();
+  return state_->replace(peer, address);
+}
+
+Status AddressVector::restarted(Peer peer, const Address& address) {
+  if (state_->inherited()) return Errc::closed;
+  const auto locked = state_->lock();
+  return state_->restarted(peer, address);
+}
+
+Status AddressVector::remove(Peer peer) {
+  if (state_->inherited()) return Errc::closed;
+  const auto locked = state_->lock();
+  return state_->remove(peer);
+}
+
+void AddressVector::set_relays(std::vector<Address> addresses) {
+  const auto locked = state_->lock();
+  state_->set_relays(std::move(addresses));
+}
+
+std::optional<Address> AddressVector::address_of(Peer peer) const {
+  const auto locked = state_->lock();
+  const std::optional<PeerIndex> index = state_->index_of(peer);
+  return index ? std::optional(state_->table().address_of(*index)) : std::nullopt;
+}
+
+std::uint64_t AddressVector::incarnation_of(Peer peer) const {
+  const auto locked = state_->lock();
+  const std::optional<PeerIndex> index = state_->index_of(peer);
+  return index ? state_->incarnation_of(*index) : 0;
+}
+
+std::optional<Peer> AddressVector::find(const Address& address) const {
+  const auto locked = state_->lock();
+  const std::optional<PeerIndex> index = state_->table().find(address);
+  const Peer peer = index ? state_->number_of(*index) : kUnlistedPeer;
+  return peer == kUnlistedPeer ? std::nullopt : std::optional(peer);
+}
+
+std::size_t AddressVector::size() const {
+  const auto locked = state_->lock();
+  return state_->size();
+}
+
+}  // namespace sennit

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <optional>
+#include <queue>
+#include <vector>
+
+#include "fabric/objects/domain_state.hpp"
+#include "paths/directory.hpp"
+#include "transport/peer_table.hpp"
+
+namespace sennit::fabric {
+
+/// The application's numbers for peers, beside the library's own indexes. An address that was removed, or that only
+/// ever sent to us, has an index and no number.
+class AddressVectorState : public InDomain, public paths::Directory {
+ public:
+  using InDomain::InDomain;
+
+  PeerTable& table() { return table_; }
+  const PeerTable& table() const { return table_; }
+
+  Peer insert(const Address& address);
+  Peer insert(const Address& address, std::uint64_t incarnation);
+  Status replace(Peer peer, const Address& address);
+  Status restarted(Peer peer, const Address& address);
+  Status remove(Peer peer);
+  void set_relays(std::vector<Address> addresses);
+  std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
+
+  /// Null if the number is not in use.
+  const PeerIndex* find_index(Peer peer) const {
+    const Entry<PeerIndex>* entry = indexes_.find(peer);
+    return entry != nullptr && entry->value != kNoIndex ? &entry->value : nullptr;
+  }
+  std::optional<PeerIndex> index_of(Peer peer) const {
+    const PeerIndex* index = find_index(peer);
+    return index != nullptr ? std::optional(*index) : std::nullopt;
+  }
+  /// `kUnlistedPeer` if it has no number.
+  Peer number_of(PeerIndex index) const {
+    const Entry<Peer>* entry = numbers_.find(index);
+    return entry != nullptr ? entry->value : kUnlistedPeer;
+  }
+  /// 0 unless the application has named one.
+  std::uint64_t incarnation_of(PeerIndex index) const {
+    const std::uint64_t* named = incarnations_.find(index);
+    return named != nullptr ? *named : 0;
+  }
+
+  std::size_t count() const override { return std::max(size(), relays_.size()); }
+  bool contains(const Address& address) const override;
+  void for_each(const std::function<void(const Address&)>& visit) const override;
+
+ private:
+  static constexpr PeerIndex kNoIndex{static_cast<std::uint32_t>(kUnlistedPeer)};
+  template <class Id>
+  struct Entry {
+    Id value{static_cast<std::uint32_t>(kUnlistedPeer)};
+  };
+
+  void tell_of_renumbering(Peer peer);
+  const std::vector<Address>& sorted_relays() const;
+
+  PeerTable table_;
+  ChunkedArray<Entry<PeerIndex>, Peer> indexes_;
+  PerPeer<Entry<Peer>> numbers_;
+  PerPeer<std::uint64_t> incarnations_;
+  std::uint32_t numbers_given_ = 0;
+  std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;
+  mutable std::vector<Address> relays_;  ///< Sorted when first searched, which most jobs never do.
+  mutable bool relays_sorted_ = false;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,119 @@
+#include "sennit/completion_queue.hpp"
+
+#include <algorithm>
+
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/queue_state.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+constexpr std::size_t kLeastCapacity = 16;
+
+}  // namespace
+
+void QueueState::push_when_full(const Completion& completion) noexcept {
+  if (make_room()) {
+    entries_.push_back(completion);
+  } else {
+    ++lost_;
+  }
+  ++size_;
+  ready_.raise();
+}
+
+bool QueueState::make_room() noexcept try {
+  if (first_ > entries_.size() / 2) {
+    entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(std::exchange(first_, 0)));
+  } else {
+    entries_.reserve(std::max(kLeastCapacity, 2 * entries_.size()));
+  }
+  return true;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
+inline std::size_t QueueState::take(std::span<Completion> out) {
+  if (size_ == 0) return 0;
+  const std::size_t count = std::min(out.size(), size_ - lost_);
+  const Completion* entry = entries_.data() + first_;
+  for (Completion& completion : out.first(count)) completion = *entry++;
+  first_ += count;
+  size_ -= count;
+  if (size_ != lost_) return count;
+  entries_.clear();
+  first_ = 0;
+  if (lost_ != 0) return count + take_lost(out.subspan(count));
+  ready_.lower();
+  return count;
+}
+
+std::size_t QueueState::take_lost(std::span<Completion> out) {
+  const std::size_t count = std::min(out.size(), lost_);
+  std::ranges::fill(out.first(count), Completion{.status = {Errc::out_of_resources, Outcome::may_have_happened}});
+  size_ = lost_ -= count;
+  if (lost_ == 0) ready_.lower();
+  return count;
+}
+
+std::size_t QueueState::poll(std::span<Completion> out) {
+  if (size() == 0 || size() < out.size()) progress().poll([this] { return size() != 0; });
+  return take(out);
+}
+
+std::size_t QueueState::wait(std::span<Completion> out, Duration timeout) {
+  if (size() != 0 || std::exchange(interrupt_next_, false)) return poll(out);
+  ++waiters_;
+  progress().wait([this, before = interrupts_] { return size() != 0 || interrupts_ != before; }, timeout);
+  --waiters_;
+  return take(out);
+}
+
+void QueueState::interrupt() {
+  ++interrupts_;
+  interrupt_next_ = waiters_ == 0;
+}
+
+}  // namespace sennit::fabric
+
+namespace sennit {
+
+CompletionQueue::CompletionQueue(Domain& domain)
+    : state_(fabric::make_state<fabric::QueueState>(fabric::Access::state(domain))) {}
+CompletionQueue::CompletionQueue(CompletionQueue&&) noexcept = default;
+CompletionQueue& CompletionQueue::operator=(CompletionQueue&&) noexcept = default;
+CompletionQueue::~CompletionQueue() = default;
+
+[[gnu::flatten, gnu::hot]] std::size_t CompletionQueue::poll(std::span<Completion> out) {
+  const auto locked = state_->lock();
+  return state_->poll(out);
+}
+
+std::size_t CompletionQueue::wait(std::span<Completion> out, Duration timeout) {
+  const auto locked = state_->lock();
+  return state_->wait(out, timeout);
+}
+
+std::optional<Completion> CompletionQueue::next(Duration timeout) {
+  Completion completion;
+  return wait({&completion, 1}, timeout) != 0 ? std::optional(completion) : std::nullopt;
+}
+
+void CompletionQueue::interrupt() {
+  const auto locked = state_->lock();
+  state_->interrupt();
+}
+
+int CompletionQueue::descriptor() {
+  const auto locked = state_->lock();
+  return state_->descriptor();
+}
+
+bool CompletionQueue::prepare_to_sleep() {
+  const auto locked = state_->lock();
+  if (state_->size() != 0) return false;
+  state_->progress().hand_over();
+  return true;
+}
+
+}  // namespace sennit

@@ -1,0 +1,78 @@
+#include "sennit/counter.hpp"
+
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/counter_state.hpp"
+
+namespace sennit {
+namespace {
+
+void refresh(fabric::CounterState& counter) {
+  const std::uint64_t before = counter.successes + counter.errors;
+  counter.progress().poll([&] { return counter.successes + counter.errors != before; });
+  counter.changed.lower();
+}
+
+}  // namespace
+
+Counter::Counter(Domain& domain) : state_(fabric::make_state<fabric::CounterState>(fabric::Access::state(domain))) {}
+Counter::Counter(Counter&&) noexcept = default;
+Counter& Counter::operator=(Counter&&) noexcept = default;
+Counter::~Counter() = default;
+
+std::uint64_t Counter::value() {
+  const auto locked = state_->lock();
+  refresh(*state_);
+  return state_->successes;
+}
+
+std::uint64_t Counter::errors() {
+  const auto locked = state_->lock();
+  refresh(*state_);
+  state_->failure_unseen = false;
+  return state_->errors;
+}
+
+void Counter::add(std::uint64_t successes, std::uint64_t errors) {
+  const auto locked = state_->lock();
+  state_->successes += successes;
+  state_->changed.raise();
+  if (errors == 0) return;
+  state_->errors += errors - 1;
+  state_->count(Errc::canceled);
+}
+
+void Counter::set_value(std::uint64_t successes) {
+  const auto locked = state_->lock();
+  state_->successes = successes;
+  state_->changed.raise();
+}
+
+void Counter::set_errors(std::uint64_t errors) {
+  const auto locked = state_->lock();
+  state_->errors = errors;
+  state_->last_failure = Errc::canceled;
+  state_->failure_unseen = false;
+  state_->changed.raise();
+}
+
+Status Counter::wait(std::uint64_t threshold, Duration timeout) {
+  if (state_->inherited()) return Errc::closed;
+  fabric::CounterState& counter = *state_;
+  const auto locked = counter.lock();
+  const auto over = [&, errors_before = counter.errors] {
+    return counter.successes >= threshold || counter.failure_unseen || counter.errors > errors_before;
+  };
+  const bool in_time = over() || counter.progress().wait(over, timeout);
+  counter.changed.lower();
+  if (!in_time) return Errc::timed_out;
+  if (counter.successes >= threshold) return {};
+  counter.failure_unseen = false;
+  return counter.last_failure;
+}
+
+int Counter::descriptor() {
+  const auto locked = state_->lock();
+  return state_->changed.descriptor();
+}
+
+}  // namespace sennit

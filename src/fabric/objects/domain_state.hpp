@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/fabric_state.hpp"
+#include "fabric/progress/progress.hpp"
+#include "fabric/stack/inspector.hpp"
+#include "messaging/rma/region_table.hpp"
+
+namespace sennit::fabric {
+
+/// What a domain's objects share. `progress` is also the lock over all of them.
+class DomainState {
+ public:
+  explicit DomainState(std::shared_ptr<FabricState> owner) : fabric(std::move(owner)) {}
+
+  const std::shared_ptr<FabricState> fabric;
+  messaging::RegionTable regions;
+  std::uint64_t requests_finished = 0;
+  Inspector inspector;
+  Progress progress{inspector.side_task()};
+};
+
+/// A base for the state of whatever belongs to a domain, and keeps it alive.
+class InDomain {
+ public:
+  explicit InDomain(std::shared_ptr<DomainState> domain) : domain_(std::move(domain)) {}
+
+  DomainState& domain() const { return *domain_; }
+  const std::shared_ptr<DomainState>& shared_domain() const { return domain_; }
+  /// Whether a handle, if there is one, belongs to this domain too. Only then does our lock cover it.
+  template <class Handle>
+  bool shares_domain_with(const Handle* handle) const {
+    return handle == nullptr || &Access::state(*handle)->domain() == domain_.get();
+  }
+  Progress& progress() const { return domain_->progress; }
+  /// Whether this is a forked child of the process that made the domain. Then `lock` throws.
+  bool inherited() const { return progress().inherited(); }
+  std::scoped_lock<Progress> lock() const { return std::scoped_lock(progress()); }
+
+ private:
+  const std::shared_ptr<DomainState> domain_;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,125 @@
+#include "sennit/endpoint.hpp"
+
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/endpoint_state.hpp"
+
+namespace sennit {
+
+using fabric::Access;
+using messaging::Messenger;
+
+Endpoint::Endpoint(Domain& domain, const EndpointOptions& options)
+    : state_(fabric::make_state<fabric::EndpointState>(Access::state(domain), options)) {}
+
+Endpoint::Endpoint(Domain& domain, AddressVector& peers, CompletionQueue& queue, const EndpointOptions& options)
+    : Endpoint(domain, options) {
+  enable(peers, {.send_queue = &queue, .receive_queue = &queue});
+}
+
+Endpoint::Endpoint(std::shared_ptr<fabric::EndpointState> state) : state_(std::move(state)) {}
+
+void Endpoint::enable(AddressVector& peers, const Bindings& bindings) {
+  fabric::setting_up([&] { state_->enable(Access::state(peers), bindings); });
+}
+
+Endpoint::Endpoint(Endpoint&&) noexcept = default;
+Endpoint& Endpoint::operator=(Endpoint&&) noexcept = default;
+Endpoint::~Endpoint() = default;
+
+Address Endpoint::address() const { return state_->address(); }
+
+void Endpoint::count_remote_accesses(Counter* reads, Counter* writes) { state_->count_remote_accesses(reads, writes); }
+
+[[gnu::flatten, gnu::hot]] Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
+  return state_->post_to(
+      to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.send(peer, tag, data, options); });
+}
+
+[[gnu::flatten, gnu::hot]] Status Endpoint::inject(Peer to, Tag tag, const ConstIoVec& data,
+                                                   const SendOptions& options) {
+  return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
+    return messenger.send(peer, tag, data, options, messaging::Posting::inject);
+  });
+}
+
+Status Endpoint::flush(Duration timeout) { return state_->flush(timeout); }
+
+[[gnu::flatten, gnu::hot]] Status Endpoint::receive(Peer from, Tag tag, const IoVec& buffer,
+                                                    const ReceiveOptions& options) {
+  return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
+    return messenger.receive(peer, tag, buffer, options);
+  });
+}
+
+Status Endpoint::peek(Peer from, Tag tag, PeekAction action, const ReceiveOptions& options) {
+  return state_->post_to(
+      from, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.peek(peer, tag, action, options); });
+}
+
+Status Endpoint::receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options) {
+  return state_->post(options, [&](Messenger& messenger) { return messenger.receive_claimed(claim, buffer, options); });
+}
+
+Status Endpoint::discard(Claim claim, const ReceiveOptions& options) {
+  return state_->post(options, [&](Messenger& messenger) { return messenger.discard(claim, options); });
+}
+
+bool Endpoint::cancel(void* context) { return state_->cancel(context); }
+
+Status Endpoint::put_back(const Completion& received, ConstBytes bytes) { return state_->put_back(received, bytes); }
+
+Status Endpoint::read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
+  return state_->post_to(from, options, [&](Messenger& messenger, PeerIndex peer) {
+    return messenger.read(peer, source, buffer, options);
+  });
+}
+
+Status Endpoint::write(Peer to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options) {
+  return state_->post_to(
+      to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.write(peer, target, data, options); });
+}
+
+Status Endpoint::atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) {
+  return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
+    return messenger.atomic(peer, target, atomic, options);
+  });
+}
+
+std::optional<PeerEvent> Endpoint::next_event(Duration timeout) { return state_->next_event(timeout); }
+
+int Endpoint::event_descriptor() { return state_->event_descriptor(); }
+
+bool Endpoint::is_open() const { return state_->is_open(); }
+
+std::optional<std::string> Endpoint::route(Peer peer) { return state_->route(peer); }
+
+PeerPath Endpoint::path(Peer peer) { return state_->path(peer); }
+
+void Endpoint::leave_last_words(std::uint64_t words) {
+  fabric::setting_up([&] { state_->leave_last_words(words); });
+}
+
+std::optional<std::uint64_t> Endpoint::last_words_of(Peer peer) {
+  return fabric::setting_up([&] { return state_->last_words_of(peer); });
+}
+
+Statistics Endpoint::statistics() const { return state_->statistics(); }
+
+Inspection Endpoint::inspect() const {
+  return fabric::setting_up([&] { return state_->inspect(); });
+}
+
+void Endpoint::abort(Status reason) { state_->abort(reason.ok() ? Errc::closed : reason); }
+
+std::uint64_t Endpoint::incarnation() const { return state_->incarnation(); }
+
+void Endpoint::end_epoch(Status reason) { state_->end_epoch(reason == Errc::ok ? Errc::revoked : reason); }
+
+Endpoint Endpoint::successor(AddressVector& peers, CompletionQueue& queue, std::uint32_t epoch) {
+  return Endpoint(fabric::setting_up(
+      [&] { return state_->successor(Access::state(peers), {.send_queue = &queue, .receive_queue = &queue}, epoch); }));
+}
+
+CloseReport Endpoint::close(Duration linger) { return state_->close(linger); }
+
+}  // namespace sennit

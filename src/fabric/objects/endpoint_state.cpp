@@ -1,0 +1,150 @@
+#include "fabric/objects/endpoint_state.hpp"
+
+namespace sennit::fabric {
+
+EndpointState::EndpointState(std::shared_ptr<DomainState> owner, const EndpointOptions& options)
+    : InDomain(std::move(owner)), port_(*domain().fabric, options) {}
+
+EndpointState::EndpointState(const EndpointState& predecessor, std::uint32_t epoch)
+    : InDomain(predecessor.shared_domain()), port_(*domain().fabric, predecessor.port_, epoch) {}
+
+EndpointState::~EndpointState() { close(kForever); }
+
+void EndpointState::enable(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings) {
+  const auto locked = lock();
+  start(std::move(peers), bindings);
+}
+
+void EndpointState::start(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings) {
+  if (stack_ || closed_unused_) throw Error(Errc::invalid_argument, "the endpoint was enabled or closed before");
+  if (&peers->domain() != &domain()) {
+    throw Error(Errc::invalid_argument, "an endpoint's address vector must belong to its own domain");
+  }
+  stack_.emplace(port_, std::move(peers), bindings);
+  progress().posted();
+}
+
+void EndpointState::count_remote_accesses(const Counter* reads, const Counter* writes) {
+  const auto locked = lock();
+  if (!stack_) throw Error(Errc::invalid_argument, "the endpoint is not enabled: give the counters to `enable`");
+  stack_->reporter().count_remote_accesses(reads, writes);
+}
+
+Status EndpointState::put_back(const Completion& received, ConstBytes bytes) {
+  return post(ReceiveOptions{}, [&](messaging::Messenger&) { return stack_->put_back(received, bytes); });
+}
+
+Status EndpointState::flush(Duration timeout) {
+  if (inherited()) return Errc::closed;
+  const auto locked = lock();
+  if (health() != Errc::ok) return health();
+  messaging::Messenger& messenger = stack_->messenger();
+  const messaging::FlushMark mark = messenger.flush_mark();
+  const auto flushed = [&] { return messenger.flushed(mark); };
+  if (messenger.take_transmit_due()) progress().posted();
+  return flushed() || progress().wait(flushed, timeout) ? messenger.flush_result(mark) : Errc::timed_out;
+}
+
+std::optional<PeerEvent> EndpointState::next_event(Duration timeout) {
+  const auto locked = lock();
+  if (!stack_) return std::nullopt;
+  const auto over = [this] { return stack_->reporter().has_event() || health() != Errc::ok; };
+  if (!over()) progress().wait(over, timeout);
+  return stack_->reporter().take_event();
+}
+
+int EndpointState::event_descriptor() {
+  const auto locked = lock();
+  if (!stack_) throw Error(Errc::invalid_argument, "the endpoint is not enabled");
+  return stack_->reporter().event_descriptor();
+}
+
+bool EndpointState::is_open() const {
+  if (inherited()) return false;
+  const auto locked = lock();
+  return health() == Errc::ok;
+}
+
+std::optional<std::string> EndpointState::route(Peer peer) {
+  const auto locked = lock();
+  const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().index_of(peer) : std::nullopt;
+  const Route route = index ? stack_->router().route_of(*index) : Route::none;
+  if (route == Route::none) return std::nullopt;
+  return route == Route::shm ? std::string(kShmName) : port_.provider_name();
+}
+
+PeerPath EndpointState::path(Peer peer) {
+  const auto locked = lock();
+  const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().index_of(peer) : std::nullopt;
+  if (!index || stack_->datagrams() == nullptr) return {};
+  return stack_->datagrams()->path_to(*index, progress().poller().read_clock()).path;
+}
+
+void EndpointState::leave_last_words(std::uint64_t words) {
+  const auto locked = lock();
+  if (health() == Errc::ok) stack_->leave_last_words(words);
+}
+
+std::optional<std::uint64_t> EndpointState::last_words_of(Peer peer) {
+  const auto locked = lock();
+  const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().index_of(peer) : std::nullopt;
+  return index ? stack_->last_words_of(*index) : std::nullopt;
+}
+
+Statistics EndpointState::statistics() {
+  const auto locked = lock();
+  return stack_ ? stack_->statistics() : Statistics{};
+}
+
+Inspection EndpointState::inspect() {
+  const auto locked = lock();
+  return stack_ ? fabric::inspect(*stack_) : Inspection{.address = address()};
+}
+
+void EndpointState::abort(Status reason) {
+  if (inherited()) return;
+  const auto locked = lock();
+  stop(reason);
+}
+
+void EndpointState::stop(Status reason) {
+  if (stack_) return stack_->stop(reason);
+  closed_unused_ = true;
+  port_.release();
+}
+
+void EndpointState::end_epoch(Status reason) {
+  if (inherited()) return;
+  const auto locked = lock();
+  port_.keep_sockets();
+  if (stack_) stack_->leave_epoch();
+  stop(reason);
+}
+
+std::shared_ptr<EndpointState> EndpointState::successor(const std::shared_ptr<AddressVectorState>& peers,
+                                                        const Bindings& bindings, std::uint32_t epoch) {
+  if (epoch <= port_.epoch()) throw Error(Errc::invalid_argument, "an endpoint's successor needs a later epoch");
+  end_epoch(Errc::revoked);
+  auto next = make_process_bound<EndpointState>(*this, epoch);
+  const auto locked = lock();
+  next->port_.take_sockets(port_);
+  try {
+    next->start(peers, bindings);
+  } catch (...) {
+    port_.take_sockets(next->port_);  // For another try.
+    throw;
+  }
+  port_.give_up_incarnation();
+  return next;
+}
+
+CloseReport EndpointState::close(Duration linger) {
+  if (inherited()) return {};
+  const auto locked = lock();
+  if (stack_) return stack_->close(linger);
+  closed_unused_ = true;
+  port_.release();
+  return {};
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <optional>
+
+#include "base/try_allocating.hpp"
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/counter_state.hpp"
+#include "fabric/objects/request_state.hpp"
+#include "fabric/stack/port.hpp"
+#include "fabric/stack/stack.hpp"
+#include "sennit/counter.hpp"
+
+namespace sennit::fabric {
+
+/// An endpoint through its incarnation: bound, enabled, closed. Each method takes the domain's lock.
+class EndpointState : public InDomain {
+ public:
+  EndpointState(std::shared_ptr<DomainState> owner, const EndpointOptions& options);
+  /// For `successor` alone.
+  EndpointState(const EndpointState& predecessor, std::uint32_t epoch);
+  ~EndpointState();
+
+  void enable(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
+  void count_remote_accesses(const Counter* reads, const Counter* writes);
+  const Address& address() const { return port_.address(); }
+  std::uint64_t incarnation() const {
+    const auto locked = lock();
+    return port_.incarnation();
+  }
+
+  /// Runs `call(messenger)`, which returns a `Status`, and then sends what that has queued.
+  template <class Options, class Call>
+  Status post(const Options& options, Call call) {
+    Progress& progress = this->progress();
+    if (progress.inherited()) [[unlikely]] {
+      return Errc::closed;
+    }
+    const std::scoped_lock locked(progress);
+    if (options.counter != nullptr || !stack_ || !stack_->running()) [[unlikely]] {
+      if (const Status refusal = refusal_of(options.counter); !refusal.ok()) return refusal;
+    }
+    progress.wind_clock();
+    Status status;
+    if (!try_allocating([&] { status = call(stack_->messenger()); })) [[unlikely]] {
+      stack_->stop(Errc::out_of_resources);  // The call was accepted, so this gives it its completion.
+      return {};
+    }
+    // A send may have left already, but what is held back elsewhere waits for any post.
+    if (stack_->messenger().take_transmit_due() || std::is_same_v<Options, SendOptions>) {
+      progress.posted(more_follows(options));
+    }
+    if (status == Errc::try_again) [[unlikely]] {
+      progress.poll();  // Or a caller who only injects would wait for the progress thread.
+    }
+    return status;
+  }
+
+  /// As `post`, for `call(messenger, index)`.
+  template <class Options, class Call>
+  Status post_to(Peer peer, const Options& options, Call call) {
+    return post(options, [&](messaging::Messenger& messenger) -> Status {
+      if (std::is_same_v<Options, ReceiveOptions> && peer == kAnyPeer) return call(messenger, messaging::kAnySource);
+      const PeerIndex* index = stack_->peers().find_index(peer);
+      if (index == nullptr) return Errc::unknown_peer;
+      return stack_->router().admits(*index) ? call(messenger, *index) : Errc::no_route;
+    });
+  }
+
+  bool cancel(void* context) {
+    const auto call = [&](messaging::Messenger& messenger) -> Status {
+      return messenger.cancel(context) ? Errc::ok : Errc::no_message;
+    };
+    return post(ReceiveOptions{}, call).ok();
+  }
+
+  Status put_back(const Completion& received, ConstBytes bytes);
+  Status flush(Duration timeout);
+  std::optional<PeerEvent> next_event(Duration timeout);
+  int event_descriptor();
+  bool is_open() const;
+  std::optional<std::string> route(Peer peer);
+  PeerPath path(Peer peer);
+  void leave_last_words(std::uint64_t words);
+  std::optional<std::uint64_t> last_words_of(Peer peer);
+  Statistics statistics();
+  Inspection inspect();
+  CloseReport close(Duration linger);
+  void abort(Status reason);
+  void end_epoch(Status reason);
+  std::shared_ptr<EndpointState> successor(const std::shared_ptr<AddressVectorState>& peers, const Bindings& bindings,
+                                           std::uint32_t epoch);
+
+ private:
+  static bool more_follows(const SendOptions& options) { return options.more; }
+  static bool more_follows(const ReceiveOptions& /*options*/) { return false; }
+
+  void start(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
+  void stop(Status reason);
+  Status health() const {
+    if (stack_) return stack_->health();
+    return closed_unused_ ? Errc::closed : Errc::invalid_argument;
+  }
+  [[gnu::noinline]] Status refusal_of(const Counter* counter) const {
+    return counter == nullptr || counter == RequestState::marker() || shares_domain_with(counter)
+               ? health()
+               : Errc::invalid_argument;
+  }
+
+  Port port_;
+  std::optional<Stack> stack_;
+  bool closed_unused_ = false;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "fabric/objects/domain_state.hpp"
+#include "fabric/objects/ready_flag.hpp"
+#include "sennit/completion.hpp"
+
+namespace sennit::fabric {
+
+/// A completion queue's entries. Its callers hold the domain's lock.
+class QueueState : public InDomain {
+ public:
+  using InDomain::InDomain;
+
+  void push(const Completion& completion) noexcept {
+    if (entries_.size() == entries_.capacity()) [[unlikely]] {
+      return push_when_full(completion);
+    }
+    entries_.push_back(completion);
+    ++size_;
+    ready_.raise();
+  }
+
+  std::size_t poll(std::span<Completion> out);
+  std::size_t wait(std::span<Completion> out, Duration timeout);
+  void interrupt();
+  int descriptor() { return ready_.descriptor(); }
+  std::size_t size() const { return size_; }
+
+ private:
+  [[gnu::noinline]] void push_when_full(const Completion& completion) noexcept;
+  bool make_room() noexcept;
+  [[gnu::noinline]] std::size_t take_lost(std::span<Completion> out);
+  std::size_t take(std::span<Completion> out);
+
+  std::vector<Completion> entries_;  ///< Not a ring: a queue that keeps up then stays in the same few cache lines.
+  std::size_t first_ = 0;
+  std::size_t lost_ = 0;  ///< Completions that there was no memory for. Each is reported as a bare failure.
+  std::size_t size_ = 0;  ///< The entries from `first_` on, and the lost ones.
+  ReadyFlag ready_;
+  std::uint32_t waiters_ = 0;
+  std::uint32_t interrupts_ = 0;
+  bool interrupt_next_ = false;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,124 @@
+#include "fabric/objects/reporter.hpp"
+
+#include <tuple>
+
+#include "fabric/objects/access.hpp"
+#include "fabric/objects/request_state.hpp"
+#include "sennit/counter.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+// An application need not read events, so the oldest make way. This holds one for each peer of the largest job.
+constexpr std::size_t kMostEvents = 1 << 17;
+
+template <class Handle>
+auto bound(const Handle* handle, const InDomain& owner) -> std::remove_cvref_t<decltype(Access::state(*handle))> {
+  if (handle == nullptr) return nullptr;
+  if (!owner.shares_domain_with(handle)) {
+    throw Error(Errc::invalid_argument, "an endpoint's queues and counters must belong to its own domain");
+  }
+  return Access::state(*handle);
+}
+
+bool is_outgoing(Operation operation) {
+  return operation == Operation::send || operation == Operation::read || operation == Operation::write ||
+         operation == Operation::atomic;
+}
+
+}  // namespace
+
+Reporter::Reporter(AddressVectorState& peers, const Bindings& bindings, Log log)
+    : peers_(peers),
+      log_(log),
+      send_queue_(bound(bindings.send_queue, peers)),
+      receive_queue_(bound(bindings.receive_queue, peers)),
+      remote_reads_(bound(bindings.remote_reads, peers)),
+      remote_writes_(bound(bindings.remote_writes, peers)) {}
+
+void Reporter::count_remote_accesses(const Counter* reads, const Counter* writes) {
+  std::tie(remote_reads_, remote_writes_) = std::pair(bound(reads, peers_), bound(writes, peers_));
+}
+
+// The first branch is a shortcut for the commonest completion, and does just what `report` would.
+[[gnu::hot]] void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
+  QueueState* queue = queue_for(completion);
+  const Peer number = peers_.number_of(peer);
+  if (counter == nullptr && enqueue && completion.status.ok() && queue != nullptr && number != kUnlistedPeer) {
+    completion.peer = number;
+    return queue->push(completion);
+  }
+  report(completion, peer, counter, enqueue);
+}
+
+inline QueueState* Reporter::queue_for(const Completion& completion) const {
+  return is_outgoing(completion.operation) ? send_queue_.get() : receive_queue_.get();
+}
+
+void Reporter::report(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
+  if (!completion.status.ok()) note_failure(completion, peer);
+  if (counter != nullptr) {
+    if (counter == RequestState::marker()) return finish_request(completion, peer);
+    Access::state(*counter)->count(completion.status);
+  }
+  QueueState* queue = queue_for(completion);
+  if (!enqueue || queue == nullptr) return;
+  name_peer(completion, peer);
+  queue->push(completion);
+}
+
+void Reporter::note_failure(Completion& completion, PeerIndex peer) const noexcept try {
+  if (completion.status == Errc::canceled) {
+    completion.status =
+        Status(cancel_cause_.code(), completion.status.outcome()).caused_by(cancel_cause_.failed_rank());
+  }
+  if (!log_.shows(LogLevel::debug) || completion.status == Errc::no_message) return;
+  name_peer(completion, peer);
+  log_.write(LogLevel::debug, "{}", completion.describe());
+} catch (const std::bad_alloc&) {
+  // Only the line in the log is lost.
+}
+
+inline void Reporter::name_peer(Completion& completion, PeerIndex peer) const {
+  if (peer == messaging::kAnySource) return;
+  completion.peer = peers_.number_of(peer);
+  if (completion.peer == kUnlistedPeer || !completion.status.ok()) completion.address = peers_.table().address_of(peer);
+}
+
+void Reporter::finish_request(Completion& completion, PeerIndex peer) const {
+  auto& request = *static_cast<RequestState*>(completion.context);
+  if (request.counter != nullptr) Access::state(*request.counter)->count(completion.status);
+  name_peer(completion, peer);
+  request.finish(completion);
+}
+
+void Reporter::accessed(messaging::RemoteAccess access, Counter* region_counter) {
+  CounterState* counter = access == messaging::RemoteAccess::read ? remote_reads_.get() : remote_writes_.get();
+  if (counter != nullptr) counter->count({});
+  if (region_counter != nullptr) Access::state(*region_counter)->count({});
+}
+
+void Reporter::peer_changed(PeerEvent& event, PeerIndex peer) try {
+  event.peer = peers_.number_of(peer);
+  event.address = peers_.table().address_of(peer);
+  if (events_.size() == kMostEvents) events_.pop_front();
+  events_.push_back(event);
+  event_ready_.raise();
+  if (log_.shows(LogLevel::info)) log_.write(LogLevel::info, "{}", event.describe());
+} catch (const std::bad_alloc&) {
+  // The operations that failed with the peer have told the same story.
+}
+
+bool Reporter::completions_piled_up() const {
+  return receive_queue_ && receive_queue_->size() >= Limits::unread_completions;
+}
+
+std::optional<PeerEvent> Reporter::take_event() {
+  if (events_.empty()) return std::nullopt;
+  const PeerEvent event = events_.front();
+  events_.pop_front();
+  if (events_.empty()) event_ready_.lower();
+  return event;
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "base/log.hpp"
+#include "fabric/objects/address_vector_state.hpp"
+#include "fabric/objects/counter_state.hpp"
+#include "fabric/objects/queue_state.hpp"
+#include "messaging/sink.hpp"
+#include "sennit/endpoint.hpp"
+
+namespace sennit::fabric {
+
+/// Takes what a messenger reports to the endpoint's queues, counters and events, naming peers as the application does.
+class Reporter final : public messaging::Sink {
+ public:
+  /// Throws `Error` if something belongs to another domain than `peers`.
+  Reporter(AddressVectorState& peers, const Bindings& bindings, Log log);
+
+  void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) override;
+  void accessed(messaging::RemoteAccess access, Counter* region_counter) override;
+  void peer_changed(PeerEvent& event, PeerIndex peer) override;
+  bool completions_piled_up() const override;
+
+  /// From now on, what would end as `canceled` ends with this.
+  void blame(Status cause) { cancel_cause_ = cause; }
+
+  /// Throws as the constructor does.
+  void count_remote_accesses(const Counter* reads, const Counter* writes);
+
+  const Log& log() const { return log_; }
+  bool has_event() const { return !events_.empty(); }
+  std::optional<PeerEvent> take_event();
+  int event_descriptor() { return event_ready_.descriptor(); }
+
+ private:
+  [[gnu::cold]] void note_failure(Completion& completion, PeerIndex peer) const noexcept;
+  [[gnu::noinline]] void report(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue);
+  QueueState* queue_for(const Completion& completion) const;
+  void name_peer(Completion& completion, PeerIndex peer) const;
+  void finish_request(Completion& completion, PeerIndex peer) const;
+
+  AddressVectorState& peers_;
+  const Log log_;
+  const std::shared_ptr<QueueState> send_queue_, receive_queue_;
+  std::shared_ptr<CounterState> remote_reads_, remote_writes_;
+  std::deque<PeerEvent> events_;
+  ReadyFlag event_ready_;
+  Status cancel_cause_ = Errc::canceled;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,147 @@
+#include "sennit/request.hpp"
+
+#include <algorithm>
+
+#include "base/clock.hpp"
+#include "fabric/objects/endpoint_state.hpp"
+#include "fabric/objects/request_state.hpp"
+
+namespace sennit {
+
+using fabric::Access;
+using fabric::RequestState;
+
+namespace {
+
+Duration time_until(Time deadline) { return deadline == kNever ? kForever : std::max(deadline - now(), Duration{}); }
+
+Completion pending_as(const RequestState& state, Errc code) {
+  Completion pending = state.completion;
+  pending.status = {code, Outcome::may_have_happened};
+  return pending;
+}
+
+}  // namespace
+
+void RequestState::finish(const Completion& result) {
+  const std::shared_ptr<RequestState> until_return = std::move(self);
+  void* const context = completion.context;
+  completion = result;
+  completion.context = context;
+  while (Suspension* suspension = awaiting.pop_front()) suspension->queue->ready.push_back(*suspension);
+  ++domain().requests_finished;
+  ended_.store(true, std::memory_order_release);
+}
+
+Request& Request::operator=(Request&& other) noexcept {
+  Request overwritten(std::move(other));
+  std::swap(state_, overwritten.state_);
+  return *this;
+}
+
+Request::~Request() {
+  if (!state_ || state_->ended()) return;
+  cancel();
+  wait();
+}
+
+bool Request::test() {
+  if (!state_ || state_->ended()) return true;
+  if (state_->inherited()) return true;  // `wait` says why.
+  if (state_->advance) {
+    state_->advance(Duration::zero());
+    return state_->ended();
+  }
+  const auto locked = state_->lock();
+  state_->progress().poll([this] { return state_->ended(); });
+  return state_->ended();
+}
+
+Completion Request::wait(Duration timeout) {
+  if (!state_) return {};
+  if (state_->inherited() && !state_->ended()) return pending_as(*state_, Errc::closed);
+  if (state_->advance) {
+    const Time deadline = deadline_after(now(), timeout);
+    for (bool in_time = true; in_time && !state_->ended(); in_time = now() < deadline)
+      state_->advance(time_until(deadline));
+    timeout = Duration::zero();
+  }
+  if (state_->ended()) return state_->completion;
+  const auto locked = state_->lock();
+  const auto ended = [this] { return state_->ended(); };
+  if (ended() || state_->progress().wait(ended, timeout)) return state_->completion;
+  return pending_as(*state_, Errc::timed_out);
+}
+
+bool Request::cancel() {
+  if (!state_ || state_->ended()) return false;
+  const std::shared_ptr<fabric::EndpointState> receiver = state_->receiver.lock();
+  return receiver && receiver->cancel(state_.get());
+}
+
+Completion wait_all(std::span<Request> requests, Duration timeout) {
+  const Time deadline = timeout == kForever ? kNever : deadline_after(now(), timeout);
+  Completion first_failure;
+  for (Request& request : requests) {
+    const Completion completion = request.wait(time_until(deadline));
+    if (first_failure.status.ok() && !completion.status.ok()) first_failure = completion;
+  }
+  return first_failure;
+}
+
+std::optional<std::size_t> wait_any(std::span<Request> requests, Duration timeout) {
+  const auto candidate = [&](std::size_t index) -> RequestState* {
+    RequestState* state = Access::state(requests[index]).get();
+    return state != nullptr && !state->returned_by_wait_any ? state : nullptr;
+  };
+  const Time deadline = deadline_after(now(), timeout);
+  std::vector<fabric::DomainState*> domains;
+  for (bool time_is_up = false;; time_is_up = now() >= deadline) {
+    domains.clear();
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      RequestState* state = candidate(index);
+      if (state == nullptr) continue;
+      if (state->ended()) {
+        state->returned_by_wait_any = true;
+        return index;
+      }
+      if (std::ranges::find(domains, &state->domain()) == domains.end()) domains.push_back(&state->domain());
+    }
+    if (domains.empty() || time_is_up) return std::nullopt;
+
+    for (fabric::DomainState* domain : domains) {
+      const std::scoped_lock locked(domain->progress);
+      // The list is searched again only after some request of the domain has ended.
+      std::optional<std::uint64_t> searched_at;
+      bool found = false;
+      const auto one_has_ended = [&] {
+        if (found || std::exchange(searched_at, domain->requests_finished) == domain->requests_finished) return found;
+        for (std::size_t i = 0; i < requests.size() && !found; ++i) found = candidate(i) && candidate(i)->ended();
+        return found;
+      };
+      const Duration left = time_until(deadline);
+      const Duration slice = domains.size() == 1 ? left : std::min(left, fabric::kTimeSliceOfDomain);
+      if (one_has_ended() || domain->progress.wait(one_has_ended, slice)) break;
+    }
+  }
+}
+
+RequestPromise::RequestPromise(Domain& domain, std::function<void(Duration)> advance)
+    : state_(fabric::make_state<RequestState>(Access::state(domain))) {
+  state_->advance = std::move(advance);
+}
+
+RequestPromise::~RequestPromise() {
+  if (state_ && !state_->inherited()) complete({.status = {Errc::canceled, Outcome::may_have_happened}});
+}
+
+Request RequestPromise::request() const { return fabric::make_request(state_); }
+
+void RequestPromise::complete(const Completion& completion) {
+  const auto locked = state_->lock();
+  if (state_->ended()) return;
+  state_->completion.context = completion.context;
+  state_->finish(completion);
+}
+
+}  // namespace sennit

@@ -1,0 +1,234 @@
+#include "fabric/progress/progress.hpp"
+
+#include <sched.h>
+
+#include "base/assert.hpp"
+#include "base/clock.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+// A poll must return soon even under a flood; what it leaves is the next one's, or the progress thread's.
+constexpr int kMostPassesPerPoll = 4;
+
+// To a thread that has waited this long, a hand-off through the progress thread adds little. See journal/progress.md.
+constexpr Duration kLongWait = std::chrono::milliseconds(10);
+
+constexpr auto kNeverMet = [] { return false; };
+
+}  // namespace
+
+Progress::Progress(SideTask side_task) {
+  leader_event_.descriptor();  // Made now, since waiting must not fail.
+  progress_thread_.emplace([this, side_task = std::move(side_task)] { run_progress_thread(side_task); });
+}
+
+Progress::~Progress() {
+  lock();
+  stopping_ = true;
+  handoff_.take_over(Time{});
+  unlock();
+  progress_thread_.reset();
+}
+
+void Progress::poll(WaitPredicate predicate) {
+  for (int passes = 1;; ++passes) {
+    const Time now = poller_.read_clock();
+    const auto [busy, satisfied] = pass(now, predicate);
+    if (!satisfied && busy && passes < kMostPassesPerPoll) continue;
+    leave(now, satisfied || busy);
+    if (leader_ != nullptr) return;
+    if (satisfied || busy || passes > 1) return spin_.poll_found_work();
+    // A caller that spins in a loop of its own, as MPI does, yields its core as one that waits does, though it never
+    // sleeps.
+    const SpinPolicy::Step step = spin_.polled_in_vain(now);
+    // It may be doing a little work between its polls, so it is not made to idle. It is spared system calls instead.
+    if (step == SpinPolicy::Step::relax) {
+      poller_.rest_sockets(now);
+    } else if (step == SpinPolicy::Step::offer_core) {
+      rest(step);
+    }
+    // Looking at memory alone is over so soon that the clock would take as long again.
+    return spin_.poll_ended(step != SpinPolicy::Step::offer_core && !poller_.made_system_call() ? now
+                                                                                                : poller_.read_clock());
+  }
+}
+
+void Progress::poll() { poll(kNeverMet); }
+
+bool Progress::wait(WaitPredicate predicate, Duration timeout) {
+  Time now = poller_.read_clock();
+  const Time deadline = deadline_after(now, timeout);
+  const Time long_after = now + kLongWait;
+  for (bool standing_by = false;; now = poller_.read_clock()) {
+    if (leader_ != nullptr || standing_by) {
+      if (predicate.met() || now >= deadline) return predicate.met();
+      follow(predicate, deadline, standing_by);
+      continue;
+    }
+    leader_ = &predicate;
+    spin_.wait_began(now);
+    const std::optional<bool> verdict = lead(predicate, now, deadline, long_after);
+    if (verdict && timeout > Duration::zero()) spin_.wait_ended(now, *verdict);
+    leader_ = nullptr;
+    leave(now, verdict.value_or(false));
+    if (verdict) return *verdict;
+    standing_by = true;
+  }
+}
+
+void Progress::hand_over() {
+  // Doing the progress thread's last pass for it would not spare its wake-up, since it sleeps on the timer alone.
+  if (handoff_.caller_in_charge()) handoff_.take_over(poller_.read_clock());
+}
+
+void Progress::recall_watchers() {
+  if (watchers_ == 0) return;
+  if (leader_asleep_) leader_event_.raise();
+  handoff_.take_over(Time{});
+  // Yielding would not help a thread of lower priority to run.
+  while (watchers_ != 0) std::this_thread::sleep_for(std::chrono::microseconds(20));
+}
+
+[[gnu::always_inline, gnu::flatten]] inline Progress::Pass Progress::pass(Time now, WaitPredicate predicate,
+                                                                          bool idle) {
+  polled_since_sleep_ = true;
+  const bool traffic = poller_.receive(now, idle);
+  const bool satisfied = predicate.met();
+  const bool more = poller_.transmit(now, satisfied ? Moment::returning : Moment::waiting);
+  return {traffic || more, satisfied || predicate.met()};
+}
+
+void Progress::rest(SpinPolicy::Step step) {
+  if (step == SpinPolicy::Step::relax) SpinPolicy::relax();
+  if (step != SpinPolicy::Step::offer_core) return;
+  if (leader_ == nullptr) wake_waiters();
+  ++yielding_;
+  lock_.unlock();
+  const Time offered = now();
+  sched_yield();
+  lock_.lock();
+  --yielding_;
+  spin_.offered_core(offered, poller_.read_clock());
+}
+
+inline void Progress::leave(Time now, bool with_results) {
+  if (leader_ == nullptr) handoff_.served(now, with_results && poller_.holding_back(now));
+}
+
+[[gnu::flatten, gnu::hot]] std::optional<bool> Progress::lead(WaitPredicate predicate, Time& now, Time deadline,
+                                                              Time long_after) {
+  for (bool idle = false;; now = poller_.read_clock()) {
+    if (handoff_.caller_in_charge()) handoff_.served(now);
+    const auto [busy, satisfied] = pass(now, predicate, idle);
+    if (satisfied || now >= deadline) return satisfied;
+    idle = !busy;
+    if (!followers_.empty()) wake_waiters();
+    if (busy) spin_.saw_traffic(now);
+    const SpinPolicy::Step step = busy ? SpinPolicy::Step::spin : spin_.next_step(now);
+    if (step == SpinPolicy::Step::sleep) {
+      if (sleep_as_leader(now, deadline) && (now = poller_.read_clock()) > long_after) return std::nullopt;
+    } else {
+      rest(step);
+    }
+    lock_.let_others_in();
+  }
+}
+
+bool Progress::sleep_as_leader(Time now, Time deadline) {
+  SENNIT_ASSERT(leader_ != nullptr && !leader_asleep_);
+  PollList watched(leader_event_.descriptor());
+  const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched);
+  if (!next_pass || leader_->met()) return false;
+  handoff_.take_over(kNever);
+  leader_asleep_ = true;
+  polled_since_sleep_ = false;
+  ++watchers_;
+  lock_.unlock();
+  watched.sleep_until(std::min(*next_pass, deadline));
+  --watchers_;
+  lock_.lock();
+  leader_asleep_ = false;
+  leader_event_.lower();
+  return polled_since_sleep_;
+}
+
+void Progress::follow(WaitPredicate predicate, Time deadline, bool standing_by) {
+  Follower self{predicate, standing_by};
+  polled_since_sleep_ |= !standing_by;  // So that a leader who has slept long makes way.
+  wake_waiters();
+  followers_.push_back(self);
+  if (deadline == kNever) {
+    self.turn.wait(lock_);
+  } else {
+    self.turn.wait_until(lock_, deadline);
+  }
+  followers_.remove(self);
+}
+
+void Progress::wake_waiters() {
+  if (leader_asleep_ && (polled_since_sleep_ || leader_->met())) leader_event_.raise();
+  bool post_vacant = leader_ == nullptr;
+  for (Follower* follower = followers_.front(); follower != nullptr; follower = follower->hook.next) {
+    if (follower->predicate.met() || (!follower->standing_by && std::exchange(post_vacant, false)))
+      follower->turn.notify_one();
+  }
+}
+
+void Progress::run_progress_thread(const SideTask& side_task) {
+  PollList always(handoff_.descriptor());
+  always.add(side_task.descriptor);
+  PollList watched = always;
+  Time next_look = kNever;
+  for (bool in_charge = false;;) {
+    const bool timer_fired = watched.sleep_until(std::exchange(next_look, kNever));
+    const bool side_task_due = std::exchange(watched, always).readable(1);
+    const bool was_in_charge = std::exchange(in_charge, false);
+    if (was_in_charge) --watchers_;
+    if (side_task_due) side_task.run(*this);
+    if (timer_fired) handoff_.acknowledge();
+    if (handoff_.caller_in_charge()) {
+      const Time woke = now();
+      if (woke < handoff_.due()) {  // The caller has been here lately, and need not be disturbed.
+        next_look = handoff_.next_look(woke);
+        continue;
+      }
+      if (lock_.seems_held() ||
+          yielding_ != 0) {  // It is not away, but has lost its core. Contending would cost it the core again.
+        next_look = handoff_.next_look_after_preemption(woke);
+        continue;
+      }
+    } else if (!timer_fired && !was_in_charge) {
+      continue;  // The caller sleeps on the transports itself, and sets the timer when it leaves.
+    }
+    const std::scoped_lock locked(*this);
+    in_charge = take_over(watched);
+    if (stopping_) return;
+    if (in_charge) ++watchers_;
+    if (handoff_.caller_in_charge()) next_look = handoff_.due();
+  }
+}
+
+// Returns whether the progress thread is still in charge, and so must watch the transports.
+bool Progress::take_over(PollList& watched) {
+  if (handoff_.caller_in_charge()) {
+    const Time now = poller_.read_clock();
+    if (now < handoff_.due()) return false;
+    handoff_.note_absence(now);
+  }
+  handoff_.take_over(kNever);
+  while (leader_ == nullptr && !handoff_.caller_in_charge() && !stopping_) {
+    const Time now = poller_.read_clock();
+    if (!pass(now, kNeverMet).busy) {
+      if (const std::optional<Time> next_pass = poller_.prepare_to_sleep(now, watched)) {
+        handoff_.take_over(*next_pass);
+        return true;
+      }
+    }
+    wake_waiters();
+    lock_.let_others_in();
+  }
+  return false;
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,137 @@
+// Which thread runs a domain's transports, and when. docs/progress.md has the whole picture.
+//
+// The application's threads do, while they are in the library, by the leader/followers pattern. Of the threads that
+// wait, one is the leader: it spins, and then sleeps on the transports' own descriptors. Each follower sleeps until its
+// predicate holds or the leader has left. A leader that has waited long and keeps being disturbed by other callers
+// steps down for the rest of its wait. When no caller has come for about a millisecond, the progress thread takes over.
+// This lies between libfabric's manual and automatic progress: it has the speed of the first and the guarantees of the
+// second.
+//
+// The invariant is that some thread is always either polling the transports, asleep on their descriptors, or due to
+// wake by the hand-off timer.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <optional>
+
+#include "base/fork.hpp"
+#include "base/intrusive_list.hpp"
+#include "fabric/objects/ready_flag.hpp"
+#include "fabric/progress/biased_lock.hpp"
+#include "fabric/progress/handoff_timer.hpp"
+#include "fabric/progress/progress_thread.hpp"
+#include "fabric/progress/spin_policy.hpp"
+#include "fabric/progress/transport_poller.hpp"
+
+namespace sennit::fabric {
+
+/// A borrowed predicate: whether a caller has what it came for. It is asked under the lock, by any thread.
+class WaitPredicate {
+ public:
+  template <class Predicate>
+  WaitPredicate(const Predicate& predicate)
+      : predicate_(&predicate), ask_([](const void* self) { return (*static_cast<const Predicate*>(self))(); }) {}
+
+  bool met() const { return ask_(predicate_); }
+
+ private:
+  const void* predicate_;
+  bool (*ask_)(const void*);
+};
+
+/// Also the domain's lock, which all else here needs. Unlocking wakes the waiters whose predicates were met meanwhile.
+class Progress {
+ public:
+  /// A side task for the progress thread, which it runs without the lock whenever the descriptor is readable.
+  struct SideTask {
+    int descriptor;
+    std::function<void(Progress&)> run;
+  };
+
+  explicit Progress(SideTask side_task);
+  ~Progress();
+
+  /// Throws `Error` in a forked child, where the lock may be held by a thread that does not exist.
+  void lock() {
+    owner_.check();
+    lock_.lock();
+  }
+  void unlock() {
+    if (leader_ != nullptr || !followers_.empty()) [[unlikely]] {
+      wake_waiters();
+    }
+    lock_.unlock();
+  }
+
+  bool inherited() const { return owner_.inherited(); }
+  TransportPoller& poller() { return poller_; }
+
+  /// Before a post. The transports' clock stands still while everyone sleeps, and operations take their ages from it.
+  void wind_clock() {
+    if (!handoff_.caller_in_charge()) [[unlikely]] {
+      poller_.recent_time();
+    }
+  }
+  /// After transports were left notes. With `more`, they may wait for the next call.
+  void posted(bool more = false) {
+    wind_clock();
+    if (more) poller_.more_follows();
+    const bool holding_back = more || poller_.transmit_posted();
+    polled_since_sleep_ = true;
+    if (leader_ == nullptr) handoff_.posted(poller_.clock(), holding_back);
+  }
+  /// A bounded slice of work. Once the predicate is met, what a reply could carry is held back for one.
+  void poll(WaitPredicate predicate);
+  /// The same for a caller that wants nothing in particular.
+  [[gnu::noinline]] void poll();
+  /// Makes progress until the predicate is met, and returns whether it was in time.
+  bool wait(WaitPredicate predicate, Duration timeout);
+  /// The caller is about to sleep elsewhere.
+  void hand_over();
+  /// Before a transport goes. A thread that sleeps on a socket keeps its port bound, even once it is closed.
+  void recall_watchers();
+
+ private:
+  struct Follower {
+    WaitPredicate predicate;
+    bool standing_by;
+    std::condition_variable_any turn{};
+    ListHook<Follower> hook{};
+  };
+  struct Pass {
+    bool busy;       ///< Something arrived, or more can be sent.
+    bool satisfied;  ///< The predicate is met.
+  };
+
+  Pass pass(Time now, WaitPredicate predicate, bool idle = false);
+  [[gnu::noinline]] void rest(SpinPolicy::Step step);
+  void leave(Time now, bool with_results);
+  /// Returns whether the predicate was met in time, or nothing if the leader is in others' way.
+  std::optional<bool> lead(WaitPredicate predicate, Time& now, Time deadline, Time long_after);
+  /// Returns whether another caller came meanwhile.
+  [[gnu::noinline]] bool sleep_as_leader(Time now, Time deadline);
+  void follow(WaitPredicate predicate, Time deadline, bool standing_by);
+  [[gnu::noinline]] void wake_waiters();
+  void run_progress_thread(const SideTask& side_task);
+  bool take_over(PollList& watched);
+
+  const OwningProcess owner_;
+  BiasedLock lock_;
+  TransportPoller poller_;
+  HandoffTimer handoff_;
+  SpinPolicy spin_;
+
+  const WaitPredicate* leader_ = nullptr;  ///< The leader's predicate, while there is a leader.
+  bool leader_asleep_ = false;
+  bool polled_since_sleep_ = false;  ///< They were run since the leader prepared its sleep, which may have undone that.
+  ReadyFlag leader_event_;
+  IntrusiveList<Follower, &Follower::hook> followers_;
+
+  std::atomic<int> watchers_ = 0;  ///< Threads that sleep on the transports' descriptors.
+  std::atomic<int> yielding_ = 0;  ///< Callers that have offered their core, and will go on when they get it back.
+  bool stopping_ = false;
+  std::optional<ProgressThread> progress_thread_;
+};
+
+}  // namespace sennit::fabric

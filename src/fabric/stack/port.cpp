@@ -1,0 +1,69 @@
+#include "fabric/stack/port.hpp"
+
+#include "base/interface.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+/// An address that is asked for comes first. If several interfaces are set, the others still serve beside it.
+std::vector<std::string> interfaces_for(const Settings& settings, const std::optional<Address>& address) {
+  std::vector<std::string> interfaces = split_interfaces(settings.interface);
+  if (!address) return interfaces;
+  if (interfaces.size() == 1) return {host_text(*address)};
+  const std::vector<Interface> all = list_interfaces();
+  std::erase_if(interfaces,
+                [&](const std::string& entry) { return choose_interface(all, entry).address.ip == address->ip; });
+  interfaces.insert(interfaces.begin(), host_text(*address));
+  return interfaces;
+}
+
+Secret key_of(const FabricState& fabric, std::uint32_t epoch) {
+  return epoch == 0 ? fabric.key() : Secret(fabric.key().sign("sennit epoch 1", {bytes_of(epoch)}));
+}
+
+}  // namespace
+
+Port::Port(const FabricState& fabric, const EndpointOptions& options)
+    : selection_(fabric.select()),
+      peers_have_started_(options.peers_have_started),
+      epoch_(options.epoch),
+      key_(key_of(fabric, epoch_)),
+      incarnation_(options.incarnation != 0 ? options.incarnation : draw_incarnation()),
+      settings_(fabric.settings()),
+      interfaces_(interfaces_for(settings_, options.address)) {
+  settings_.interface = interfaces_.front();
+  if (options.address) settings_.port = options.address->port;
+  sockets_ = std::make_unique<Sockets>(selection_, settings_, interfaces_);
+  address_ = sockets_->address();
+}
+
+Port::Port(const FabricState& fabric, const Port& predecessor, std::uint32_t epoch)
+    : selection_(predecessor.selection_),
+      peers_have_started_(predecessor.peers_have_started_),
+      epoch_(epoch),
+      key_(key_of(fabric, epoch_)),
+      incarnation_(predecessor.incarnation_),
+      settings_(predecessor.settings_),
+      interfaces_(predecessor.interfaces_),
+      address_(predecessor.address_) {
+  settings_.interface = interfaces_.front() = host_text(address_);
+  settings_.port = address_.port;
+}
+
+ProviderDrops Port::drops() const {
+  const ProviderDrops all = provider()->drops();
+  return {all.by_kernel - earlier_drops_.by_kernel, all.by_adapter - earlier_drops_.by_adapter};
+}
+
+void Port::release() {
+  if (!kept_) sockets_.reset();
+}
+
+void Port::keep_sockets() { kept_ = sockets_ && sockets_->finish_sends(settings_.peer_timeout); }
+
+void Port::take_sockets(Port& from) {
+  sockets_ = from.sockets_ ? std::move(from.sockets_) : std::make_unique<Sockets>(selection_, settings_, interfaces_);
+  if (provider() != nullptr) earlier_drops_ = provider()->drops();
+}
+
+}  // namespace sennit::fabric

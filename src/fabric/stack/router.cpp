@@ -1,0 +1,135 @@
+#include "fabric/stack/router.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+constexpr std::uint8_t bit(Route route) { return static_cast<std::uint8_t>(route); }
+
+}  // namespace
+
+Router::Router(TransportClient& client, const PeerTable& peers, const Address& self, TraceEventObserver& observer)
+    : client_(client),
+      peers_(peers),
+      observer_(observer),
+      ipv4_(self.is_ipv4()),
+      gates_{Gate(*this, Route::shm), Gate(*this, Route::datagram)} {}
+
+void Router::attach(PolledTransport* polled_shm, shm::LocalTransport* locator, PolledTransport* polled_datagrams) {
+  polled_shm_ = polled_shm;
+  locator_ = locator;
+  polled_datagrams_ = polled_datagrams;
+}
+
+Route Router::route_of(PeerIndex peer) const {
+  if (const Record* record = records_.find(peer); record && record->route != Route::none) return record->route;
+  const shm::Presence presence = locator_ != nullptr ? locator_->locate(peer) : shm::Presence::absent;
+  if (presence == shm::Presence::ours) return Route::shm;
+  if (datagrams_reach(peer)) return Route::datagram;
+  return presence == shm::Presence::foreign ? Route::shm : Route::none;
+}
+
+bool Router::has_route(PeerIndex peer) const try {
+  return route_of(peer) != Route::none;
+} catch (const std::bad_alloc&) {
+  return true;  // The operation's note will ask again, and can report the shortage.
+}
+
+bool Router::has_met(PeerIndex peer) const {
+  const Record* record = records_.find(peer);
+  return record != nullptr && record->last_opened != Route::none;
+}
+
+Route Router::assign(PeerIndex peer) {
+  Record& record = records_[peer];
+  return record.route = choose(peer);
+}
+
+// A note cannot be refused. Without a route it goes to a transport that will end the attempt with an error.
+Route Router::choose(PeerIndex peer) const {
+  const Route route = route_of(peer);
+  if (route != Route::none) return route;
+  return polled_shm_ != nullptr ? Route::shm : Route::datagram;
+}
+
+bool Router::datagrams_reach(PeerIndex peer) const {
+  return polled_datagrams_ != nullptr && peers_.address_of(peer).is_ipv4() == ipv4_;
+}
+
+bool Router::is_local(PeerIndex peer) const {
+  return locator_ != nullptr && locator_->locate(peer) == shm::Presence::ours;
+}
+
+void Router::note(PeerIndex peer, void (TransportNotes::*leave)(PeerIndex)) try {
+  PolledTransport* polled = in_use_for(peer);
+  ((polled != nullptr ? *polled : transport_of(assign(peer))).noted().*leave)(peer);
+} catch (const std::bad_alloc&) {
+  break_down();
+}
+
+void Router::abort(PeerIndex peer, Errc reason) try {
+  if (PolledTransport* polled = in_use_for(peer)) polled->noted().abort(peer, reason);
+} catch (const std::bad_alloc&) {
+  break_down();
+}
+
+void Router::opened(PeerIndex peer, Route route, bool new_incarnation) {
+  Record& record = records_[peer];
+  record.dismissed &= ~bit(route);
+  if (route == Route::datagram && is_local(peer)) {
+    dismiss(peer, Route::datagram);
+    if (record.route == Route::shm) return;
+    record.route = Route::shm;
+    watch(peer);  // Even with nothing pending: the peer may be unable to start a session there itself.
+    return repeat_notes(peer);
+  }
+  if (record.route != route && record.open != 0) {
+    // A connection may wait in shared memory long after its maker has died.
+    if (route == Route::shm && !is_local(peer)) return dismiss(peer, Route::shm);
+    dismiss(peer, record.route);
+    record.route = route;
+    report_end(peer, Errc::peer_restarted);
+  } else if (record.route != route && record.route != Route::none) {
+    dismiss(peer, record.route);
+  }
+  new_incarnation |= record.last_opened != Route::none && record.last_opened != route;
+  record.route = record.last_opened = route;
+  record.open = 1;
+  observer_.noticed(TraceEvent::session_opened, peer, 0);
+  client_.session_opened(peer, new_incarnation);
+  repeat_notes(peer);
+}
+
+void Router::ended(PeerIndex peer, Route route, Errc reason) {
+  Record& record = records_[peer];
+  const bool our_doing = (record.dismissed & bit(route)) != 0;
+  record.dismissed &= ~bit(route);
+  if (record.route != route) return;
+  if (our_doing) return repeat_notes(peer);  // They were meant for a new session, and went with the old.
+  record.route = Route::none;
+  const bool refused_for_shm = record.open == 0 && route == Route::datagram && reason == Errc::session_reset;
+  if (refused_for_shm && is_local(peer)) return repeat_notes(peer);
+  record.open = 0;
+  // With a network to hand, shared memory was chosen only because the peer was there a moment ago.
+  const bool vanished = route == Route::shm && reason == Errc::no_route && datagrams_reach(peer);
+  report_end(peer, vanished ? Errc::peer_exited : reason);
+}
+
+void Router::report_end(PeerIndex peer, Errc reason) {
+  observer_.noticed(TraceEvent::session_ended, peer, std::uint64_t(reason));
+  client_.session_ended(peer, reason);
+}
+
+void Router::dismiss(PeerIndex peer, Route route) {
+  records_[peer].dismissed |= bit(route);
+  transport_of(route).noted().abort(peer, Errc::session_reset);
+}
+
+void Router::repeat_notes(PeerIndex peer) {
+  if (client_.backlog(peer).bytes != 0) {
+    request_send(peer);
+  } else if (client_.waiting_on(peer)) {
+    watch(peer);
+  }
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,154 @@
+// One messenger above two transports: which of them serves each peer.
+//
+// A peer has one route at a time, chosen when it is first needed and again after each session. Shared memory wins if
+// the peer listens there. Only the route's session, or attempt at one, is visible to the client; the other transport's
+// is dismissed unheard.
+//
+// Two endpoints of one machine may still start on different routes, when one was not yet listening as the other
+// chose. If both sessions opened, one would have to fail with data in it. So a datagram session is refused, by both
+// sides and before it carries anything, whenever the peer can be reached through shared memory. If sessions meet all
+// the same, the older is of an incarnation that has ended. See journal/routes.md.
+#pragma once
+
+#include <array>
+
+#include "fabric/progress/transport_poller.hpp"
+#include "providers/shm/shm_transport.hpp"
+#include "transport/observer.hpp"
+
+namespace sennit::fabric {
+
+enum class Route : std::uint8_t { none, shm, datagram };
+
+class Router final : public TransportNotes {
+ public:
+  Router(TransportClient& client, const PeerTable& peers, const Address& self, TraceEventObserver& observer);
+
+  /// What the transport of a route is to call.
+  TransportClient& gate(Route route) { return gates_[route == Route::datagram ? 1 : 0]; }
+  /// Either may be null.
+  void attach(PolledTransport* polled_shm, shm::LocalTransport* locator, PolledTransport* polled_datagrams);
+
+  /// The route in use, or that a session would take now.
+  Route route_of(PeerIndex peer) const;
+  /// Whether to accept an operation. A peer that we have met always is: its absence is a failure, not a lack of route.
+  bool admits(PeerIndex peer) const {
+    const Record* record = records_.find(peer);
+    return (record != nullptr && (record->route != Route::none || record->last_opened != Route::none)) ||
+           datagrams_reach(peer) || has_route(peer);
+  }
+
+  void request_send(PeerIndex peer) override {
+    PolledTransport* polled = in_use_for(peer);
+    if (polled == nullptr || !polled->in_pass()) return note(peer, &TransportNotes::request_send);
+    try {
+      polled->noted().request_send(peer);
+    } catch (const std::bad_alloc&) {
+      break_down();
+    }
+  }
+  // A session in shared memory that has not been aborted is the one that serves its peer.
+  bool send_now(PeerIndex peer, const PushedRecords& records) override {
+    if (locator_ != nullptr && polled_shm_->in_pass() && locator_->send_now(peer, records)) return true;
+    const Record* record = records_.find(peer);
+    return record != nullptr && record->route == Route::datagram && polled_datagrams_->in_pass() &&
+           polled_datagrams_->noted().send_now(peer, records);
+  }
+  void watch(PeerIndex peer) override {
+    const PolledTransport* polled = in_use_for(peer);
+    if (polled == nullptr || !polled->transport().watching(peer)) note(peer, &TransportNotes::watch);
+  }
+  void abort(PeerIndex peer, Errc reason) override;
+  /// Whether there is a session with the peer, or an attempt at one.
+  bool in_contact(PeerIndex peer) const {
+    const Record* record = records_.find(peer);
+    return record != nullptr && record->route != Route::none;
+  }
+  /// For a peer that we are not in contact with: a handshake that it began before now will open no session.
+  void void_handshakes(PeerIndex peer, Time now) override {
+    if (polled_datagrams_ != nullptr) polled_datagrams_->noted().void_handshakes(peer, now);
+  }
+
+ private:
+  struct Record {
+    Route route : 2 = Route::none;
+    Route last_opened : 2 = Route::none;
+    std::uint8_t open : 1 = 0;
+    std::uint8_t dismissed : 2 = 0;  ///< The routes, as bits, whose next `session_ended` we caused ourselves.
+  };
+  static_assert(sizeof(Record) == 1);
+
+  /// Lets a transport reach the client only about the peers that it serves.
+  class Gate final : public TransportClient {
+   public:
+    Gate(Router& router, Route route) : router_(router), client_(router.client_), route_(route) {}
+
+    // A session that does not serve its peer has been dismissed, and so aborted.
+    TransportClient& record_handler() override { return client_; }
+    CallerState caller_state() const override { return client_.caller_state(); }
+    Backlog backlog(PeerIndex peer) const override { return serves(peer) ? client_.backlog(peer) : Backlog{}; }
+    bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) override {
+      return serves(peer) && client_.next_record(peer, payload_room, record);
+    }
+    void released(std::uint64_t loan) override { client_.released(loan); }
+    void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) override {
+      // In parts, as the caller wrote it: one wide load would have to wait for both stores to finish.
+      if (serves(peer)) client_.record_arrived(peer, header, payload_size, {first.data(), first.size()});
+    }
+    Landing landing(PeerIndex peer) override {
+      return serves(peer) ? client_.landing(peer) : Landing{.size = kMaxRecordPayload};
+    }
+    void landed(PeerIndex peer, std::size_t size) override {
+      if (serves(peer)) client_.landed(peer, size);
+    }
+    bool waiting_on(PeerIndex peer) const override { return serves(peer) && client_.waiting_on(peer); }
+    bool has_met(PeerIndex peer) const override { return router_.has_met(peer); }
+    bool session_lapsed(PeerIndex peer) override { return serves(peer) && client_.session_lapsed(peer); }
+    void session_opened(PeerIndex peer, bool new_incarnation) override {
+      router_.opened(peer, route_, new_incarnation);
+    }
+    void session_ended(PeerIndex peer, Errc reason) override { router_.ended(peer, route_, reason); }
+
+   private:
+    bool serves(PeerIndex peer) const {
+      const Record* record = router_.records_.find(peer);
+      return record != nullptr && record->route == route_;
+    }
+
+    Router& router_;
+    TransportClient& client_;
+    const Route route_;
+  };
+
+  PolledTransport& transport_of(Route route) const { return route == Route::shm ? *polled_shm_ : *polled_datagrams_; }
+  PolledTransport* in_use_for(PeerIndex peer) const {
+    const Record* record = records_.find(peer);
+    return record != nullptr && record->route != Route::none ? &transport_of(record->route) : nullptr;
+  }
+  [[gnu::noinline]] void note(PeerIndex peer, void (TransportNotes::*leave)(PeerIndex));
+  /// The client is in mid-step when it leaves a note, and could not cope with an exception.
+  [[gnu::cold]] void break_down() { (polled_shm_ != nullptr ? polled_shm_ : polled_datagrams_)->break_down(); }
+  [[gnu::noinline]] bool has_route(PeerIndex peer) const;
+  bool has_met(PeerIndex peer) const;
+  [[gnu::cold]] Route assign(PeerIndex peer);
+  Route choose(PeerIndex peer) const;
+  [[gnu::noinline]] bool datagrams_reach(PeerIndex peer) const;
+  bool is_local(PeerIndex peer) const;
+  void opened(PeerIndex peer, Route route, bool new_incarnation);
+  void ended(PeerIndex peer, Route route, Errc reason);
+  void report_end(PeerIndex peer, Errc reason);
+  void dismiss(PeerIndex peer, Route route);
+  void repeat_notes(PeerIndex peer);
+
+  TransportClient& client_;
+  const PeerTable& peers_;
+  TraceEventObserver& observer_;
+  const bool ipv4_;
+  PolledTransport* polled_shm_ = nullptr;
+  PolledTransport* polled_datagrams_ = nullptr;
+  shm::LocalTransport* locator_ = nullptr;
+  PerPeer<Record> records_;
+  std::array<Gate, 2> gates_;
+};
+
+}  // namespace sennit::fabric

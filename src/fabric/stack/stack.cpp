@@ -1,0 +1,213 @@
+#include "fabric/stack/stack.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/clock.hpp"
+#include "base/naming.hpp"
+#include "paths/machine_notes.hpp"
+#include "reliable/reliable_transport.hpp"
+
+namespace sennit::fabric {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Under the promised 10 s by enough for a late wake-up and for taking everything apart.
+constexpr Duration kLongestLinger = 9700ms;
+
+}  // namespace
+
+Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindings& bindings)
+    : port_(port),
+      peers_(std::move(peers)),
+      observer_(port.settings(), port.address(), [this](PeerIndex peer) { return name_of(peer); }),
+      reporter_(*peers_, bindings, Log(port.settings())),
+      messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
+      router_(messenger_, peers_->table(), port.address(), observer_) {
+  messenger_.attach(router_);
+  messenger_.observe(peers_->progress().poller().clock(), observer_.trace());
+  if (port.allows_shm()) open_shm();
+  if (port.provider() != nullptr) open_datagrams();
+  router_.attach(shm_ ? &*polled_shm_ : nullptr, shm_.get(), datagrams_ ? &*polled_datagrams_ : nullptr);
+  peers_->domain().inspector.add(*this);
+  log_state("open");
+}
+
+const Statistics& Stack::statistics() {
+  count_drops();
+  return statistics_;
+}
+
+void Stack::log_state(std::string_view state) const noexcept try {
+  if (!reporter_.log().shows(LogLevel::info)) return;
+  reporter_.log().write(LogLevel::info, "endpoint {} over {}: {}", port_.address().to_string(),
+                        port_.settings().providers, state);
+} catch (const std::bad_alloc&) {
+  // Only the line in the log is lost.
+}
+
+void Stack::count_drops() {
+  if (!datagrams_) return;
+  const ProviderDrops drops = port_.drops();
+  statistics_.dropped_by_kernel = drops.by_kernel;
+  statistics_.dropped_by_adapter = drops.by_adapter;
+}
+
+std::string Stack::name_of(PeerIndex peer) const {
+  if (peer == messaging::kAnySource) return sennit::name_of(kAnyPeer, {});
+  return sennit::name_of(peers_->number_of(peer), peers_->table().address_of(peer));
+}
+
+void Stack::open_shm() {
+  if (const shm::Listener* listener = port_.listener()) {
+    shm_ = shm::make_transport(*listener, router_.gate(Route::shm), peers_->table(), statistics_, port_.settings(),
+                               port_.key(), port_.epoch());
+    return join(polled_shm_, *shm_, PolledTransport::Cost::memory);
+  }
+  if (port_.provider() != nullptr) return;  // Whoever sits on the name costs us speed, and no more.
+  throw Error(Errc::system, fmt::format("another process listens in shared memory as {}; choose another port",
+                                        port_.address().to_string()));
+}
+
+void Stack::open_datagrams() {
+  const auto on_reroute = [this](PeerIndex peer, const PeerPath& path) {
+    PeerEvent event{.kind = PeerEvent::Kind::rerouted, .path = path};
+    if (port_.settings().path_events) reporter_.peer_changed(event, peer);
+  };
+  const auto on_meeting = [this](const Address& peer) {
+    if (registration_) registration_->met(peer);
+  };
+  const auto on_bounce = [this](const Address& peer, std::uint64_t incarnation) {
+    if (registration_ && peer.ip == port_.address().ip) registration_->neighbourhood().suspect(peer, incarnation);
+  };
+  const reliable::Options options{.settings = port_.settings(),
+                                  .job_key = port_.key(),
+                                  .incarnation = port_.incarnation(),
+                                  .named_incarnation = [this](PeerIndex peer) { return peers_->incarnation_of(peer); },
+                                  .peers_have_started = port_.peers_have_started(),
+                                  .epoch = port_.epoch(),
+                                  .open_shared_liveness = [this] { return open_shared_liveness(); },
+                                  .open_path_notes = [this] { return open_path_notes(); },
+                                  .observer = &observer_,
+                                  .directory = peers_.get(),
+                                  .on_reroute = on_reroute,
+                                  .witness_key = peers_->domain().fabric->key(),
+                                  .on_meeting = on_meeting,
+                                  .on_bounce = on_bounce};
+  datagrams_ =
+      reliable::make_transport(*port_.provider(), router_.gate(Route::datagram), peers_->table(), statistics_, options);
+  register_with_witnesses();
+  join(polled_datagrams_, *datagrams_, PolledTransport::Cost::system_call);
+}
+
+void Stack::register_with_witnesses() {
+  if (registration_ || !port_.binds_kernel_port()) return;
+  registration_.emplace(peers_->domain().fabric->neighbourhood(), port_.address(),
+                        datagrams_ ? datagrams_->incarnation() : 0, port_.peers_have_started());
+}
+
+Status Stack::put_back(const Completion& received, ConstBytes bytes) {
+  std::optional<PeerIndex> from;
+  if (received.address != Address{}) {
+    from = peers_->table().find(received.address);
+  } else if (const auto since = renumbered_.find(received.peer);
+             since == renumbered_.end() || received.claim >= since->second) {
+    from = peers_->index_of(received.peer);
+  }
+  return from ? messenger_.put_back(*from, received, bytes) : Errc::unknown_peer;
+}
+
+void Stack::leave_last_words(std::uint64_t words) {
+  register_with_witnesses();
+  if (registration_) registration_->leave_last_words(words);
+}
+
+std::optional<std::uint64_t> Stack::last_words_of(PeerIndex peer) {
+  const Address& address = peers_->table().address_of(peer);
+  if (address.ip == port_.address().ip && port_.binds_kernel_port()) {
+    if (const auto words = peers_->domain().fabric->neighbourhood().last_words_at(address)) return words;
+  }
+  return datagrams_ ? datagrams_->last_words_of(peer, now()) : std::nullopt;
+}
+
+std::span<std::uint64_t> Stack::open_path_notes() {
+  const std::uint64_t topic = peers_->domain().fabric->key().derive("path notes 1", {bytes_of(port_.address().ip)});
+  return path_notes_.emplace(topic, paths::MachineNotes::kSharedWords).words();
+}
+
+SharedLiveness* Stack::open_shared_liveness() {
+  const std::span words = machine_memory_.emplace(peers_->domain().fabric->key(), port_.address()).words();
+  return words.empty() ? nullptr : &shared_liveness_.emplace(words);
+}
+
+void Stack::join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost) {
+  peers_->domain().regions.for_each([&](const messaging::Region& region) {
+    for (const Bytes piece : region.pieces) {
+      if (!piece.empty()) transport.memory_registered(piece);
+    }
+  });
+  polled.emplace(peers_->progress().poller(), transport, cost, [this](Errc cause) { stop(cause); });
+}
+
+// The session at `now_at` cannot simply be ended: the new incarnation may have opened it, and sent messages in it.
+void Stack::fence_old_incarnation(PeerIndex was_at, PeerIndex now_at) {
+  if (was_at != now_at) router_.abort(was_at, Errc::peer_restarted);
+  for (const PeerIndex peer : {was_at, now_at}) {
+    if (!router_.in_contact(peer)) router_.void_handshakes(peer, now());
+    if (!router_.in_contact(peer) || peer != now_at) messenger_.fence_returned_messages(peer);
+  }
+  if (router_.in_contact(now_at) && messenger_.ping(now_at) == Errc::out_of_resources) throw std::bad_alloc();
+}
+
+CloseReport Stack::close(Duration linger) {
+  Progress& progress = peers_->progress();
+  const auto stopped = [this] { return health_ != Errc::ok; };
+  if (std::exchange(closing_, true) && !stopped()) progress.wait(stopped, kForever);
+  if (stopped()) return report_;
+
+  linger = std::clamp(linger, Duration::zero(), kLongestLinger);
+  const Time deadline = now() + linger;
+  try {
+    messenger_.begin_close();
+    progress.posted();
+    // A send that is never matched must leave time for the FINs.
+    progress.wait([&] { return stopped() || messenger_.settled(); }, linger * 9 / 10);
+    if (polled_shm_) polled_shm_->noted().begin_close();
+    if (polled_datagrams_) polled_datagrams_->noted().begin_close();
+    progress.posted();
+    progress.wait([&] { return lingering_peers() == 0; }, deadline - now());
+    if (polled_datagrams_) polled_datagrams_->noted().cut_close_short(now());
+  } catch (const std::bad_alloc&) {
+    stop(Errc::out_of_resources);
+  }
+  stop(Errc::closed);
+  return report_;
+}
+
+std::size_t Stack::lingering_peers() const {
+  return (shm_ ? shm_->lingering_peers() : 0) + (datagrams_ ? datagrams_->lingering_peers() : 0);
+}
+
+void Stack::stop(Status cause) {
+  if (health_ != Errc::ok) return;
+  health_ = cause;
+  log_state(name(cause.code()));
+  const std::size_t unconfirmed = cause == Errc::closed ? lingering_peers() : 0;
+  peers_->domain().inspector.remove(*this);
+  count_drops();
+  peers_->progress().recall_watchers();
+  polled_shm_.reset();
+  polled_datagrams_.reset();
+  shm_.reset();
+  datagrams_.reset();
+  port_.release();
+  registration_.reset();
+  if (cause != Errc::closed) reporter_.blame(cause);
+  report_ = messenger_.abandon();
+  report_.unconfirmed_peers = unconfirmed;
+  if (const observe::Trace* trace = observer_.trace()) trace->write();
+}
+
+}  // namespace sennit::fabric

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "fabric/objects/reporter.hpp"
+#include "fabric/stack/machine_memory.hpp"
+#include "fabric/stack/port.hpp"
+#include "fabric/stack/router.hpp"
+#include "messaging/messenger.hpp"
+#include "observe/endpoint_observer.hpp"
+#include "transport/shared_liveness.hpp"
+
+namespace sennit::fabric {
+
+/// The layers of an enabled endpoint, wired together: messenger, router, transports. Needs the domain's lock.
+class Stack {
+ public:
+  Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
+  Stack(const Stack&) = delete;
+  Stack& operator=(const Stack&) = delete;
+
+  const AddressVectorState& peers() const { return *peers_; }
+  Reporter& reporter() { return reporter_; }
+  messaging::Messenger& messenger() { return messenger_; }
+  const Router& router() const { return router_; }
+  const Port& port() const { return port_; }
+  const observe::EndpointObserver& observer() const { return observer_; }
+  /// Null if there is no datagram provider, or no longer.
+  const Transport* datagrams() const { return datagrams_.get(); }
+  const Statistics& statistics();
+  std::string name_of(PeerIndex peer) const;
+
+  /// The application says that a peer has restarted at `now_at`, having been at `was_at`. The old incarnation is
+  /// fenced off once `fencing` is false.
+  void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at);
+  bool fencing() const { return health_ == Errc::ok && messenger_.pinging(); }
+
+  /// The number no longer stands for the address that it did, so it does not name the sender of any earlier message.
+  void renumbered(Peer peer) { renumbered_[peer] = messenger_.next_claim(); }
+
+  // As on `Endpoint`.
+  Status put_back(const Completion& received, ConstBytes bytes);
+  void leave_last_words(std::uint64_t words);
+  std::optional<std::uint64_t> last_words_of(PeerIndex peer);
+
+  /// Ok while the transports run, and afterwards why they do not.
+  Status health() const { return health_; }
+  bool running() const { return health_.ok(); }
+  /// Comes before `stop` if the endpoint will have a successor.
+  void leave_epoch() {
+    if (shm_) shm_->leave_epoch();
+  }
+  /// Ends the transports, and with them every pending operation.
+  [[gnu::noinline]] void stop(Status cause);
+  /// Closes as `Endpoint::close` says, or returns the report of whatever did so before.
+  CloseReport close(Duration linger);
+
+ private:
+  void open_shm();
+  void open_datagrams();
+  void register_with_witnesses();
+  std::span<std::uint64_t> open_path_notes();
+  SharedLiveness* open_shared_liveness();
+  void join(std::optional<PolledTransport>& polled, Transport& transport, PolledTransport::Cost cost);
+  std::size_t lingering_peers() const;
+  void count_drops();
+  void log_state(std::string_view state) const noexcept;
+
+  Port& port_;
+  const std::shared_ptr<AddressVectorState> peers_;
+  Status health_;
+  bool closing_ = false;
+  Statistics statistics_;
+  observe::EndpointObserver observer_;
+  Reporter reporter_;
+  messaging::Messenger messenger_;
+  Router router_;
+  std::map<Peer, Claim> renumbered_;
+  std::optional<Registration> registration_;
+  std::optional<MachineMemory> machine_memory_, path_notes_;
+  std::optional<SharedLiveness> shared_liveness_;
+  std::unique_ptr<shm::LocalTransport> shm_;
+  std::unique_ptr<Transport> datagrams_;
+  std::optional<PolledTransport> polled_shm_, polled_datagrams_;
+  CloseReport report_;
+};
+
+}  // namespace sennit::fabric

@@ -1,0 +1,46 @@
+#include "job/bootstrap/bootstrap_server.hpp"
+
+#include "base/library_thread.hpp"
+#include "job/bootstrap/join_wait.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+constexpr int kPostedReceives = 32;
+constexpr Duration kLastWordsTimeout = std::chrono::seconds(2);
+
+}  // namespace
+
+BootstrapServer::BootstrapServer(Fabric& fabric, const Address& address, std::uint32_t job_size)
+    : domain_(fabric),
+      mailbox_(domain_, address),
+      registry_(job_size),
+      log_(fabric.settings()),
+      thread_(start_library_thread("sennit-root", [this] { serve(); })) {}
+
+BootstrapServer::~BootstrapServer() {
+  stopping_ = true;
+  mailbox_.interrupt();
+}
+
+void BootstrapServer::serve() {
+  for (int i = 0; i < kPostedReceives; ++i) mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
+  for (Reminder reminder; !stopping_;) {
+    if (const auto seconds = registry_.waiting() ? reminder.take() : std::nullopt) {
+      log_.write(LogLevel::warn, "joining the job: waited {} s so far for {}", *seconds, registry_.missing_ranks());
+    }
+    const auto transfer = mailbox_.next(registry_.waiting() ? reminder.due() : kNever);
+    if (!registry_.waiting()) reminder = {};
+    if (!transfer || !transfer->received(kRequestTag)) continue;
+    mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
+    if (const auto request = decode_request(*transfer->message)) send(registry_.handle(*request));
+  }
+  send(registry_.abandon());
+  mailbox_.finish_sending(now() + kLastWordsTimeout);
+}
+
+void BootstrapServer::send(const std::vector<Registry::Reply>& replies) {
+  for (const Registry::Reply& reply : replies) mailbox_.send(reply.to, kAnswerTag, encode(reply.answer));
+}
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,119 @@
+#include "job/bootstrap/contact_points.hpp"
+
+#include "job/bootstrap/hosts.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+using membership::Membership;
+
+// How often a replacement inquires, and the job calls for one.
+constexpr Duration kRoundGap = std::chrono::milliseconds(100);
+// A replacement that has been referred to members inquires again only in case all of them are gone.
+constexpr Duration kInformedRoundGap = std::chrono::seconds(2);
+// Each replacement fetches the view from one of these, so they share that work when many come at once.
+constexpr std::size_t kMembersAnnounced = 32;
+
+}  // namespace
+
+membership::Member to_member(Rank slot, const RankAddress& rank_address) {
+  return {.slot = slot,
+          .monitor = {rank_address.address.ip, rank_address.monitor_port},
+          .application_port = rank_address.address.port,
+          .collectives_port = rank_address.control_port,
+          .incarnation = rank_address.incarnation};
+}
+
+ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membership, const Address& root,
+                             std::uint32_t slots)
+    : fabric_(fabric),
+      mailbox_(mailbox),
+      membership_(membership),
+      root_(root),
+      local_{mailbox.address().ip, root.port},
+      slots_(slots) {
+  mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
+  if (!is_this_machine(root)) try_to_open();  // There, the port is for the job's own server, which may be yet to start.
+}
+
+void ContactPoints::take(const TransferResult& transfer) {
+  if (transfer.sent(kRequestTag)) busy_.erase(busy_.find(*transfer.peer));
+  if (!transfer.received(kAnswerTag) || transfer.status == Errc::closed) return;
+  mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
+  const std::optional<Answer> answer = decode_answer(*transfer.message);
+  if (!answer) return;
+  if (const auto* refusal = std::get_if<Refusal>(&*answer)) refusal_ = *refusal;
+  if (const auto* referral = std::get_if<Rejoined>(&*answer)) {
+    std::vector<membership::Member> members;
+    for (const Member& member : referral->members) members.push_back(to_member(member.rank, member.rank_address));
+    membership_.introduce_to(std::move(members));
+    referred_ = true;
+  }
+}
+
+Time ContactPoints::run(Time now) {
+  if (membership_.standing() == Membership::Standing::candidate) {
+    // The job's own server says in answer to an arrival whether the job is running. It has enough to do while all
+    // start.
+    if (local_ == root_ && !inquires_at_root_) return kNever;
+    const Time due = last_inquiry_ + (referred_ ? kInformedRoundGap : kRoundGap);
+    if (now < due) return due;
+    last_inquiry_ = now;
+    inquire(local_);
+    if (inquires_at_root_ && root_ != local_) inquire(root_);
+    return now + kRoundGap;
+  }
+  if (membership_.standing() != Membership::Standing::member) return kNever;
+
+  const membership::View& view = *membership_.view();
+  const bool speaks_for_job = view.members.front() == membership_.self();
+  if (std::exchange(announced_view_, view.number) != view.number) {
+    const auto is_here = [this](const membership::Member& member) { return member.shares_machine(membership_.self()); };
+    const bool speaks_for_machine = *std::ranges::find_if(view.members, is_here) == membership_.self();
+    if (speaks_for_machine && view.phase != membership::Phase::finished) try_to_open();
+    if (speaks_for_machine) announce(local_);
+    if (speaks_for_job && root_ != local_ && view.phase != membership::Phase::finished) announce(root_);
+  }
+  if (!speaks_for_job || view.vacant.empty()) return kNever;
+  if (now < next_round_) return next_round_;
+  next_round_ = now + kRoundGap;
+  for (const membership::Slot slot : view.vacant) {
+    const Address machine{membership_.last_running_view()->find(slot)->monitor.ip, root_.port};
+    if (!busy_.contains(machine)) announce(machine);
+  }
+  return next_round_;
+}
+
+void ContactPoints::try_to_open() try {
+  if (!server_) server_.emplace(fabric_, local_, slots_);
+} catch (const Error&) {
+  return;  // Another process of this machine has it.
+}
+
+void ContactPoints::inquire(const Address& at) {
+  const Member self{membership_.self().slot, slots_, {mailbox_.address(), mailbox_.address().port}};
+  if (!busy_.contains(at)) send(at, {.kind = Request::Kind::inquire, .members = {self}});
+}
+
+// Members from all round the ring, so that some outlive the loss of a machine.
+void ContactPoints::announce(const Address& at) {
+  const membership::View& view = *membership_.view();
+  Request request{.kind = Request::Kind::announce, .epoch = view.number};
+  const std::size_t size = view.members.size(), own = view.position_of(membership_.self().slot);
+  const std::size_t count = view.phase == membership::Phase::finished ? 0 : std::min(kMembersAnnounced, size);
+  for (std::size_t i = 0; i < count; ++i) {
+    const membership::Member& member = view.members[(own + i * size / count) % size];
+    request.members.push_back(
+        {member.slot,
+         slots_,
+         {member.application(), member.collectives_port, member.monitor.port, 0, member.incarnation}});
+  }
+  send(at, request);
+}
+
+void ContactPoints::send(const Address& to, const Request& request) {
+  busy_.insert(to);
+  mailbox_.send(to, kRequestTag, encode(request));
+}
+
+}  // namespace sennit::bootstrap

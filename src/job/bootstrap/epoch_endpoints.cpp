@@ -1,0 +1,36 @@
+#include "job/bootstrap/epoch_endpoints.hpp"
+
+namespace sennit::bootstrap {
+
+void EpochEndpoints::prepare(std::uint32_t epoch, Status reason) {
+  const std::scoped_lock lock(mutex_);
+  Mailbox& control = control_ ? *control_ : *job_.control;
+  if (endpoint_epoch_ < epoch) {
+    // So that a thread that waits on the queue with nothing pending, as for remote writes, is told too.
+    (void)job_.endpoint.receive(kAnyPeer, ~Tag{0}, {});
+    Endpoint& endpoint = endpoint_ ? *endpoint_ : job_.endpoint;
+    endpoint.end_epoch(reason);
+    control.endpoint().end_epoch(reason);
+    AddressVector peers(job_.domain);
+    endpoint_ = endpoint.successor(peers, job_.queue, epoch);
+    peers_ = std::move(peers);
+    endpoint_epoch_ = epoch;
+  }
+  if (control_epoch_ < endpoint_epoch_) {
+    control_ = std::make_unique<Mailbox>(job_.domain, control, endpoint_epoch_);
+    control_epoch_ = endpoint_epoch_;
+  }
+}
+
+void EpochEndpoints::enter(std::uint32_t epoch) {
+  const std::scoped_lock lock(mutex_);
+  if (!endpoint_ || !peers_ || endpoint_epoch_ != epoch || control_epoch_ != epoch) {
+    job_.peers = AddressVector(job_.domain);
+    return;
+  }
+  job_.endpoint = *std::exchange(endpoint_, std::nullopt);
+  job_.peers = *std::exchange(peers_, std::nullopt);
+  job_.control = std::move(control_);
+}
+
+}  // namespace sennit::bootstrap

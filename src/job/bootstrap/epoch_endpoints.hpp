@@ -1,0 +1,33 @@
+// The two endpoints of a rank, the application's and the collectives', from one epoch to the next.
+//
+// Ending an epoch ends every operation on both, whoever it waits for, and all that they knew of their peers. Only their
+// sockets live on, in the endpoints of the next epoch. These answer from then on, and become the job's in `recover`.
+#pragma once
+
+#include <mutex>
+
+#include "job/bootstrap/job_state.hpp"
+
+namespace sennit::bootstrap {
+
+class EpochEndpoints {
+ public:
+  explicit EpochEndpoints(JobState& job) : job_(job) {}
+
+  /// Ends all earlier epochs here for `reason`, and opens the endpoints of this one. Any thread may call it. If it
+  /// throws `Error`, the earlier epochs have ended all the same, and it may be called again.
+  void prepare(std::uint32_t epoch, Status reason);
+  /// Makes this epoch's endpoints the job's, with no peers yet. If the epoch is over already, the job keeps those that
+  /// it has, and the application finds that out from them.
+  void enter(std::uint32_t epoch);
+
+ private:
+  JobState& job_;
+  std::mutex mutex_;                                      ///< Over the job's two endpoint handles and all below.
+  std::uint32_t endpoint_epoch_ = 0, control_epoch_ = 0;  ///< The latest that each was opened for.
+  std::optional<AddressVector> peers_;                    ///< Of `endpoint_`.
+  std::optional<Endpoint> endpoint_;                      ///< If not empty, it has the sockets of the job's.
+  std::unique_ptr<Mailbox> control_;                      ///< If not null, it has the sockets of the job's.
+};
+
+}  // namespace sennit::bootstrap

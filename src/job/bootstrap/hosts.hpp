@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "job/bootstrap/join_wait.hpp"
+#include "sennit/address.hpp"
+
+namespace sennit::bootstrap {
+
+/// Looks up "HOST:PORT" for a process whose endpoints are at `own`. It keeps trying until the deadline, since a
+/// Kubernetes pod's name appears only some time after the pod. Throws `Error`.
+Address resolve_root(const std::string& host_and_port, const Address& own, const JoinWait& wait);
+
+/// The value for `Settings::interface` that faces other machines, which need not be the way of the default route: the
+/// one at `host_and_port`, unless that is empty or loopback, or else the first such of `hosts`. Empty if they give no
+/// clue. It waits for the first name as `resolve_root` does.
+std::string interface_towards(const std::string& host_and_port, std::span<const std::string> hosts,
+                              const JoinWait& wait);
+
+/// Whether the IP address is one of this machine's.
+bool is_this_machine(const Address& address);
+
+}  // namespace sennit::bootstrap

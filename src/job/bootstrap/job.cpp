@@ -1,0 +1,223 @@
+// Joining, in order: the launcher says who we are and where the bootstrap server is; we report our address there; the
+// address table comes down the tree of ranks. All of it, and the collectives, use a second endpoint in the job's
+// domain, which shares its thread and keeps the application's queue, tags, events and counters to the application.
+#include "sennit/job.hpp"
+
+#include "job/bootstrap/hosts.hpp"
+#include "job/bootstrap/launch.hpp"
+#include "job/bootstrap/pmix.hpp"
+#include "job/bootstrap/rank_claim.hpp"
+#include "job/bootstrap/registration.hpp"
+#include "job/bootstrap/survival.hpp"
+
+namespace sennit {
+
+using namespace bootstrap;
+
+namespace {
+
+// A rank that rejoins tells the ranks that may still wait in so many earlier epochs.
+constexpr std::uint32_t kEpochsToAbort = 4;
+
+/// Replaces what the variables said by what PMIx says. Null if there is no libpmix, and the variables will do.
+Pmix* ask_pmix(Launch& launch) {
+  Pmix* const pmix = Pmix::connect();
+  if (pmix != nullptr) {
+    launch = {.rank = pmix->rank(),
+              .size = pmix->size(),
+              .root = process_environment(kRootVariable),
+              .hosts_root = pmix->rank() == 0,
+              .hosts = outer_hosts(pmix->host_list())};
+  } else if (launch.root.empty()) {
+    throw Error(Errc::unsupported, "the launcher speaks PMIx, but libpmix.so.2 is not here: install libpmix2");
+  }
+  return pmix;
+}
+
+Settings completed(Settings settings, const Launch& launch, const JoinWait& wait) {
+  if (settings.key.empty()) settings.key = launch.key;
+  if (settings.interface.empty()) settings.interface = interface_towards(launch.root, launch.hosts, wait);
+  return settings;
+}
+
+}  // namespace
+
+Settings settings_under_launcher(const Settings& settings) try {
+  return completed(settings, read_launch(process_environment), now());
+} catch (const Error&) {
+  return settings;  // Variables such as RANK may mean something else to a program that joins no job.
+}
+
+struct Job::State : JobState {
+  using JobState::JobState;
+  ~State() {
+    if (survival && std::uncaught_exceptions() == exceptions_in_flight) survival->leave();
+  }
+
+  void find_root(const Launch& launch, Pmix* pmix, bool survive, const JoinWait& wait);
+  void register_rank(const JoinWait& wait);
+  void take_back(const Address& address);
+  void adopt_address_table();
+  Group world_of(std::uint32_t epoch) const;
+  void abort_world(Group& old_world, Rank restarted) const;
+  Member self() const { return {rank, size, rank_address()}; }
+  Survival& surviving();
+
+  const int exceptions_in_flight = std::uncaught_exceptions();
+  std::optional<Survival> survival;
+
+  // For a job without it.
+  AddressTable address_table{.rank_addresses = {RankAddress{address}}};
+  std::optional<Mailbox> inquiries;  ///< For `refresh`, if that is ever called.
+  bool rejoined = false;
+};
+
+Survival& Job::State::surviving() {
+  owner.check();
+  if (!survival) throw Error(Errc::invalid_argument, "this job does not survive failures: set JoinOptions::survive");
+  return *survival;
+}
+
+void Job::State::find_root(const Launch& launch, Pmix* pmix, bool survive, const JoinWait& wait) {
+  if (!launch.root.empty()) {
+    root = resolve_root(launch.root, address, wait);
+    try {
+      if (launch.hosts_root) server.emplace(fabric, root, size);
+    } catch (const Error&) {
+      if (!survive) throw;  // Otherwise we may be a replacement, and another rank has taken the server over.
+    }
+  } else if (launch.hosts_root) {
+    root = server.emplace(fabric, Address{address.ip}, size).address();
+    pmix->publish_root(root);
+  } else {
+    root = pmix->await_root(wait);
+  }
+}
+
+void Job::State::register_rank(const JoinWait& wait) {
+  Registration arrival(*control, root, self(), bootstrap::Request::Kind::arrive);
+  if (!is_this_machine(root)) arrival.use_relay(domain);
+  address_table = arrival.run(wait);
+
+  rejoined = address_table.rank_addresses[rank] != self().rank_address;
+  if (rejoined) {
+    take_back(address_table.rank_addresses[rank].address);
+    refuse_if_held(domain, self(), address_table.rank_addresses[rank], wait);
+    address_table = Registration(*control, root, self(), bootstrap::Request::Kind::rejoin).run(wait);
+  }
+}
+
+void Job::State::adopt_address_table() {
+  for (const RankAddress& member : address_table.rank_addresses)
+    list_rank(member.address, member.control(), member.incarnation);
+  start_collectives();
+  world = world_of(address_table.epoch);
+  for (std::uint32_t age = 1; rejoined && age <= std::min(address_table.epoch, kEpochsToAbort); ++age) {
+    Group old_world = world_of(address_table.epoch - age);
+    abort_world(old_world, rank);
+  }
+}
+
+/// Each epoch has a context of its own, so that nothing sent before a restart matches anything sent after it.
+Group Job::State::world_of(std::uint32_t epoch) const {
+  std::vector<Address> members;
+  for (const RankAddress& member : address_table.rank_addresses) members.push_back(member.control());
+  return collectives->make_group(collectives::derive_context({}, epoch), std::move(members), rank);
+}
+
+/// Ranks that are still in the old epoch would otherwise wait for those that have left it.
+void Job::State::abort_world(Group& old_world, Rank restarted) const {
+  collectives->fail(old_world.state_->communicator,
+                    {.culprit = restarted, .code = Errc::peer_restarted, .cause = collectives::Failure::Cause::peer});
+}
+
+/// At its old address a restarted rank is reachable at once, and nobody needs to be told.
+void Job::State::take_back(const Address& old_address) {
+  if (old_address == address || old_address.ip != address.ip) return;
+  try {
+    endpoint = Endpoint(domain, peers, queue,
+                        {.address = old_address, .peers_have_started = true, .incarnation = incarnation});
+    address = old_address;
+  } catch (const Error&) {
+    return;  // The port has been taken since. The others learn the new one from `refresh`.
+  }
+}
+
+Job Job::join(const JoinOptions& options) {
+  const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
+  Launch launch = read_launch(process_environment);
+  Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
+  auto state = make_process_bound<State>(completed(options.settings, launch, wait), launch);
+  state->control = std::make_unique<Mailbox>(state->domain, Address{state->address.ip}, state->incarnation);
+  if (launch.size > 1) state->find_root(launch, pmix, options.survive, wait);
+  if (options.survive) {
+    state->survival.emplace(*state).join(wait);
+  } else {
+    if (launch.size > 1) state->register_rank(wait);
+    state->adopt_address_table();
+  }
+  if (state->peers.size() != state->size) {
+    throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
+  }
+  return Job(std::move(state));
+}
+
+Job::Job(std::shared_ptr<State> state) : state_(std::move(state)) {}
+Job::Job(Job&&) noexcept = default;
+Job& Job::operator=(Job&&) noexcept = default;
+Job::~Job() = default;
+
+int Job::rank() const { return static_cast<int>(state_->rank); }
+int Job::size() const { return static_cast<int>(state_->size); }
+Domain& Job::domain() { return state_->domain; }
+Endpoint& Job::endpoint() { return state_->endpoint; }
+CompletionQueue& Job::queue() { return state_->queue; }
+AddressVector& Job::peers() { return state_->peers; }
+
+Group& Job::world() { return *state_->world; }
+
+void Job::barrier(const OnWait& on_wait) { world().state_->run({}, {.confirmed = true}, on_wait); }
+
+std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine, const OnWait& on_wait) {
+  std::vector<std::byte> all(mine.size() * size());
+  world().state_->run({Collective::Kind::all_gather, mine, all}, {.confirmed = true}, on_wait);
+  return all;
+}
+
+void Job::revoke() { state_->surviving().revoke(); }
+Recovery Job::recover(const RecoveryOptions& options) { return state_->surviving().recover(options); }
+void Job::finish(const std::function<void()>& on_wait) { state_->surviving().finish(on_wait); }
+std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : 0; }
+
+std::vector<int> Job::refresh(const OnWait& on_wait) {
+  State& job = *state_;
+  job.owner.check();
+  if (job.survival)
+    throw Error(Errc::invalid_argument, "a job that survives failures has `recover` in place of `refresh`");
+  if (job.size == 1) return {};
+  if (!job.inquiries) job.inquiries.emplace(job.domain, Address{job.address.ip});
+  const Member asker{job.rank, job.size, {job.address, job.inquiries->address().port}};
+  Rejoined rejoined;
+  try {
+    rejoined = ask_who_rejoined(*job.inquiries, job.root, asker, job.address_table.epoch, on_wait);
+  } catch (...) {
+    job.inquiries.reset();  // Or the answer to this question would be taken for that to the next.
+    throw;
+  }
+  std::vector<int> ranks;
+  for (const Member& member : rejoined.members) {
+    RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);
+    job.peers.restarted(Peer(member.rank), member.rank_address.address).check();
+    job.control->peers().insert(member.rank_address.control(), member.rank_address.incarnation);
+    rank_address = member.rank_address;
+    ranks.push_back(static_cast<int>(member.rank));
+  }
+  job.address_table.epoch = rejoined.epoch;
+  if (!ranks.empty()) {
+    job.abort_world(*job.world, ranks.back());
+    *job.world = job.world_of(rejoined.epoch);
+  }
+  return ranks;
+}
+
+}  // namespace sennit

@@ -1,0 +1,112 @@
+#include "job/bootstrap/launch.hpp"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <cstdlib>
+
+#include "sennit/limits.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+// Below the ports that the kernel hands out by itself.
+constexpr std::uint32_t kFirstSlurmPort = 20000;
+constexpr std::uint32_t kSlurmPorts = 12007;
+constexpr std::uint32_t kSlurmStepsPerJob = 101;
+constexpr const char* kTorchDefaultPort = "29500";
+
+std::uint32_t number_in(const Environment& environment, const char* name) {
+  const std::string text = environment(name);
+  std::uint32_t value = 0;
+  const auto [stop, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc{} || stop != text.data() + text.size()) {
+    throw Error(Errc::bad_setting, fmt::format("the launcher's variable {} must be a number, not '{}'", name, text));
+  }
+  return value;
+}
+
+Launch place_from(const Environment& environment, const char* rank_name, const char* size_name) {
+  const Launch launch{.rank = number_in(environment, rank_name), .size = number_in(environment, size_name)};
+  if (launch.rank >= launch.size || launch.size > Limits::peers) {
+    throw Error(Errc::bad_setting,
+                fmt::format("{}={} and {}={} name no rank of a job", rank_name, launch.rank, size_name, launch.size));
+  }
+  return launch;
+}
+
+Launch from_torch(const Environment& environment) {
+  Launch launch = place_from(environment, "RANK", "WORLD_SIZE");
+  const std::string host = environment("MASTER_ADDR");
+  const std::string port = environment("MASTER_PORT");
+  // PyTorch's own store listens on this port too, but for TCP.
+  if (!host.empty()) launch.root = fmt::format("{}:{}", host, port.empty() ? kTorchDefaultPort : port);
+  launch.hosts_root = launch.rank == 0;
+  return launch;
+}
+
+Launch from_slurm(const Environment& environment) {
+  Launch launch = place_from(environment, "SLURM_PROCID", "SLURM_STEP_NUM_TASKS");
+  const std::uint64_t step = std::uint64_t{number_in(environment, "SLURM_JOB_ID")} * kSlurmStepsPerJob +
+                             number_in(environment, "SLURM_STEP_ID");
+  const std::vector<std::string> hosts = outer_hosts(environment("SLURM_STEP_NODELIST"));
+  if (!hosts.empty()) launch.root = fmt::format("{}:{}", hosts[0], kFirstSlurmPort + step % kSlurmPorts);
+  launch.hosts_root = number_in(environment, "SLURM_NODEID") == 0 && number_in(environment, "SLURM_LOCALID") == 0;
+  return launch;
+}
+
+}  // namespace
+
+Launch read_launch(const Environment& environment) {
+  const auto has = [&](const char* name) { return !environment(name).empty(); };
+  // Launchers nest, and the inner one counts: srun may start torchrun, and either may start `sennit run`.
+  Launch launch;
+  if (has(kRankVariable)) {
+    launch = place_from(environment, kRankVariable, kSizeVariable);
+    launch.key = environment(kKeyVariable);
+  } else if (has("RANK") && has("WORLD_SIZE")) {
+    launch = from_torch(environment);
+  } else {
+    // mpirun starts its daemons with srun, whose variables then describe those and not us.
+    if (has("SLURM_STEP_NUM_TASKS") && !has("OMPI_COMM_WORLD_SIZE")) launch = from_slurm(environment);
+    launch.pmix = has("PMIX_NAMESPACE");
+    launch.hosts = outer_hosts(environment("SLURM_JOB_NODELIST"));
+    if (has("PMIX_HOSTNAME")) launch.hosts.push_back(environment("PMIX_HOSTNAME"));
+  }
+  if (has(kRootVariable)) launch.root = environment(kRootVariable);
+  if (launch.size > 1 && launch.root.empty()) {
+    throw Error(Errc::bad_setting,
+                fmt::format("a job of {} ranks needs a bootstrap server: set MASTER_ADDR to the host of "
+                            "rank 0, or {} to HOST:PORT",
+                            launch.size, kRootVariable));
+  }
+  return launch;
+}
+
+std::string process_environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+std::vector<std::string> outer_hosts(std::string_view list) {
+  if (list.empty()) return {};
+  std::string first, last;
+  bool in_first = true;
+  while (!list.empty()) {
+    // One letter, or a set of numbers in brackets.
+    const bool is_set = list[0] == '[';
+    const std::size_t end = is_set ? std::min(list.find(']'), list.size()) : 1;
+    const std::string_view piece = list.substr(is_set, end - is_set);
+    list.remove_prefix(std::min(end + is_set, list.size()));
+    if (!is_set && piece == ",") {
+      in_first = false;
+      last.clear();
+      continue;
+    }
+    if (in_first) first += is_set ? piece.substr(0, piece.find_first_of(",-")) : piece;
+    last += is_set ? piece.substr(piece.find_last_of(",-") + 1) : piece;
+  }
+  return {first, last};
+}
+
+}  // namespace sennit::bootstrap

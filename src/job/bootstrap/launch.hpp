@@ -1,0 +1,39 @@
+// What a launcher tells a process through its environment.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "job/bootstrap/messages.hpp"
+
+namespace sennit::bootstrap {
+
+// The variables of `sennit run`. The root may also be given under any other launcher.
+inline constexpr const char* kRankVariable = "SENNIT_JOB_RANK";
+inline constexpr const char* kSizeVariable = "SENNIT_JOB_SIZE";
+inline constexpr const char* kRootVariable = "SENNIT_JOB_ROOT";
+inline constexpr const char* kKeyVariable = "SENNIT_JOB_KEY";
+
+struct Launch {
+  Rank rank = 0;
+  std::uint32_t size = 1;
+  std::string root;         ///< HOST:PORT of the bootstrap server. Empty if there is none, or PMIx carries it.
+  bool hosts_root = false;  ///< This process runs the bootstrap server.
+  bool pmix = false;        ///< Ask PMIx, if its library is here. The fields above are then the fall-back.
+  std::string key;          ///< From `sennit run`, if it has one.
+  /// The names of a few of the job's machines, if the launcher tells any. The network of those joins them.
+  std::vector<std::string> hosts;
+};
+
+/// A variable's value; empty if it is not set.
+using Environment = std::function<std::string(const char* name)>;
+
+/// Throws `Error` if the variables contradict each other. With none, the job is of one rank.
+Launch read_launch(const Environment& environment);
+std::string process_environment(const char* name);
+
+/// The first and the last name of a host list in Slurm's notation: "n08" and "gpu5" of "n[08-11,14],gpu[3-5]".
+std::vector<std::string> outer_hosts(std::string_view list);
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,129 @@
+#include "job/bootstrap/messages.hpp"
+
+#include <algorithm>
+
+#include "base/byte_order.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+constexpr std::uint8_t kVersion = 2;
+
+constexpr std::uint8_t kPassOn = 1, kHasMonitors = 2;  // An address table's flags.
+
+using Ip = decltype(Address::ip);
+
+static_assert(sizeof(Member) == 40 && std::has_unique_object_representations_v<Member>, "sent as it lies in memory");
+
+template <class... Fields>
+void put(Message& out, const Fields&... fields) {
+  std::size_t at = out.size();
+  out.resize(at + (sizeof fields + ...));
+  ((store(&out[at], fields), at += sizeof fields), ...);
+}
+
+/// Moves fields off the front of `in`, unless it is too short.
+template <class... Fields>
+bool take(ConstBytes& in, Fields&... fields) {
+  if (in.size() < (sizeof fields + ...)) return false;
+  ((fields = load<Fields>(in.data()), in = in.subspan(sizeof fields)), ...);
+  return true;
+}
+
+bool take_members(ConstBytes in, std::vector<Member>& members) {
+  for (Member member; take(in, member);) members.push_back(member);
+  return in.empty();
+}
+
+void put_body(Message& out, const AddressTable& address_table) {
+  const bool has_monitors = std::ranges::any_of(
+      address_table.rank_addresses, [](const RankAddress& rank_address) { return rank_address.monitor_port != 0; });
+  put(out, address_table.epoch,
+      std::uint8_t((address_table.pass_on ? kPassOn : 0) | (has_monitors ? kHasMonitors : 0)));
+  for (auto rank_address = address_table.rank_addresses.begin(); rank_address != address_table.rank_addresses.end();) {
+    const Ip ip = rank_address->address.ip;
+    const auto end = std::find_if(rank_address, address_table.rank_addresses.end(),
+                                  [&](const RankAddress& next) { return next.address.ip != ip; });
+    put(out, ip, static_cast<std::uint32_t>(end - rank_address));
+    for (; rank_address != end; ++rank_address) {
+      put(out, rank_address->address.port, rank_address->control_port, rank_address->incarnation);
+      if (has_monitors) put(out, rank_address->monitor_port);
+    }
+  }
+}
+
+void put_body(Message& out, const Rejoined& rejoined) {
+  put(out, rejoined.epoch);
+  for (const Member& member : rejoined.members) put(out, member);
+}
+
+void put_body(Message& out, const Refusal& refusal) {
+  put(out, refusal.code);
+  for (const char letter : refusal.text.substr(0, Refusal::kMaxText)) put(out, letter);
+}
+
+std::optional<Answer> decode_address_table(ConstBytes in) {
+  AddressTable address_table;
+  std::uint8_t flags = 0;
+  if (!take(in, address_table.epoch, flags)) return std::nullopt;
+  address_table.pass_on = (flags & kPassOn) != 0;
+  while (!in.empty()) {
+    RankAddress rank_address;
+    std::uint32_t count = 0;
+    if (!take(in, rank_address.address.ip, count)) return std::nullopt;
+    for (; count > 0; --count) {
+      if (!take(in, rank_address.address.port, rank_address.control_port, rank_address.incarnation))
+        return std::nullopt;
+      if ((flags & kHasMonitors) != 0 && !take(in, rank_address.monitor_port)) return std::nullopt;
+      address_table.rank_addresses.push_back(rank_address);
+    }
+  }
+  return address_table;
+}
+
+std::optional<Answer> decode_rejoined(ConstBytes in) {
+  Rejoined rejoined;
+  if (!take(in, rejoined.epoch) || !take_members(in, rejoined.members)) return std::nullopt;
+  return rejoined;
+}
+
+std::optional<Answer> decode_refusal(ConstBytes in) {
+  Errc code{};
+  if (!take(in, code) || code > Errc::system || in.size() > Refusal::kMaxText) return std::nullopt;
+  return Refusal{code, std::string(reinterpret_cast<const char*>(in.data()), in.size())};
+}
+
+}  // namespace
+
+Message encode(const Request& request) {
+  Message out;
+  put(out, kVersion, request.kind, request.epoch);
+  for (const Member& member : request.members) put(out, member);
+  return out;
+}
+
+Message encode(const Answer& answer) {
+  Message out;
+  put(out, kVersion, static_cast<std::uint8_t>(answer.index()));
+  std::visit([&](const auto& body) { put_body(out, body); }, answer);
+  return out;
+}
+
+std::optional<Request> decode_request(ConstBytes bytes) {
+  Request request;
+  std::uint8_t version = 0;
+  if (!take(bytes, version, request.kind, request.epoch) || version != kVersion) return std::nullopt;
+  if (request.kind > Request::Kind::inquire || !take_members(bytes, request.members)) return std::nullopt;
+  return request;
+}
+
+std::optional<Answer> decode_answer(ConstBytes bytes) {
+  static constexpr std::array kDecoders{decode_address_table, decode_rejoined,
+                                        decode_refusal};  // in the variant's order
+  std::uint8_t version = 0;
+  std::uint8_t kind = 0;
+  if (!take(bytes, version, kind) || version != kVersion || kind >= kDecoders.size()) return std::nullopt;
+  return kDecoders[kind](bytes);
+}
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,122 @@
+#include "job/bootstrap/monitor.hpp"
+
+#include <poll.h>
+
+#include <array>
+
+#include "base/library_thread.hpp"
+#include "base/secret.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+using membership::Membership;
+
+// How long the contact point may take to hear that the job has finished. It only spares a late replacement a wait.
+constexpr Duration kFarewellTimeout = std::chrono::seconds(1);
+constexpr Duration kLinger = std::chrono::milliseconds(200);
+
+membership::Member complete(Monitor::Options& options, const Address& monitor) {
+  options.rank_address.monitor_port = monitor.port;
+  return to_member(options.slot, options.rank_address);
+}
+
+}  // namespace
+
+Monitor::Monitor(Fabric& fabric, Options options)
+    : options_(std::move(options)),
+      log_(fabric.settings()),
+      domain_(fabric),
+      mailbox_(domain_, Address{options_.rank_address.address.ip}, options_.rank_address.incarnation),
+      membership_(complete(options_, mailbox_.address()), fabric.settings().peer_timeout),
+      contacts_(channel_, membership_, options_.slots) {
+  if (options_.root) contact_points_.emplace(fabric, mailbox_, membership_, *options_.root, options_.slots);
+  mailbox_.queue().descriptor();  // Opening these can fail, which the thread could not report.
+  wake_.descriptor();
+  thread_ = start_library_thread("sennit-monitor", [this] { run(); });
+}
+
+Monitor::~Monitor() {
+  const auto told = [this](const Membership& membership) {
+    return !membership.finished() || !(contact_points_ && contact_points_->sending());
+  };
+  wait_until([this](const Membership& membership) { return !membership.finished() || neighbours_know(); }, kNever);
+  wait_until(told, now() + kFarewellTimeout);
+  with_membership([this](Membership&) { stopping_ = true; });
+  thread_.join();
+  mailbox_.endpoint().close(kLinger);
+  while (mailbox_.queue().next(Duration::zero())) continue;
+}
+
+bool Monitor::wait_until(const Condition& condition, Time deadline) {
+  std::unique_lock lock(mutex_);
+  const auto holds = [&] { return condition(membership_); };
+  if (deadline != kNever) return changed_.wait_for(lock, deadline - now(), holds);
+  changed_.wait(lock, holds);
+  return true;
+}
+
+Monitor::Milestones Monitor::milestones() {
+  const std::scoped_lock lock(mutex_);
+  return milestones_;
+}
+
+void Monitor::inquire_at_root() {
+  with_membership([this](Membership&) { contact_points_->inquire_at_root(); });
+}
+
+std::optional<Refusal> Monitor::refusal() {
+  const std::scoped_lock lock(mutex_);
+  return contact_points_ ? contact_points_->refusal() : std::nullopt;
+}
+
+void Monitor::run() {
+  std::array<Completion, 64> completions;
+  for (std::size_t count = 0;;) {
+    std::unique_lock lock(mutex_);
+    if (stopping_) return;
+    const Time next = take_turn(std::span(completions).first(count));
+    keep_record();
+    const bool revoked = membership_.last_running_view() && membership_.revoked();
+    const std::uint32_t epoch = revoked ? membership_.last_running_view()->epoch : 0;
+    lock.unlock();
+    if (revoked) options_.on_revoked(epoch);
+    changed_.notify_all();
+    sleep_until(next);
+    count = mailbox_.queue().poll(completions);
+  }
+}
+
+void Monitor::keep_record() {
+  for (const auto& [member, reason, whole_machine, first] : membership_.take_accusations()) {
+    if (membership_.standing() == Membership::Standing::candidate) continue;  // It only finds its predecessor gone.
+    log_.write(first ? LogLevel::warn : LogLevel::info, "rank {} suspects rank {} at {}{}: {}", options_.slot,
+               member.slot, member.monitor.to_string(), whole_machine ? ", and its whole machine" : "", name(reason));
+  }
+  const auto& view = membership_.view();
+  if (!view) return;
+  const bool is_new = std::exchange(recorded_view_, view->number) != view->number;
+  if ((is_new || membership_.revoked()) && under_way_.revoked == Time{}) under_way_.revoked = under_way_.halted = now();
+  if (is_new) (view->phase == membership::Phase::halted ? under_way_.halted : under_way_.resumed) = now();
+  if (is_new && view->phase == membership::Phase::running) milestones_ = std::exchange(under_way_, {});
+}
+
+// Waiting on the queue would spin first, on a core that the application needs.
+void Monitor::sleep_until(Time deadline) {
+  std::array<pollfd, 2> watched{{{mailbox_.queue().descriptor(), POLLIN, 0}, {wake_.descriptor(), POLLIN, 0}}};
+  const timespec timeout = to_timespec(std::max(deadline - now(), Duration::zero()));
+  if (mailbox_.queue().prepare_to_sleep()) ::ppoll(watched.data(), watched.size(), &timeout, nullptr);
+  if (watched[1].revents != 0) wake_.value();  // Makes its descriptor unreadable again.
+}
+
+Time Monitor::take_turn(std::span<const Completion> completions) {
+  for (const Completion& completion : completions) {
+    completion.context != nullptr ? contacts_.completed(completion, now()) : mailbox_.complete(completion);
+  }
+  if (!contact_points_) return contacts_.run(now());
+  while (const auto transfer = mailbox_.next_ended()) contact_points_->take(*transfer);
+  const Time next = contacts_.run(now());
+  return std::min(next, contact_points_->run(now()));
+}
+
+}  // namespace sennit::bootstrap

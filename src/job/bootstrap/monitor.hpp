@@ -1,0 +1,82 @@
+// Runs a rank's part in the membership protocol, on a thread, a domain and an endpoint of its own. So failures are
+// noticed and agreed on while the application computes, and its messages never meet the protocol's.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "base/log.hpp"
+#include "job/bootstrap/contact_points.hpp"
+#include "job/collectives/endpoint_channel.hpp"
+#include "job/membership/contacts.hpp"
+
+namespace sennit::bootstrap {
+
+class Monitor {
+ public:
+  struct Options {
+    Rank slot = 0;
+    std::uint32_t slots = 1;
+    RankAddress rank_address;     ///< Of the other two endpoints.
+    std::optional<Address> root;  ///< Of the bootstrap server. A job of one has none.
+    /// Called on the monitor's thread, perhaps repeatedly, once an epoch is over for this rank.
+    std::function<void(std::uint32_t epoch)> on_revoked;
+  };
+  /// When this rank learned of each step of the latest recovery that has ended.
+  struct Milestones {
+    Time revoked{}, halted{}, resumed{};
+  };
+  using Condition = std::function<bool(const membership::Membership&)>;
+
+  Monitor(Fabric& fabric, Options options);
+  /// Once the job has finished, this first lets the neighbours hear of that.
+  ~Monitor();
+
+  /// With the monitor's port filled in.
+  const RankAddress& rank_address() const { return options_.rank_address; }
+
+  /// Returns `action(membership)`, and has the thread act on whatever that has changed.
+  template <class Action>
+  auto with_membership(Action action) {
+    const std::scoped_lock lock(mutex_);
+    wake_.add(1);
+    return action(membership_);
+  }
+  /// Returns whether the condition held in time.
+  bool wait_until(const Condition& condition, Time deadline);
+  /// Whether each neighbour has heard that the job has finished, or has been given up. Only for use in a `Condition`.
+  bool neighbours_know() const { return contacts_.all_told(); }
+  Milestones milestones();
+  void set_relays(std::vector<Address> monitors) { mailbox_.peers().set_relays(std::move(monitors)); }
+  void inquire_at_root();
+  std::optional<Refusal> refusal();
+
+ private:
+  void run();
+  void sleep_until(Time deadline);
+  /// Returns when to take the next turn.
+  Time take_turn(std::span<const Completion> completions);
+  /// Logs whom this rank has accused, and notes the milestones.
+  void keep_record();
+
+  Options options_;
+  Log log_;
+  Domain domain_;
+  Counter wake_{domain_};
+  Mailbox mailbox_;
+  collectives::EndpointChannel channel_{mailbox_.endpoint(), mailbox_.peers(), wake_};
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  membership::Membership membership_;
+  membership::Contacts contacts_;
+  std::optional<ContactPoints> contact_points_;
+  std::uint32_t recorded_view_ = 0;
+  Milestones milestones_, under_way_;
+  bool stopping_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace sennit::bootstrap

@@ -1,0 +1,322 @@
+#include "job/bootstrap/survival.hpp"
+
+#include <fmt/core.h>
+
+#include "job/bootstrap/hosts.hpp"
+#include "job/bootstrap/registration.hpp"
+
+namespace sennit::bootstrap {
+namespace {
+
+using membership::Membership;
+using membership::View;
+using membership::Wish;
+using Standing = Membership::Standing;
+
+constexpr Duration kInterruptPeriod = std::chrono::milliseconds(100);
+
+View first_view(const std::vector<RankAddress>& rank_addresses) {
+  std::vector<membership::Member> members;
+  for (const RankAddress& rank_address : rank_addresses) {
+    if (rank_address.monitor_port == 0) {
+      throw Error(Errc::invalid_argument,
+                  fmt::format("rank {} joined without `survive`: set it on every rank or none", members.size()));
+    }
+    members.push_back(to_member(static_cast<Rank>(members.size()), rank_address));
+  }
+  return View::found(std::move(members));
+}
+
+/// The ranks in `view` of the members that `other` lacks.
+std::vector<int> ranks_not_in(const View& other, const View& view) {
+  std::vector<int> ranks;
+  auto next = other.members.begin();
+  for (std::size_t rank = 0; rank < view.members.size(); ++rank) {
+    while (next != other.members.end() && next->slot < view.members[rank].slot) ++next;
+    if (next == other.members.end() || *next != view.members[rank]) ranks.push_back(static_cast<int>(rank));
+  }
+  return ranks;
+}
+
+}  // namespace
+
+Survival::Survival(JobState& job)
+    : job_(job),
+      monitor_(job.fabric, {.slot = job.rank,
+                            .slots = job.size,
+                            .rank_address = job.rank_address(),
+                            .root = job.size > 1 ? std::optional(job.root) : std::nullopt,
+                            .on_revoked = [this](std::uint32_t epoch) {
+                              try {
+                                prepare(epoch + 1);
+                              } catch (const Error&) {
+                                return;  // `recover` will try again, and can throw.
+                              }
+                            }}) {}
+
+void Survival::join(const JoinWait& wait) {
+  const bool founder = register_rank(wait);
+  joined_ = true;
+  if (!founder) await_admission(wait);
+  enter_epoch();
+  if (!await_the_others(wait.deadline(), [&] { wait.still_waiting("the other ranks to return to `recover`"); }))
+    throw Error(Errc::timed_out, "cannot join the job: a rank has left `recover`, and has not called it again");
+}
+
+bool Survival::register_rank(const JoinWait& wait) {
+  const Member self{job_.rank, job_.size, monitor_.rank_address()};
+  std::vector<RankAddress> rank_addresses{self.rank_address};
+  // The bootstrap server may be gone, while the job reaches us through this machine's contact point.
+  const JoinWait watchful(wait.deadline(), job_.fabric.settings(), [&] {
+    wait.interrupt();
+    const auto too_late = [](const Membership& membership) { return membership.view() && membership.revoked(); };
+    if (monitor_.wait_until(too_late, now())) throw Error(Refusal::kAlreadyRunning, "");
+  });
+  try {
+    if (job_.size > 1) {
+      Registration arrival(*job_.control, job_.root, self, Request::Kind::arrive);
+      if (!is_this_machine(job_.root)) arrival.use_relay(job_.domain);
+      rank_addresses = arrival.run(watchful).rank_addresses;
+    }
+  } catch (const Error& error) {
+    if (error.code() != Refusal::kAlreadyRunning) throw;
+    return monitor_.with_membership([](Membership& membership) { return membership.last_running_view() != nullptr; });
+  }
+  if (rank_addresses[job_.rank] != self.rank_address) return false;
+  View view = first_view(rank_addresses);
+  return monitor_.with_membership([&](Membership& membership) {
+    membership.found(std::move(view));
+    return membership.last_running_view() != nullptr;
+  });
+}
+
+void Survival::await_admission(const JoinWait& wait) {
+  monitor_.inquire_at_root();
+  for (std::optional<std::uint32_t> ready_in;;) {
+    const auto has_news = [&](const Membership& membership) {
+      return membership.standing() != Standing::candidate ||
+             (membership.view() && membership.view()->epoch != ready_in);
+    };
+    monitor_.wait_until(has_news, std::min(wait.deadline(), now() + kInterruptPeriod));
+    const auto [standing, epoch] = monitor_.with_membership([](Membership& membership) {
+      return std::pair(membership.standing(),
+                       membership.view() ? std::optional(membership.view()->epoch) : std::nullopt);
+    });
+    if (standing == Standing::member) return;
+    if (standing != Standing::candidate) {
+      throw Error(Errc::written_off,
+                  fmt::format("cannot join the job: it has finished, or has gone on without rank {}", job_.rank));
+    }
+    if (epoch != ready_in) {
+      prepare(*epoch + 1);
+      discard_completions();
+      ready_in = epoch;
+      monitor_.with_membership([&](Membership& membership) { membership.set_wish(Wish::replace_all, *ready_in); });
+    }
+    if (const auto refusal = ready_in ? std::nullopt : monitor_.refusal())
+      throw Error(refusal->code, "cannot join the job: " + refusal->text);
+    const std::string what = ready_in ? fmt::format(
+                                            "the job to take this process as rank {}; it does once the last one has "
+                                            "failed and all the others are in `recover`",
+                                            job_.rank)
+                                      : "a running rank to answer";
+    if (now() >= wait.deadline()) throw Error(Errc::timed_out, "cannot join the job: waited in vain for " + what);
+    wait.still_waiting(what);
+  }
+}
+
+void Survival::prepare(std::uint32_t epoch) {
+  if (joined_) endpoints_.prepare(epoch, revocation());
+}
+
+Status Survival::revocation() {
+  std::optional<int> rank;
+  const auto look = [&](const Membership& membership) {
+    const auto& view = membership.last_running_view();
+    const membership::Slot slot = membership.failed_slot();
+    if (view && view->find(slot) != nullptr) rank = static_cast<int>(view->position_of(slot));
+    return true;
+  };
+  monitor_.wait_until(look, now());
+  return Status(Errc::revoked).caused_by(rank);
+}
+
+membership::Slot Survival::last_failed_peer() {
+  membership::Slot failed = membership::kNoSlot;
+  for (Endpoint* endpoint : {&job_.control->endpoint(), &job_.endpoint}) {
+    while (const std::optional<PeerEvent> event = endpoint->next_event()) {
+      // A live rank that has revoked the epoch closes, refuses or restarts its endpoints. So those events blame nobody.
+      if (event->reason != Errc::peer_unreachable && event->reason != Errc::peer_exited) continue;
+      for (const membership::Member& member : view_->members) {
+        if (member.application() == event->address || member.collectives() == event->address) failed = member.slot;
+      }
+    }
+  }
+  return failed;
+}
+
+void Survival::discard_completions() {
+  while (job_.queue.next(Duration::zero())) continue;
+}
+
+void Survival::enter_epoch() {
+  membership::Slot slot = 0;
+  monitor_.with_membership([&](Membership& membership) {
+    view_ = membership.last_running_view();
+    slot = membership.self().slot;
+  });
+  if (job_.collectives) job_.collectives->close();
+  if (view_->epoch != 0) endpoints_.enter(view_->epoch);
+  job_.rank = static_cast<Rank>(view_->position_of(slot));
+  job_.size = static_cast<std::uint32_t>(view_->members.size());
+  std::vector<Address> monitors;
+  for (const membership::Member& member : view_->members) {
+    job_.list_rank(member.application(), member.collectives(), member.incarnation);
+    monitors.push_back(member.monitor);
+  }
+  monitor_.set_relays(std::move(monitors));
+  entered_.reset();
+}
+
+void Survival::open_world() {
+  std::vector<Address> controls;
+  for (const membership::Member& member : view_->members) controls.push_back(member.collectives());
+  job_.start_collectives();
+  job_.world =
+      job_.collectives->make_group(collectives::derive_context({}, view_->epoch), std::move(controls), job_.rank);
+  // Keys outlive a recovery, so a faster rank could write here before our peers have their new numbers.
+  if (view_->epoch != 0) all_entered_ = job_.world->async_barrier();
+  entered_ = now();
+}
+
+// A rank whose `recover` has timed out still counts as ready, and enters the epoch only when it calls again.
+bool Survival::await_the_others(Time deadline, const std::function<void()>& on_wait) {
+  if (!entered_) open_world();
+  Status status;
+  while ((status = all_entered_.wait(std::clamp(deadline - now(), Duration::zero(), kInterruptPeriod)).status) ==
+         Errc::timed_out) {
+    if (now() >= deadline) return false;
+    if (on_wait) on_wait();
+  }
+  if (!status.ok()) revoke();
+  return true;
+}
+
+void Survival::revoke() {
+  const std::uint32_t epoch = view_->epoch;
+  const membership::Slot failed = last_failed_peer();
+  monitor_.with_membership([&](Membership& membership) {
+    if (membership.view()->epoch == epoch) membership.revoke(failed);
+  });
+  prepare(epoch + 1);
+}
+
+Recovery Survival::recover(const RecoveryOptions& options) {
+  const Time deadline = deadline_after(now(), options.timeout);
+  if (!called_) called_ = now();
+  if (!unreported_ && agree_on_next_epoch(options, deadline)) {
+    const std::shared_ptr<const View> before = view_;
+    enter_epoch();
+    unreported_ = {.lost = ranks_not_in(*view_, *before), .replacements = ranks_not_in(*before, *view_)};
+  }
+  if (unreported_ && await_the_others(deadline, options.on_wait)) {
+    log_recovery();
+    called_.reset();
+    return *std::exchange(unreported_, std::nullopt);
+  }
+  throw Error(Errc::timed_out,
+              "the job has not recovered in time: a replacement is missing, a rank has not called `recover`, or this "
+              "side of a partition is the smaller");
+}
+
+// One line for the job, and at `info` one for each rank.
+void Survival::log_recovery() {
+  const Monitor::Milestones milestones = monitor_.milestones();
+  const auto after = [&](Time time) { return to_seconds(time - std::min(milestones.revoked, *called_)); };
+  int first_survivor = 0;
+  while (std::ranges::binary_search(unreported_->replacements, first_survivor)) ++first_survivor;
+  Log(job_.fabric.settings())
+      .write(
+          static_cast<int>(job_.rank) == first_survivor ? LogLevel::warn : LogLevel::info,
+          "rank {} is in epoch {}, with {} lost and {} new; seconds since it learned of the failure: called `recover` "
+          "{:.2f}, agreed on the lost {:.2f}, all were ready {:.2f}, entered {:.2f}, all had entered {:.2f}",
+          job_.rank, view_->epoch, unreported_->lost.size(), unreported_->replacements.size(), after(*called_),
+          after(milestones.halted), after(milestones.resumed), after(*entered_), after(now()));
+}
+
+bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
+  const Time began = now();
+  const auto wish_for = [this](Wish wish) {
+    monitor_.with_membership([&](Membership& membership) { membership.set_wish(wish, view_->epoch); });
+  };
+  const auto over = [this](const Membership& membership) {
+    return membership.standing() != Standing::member || membership.finished() ||
+           membership.last_running_view()->epoch > view_->epoch;
+  };
+  if (monitor_.wait_until(&Membership::finished, began)) throw Error(Errc::closed, "the job has finished");
+  revoke();
+  discard_completions();
+
+  const Time waiting_ends = deadline_after(*called_, options.wait_for_replacements);
+  wish_for(options.wait_for_replacements <= Duration::zero() ? Wish::shrink : Wish::replace_all);
+  if (options.wait_for_replacements > Duration::zero() && waiting_ends < deadline &&
+      !wait(over, waiting_ends, options.on_wait))
+    wish_for(Wish::replace_some);
+  if (!wait(over, deadline, options.on_wait)) return false;
+  throw_unless_member();
+  if (monitor_.wait_until(&Membership::finished, began)) throw Error(Errc::closed, "the job has finished");
+  return true;
+}
+
+void Survival::finish(const std::function<void()>& on_wait) {
+  monitor_.with_membership([this](Membership& membership) { membership.set_wish(Wish::finish, view_->epoch); });
+  bool finished = false;
+  const auto decided = [&](const Membership& membership) {
+    finished = membership.finished();
+    return membership.standing() != Standing::member || membership.view()->number != view_->number;
+  };
+  wait(decided, kNever, on_wait);
+  if (finished) {
+    // A neighbour that is away for a few seconds has nobody else to ask, once we have exited.
+    wait([this](const Membership&) { return monitor_.neighbours_know(); }, kNever, on_wait);
+    return;
+  }
+  throw_unless_member();
+  prepare(view_->epoch + 1);
+  const Status reason = revocation();
+  throw PeerFailed(Errc::revoked, "the job cannot finish: " + reason.describe(), reason.failed_rank());
+}
+
+// Closing first tells any rank that still waits for this one.
+void Survival::leave() noexcept try {
+  if (!job_.world ||
+      monitor_.wait_until([](const Membership& membership) { return membership.revoked() || membership.finished(); },
+                          now()))
+    return;
+  job_.endpoint.close();
+  job_.collectives->close();
+  finish({});
+} catch (const std::exception&) {
+  return;  // The others will take our leaving as a failure.
+}
+
+bool Survival::wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait) {
+  while (!monitor_.wait_until(condition, on_wait ? std::min(deadline, now() + kInterruptPeriod) : deadline)) {
+    if (now() >= deadline) return false;
+    if (on_wait) on_wait();
+  }
+  return true;
+}
+
+void Survival::throw_unless_member() {
+  const Standing standing = monitor_.with_membership([](Membership& membership) { return membership.standing(); });
+  if (standing == Standing::member) return;
+  throw Error(
+      Errc::written_off,
+      standing == Standing::stranded
+          ? fmt::format("rank {} cannot go on: most of the job has exited, and may have gone on without it first",
+                        job_.rank)
+          : fmt::format("rank {} was written off: {}", job_.rank, explain(Errc::written_off)));
+}
+
+}  // namespace sennit::bootstrap

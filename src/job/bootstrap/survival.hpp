@@ -1,0 +1,68 @@
+// The application's side of a job that survives failures: joining, `revoke`, `recover` and `finish`.
+//
+// An epoch is the lifetime of two endpoints, the application's and the collectives'. Revoking it ends both, and
+// hands their sockets to those of the next epoch (see epoch_endpoints.hpp). Endpoints of different epochs do not answer
+// each other. So nothing from before a recovery can match, land or be applied after it, and
+// neither the messaging layer nor the collectives need to know of epochs. ULFM's MPI_Comm_revoke and MPI_Comm_shrink
+// are the model.
+#pragma once
+
+#include <atomic>
+
+#include "job/bootstrap/epoch_endpoints.hpp"
+#include "job/bootstrap/join_wait.hpp"
+#include "job/bootstrap/monitor.hpp"
+#include "sennit/job.hpp"
+
+namespace sennit::bootstrap {
+
+class Survival {
+ public:
+  /// The job's endpoints are open, and its root is known unless it is a job of one.
+  explicit Survival(JobState& job);
+  ~Survival() { all_entered_.detach(); }
+
+  /// Starts the job with the others, or else replaces a member of the one that is running.
+  void join(const JoinWait& wait);
+  void revoke();
+  Recovery recover(const RecoveryOptions& options);
+  void finish(const std::function<void()>& on_wait);
+  /// What the job's destructor does if no exception is in flight.
+  void leave() noexcept;
+  std::uint32_t epoch() const { return view_->epoch; }
+
+ private:
+  /// Returns whether this process is among those that the job starts with.
+  bool register_rank(const JoinWait& wait);
+  void await_admission(const JoinWait& wait);
+  /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it.
+  void prepare(std::uint32_t epoch);
+  /// `Errc::revoked`, with the rank that the monitor knows to have failed.
+  Status revocation();
+  /// The member with which a session of this epoch has failed last. It uses up the endpoints' events.
+  membership::Slot last_failed_peer();
+  void discard_completions();
+  /// Makes the latest running view the application's.
+  void enter_epoch();
+  /// This needs descriptors and a thread. If it throws, the next `recover` tries again, and still reports the recovery.
+  void open_world();
+  /// These two return false if the deadline comes first.
+  bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
+  bool await_the_others(Time deadline, const std::function<void()>& on_wait);
+  void log_recovery();
+  bool wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait);
+  void throw_unless_member();
+
+  JobState& job_;
+  std::shared_ptr<const membership::View> view_;  ///< As the application knows it. Null until it has joined.
+  std::atomic<bool> joined_ = false;              ///< Until then, the control endpoint is needed for registering.
+  EpochEndpoints endpoints_{job_};
+  sennit::Request all_entered_;         ///< The barrier with which a later epoch begins.
+  std::optional<Recovery> unreported_;  ///< Set from entering an epoch until `recover` returns.
+  std::optional<Time> called_;          ///< When `recover` was first called for the recovery that is under way.
+  std::optional<Time> entered_;         ///< When the present epoch's world was opened.
+
+  Monitor monitor_;  ///< Last, because its thread uses the rest.
+};
+
+}  // namespace sennit::bootstrap

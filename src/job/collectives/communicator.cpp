@@ -1,0 +1,77 @@
+#include "job/collectives/communicator.hpp"
+
+#include "job/collectives/engine.hpp"
+
+namespace sennit::collectives {
+
+Communicator::~Communicator() {
+  for (const std::shared_ptr<Call>& call : calls_) call->abandon();
+}
+
+PostQueue& Communicator::posts() { return engine_.posts_; }
+ScratchPool& Communicator::scratch() { return engine_.scratch_; }
+
+std::shared_ptr<Call> Communicator::start(const Collective& collective, CallOptions options) {
+  Arguments arguments;
+  std::exception_ptr fault;
+  try {
+    arguments = Arguments(collective, rank_, layout_->size());
+  } catch (...) {
+    fault = std::current_exception();
+  }
+  auto call =
+      calls_.emplace_back(std::make_shared<Call>(*this, next_sequence_, std::move(arguments), std::move(options)));
+  ++next_sequence_;
+  if (fault) call->fail_with(fault);
+  if (failure_ && failure_->sequence <= call->sequence()) call->abort(*failure_);
+  if (call->stopped()) record(Failure(*call->failure()));
+  settle();
+  return call;
+}
+
+void Communicator::fail(const Failure& failure) {
+  record(failure);
+  settle();
+}
+
+// The receiver may post its receive only after a new session has opened, and would then wait for ever.
+void Communicator::send_was_lost(const Completion& completion) {
+  if (!may_come_back(completion.status.code())) return;
+  fail({.sequence = sequence_of(completion.tag, next_sequence_),
+        .culprit = Call::peer_of(completion),
+        .reporter = rank_,
+        .code = completion.status.code(),
+        .cause = Failure::Cause::peer});
+}
+
+void Communicator::record(const Failure& failure) {
+  if (!failure_ || failure.sequence < failure_->sequence) {
+    failure_ = failure;
+    engine_.notices_.spread(*this, failure);
+  }
+  for (const std::shared_ptr<Call>& call : calls_) {
+    if (call->sequence() < failure_->sequence) continue;
+    if (call->sequence() == failure_->sequence && call->exception()) exception_ = call->exception();
+    call->abort(*failure_);
+    call->finish_if_idle();
+  }
+}
+
+void Communicator::settle() {
+  for (std::size_t i = 0; i < std::min(calls_.size(), kCallWindow);) {
+    Call& call = *calls_[i];
+    if (!call.begun()) call.begin();
+    if (call.stopped() && !call.done()) record(Failure(*call.failure()));
+    call.finish_if_idle();
+    if (i == 0 && call.done()) {
+      calls_.erase(calls_.begin());
+    } else {
+      ++i;
+    }
+  }
+  if (!failure_) return;
+  for (const std::shared_ptr<Call>& call : calls_) call->finish_if_idle();
+  if (oldest_sequence() >= failure_->sequence) engine_.notices_.refuse_messages(context_);
+}
+
+}  // namespace sennit::collectives

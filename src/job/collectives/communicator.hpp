@@ -1,0 +1,64 @@
+// One rank's state for one group: who the members are, and the calls that are under way.
+//
+// Calls begin in the order in which they were made, which is the same on every member. When one of them fails, it and
+// all later ones fail on every member, for good: the members can no longer know that their calls correspond.
+#pragma once
+
+#include <memory>
+
+#include "job/collectives/call.hpp"
+
+namespace sennit::collectives {
+
+class Engine;
+
+class Communicator {
+ public:
+  Communicator(Engine& engine, Context context, std::shared_ptr<const Layout> layout, Rank rank)
+      : engine_(engine),
+        context_(context),
+        layout_(std::move(layout)),
+        rank_(rank),
+        exchange_role_(layout_->by_machine(), rank) {}
+  Communicator(const Communicator&) = delete;
+  ~Communicator();
+
+  Context context() const { return context_; }
+  const Layout& layout() const { return *layout_; }
+  const std::shared_ptr<const Layout>& shared_layout() const { return layout_; }
+  Rank rank() const { return rank_; }
+  const ExchangeRole& exchange_role() const { return exchange_role_; }
+  PostQueue& posts();
+  ScratchPool& scratch();
+
+  /// The first call that this rank has not finished, which it may not have made yet.
+  Sequence oldest_sequence() const { return calls_.empty() ? next_sequence_ : calls_.front()->sequence(); }
+  const std::optional<Failure>& failure() const { return failure_; }
+  /// What a call of this rank threw, if that is why the group failed.
+  const std::exception_ptr& exception() const { return exception_; }
+  bool idle() const { return calls_.empty(); }
+
+  /// Wrong arguments fail the group too, or the other members would wait for this rank for ever.
+  std::shared_ptr<Call> start(const Collective& collective, CallOptions options);
+  /// Fails the calls from `failure.sequence` on, and tells the other members, unless an earlier call has failed.
+  void fail(const Failure& failure);
+  /// A buffered send has failed after its call took it for sent.
+  void send_was_lost(const Completion& completion);
+  /// Acts on whatever has become of the calls: spreads a failure, retires calls, and begins those that waited.
+  void settle();
+
+ private:
+  void record(const Failure& failure);
+
+  Engine& engine_;
+  Context context_;
+  std::shared_ptr<const Layout> layout_;
+  Rank rank_;
+  ExchangeRole exchange_role_;
+  Sequence next_sequence_ = 0;
+  std::vector<std::shared_ptr<Call>> calls_;  ///< From the oldest that is not done.
+  std::optional<Failure> failure_;
+  std::exception_ptr exception_;
+};
+
+}  // namespace sennit::collectives

@@ -1,0 +1,43 @@
+#include "job/collectives/endpoint_channel.hpp"
+
+namespace sennit::collectives {
+
+Status EndpointChannel::post(const Transfer& transfer) try {
+  if (endpoint_ == nullptr) return Errc::closed;
+  const Peer peer = transfer.peer != nullptr ? peers_.insert(*transfer.peer) : kAnyPeer;
+  Counter* const counter = transfer.background ? &background_ : nullptr;
+  switch (transfer.kind) {
+    case Transfer::Kind::inject:
+      return endpoint_->inject(peer, transfer.tag, transfer.bytes, {.data = transfer.data});
+    case Transfer::Kind::buffered:
+      has_buffered_ = true;
+      [[fallthrough]];
+    case Transfer::Kind::send:
+      return endpoint_->send(peer, transfer.tag, transfer.bytes,
+                             {.context = transfer.listener,
+                              .data = transfer.data,
+                              .counter = counter,
+                              .label = transfer.label,
+                              .buffered = transfer.kind == Transfer::Kind::buffered});
+    case Transfer::Kind::receive:
+      break;
+  }
+  return endpoint_->receive(
+      peer, transfer.tag, transfer.bytes,
+      {.context = transfer.listener, .ignore = transfer.ignore, .counter = counter, .label = transfer.label});
+} catch (const Error& error) {
+  return error.code();
+}
+
+std::optional<std::uint64_t> EndpointChannel::last_words_of(const Address& peer) try {
+  return endpoint_ != nullptr ? endpoint_->last_words_of(peers_.insert(peer)) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+bool EndpointChannel::recheck_buffered() {
+  if (has_buffered_ && endpoint_ != nullptr) has_buffered_ = !endpoint_->flush(Duration::zero()).ok();
+  return has_buffered_;
+}
+
+}  // namespace sennit::collectives

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "job/collectives/channel.hpp"
+#include "sennit/counter.hpp"
+#include "sennit/endpoint.hpp"
+
+namespace sennit::collectives {
+
+/// The channel of a real job. Background transfers are counted by `background`, whose descriptor wakes the driver.
+class EndpointChannel final : public Channel {
+ public:
+  EndpointChannel(Endpoint& endpoint, AddressVector& peers, Counter& background)
+      : endpoint_(&endpoint), peers_(peers), background_(background) {}
+
+  Status post(const Transfer& transfer) override;
+  bool cancel(Listener& listener) override { return endpoint_ != nullptr && endpoint_->cancel(&listener); }
+  void leave_last_words(std::uint64_t words) override {
+    if (endpoint_ != nullptr) endpoint_->leave_last_words(words);
+  }
+  std::optional<std::uint64_t> last_words_of(const Address& peer) override;
+  /// Whether a buffered send may still fail. No counter sees that, so the driver has to look now and then.
+  bool has_buffered() const { return has_buffered_; }
+  bool recheck_buffered();
+  /// From here on the endpoint is never touched, and posts get `closed`.
+  void detach() { endpoint_ = nullptr; }
+
+ private:
+  Endpoint* endpoint_;
+  AddressVector& peers_;
+  Counter& background_;
+  bool has_buffered_ = false;
+};
+
+}  // namespace sennit::collectives

@@ -1,0 +1,84 @@
+#include "job/collectives/engine.hpp"
+
+namespace sennit::collectives {
+namespace {
+
+// A buffered send of a group's last call may fail after the group is removed, and its members must still be told.
+constexpr std::size_t kGroupsKeptAfterRemoval = 8;
+
+}  // namespace
+
+Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> layout, Rank rank) {
+  if (layout->size() > Layout::kMostRanks) throw Error(Errc::too_large, "a group may have at most 1,048,576 ranks");
+  const auto [entry, added] = groups_.try_emplace(context, *this, context, std::move(layout), rank);
+  if (!added) throw Error(Errc::out_of_resources, "two groups drew the same context; split again");
+  if (std::optional<Failure> failure = notices_.heard_about(context)) {
+    failure->sequence = 0;  // The messages of earlier calls have been refused meanwhile.
+    if (std::max(failure->culprit, failure->reporter) >= entry->second.layout().size()) failure = {.culprit = rank};
+    fail(entry->second, *failure);
+  }
+  return entry->second;
+}
+
+void Engine::remove_group(Communicator& group) {
+  (group.failure() ? removed_ : recently_removed_).push_back(group.context());
+  if (recently_removed_.size() > kGroupsKeptAfterRemoval) {
+    removed_.push_back(recently_removed_.front());
+    recently_removed_.erase(recently_removed_.begin());
+  }
+  tidy();
+}
+
+Communicator* Engine::find(Context context) {
+  const auto found = groups_.find(context);
+  return found != groups_.end() ? &found->second : nullptr;
+}
+
+std::shared_ptr<Call> Engine::start(Communicator& group, const Collective& collective, CallOptions options) {
+  std::shared_ptr<Call> call = group.start(collective, std::move(options));
+  tidy();
+  return call;
+}
+
+void Engine::abort(Communicator& group) { fail(group, {.sequence = group.oldest_sequence(), .culprit = group.rank()}); }
+
+void Engine::fail(Communicator& group, const Failure& failure) {
+  group.fail(failure);
+  tidy();
+}
+
+void Engine::completed(const Completion& completion) {
+  if (completion.context != nullptr) {
+    static_cast<Listener*>(completion.context)->completed(completion);
+  } else if (Communicator* group = find(context_of(completion.tag))) {
+    group->send_was_lost(completion);
+  }
+  tidy();
+}
+
+void Engine::computed(const Computation& computation, std::exception_ptr exception) {
+  computation.call->computed(computation.batch, std::move(exception));
+  tidy();
+}
+
+bool Engine::busy() const {
+  return notices_.in_flight() || !std::ranges::all_of(groups_, [](const auto& entry) { return entry.second.idle(); });
+}
+
+void Engine::retry_notices() {
+  notices_.retry();
+  tidy();
+}
+
+void Engine::tidy() {
+  posts_.advance();
+  if (removed_.empty()) return;
+  std::erase_if(removed_, [&](Context context) {
+    if (!groups_.at(context).idle()) return false;
+    notices_.refuse_messages(context);
+    return groups_.erase(context) != 0;
+  });
+  posts_.advance();
+}
+
+}  // namespace sennit::collectives

@@ -1,0 +1,57 @@
+// The collectives of one rank, over one channel. Like the messaging layer it does no I/O, reads no clock, starts no
+// thread and takes no lock: its driver hands it completions, so the simulator runs the code that ships.
+// docs/collectives.md has the whole picture.
+#pragma once
+
+#include <map>
+
+#include "job/collectives/communicator.hpp"
+#include "job/collectives/failure_notices.hpp"
+
+namespace sennit::collectives {
+
+class Engine {
+ public:
+  /// How often the driver should call `retry_notices` while `has_undelivered_notices`.
+  static constexpr Duration kNoticeRetryPeriod = std::chrono::seconds(1);
+
+  /// Posts a few receives. The channel must have ended all transfers, or never run again, when the engine is destroyed.
+  explicit Engine(Channel& channel) : posts_(channel), notices_(*this, posts_) {}
+
+  /// Every member gives the same context and layout, and its own rank. Nothing is sent. Throws `Error` if the context
+  /// is in use.
+  Communicator& add_group(Context context, std::shared_ptr<const Layout> layout, Rank rank);
+  /// Calls that are under way go on.
+  void remove_group(Communicator& group);
+  Communicator* find(Context context);
+
+  /// The call may be done already. Its buffers are the engine's until it is.
+  std::shared_ptr<Call> start(Communicator& group, const Collective& collective, CallOptions options = {});
+  /// Fails, on every member, the calls that this rank has not finished and all later ones.
+  void abort(Communicator& group);
+  void fail(Communicator& group, const Failure& failure);
+  /// Takes the completion of a transfer that was posted on the channel.
+  void completed(const Completion& completion);
+  /// Takes a deferred computation that has been run, and what it threw.
+  void computed(const Computation& computation, std::exception_ptr exception);
+
+  /// Whether any call or notice is under way.
+  bool busy() const;
+  bool sending_notices() const { return notices_.sending(); }
+  bool has_undelivered_notices() const { return notices_.undelivered(); }
+  void retry_notices();
+
+ private:
+  friend Communicator;
+
+  void tidy();
+
+  PostQueue posts_;
+  ScratchPool scratch_;
+  FailureNotices notices_;
+  std::map<Context, Communicator> groups_;
+  std::vector<Context> recently_removed_;
+  std::vector<Context> removed_;  ///< Groups that go once they are idle.
+};
+
+}  // namespace sennit::collectives

@@ -1,0 +1,33 @@
+#include "job/collectives/failure.hpp"
+
+#include <fmt/core.h>
+
+namespace sennit::collectives {
+
+std::string Failure::describe(const std::function<int(Rank)>& number_of) const {
+  const int blamed = number_of(culprit);
+  switch (cause) {
+    case Cause::peer:
+      return fmt::format("rank {} failed in a collective: {}", blamed, explain(code));
+    case Cause::disagreement:
+      return fmt::format(
+          "ranks {0} and {1} {2}: in call {3} of their group, rank {0} called {4} and rank {1} called {5}", blamed,
+          number_of(reporter), culprit_call.difference_from(reporter_call), sequence + 1, culprit_call.describe(),
+          reporter_call.describe());
+    case Cause::uneven_counts:
+      return fmt::format(
+          "the ranks gave different numbers of bytes to a collective: in call {} of their group, an all_to_all, some "
+          "rank's receive count is not what its peer sends",
+          sequence + 1);
+    case Cause::local:
+      return fmt::format("rank {} could not do its part in call {} of the group ({}); its own error says why", blamed,
+                         sequence + 1, name(code));
+    case Cause::aborted:
+      break;
+  }
+  if (code == Errc::revoked) return Status(code).caused_by(revocation.failed_rank()).describe();
+  return fmt::format("rank {} {}, so the group's collectives fail", blamed,
+                     code == Errc::closed ? "closed its endpoint" : "aborted the group");
+}
+
+}  // namespace sennit::collectives

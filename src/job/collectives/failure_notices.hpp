@@ -1,0 +1,98 @@
+// Tells every member of a group that its calls have failed, and lets their pending sends end.
+//
+// A notice is flooded along the edges of the tree exchange: each member passes it to its neighbours once. Where a
+// neighbour is the culprit, cannot be reached, or no longer has the group, the sender also tells that neighbour's
+// neighbours, so the flood survives any number of failures. It does what MPI_Comm_revoke does in ULFM, except that it
+// names the first call to fail, and so lets slower members finish the calls before that one.
+//
+// A send cannot be canceled. So a member that is done with a failed group keeps an empty receive posted for all of the
+// group's tags, which ends the sends of the others with `truncated` and gives them their buffers back.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <set>
+
+#include "job/collectives/failure.hpp"
+#include "job/collectives/layout.hpp"
+#include "job/collectives/post_queue.hpp"
+
+namespace sennit::collectives {
+
+class Communicator;
+class Engine;
+
+class FailureNotices {
+ public:
+  FailureNotices(Engine& engine, PostQueue& posts);
+
+  void spread(const Communicator& group, const Failure& failure);
+  void refuse_messages(Context context);
+  /// What was heard about a group before this rank made it.
+  std::optional<Failure> heard_about(Context context);
+
+  bool in_flight() const;
+  /// Whether a notice is on its way to a member that is not known to have failed.
+  bool sending() const;
+  /// Whether a notice could not be delivered to a member that may only be paused or cut off.
+  bool undelivered() const;
+  /// Sends those again, as long as their group exists. Otherwise such a member might come back and wait for ever.
+  void retry();
+
+ private:
+  struct Notice {
+    Context context{};
+    Failure failure;
+    Rank to = 0;
+    Address from;
+    std::uint16_t bounced = 0;  ///< The addressee has no such group, and sends the notice back.
+  };
+
+  /// A receive that is posted again whenever it ends, until the endpoint closes.
+  struct NoticeReceive final : Listener {
+    void post();
+    void completed(const Completion& completion) override;
+
+    FailureNotices* owner = nullptr;
+    Notice notice;
+  };
+
+  struct FailedGroup final : Listener {
+    FailedGroup(FailureNotices& notices, Context id) : owner(notices), context(id) {}
+    void post_refusal();
+    void completed(const Completion& completion) override;
+
+    FailureNotices& owner;
+    Context context;
+    Failure failure;
+    std::shared_ptr<const Layout> layout;  ///< Null if this rank did not have the group when it heard.
+    Rank rank = 0;
+    std::set<Rank> told, bypassed;
+    bool refusing = false, refusal_posted = false, forgotten = false;
+  };
+
+  struct Outgoing final : Listener {
+    Outgoing(FailureNotices& notices, const Notice& what, const Address& to) : owner(notices), notice(what), peer(to) {}
+    void post();
+    void completed(const Completion& completion) override;
+
+    FailureNotices& owner;
+    Notice notice;
+    Address peer;
+    bool in_flight = false, suspect = false;
+  };
+
+  FailedGroup* find(Context context);
+  FailedGroup& remember(Context context);
+  void received(const Notice& notice);
+  void tell(FailedGroup& group, Rank member);
+  void bypass(FailedGroup& group, Rank member);
+
+  Engine& engine_;
+  PostQueue& posts_;
+  std::array<NoticeReceive, 4> receives_;
+  std::list<FailedGroup> groups_;  ///< The oldest first.
+  std::list<Outgoing> outgoing_;
+};
+
+}  // namespace sennit::collectives

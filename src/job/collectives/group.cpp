@@ -1,0 +1,83 @@
+#include "sennit/group.hpp"
+
+#include <algorithm>
+
+#include "job/collectives/runtime.hpp"
+
+namespace sennit {
+
+using collectives::Rank;
+
+namespace collectives {
+
+Sequence GroupState::run(const Collective& collective, CallOptions options, const OnWait& on_wait) const {
+  const std::shared_ptr<Call> call = runtime->run(communicator, collective, std::move(options), on_wait);
+  if (call->failure()) raise(*call->failure(), call->exception());
+  return call->sequence();
+}
+
+void GroupState::raise(const Failure& failure, const std::exception_ptr& own_exception) const {
+  if (own_exception) std::rethrow_exception(own_exception);
+  const auto number_of = [this](Rank member) { return job_rank(member); };
+  throw_error(failure.code, failure.describe(number_of), failure.failed_rank(number_of));
+}
+
+}  // namespace collectives
+
+Group::Group(std::unique_ptr<collectives::GroupState> state) : state_(std::move(state)) {}
+Group::Group(Group&&) noexcept = default;
+Group& Group::operator=(Group&&) noexcept = default;
+Group::~Group() = default;
+
+int Group::rank() const { return static_cast<int>(state_->communicator.rank()); }
+int Group::size() const { return static_cast<int>(state_->communicator.layout().size()); }
+
+int Group::job_rank(int member) const {
+  if (member < 0 || member >= size()) throw Error(Errc::invalid_argument, "the group has no member of this rank");
+  return state_->job_rank(static_cast<Rank>(member));
+}
+
+Group Group::split(int colour, int key, const OnWait& on_wait) {
+  struct Choice {
+    int colour, key;
+  };
+  const Choice own{colour, key};
+  std::vector<Choice> choices(size());
+  const collectives::Sequence sequence = state_->run({Kind::all_gather, {&own, 1}, choices}, {}, on_wait);
+
+  std::vector<Rank> members;
+  for (Rank member = 0; member < choices.size(); ++member) {
+    if (choices[member].colour == colour) members.push_back(member);
+  }
+  std::ranges::sort(members, {}, [&](Rank member) { return std::pair(choices[member].key, member); });
+  const collectives::Communicator& parent = state_->communicator;
+  std::vector<Address> addresses;
+  std::vector<int> job_ranks;
+  for (const Rank member : members) {
+    addresses.push_back(parent.layout().address_of(member));
+    job_ranks.push_back(state_->job_rank(member));
+  }
+  const auto new_rank = static_cast<Rank>(std::ranges::find(members, parent.rank()) - members.begin());
+  return state_->runtime->make_group(derive_context(parent.context(), sequence, static_cast<std::uint32_t>(colour)),
+                                     std::move(addresses), new_rank, std::move(job_ranks));
+}
+
+Group Group::split_by_machine(const OnWait& on_wait) {
+  const collectives::Hierarchy& tree = state_->communicator.layout().by_machine();
+  return split(static_cast<int>(tree.machine_of(tree.position_of(state_->communicator.rank()))), 0, on_wait);
+}
+
+void Group::run(const Collective& collective) { state_->run(collective); }
+
+Request Group::start(const Collective& collective) { return state_->runtime->start(state_->communicator, collective); }
+
+void Group::flush(const OnWait& on_wait) { state_->runtime->flush(on_wait); }
+
+void Group::abort() { state_->runtime->abort(state_->communicator); }
+
+void Group::check() const {
+  const auto [failure, own_exception] = state_->runtime->failure_of(state_->communicator);
+  if (failure) state_->raise(*failure, own_exception);
+}
+
+}  // namespace sennit

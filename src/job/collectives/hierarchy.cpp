@@ -1,0 +1,98 @@
+#include "job/collectives/hierarchy.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "base/assert.hpp"
+
+namespace sennit::collectives {
+
+Hierarchy::Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> machine_sizes)
+    : ranks_(std::move(ranks)), positions_(ranks_.size()) {
+  for (Position position = 0; position < size(); ++position) {
+    positions_[ranks_[position]] = position;
+    nodes_.push_back({.begin = position, .end = position + 1});
+  }
+  Position first = 0;
+  for (const std::uint32_t machine_size : machine_sizes) {
+    std::vector<NodeId> leaves(machine_size);
+    std::iota(leaves.begin(), leaves.end(), std::exchange(first, first + machine_size));
+    std::uint8_t level = 0;
+    machines_.push_back(join(std::move(leaves), kLocalFanOut, level));
+    first_network_level_ = std::max(first_network_level_, level);
+  }
+  std::uint8_t level = first_network_level_;
+  const NodeId top = join(machines_, kNetworkFanOut, level);
+  SENNIT_ASSERT(first == size() && top == root() && level <= kMostLevels);
+}
+
+NodeId Hierarchy::join(std::vector<NodeId> nodes, std::size_t fan_out, std::uint8_t& level) {
+  for (; nodes.size() > 1; ++level) {
+    if (widths_.size() == level) widths_.push_back(1);
+    std::vector<NodeId> parents((nodes.size() + fan_out - 1) / fan_out);
+    for (std::size_t i = 0; i < parents.size(); ++i) {
+      const std::size_t from = i * nodes.size() / parents.size(), until = (i + 1) * nodes.size() / parents.size();
+      parents[i] = static_cast<NodeId>(nodes_.size());
+      nodes_.push_back({.begin = nodes_[nodes[from]].begin,
+                        .end = nodes_[nodes[until - 1]].end,
+                        .first_child = static_cast<std::uint32_t>(children_.size()),
+                        .child_count = static_cast<std::uint8_t>(until - from),
+                        .level = level});
+      widths_[level] = std::max(widths_[level], nodes_.back().child_count);
+      for (std::size_t child = from; child < until; ++child) {
+        nodes_[nodes[child]].parent = parents[i];
+        children_.push_back(nodes[child]);
+      }
+    }
+    nodes = std::move(parents);
+  }
+  return nodes.front();
+}
+
+std::size_t Hierarchy::child_index(NodeId node, Position position) const {
+  SENNIT_ASSERT(nodes_[node].contains(position));
+  const std::span<const NodeId> all = children(node);
+  return std::ranges::find_if(all, [&](NodeId child) { return position < nodes_[child].end; }) - all.begin();
+}
+
+std::size_t Hierarchy::machine_of(Position position) const {
+  const auto end_of = [this](NodeId node) { return nodes_[node].end; };
+  return std::ranges::upper_bound(machines_, position, {}, end_of) - machines_.begin();
+}
+
+// The picks are the digits of the segment's number in the mixed radix of the levels' widths. Adding each digit to the
+// next keeps every combination, and makes the upper levels change with each segment too.
+Hierarchy::Choice Hierarchy::choice_for(std::uint64_t segment) const {
+  Choice choice;
+  std::uint64_t below = 0;
+  for (std::size_t level = 0; level < widths_.size(); segment /= widths_[level++]) {
+    below = (segment + below) % widths_[level];
+    choice.child_at_level[level] = static_cast<std::uint8_t>(below);
+  }
+  return choice;
+}
+
+std::size_t Hierarchy::picked_child(NodeId node, const Choice& choice) const {
+  const Node& parent = nodes_[node];
+  if (choice.pinned && parent.level >= choice.pinned_level && parent.contains(*choice.pinned)) {
+    return child_index(node, *choice.pinned);
+  }
+  const std::size_t index = choice.child_at_level[parent.level];
+  return index < parent.child_count ? index : index % parent.child_count;
+}
+
+Position Hierarchy::representative(NodeId node, const Choice& choice) const {
+  while (!is_leaf(node)) node = children(node)[picked_child(node, choice)];
+  return node;
+}
+
+NodeId Hierarchy::highest_represented(Position position, const Choice& choice) const {
+  NodeId node = position;
+  while (node != root() && children(nodes_[node].parent)[picked_child(nodes_[node].parent, choice)] == node) {
+    node = nodes_[node].parent;
+  }
+  return node;
+}
+
+}  // namespace sennit::collectives

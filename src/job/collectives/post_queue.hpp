@@ -1,0 +1,36 @@
+// Posts transfers on a channel without ever refusing one. What the channel has no room for waits here, in order for
+// each peer and direction, and what the channel rejects ends in a completion like any other failure.
+#pragma once
+
+#include <vector>
+
+#include "job/collectives/channel.hpp"
+
+namespace sennit::collectives {
+
+class PostQueue {
+ public:
+  explicit PostQueue(Channel& channel) : channel_(channel) {}
+
+  /// Returns whether a completion will follow. That is so for an inject only if it could not be posted at once.
+  bool post(Transfer transfer);
+  /// Cancels the listener's unmatched receives, and all that it has waiting here.
+  void cancel(Listener& listener);
+  /// Posts what there is room for now, and delivers the completions of what was rejected or canceled here.
+  void advance() {
+    if (!waiting_.empty() || !ended_.empty()) [[unlikely]] {
+      catch_up();
+    }
+  }
+
+ private:
+  void catch_up();
+  void retry_waiting();
+  void end(const Transfer& transfer, Status status);
+
+  Channel& channel_;
+  std::vector<Transfer> waiting_;
+  std::vector<Completion> ended_;
+};
+
+}  // namespace sennit::collectives

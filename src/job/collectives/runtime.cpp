@@ -1,0 +1,281 @@
+#include "job/collectives/runtime.hpp"
+
+#include <poll.h>
+
+#include "base/clock.hpp"
+#include "base/library_thread.hpp"
+#include "base/try_allocating.hpp"
+
+namespace sennit::collectives {
+namespace {
+
+using std::chrono::milliseconds;
+
+// While a caller drives, the background thread looks this often whether it has left.
+constexpr milliseconds kStandBy{1};
+// Also after a failure, since the last messages of calls that succeeded may be waiting for a short outage to end.
+constexpr Duration kLinger = std::chrono::seconds(10);
+
+Collective referring_to(const Reduction::Combine& operation, const Collective& call) {
+  Collective same{call.kind, call.in, call.out, call.reduction.op, call.root, call.counts, call.receive_counts};
+  same.reduction.commutative = call.reduction.commutative;
+  same.reduction.element = call.reduction.element;
+  if (operation) same.reduction.combine = std::cref(operation);
+  return same;
+}
+
+}  // namespace
+
+Runtime::Runtime(Resources resources)
+    : resources_(std::move(resources)),
+      background_counter_(resources_.domain),
+      channel_(resources_.endpoint, resources_.peers, background_counter_),
+      stop_(resources_.domain) {
+  try {
+    background_counter_.descriptor();
+    stop_.descriptor();
+    background_ = start_library_thread("sennit-groups", [this] { run_background(); });
+  } catch (...) {
+    // The engine has receives posted, whose completions no later runtime must see. A recovery may yet use the port.
+    resources_.endpoint.end_epoch();
+    while (resources_.queue.next(Duration::zero())) continue;
+    throw;
+  }
+}
+
+Runtime::~Runtime() { close(); }
+
+Group Runtime::make_group(Context context, std::vector<Address> members, Rank rank, std::vector<int> job_ranks) {
+  auto layout = std::make_shared<const Layout>(std::move(members));
+  const Lock lock = enter();
+  Communicator& group = engine_.add_group(context, std::move(layout), rank);
+  return Group(std::make_unique<GroupState>(shared_from_this(), group, std::move(job_ranks)));
+}
+
+void Runtime::close() {
+  Lock lock(mutex_);
+  if (std::exchange(closed_, true)) return;
+  lock.unlock();
+  stop_.add(1);
+  background_.join();
+  lock.lock();
+  // A peer must hear why the group failed before it hears that we have closed, or it would blame us.
+  const Time deadline = now() + kLinger;
+  while (engine_.sending_notices() && now() < deadline) advance(lock, std::max(deadline - now(), Duration::zero()));
+
+  channel_.detach();
+  resources_.endpoint.close(std::max(deadline - now(), Duration::zero()));
+  while (driving_) {
+    resources_.queue.interrupt();
+    advance(lock, kForever);
+  }
+  drain_queue(lock);
+  wake_waiters();
+  destroy_ended_operations(lock);
+}
+
+std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collective, CallOptions options,
+                                   const OnWait& on_wait) {
+  Lock lock = enter();
+  options.deferred = &computations_;
+  std::shared_ptr<Call> call =
+      engine_.start(group, referring_to(collective.reduction.combine, collective), std::move(options));
+  if (on_wait) wait_interruptibly(lock, group, *call, on_wait);
+  while (!call->done()) advance(lock, kForever);
+  if (call->failure()) wake_waiters();
+  return call;
+}
+
+void Runtime::wait_interruptibly(Lock& lock, Communicator& group, const Call& call, const OnWait& on_wait) {
+  for (Time due = now() + kOnWaitPeriod; !call.done();) {
+    advance(lock, kOnWaitPeriod);
+    if (call.done() || now() < due) continue;
+    lock.unlock();
+    try {
+      on_wait();
+    } catch (...) {
+      abort(group);
+      lock.lock();
+      while (!call.done()) advance(lock, kForever);  // Until then its transfers use the caller's buffers.
+      throw;
+    }
+    lock.lock();
+    due = now() + kOnWaitPeriod;
+  }
+}
+
+Request Runtime::start(Communicator& group, const Collective& collective) {
+  std::list<Reduction::Combine> copy;
+  if (collective.reduction.combine) copy.push_back(collective.reduction.combine);
+  const auto operation = copy.empty() ? std::nullopt : std::optional(copy.begin());
+  Lock lock = enter();
+  if (closed_) throw Error(Errc::closed, "the group's job has ended");
+  operations_.splice(operations_.end(), copy);
+  const auto call = std::make_shared<std::weak_ptr<Call>>();
+  const auto promise =
+      std::make_shared<RequestPromise>(resources_.domain, [self = shared_from_this(), call](Duration timeout) {
+        Lock waiting(self->mutex_);
+        if (const auto pending = call->lock(); pending && !pending->done()) self->advance(waiting, timeout);
+      });
+  Request request = promise->request();
+  std::function<void(const Call&)> complete = [this, promise, operation](const Call& done) {
+    if (operation) ended_operations_.splice(ended_operations_.end(), operations_, *operation);
+    Status status;
+    if (const auto& failure = done.failure()) {
+      status = Status(failure->code, Outcome::may_have_happened).caused_by(failure->revocation.failed_rank());
+    }
+    promise->complete({.status = status, .operation = Operation::collective});
+  };
+  try {
+    *call = engine_.start(group, referring_to(operation ? **operation : collective.reduction.combine, collective),
+                          {.background = true, .deferred = &computations_, .on_done = std::move(complete)});
+  } catch (...) {
+    request.detach();
+    throw;
+  }
+  if (group.failure()) wake_waiters();
+  destroy_ended_operations(lock);
+  return request;
+}
+
+void Runtime::flush(const OnWait& on_wait) {
+  Lock lock = enter();
+  const Time deadline = now() + kLinger;
+  // In slices, since the endpoint may go once the mutex is released.
+  while (!closed_ && resources_.endpoint.flush(kStandBy) == Errc::timed_out && now() < deadline) {
+    advance(lock, Duration::zero());
+    lock.unlock();
+    if (on_wait) on_wait();
+    lock.lock();
+  }
+}
+
+void Runtime::abort(Communicator& group) {
+  const Lock lock = enter();
+  engine_.abort(group);
+  wake_waiters();
+}
+
+void Runtime::fail(Communicator& group, const Failure& failure) {
+  const Lock lock = enter();
+  engine_.fail(group, failure);
+  wake_waiters();
+}
+
+std::pair<std::optional<Failure>, std::exception_ptr> Runtime::failure_of(const Communicator& group) {
+  const Lock lock = enter();
+  return {group.failure(), group.exception()};
+}
+
+void Runtime::remove(Communicator& group) {
+  if (owner_.inherited()) return;
+  const Lock lock(mutex_);
+  try_allocating([&] { engine_.remove_group(group); });
+}
+
+Runtime::Lock Runtime::enter() {
+  owner_.check();
+  return Lock(mutex_);
+}
+
+void Runtime::advance(Lock& lock, Duration timeout) {
+  if (driving_) {
+    ++followers_;
+    timeout == kForever ? driver_left_.wait(lock) : void(driver_left_.wait_for(lock, timeout));
+    --followers_;
+    return;
+  }
+  driving_ = true;
+  lock.unlock();
+  const std::size_t count =
+      timeout == Duration::zero() ? resources_.queue.poll(completions_) : resources_.queue.wait(completions_, timeout);
+  lock.lock();
+  driving_ = false;
+  if (followers_ != 0) driver_left_.notify_all();
+  dispatch(lock, {completions_.data(), count});
+}
+
+// The engine allocates only to spread a failure, or within a call, which catches what it throws. If the former finds no
+// memory, closing the endpoint is the one way left to keep anybody from waiting for ever.
+void Runtime::dispatch(Lock& lock, std::span<const Completion> completions) {
+  for (const Completion& completion : completions) {
+    if (!is_collective(completion.tag)) {
+      if (resources_.other_completions) resources_.other_completions(completion);
+    } else if (!try_allocating([&] { engine_.completed(completion); })) {
+      resources_.endpoint.close(Duration::zero());
+    }
+  }
+  if (channel_.has_buffered() && !std::exchange(looking_regularly_, true)) background_counter_.add(1);
+  if (!computations_.empty() && !computing_) run_computations(lock);
+  destroy_ended_operations(lock);
+}
+
+void Runtime::destroy_ended_operations(Lock& lock) {
+  if (ended_operations_.empty()) return;
+  std::list<Reduction::Combine> ended;
+  ended.swap(ended_operations_);
+  lock.unlock();
+  ended.clear();
+  lock.lock();
+}
+
+void Runtime::run_computations(Lock& lock) {
+  computing_ = true;
+  while (!computations_.empty()) {
+    const Computation computation = std::move(computations_.front());
+    computations_.pop_front();
+    std::exception_ptr thrown;
+    if (!computation.call->stopped()) {
+      lock.unlock();
+      try {
+        computation.run();
+      } catch (...) {
+        thrown = std::current_exception();
+      }
+      lock.lock();
+    }
+    if (!try_allocating([&] { engine_.computed(computation, std::move(thrown)); }))
+      resources_.endpoint.close(Duration::zero());
+    wake_waiters();
+  }
+  computing_ = false;
+}
+
+// While a computation runs, another thread may become the driver. It then has the queue.
+void Runtime::drain_queue(Lock& lock) {
+  while (const std::size_t count = driving_ ? 0 : resources_.queue.poll(completions_))
+    dispatch(lock, {completions_.data(), count});
+}
+
+// A call that another thread waits for may have ended without a completion.
+void Runtime::wake_waiters() {
+  if (driving_) resources_.queue.interrupt();
+  driver_left_.notify_all();
+}
+
+void Runtime::run_background() {
+  std::array<pollfd, 2> watched{{{stop_.descriptor(), POLLIN, 0}, {background_counter_.descriptor(), POLLIN, 0}}};
+  Time next_look = kNever;
+  for (bool standing_by = false;;) {
+    const auto retry_period = std::chrono::duration_cast<milliseconds>(Engine::kNoticeRetryPeriod);
+    const milliseconds timeout = standing_by ? kStandBy : next_look == kNever ? milliseconds(-1) : retry_period;
+    ::poll(watched.data(), standing_by ? 1 : 2, static_cast<int>(timeout.count()));
+    Lock lock(mutex_);
+    if (closed_) return;
+    if (now() >= next_look) {
+      next_look = kNever;
+      looking_regularly_ = channel_.recheck_buffered();
+      try_allocating([&] { engine_.retry_notices(); });
+    }
+    standing_by = driving_;
+    if (!standing_by) {
+      background_counter_.value();  // Makes its descriptor unreadable again.
+      drain_queue(lock);
+      resources_.queue.prepare_to_sleep();
+    }
+    const bool must_look = looking_regularly_ || engine_.has_undelivered_notices();
+    if (must_look && next_look == kNever) next_look = now() + Engine::kNoticeRetryPeriod;
+  }
+}
+
+}  // namespace sennit::collectives

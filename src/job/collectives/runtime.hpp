@@ -1,0 +1,110 @@
+// Drives the engine in a real job, for any number of threads.
+//
+// A thread that waits for a call takes completions from the queue and steps the engine itself, so a blocking call
+// involves no other thread. If several wait, one does that for all. When none does, a thread of the runtime's own takes
+// over: it advances requests while the application computes, and passes on notices of failure. It sleeps on a counter
+// that only those transfers touch, so it costs blocking calls nothing.
+//
+// A reduction's own operation is the application's code. It may take the application's locks or, as a garbage collector
+// does, destroy groups. So it is never run, copied or destroyed under the mutex: the engine only refers to it.
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "base/fork.hpp"
+#include "job/collectives/endpoint_channel.hpp"
+#include "job/collectives/engine.hpp"
+#include "sennit/group.hpp"
+
+namespace sennit::collectives {
+
+class Runtime : public std::enable_shared_from_this<Runtime> {
+ public:
+  /// The endpoint reports to the queue, and the runtime is the queue's only reader. All must last until `close`.
+  struct Resources {
+    Domain& domain;
+    Endpoint& endpoint;
+    AddressVector& peers;
+    CompletionQueue& queue;
+    /// Takes the completions of what others posted on the endpoint, with tags that are not `is_collective`.
+    std::function<void(const Completion&)> other_completions;
+  };
+
+  explicit Runtime(Resources resources);
+  ~Runtime();
+
+  /// `members` are the addresses of the members' endpoints, and `job_ranks` their ranks in the job, if those differ
+  /// from their indices. Every member gives the same. Nothing is sent.
+  Group make_group(Context context, std::vector<Address> members, Rank rank, std::vector<int> job_ranks = {});
+  /// Closes the endpoint, once its last messages are delivered. All pending and later calls fail. Calls fail likewise
+  /// if somebody else closes the endpoint, which any thread may do at any time.
+  void close();
+
+  /// Returns once the call is done. If `on_wait` throws, the group is aborted, and that is thrown once the call is
+  /// done.
+  std::shared_ptr<Call> run(Communicator& group, const Collective& collective, CallOptions options,
+                            const OnWait& on_wait);
+  Request start(Communicator& group, const Collective& collective);
+  void flush(const OnWait& on_wait);
+  void abort(Communicator& group);
+  void fail(Communicator& group, const Failure& failure);
+  /// Why the group has failed, and what this rank threw if that is the cause.
+  std::pair<std::optional<Failure>, std::exception_ptr> failure_of(const Communicator& group);
+  void remove(Communicator& group);
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  /// Takes the lock for a call of the application's. Throws `Error` in a forked child.
+  Lock enter();
+  void wait_interruptibly(Lock& lock, Communicator& group, const Call& call, const OnWait& on_wait);
+  /// Waits for some completions and acts on them, or waits for the thread that is doing so.
+  void advance(Lock& lock, Duration timeout);
+  void dispatch(Lock& lock, std::span<const Completion> completions);
+  void run_computations(Lock& lock);
+  void destroy_ended_operations(Lock& lock);
+  void drain_queue(Lock& lock);
+  void wake_waiters();
+  void run_background();
+
+  const OwningProcess owner_;
+  Resources resources_;
+  Counter background_counter_;
+  EndpointChannel channel_;
+  Engine engine_{channel_};
+
+  std::mutex mutex_;
+  std::condition_variable driver_left_;
+  bool driving_ = false;  ///< A thread is waiting on the queue, without the mutex.
+  std::size_t followers_ = 0;
+  Computations computations_;
+  std::list<Reduction::Combine> operations_, ended_operations_;  ///< Our copies, for calls that do not block.
+  bool computing_ = false;  ///< A thread is running those, one after another, without the mutex.
+  bool closed_ = false;
+  bool looking_regularly_ = false;  ///< The background thread looks each second for buffered sends that have failed.
+  std::array<Completion, 32> completions_;
+
+  Counter stop_;
+  std::jthread background_;
+};
+
+/// What a `Group` holds.
+struct GroupState {
+  GroupState(std::shared_ptr<Runtime> owner, Communicator& group, std::vector<int> ranks)
+      : runtime(std::move(owner)), communicator(group), job_ranks(std::move(ranks)) {}
+  ~GroupState() { runtime->remove(communicator); }
+
+  int job_rank(Rank member) const { return job_ranks.empty() ? static_cast<int>(member) : job_ranks.at(member); }
+  /// Returns the call's sequence number, or throws why it failed.
+  Sequence run(const Collective& collective, CallOptions options = {}, const OnWait& on_wait = {}) const;
+  [[noreturn]] void raise(const Failure& failure, const std::exception_ptr& own_exception) const;
+
+  std::shared_ptr<Runtime> runtime;
+  Communicator& communicator;
+  std::vector<int> job_ranks;
+};
+
+}  // namespace sennit::collectives

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+
+#include "job/collectives/tags.hpp"
+#include "sennit/collective.hpp"
+
+namespace sennit::collectives {
+
+std::string_view name_of(Collective::Kind kind);
+
+/// All that the ranks of a call must agree on, in the 64 bits of immediate data that each of its messages carries.
+/// Uneven counts, and sizes from 2 GiB up, are represented by a 31-bit hash.
+class Signature {
+ public:
+  Signature() = default;
+  explicit Signature(std::uint64_t bits) : bits_(bits) {}
+  /// `size` is that of one rank's block in bytes or, if the blocks are uneven, a hash of their sizes.
+  Signature(Collective::Kind kind, ElementType element, const Reduction& reduction, Rank root, bool uneven,
+            std::uint64_t size);
+
+  std::uint64_t bits() const { return bits_; }
+  bool operator==(const Signature&) const = default;
+
+  /// Such as "reduce of 32 bytes of f64 by sum with root 0".
+  std::string describe() const;
+  /// Completes the sentence "The two ranks ...".
+  std::string_view difference_from(Signature other) const;
+
+ private:
+  std::uint64_t bits_ = 0;
+};
+
+}  // namespace sennit::collectives

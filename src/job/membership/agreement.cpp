@@ -1,0 +1,82 @@
+#include "job/membership/agreement.hpp"
+
+namespace sennit::membership {
+namespace {
+
+std::vector<Slot> absent_in(const Situation& situation) {
+  std::vector<Slot> absent;
+  for (const Member& member : situation.view.members) {
+    if (!situation.present.contains(member.slot)) absent.push_back(member.slot);
+  }
+  return absent;
+}
+
+// A fresh proposal keeps only members that have promised. The job shrinks only if none of them needs its full size.
+std::optional<Change> choose(const Tally& tally, const Situation& situation) {
+  const View& view = situation.view;
+  if (tally.latest_proposal() != nullptr) return tally.proposal;
+  if (situation.present.size() < view.members.size() || (view.phase == Phase::running && situation.revoked))
+    return Change{.phase = Phase::halted, .lost = absent_in(situation)};
+  if (!tally.waiting.includes(situation.present)) return std::nullopt;
+  if (view.phase == Phase::running) return Change{.phase = Phase::finished};
+  Change resume{.phase = Phase::running};
+  for (const Member& candidate : situation.candidates) {
+    if (tally.wants_replacements && view.is_vacant(candidate.slot)) resume.admitted.push_back(candidate);
+  }
+  const bool suffices = resume.admitted.size() == view.vacant.size() || tally.may_shrink.includes(situation.present);
+  return suffices ? std::optional(resume) : std::nullopt;
+}
+
+}  // namespace
+
+bool is_quorum(const View& view, const SlotSet& slots) {
+  return 2 * slots.size() + (slots.contains(view.members.front().slot) ? 1 : 0) > view.members.size();
+}
+
+// A promise never travels without a proposal at least as high as the one that its maker had accepted.
+void Tally::merge(const Tally& other) {
+  if (other.promised > promised) std::tie(promised, promisers) = std::pair(other.promised, SlotSet{});
+  if (other.proposed > proposed)
+    std::tie(proposed, proposal, acceptors) = std::tuple(other.proposed, other.proposal, SlotSet{});
+  if (other.promised == promised) promisers |= other.promisers;
+  if (other.proposed == proposed) acceptors |= other.acceptors;
+  waiting |= other.waiting;
+  may_shrink |= other.may_shrink;
+  wants_replacements = wants_replacements || other.wants_replacements;
+}
+
+void Tally::vote(Slot self, Wish wish, Phase phase) {
+  promisers |= SlotSet::of(self);
+  if (proposed == promised) acceptors |= SlotSet::of(self);
+  if (phase == Phase::running ? wish != Wish::finish : !is_ready(wish)) return;
+  waiting |= SlotSet::of(self);
+  if (wish != Wish::replace_all) may_shrink |= SlotSet::of(self);
+  wants_replacements = wants_replacements || wish != Wish::shrink;
+}
+
+std::optional<Change> Tally::lead(Slot self, const Situation& situation) {
+  const auto complete = [&](const SlotSet& voters) {
+    return voters.includes(situation.present) &&
+           (is_quorum(situation.view, situation.present) ||
+            situation.minority.allows(situation.view, absent_in(situation), latest_proposal()));
+  };
+  if (promised.leader != self) merge({.promised = {promised.round + 1, self}, .promisers = SlotSet::of(self)});
+  if (proposed != promised) {
+    const std::optional<Change> change = complete(promisers) ? choose(*this, situation) : std::nullopt;
+    if (!change) return std::nullopt;
+    merge({.proposed = promised, .proposal = *change, .acceptors = SlotSet::of(self)});
+  }
+  return complete(acceptors) ? std::optional(proposal) : std::nullopt;
+}
+
+bool Tally::hopeless(const Situation& situation) const {
+  const View& view = situation.view;
+  if (!promisers.includes(situation.present) || !situation.minority.overtaken(view, latest_proposal())) return false;
+  SlotSet may_return;
+  for (const Member& member : view.members) {
+    if (situation.present.contains(member.slot) || !situation.minority.knows(member)) may_return.append(member.slot);
+  }
+  return !is_quorum(view, may_return);
+}
+
+}  // namespace sennit::membership

@@ -1,0 +1,73 @@
+// Carries a `Membership`'s reports over a channel, and tells it when a contact fails.
+//
+// A contact is watched by a receive that names it and never matches, so the library's own liveness is the failure
+// detector and the bounds of P4 apply. A contact is sent a report only if it lacks something, and at most one is under
+// way. When that ends, the next is the state as it is then, so a burst of changes costs a slow contact one message.
+#pragma once
+
+#include <array>
+
+#include "job/collectives/channel.hpp"
+#include "job/membership/membership.hpp"
+
+namespace sennit::membership {
+
+/// Does no I/O, reads no clock and takes no lock. The channel must have ended all transfers, or never run again, when
+/// this is destroyed.
+class Contacts {
+ public:
+  /// The tags that it uses on the channel begin here.
+  static constexpr Tag kFirstTag = 1 << 16;
+
+  /// `slots` is the size that the job began with.
+  Contacts(collectives::Channel& channel, Membership& membership, std::size_t slots);
+
+  /// Takes the completion of a transfer that was posted on the channel.
+  void completed(const Completion& completion, Time now);
+  /// Runs the membership, and sends what is due. Returns when to call it again if nothing completes.
+  Time run(Time now);
+  /// Whether the job has finished, and each contact has heard of that or has failed since.
+  bool all_told() const { return all_told_; }
+
+ private:
+  struct ReportReceive final : collectives::Listener {
+    void completed(const Completion& completion) override;
+
+    Contacts* owner = nullptr;
+    std::unique_ptr<std::byte[]> buffer;
+    bool posted = false;
+  };
+
+  struct Contact final : collectives::Listener {
+    Contact(Contacts& contacts, const Member& who) : owner(contacts), member(who) {}
+    void completed(const Completion& completion) override;
+    void failed(Errc reason);
+
+    Contacts& owner;
+    const Member member;
+    std::uint64_t news = 0, votes = 0;  ///< The digests of the report that it has, or that is under way.
+    std::optional<bool> reply;          ///< Set while it is owed one: whether that needs the whole view.
+    bool watching = false;              ///< The receive is posted.
+    bool met = false;                   ///< A report has passed, one way or the other.
+    bool knows_end = false;             ///< It has told us that the job has finished.
+    std::vector<std::byte> sending;
+    Time resting_until{};  ///< After a failure.
+  };
+
+  Contact& contact_for(const Member& member) { return contacts_.try_emplace(member, *this, member).first->second; }
+  /// Returns when to call it again if nothing completes.
+  Time serve(Contact& contact, const Membership::Link& link);
+  void listen();
+  void leave_last_words();
+
+  collectives::Channel& channel_;
+  Membership& membership_;
+  const std::size_t report_bytes_;
+  std::array<ReportReceive, 8> receives_;
+  std::map<Member, Contact> contacts_;
+  std::uint64_t last_words_ = 0, flooded_ = 0;  ///< As left with the machine; the digest of the latest news sent.
+  Time now_{}, next_flood_{};
+  bool all_told_ = false;
+};
+
+}  // namespace sennit::membership

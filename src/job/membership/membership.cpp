@@ -1,0 +1,384 @@
+#include "job/membership/membership.hpp"
+
+#include "base/assert.hpp"
+#include "base/byte_order.hpp"
+#include "base/random.hpp"
+
+namespace sennit::membership {
+namespace {
+
+// A silent member is written off only when nobody has been accused or has refuted for this part of the peer timeout, so
+// that one who is alive has the time to refute. See journal/recovery.md.
+constexpr int kGracesInTimeout = 16;
+// A candidate without a parent asks one more member after so long.
+constexpr Duration kAttemptGap = std::chrono::milliseconds(100);
+
+// The monitor's endpoint lives exactly as long as its process takes part.
+bool means_exit(Errc reason) {
+  return reason == Errc::peer_exited || reason == Errc::peer_restarted || reason == Errc::peer_closed ||
+         reason == Errc::no_route;
+}
+
+bool means_silence(Errc reason) {
+  return reason == Errc::peer_unreachable || reason == Errc::path_drops_data || reason == Errc::peer_refused;
+}
+
+std::uint64_t digest_of(auto... values) {
+  std::uint64_t digest = 0;
+  ((digest = mix(digest + static_cast<std::uint64_t>(values) + 1)), ...);
+  return digest | 1;
+}
+
+bool is_among(const std::vector<const Member*>& list, const Member& member) {
+  return std::ranges::any_of(list, [&](const Member* listed) { return *listed == member; });
+}
+
+}  // namespace
+
+void Membership::found(View view) {
+  if (!view_) enter(std::move(view), {});
+  next_repeat_ = kNever;
+}
+
+// The candidates of a machine ask in one order, and those of other machines in others. They begin with a member of
+// their own machine, but only with one, since all there may have failed.
+void Membership::introduce_to(std::vector<Member> members) {
+  std::erase_if(members, [this](const Member& member) { return member.monitor == self_.monitor; });
+  const auto machine = load<std::uint64_t>(&self_.monitor.ip[8]);
+  std::ranges::sort(members, {}, [&](const Member& member) {
+    return digest_of(member.slot, member.shares_machine(self_) ? self_.slot : machine);
+  });
+  const auto local =
+      std::ranges::find_if(members, [this](const Member& member) { return member.shares_machine(self_); });
+  if (local != members.end()) std::iter_swap(members.begin(), local);
+  if (standing_ == Standing::candidate) introducers_ = std::move(members);
+}
+
+void Membership::revoke(Slot failed) {
+  if (reported_failure_ == kNoSlot) reported_failure_ = failed;
+  if (standing_ == Standing::member && !finished()) news_.revoked = true;
+}
+
+Slot Membership::failed_slot() const {
+  if (view_ && !view_->vacant.empty()) return view_->vacant.front();
+  const SlotSet suspected = news_.suspicions.suspected();
+  return suspected.empty() ? reported_failure_ : suspected.bounds.front();
+}
+
+void Membership::set_wish(Wish wish, std::uint32_t epoch) {
+  if (!view_ || view_->epoch != epoch || (wish == Wish::finish && view_->phase != Phase::running)) return;
+  if (is_ready(wish)) revoke();
+  wish_ = wish;
+}
+
+void Membership::take(const Report& report) {
+  const Member& sender = report.sender;
+  const News& news = report.news;
+  if (view_ && news.job != 0 && news.job != view_->job) return;
+  if (news.job != 0 && participates()) catch_up(report);
+  const bool may_sponsor = report.is_member && news.view_number >= news_.view_number && !introducers_.empty();
+  if (standing_ == Standing::candidate && !sponsor_ && may_sponsor) {
+    sponsor_ = sender;
+    next_repeat_ = kNever;
+  }
+  if (sponsor_ && sponsor_->monitor == sender.monitor && (sponsor_ != sender || !report.is_member)) sponsor_.reset();
+  if (!view_ && sponsor_ == sender && !report.candidates.empty())
+    replies_.try_emplace(report.candidates.front(), false);
+  if (!view_) early_[sender] = report;
+  if (!view_) return;
+  minority_.heard_from(sender, *view_);
+  if (report.receiver != self_) replies_.try_emplace(sender, false);  // It must learn that the port has a new owner.
+
+  const bool is_member = standing_ == Standing::member;
+  const bool far_behind = news.job == 0 || news.view_number + 1 < view_->number;
+  if (!report.is_member && !view_->contains(sender) && is_member) {
+    take_from_candidate(report, far_behind);
+  } else if (!report.is_member && !view_->contains(sender)) {
+    // It must look for another parent, or was sent here for the view.
+    if (report.to_parent || (news.job == 0 && participates()))
+      replies_[sender] = !report.to_parent && sender.shares_machine(self_);
+  } else if (far_behind) {
+    replies_[sender] |= news.job != 0 || report.to_parent;
+  } else if (news.view_number < view_->number) {
+    tell(sender);
+  } else if (news.view_number > view_->number) {
+    // Our report shows it that we need the whole view.
+    if (is_member || sponsor_ == sender) replies_.try_emplace(sender, false);
+  } else if (is_member && !finished() && view_->contains(sender)) {
+    take_from_member(report);
+  }
+}
+
+// A neighbour is told all news anyway, and its report has merely crossed ours.
+void Membership::tell(const Member& member) {
+  const bool is_neighbour = is_parent(member) || is_among(neighbours_.children, member) ||
+                            is_among(neighbours_.ahead, member) || is_among(neighbours_.behind, member);
+  if (standing_ != Standing::member || !is_neighbour) replies_.try_emplace(member, false);
+}
+
+void Membership::catch_up(const Report& report) {
+  if (view_ && report.news.view_number == view_->number + 1) {
+    View next = *view_;
+    next.apply(report.last_change);
+    if (!next.members.empty()) enter(std::move(next), report.last_change);
+  } else if (report.view && (view_ ? report.view->number > view_->number : !introducers_.empty())) {
+    enter(*report.view, report.last_change);
+  }
+}
+
+void Membership::enter(View view, Change change) {
+  const bool is_next = view_ && view.number == view_->number + 1, is_member = view.contains(self_);
+  SENNIT_ASSERT(!is_member || is_next || !view_);
+  if (standing_ == Standing::member && !is_member) end_as(Standing::written_off);
+  const bool new_epoch = !view_ || view.epoch != view_->epoch;
+  if (new_epoch) reported_failure_ = kNoSlot;
+  if (new_epoch || wish_ == Wish::finish) wish_ = Wish::none;
+  view_ = std::make_shared<const View>(std::move(view));
+  last_change_ = std::move(change);
+  minority_.forget_all_but(*view_);
+  ready_below_.clear();
+  for (const Member& candidate : sponsored_) replies_.try_emplace(candidate, false);
+  std::erase_if(sponsored_, [this](const Member& candidate) { return view_->contains(candidate); });
+  std::erase_if(view_holders_, [this](const auto& entry) { return !sponsored_.contains(entry.second); });
+  if (sponsor_ && (is_member || !view_->contains(*sponsor_))) sponsor_.reset();
+
+  const Suspicions before = std::move(news_.suspicions);
+  news_ = {.job = view_->job, .view_number = view_->number, .revoked = view_->phase == Phase::halted || !is_member};
+  members_ = {};
+  for (const Member& member : view_->members) {
+    members_.append(member.slot);
+    // Whoever had our port before us has exited, and since we answer for it nobody else could ever tell.
+    if (member.monitor == self_.monitor && member != self_) news_.suspicions.note_exit(member.slot);
+  }
+  if (is_next && view_->phase != Phase::finished) news_.suspicions.merge(before, members_);
+  minority_.heard_from(self_, *view_);
+  followed_.reset();
+
+  if (is_member) {
+    standing_ = Standing::member;
+    if (view_->phase == Phase::running || !overlay_) {
+      last_running_view_ = view_;
+      neighbours_ = {};
+      overlay_.emplace(view_, self_.slot, radix_);
+    }
+    tally_ = {.promised = {1, overlay_->first_of(members_).slot}};
+  } else if (standing_ == Standing::candidate) {
+    const bool closed = view_->find(self_.slot) == nullptr && !view_->is_vacant(self_.slot);
+    closed || view_->phase == Phase::finished ? end_as(Standing::not_needed) : look_for_predecessor(self_);
+  }
+  for (const auto& [sender, report] : std::exchange(early_, {})) take(report);
+}
+
+// A member's neighbours may be on its side of a partition, and have nobody else to hear this from.
+void Membership::end_as(Standing standing) {
+  for (const auto& [member, link] : links()) {
+    if (standing_ == Standing::member) replies_.try_emplace(member, false);
+  }
+  standing_ = standing;
+  news_.revoked = true;
+  news_.stranded = standing == Standing::stranded;
+}
+
+void Membership::take_from_member(const Report& report) {
+  const Member& sender = report.sender;
+  news_.suspicions.merge(report.news.suspicions, members_);
+  if (report.news.stranded) return end_as(Standing::stranded);
+  if (!report.is_member) return;
+  if (report.news.revoked) revoke(report.failed);
+  tally_.merge(report.tally);
+  ready_below_[sender] = report.candidates;
+  if (report.news != news_) tell(sender);
+}
+
+void Membership::take_from_candidate(const Report& report, bool far_behind) {
+  const Member& sender = report.sender;
+  const News& news = report.news;
+  const bool is_new = report.to_parent && sponsored_.insert(sender).second;
+  if (is_new) look_for_predecessor(sender);
+  // The view crosses the network once for a machine. Its other candidates are sent to the first, unless they ask again.
+  const bool sent_on = is_new && news.job == 0 && !sender.shares_machine(self_) &&
+                       !view_holders_.try_emplace(sender.monitor.ip, sender).second;
+  if (!report.to_parent || far_behind || news.view_number < view_->number)
+    replies_[sender] |= report.to_parent && far_behind && !sent_on;
+  if (news.job == 0 || news.view_number != view_->number || finished()) return;
+  ready_below_[sender] = report.candidates;
+  // A candidate may be cut off, so it accuses nobody of silence. But an exit is certain, whoever saw it.
+  news_.suspicions.raise(news.suspicions.exited() & members_, Suspicions::kExited);
+}
+
+// A replacement is a hint that its predecessor is gone, and any packet will find out.
+void Membership::look_for_predecessor(const Member& candidate) {
+  const Member* predecessor = view_->find(candidate.slot);
+  if (predecessor != nullptr && predecessor->monitor != self_.monitor) replies_.try_emplace(*predecessor, false);
+}
+
+void Membership::contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words) {
+  const bool in_view = participates() && view_ && view_->phase != Phase::finished && view_->contains(contact);
+  // The contact has given us up, and under a one-way cut its accusation cannot reach us in any other form.
+  if (reason == Errc::session_reset && in_view) revoke();
+  if (!means_exit(reason) && !means_silence(reason)) return;
+  sponsored_.erase(contact);
+  std::erase_if(view_holders_, [&](const auto& entry) { return entry.second == contact; });
+  if (sponsor_ == contact) sponsor_.reset();
+  if (!in_view) return;
+  // Last words are no longer to be had from a port that has a new owner, or from a machine that has gone silent since.
+  if (reason == Errc::peer_restarted || (means_silence(reason) && news_.suspicions.exited().contains(contact.slot)))
+    last_words = last_words.value_or(0);
+  if (last_words) minority_.note(contact, *last_words);
+  if (means_exit(reason) || standing_ == Standing::member) accuse(contact, reason);
+}
+
+// Other machines watch only two of a machine's members. When a second one fails there, they must not wait for the rest
+// to time out in turn. So they accuse all of them at once, as Rapid does (Suresh et al., 2018), and the machines that
+// watch it in the ring ask each: the living refute, and of those that have exited there is proof.
+void Membership::accuse(const Member& member, Errc reason) {
+  Suspicions& suspicions = news_.suspicions;
+  const SlotSet before = suspicions.suspected();
+  const bool silent = means_silence(reason);
+  const bool asks = is_among(neighbours_.ahead, member) || is_among(neighbours_.second_ahead, member);
+  std::vector<const Member*> others;
+  for (const Member& other : view_->members) {
+    if (other.shares_machine(member) && !other.shares_machine(self_) && other != member) others.push_back(&other);
+  }
+  if (std::ranges::none_of(others, [&](const Member* other) { return before.contains(other->slot); })) others = {};
+
+  silent ? suspicions.note_silence(member.slot) : suspicions.note_exit(member.slot);
+  for (const Member* other : others) {
+    if (asks && !before.contains(other->slot)) replies_.try_emplace(*other, false);
+    if (silent) suspicions.note_silence(other->slot);
+  }
+  if (suspicions.suspected() != before)
+    accusations_.push_back({member, reason, silent && !others.empty(), before.empty()});
+}
+
+Time Membership::run(Time now) {
+  for (std::shared_ptr<const View> before; standing_ == Standing::member && before != view_;) {
+    before = view_;
+    follow_suspicions(now);
+    if (deciding()) decide(now);
+  }
+  if (!deciding() && standing_ != Standing::candidate) return next_repeat_ = kNever;
+  const bool seeks_parent = standing_ == Standing::candidate && !sponsor_;
+  if (seeks_parent && introducers_.empty()) return kNever;
+  const Duration gap = seeks_parent ? kAttemptGap : peer_timeout_ / 2;
+  if (now >= next_repeat_) repeat();
+  next_repeat_ = now >= next_repeat_ ? now + gap : std::min(next_repeat_, now + gap);
+  return std::min(next_repeat_, grace_ends_ > now ? grace_ends_ : kNever);
+}
+
+void Membership::follow_suspicions(Time now) {
+  Suspicions& suspicions = news_.suspicions;
+  if (followed_ == suspicions || finished()) return;
+  const SlotSet exited = suspicions.exited();
+  if (exited.contains(self_.slot)) return end_as(Standing::written_off);
+  if (suspicions.suspected(self_.slot)) suspicions.raise(SlotSet::of(self_.slot), suspicions.counter(self_.slot) + 1);
+  const SlotSet suspected = suspicions.suspected();
+  if (!suspected.empty()) revoke();
+  const SlotSet silent_before = std::exchange(silent_, suspected - exited);
+  if (silent_ != silent_before - exited) grace_ends_ = now + peer_timeout_ / kGracesInTimeout;
+  present_ = members_ - suspected;
+  neighbours_ = overlay_->neighbours(present_, members_ - exited);
+  followed_ = suspicions;
+}
+
+void Membership::decide(Time now) {
+  tally_.vote(self_.slot, wish_, view_->phase);
+  if (neighbours_.parent != nullptr || (!silent_.empty() && now < grace_ends_)) return;
+  const Situation situation{*view_, present_, minority_, revoked(), ready_candidates()};
+  std::optional<Change> change = tally_.lead(self_.slot, situation);
+  if (!change && tally_.hopeless(situation)) end_as(Standing::stranded);
+  if (!change) return;
+  View next = *view_;
+  next.apply(*change);
+  enter(std::move(next), std::move(*change));
+}
+
+// A member repeats its report to all its neighbours, so that votes find a way round an edge of the tree that stays cut
+// while both its ends are alive. A candidate's introducers may all be gone, so it tries members of its view as well.
+void Membership::repeat() {
+  for (const auto& [member, link] : links()) replies_.try_emplace(member, false);
+  if (standing_ == Standing::member || sponsor_) return;
+  replies_.try_emplace(introducers_[attempts_++ % introducers_.size()], false);
+  const Member* member =
+      view_ ? &view_->members[digest_of(self_.slot, attempts_) / 2 % view_->members.size()] : nullptr;
+  if (member != nullptr && member->monitor != self_.monitor) replies_.try_emplace(*member, false);
+}
+
+std::vector<Member> Membership::ready_candidates() const {
+  if (standing_ == Standing::candidate) return is_ready(wish_) ? std::vector{self_} : std::vector<Member>{};
+  std::vector<Member> ready;
+  for (const auto& [child, candidates] : ready_below_) {
+    if (!candidates.empty() && (sponsored_.contains(child) || is_among(neighbours_.children, child)))
+      ready.insert(ready.end(), candidates.begin(), candidates.end());
+  }
+  std::ranges::sort(ready);
+  ready.erase(std::ranges::unique(ready, {}, &Member::slot).begin(), ready.end());
+  return ready;
+}
+
+// It changes when the whole subtree has taken a step, and so a parent gets one report for each.
+std::uint64_t Membership::votes_for_parent() const {
+  const SlotSet& subtree = neighbours_.subtree;
+  if (!deciding() || !tally_.promisers.includes(subtree)) return 0;
+  const bool accepted = tally_.proposed == tally_.promised && tally_.acceptors.includes(subtree);
+  std::uint64_t digest = digest_of(view_->number, tally_.promised.round, tally_.promised.leader, accepted);
+  for (const Slot bound : subtree.bounds) digest = digest_of(digest, bound);
+  if (!tally_.waiting.includes(subtree)) return digest;
+  for (const Member& candidate : ready_candidates()) digest = digest_of(digest, candidate.slot, candidate.incarnation);
+  return digest_of(digest, tally_.may_shrink.includes(subtree), tally_.wants_replacements);
+}
+
+Membership::Links Membership::links() const {
+  Links links;
+  if (standing_ == Standing::candidate && sponsor_)
+    links[*sponsor_] = {true, false, digest_of(news_.digest(), is_ready(wish_))};
+  if (standing_ != Standing::member) return links;
+
+  for (const Member* member : neighbours_.second_ahead) links[*member].watched = true;
+  for (const Member* member : neighbours_.behind) links[*member].gets_news = true;
+  for (const Member* member : neighbours_.ahead) links[*member] = {true, true};
+  // Every view begins with its first ballot open, which the children need not be told.
+  const auto [promised, proposed] = std::pair(tally_.promised, tally_.proposed);
+  const std::uint64_t ballots =
+      digest_of(view_->number, promised.round, promised.leader, proposed.round, proposed.leader);
+  for (const Member* child : neighbours_.children)
+    links[*child] = {true, true, promised.round + proposed.round > 1 ? ballots : 0};
+  if (neighbours_.parent != nullptr) links[*neighbours_.parent] = {true, true, votes_for_parent()};
+  for (const Member& candidate : sponsored_) links[candidate].watched = true;
+  // At the end the second of a machine is told too, in case its head is lost just then.
+  for (auto& [member, link] : links) link = finished() ? Link{.gets_news = true} : link;
+
+  // A leader without a quorum needs the last words of all that are absent, and asks for a batch at a time.
+  if (neighbours_.parent != nullptr || !deciding() || is_quorum(*view_, present_)) return links;
+  for (std::size_t asked = 0; const Member& member : view_->members) {
+    if (!present_.contains(member.slot) && !minority_.knows(member) && asked++ < radix_ * radix_)
+      links[member] = {true, true};
+  }
+  return links;
+}
+
+// Who is suspected elsewhere matters only to a machine's head. Its other members hear of that in the proposal.
+std::uint64_t Membership::news_for(const Member& contact) const {
+  const bool inwards = overlay_ && contact.shares_machine(self_) && !is_parent(contact);
+  return inwards ? news_.digest(overlay_->local()) : news_.digest();
+}
+
+Report Membership::report_for(const Member& receiver, bool with_view) const {
+  const bool to_parent = is_parent(receiver);
+  const auto holder = sponsored_.contains(receiver) ? view_holders_.find(receiver.monitor.ip) : view_holders_.end();
+  const bool refers = holder != view_holders_.end() && holder->second != receiver;
+  return {.sender = self_,
+          .receiver = receiver,
+          .is_member = standing_ == Standing::member,
+          .to_parent = to_parent,
+          .failed = failed_slot(),
+          .news = news_,
+          .tally = tally_,
+          .candidates = to_parent ? ready_candidates()
+                        : refers  ? std::vector{holder->second}
+                                  : std::vector<Member>{},
+          .last_change = last_change_,
+          .view = with_view ? std::optional(*view_) : std::nullopt};
+}
+
+}  // namespace sennit::membership

@@ -1,0 +1,53 @@
+// Who speaks to whom in one epoch. Only a machine's *head*, the first of its members that is not suspected, speaks to
+// other machines, so what a machine handles grows with neither the job nor its own ranks.
+//
+// Votes travel on a tree. The members of a machine, and then the machines, are grouped by `radix` at each level, and
+// the first unsuspected member of a group speaks for it: a k-nomial tree, whose root is the leader. When a parent is
+// lost its successor takes over its children, so nobody has more than `radix - 1` for each level, whoever has failed.
+//
+// A tree alone would find a lost rack one timeout after another, and cannot report the loss of its own root. So the
+// machines also stand in a ring, as do the members of each. Everyone watches a few that are ahead, at distances that
+// grow geometrically as Chord's fingers do, and news is flooded both ways along those edges as well.
+#pragma once
+
+#include <memory>
+
+#include "job/membership/slot_set.hpp"
+
+namespace sennit::membership {
+
+class Overlay {
+ public:
+  static constexpr std::uint32_t kRadix = 8, kRingDistances = 4;
+
+  struct Neighbours {
+    const Member* parent = nullptr;  ///< Null at the leader.
+    std::vector<const Member*> children, ahead, behind;
+    std::vector<const Member*> second_ahead;  ///< One more of each machine ahead, to tell its loss from its head's.
+    SlotSet subtree;                          ///< Those that are not suspected, this member included.
+  };
+
+  /// `self` is in the view, which is a running one.
+  Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radix);
+
+  /// Of the view's members, `possible` have neither exited nor been lost, and `present` are not suspected either.
+  Neighbours neighbours(const SlotSet& present, const SlotSet& possible) const;
+  /// The leader, if these are the members that are not suspected. There is at least one.
+  const Member& first_of(const SlotSet& present) const { return *first_of(present, 0, order_.size()); }
+  /// The members of this machine.
+  const SlotSet& local() const { return local_; }
+
+ private:
+  const Member& at(std::size_t position) const { return view_->members[order_[position]]; }
+  const Member* first_of(const SlotSet& slots, std::size_t begin, std::size_t end) const;
+  void add_machine_ring(Neighbours& neighbours, const SlotSet& present, const SlotSet& possible) const;
+
+  std::shared_ptr<const View> view_;
+  std::uint32_t radix_;
+  SlotSet local_;
+  std::vector<std::uint32_t> order_;        ///< By position: the rank. Machines are in the order of their lowest ranks.
+  std::vector<std::uint32_t> starts_;       ///< By machine: its first position. One more entry ends the last.
+  std::size_t machine_ = 0, position_ = 0;  ///< This member's.
+};
+
+}  // namespace sennit::membership

@@ -1,0 +1,114 @@
+#include "job/membership/report.hpp"
+
+#include <type_traits>
+#include <utility>
+
+#include "base/byte_order.hpp"
+#include "base/random.hpp"
+
+namespace sennit::membership {
+namespace {
+
+template <class T>
+concept Plain = std::has_unique_object_representations_v<T> && !std::is_same_v<T, bool>;
+
+/// Writes if `Bytes` is a vector, and reads if it is a span, so that each layout is listed once. Writing changes
+/// nothing.
+template <class Bytes>
+struct Stream {
+  static constexpr bool kReads = std::is_same_v<Bytes, ConstBytes>;
+
+  void operator()(auto&... fields) { (transfer(fields), ...); }
+
+  template <Plain T>
+  void transfer(T& value) {
+    if constexpr (kReads) {
+      sound = sound && bytes.size() >= sizeof value;
+      if (sound) value = load<T>(std::exchange(bytes, bytes.subspan(sizeof value)).data());
+    } else {
+      bytes.resize(bytes.size() + sizeof value);
+      store(&bytes[bytes.size() - sizeof value], value);
+    }
+  }
+  void transfer(bool& value) { value = through(std::uint8_t{value}) != 0; }
+  void transfer(std::vector<Slot>& slots) {
+    slots.resize(count(slots.size()));
+    for (Slot& slot : slots) transfer(slot);
+    sound = sound && std::ranges::adjacent_find(slots, std::greater_equal()) == slots.end();
+  }
+  void transfer(SlotSet& set) {
+    transfer(set.bounds);
+    sound = sound && set.bounds.size() % 2 == 0;
+  }
+  void transfer(Suspicions& suspicions) {
+    std::vector<std::pair<std::uint32_t, SlotSet>> entries(suspicions.by_counter.begin(), suspicions.by_counter.end());
+    entries.resize(count(entries.size()));
+    for (auto& [counter, slots] : entries) (*this)(counter, slots);
+    if (kReads) suspicions.by_counter = {entries.begin(), entries.end()};
+  }
+  /// One that follows `previous` on the same machine gives neither its slot nor its IP address.
+  void transfer(Member& member, const Member* previous = nullptr) {
+    bool follows = previous != nullptr && member.slot == previous->slot + 1 && member.shares_machine(*previous);
+    (*this)(follows, member.monitor.port, member.application_port, member.collectives_port, member.incarnation);
+    if (!follows || previous == nullptr) return (*this)(member.slot, member.monitor.ip);
+    std::tie(member.slot, member.monitor.ip) = std::pair(previous->slot + 1, previous->monitor.ip);
+  }
+  void transfer(std::vector<Member>& members) {
+    members.resize(count(members.size()));
+    for (std::size_t i = 0; i < members.size(); ++i) transfer(members[i], i == 0 ? nullptr : &members[i - 1]);
+    sound = sound && std::ranges::adjacent_find(members, std::greater_equal(), &Member::slot) == members.end();
+  }
+  void transfer(Change& change) {
+    (*this)(change.phase, change.lost, change.admitted);
+    sound = sound && change.phase <= Phase::finished;
+  }
+  void transfer(Report& report) {
+    News& news = report.news;
+    Tally& tally = report.tally;
+    (*this)(report.sender, report.receiver, report.is_member, report.to_parent, report.failed, report.candidates,
+            report.last_change, news.job, news.view_number, news.revoked, news.stranded, news.suspicions,
+            tally.promised, tally.proposed, tally.proposal, tally.promisers, tally.acceptors, tally.waiting,
+            tally.may_shrink, tally.wants_replacements);
+    if (count(report.view ? 1 : 0) == 0) return;
+    View& view = report.view ? *report.view : report.view.emplace();
+    (*this)(view.job, view.number, view.epoch, view.phase, view.members, view.vacant);
+    sound = sound && view.phase <= Phase::finished && !view.members.empty();
+  }
+
+  auto through(Plain auto value) { return transfer(value), value; }
+  /// The length of a list, whose elements take at least four bytes each.
+  std::size_t count(std::size_t size) {
+    size = through(static_cast<std::uint32_t>(size));
+    sound = sound && (!kReads || size <= bytes.size() / sizeof(Slot));
+    return sound || !kReads ? size : 0;
+  }
+
+  Bytes bytes{};
+  bool sound = true;
+};
+
+}  // namespace
+
+std::uint64_t News::digest(const SlotSet& scope) const {
+  std::uint64_t digest = mix(mix(job + view_number) + (revoked ? 1 : 0) + (stranded ? 2 : 0));
+  for (const auto& [counter, slots] : suspicions.by_counter) {
+    const SlotSet covered = slots & scope;
+    for (const Slot bound : covered.bounds) digest = mix(digest + (std::uint64_t{bound} << 32 | counter));
+  }
+  return digest | 1;
+}
+
+std::vector<std::byte> encode(Report report) {
+  Stream<std::vector<std::byte>> writer;
+  writer(report);
+  return std::move(writer.bytes);
+}
+
+std::optional<Report> decode_report(ConstBytes bytes) {
+  Stream<ConstBytes> reader{bytes};
+  Report report;
+  reader(report);
+  return reader.sound && reader.bytes.empty() ? std::optional(std::move(report)) : std::nullopt;
+}
+
+}  // namespace sennit::membership

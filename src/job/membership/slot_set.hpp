@@ -1,0 +1,51 @@
+// A set of slots, kept as runs. The members of a subtree are usually one run, so a vote of thousands takes a few bytes.
+// Unlike a count, a set can be merged twice and by any route, which is what lets the tree change in mid-agreement.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+#include "job/membership/view.hpp"
+
+namespace sennit::membership {
+
+struct SlotSet {
+  static SlotSet of(Slot slot) { return {{slot, slot + 1}}; }
+
+  bool empty() const { return bounds.empty(); }
+  bool contains(Slot slot) const { return (std::ranges::upper_bound(bounds, slot) - bounds.begin()) % 2 == 1; }
+  bool includes(const SlotSet& other) const { return (other - *this).empty(); }
+  std::size_t size() const {
+    std::size_t count = 0;
+    for (std::size_t i = 0; i < bounds.size(); i += 2) count += bounds[i + 1] - bounds[i];
+    return count;
+  }
+  /// `slot` is beyond all that are in the set.
+  void append(Slot slot) {
+    if (bounds.empty() || bounds.back() != slot) bounds.insert(bounds.end(), {slot, slot});
+    ++bounds.back();
+  }
+  void operator|=(const SlotSet& other) { *this = combine(other, std::logical_or()); }
+  void operator-=(const SlotSet& other) { *this = *this - other; }
+  SlotSet operator&(const SlotSet& other) const { return combine(other, std::logical_and()); }
+  SlotSet operator-(const SlotSet& other) const { return combine(other, std::greater()); }
+  bool operator==(const SlotSet&) const = default;
+
+  /// The slots for which `keep(is in this, is in other)` holds.
+  SlotSet combine(const SlotSet& other, auto keep) const {
+    SlotSet result;
+    for (std::size_t i = 0, j = 0; i < bounds.size() || j < other.bounds.size();) {
+      const Slot slot =
+          std::min(i < bounds.size() ? bounds[i] : kNoSlot, j < other.bounds.size() ? other.bounds[j] : kNoSlot);
+      if (i < bounds.size() && bounds[i] == slot) ++i;
+      if (j < other.bounds.size() && other.bounds[j] == slot) ++j;
+      if (keep(i % 2 == 1, j % 2 == 1) != (result.bounds.size() % 2 == 1)) result.bounds.push_back(slot);
+    }
+    return result;
+  }
+
+  std::vector<Slot> bounds;  ///< Ascending: the first slot of each run, and the one after its last.
+};
+
+}  // namespace sennit::membership

@@ -1,0 +1,46 @@
+// Who is thought to have failed, in a form that can be gossiped and merged in any order. As in SWIM (Das, Gupta and
+// Motivala, 2002), each member has a counter: an accuser makes it odd, the accused refutes that by making it even
+// again, and the higher value wins. So the accusations that both sides of a partition have made vanish when it heals.
+// That a process has exited is certain, and final.
+#pragma once
+
+#include <map>
+#include <ranges>
+
+#include "job/membership/slot_set.hpp"
+
+namespace sennit::membership {
+
+struct Suspicions {
+  static constexpr std::uint32_t kExited = UINT32_MAX;
+
+  std::uint32_t counter(Slot slot) const {
+    const auto found = std::ranges::find_if(by_counter, [&](const auto& entry) { return entry.second.contains(slot); });
+    return found == by_counter.end() ? 0 : found->first;
+  }
+  bool suspected(Slot slot) const { return counter(slot) % 2 == 1; }
+  SlotSet exited() const { return by_counter.contains(kExited) ? by_counter.at(kExited) : SlotSet{}; }
+  /// Those that have exited included.
+  SlotSet suspected() const {
+    SlotSet all;
+    for (const auto& [value, slots] : by_counter) all |= value % 2 == 1 ? slots : SlotSet{};
+    return all;
+  }
+
+  void raise(SlotSet slots, std::uint32_t to) {
+    for (auto& [value, others] : by_counter | std::views::reverse) value >= to ? slots -= others : others -= slots;
+    by_counter[to] |= slots;
+    std::erase_if(by_counter, [](const auto& entry) { return entry.second.empty(); });
+  }
+  void note_silence(Slot slot) { raise(SlotSet::of(slot), counter(slot) | 1); }
+  void note_exit(Slot slot) { raise(SlotSet::of(slot), kExited); }
+  /// Takes in what another knows of these members.
+  void merge(const Suspicions& other, const SlotSet& members) {
+    for (const auto& [value, slots] : other.by_counter) raise(slots & members, value);
+  }
+  bool operator==(const Suspicions&) const = default;
+
+  std::map<std::uint32_t, SlotSet> by_counter;  ///< Each slot whose counter is not 0 is in one of them.
+};
+
+}  // namespace sennit::membership

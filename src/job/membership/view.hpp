@@ -1,0 +1,66 @@
+// Who is in a job. A job's history is a sequence of views, each made from the last by one agreed change:
+//
+//     running -> halted -> ... -> halted -> running -> ... -> finished
+//
+// Members are lost only by a change to `halted`, and admitted only by a change to `running`, which begins an epoch.
+// This is the view of virtual synchrony (Birman and Joseph, 1987), with the primary-partition rule.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "sennit/address.hpp"
+
+namespace sennit::membership {
+
+/// The rank that the launcher gave. Unlike a rank it stays the same when the job shrinks.
+using Slot = std::uint32_t;
+inline constexpr Slot kNoSlot = UINT32_MAX;
+
+/// One process. Its replacement has the same slot, and differs in the rest.
+struct Member {
+  Slot slot = 0;
+  Address monitor;  ///< Where it speaks the membership protocol. Its other endpoints have the same IP address.
+  std::uint16_t application_port = 0;
+  std::uint16_t collectives_port = 0;
+  std::uint64_t incarnation = 0;  ///< Of all three endpoints, in every epoch.
+
+  Address application() const { return {monitor.ip, application_port}; }
+  Address collectives() const { return {monitor.ip, collectives_port}; }
+  bool shares_machine(const Member& other) const { return monitor.ip == other.monitor.ip; }
+  auto operator<=>(const Member&) const = default;
+};
+
+enum class Phase : std::uint8_t { running, halted, finished };
+
+struct Change {
+  Phase phase = Phase::halted;
+  std::vector<Slot> lost;        ///< Ascending.
+  std::vector<Member> admitted;  ///< Vacancies that are not filled are closed for good.
+
+  bool operator==(const Change&) const = default;
+};
+
+struct View {
+  /// The first view of a job. `members` is in the order of slots, from 0.
+  static View found(std::vector<Member> members);
+
+  void apply(const Change& change);
+  /// Where the slot's member is in `members`, or where it would be.
+  std::size_t position_of(Slot slot) const;
+  const Member* find(Slot slot) const;
+  bool contains(const Member& member) const;
+  bool is_vacant(Slot slot) const;
+
+  std::uint64_t job = 0;  ///< Tells this job from others that hold the same key. Never 0.
+  std::uint32_t number = 0;
+  std::uint32_t epoch = 0;  ///< How many recoveries there have been.
+  Phase phase = Phase::running;
+  std::vector<Member> members;  ///< Ascending by slot. While the job runs, a member's position is its rank.
+  std::vector<Slot> vacant;     ///< Ascending. The slots whose members were lost since the job last ran.
+
+  bool operator==(const View&) const = default;
+};
+
+}  // namespace sennit::membership

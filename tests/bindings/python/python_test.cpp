@@ -1,0 +1,133 @@
+#include "support/jobs.hpp"
+
+namespace sennit::test {
+namespace {
+
+using testing::HasSubstr;
+
+ShellResult python(const std::string& launch_options, const std::string& file_and_arguments) {
+  return shell(fmt::format("PYTHONPATH={}/python OPENBLAS_NUM_THREADS=1 sennit run {} -- /usr/bin/python3 {}/{}",
+                           SENNIT_BUILD_DIR, launch_options, SENNIT_SOURCE_DIR, file_and_arguments));
+}
+
+TEST(Python, TheBlockingExample) {
+  const ShellResult result = python("-n 3", "examples/python/blocking.py");
+  EXPECT_EQ(occurrences(result, "the table sums to 2025"), 3) << result;
+  EXPECT_EQ(result.status, 0);
+}
+
+TEST(Python, TheAsyncioExample) {
+  const ShellResult result = python("-n 4", "examples/python/with_asyncio.py");
+  EXPECT_THAT(result.output, HasSubstr("rank 3 was answered 3"));
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST(Python, AJobSurvivesWithAReplacementOrWithout) {
+  expect_all_ok(python("-n 3 --restart 1", "tests/bindings/python/surviving.py"), 3);
+  expect_all_ok(python("-n 3 --keep-going", "tests/bindings/python/surviving.py shrink || true"), 2);
+}
+
+TEST(Python, RecoverMayBeCalledInSlices) {
+  expect_all_ok(python("-n 2", "tests/bindings/python/recovering_in_slices.py late"), 2);
+  expect_all_ok(python("-n 3 --keep-going", "tests/bindings/python/recovering_in_slices.py shrink || true"), 2);
+}
+
+TEST(Python, ARecoverThatRunsOutOfDescriptorsStillReportsTheLoss) {
+  expect_all_ok(python("-n 3 --keep-going", "tests/bindings/python/recovering_without_descriptors.py || true"), 2);
+}
+
+TEST(Python, TwoRanksOverSharedMemory) {
+  const ShellResult result = python("-n 2 --providers shm", "tests/bindings/python/two_ranks.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST(Python, AForkedChildLeavesItsParentsJobAlone) {
+  for (const std::string providers : {"shm", "udp"}) {
+    const ShellResult result = python("-n 2 --providers " + providers, "tests/bindings/python/forking.py");
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
+TEST(Python, AJobWithForkedWorkersSurvivesACrash) {
+  expect_all_ok(python("-n 3 --restart 1", "tests/bindings/python/workers.py"), 3);
+}
+
+TEST(Python, CollectivesOnArrays) {
+  const ShellResult result = python("-n 5", "tests/bindings/python/collectives.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST(Python, EndpointsWithoutAJob) {
+  for (const std::string providers : {"shm", "udp"}) {
+    const ShellResult result = python("-n 1 --providers " + providers, "tests/bindings/python/endpoints.py");
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
+TEST(Python, CancellingAReceiveLosesNoMessage) {
+  for (const std::string providers : {"shm", "udp"}) {
+    const ShellResult result = python("-n 1 --providers " + providers, "tests/bindings/python/cancellation.py");
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
+TEST(Python, TheMessageOfAnAbandonedReceiveDoesNotCrossARecovery) {
+  expect_all_ok(python("-n 2", "tests/bindings/python/abandoned_receive.py epoch"), 2);
+}
+
+TEST(Python, TheMessageOfAnAbandonedReceiveDoesNotOutliveItsSender) {
+  for (const std::string providers : {"shm", "udp"}) {
+    expect_all_ok(
+        python("-n 2 --restart 1 --providers " + providers, "tests/bindings/python/abandoned_receive.py restart"), 2);
+  }
+}
+
+TEST(Python, ExitsCleanlyWhileDaemonThreadsAreInTheLibrary) {
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    const ShellResult result = python("-n 1", "tests/bindings/python/daemon_threads.py");
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
+TEST(Python, TheParameterServerSurvivesKillsOnBothSides) {
+  for (const std::string providers : {"shm", "udp"}) {
+    const ShellResult result =
+        python("-n 1 --providers " + providers, "tests/bindings/python/parameter_server_faults.py");
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
+TEST(Python, CtrlCEndsAJoinThatWouldWaitForEver) {
+  const ShellResult result = job_script(fmt::format(R"(
+      for rank in 0 1; do RANK=$rank WORLD_SIZE=2 MASTER_ADDR=$host PYTHONPATH={}/python /usr/bin/python3 -c '
+import os, sennit, signal, threading
+signal.signal(signal.SIGINT, signal.default_int_handler)
+try:
+    threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
+    sennit.join(timeout=None)
+except KeyboardInterrupt:
+    print("interrupted")'
+      done)",
+                                                    SENNIT_BUILD_DIR));
+  EXPECT_EQ(occurrences(result, "interrupted\n"), 2) << result;
+}
+
+TEST(Python, CtrlCEndsACollectiveAndNoOtherRankWaitsForIt) {
+  for (const std::string call :
+       {"barrier", "all_gather", "split", "split_by_machine", "all_reduce", "barrier survive", "all_reduce survive"}) {
+    SCOPED_TRACE(call);
+    expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py " + call), 2);
+  }
+}
+
+TEST(Python, CtrlCEndsAClose) { expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py close"), 2); }
+
+TEST(Python, CtrlCEndsARefresh) { expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py refresh"), 2); }
+
+TEST(Python, TwoRanksOverUdp) {
+  const ShellResult result = python("-n 2 --providers udp", "tests/bindings/python/two_ranks.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+}  // namespace
+}  // namespace sennit::test

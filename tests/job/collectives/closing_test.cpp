@@ -1,0 +1,82 @@
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "job/collectives/runtime.hpp"
+#include "security/tap.hpp"
+#include "support/node.hpp"
+
+namespace sennit::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(ClosingCollectives, ARankThatLeavesACallPendingStillOutlastsAShortCut) {
+  const Settings settings = private_settings("udp");
+  Settings tapped = settings;
+  tapped.providers = "tap";
+  std::atomic<bool> cut = false;
+  Node leaving(tapped, {}, Tap::with([&](Bytes packet) {
+                 if (cut) packet.back() ^= std::byte{1};
+               })),
+      staying(settings);
+  const auto runtime_of = [](Node& node) {
+    return std::make_shared<collectives::Runtime>(
+        collectives::Runtime::Resources{node.domain, node.endpoint, node.peers, node.queue});
+  };
+  const auto leaver = runtime_of(leaving), stayer = runtime_of(staying);
+  const std::vector members{leaving.endpoint.address(), staying.endpoint.address()};
+  Group world = leaver->make_group(collectives::Context{1}, members, 0),
+        abandoned = leaver->make_group(collectives::Context{2}, members, 0);
+  Group others_world = stayer->make_group(collectives::Context{1}, members, 1);
+
+  Request others_barrier = others_world.async_barrier();
+  while (leaving.endpoint.inspect().gauges.unexpected_messages == 0) std::this_thread::sleep_for(1ms);
+  cut = true;
+  world.barrier();
+  abandoned.async_barrier().detach();
+  const std::jthread closer([&] { leaver->close(); });
+  std::this_thread::sleep_for(2s);
+  cut = false;
+  EXPECT_EQ(others_barrier.wait().status, Errc::ok);
+  stayer->close();
+}
+
+TEST(ClosingCollectives, AnOperationMayUseGroupsAsItIsCopiedAndDestroyed) {
+  const Settings settings = private_settings("udp");
+  Node first(settings), second(settings);
+  const auto runtime_of = [](Node& node) {
+    return std::make_shared<collectives::Runtime>(
+        collectives::Runtime::Resources{node.domain, node.endpoint, node.peers, node.queue});
+  };
+  const auto ours = runtime_of(first), theirs = runtime_of(second);
+  const std::vector members{first.endpoint.address(), second.endpoint.address()};
+  Group world = ours->make_group(collectives::Context{1}, members, 0),
+        their_world = theirs->make_group(collectives::Context{1}, members, 1);
+  struct Sum {
+    explicit Sum(std::shared_ptr<Group> owned) : group(std::move(owned)) {}
+    Sum(const Sum& other) : group(other.group) { group->check(); }
+    ~Sum() { group->check(); }
+    int operator()(int left, int right) const { return left + right; }
+    std::shared_ptr<Group> group;
+  };
+  auto part = std::make_shared<Group>(ours->make_group(collectives::Context{2}, members, 0));
+  const std::weak_ptr watched = part;
+  const int one = 1;
+  int sum = 0, their_sum = 0;
+  const Reduction plus = Reduction::of<int>(std::plus<>());
+  Request their_call = their_world.async_all_reduce({&one, 1}, {&their_sum, 1}, plus);
+  world.all_reduce({&one, 1}, {&sum, 1}, Reduction::of<int>(Sum(part)));
+  their_call.wait().check();
+  Request call = world.async_all_reduce({&one, 1}, {&sum, 1}, Reduction::of<int>(Sum(std::move(part))));
+  their_world.all_reduce({&one, 1}, {&their_sum, 1}, plus);
+  call.wait().check();
+  EXPECT_EQ(sum, 2);
+  while (!watched.expired()) std::this_thread::sleep_for(1ms);
+  ours->close();
+  theirs->close();
+}
+
+}  // namespace
+}  // namespace sennit::test

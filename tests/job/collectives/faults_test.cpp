@@ -1,0 +1,141 @@
+// Ranks that are paused for longer than the deadline, and then go on, amid calls of every kind. Nothing closes an
+// endpoint here, so every rank that waits must be released by the group's own failure notices.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "sim/scenarios/checked_collective.hpp"
+#include "sim/scenarios/cluster.hpp"
+#include "sim/scenarios/process_channel.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Makes the planned calls until one fails, and then only serves the others.
+struct Participant {
+  Participant(Member& place, const Topology& topology) : member(place), channel(place.process(), topology) {}
+
+  void step(const std::vector<CollectivePlan>& plans, const std::shared_ptr<const collectives::Layout>& layout,
+            Node rank) {
+    if (!engine) world = &engine.emplace(channel).add_group({}, layout, rank);
+    if (member.now() >= next_retry) {
+      next_retry = member.now() + collectives::Engine::kNoticeRetryPeriod;
+      engine->retry_notices();
+    }
+    member.process().wake(next_retry);
+    for (channel.deliver_to(*engine); !finished && (!call || call->done()); channel.deliver_to(*engine)) {
+      failed = call && call->failure();
+      wrong |= call && !failed && !arrays->right();
+      finished = failed || calls == plans.size();
+      if (!finished) call = engine->start(*world, arrays.emplace(plans[calls++], rank, layout->size()).collective());
+    }
+  }
+
+  Member& member;
+  ProcessChannel channel;
+  std::optional<CheckedCollective> arrays;
+  std::optional<collectives::Engine> engine;
+  collectives::Communicator* world = nullptr;
+  std::shared_ptr<collectives::Call> call;
+  std::size_t calls = 0;
+  Time next_retry{};
+  bool finished = false, failed = false, wrong = false;
+};
+
+/// Every rank makes the same calls.
+class SimulatedJob {
+ public:
+  SimulatedJob(Cluster& cluster, std::vector<CollectivePlan> plans) : cluster_(cluster), plans_(std::move(plans)) {
+    std::vector<Address> addresses;
+    for (Node rank = 0; rank < cluster.size(); ++rank) addresses.push_back(cluster.topology().address_of(rank));
+    layout_ = std::make_shared<const collectives::Layout>(addresses);
+    for (Node rank = 0; rank < cluster.size(); ++rank) {
+      Participant& each = all_.emplace_back(cluster[rank], cluster.topology());
+      each.member.on_completion = [&each](const Completion& completion, Node) { each.channel.completed(completion); };
+    }
+  }
+
+  void start(Node rank, Time when) {
+    cluster_[rank].start(when, [this, rank] { return all_[rank].step(plans_, layout_, rank), false; });
+  }
+  bool finishes_within(Duration limit) {
+    return cluster_.run_until(limit, [&] { return std::ranges::all_of(all_, &Participant::finished); });
+  }
+  bool any(bool Participant::* property) const { return std::ranges::any_of(all_, property); }
+
+ private:
+  Cluster& cluster_;
+  const std::vector<CollectivePlan> plans_;
+  std::shared_ptr<const collectives::Layout> layout_;
+  std::deque<Participant> all_;
+};
+
+/// Returns whether any call failed.
+bool run_with_pauses(std::uint64_t seed) {
+  Random random(seed);
+  const auto ranks = static_cast<Node>(2 + random.below(20));
+  Cluster cluster({.topology = {.nodes_per_host = static_cast<Node>(1 + random.below(4))}, .loss = 0.01, .seed = seed},
+                  ranks);
+  std::vector<CollectivePlan> plans;
+  for (std::size_t count = 1 + random.below(3); plans.size() < count;) {
+    const auto kind = static_cast<Collective::Kind>(random.below(9));
+    const std::size_t bytes = std::array{8, 30'000, 400'000}[random.below(3)];
+    plans.push_back(
+        CollectivePlan::draw(kind, kind <= Collective::Kind::all_reduce ? bytes : bytes / ranks, ranks, random.next()));
+  }
+  SimulatedJob job(cluster, plans);
+  for (Node rank = 0; rank < ranks; ++rank) job.start(rank, cluster.now());
+  for (std::size_t pauses = 1 + random.below(3); pauses-- > 0;) {
+    cluster.run_for(random.between({}, 600us));
+    const Duration pause = random.between(10s, 25s);
+    cluster[static_cast<Node>(random.below(ranks))].process().pause_until(cluster.now() + pause);
+  }
+  EXPECT_TRUE(job.finishes_within(45s)) << "seed " << seed;
+  EXPECT_FALSE(job.any(&Participant::wrong)) << "seed " << seed;
+  return job.any(&Participant::failed);
+}
+
+// The last rank to arrive is late, so that another is frozen inside the first barrier, and the message that ends it is
+// lost with the session.
+TEST(CollectivesUnderFaults, ARankWhoseMachineFreezesInsideABarrierDoesNotWaitForEver) {
+  constexpr Node kRanks = 5;
+  for (Node frozen = 0; frozen < kRanks; ++frozen) {
+    Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
+    SimulatedJob job(cluster, {CollectivePlan::draw(Collective::Kind::barrier, 0, kRanks, 1)});
+    const Node late = (frozen + 1) % kRanks;
+    for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now() + (rank == late ? 2s : 0s));
+    cluster.run_for(1s);
+    const Time thaw = cluster.now() + 11s;
+    cluster[frozen].process().pause_until(thaw);
+    cluster.world_of(frozen).network.network_faults().add_cut({Cut::kAnyone, frozen, cluster.now(), thaw});
+    EXPECT_TRUE(job.finishes_within(45s)) << "rank " << frozen;
+  }
+}
+
+// One pair is cut while one of them has yet to come to the call, so that only the sender can know of a lost message.
+TEST(CollectivesUnderFaults, AMessageThatIsLostBeforeItsReceiverCallsFailsTheGroup) {
+  constexpr Node kRanks = 12;
+  for (Node late = 0; late < kRanks; ++late) {
+    for (Node other = 0; other < kRanks; ++other) {
+      if (other / 3 == late / 3) continue;
+      Cluster cluster({.topology = {.nodes_per_host = 3}, .settings = {.detours = false}}, kRanks);
+      SimulatedJob job(cluster, {CollectivePlan::draw(Collective::Kind::barrier, 0, kRanks, 1)});
+      for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now() + (rank == late ? 12s : 0s));
+      cluster.world_of(late).network.network_faults().add_cut({other, late, cluster.now(), cluster.now() + 11s});
+      EXPECT_TRUE(job.finishes_within(45s)) << "from " << other << " to " << late;
+    }
+  }
+}
+
+TEST(CollectivesUnderFaults, LongPausesFailCallsButNeverHangOrCorruptThem) {
+  const char* const wanted = std::getenv("COLLECTIVES_SEEDS");
+  const std::uint64_t seeds = wanted != nullptr ? std::strtoull(wanted, nullptr, 10) : 200;
+  std::uint64_t runs_with_failures = 0;
+  for (std::uint64_t seed = 1; seed <= seeds; ++seed) runs_with_failures += run_with_pauses(seed);
+  EXPECT_GT(runs_with_failures, seeds / 2);
+}
+
+}  // namespace
+}  // namespace sennit::sim

@@ -1,0 +1,132 @@
+#include "job/membership/membership.hpp"
+
+#include <gtest/gtest.h>
+
+namespace sennit::membership {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPeerTimeout = 8500ms;
+constexpr std::chrono::seconds kWait = 100s;
+constexpr Slot kPerMachine = 8;
+constexpr Time kStart{1h};
+
+Member member_in(Slot slot) {
+  return {.slot = slot, .monitor = Address::ipv4(slot / kPerMachine, static_cast<std::uint16_t>(slot + 1))};
+}
+
+View view_of(Slot members, Slot vacancies = 0) {
+  View view{.job = 1, .number = 1, .phase = vacancies == 0 ? Phase::running : Phase::halted};
+  for (Slot slot = 0; slot < members; ++slot) view.members.push_back(member_in(slot));
+  for (Slot slot = members; slot < members + vacancies; ++slot) view.vacant.push_back(slot);
+  return view;
+}
+
+/// Counts, by machine, the reports that a process sends to other machines while it waits and nothing happens.
+void count_repeats(Membership& membership, std::map<Slot, std::uint64_t>& repeats) {
+  for (Time now = kStart; now < kStart + kWait;) {
+    now = membership.run(now);
+    for (const auto& [member, with_view] : membership.take_replies()) {
+      if (!member.shares_machine(membership.self())) ++repeats[member.slot / kPerMachine];
+    }
+  }
+}
+
+std::uint64_t most_in_a_second(const std::map<Slot, std::uint64_t>& repeats) {
+  return std::ranges::max(repeats | std::views::values) / kWait.count();
+}
+
+TEST(Membership, WaitingMembersOfALargeJobFloodNoMachine) {
+  for (const Slot members : {16U, 1000U, 8000U}) {
+    std::map<Slot, std::uint64_t> repeats;
+    // The leader's machine, and every member that may speak for another.
+    for (Slot slot = 0; slot < members; slot += slot < 2 * kPerMachine ? 1 : kPerMachine) {
+      Membership membership(member_in(slot), kPeerTimeout);
+      membership.found(view_of(members));
+      membership.revoke();
+      count_repeats(membership, repeats);
+    }
+    EXPECT_GT(repeats[0], 1U) << members;
+    EXPECT_LT(most_in_a_second(repeats), 10U) << members;
+  }
+}
+
+TEST(Membership, ManyWaitingReplacementsFloodNoMachine) {
+  for (const Slot vacancies : {1U, 64U, 250U}) {
+    std::map<Slot, std::uint64_t> repeats;
+    for (Slot slot = 1000; slot < 1000 + vacancies; ++slot) {
+      Membership membership(member_in(slot), kPeerTimeout);
+      membership.introduce_to({member_in(0)});
+      Report answer{.sender = member_in(0), .receiver = member_in(slot), .is_member = true};
+      answer.view = view_of(1000, vacancies);
+      answer.news.job = answer.news.view_number = 1;
+      membership.take(answer);
+      ASSERT_EQ(membership.standing(), Membership::Standing::candidate);
+      count_repeats(membership, repeats);
+    }
+    EXPECT_GT(repeats[0], vacancies);
+    EXPECT_LT(most_in_a_second(repeats), 100U) << vacancies;
+  }
+}
+
+TEST(Membership, TheViewCrossesTheNetworkOnceForAMachineOfReplacements) {
+  Membership sponsor(member_in(0), kPeerTimeout);
+  sponsor.found(view_of(16, kPerMachine));
+  std::map<Slot, Membership> candidates;
+  for (Slot slot = 16; slot < 16 + kPerMachine; ++slot) {
+    candidates.try_emplace(slot, member_in(slot), kPeerTimeout).first->second.introduce_to({member_in(0)});
+  }
+  int views_sent = 0;
+  std::set<Slot> has_asked;
+  const auto step = [&](Membership& from) {
+    from.run(kStart);
+    std::map<Member, bool> owed = from.take_replies();
+    if (&from != &sponsor && !from.links().empty() && has_asked.insert(from.self().slot).second) owed[member_in(0)];
+    for (const auto& [to, with_view] : owed) {
+      views_sent += &from == &sponsor && with_view ? 1 : 0;
+      if (to.slot == 0 || to.slot >= 16)
+        (to.slot == 0 ? sponsor : candidates.at(to.slot)).take(from.report_for(to, with_view));
+    }
+  };
+  for (int round = 0; round < 5; ++round) {
+    for (auto& [slot, candidate] : candidates) step(candidate);
+    step(sponsor);
+  }
+  EXPECT_EQ(views_sent, 1);
+  for (const auto& [slot, candidate] : candidates) EXPECT_NE(candidate.view(), nullptr) << slot;
+}
+
+class WatchedMachine : public testing::Test {
+ protected:
+  WatchedMachine() {
+    watcher_.found(view_of(10 * kPerMachine));
+    watcher_.run(kStart);
+  }
+  void fails(Slot slot, Errc reason) {
+    watcher_.contact_failed(member_in(slot), reason);
+    watcher_.run(kStart);
+  }
+  SlotSet suspected() const { return watcher_.news().suspicions.suspected(); }
+
+  Membership watcher_{member_in(0), kPeerTimeout};
+};
+
+TEST_F(WatchedMachine, IsAccusedAsAWholeOnlyWhenASecondMemberFallsSilent) {
+  fails(8, Errc::peer_unreachable);
+  EXPECT_EQ(suspected(), SlotSet::of(8));
+  fails(15, Errc::peer_unreachable);
+  EXPECT_EQ(suspected(), (SlotSet{{8, 16}}));
+  EXPECT_EQ(watcher_.take_replies().size(), 6U) << "the others must be able to refute";
+}
+
+TEST_F(WatchedMachine, IsOnlyAskedWhenTwoMembersHaveExited) {
+  fails(8, Errc::peer_exited);
+  EXPECT_TRUE(watcher_.take_replies().empty());
+  fails(15, Errc::peer_exited);
+  EXPECT_EQ(suspected().size(), 2U);
+  EXPECT_EQ(watcher_.take_replies().size(), 6U);
+}
+
+}  // namespace
+}  // namespace sennit::membership

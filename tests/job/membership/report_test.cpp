@@ -1,0 +1,53 @@
+#include "job/membership/report.hpp"
+
+#include <gtest/gtest.h>
+
+namespace sennit::membership {
+namespace {
+
+Report fullest_report(Slot slots, Slot per_machine = 1) {
+  Report report{.sender = {.slot = 1}, .receiver = {.slot = 2}, .is_member = true, .to_parent = true, .failed = 3};
+  report.news = {.job = 7, .view_number = 9, .revoked = true, .stranded = true};
+  Tally& tally = report.tally = {.promised = {3, 1}, .proposed = {2, 0}, .wants_replacements = true};
+  report.view.emplace();
+  for (Slot slot = 0; slot < slots; ++slot) {
+    const Member member{.slot = slot, .monitor = Address::ipv4(slot / per_machine, 1), .incarnation = 5};
+    report.news.suspicions.by_counter[slot + 1] = SlotSet::of(slot);
+    report.candidates.push_back(member);
+    report.view->members.push_back(member);
+    report.view->vacant.push_back(slot);
+    for (Change* change : {&tally.proposal, &report.last_change}) {
+      change->lost.push_back(slot);
+      change->admitted.push_back(member);
+    }
+    for (SlotSet* set : {&tally.promisers, &tally.acceptors, &tally.waiting, &tally.may_shrink}) {
+      if (slot % 2 == 0) set->append(slot);
+    }
+  }
+  return report;
+}
+
+TEST(Report, TheFullestOneFitsItsBufferAndSurvivesEncoding) {
+  for (const auto& [slots, per_machine] : {std::pair{1, 1}, {8000, 1}, {8000, 8}}) {
+    const Report report = fullest_report(slots, per_machine);
+    EXPECT_LE(encode(report).size(), max_report_bytes(slots));
+    EXPECT_EQ(decode_report(encode(report)), report);
+  }
+}
+
+TEST(Report, OneThatIsCutShortIsRefused) {
+  const std::vector<std::byte> bytes = encode(fullest_report(3));
+  for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode_report(std::span(bytes).first(size)));
+}
+
+TEST(Report, OneWhoseListsAreOutOfOrderIsRefused) {
+  Report report = fullest_report(3);
+  std::swap(report.view->members[0], report.view->members[2]);
+  EXPECT_FALSE(decode_report(encode(report)));
+  report = fullest_report(3);
+  report.tally.promisers.bounds = {2, 1};
+  EXPECT_FALSE(decode_report(encode(report)));
+}
+
+}  // namespace
+}  // namespace sennit::membership

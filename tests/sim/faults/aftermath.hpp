@@ -1,0 +1,11 @@
+// The second half of a fault run: the faults are over, and the programs now ask for everything that is left.
+#pragma once
+
+#include "sim/faults/workload.hpp"
+
+namespace sennit::sim {
+
+/// Throws a `Violation` unless every operation ends, every message can be had, and everyone reaches everyone.
+void demand_progress(World& world, Ledger& ledger, Actors& actors, Workload& workload);
+
+}  // namespace sennit::sim

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "job/collectives/engine.hpp"
+#include "sim/world/process.hpp"
+
+namespace sennit::sim {
+
+/// The collectives' channel in a simulated process. Its program passes on completions as they come, and lets the engine
+/// have them in its next turn, since the library may be called only from there.
+class ProcessChannel final : public collectives::Channel {
+ public:
+  ProcessChannel(Process& process, const Topology& topology) : process_(process), topology_(topology) {}
+
+  Status post(const collectives::Transfer& transfer) override;
+  bool cancel(collectives::Listener& listener) override { return process_.messenger().cancel(&listener); }
+  void leave_last_words(std::uint64_t words) override { process_.leave_last_words(words); }
+  std::optional<std::uint64_t> last_words_of(const Address& peer) override {
+    return process_.last_words_of(process_.peer(topology_.node_at(peer)));
+  }
+
+  void completed(const Completion& completion) { completions_.push_back(completion); }
+  void deliver_to(collectives::Engine& engine);
+
+ private:
+  Process& process_;
+  const Topology& topology_;
+  std::vector<Completion> completions_;
+};
+
+}  // namespace sennit::sim

@@ -1,0 +1,169 @@
+#include "sim/survival/simulated_rank.hpp"
+
+#include "sim/faults/plan.hpp"
+#include "sim/world/violation.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using membership::Membership;
+using membership::Wish;
+using Standing = Membership::Standing;
+
+ProcessOptions in_epoch(ProcessOptions options, std::uint32_t epoch) {
+  options.epoch = epoch;
+  options.library.peers_have_started = true;
+  return options;
+}
+
+}  // namespace
+
+SimulatedRank::Station::Station(World& world, const SurvivingProgram& program, Node node, std::uint32_t epoch,
+                                std::function<Time(Time)> on_turn)
+    : report(program.on_statistics),
+      turn(std::move(on_turn)),
+      process(world, node, in_epoch(program.options_for(node), epoch), *this),
+      channel(process, world.topology()) {}
+
+void SimulatedRank::Station::completed(Completion& completion, PeerIndex, Counter*, bool enqueue) {
+  if (enqueue) completions.push_back(completion);
+}
+
+SimulatedRank::SimulatedRank(World& world, const SurvivingProgram& program, Node node, const membership::Member& self,
+                             std::function<void(SimulatedRank&)> on_turn)
+    : world_(world),
+      program_(program),
+      node_(node),
+      on_turn_(std::move(on_turn)),
+      membership_(self, Settings().peer_timeout, program.radix),
+      monitor_(world, program, node, 0, [this](Time now) { return run_monitor(now); }) {
+  contacts_.emplace(monitor_.channel, membership_, program.slots);
+  open_epoch(0);
+  monitor_.process.wake(world.now());
+}
+
+std::string SimulatedRank::name() const {
+  return fmt::format("slot {}.{} at n{}", membership_.self().slot, membership_.self().incarnation, node_);
+}
+
+void SimulatedRank::tell(std::function<void(Membership&)> action) {
+  told_.push_back(std::move(action));
+  monitor_.process.wake(world_.now());
+}
+
+void SimulatedRank::pause_until(Time end) {
+  paused_until_ = std::max(paused_until_, end);
+  monitor_.process.pause_until(end);
+  epoch_->station->process.pause_until(end);
+}
+
+bool SimulatedRank::over() const {
+  return world_.now() >= paused_until_ &&
+         (world_.now() >= leaves_at_ || (membership_.finished() && contacts_->all_told()));
+}
+
+Time SimulatedRank::run_monitor(Time now) {
+  for (const auto& action : std::exchange(told_, {})) action(membership_);
+  Time next = kNever;
+  do {
+    for (const Completion& completion : std::exchange(monitor_.completions, {})) {
+      contacts_->completed(completion, now);
+      on_turn_(*this);
+    }
+    follow_membership(now);
+    next = contacts_->run(now);
+    follow_membership(now);
+    on_turn_(*this);
+  } while (!monitor_.completions.empty());
+  return std::min({next, recovers_at_, settles_at_, leaves_at_ > now ? leaves_at_ : kNever});
+}
+
+void SimulatedRank::follow_membership(Time now) {
+  const Standing standing = membership_.standing();
+  if (membership_.finished() || standing > Standing::member) {
+    if (!membership_.finished()) leaves_at_ = std::min(leaves_at_, now + any_magnitude(world_.random, 1s));
+    recovers_at_ = settles_at_ = kNever;
+    return;
+  }
+  if (!membership_.view()) return;
+  const std::uint32_t epoch = membership_.view()->epoch;
+  if (membership_.revoked() && epoch_->number <= epoch) {
+    open_epoch(epoch + 1);
+    recovers_at_ = now + any_magnitude(world_.random, program_.most_computing);
+    settles_at_ = kNever;
+  }
+  if (!membership_.revoked()) settles_at_ = kNever;
+  if (!membership_.revoked() && !epoch_->engine) epoch_->station->process.wake(now);
+  const bool shrinks = program_.wait_for_replacements == Duration::zero();
+  if (now >= recovers_at_) {
+    recovers_at_ = kNever;
+    if (!shrinks && program_.wait_for_replacements != kForever) settles_at_ = now + program_.wait_for_replacements;
+    tell([shrinks, epoch](Membership& membership) {
+      membership.set_wish(shrinks ? Wish::shrink : Wish::replace_all, epoch);
+    });
+  } else if (now >= settles_at_) {
+    settles_at_ = kNever;
+    tell([epoch](Membership& membership) { membership.set_wish(Wish::replace_some, epoch); });
+  }
+}
+
+void SimulatedRank::open_epoch(std::uint32_t number) {
+  epoch_.reset();
+  epoch_ = std::make_unique<Epoch>(number);
+  epoch_->station.emplace(world_, program_, node_ + 1, number, [this](Time now) { return run_application(now); });
+}
+
+void SimulatedRank::begin_collectives(const membership::View& view) {
+  std::vector<Address> addresses;
+  for (const membership::Member& member : view.members) addresses.push_back(member.collectives());
+  const auto rank = static_cast<collectives::Rank>(view.position_of(membership_.self().slot));
+  epoch_->world = &epoch_->engine.emplace(epoch_->station->channel)
+                       .add_group({}, std::make_shared<const collectives::Layout>(std::move(addresses)), rank);
+}
+
+// Every epoch uses the same tags, and data of its own, so a message from another epoch would give a wrong answer.
+Time SimulatedRank::run_application(Time now) {
+  Epoch& epoch = *epoch_;
+  const auto& view = membership_.last_running_view();
+  if (!view || view->epoch != epoch.number) return kNever;
+  if (!epoch.engine) begin_collectives(*view);
+  const auto end_with = [&](std::function<void(Membership&)> action) {
+    epoch.ended = true;
+    tell(std::move(action));
+  };
+  while (true) {
+    while (!epoch.station->completions.empty()) {
+      for (const Completion& completion : std::exchange(epoch.station->completions, {}))
+        epoch.engine->completed(completion);
+    }
+    if (epoch.ended || (epoch.call && !epoch.call->done())) return kNever;
+    const std::uint32_t number = epoch.number;
+    if (const auto call = std::exchange(epoch.call, nullptr); call && call->failure()) {
+      world_.trace.say("{}: {}", name(), call->failure()->describe([](collectives::Rank rank) { return int(rank); }));
+      end_with([number](Membership& membership) {
+        if (membership.view()->epoch == number) membership.revoke();
+      });
+    } else if (call) {
+      if (!epoch.arrays->right())
+        throw Violation("survival-right-answer", "{} got a wrong answer in epoch {}", name(), number);
+      ++calls_done_;
+      epoch.computes_until = now + any_magnitude(world_.random, program_.most_computing);
+      if (++epoch.calls_done == program_.calls)
+        end_with([number](Membership& membership) { membership.set_wish(Wish::finish, number); });
+    } else if (now < epoch.computes_until) {
+      return epoch.computes_until;
+    } else {
+      const int ranks = static_cast<int>(view->members.size());
+      Random shape(program_.seed + epoch.calls_done);
+      const auto kind = static_cast<Collective::Kind>(shape.below(static_cast<int>(Collective::Kind::all_to_all) + 1));
+      CollectivePlan plan =
+          CollectivePlan::draw(kind, any_magnitude(shape, program_.largest_collective_bytes), ranks, shape.next());
+      plan.seed += number;
+      const int rank = static_cast<int>(view->position_of(membership_.self().slot));
+      epoch.call = epoch.engine->start(*epoch.world, epoch.arrays.emplace(plan, rank, ranks).collective());
+    }
+  }
+}
+
+}  // namespace sennit::sim

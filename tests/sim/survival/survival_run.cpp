@@ -1,0 +1,342 @@
+#include "sim/survival/survival_run.hpp"
+
+#include <algorithm>
+#include <list>
+#include <map>
+
+#include "sim/faults/plan.hpp"
+#include "sim/survival/combined_plan.hpp"
+#include "sim/survival/simulated_rank.hpp"
+#include "sim/world/violation.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using membership::Membership;
+using membership::View;
+using Standing = Membership::Standing;
+
+constexpr Duration kHarmless = 5s, kNotice = 10s, kLongestFault = 25s;
+constexpr Duration kTimeout = 120s;  // After the last fault, for all that is left of the job's work.
+constexpr Duration kInquiryGap = 300ms;
+constexpr std::uint32_t kNodesForRank = 8;  // Room for a few processes, with two endpoints each.
+
+bool is_wide(std::uint64_t seed) { return seed / kFirstWideSurvivalSeed == 1; }
+
+Topology draw_topology(Random& random, std::uint32_t ranks_per_host, bool wide) {
+  return {.hosts = wide ? pick(random, {6U, 10U, 14U, 20U, 28U}) : pick(random, {1U, 2U, 3U, 3U, 4U, 5U, 8U}),
+          .nodes_per_host = ranks_per_host * kNodesForRank,
+          .round_trip = pick<Duration>(random, {50us, 50us, 1ms, 20ms})};
+}
+
+class SurvivalRun {
+ public:
+  SurvivalRun(std::uint64_t seed, std::FILE* trace)
+      : random_(seed),
+        wide_(is_wide(seed)),
+        ranks_per_host_(wide_ ? pick(random_, {1U, 1U, 2U, 5U}) : pick(random_, {1U, 1U, 2U, 3U})),
+        combined_(CombinedPlan::draw(seed)),
+        world_(reshaped(draw_topology(random_, ranks_per_host_, wide_)), ~seed, Time(1h), trace),
+        program_{.seed = seed,
+                 .slots = world_.topology().hosts * ranks_per_host_,
+                 .calls = pick(random_, {1U, 3U, 8U}),
+                 .most_computing = pick<Duration>(random_, {1ms, 1s, 4s}),
+                 .wait_for_replacements = pick<Duration>(random_, {kForever, kForever, 0s, 1s}),
+                 .radix = std::array{membership::Overlay::kRadix, 2U, 3U}[seed % 3]},
+        faults_left_(pick(random_, {1, 1, 2, 3, 5})) {
+    program_.on_statistics = [this](const Statistics& statistics) { marks_.add(statistics); };
+    if (!combined_) return;
+    program_.largest_collective_bytes = combined_->largest_collective_bytes();
+    program_.options_for = [this](Node node) { return combined_->options_for(world_.topology(), node); };
+  }
+
+  RunResult run() {
+    RunResult result;
+    try {
+      begin();
+      while (!ranks_.empty() && world_.now() < healed_ + kTimeout) advance();
+      check_nobody_waits();
+    } catch (const Violation& violation) {
+      result.checker = violation.checker();
+      result.violation = fmt::format("at {:.9f}: {}", world_.trace.seconds(world_.now()), violation.what());
+    }
+    while (!ranks_.empty()) remove(ranks_.front());
+    result.trace_hash = world_.trace.hash();
+    result.marks = marks_;
+    return result;
+  }
+
+ private:
+  struct Rank {
+    std::optional<SimulatedRank> process;
+    std::optional<std::uint32_t> view_seen;
+    membership::Tally tally_seen;
+    bool leaving = false;
+  };
+
+  Topology reshaped(const Topology& topology) { return combined_ ? combined_->reshape(topology) : topology; }
+
+  void begin() {
+    world_.trace.say("{} hosts of {} ranks", world_.topology().hosts, ranks_per_host_);
+    world_.network.enable_bounces();
+    world_.witnesses.enable();
+    if (program_.seed % 4 == 0) world_.network.reject_at_cuts();
+    const Climate climate{.loss = pick(random_, {0.0, 0.0, 0.01, 0.1}),
+                          .duplication = pick(random_, {0.0, 0.02}),
+                          .reordering = pick(random_, {0.0, 0.05}),
+                          .reorder_delay = 5ms};
+    world_.network.network_faults().set_climate(combined_ ? combined_->worsen(climate) : climate);
+    if (combined_) world_.trace.say("{}", combined_->describe());
+    std::vector<membership::Member> founders;
+    for (membership::Slot slot = 0; slot < program_.slots; ++slot) {
+      const bool round_robin = wide_ && program_.seed % 5 == 0;
+      founders.push_back(start(slot, round_robin ? slot % world_.topology().hosts : slot / ranks_per_host_)
+                             ->process->membership()
+                             .self());
+    }
+    const View view = View::found(std::move(founders));
+    for (Rank& rank : ranks_) rank.process->tell([view](Membership& membership) { membership.found(view); });
+    healed_ = world_.now();
+    later(any_magnitude(random_, program_.most_computing * program_.calls / 2 + 1ms), [this] { strike(nullptr); });
+  }
+
+  void later(Duration delay, std::function<void()> action) {
+    script_.emplace(world_.now() + delay, std::move(action));
+    script_changed_ = true;
+  }
+
+  void advance() {
+    const Time until = std::min(script_.empty() ? kNever : script_.begin()->first, healed_ + kTimeout);
+    script_changed_ = false;
+    if (world_.scheduler.run_until(until, [this] { return script_changed_; })) return;
+    if (!script_.empty() && script_.begin()->first <= until) script_.extract(script_.begin()).mapped()();
+  }
+
+  // Processes.
+
+  Rank* find(const membership::Member& member) {
+    const auto found =
+        std::ranges::find(ranks_, member, [](const Rank& rank) { return rank.process->membership().self(); });
+    return found == ranks_.end() ? nullptr : &*found;
+  }
+
+  std::uint32_t host_of(const Rank& rank) const { return world_.topology().host_of(rank.process->node()); }
+
+  /// Ports are few, so a process often gets those of a dead one.
+  Rank* start(membership::Slot slot, std::uint32_t host) {
+    const Topology& topology = world_.topology();
+    const Node node = host * topology.nodes_per_host + 2 * random_.below(topology.nodes_per_host / 2);
+    if (std::ranges::count(ranks_, node, [](const Rank& rank) { return rank.process->node(); }) != 0) {
+      const auto here = std::ranges::count(ranks_, host, [this](const Rank& rank) { return host_of(rank); });
+      return start(slot, here < topology.nodes_per_host / 2 ? host : (host + 1) % topology.hosts);
+    }
+    const membership::Member self{.slot = slot,
+                                  .monitor = topology.address_of(node),
+                                  .collectives_port = topology.address_of(node + 1).port,
+                                  .incarnation = ++incarnations_};
+    Rank& rank = ranks_.emplace_back();
+    rank.process.emplace(world_, program_, node, self, [this, &rank](SimulatedRank&) { observe(rank); });
+    world_.trace.say("{} starts", rank.process->name());
+    return &rank;
+  }
+
+  void remove(Rank& rank) {
+    marks_.operations += rank.process->calls_done();
+    ranks_.remove_if([&](const Rank& other) { return &other == &rank; });
+  }
+
+  /// As a launcher would, on the same machine or another.
+  void end(Rank& rank, bool restart, Duration delay = {}) {
+    const membership::Slot slot = rank.process->membership().self().slot;
+    const std::uint32_t host = random_.chance(0.7) ? host_of(rank) : random_.below(world_.topology().hosts);
+    world_.trace.say("{} is gone", rank.process->name());
+    remove(rank);
+    if (!restart || (program_.wait_for_replacements != kForever && random_.chance(0.5))) return;
+    healed_ = std::max(healed_, world_.now() + delay);
+    later(delay + any_magnitude(random_, 2s), [this, slot, host] {
+      ++marks_.restarts;
+      inquire(start(slot, host)->process->membership().self());
+    });
+  }
+
+  /// What the contact points do. A replacement that finds no job for a while gives up.
+  void inquire(const membership::Member& candidate, int in_vain = 0) {
+    Rank* rank = find(candidate);
+    if (rank == nullptr || rank->process->membership().standing() != Standing::candidate) return;
+    std::vector<membership::Member> members;
+    for (const Rank& other : ranks_) {
+      if (other.process->membership().standing() == Standing::member)
+        members.push_back(other.process->membership().self());
+    }
+    if (members.empty() && in_vain * kInquiryGap > kLongestFault) return end(*rank, false);
+    if (members.empty()) return later(kInquiryGap, [this, candidate, in_vain] { inquire(candidate, in_vain + 1); });
+    rank->process->tell(
+        [one = members[random_.below(members.size())]](Membership& membership) { membership.introduce_to({one}); });
+    later(kInquiryGap, [this, candidate] { inquire(candidate); });
+  }
+
+  // Checks.
+
+  void observe(Rank& rank) {
+    const Membership& membership = rank.process->membership();
+    const membership::Member self = membership.self();
+    if (membership.view() && std::exchange(rank.view_seen, membership.view()->number) != membership.view()->number) {
+      check_view(rank, *membership.view());
+    }
+    // Most further faults come in the middle of an agreement, and strike whoever has just acted.
+    if (std::exchange(rank.tally_seen, membership.tally()) != membership.tally() && struck_ != 0 &&
+        membership.revoked() && random_.chance(0.3 / program_.slots)) {
+      later(any_magnitude(random_, world_.topology().round_trip), [this, self] { strike(find(self)); });
+    }
+    if (!rank.process->over() || std::exchange(rank.leaving, true)) return;
+    const Standing standing = membership.standing();
+    marks_.ranks_written_off += standing == Standing::written_off;
+    marks_.ranks_stranded += standing == Standing::stranded;
+    if (standing != Standing::member && harmless_)
+      throw Violation("survival-no-needless-failure", "{} was written off", rank.process->name());
+    later({}, [this, self, standing] {
+      if (Rank* leaving = find(self))
+        end(*leaving, standing == Standing::written_off || standing == Standing::stranded);
+    });
+  }
+
+  void check_view(const Rank& rank, const View& view) {
+    world_.trace.fold(view.number, view.members.size());
+    world_.trace.say("{} has view {}: epoch {}, phase {}, {} members", rank.process->name(), view.number, view.epoch,
+                     int(view.phase), view.members.size());
+    const auto [known, is_new] = views_.emplace(view.number, view);
+    if (known->second != view)
+      throw Violation("survival-agreement", "{} has another view {} than the others", rank.process->name(),
+                      view.number);
+    if (!is_new || view.number == 0) return;
+    marks_.recoveries += view.phase == membership::Phase::running;
+    marks_.jobs_finished += view.phase == membership::Phase::finished;
+    if (harmless_ && view.phase != membership::Phase::finished)
+      throw Violation("survival-no-needless-failure", "the job halted");
+  }
+
+  /// Ten seconds after the only fault, every other member knows.
+  void check_notice(std::uint32_t epoch, int struck, const std::vector<membership::Member>& asleep) {
+    for (const Rank& rank : ranks_) {
+      const Membership& membership = rank.process->membership();
+      if (struck != struck_ || std::ranges::count(asleep, membership.self()) != 0 || !membership.view()) continue;
+      if (membership.view()->epoch > epoch || membership.revoked() || membership.finished()) continue;
+      throw Violation("survival-notice", "{} has not learned of the failure", rank.process->name());
+    }
+  }
+
+  void check_nobody_waits() const {
+    for (const Rank& rank : ranks_) {
+      const membership::News& news = rank.process->membership().news();
+      const membership::Tally& tally = rank.process->membership().tally();
+      std::string suspicions;
+      for (membership::Slot slot = 0; slot < program_.slots; ++slot) {
+        if (const auto counter = news.suspicions.counter(slot)) suspicions += fmt::format(" {}:{}", slot, counter);
+      }
+      world_.trace.say(
+          "{} is left in view {}, revoked {}, {} waiting, {} promised {}.{}, {} accepted {}.{}, suspicions{}",
+          rank.process->name(), news.view_number, news.revoked, tally.waiting.size(), tally.promisers.size(),
+          tally.promised.round, tally.promised.leader, tally.acceptors.size(), tally.proposed.round,
+          tally.proposed.leader, suspicions);
+    }
+    for (const Rank& rank : ranks_) {
+      const Membership& membership = rank.process->membership();
+      if (membership.standing() != Standing::member) continue;
+      throw Violation("survival-progress", "{} still waits, in view {}", rank.process->name(),
+                      membership.view()->number);
+    }
+  }
+
+  // Faults.
+
+  void strike(Rank* victim) {
+    if (ranks_.empty() || faults_left_-- <= 0) return;
+    if (victim == nullptr || random_.chance(0.3)) victim = &*std::next(ranks_.begin(), random_.below(ranks_.size()));
+    const Duration length =
+        random_.chance(0.3) ? any_magnitude(random_, kHarmless - 100ms) : random_.between(kHarmless, kLongestFault);
+    const bool first = ++struck_ == 1;
+    const std::uint32_t host = host_of(*victim), hosts = world_.topology().hosts;
+    std::vector<membership::Member> asleep;
+    bool noticeable = length > kNotice;
+    harmless_ = first && length < kHarmless;
+    switch (random_.below(hosts > 1 ? 7 : 4)) {
+      case 0:
+      case 1:
+        harmless_ = false;
+        noticeable = true;
+        end(*victim, true);
+        break;
+      case 2:
+        world_.trace.say("{} is paused for {:.3f} s", victim->process->name(), to_seconds(length));
+        victim->process->pause_until(world_.now() + length);
+        asleep.push_back(victim->process->membership().self());
+        break;
+      case 3:
+        harmless_ = false;
+        kill_host(host, random_.chance(0.5) ? length : Duration::zero());
+        for (std::uint32_t next = host + 1; wide_ && random_.chance(0.6); ++next) kill_host(next % hosts, length);
+        break;
+      case 4:
+      case 5:
+        partition(1 + random_.below((1U << hosts) - 2), length, random_.chance(0.2));
+        break;
+      default:
+        noticeable = false;
+        cut(host, (host + 1 + random_.below(hosts - 1)) % hosts, length);
+    }
+    healed_ = std::max(healed_, world_.now() + length);
+    if (first && noticeable) later(kNotice, [this, asleep] { check_notice(0, 1, asleep); });
+    if (random_.chance(0.5)) later(any_magnitude(random_, kLongestFault), [this] { strike(nullptr); });
+  }
+
+  /// While it is off, nothing says that its ports are closed.
+  void kill_host(std::uint32_t host, Duration off_for) {
+    if (off_for > Duration::zero()) partition(1U << host, off_for, false);
+    for (auto rank = ranks_.begin(); rank != ranks_.end();) {
+      if (Rank& victim = *rank++; host_of(victim) == host) end(victim, true, off_for);
+    }
+    if (off_for == Duration::zero()) return;
+    world_.witnesses.forget(host);
+    // Only ICMP can now tell its ranks from the far side of a partition. Where that takes a broken flow, a minority is
+    // right to wait, so it is held to an answer only once the flows are mended.
+    world_.network.broken_paths().heal_by(world_.now() + off_for + kTimeout / 2);
+  }
+
+  void partition(std::uint32_t side, Duration length, bool one_way) {
+    for (std::uint32_t from = 0; from < world_.topology().hosts; ++from) {
+      for (std::uint32_t to = 0; to < world_.topology().hosts; ++to) {
+        if ((side >> from & 1) != (side >> to & 1) && (!one_way || (side >> from & 1) != 0)) cut(from, to, length);
+      }
+    }
+  }
+
+  void cut(std::uint32_t from, std::uint32_t to, Duration length) {
+    const Node width = world_.topology().nodes_per_host;
+    world_.trace.say("host {} cannot reach host {} for {:.3f} s", from, to, to_seconds(length));
+    world_.network.network_faults().add_cut(
+        {.from = from * width, .to = to * width, .begin = world_.now(), .end = world_.now() + length, .width = width});
+  }
+
+  Random random_;
+  const bool wide_;
+  const std::uint32_t ranks_per_host_;
+  std::optional<CombinedPlan> combined_;
+  World world_;
+  SurvivingProgram program_;
+  std::list<Rank> ranks_;
+  std::multimap<Time, std::function<void()>> script_;
+  bool script_changed_ = false;
+  std::uint16_t incarnations_ = 0;
+  int faults_left_, struck_ = 0;
+  bool harmless_ = true;  ///< So far there has been at most one fault, and that a short one.
+  Time healed_{};
+  std::map<std::uint32_t, View> views_;
+  Marks marks_;
+};
+
+}  // namespace
+
+RunResult run_survival(std::uint64_t seed, std::FILE* trace) { return SurvivalRun(seed, trace).run(); }
+
+}  // namespace sennit::sim

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "sim/faults/fault_run.hpp"
+
+namespace sennit::sim {
+
+/// The seeds from here to twice this have jobs of up to 28 machines and 140 ranks, with trees of up to eight levels,
+/// and lose several neighbouring machines at once.
+inline constexpr std::uint64_t kFirstWideSurvivalSeed = 500'000'000;
+
+/// One job that runs collectives and recovers, while its ranks are killed, paused and cut off, also in the middle of an
+/// agreement. It checks that all see the same views, that every survivor learns of a failure within 10 s, that short
+/// faults cost nothing, that every answer is right, and that in the end nobody is left waiting. `trace` may be null.
+RunResult run_survival(std::uint64_t seed, std::FILE* trace = nullptr);
+
+}  // namespace sennit::sim

@@ -1,0 +1,44 @@
+#include <gtest/gtest.h>
+
+#include "sim/faults/hub_plan.hpp"
+#include "sim/faults/plan.hpp"
+#include "sim/faults/seed_sweep.hpp"
+
+namespace sennit::sim {
+namespace {
+
+void expect_clean(const SeedSweepOptions& sweep) {
+  const SeedSweepResult result = run_seed_sweep(sweep);
+  EXPECT_EQ(result.runs, sweep.runs);
+  for (const Finding& finding : result.findings) {
+    ADD_FAILURE() << finding.checker << " " << finding.violation << "\nreplay: sennit sim faults --seed "
+                  << finding.seed << " --trace";
+  }
+}
+
+class Seeds : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Seeds, BreakNoPromise) { expect_clean({.first_seed = GetParam(), .runs = 1000}); }
+
+INSTANTIATE_TEST_SUITE_P(Faults, Seeds, testing::Values(1, 1001, 2001, 3001));
+INSTANTIATE_TEST_SUITE_P(WithDetours, Seeds, testing::Values(kFirstSeedWithDetours, kFirstSeedWithDetours + 1000));
+INSTANTIATE_TEST_SUITE_P(Hubs, Seeds, testing::Values(kFirstHubSeed));
+
+// Each of these once found a bug: journal/simulator.md.
+TEST(Faults, SeedsThatOnceFailed) {
+  for (const std::uint64_t seed :
+       {3574, 3768, 3903, 4049, 13266, 23673, 61179, 62938, 70895, 79056, 97231, 138289, 351447, 611116}) {
+    expect_clean({.first_seed = seed});
+  }
+}
+
+TEST(Faults, TheSameSeedGivesTheSameTrace) {
+  const SeedSweepResult alone = run_seed_sweep({.runs = 100, .jobs = 1, .most_violations = 100});
+  const SeedSweepResult shared = run_seed_sweep({.runs = 100, .jobs = 3, .most_violations = 100});
+  EXPECT_EQ(alone.trace_hash, shared.trace_hash);
+  EXPECT_EQ(run_faults(7).trace_hash, run_faults(7).trace_hash);
+  EXPECT_NE(run_faults(7).trace_hash, run_faults(8).trace_hash);
+}
+
+}  // namespace
+}  // namespace sennit::sim

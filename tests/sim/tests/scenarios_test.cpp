@@ -1,0 +1,240 @@
+// Small versions of the scenarios of scale. Their times are virtual, so a loaded machine does not change them.
+#include <gtest/gtest.h>
+
+#include "sim/scenarios/all_to_all.hpp"
+#include "sim/scenarios/flood.hpp"
+#include "sim/scenarios/gather.hpp"
+#include "sim/scenarios/hub.hpp"
+#include "sim/scenarios/incast.hpp"
+#include "sim/scenarios/night.hpp"
+#include "sim/scenarios/peers.hpp"
+
+namespace sennit::sim {
+namespace {
+
+constexpr double kMiB = 1 << 20;
+const ScenarioOptions kEightToAHost{.topology = {.nodes_per_host = 8}};
+
+/// A sanitizer's allocator cannot be weighed.
+#define SKIP_UNLESS_WEIGHED(bytes) \
+  if ((bytes) == 0) GTEST_SKIP() << "this allocator does not report its use"
+
+TEST(Incast, FillsTheLinkAndDropsLittle) {
+  const Figures figures = run_incast({}, {});
+  EXPECT_EQ(figures["delivered"], 999);
+  EXPECT_EQ(figures["failures"], 0);
+  EXPECT_GE(figures["goodput_percent"], 90);
+  EXPECT_LT(figures["dropped_percent"], 3);
+}
+
+TEST(Incast, DropsLittleAtFirstContactToo) { EXPECT_LT(run_incast({}, {.first_contact = true})["dropped_percent"], 3); }
+
+TEST(Incast, SmallMessagesFinishWithinTwiceTheIdealTime) {
+  EXPECT_LE(run_incast({}, {.message_bytes = 4096})["times_ideal"], 2);
+}
+
+TEST(Incast, EightReceiversShareOnePort) {
+  const Figures figures = run_incast(kEightToAHost, {.senders = 1000, .receivers = 8, .message_bytes = 128 << 10});
+  EXPECT_GE(figures["goodput_percent"], 90);
+  EXPECT_LT(figures["dropped_percent"], 3);
+}
+
+TEST(Incast, AQueueThatIsFullFromTheFirstContactIsStillRecognised) {
+  const Figures figures =
+      run_incast(kEightToAHost, {.senders = 2000, .receivers = 8, .message_bytes = 400 << 10, .first_contact = true});
+  EXPECT_GE(figures["goodput_percent"], 93);
+  EXPECT_LE(figures["dropped_percent"], 5);
+}
+
+TEST(Incast, EcnMarksTakeThePlaceOfDrops) {
+  ScenarioOptions scenario;
+  const IncastOptions options{.senders = 64, .receivers = 8, .message_bytes = 1 << 20, .trunk_gbit = 10};
+  const Figures without = run_incast(scenario, options);
+  scenario.topology.ecn_threshold_bytes = 40 << 10;
+  const Figures with = run_incast(scenario, options);
+  EXPECT_LT(with["dropped_percent"], without["dropped_percent"] / 2);
+  EXPECT_GE(with["goodput_percent"], 85);
+}
+
+TEST(Incast, RandomLossIsNotTakenForCongestion) {
+  const Figures figures = run_incast({.loss = 0.3}, {.message_bytes = 256 << 10});
+  EXPECT_EQ(figures["failures"], 0);
+  EXPECT_GE(figures["goodput_percent"], 70);
+}
+
+TEST(Incast, FillsABottleneckInMidNetwork) {
+  const IncastOptions options{.senders = 64, .receivers = 8, .message_bytes = 1 << 20, .trunk_gbit = 10};
+  EXPECT_GE(run_incast({}, options)["goodput_percent"], 85);
+}
+
+// Once the senders' probes and repeated hellos took all of the receiver's time, and it was given up for dead.
+TEST(Incast, ASlowReceiverIsNotDrownedInRepeats) {
+  ScenarioOptions scenario = kEightToAHost;
+  scenario.topology.queue_bytes = 4 << 20;
+  scenario.topology.tunnel_time = std::chrono::microseconds(60);
+  const Figures figures = run_incast(scenario, {.senders = 3000, .message_bytes = 4096, .first_contact = true});
+  EXPECT_EQ(figures["failures"], 0);
+  EXPECT_LT(figures["last_ms"], 8000);
+}
+
+Figures gather_at_slow_root(std::chrono::microseconds packet_time, std::uint32_t warm_up) {
+  ScenarioOptions scenario{.socket_bytes = 8 << 20, .core_wait = std::chrono::milliseconds(20)};
+  scenario.topology.nodes_per_host = 32;
+  scenario.topology.round_trip = std::chrono::milliseconds(1);
+  scenario.topology.queue_bytes = 64 << 20;
+  scenario.topology.tunnel_time = packet_time;
+  return run_incast(scenario, {.senders = 7999, .message_bytes = 4096, .first_contact = true, .warm_up = warm_up});
+}
+
+// As on real machines, where the root of the first gather of 8,000 was given up (journal/gathers.md).
+TEST(Incast, TheRootOfEightThousandOnOneSlowCoreStaysAlive) {
+  EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(50), 20).all_right());
+}
+
+// Senders that have had no sign of slow machines must probe as for a cut, so the root has to be faster.
+TEST(Incast, TheRootOfEightThousandThatHaveJustStartedStaysAlive) {
+  EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(30), 0).all_right());
+}
+
+// That such a root should be as slow as the real one.
+TEST(Incast, TheRootOfEightThousandThatHaveJustStartedMayBeAsSlow) {
+  EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(50), 0).all_right());
+}
+
+/// Hosts of one core, which 32 polling ranks share.
+ScenarioOptions crowded_cores() {
+  ScenarioOptions scenario;
+  scenario.imitate_real_machines();
+  scenario.topology.nodes_per_host = 32;
+  scenario.topology.tunnel_time = std::chrono::microseconds(10);
+  scenario.core_wait = std::chrono::milliseconds(200);
+  return scenario;
+}
+
+TEST(Gather, ARootThatNeedsSecondsToAnswerEverybodyIsNotGivenUp) {
+  ScenarioOptions scenario = crowded_cores();
+  scenario.send_time = std::chrono::microseconds(1000);
+  EXPECT_TRUE(run_gather(scenario, {.ranks = 2000, .message_bytes = 100}).all_right());
+}
+
+TEST(Incast, TheWindowGrowsToCoverTheSendersWaitsForTheirCores) {
+  EXPECT_LT(run_incast(crowded_cores(), {.senders = 2000, .message_bytes = 16 << 10})["last_ms"], 6000);
+}
+
+TEST(Incast, CollapsesUnderTheNaivePolicy) {
+  const Figures figures = run_incast({.naive = true}, {.senders = 200});
+  EXPECT_LT(figures["goodput_percent"], 10);
+  EXPECT_GT(figures["dropped_percent"], 30);
+}
+
+/// A quarter of the lab's size, on hosts that are slow.
+Figures hub(HubOptions options) {
+  ScenarioOptions scenario{.loss = 0.01, .socket_bytes = 8 << 20};
+  scenario.topology.nodes_per_host = 8;
+  scenario.topology.round_trip = std::chrono::milliseconds(1);
+  scenario.topology.queue_bytes = 4 << 20;
+  scenario.topology.tunnel_time = std::chrono::microseconds(100);
+  options.waiters = 2000;
+  return run_hub(scenario, options);
+}
+
+class Hub : public testing::TestWithParam<HubOptions::Fault> {};
+INSTANTIATE_TEST_SUITE_P(, Hub,
+                         testing::Values(HubOptions::Fault::pause, HubOptions::Fault::cut_in,
+                                         HubOptions::Fault::cut_out, HubOptions::Fault::narrow,
+                                         HubOptions::Fault::neighbours));
+
+TEST_P(Hub, AFaultOfUnderFiveSecondsFailsNoWaiter) {
+  const Figures figures = hub({.fault = GetParam()});
+  EXPECT_TRUE(figures.all_right());
+  EXPECT_LE(figures["undisturbed_packets_per_second"], 2500);
+  EXPECT_TRUE(hub({.fault = GetParam(), .sending = true}).all_right());
+}
+
+TEST_P(Hub, ALongFaultFailsInTimeExactlyThoseThatItTouches) {
+  EXPECT_TRUE(hub({.fault = GetParam(), .length = std::chrono::seconds(15), .sending = true}).all_right());
+}
+
+TEST(Flood, IsPushedBackAndThenArrivesInOrder) {
+  const Figures figures = run_flood({}, {.senders = 3, .messages = 120'000});
+  EXPECT_EQ(figures["told_to_try_again"], 1);
+  EXPECT_EQ(figures["arrived_in_order"], 120'000);
+  EXPECT_EQ(figures["failures"], 0);
+  for (const char* weight :
+       {"receiver_bytes_while_held", "sender_bytes_while_held", "receiver_bytes_after", "sender_bytes_after"}) {
+    EXPECT_LE(figures[weight], 32 * kMiB) << weight;
+  }
+}
+
+TEST(Flood, FillsMemoryUnderTheNaivePolicy) {
+  const Figures figures = run_flood({.naive = true}, {.senders = 3, .messages = 24'000});
+  SKIP_UNLESS_WEIGHED(figures["receiver_bytes_while_held"]);
+  EXPECT_GE(figures["receiver_bytes_while_held"], 24'000 * 4096);
+}
+
+TEST(Peers, CostLittleWhenIdleAndStayBoundedWhenActive) {
+  ScenarioOptions scenario = kEightToAHost;
+  scenario.loss = 0.01;
+  const Figures figures = run_peers(scenario, {.peers = 4096});
+  EXPECT_EQ(figures["finished"], 1);
+  EXPECT_EQ(figures["failures"], 0);
+  EXPECT_EQ(figures["turns_in_an_idle_minute"], 0);
+  EXPECT_LT(figures["liveness_percent_of_link"], 0.5);
+  SKIP_UNLESS_WEIGHED(figures["most_bytes_when_all_active"]);
+  EXPECT_LE(figures["bytes_per_idle_peer"], 128);
+  EXPECT_LE(figures["most_bytes_when_all_active"], 16 * kMiB);
+}
+
+TEST(AllToAll, GivesTheSameRunEveryTimeOnSeveralThreads) {
+  const ScenarioOptions scenario{.topology = {.nodes_per_host = 8, .shards = 3}, .loss = 0.01};
+  const Figures first = run_all_to_all(scenario, {.ranks = 96});
+  const Figures second = run_all_to_all(scenario, {.ranks = 96});
+  EXPECT_EQ(first["messages"], 96 * 95);
+  EXPECT_EQ(first["time_ms"], second["time_ms"]);
+  EXPECT_EQ(first["packets"], second["packets"]);
+}
+
+// A host that sends more than its tunnel carries hears nothing, so every peer seems to need asking again.
+TEST(AllToAll, GivesNobodyUpThoughItOverloadsEveryHost) {
+  const ScenarioOptions scenario{.topology = {.nodes_per_host = 3, .tunnel_time = std::chrono::microseconds(200)}};
+  EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 24, .message_bytes = 400 << 10}).all_right());
+}
+
+TEST(AllToAll, RepeatsASendThatFindsTheQueueFull) {
+  EXPECT_TRUE(run_all_to_all({.settings = {.send_queue = 2}}, {.ranks = 24}).all_right());
+}
+
+TEST(Night, EveryByteIsRightUnderLoss) {
+  ScenarioOptions scenario = kEightToAHost;
+  scenario.loss = 0.01;
+  const Figures figures = run_night(scenario, {.steps = 10, .step_bytes = 200'000}, 64);
+  EXPECT_EQ(figures["finished"], 1);
+  EXPECT_EQ(figures["wrong"], 0);
+}
+
+TEST(Night, OneFlippedBitFailsTheRun) {
+  EXPECT_TRUE(run_night({}, {.steps = 10}, 4).all_right());
+  EXPECT_FALSE(run_night({}, {.steps = 10, .flip_bit = true}, 4).all_right());
+}
+
+ScenarioOptions oversubscribed_cores() {
+  return {.topology = {.nodes_per_host = 8, .round_trip = std::chrono::milliseconds(1), .queue_bytes = 4 << 20},
+          .core_wait = std::chrono::milliseconds(40)};
+}
+
+TEST(Night, RanksThatWaitForTheirCoreAreSeldomProbed) {
+  const Figures figures = run_night(oversubscribed_cores(), {.steps = 30}, 64);
+  EXPECT_EQ(figures["finished"], 1);
+  EXPECT_LT(figures["probes_percent"], 0.3);  // 0.67 without `Lag`.
+}
+
+TEST(Night, FirstPacketsThatTakeSecondsFailNothing) {
+  ScenarioOptions scenario = oversubscribed_cores();
+  scenario.topology.path_setup = std::chrono::milliseconds(2400);  // Each way.
+  const Figures figures = run_night(scenario, {.steps = 3, .step_bytes = 200'000}, 64);
+  EXPECT_EQ(figures["finished"], 1);
+  EXPECT_EQ(figures["wrong"], 0);
+}
+
+}  // namespace
+}  // namespace sennit::sim

@@ -1,0 +1,83 @@
+#include <gtest/gtest.h>
+
+#include "sim/faults/seed_sweep.hpp"
+#include "sim/survival/combined_plan.hpp"
+#include "sim/survival/large_recovery.hpp"
+#include "sim/survival/survival_run.hpp"
+
+namespace sennit::sim {
+namespace {
+
+TEST(Survival, SurvivorsNeitherDisagreeNorHangUnderAnyFault) {
+  const SeedSweepResult result = run_seed_sweep({.runs = 150, .run = run_survival});
+  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  result.marks.for_each_of_survival([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
+}
+
+TEST(Survival, NorDoTheyInJobsOfManyMachines) {
+  const SeedSweepResult result =
+      run_seed_sweep({.first_seed = kFirstWideSurvivalSeed, .runs = 12, .run = run_survival});
+  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+}
+
+TEST(Survival, NorWhereHubsDetoursAndAdaptersMeet) {
+  const SeedSweepResult result = run_seed_sweep({.first_seed = kFirstCombinedSeed, .runs = 100, .run = run_survival});
+  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  const auto expect_reached = [](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; };
+  result.marks.for_each_of_survival(expect_reached);
+  result.marks.for_each_of_combined(expect_reached);
+}
+
+TEST(Survival, AMinorityHearsOfExitsThoughFlowsAreBroken) {
+  for (const std::uint64_t seed : {24, 347, 407, 410, 446, 603, 643, 734, 980, 982, 1005}) {
+    EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
+  }
+}
+
+TEST(Survival, CollectivesThatOverloadEveryHostStillEnd) {
+  for (const std::uint64_t seed : {8133, 23499, 26985, 27305}) {
+    EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
+  }
+}
+
+TEST(Survival, QueriesAndNoticesDoNotFeedEachOther) {
+  for (const std::uint64_t seed : {1443, 1565, 4816}) {
+    const SeedSweepResult result = run_seed_sweep({.first_seed = kFirstCombinedSeed + seed, .run = run_survival});
+    EXPECT_TRUE(result.findings.empty()) << "seed " << kFirstCombinedSeed + seed;
+  }
+}
+
+/// The job has 80 machines that take 100 us for a packet.
+void expect_quick_recovery(RecoveryScenario options) {
+  ScenarioOptions scenario;
+  scenario.topology = {.nodes_per_host = 4,
+                       .round_trip = std::chrono::milliseconds(1),
+                       .queue_bytes = 4 << 20,
+                       .tunnel_time = std::chrono::microseconds(100)};
+  options.ranks = 320;
+  const Figures figures = run_recovery(scenario, options);
+  EXPECT_TRUE(figures.all_right());
+  EXPECT_LT(figures["recovery_ms"], 3000);
+  EXPECT_LT(figures["packets_busiest"], options.lost_machines > 1 ? 4000 : 2000);
+  EXPECT_EQ(figures["halts"], options.second_leader ? 2 : 1);
+}
+
+TEST(LargeRecovery, FloodsNoMachineWhenARankIsKilled) { expect_quick_recovery({.lost_machines = 0}); }
+TEST(LargeRecovery, NorWhenTheLeadersMachineIs) { expect_quick_recovery({.leader = true}); }
+TEST(LargeRecovery, NorWhenASecondLeaderVanishesMeanwhile) {
+  expect_quick_recovery({.leader = true, .second_leader = true, .silent = true});
+}
+TEST(LargeRecovery, FindsASilentRackInOneTimeout) {
+  expect_quick_recovery({.lost_machines = 10, .adjacent = true, .leader = true, .silent = true});
+}
+
+TEST(Survival, SeedsThatOnceFailedPass) {
+  for (const std::uint64_t seed : {135, 675, 9909, 15875, 18539, 19353, 25404, 32600, 41797, 67648, 75857}) {
+    EXPECT_EQ(run_survival(seed).violation, "") << "seed " << seed;
+  }
+}
+
+TEST(Survival, ARunReplaysFromItsSeed) { EXPECT_EQ(run_survival(7).trace_hash, run_survival(7).trace_hash); }
+
+}  // namespace
+}  // namespace sennit::sim
