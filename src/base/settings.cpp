@@ -124,7 +124,8 @@ void for_each_setting(Row row) {
   row("direct_ring", &S::direct_ring, Count{8, 4096}, "descriptors in each ring of the direct adapter");
   row("inject_loss", &S::inject_loss, Percent{}, "percent of outgoing packets dropped on purpose, for trials");
   row("log", &S::log, Level{},
-      "lines on stderr: off; warn (slow joins); info (also endpoints and peer events); debug (also failed operations)");
+      "lines on stderr: off; warn (slow joins, and recoveries); info (also endpoints and peer events); debug (also "
+      "failed operations)");
   row("trace", &S::trace, Text{}, "a file to which each endpoint adds a trace for Perfetto as it closes");
   row("flows", &S::flows, Count{1, 16}, "source ports to try when a path goes quiet; 1: only our own");
   row("detours", &S::detours, Switch{},

@@ -3,7 +3,7 @@
 //   cpp, c, python   A program, run on as many ranks as a comment "sennit run -n N" in it says, or on 2. C++ without
 //                    a `main` is the body of the tutorial's frame.
 //   sh               Commands. Those that install, build or test the whole tree are not run from within its tests.
-//   output           What the snippet before must print, in any order of lines.
+//   output           What the snippet before must print, in any order of lines, and apart from the library's own log.
 #include <fstream>
 #include <regex>
 #include <sstream>
@@ -65,7 +65,9 @@ std::string script_for(const Snippet& snippet) {
 std::multiset<std::string> lines_of(const std::string& text) {
   std::istringstream stream(text);
   std::multiset<std::string> lines;
-  for (std::string line; std::getline(stream, line);) lines.insert(line);
+  for (std::string line; std::getline(stream, line);) {
+    if (!line.starts_with("sennit[")) lines.insert(line);
+  }
   return lines;
 }
 

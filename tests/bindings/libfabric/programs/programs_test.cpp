@@ -185,7 +185,7 @@ TEST_P(Programs, SennitMpirunNeedsNoFlagsForMessagesOrOneSidedCalls) {
 
 TEST_P(Programs, SennitMpirunFailsIfTheRanksTakeAnotherTransport) {
   const ShellResult result = run(R"(MPIRUN='sennit mpirun' launch -np 2 env OMPI_MCA_pml=ob1 OMPI_MCA_btl=tcp,self \
-    /usr/bin/python3 -c 'from mpi4py import MPI; print("sum", MPI.COMM_WORLD.allreduce(1))')");
+    /usr/bin/python3 -c 'from mpi4py import MPI; print(f"sum {MPI.COMM_WORLD.allreduce(1)}")')");
   EXPECT_EQ(result.status, 1) << result;
   EXPECT_THAT(result.output, HasSubstr("sum 2"));
   EXPECT_THAT(result.output, HasSubstr("DID NOT RUN ON SENNIT"));
