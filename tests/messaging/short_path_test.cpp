@@ -15,7 +15,7 @@ class ShortPath : public Fixture {
 TEST_F(ShortPath, SendLeavesFromItsPostAndCompletesOnlyOnceReceived) {
   ASSERT_OK(a()->send(kB, 7, payload, {.context = context(1)}));
   EXPECT_EQ(world().wire_records, 1U);
-  EXPECT_FALSE(a()->take_transmit_due());
+  EXPECT_TRUE(a()->take_transmit_due());  // A datagram session only queues what is pushed to it.
   EXPECT_TRUE(still_pending(a(), 1));
   ASSERT_OK(b()->receive(kAnySource, 0, buffer, {.context = context(2), .ignore = 7}));
   ASSERT_OK(outcome(a(), 1).status);
