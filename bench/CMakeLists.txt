@@ -8,19 +8,18 @@ target_link_libraries(delay-line PRIVATE Threads::Threads)
 add_executable(pingpong python/pingpong.cpp)
 target_link_libraries(pingpong PRIVATE Sennit::sennit)
 
-# The night over the baselines, for bench/compare. Each is built only where its library is installed.
+# The night over the baselines, for bench/run compare. Each is built only where its library is installed.
 pkg_check_modules(openmpi QUIET IMPORTED_TARGET ompi-c)
-if(openmpi_FOUND)
-  add_executable(night-mpi baselines/night_mpi.cpp baselines/pair_figures.cpp)
-  target_compile_definitions(night-mpi PRIVATE OMPI_SKIP_MPICXX)
-  target_link_libraries(night-mpi PRIVATE sennit_night PkgConfig::openmpi)
+function(mpi_program name sources)
+  add_executable(${name} ${sources})
+  target_compile_definitions(${name} PRIVATE OMPI_SKIP_MPICXX)
+  target_link_libraries(${name} PRIVATE ${ARGN} PkgConfig::openmpi)
+endfunction()
 
-  # For bench/mpi.
-  foreach(program solver collectives)
-    add_executable(mpi-${program} mpi_programs/${program}.cpp)
-    target_compile_definitions(mpi-${program} PRIVATE OMPI_SKIP_MPICXX)
-    target_link_libraries(mpi-${program} PRIVATE fmt::fmt CLI11::CLI11 PkgConfig::openmpi)
-  endforeach()
+if(openmpi_FOUND)
+  mpi_program(night-mpi "baselines/night_mpi.cpp;baselines/pair_figures.cpp" sennit_night)
+  mpi_program(mpi-solver mpi_programs/solver.cpp fmt::fmt CLI11::CLI11)
+  mpi_program(mpi-collectives mpi_programs/collectives.cpp fmt::fmt CLI11::CLI11)
 endif()
 
 if(libfabric_FOUND)
@@ -37,31 +36,13 @@ if(libfabric_FOUND)
   target_link_libraries(plugin-latency PRIVATE sennit_internal bench_libfabric)
 endif()
 
-# For bench/one-host.
-if(openmpi_FOUND AND libfabric_FOUND)
-  add_executable(pair-baselines baselines/pair_baselines.cpp)
-  target_compile_definitions(pair-baselines PRIVATE OMPI_SKIP_MPICXX)
-  target_link_libraries(pair-baselines PRIVATE PkgConfig::openmpi bench_libfabric)
-endif()
-
-# For bench/one-host-sweep.
+# A baseline and Sennit in one loop: for bench/run collectives, instructions, one-host and one-host-sweep.
 if(openmpi_FOUND)
-  add_executable(pair-sweep baselines/pair_sweep.cpp)
-  target_compile_definitions(pair-sweep PRIVATE OMPI_SKIP_MPICXX)
-  target_link_libraries(pair-sweep PRIVATE PkgConfig::openmpi Sennit::sennit)
-endif()
-
-# For bench/instructions.
-if(openmpi_FOUND)
-  add_executable(pair-steps baselines/pair_steps.cpp)
-  target_compile_definitions(pair-steps PRIVATE OMPI_SKIP_MPICXX)
-  target_link_libraries(pair-steps PRIVATE PkgConfig::openmpi Sennit::sennit)
+  mpi_program(collectives-race baselines/collectives_race.cpp fmt::fmt CLI11::CLI11 Sennit::sennit)
+  mpi_program(pair-sweep baselines/pair_sweep.cpp Sennit::sennit)
+  mpi_program(pair-steps baselines/pair_steps.cpp Sennit::sennit)
   set_target_properties(pair-steps PROPERTIES ENABLE_EXPORTS ON)  # Its clock is for the plug-in too.
-endif()
-
-# For bench/collectives.
-if(openmpi_FOUND)
-  add_executable(collectives-race baselines/collectives_race.cpp)
-  target_compile_definitions(collectives-race PRIVATE OMPI_SKIP_MPICXX)
-  target_link_libraries(collectives-race PRIVATE fmt::fmt CLI11::CLI11 PkgConfig::openmpi Sennit::sennit)
+  if(libfabric_FOUND)
+    mpi_program(pair-baselines baselines/pair_baselines.cpp bench_libfabric)
+  endif()
 endif()

@@ -1,6 +1,6 @@
 # Two packets for each message, and three under loss
 
-**The problem.** `bench/mpi solver` is conjugate gradients over MPI: each iteration is a halo exchange and two all-reduces of one
+**The problem.** `bench/run mpi solver` is conjugate gradients over MPI: each iteration is a halo exchange and two all-reduces of one
 number. On an idle machine, 4 hosts with a rank each, it took 208 µs an iteration where Open MPI over libfabric's `net` took 135,
 and 311 against 215 at 1% loss. We sent 1.98 packets for each message, and 3.10 under loss; TCP sends 1.04 to 1.10. A send costs
 about 17 µs there, so the count of packets was the whole story. The second packet was the delivery ACK that P1 needs. The third
@@ -54,4 +54,4 @@ for its receiver.
 
 hpcc's RandomAccess tests for a message after each update, which looked like a waiting loop, and so each test was made to idle
 for a microsecond. Now such a caller returns at once, and reads the socket only every 2 µs. An update fell from 679 ns to 127, where
-Open MPI over TCP takes 339 (medians of two runs on an idle machine, `bench/mpi hpcc`).
+Open MPI over TCP takes 339 (medians of two runs on an idle machine, `bench/run mpi hpcc`).

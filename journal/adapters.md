@@ -31,7 +31,7 @@ gave the faster only 56% in its first half second.
 
 ## Results
 
-`bench/broken-paths --rails 2 -n shallow --steps 150`, on an idle machine at 4b9c16a, with three seeds:
+`bench/run broken-paths --rails 2 -n shallow --steps 150`, on an idle machine at 4b9c16a, with three seeds:
 
 | | one adapter | two | gain |
 |---|---|---|---|

@@ -17,7 +17,7 @@ So the untuned library already won under loss and took twice as long without it.
 why it shows slower than `lossy`.) Computing, counted by each step's slowest rank, is about 0.13 ms a step: 5% of the time
 on `clean`. To measure against this commit, build it in a folder of its own, and run
 
-    bench/compare -c sennit sennit:build=THAT/FOLDER rivals
+    bench/run compare -c sennit sennit:build=THAT/FOLDER rivals
 
 ## Why this job, and this number
 

@@ -36,7 +36,7 @@ None of this was measured on an idle Intel machine. The cipher's output does not
 `splice` never says when the kernel has let go of a page, so a buffer was used again once the peer had acknowledged it. That argument failed three times: for a dead peer's port, for a relay's port, and
 for a packet socket, which with encryption on saw the plaintext of later packets as they were built in place. It was slower on Intel, and on another AMD EPYC the gain above did not come back:
 
-| `bench/compare -n clean -s 4x2 -p night all-to-all -r 15 --steps 1000`, in seconds | spliced | copied |
+| `bench/run compare -n clean -s 4x2 -p night all-to-all -r 15 --steps 1000`, in seconds | spliced | copied |
 |---|---|---|
 | night | 1.34 (1.11-1.45) | 1.32 (1.16-1.42) |
 | all-to-all | 1.70 (1.54-1.76) | 1.66 (1.51-1.75) |

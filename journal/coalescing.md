@@ -54,7 +54,7 @@ everything before it goes.
 
 ## As landed
 
-From `59d73b5` to `4224a3f`, in turn on an idle AMD machine: `bench/compare -c sennit:build=OLD sennit ofi-rxm ofi-net`. Seconds.
+From `59d73b5` to `4224a3f`, in turn on an idle AMD machine: `bench/run compare -c sennit:build=OLD sennit ofi-rxm ofi-net`. Seconds.
 
 | | before | after | baseline |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 The first thing that a cluster program needs beyond send and receive is an all-reduce, and Sennit had only a barrier and an
 all-gather for set-up. [docs/collectives.md](../docs/collectives.md) describes what replaced them. Times below are
-microseconds for one call, from `bench/collectives` on an idle 32-core AMD machine. There a UDP send costs its caller about
+microseconds for one call, from `bench/run collectives` on an idle 32-core AMD machine. There a UDP send costs its caller about
 17 µs, which decides most of what follows. Runs of one configuration differ by up to 20%, so small differences mean nothing.
 
 ## Ranks that disagree
@@ -70,7 +70,7 @@ segment had 1,024 owners. Segments now have at most 128, on average.
 
 ## Against Open MPI
 
-`bench/collectives --seconds 0.08` at 8e06a00, against Open MPI's own collectives over tuned TCP. Each cell gives the medians
+`bench/run collectives --seconds 0.08` at 8e06a00, against Open MPI's own collectives over tuned TCP. Each cell gives the medians
 of Sennit and Open MPI and their ratio, over five runs on `clean` and three on `lossy`. The all-to-all's 64 KB is for each
 pair, and its 16 MB for each rank. The aim was 1.0 on `clean` and 2.0 on `lossy`; misses are in bold.
 

@@ -12,7 +12,7 @@ night on real kernels changed.
 **Growth near the last overflow.** With an empty queue the budget grew by an eighth a round. In a lock-step job the queue
 is empty at the start of every step, so it overflowed in nearly every step.
 
-| `bench/compare -n shallow --steps 100`, one run each | 4x2, s | drops | 8x3, s | drops |
+| `bench/run compare -n shallow --steps 100`, one run each | 4x2, s | drops | 8x3, s | drops |
 |---|---|---|---|---|
 | an eighth | 1.69 | 1.24% | 3.32 | 1.28% |
 | a fiftieth near the last overflow (chosen) | 1.64 | 0.53% | 3.28 | 0.61% |
@@ -53,7 +53,7 @@ Under reordering a sender waited for a late packet, but the receiver reported it
 does so promptly, and the wait allows for a busy peer. A first copy that came after its own repair counted as a mere
 duplicate, so the worst lateness was never learned. And a suspicion of overflow outlived the gap that a late packet filled.
 
-`bench/compare -r 5 --steps 200`, 4 x 2, on a loaded machine: 1abfe0c, and then with these changes.
+`bench/run compare -r 5 --steps 200`, 4 x 2, on a loaded machine: 1abfe0c, and then with these changes.
 
 | | seconds | p99 step, ms | budget cuts | packets resent |
 |---|---|---|---|---|

@@ -42,7 +42,7 @@ Given one core it is 1.5 times slower.
 
 ## A starved device
 
-In a run of `bench/two-hosts` at a load average of 60 to 390 on 32 cores, `direct` reached 118% of `udp`'s 1 MiB
+In a run of `bench/run two-hosts` at a load average of 60 to 390 on 32 cores, `direct` reached 118% of `udp`'s 1 MiB
 bandwidth on `clean` and 77% on `wire`, but only 38% on `lossy`. We suspected that repairs waited behind a deep send
 ring, or that two sleeping devices kept each other's spins failing. Neither held. At real-time priority (`chrt -f 1`,
 7 runs each, GB/s) the gap closed, and neither remedy moved it:

@@ -48,7 +48,7 @@ At 5% loss the goodput rose from 93.4% to 95.4%. A memory of 4,096 packets did n
 ## All together
 
 Whole runs in shuffled turns on an idle AMD machine, from `e705e03` to these changes and the others of that hour. Seconds, with the
-99th-percentile step in ms. The same cases run as `bench/compare -s 4x2 8x3 -c sennit:build=OLD sennit rivals`.
+99th-percentile step in ms. The same cases run as `bench/run compare -s 4x2 8x3 -c sennit:build=OLD sennit rivals`.
 
 | | before | after | best rival |
 |---|---|---|---|
@@ -68,7 +68,7 @@ Whole runs in shuffled turns on an idle AMD machine, from `e705e03` to these cha
 | the same, 8 x 3 | 1.38 (1.34-1.50) | 1.36 (1.23-1.45) | |
 
 Only on `lossy` at 8 x 3 do the ranges part. Through libfabric the sends fell just as far, though those runs show no gain. In three rounds of
-`bench/two-hosts`, 4 KiB messages on `clean` fell from 0.630 (0.498-0.638) to 0.504 (0.470-0.520) million a second, and on `lossy` three
+`bench/run two-hosts`, 4 KiB messages on `clean` fell from 0.630 (0.498-0.638) to 0.504 (0.470-0.520) million a second, and on `lossy` three
 streams and 8-byte latency were 8 to 11% worse. Six rounds on the Intel machine, with the last three changes switched singly, showed no
 effect on 4 KiB messages or lossy writes. There the 4 KiB rate of the old build and the new is either 0.56 or 0.85, from run to run.
 We did not repeat the latency.

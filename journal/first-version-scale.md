@@ -97,7 +97,7 @@ everything then arrived in order, at about 9 Gbit/s.
 
 `sennit bench peers`, `incast` and `flood` run as the ranks of a job, on netlab or on a cluster, and take `--json`. They
 check every byte, and exit with a failure if an operation fails, anything is wrong or a live peer is given up.
-`bench/scale` (as root) runs all that follows. The machine had 32 cores and a load of 60 to 180 from other work.
+`bench/run scale` (as root) runs all that follows. The machine had 32 cores and a load of 60 to 180 from other work.
 
 Memory is the process's peak resident size from the kernel, less what it had before it joined and its own buffers. It
 includes the job's two endpoints beside the one that is measured. `its_own_MiB` divides shared pages among their users.
@@ -110,7 +110,7 @@ sennit bench flood --messages 10000000 --size 4K
 
 ### State
 
-`bench/scale peers`: one hub, and 8,000 real endpoints in 32 processes. Three runs on each network.
+`bench/run scale peers`: one hub, and 8,000 real endpoints in 32 processes. Three runs on each network.
 
 | | `wire` | `lossy` (1%) | target |
 |---|---|---|---|
@@ -124,7 +124,7 @@ need no grant, so 8,000 at once overflow the hub's socket, and a quarter to two 
 
 ### Incast
 
-`bench/scale --realtime incast`: 999 processes on 125 hosts send one message each to another host, on `shallow`. The
+`bench/run scale --realtime incast`: 999 processes on 125 hosts send one message each to another host, on `shallow`. The
 figures are payload as a share of the port's 1 Gbit/s, of which headers leave 95.6%: the median of three rounds, and the
 worst. The clock starts before the signal to send, which is much of the time at 4 KB. Nobody was given up.
 
@@ -149,7 +149,7 @@ buffer 85% and 94%; and with a `direct` receiver **75%** and 93%. At 4 KB it gav
 waking on 32 cores. It was stopped before TCP's turn. At 4f3d9b1, without priority and at a load of about 20, 4 KB, 64 KB
 and 1 MiB gave 24%, **78%** and 88%, and at first contact 12%, **63%** and 88%.
 
-`bench/scale sharing`: one Sennit flow and one kernel CUBIC flow into one port. Each should keep 30%. The shares are of
+`bench/run scale sharing`: one Sennit flow and one kernel CUBIC flow into one port. Each should keep 30%. The shares are of
 the bytes that each host sent, so they include what the port then dropped.
 
 | queue | 128 KB | 512 KB | 2 MB |
@@ -158,7 +158,7 @@ the bytes that each host sent, so they include what the port then dropped.
 
 ### Flood
 
-`bench/scale flood`: 100 senders, and a receiver that posts nothing for 30 s. Nobody was given up, and everything then
+`bench/run scale flood`: 100 senders, and a receiver that posts nothing for 30 s. Nobody was given up, and everything then
 arrived in order. The target is 32 MiB.
 
 | | receiver | largest sender | told to try again | drained in |

@@ -8,7 +8,7 @@ This was the page of results at cb1e891, with the targets of that time. [The pre
 for each round. Sennit has its default settings, and the rivals [are tuned](rivals.md) for each network. Every run
 that finished had `wrong` 0. Compare figures only within a column.
 
-    sudo bench/compare -s 4x2 8x3 -c sennit sennit-plugin rivals
+    sudo bench/run compare -s 4x2 8x3 -c sennit sennit-plugin rivals
 
 ![Wall time on each profile](results/first-version/night.png)
 
@@ -76,7 +76,7 @@ the switch never sees, which is probably what slows TCP. The rivals were tuned a
 | Sennit's packets sent again | 0.00% | 0.10% | 1.09% |
 
 The full tables have ranges for every figure: [AMD](results/first-version/night.md) and [Intel](results/first-version/night-intel.md). Beside each is a
-`.json` with the main fields of every run, for `bench/compare --replay`. The AMD times were kept to four digits,
+`.json` with the main fields of every run, for `bench/run compare --replay`. The AMD times were kept to four digits,
 and their packet counts only as the percentages on this page.
 
 ### Aims
@@ -175,8 +175,8 @@ These are 200 steps, against `mpi-tcp` and `ofi-rxm` with their buffers unchange
 | `wire` | 0.386 (0.298-0.420) | 0.392 (0.335-0.402) | 0.626 (0.453-0.848), ofi-rxm | 1.62; 1.60 |
 | `lossy` | 0.419 (0.354-0.435) | 0.449 (0.379-0.485) | 3.20 (2.71-3.85), ofi-rxm | 7.63; 7.12 |
 
-    compare="sudo chrt -f 1 bench/compare -c sennit sennit-plugin rivals --steps 100"
-    sudo bench/compare -c sennit sennit-plugin rivals --steps 100 -n sweep --timeout 20 --give-up 1 -r 3
+    compare="sudo chrt -f 1 bench/run compare -c sennit sennit-plugin rivals --steps 100"
+    sudo bench/run compare -c sennit sennit-plugin rivals --steps 100 -n sweep --timeout 20 --give-up 1 -r 3
     $compare -n clean wire lossy --step-bytes 6MB
     $compare -n conditions
     $compare -n clean lossy -p all-to-all chain
@@ -204,7 +204,7 @@ One rank on each of two netlab hosts, unpinned, with default settings, at `88afe
 networks at once. `limits` is the kernel's floor: a raw UDP ping-pong, and a stream with a checksum and a copy. Ratios are of
 medians, so for times lower is better.
 
-    sudo bench/two-hosts -r 5 -c limits sennit sennit:--no-more rivals
+    sudo bench/run two-hosts -r 5 -c limits sennit sennit:--no-more rivals
 
 **clean**
 
@@ -262,7 +262,7 @@ own. Without the hint the 8-byte rate on `clean` is 9.4 times the best rival her
 of 8 times**: 1.94 M/s (1.50-2.15) at 8 bytes is 7.0 times the best rival,
 where with it the same run gave 3.71 (3.39-3.94). At 4 KiB it is 4.2 times against 4.7. That was at `e1a4cc1`, at a load of 40:
 
-    sudo bench/two-hosts -n clean -r 5 -c sennit sennit:--no-more rivals
+    sudo bench/run two-hosts -n clean -r 5 -c sennit sennit:--no-more rivals
 
 The changes from `e705e03` to `88afee6` cost nothing that ten alternating rounds on `clean` and `lossy` could show: all medians
 are within 6%, and all ranges overlap. On `clean`, either build's 4 KiB rate is about 0.47 M/s in most runs and 0.67 in a few,
@@ -286,7 +286,7 @@ Two processes pinned to two cores, with default settings, at `88afee6` on an idl
 interleaved runs. **Here Sennit loses every test.** The older code does no better, so the difference from the second
 table below does not come from a change in the library.
 
-    sudo bench/one-host -r 3 -c sennit sennit:build=BUILD_OF_f61a53a ucx mpi mpi-ucx libfabric
+    sudo bench/run one-host -r 3 -c sennit sennit:build=BUILD_OF_f61a53a ucx mpi mpi-ucx libfabric
 
 | | 8 B latency, µs | 8 B, M/s | 4 KB, M/s | 1 MiB, one buffer, GB/s | 1 MiB, 64 buffers, GB/s |
 |---|---|---|---|---|---|
@@ -317,7 +317,7 @@ also kept Sennit's helper thread, which wakes once a millisecond, off its core. 
 | libfabric main (`af8ddbe92`), `shm` | **0.297** (0.278-0.676) | **14.7** (4.40-15.7) | 1.33 (0.563-1.41) | 16.8 (15.3-17.0) | 4.45 (3.66-8.15) |
 | Sennit's speed against the best | 0.69 | 0.67 | 1.10 | 0.91 | 1.73 |
 
-    sudo bench/one-host --realtime --libfabric FOLDER_OF_ANOTHER_LIBFABRIC
+    sudo bench/run one-host --realtime --libfabric FOLDER_OF_ANOTHER_LIBFABRIC
 
 There Sennit wins at 4 KB, and on large messages whose bytes are not already in the receiver's cache. It loses on 8-byte
 messages, where the aim was to be level: every send waits for its receipt (P1), while the rivals' small sends are done once
@@ -402,7 +402,7 @@ the faults. On each machine, with `sennit` in the path, one `SENNIT_KEY`, and `I
     ip route replace $SUBNET dev $DEVICE rto_min 1ms congctl bbr
     FI_TCP_IFACE=$DEVICE bench/machine first-host:7001 64 $I results/rival \
       night-libfabric '--provider=tcp;ofi_rxm' --fraction 0.01 --json
-    bench/machine-chaos hosts $I $UNTIL /dev/shm/records results/chaos --reach 3 --stride 37 --rate 100
+    bench/run machine-chaos hosts $I $UNTIL /dev/shm/records results/chaos --reach 3 --stride 37 --rate 100
 
 For the larger runs, with `RANKS=1` for the incast, and `JOB_RANKS=8000` to put the night of 8,000 on fewer machines:
 

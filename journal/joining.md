@@ -19,7 +19,7 @@ The price: when the library is broken, a job cannot even start.
 
 ## Are relays worth it?
 
-`bench/join lab 32` (256 ranks), alternately with the call to `use_relay` in `job.cpp` skipped. Packets that reach
+`bench/run join lab 32` (256 ranks), alternately with the call to `use_relay` in `job.cpp` skipped. Packets that reach
 the root's machine in the whole job, two runs each:
 
 | | with relays | without |
@@ -28,7 +28,7 @@ the root's machine in the whole job, two runs each:
 | root 9 s late | 1,941, 1,956 | 13,650, 13,639 |
 
 Wall time does not differ at this size (0.85 and 0.94 s against 0.80 and 0.48). I guessed that a root without relays
-would collapse at 8,000, and it did not: `bench/join spread 8000`, where every rank reports directly, cost the serving
+would collapse at 8,000, and it did not: `bench/run join spread 8000`, where every rank reports directly, cost the serving
 thread 1.3 s of CPU and the launcher 17 MB. That whole job took 30 s, on 8 cores for 8,000 processes. Relays stay
 because they cut what a slow root must take, and what hammers it while it starts, 4 to 7 times.
 
@@ -41,8 +41,8 @@ The roster is 52 KB, and the root sends it once. The fan-out of 8 is reasoned an
 levels deep, against 10 for a binary tree, and each level may wait for a first packet; a rank sends at most 416 KB to other machines.
 A dissemination barrier would use 10,000 pairs of machines or so, and the tree uses 999.
 
-`bench/join local 1000`, on 8 cores, from the launcher's start to its exit: 2.5, 3.3, 3.3 s (1.7 to 2.0 s at a
-lower load). `bench/join lab 48`: 1.5 s, and 1.8 s at 5% loss.
+`bench/run join local 1000`, on 8 cores, from the launcher's start to its exit: 2.5, 3.3, 3.3 s (1.7 to 2.0 s at a
+lower load). `bench/run join lab 48`: 1.5 s, and 1.8 s at 5% loss.
 
 ## Keeping out of the application's way
 

@@ -67,7 +67,7 @@ The first run never came back, and we do not know its cause. It made us suspect 
 store forwarding, but `[[gnu::flatten]]` changed nothing, and added 37 KB of code, so it was never committed. A negative
 figure is no miracle: the plug-in's copy of the library lies elsewhere in memory, and that is worth as much.
 
-The night, 4 hosts x 2 ranks, `bench/compare -c sennit sennit-plugin`. The ratio is the median over rounds of plug-in
+The night, 4 hosts x 2 ranks, `bench/run compare -c sennit sennit-plugin`. The ratio is the median over rounds of plug-in
 time to native time, with its quartiles.
 
 | network | rounds x steps | native | plug-in | ratio |
@@ -86,7 +86,7 @@ The noise is larger than the 5% that we wanted to rule out.
 
 Five rounds on a quiet machine then had the plug-in 10% slower on `lossy`, and 20% with 6 MB steps, though its best runs
 equalled the native ones. Before hunting for a cause we repeated that with 25 rounds and a control, the native night
-entered twice, at a load of 45 to 60: `bench/compare -c sennit sennit:SENNIT_PORT=0 sennit-plugin -n lossy -r 25`.
+entered twice, at a load of 45 to 60: `bench/run compare -c sennit sennit:SENNIT_PORT=0 sennit-plugin -n lossy -r 25`.
 
 | | native | native again | plug-in | control's ratio | plug-in's ratio |
 |---|---|---|---|---|---|
@@ -144,7 +144,7 @@ From one 32-core virtual machine that other work kept at a load of 35 to 60, so 
 Medians, with the range. [journal/libfabric.md](libfabric.md) has every run.
 
 **Applications**: 4 hosts with a rank each, on `lossy` (1% loss), against Open MPI's own transport over tuned TCP.
-`bench/mpi lammps hpcc -n lossy -s 4x1`
+`bench/run mpi lammps hpcc -n lossy -s 4x1`
 
 | | Sennit | tuned TCP |
 |---|---|---|
@@ -154,7 +154,7 @@ Medians, with the range. [journal/libfabric.md](libfabric.md) has every run.
 | hpcc's random ring: latency, where Sennit loses | 15.5 µs (15.1-20.2) | 9.4 µs (6.2-11.2) |
 
 Without loss LAMMPS is level, 0.75 s (0.65-0.97) against 0.77 (0.61-0.94), and **TCP wins hpcc**, 2.4 s (2.3-3.3) against
-1.9 (1.7-2.2): `bench/mpi lammps hpcc -n clean -s 4x1`. That is against a TCP tuned better than for the table, whose ratios it
+1.9 (1.7-2.2): `bench/run mpi lammps hpcc -n clean -s 4x1`. That is against a TCP tuned better than for the table, whose ratios it
 left much as they were.
 
 At `88afee6`, on a nearly idle AMD machine, **TCP wins both without loss**. These are 3 runs each, in seconds; time ran out
@@ -168,7 +168,7 @@ in TCP's last run of hpcc on `lossy`.
 **What the plug-in costs.** It adds about 10 ns to an 8-byte message over shared memory
 (`FI_PROVIDER_PATH=build/lib build/bin/plugin-latency`). The night through it takes 0.96, 0.92, 1.01 and 1.00
 times the native night's time on `clean`, `wire`, `lossy` and `shallow`, and 0.97 on `lossy` with 6 MB steps: no
-difference that this machine's noise lets through (`bench/compare -c sennit sennit-plugin -r 25`). Five runs on an idle
+difference that this machine's noise lets through (`bench/run compare -c sennit sennit-plugin -r 25`). Five runs on an idle
 machine once gave 1.10 and 1.20 on `lossy`, with ranges that overlap; that has not been repeated on an idle one.
 
 ## The whole address space

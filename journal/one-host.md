@@ -6,7 +6,7 @@
 ## Measuring on a busy virtual machine
 
 The same binary gave 0.44 or 0.62 µs as the host moved the cores, and 9 or 5 M/s, probably as their other hardware threads
-idled or worked. So `bench/one-host` probes the cache line around each run, and can discard runs by it. Plain `chrt -f`
+idled or worked. So `bench/run one-host` probes the cache line around each run, and can discard runs by it. Plain `chrt -f`
 misleads: threads inherit it, so UCX hung, and our helper, which then ran only when the caller yielded, made the core look
 crowded (30 µs a message). `--reset-on-fork` cures both.
 
@@ -54,7 +54,7 @@ would take a path from `Endpoint::send` straight into the ring, past the pulling
 ## Contenders must take turns within milliseconds
 
 The host moves a virtual machine's cores. Between the same two of them a cache line took 22, 105, 330 or 550 ns within one minute, and
-a probe before and after a run does not say where the run itself was. `bench/one-host-sweep` therefore keeps all contenders running,
+a probe before and after a run does not say where the run itself was. `bench/run one-host-sweep` therefore keeps all contenders running,
 gives them turns of 5 ms, and times the cache line inside each contender's own processes.
 
 **That explains the 0.22 at 4 KB on AMD.** Taken in turns on an idle AMD machine, with the code from before this page's later changes, a
@@ -85,7 +85,7 @@ completion. Prefetching that line a message ahead gained nothing in a ping-pong 
 
 ## Where that leaves it
 
-On an idle AMD machine, before [the sender's veto on a single copy](shm-large-payloads.md) was added. `bench/one-host-sweep -r 9`, against the
+On an idle AMD machine, before [the sender's veto on a single copy](shm-large-payloads.md) was added. `bench/run one-host-sweep -r 9`, against the
 better of Open MPI's own shared memory and UCX. Half a round trip of 8 bytes, with 55 ns for a cache line, takes 0.39 µs natively and 0.60 through
 the plug-in (1.65 before), against 0.18. With 222 ns it takes 0.77 natively against 0.43. The aim of 1.3 times is missed: a message still takes some
 3,000 instructions over both sides, and the largest function has a tenth of the time. Natively, the speed against the better baseline is:
@@ -106,7 +106,7 @@ A cache line took 56 ns between the cores for the fresh rows, and 225 ns for the
 Before, the unchanged rows from 64 KB up were 0.26 to 0.53. An exchange of small messages needs two crossings where the baselines need one,
 since each send waits for its delivery ACK.
 
-`bench/mpi collectives -s 1x4`, through the plug-in: 0.19 to 0.33 of Open MPI's speed at 8 bytes, 0.43 to 0.50 at 1 KB, and 0.69 to 1.97 from 16 KB.
+`bench/run mpi collectives -s 1x4`, through the plug-in: 0.19 to 0.33 of Open MPI's speed at 8 bytes, 0.43 to 0.50 at 1 KB, and 0.69 to 1.97 from 16 KB.
 With `FI_SENNIT_COMPLETION=inject` the first two are 0.28 to 0.40 and 0.47 to 0.77. The small ones did not gain from the changes above, and at 1 KB
 and 16 KB most were 10 to 35% slower than before in that run. A round takes about 1.8 µs, where the ping-pong suggests 1.2; the rest is not explained.
 
@@ -116,7 +116,7 @@ Two processes pinned to two cores, with default settings, at `88afee6` on an idl
 interleaved runs. **Here Sennit loses every test.** The older code does no better, so the difference from the second
 table below does not come from a change in the library.
 
-    sudo bench/one-host -r 3 -c sennit sennit:build=BUILD_OF_f61a53a ucx mpi mpi-ucx libfabric
+    sudo bench/run one-host -r 3 -c sennit sennit:build=BUILD_OF_f61a53a ucx mpi mpi-ucx libfabric
 
 | | 8 B latency, µs | 8 B, M/s | 4 KB, M/s | 1 MiB, one buffer, GB/s | 1 MiB, 64 buffers, GB/s |
 |---|---|---|---|---|---|
@@ -147,7 +147,7 @@ also kept Sennit's progress thread, which wakes once a millisecond, off its core
 | libfabric main (`af8ddbe92`), `shm` | **0.297** (0.278-0.676) | **14.7** (4.40-15.7) | 1.33 (0.563-1.41) | 16.8 (15.3-17.0) | 4.45 (3.66-8.15) |
 | Sennit's speed against the best | 0.69 | 0.67 | 1.10 | 0.91 | 1.73 |
 
-    sudo bench/one-host --realtime --libfabric FOLDER_OF_ANOTHER_LIBFABRIC
+    sudo bench/run one-host --realtime --libfabric FOLDER_OF_ANOTHER_LIBFABRIC
 
 There Sennit wins at 4 KB, and on large messages whose bytes are not already in the receiver's cache. It loses on 8-byte
 messages, where the aim was to be level: every send waits for its delivery ACK (P1), while the rivals' small sends are done once

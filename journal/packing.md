@@ -16,7 +16,7 @@ off to compute waits for the helper thread.
    straight back. When it does not, we stop for 20 times as long as it stayed away (`Tempo`).
 4. *Acknowledgements and grants, while packets are queueing for us,* for as long as they have queued.
 
-With 3, sends fell from 47 to 21 a step. On a quiet machine, `bench/compare -s 4x2 8x3`, medians of 3 to 5, in seconds:
+With 3, sends fell from 47 to 21 a step. On a quiet machine, `bench/run compare -s 4x2 8x3`, medians of 3 to 5, in seconds:
 
 | | clean, 4x2 | wire, 4x2 | wire, 8x3 |
 |---|---|---|---|

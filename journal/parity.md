@@ -40,7 +40,7 @@ one run each. Time in ms, and the 99th-percentile step.
 At 1% loss that is a round trip above 35 µs. The same rule turns it off when loss is rare, and when it is so heavy that bursts lose several packets. So netlab's `lossy`
 runs without it.
 
-**Removed.** It was to stay only if it gained 5% on a realistic workload between real processes. `bench/compare -s 4x1 -r 5 --steps 300`, in turns, on
+**Removed.** It was to stay only if it gained 5% on a realistic workload between real processes. `bench/run compare -s 4x1 -r 5 --steps 300`, in turns, on
 cores of their own; the build with parity also had link-time optimisation, which the other lacked:
 
 | the night, s | with parity | without | parity packets |

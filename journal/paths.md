@@ -51,7 +51,7 @@ engage, and the night on 1,000 real machines took only one in 12 steps. The pric
 
 ## Results
 
-`bench/broken-paths -n clean --steps 700 -r 2`: 8 hosts of 2 ranks on 8 cores. No operation failed. Speed is that of the later half of the steps, against the healthy night. The first
+`bench/run broken-paths -n clean --steps 700 -r 2`: 8 hosts of 2 ranks on 8 cores. No operation failed. Speed is that of the later half of the steps, against the healthy night. The first
 design's figures are from an idle machine of 32 cores.
 
 | fault | speed | slowest step | the first design |

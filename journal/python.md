@@ -11,7 +11,7 @@ and Ctrl-C can strike between any two bytecodes.
 
 Buffers are held through the buffer protocol and not by a reference, so a pending `bytearray` cannot be resized either.
 
-`bench/python/compare`: 1 MiB back and forth between two ranks, alternately, in GB/s, median and range. The machine's
+`bench/run python`: 1 MiB back and forth between two ranks, alternately, in GB/s, median and range. The machine's
 load was about 50, and the ranges are wider than the difference: read these as "the same", not "Python is faster".
 
 | | C++ | Python | ratio |

@@ -159,7 +159,7 @@ one probe does.
 
 ## Between real processes
 
-`bench/gather`, on one idle machine of 32 cores, 8 ranks to a host, 1% loss:
+`bench/run gather`, on one idle machine of 32 cores, 8 ranks to a host, 1% loss:
 
 | ranks | library | finished | median step | slowest step |
 |---|---|---|---|---|
@@ -179,4 +179,4 @@ keepalives by a further 256th of the lag for each peer watched, and allowed for 
 out. Nobody was given up on either side, and the change was no faster and sent no less (2.9 to 7.8 million packets, against 2.9 to 4.2).
 So it was not kept. Six short runs neither confirm the guess nor show that the fault has gone. Two changes to the choice of paths came
 in between (d580359 and e2f1d1b), and false detours under overload are another suspect. The spread in packets is unexplained too. If it
-recurs, `SENNIT_LOG=info bench/gather 2000` names who gave up whom.
+recurs, `SENNIT_LOG=info bench/run gather 2000` names who gave up whom.

@@ -125,7 +125,7 @@ machine. Each rank also keeps two views in memory, 8 MB at that size, and passes
 
 ### Real processes
 
-`bench/survive --faults 70 --gap 0.25 --step-bytes 100KB` ran twice, each time with 67 recoveries and `wrong` 0. During much of the first, the machine had a load of over 1,000.
+`bench/run survive --faults 70 --gap 0.25 --step-bytes 100KB` ran twice, each time with 67 recoveries and `wrong` 0. During much of the first, the machine had a load of over 1,000.
 
 | fault | median, s | worst | in the first run: median | worst |
 |---|---|---|---|---|
@@ -142,7 +142,7 @@ was a replacement. Ranks beside the server no longer do, and the job has started
 
 ### With the star, at 24 ranks
 
-`bench/survive --faults 200 --gap 0.25 --step-bytes 100KB --seed 559670981` ran the night on 8 hosts of 3 ranks at 1% loss, on a machine that was
+`bench/run survive --faults 200 --gap 0.25 --step-bytes 100KB --seed 559670981` ran the night on 8 hosts of 3 ranks at 1% loss, on a machine that was
 busy with other work. It finished after 193 recoveries with `wrong` 0. The times include starting the replacements. For pauses and partitions they
 count from the end of the fault. An earlier run, before the last three changes above, also finished with `wrong` 0.
 

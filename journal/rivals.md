@@ -4,7 +4,7 @@ A win over a badly configured rival is worth nothing, so each was tuned on the n
 seconds for 4 hosts x 2 ranks, the median of 3 interleaved runs, on a shared 32-core virtual machine that was busy with
 other work: differences under 15% mean little. Open MPI 4.1.4, UCX 1.13, libfabric 1.17. A row is repeated by, say,
 
-    bench/compare -c mpi-tcp mpi-tcp:OMPI_MCA_btl_tcp_eager_limit=65536:tcp=bbr -n clean lossy -r 3 --steps 100
+    bench/run compare -c mpi-tcp mpi-tcp:OMPI_MCA_btl_tcp_eager_limit=65536:tcp=bbr -n clean lossy -r 3 --steps 100
 
 ## TCP's congestion control matters more than any library setting
 
@@ -23,7 +23,7 @@ This was not expected. The machine's default is BBR, where most distributions ha
 | bad-link | `tcp;ofi_rxm` | 40 | 3.29 | **0.960** |
 | rtt-1ms | `tcp;ofi_rxm` | 40 | 0.620 | **0.470** |
 
-So "tuned" in `bench/compare` is the 1 ms least retransmit timeout together with the better algorithm for that network.
+So "tuned" in `bench/run compare` is the 1 ms least retransmit timeout together with the better algorithm for that network.
 That favours the rivals: a real cluster must choose one, and Sennit runs everywhere with its defaults. With the machine's
 default alone, Sennit would have been handed a factor of 1.6 on `shallow`. `quickack 1` changed nothing (0.121 and 1.78 on
 `clean` and `lossy`). "Stock" is whatever the machine has.

@@ -5,7 +5,7 @@ The simulator had passed all three scenarios. The first real runs found four fau
 
 ## A hub of 8,000 drowned in probes
 
-`bench/scale peers` at f5d70be had not finished after 140 s. The switch carried 800,000 packets a second, of 85 bytes on
+`bench/run scale peers` at f5d70be had not finished after 140 s. The switch carried 800,000 packets a second, of 85 bytes on
 average, and the hub's socket had dropped 50 million.
 
 **Requests were never answered in time.** A sender that waits for a grant probes until it knows that its request arrived.

@@ -34,7 +34,7 @@ A stranger's hello drew a refusal, up to 2,000 a second, which looked cheap. Wit
 subnet it is not: the kernel holds each refusal for the 3 s that ARP takes to give up, and charges it to our socket, which
 then has no room for real traffic.
 
-`bench/flood -r 2 -n clean -t forged --steps 1000 -c sennit:SENNIT_SOCKET_BYTES=208K` (the stock socket buffer):
+`bench/run flood -r 2 -n clean -t forged --steps 1000 -c sennit:SENNIT_SOCKET_BYTES=208K` (the stock socket buffer):
 
 | refusals to unknown addresses | no flood | 50,000 packets a second | speed kept |
 |---|---|---|---|
@@ -130,7 +130,7 @@ These figures are from before the vector AES code ([encryption.md](encryption.md
 The night on 4 hosts of 2 ranks, in network namespaces on one machine that was busy with other work (load 60 to 160 on 32
 cores, so under `chrt -f 1`). Medians of 5 runs of 300 steps, in seconds, with their ranges.
 
-`bench/compare -c sennit sennit:SENNIT_ENCRYPT=1 -n clean wire lossy -r 5 --steps 300`, at eb377a4:
+`bench/run compare -c sennit sennit:SENNIT_ENCRYPT=1 -n clean wire lossy -r 5 --steps 300`, at eb377a4:
 
 | network | plain | encrypted | time |
 |---|---|---|---|
@@ -139,7 +139,7 @@ cores, so under `chrt -f 1`). Medians of 5 runs of 300 steps, in seconds, with t
 | lossy | 0.709 (0.686-0.796) | 1.02 (0.912-1.21) | 1.44x |
 | shallow (3 runs of 100 steps) | 1.69 (1.66-1.70) | 1.69 (1.66-1.71) | 1.00x |
 
-`bench/flood`, at 6b3b8d5: a stranger aims 50,000 packets a second at rank 0. In bold, the speed that is kept.
+`bench/run flood`, at 6b3b8d5: a stranger aims 50,000 packets a second at rank 0. In bold, the speed that is kept.
 
 | flood | clean | lossy |
 |---|---|---|

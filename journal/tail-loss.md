@@ -11,7 +11,7 @@ loss was seen. That is long enough to stay on at 0.01% loss; the number is reaso
 **Then the probes were the problem.** Timed by the network's round trip alone, they went to peers that were merely busy, and
 most of all to the slowest rank: 20 probes for each rank and step at 8 hosts x 3, and more duplicates than losses.
 
-| `bench/compare -s 8x3 --steps 200`, 3 runs | wire, s | probes | lossy, s | probes |
+| `bench/run compare -s 8x3 --steps 200`, 3 runs | wire, s | probes | lossy, s | probes |
 |---|---|---|---|---|
 | round trip alone | 0.84 | 82,000 | 1.03 | 92,000 |
 | plus the time that peers have taken to answer | 0.85 | 36,000 | 1.05 | 41,000 |
@@ -55,7 +55,7 @@ The last row also has [introductions](first-contact.md); the two were not measur
 
 Three more runs of the last, in turns with the first, took 3.4 to 3.7 s.
 
-**Where loss is real.** `bench/compare -s 4x2 -r 5 --steps 200`, 59bb091 against d0d0117: `lossy` took 0.974 s (0.90-1.15) and 0.968 (0.90-1.04).
+**Where loss is real.** `bench/run compare -s 4x2 -r 5 --steps 200`, 59bb091 against d0d0117: `lossy` took 0.974 s (0.90-1.15) and 0.968 (0.90-1.04).
 `shallow` took 3.59 s (3.56-3.64) and 3.68 (3.55-3.88), with half as many probes but 0.59% of packets dropped against 0.43%. A second series, on a loaded machine, gave
 4.02 and 4.22. So `shallow` seems 2 to 5% slower, and the cause is not known. Our guess, that congestion control took a small allowance for a wait for cores, was wrong:
 leaving the first 5 ms out of that gave 4.20.

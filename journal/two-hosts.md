@@ -38,7 +38,7 @@ unoptimised kind, and a plain link then loads members twice: see `packaging/cmak
 
 ## The first figures
 
-`bench/two-hosts -n PROFILE -r 5 -c limits sennit sennit:SENNIT_PROVIDERS=direct rivals` at commit a02ecb9, the three
+`bench/run two-hosts -n PROFILE -r 5 -c limits sennit sennit:SENNIT_PROVIDERS=direct rivals` at commit a02ecb9, the three
 profiles at once under `nice -n -15`, on a 32-core virtual machine whose load average was 60 to 390. The ranges show it;
 repeat this on a quiet machine before quoting it. Ratios are of medians, so for times lower is better.
 

@@ -3,7 +3,7 @@
 **The problem.** The first policy slept as soon as anybody else took an offered core. On a machine with other work, the
 night was then 3 times slower than rivals that only spin, and 32 ranks on 2 cores cost 4.7 times the CPU per GB of 2 ranks.
 
-**What was tried.** `bench/compare -n clean -s 4x2 -r 7 --steps 300` at ordinary priority, load average 50; seconds.
+**What was tried.** `bench/run compare -n clean -s 4x2 -r 7 --steps 300` at ordinary priority, load average 50; seconds.
 
 | when a pass finds nothing | wall | median step, ms |
 |---|---|---|

@@ -1,4 +1,4 @@
-// Somebody who can reach a port and does not hold the job's key. For bench/flood and for tests/security.
+// Somebody who can reach a port and does not hold the job's key. For bench/run flood and for tests/security.
 #pragma once
 
 #include <vector>

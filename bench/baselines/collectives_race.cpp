@@ -1,4 +1,4 @@
-// Times Sennit's collectives or Open MPI's with the same loop, for bench/collectives, and prints one line of JSON.
+// Times Sennit's collectives or Open MPI's with the same loop, for bench/run collectives, and prints one line of JSON.
 //
 // A figure is the slowest rank's time for a run of calls, divided by their number. The root of a broadcast rotates.
 // Inputs change before each run, and every element of its last result is checked. In the all-to-all the size is that of

@@ -1,4 +1,4 @@
-// `sennit bench latency|rate|bandwidth` over MPI and over libfabric's shm provider, for bench/one-host.
+// `sennit bench latency|rate|bandwidth` over MPI and over libfabric's shm provider, for bench/run one-host.
 //
 //   mpirun -n 2 pair-baselines mpi|libfabric BYTES BUFFERS     BUFFERS 0: ping-pong; else a stream through so many
 //

@@ -1,4 +1,4 @@
-// A ping-pong of small messages in lock step, over MPI or over Sennit's own interface, for bench/instructions.
+// A ping-pong of small messages in lock step, over MPI or over Sennit's own interface, for bench/run instructions.
 //
 //   mpirun -n 2 valgrind --tool=callgrind ... pair-steps mpi|sennit BYTES TURNS NANOSECONDS
 //

@@ -1,4 +1,4 @@
-// Two processes exchange messages, over MPI or over Sennit's own interface, for bench/one-host-sweep.
+// Two processes exchange messages, over MPI or over Sennit's own interface, for bench/run one-host-sweep.
 //
 //   mpirun -n 2 pair-sweep mpi|sennit SECONDS PATH
 //

@@ -2,8 +2,8 @@
 //
 // In each step every rank takes a ticket from a counter at rank 0, and sends 64 to 256 KB to that step's root. The root
 // posts 32 receives at a time, in rank order, so nearly all senders wait for it while it holds their unexpected
-// messages. It checks every byte and every ticket, and then starts the next step through a tree. bench/gather runs this
-// on netlab.
+// messages. It checks every byte and every ticket, and then starts the next step through a tree. bench/run gather runs
+// this on netlab.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-// bench/compare, and through it the baselines' back ends. Only that they are right is tested, never how fast.
+// bench/run compare, and through it the baselines' back ends. Only that they are right is tested, never how fast.
 #include <gmock/gmock.h>
 
 #include <filesystem>
@@ -22,7 +22,7 @@ class Compare : public testing::Test {
   }
 
   static std::string table(const std::string& arguments) {
-    return shell(SENNIT_SOURCE_DIR "/bench/compare --build " SENNIT_BUILD_DIR
+    return shell(SENNIT_SOURCE_DIR "/bench/run compare --build " SENNIT_BUILD_DIR
                                    " --shapes 2x1 --rounds 1 --warmup 1 --steps 10 " +
                  arguments)
         .output;

@@ -43,7 +43,7 @@ std::string framed(const std::string& body) {
 
 std::string script_for(const Snippet& snippet) {
   if (snippet.language == "sh") {
-    const std::regex whole_tree(R"(^(\./run|\./test|git clone|cd |sudo |cpack|bench/compare).*)",
+    const std::regex whole_tree(R"(^(\./run|\./test|git clone|cd |sudo |cpack|bench/run compare).*)",
                                 std::regex::multiline);
     return std::regex_replace(snippet.text, whole_tree, ":");
   }

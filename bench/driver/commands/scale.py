@@ -1,17 +1,15 @@
-#!/usr/bin/python3
-"""The three failures of scale between real processes, on netlab. Prints a Markdown table for each run. Needs root.
+"""The three failures of scale between real processes, on netlab. Needs root.
 
-  bench/scale                    every scenario at full size: 1,008 processes, 8,000 endpoints, 40 and 80 GB
-  bench/scale --small incast     a tenth of the size, or less
+  bench/run scale                    every scenario at full size: 1,008 processes, 8,000 endpoints, 40 and 80 GB
+  bench/run scale --small incast     a tenth of the size, or less
 
-docs/scale.md says what each shows.
+Prints a Markdown table for each run. docs/scale.md says what each shows.
 """
 
 import sys
 
-from comparison import contenders, networks, tables
-from comparison.lab import Lab, Shape
-from comparison.script import parser_for, reports_in
+from .. import contenders, networks, tables
+from ..lab import Lab, Shape, reports_in
 
 TIMEOUT_S = 900
 STOCK_BUFFER = "SENNIT_SOCKET_BYTES=208K"
@@ -38,7 +36,7 @@ class Scenarios:
         return Lab(Shape(hosts, slots), networks.named(network), self.build)
 
     def run(self, lab, words, *changes, on_first_host=()):
-        """Runs `sennit bench WORDS`, on host 0 through `env ON_FIRST_HOST`. Changes are as for bench/compare."""
+        """Runs `sennit bench WORDS`, on host 0 through `env ON_FIRST_HOST`. Changes are as for bench/run compare."""
         contender = contenders.parse(":".join(["sennit", *changes]), self.build)
         command = [contender.program("sennit"), "bench", *words.split(), "--json"]
         title = " ".join([f"{lab.network.name} {lab.shape}:", *changes, words])
@@ -68,7 +66,7 @@ class Scenarios:
     def sharing(self):
         """Hosts 1 and 2 send to host 0, one by Sennit and one by CUBIC. Each counts the frames that it sends while both
         run, and so also the few that the switch then drops."""
-        sennit = str(self.build.resolve() / "bin/sennit")
+        sennit = str(self.build / "bin/sennit")
         meter = """sent() { cat /sys/class/net/eth0/statistics/tx_bytes; }
                    sleep 2; before=$(sent); sleep 4; echo share $(hostname) $(($(sent) - before))"""
         commands = [["on", host, "sh", "-c", meter] for host in "12"]
@@ -97,19 +95,16 @@ class Scenarios:
 NAMES = ["peers", "incast", "sharing", "flood"]
 
 
-def main():
-    parser = parser_for(__doc__)
-    parser.add_argument("scenarios", nargs="*", default=NAMES, help=", ".join(NAMES))
-    parser.add_argument("--small", action="store_true")
-    parser.add_argument("--realtime", action="store_true", help="on a busy machine: never keep an incast's receiver waiting for a core")
-    arguments = parser.parse_args()
-    if unknown := set(arguments.scenarios) - set(NAMES):
-        parser.error(f"no scenario {unknown.pop()}")
-    scenarios = Scenarios(arguments.build, arguments.small, arguments.realtime)
-    for name in arguments.scenarios:
+def define(add):
+    add("scenarios", nargs="*", default=NAMES, help=", ".join(NAMES))
+    add("--small", action="store_true")
+    add("--realtime", action="store_true", help="on a busy machine: never keep an incast's receiver waiting for a core")
+
+
+def run(options):
+    if unknown := set(options.scenarios) - set(NAMES):
+        sys.exit(f"scale: no scenario {unknown.pop()}")
+    scenarios = Scenarios(options.build, options.small, options.realtime)
+    for name in options.scenarios:
         getattr(scenarios, name)()
-    sys.exit(scenarios.failures > 0)
-
-
-if __name__ == "__main__":
-    main()
+    return scenarios.failures > 0

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """The night on netlab while paths break in mid-run, against the same night on the healthy network. Needs root.
 
 Each fault strikes once a fifth of the night's traffic has passed, and lasts to the end. "Speed afterwards" compares
@@ -12,27 +11,22 @@ import threading
 import time
 from statistics import median
 
-from comparison import contenders, networks
-from comparison.lab import Lab, Shape
-from comparison.script import parser_for
+from .. import contenders
+from ..lab import add_options, in_each_lab
+from ..tables import spread_of
 
 ONE_RAIL = ["flows-10", "flows-30", "pair", "one-way", "quarter"]
 TWO_RAILS = ["one-adapter", "unplug-0", "unplug-1"]
 BULK_BYTES = 500_000  # More than any pings could add up to.
 
 
-def parse_arguments():
-    parser = parser_for(__doc__)
-    add = parser.add_argument
+def define(add):
     add("-f", "--faults", nargs="+", choices=ONE_RAIL + TWO_RAILS, help="default: all that fit the rails")
-    add("-c", "--contender", default="sennit", help="as for bench/compare")
-    add("-n", "--networks", nargs="+", default=["wire"])
-    add("-s", "--shape", type=Shape.parse, default=Shape(8, 2))
-    add("-r", "--rounds", type=int, default=3)
+    add("-c", "--contender", default="sennit", help="as for bench/run compare")
+    add_options(add, entrants=None, on=["wire"], shapes=["8x2"], rounds=3)
     add("--rails", type=int, choices=[1, 2], default=1)
     add("--steps", type=int, default=500)
     add("--seed", type=int, default=random.randrange(10**6), help="of the nights and of the pairs that are cut")
-    return parser.parse_args()
 
 
 def commands_for(fault, hosts, chance):
@@ -46,12 +40,12 @@ def commands_for(fault, hosts, chance):
 class Night:
     """One run, watched by the bytes that host 0 sends."""
 
-    def __init__(self, arguments, lab, seed, interfaces):
-        name = arguments.contender + (f":SENNIT_INTERFACE={interfaces}" if arguments.rails > 1 else "")
-        [contender] = contenders.choose([name], arguments.build)
-        self._lab, self._rails, self._start = lab, range(arguments.rails), 0
+    def __init__(self, options, lab, seed, interfaces):
+        name = options.contender + (f":SENNIT_INTERFACE={interfaces}" if options.rails > 1 else "")
+        [contender] = contenders.choose([name], options.build)
+        self._lab, self._rails, self._start = lab, range(options.rails), 0
         self._start = self.bytes_sent()
-        words = ["--json", f"--seed={seed}", f"--steps={arguments.steps}", "--warmup=10"]
+        words = ["--json", f"--seed={seed}", f"--steps={options.steps}", "--warmup=10"]
         self._thread = threading.Thread(target=lambda: setattr(self, "report", lab.run(contender, words, timeout=120)))
         self._thread.start()
 
@@ -70,13 +64,13 @@ class Night:
         return {**self.report, "host_bytes": self.bytes_sent()}
 
 
-def run_night(arguments, lab, seed, fault=None, host_bytes=0):
-    night = Night(arguments, lab, seed, "eth0" if fault == "one-adapter" else "eth0,eth1")
+def run_night(options, lab, seed, fault=None, host_bytes=0):
+    night = Night(options, lab, seed, "eth0" if fault == "one-adapter" else "eth0,eth1")
     if fault in (None, "one-adapter"):
         return night.finish()
     night.await_that(lambda: night.bytes_sent() > host_bytes / 5)
-    strikes = [threading.Thread(target=lab.strike, args=command)
-               for command in commands_for(fault, arguments.shape.hosts, random.Random(seed))]
+    strikes = [threading.Thread(target=lab.netlab, args=command)
+               for command in commands_for(fault, lab.shape.hosts, random.Random(seed))]
     for action in (threading.Thread.start, threading.Thread.join):
         for strike in strikes:
             action(strike)
@@ -86,40 +80,32 @@ def run_night(arguments, lab, seed, fault=None, host_bytes=0):
     if fault.startswith("unplug"):
         rail = int(fault[-1])
         night.await_that(lambda: night.bytes_sent() > host_bytes * 3 / 5)
-        lab.strike("heal")
+        lab.netlab("heal")
         plugged, before = time.monotonic(), lab.bytes_sent(0, rail)
         used = night.await_that(lambda: lab.bytes_sent(0, rail) > before + BULK_BYTES)
         figures["used_again_s"] = time.monotonic() - plugged if used else float("inf")
     figures |= night.finish()
-    lab.strike("heal")
+    lab.netlab("heal")
     return figures
 
 
-def spread(values, form):
-    values = list(values)
-    return f"{median(values):{form}} ({min(values):{form}}-{max(values):{form}})"
+def measure(options, lab):
+    faults = options.faults or (ONE_RAIL if options.rails == 1 else TWO_RAILS)
+    runs = {name: [] for name in ["none", *faults]}
+    for seed in range(options.seed, options.seed + options.rounds):
+        runs["none"].append(run_night(options, lab, seed))
+        for fault in faults:
+            runs[fault].append(run_night(options, lab, seed, fault, runs["none"][-1]["host_bytes"]))
+    for name, results in runs.items():
+        speeds = (healthy["second_half_s"] / run["second_half_s"] for healthy, run in zip(runs["none"], results))
+        again = spread_of((run["used_again_s"] for run in results), ".2f") if name.startswith("unplug") else ""
+        print(f"| {lab.network.name} | {name} | {spread_of((run['wall_s'] for run in results), '.2f')} "
+              f"| {spread_of(speeds, '.0%')} | {spread_of((run['slowest_step_ms'] for run in results), '.0f')} "
+              f"| {median(run['paths_changed'] for run in results):.0f} "
+              f"| {median(run['packets_relayed'] / run['packets_sent'] for run in results):.1%} | {again} |", flush=True)
 
 
-def main():
-    arguments = parse_arguments()
-    faults = arguments.faults or (ONE_RAIL if arguments.rails == 1 else TWO_RAILS)
-    print(f"seed {arguments.seed}\n\n| network | fault | seconds | speed afterwards | slowest step, ms | paths changed "
+def run(options):
+    print(f"seed {options.seed}\n\n| network | fault | seconds | speed afterwards | slowest step, ms | paths changed "
           "| packets relayed | used again after, s |\n|---|---|---|---|---|---|---|---|")
-    for network in networks.choose(arguments.networks):
-        runs = {name: [] for name in ["none", *faults]}
-        with Lab(arguments.shape, network, arguments.build, RAILS=str(arguments.rails)) as lab:
-            for seed in range(arguments.seed, arguments.seed + arguments.rounds):
-                runs["none"].append(run_night(arguments, lab, seed))
-                for fault in faults:
-                    runs[fault].append(run_night(arguments, lab, seed, fault, runs["none"][-1]["host_bytes"]))
-        for name, results in runs.items():
-            speeds = (healthy["second_half_s"] / run["second_half_s"] for healthy, run in zip(runs["none"], results))
-            again = spread((run["used_again_s"] for run in results), ".2f") if name.startswith("unplug") else ""
-            print(f"| {network.name} | {name} | {spread((run['wall_s'] for run in results), '.2f')} "
-                  f"| {spread(speeds, '.0%')} | {spread((run['slowest_step_ms'] for run in results), '.0f')} "
-                  f"| {median(run['paths_changed'] for run in results):.0f} "
-                  f"| {median(run['packets_relayed'] / run['packets_sent'] for run in results):.1%} | {again} |", flush=True)
-
-
-if __name__ == "__main__":
-    main()
+    in_each_lab(options, lambda lab: measure(options, lab), RAILS=str(options.rails))

@@ -1,18 +1,21 @@
-"""A netlab of our own, and one run of the night in it."""
+"""A netlab of our own, and jobs in it."""
 
 import itertools
+import json
 import os
 import secrets
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
 from typing import NamedTuple
 
-from .script import reports_in
+from . import contenders, networks
 
-NETLAB = str(Path(__file__).resolve().parent.parent / "netlab")
+BENCH = Path(__file__).resolve().parents[1]
+NETLAB = str(BENCH / "netlab")
 
 
 class Shape(NamedTuple):
@@ -27,26 +30,55 @@ class Shape(NamedTuple):
         return f"{self.hosts}x{self.slots}"
 
 
+def add_options(add, *, entrants, on, rounds, shapes=None, timeout=None):
+    """The options that commands in a lab share, with this command's defaults."""
+    if entrants:
+        add("-c", "--contenders", nargs="+", default=entrants, help=", ".join(contenders.NAMES))
+    add("-n", "--networks", nargs="+", default=on, help=", ".join(networks.NAMES))
+    add("-r", "--rounds", type=int, default=rounds)
+    if shapes:
+        add("-s", "--shapes", nargs="+", type=Shape.parse, default=[Shape.parse(shape) for shape in shapes],
+            help=f"hosts x ranks on each ({' '.join(shapes)})")
+    if timeout:
+        add("--timeout", type=float, default=timeout, help=f"seconds for one run ({timeout})")
+
+
+def in_each_lab(options, measure, **netlab_variables):
+    """Calls `measure(lab)` for each shape and network of the options."""
+    for shape, network in itertools.product(options.shapes, networks.choose(options.networks)):
+        with Lab(shape, network, options.build, **netlab_variables) as lab:
+            measure(lab)
+
+
+def reports_in(lines, first_key=""):
+    """The objects of JSON among what a job printed, whose first key starts so."""
+    return [json.loads(line) for line in lines if line.startswith('{"' + first_key)]
+
+
+def complain(who, ending, lines):
+    print(f"{who}: {ending}", *lines[-8:], sep="\n    ", file=sys.stderr)
+
+
 class Lab:
     def __init__(self, shape, network, build, **netlab_variables):
         self.shape, self.network = shape, network
         self._ports = itertools.count(7000)
         self._counts_after_launch = {}
-        self._environment = {**os.environ, **netlab_variables, "NETLAB": f"compare{os.getpid()}", "SLOTS": str(shape.slots),
+        self._environment = {**os.environ, **netlab_variables, "NETLAB": f"bench{os.getpid()}", "SLOTS": str(shape.slots),
                              "DELAY_LINE": str(build.resolve() / "bin/delay-line"), "SENNIT_KEY": secrets.token_hex(16)}
 
     def __enter__(self):
         try:
-            self._netlab("up", str(self.shape.hosts), self.network.profile)
+            self.netlab("up", str(self.shape.hosts), self.network.profile)
             if self.network.fault:
-                self._netlab(*self.network.fault)
+                self.netlab(*self.network.fault)
         except BaseException:
-            self._netlab("down")
+            self.netlab("down")
             raise
         return self
 
     def __exit__(self, *_):
-        self._netlab("down")
+        self.netlab("down")
 
     def run(self, contender, night_arguments, timeout):
         """Returns the night's report, the switch's counts, and an `outcome`: ok, wrong, timeout or crash."""
@@ -66,8 +98,8 @@ class Lab:
 
     def launch_ranks(self, contender, command, timeout):
         """Runs a command as every rank, with the contender's launcher, variables and TCP. Returns as `launch`."""
-        self._netlab(*contender.tcp_command(self.network))
-        return self.launch(self._commands(contender, command), timeout)
+        self.netlab(*contender.tcp_command(self.network))
+        return self.launch(self.commands(contender, command), timeout)
 
     def launch(self, netlab_commands, timeout):
         """Runs the commands at once. Returns how they ended (ok, timeout or crash), and the lines that they printed."""
@@ -82,23 +114,26 @@ class Lab:
         return ending, lines
 
     def address(self, host):
-        return self._netlab("addr", str(host)).strip()
+        return self.netlab("addr", str(host)).strip()
 
-    def strike(self, *netlab_arguments):
-        """Runs a netlab command, such as `cut 0 1`, also while a job runs."""
-        self._netlab(*map(str, netlab_arguments))
+    def netlab(self, *arguments):
+        """Runs a netlab command, such as `cut 0 1`, also while a job runs. Returns its output."""
+        return subprocess.run([NETLAB, *map(str, arguments)], env=self._environment, check=True, text=True,
+                              stdout=subprocess.PIPE).stdout
+
+    def start(self, netlab_command, **how):
+        return subprocess.Popen([NETLAB, *map(str, netlab_command)], env=self._environment, stdin=subprocess.DEVNULL, **how)
 
     def bytes_sent(self, host, rail=0):
-        pid = Path(f"/run/netlab/{self._environment['NETLAB']}/h{host}.pid").read_text().strip()
-        counts = next(line for line in Path(f"/proc/{pid}/net/dev").read_text().splitlines() if f"eth{rail}:" in line)
+        counts = next(line for line in Path(f"/proc/{self._pid(host)}/net/dev").read_text().splitlines() if f"eth{rail}:" in line)
         return int(counts.split(":")[1].split()[8])
 
     def in_network_of(self, host):
         """A prefix for a command that is to use a host's network, and yet be our own child."""
-        pid = Path(f"/run/netlab/{self._environment['NETLAB']}/h{host}.pid").read_text().strip()
-        return ["nsenter", "--target", pid, "--net", "--"]
+        return ["nsenter", "--target", self._pid(host), "--net", "--"]
 
-    def _commands(self, contender, command):
+    def commands(self, contender, command):
+        """The netlab commands that start a job."""
         ranks = str(self.shape.hosts * self.shape.slots)
         variables = [f"{name}={value}" for name, value in contender.environment().items()]
         if contender.uses_mpirun:
@@ -109,10 +144,11 @@ class Lab:
         return [["on", str(host), *launcher, "run", *job, "--node-rank", str(host), "--", "env", *variables, *command]
                 for host in range(self.shape.hosts)]
 
+    def _pid(self, host):
+        return Path(f"/run/netlab/{self._environment['NETLAB']}/h{host}.pid").read_text().strip()
+
     def _await(self, netlab_commands, log, timeout):
-        launchers = [subprocess.Popen([NETLAB, *command], env=self._environment, stdin=subprocess.DEVNULL, stdout=log,
-                                      stderr=log, start_new_session=True)
-                     for command in netlab_commands]
+        launchers = [self.start(command, stdout=log, stderr=log, start_new_session=True) for command in netlab_commands]
         try:
             deadline = time.monotonic() + timeout
             while time.monotonic() < deadline:
@@ -130,8 +166,4 @@ class Lab:
                     launcher.wait()
 
     def _switch_counts(self):
-        return {name: int(count) for name, count in (pair.split("=") for pair in self._netlab("stats").split())}
-
-    def _netlab(self, *arguments):
-        return subprocess.run([NETLAB, *arguments], env=self._environment, check=True, text=True,
-                              stdout=subprocess.PIPE).stdout
+        return {name: int(count) for name, count in (pair.split("=") for pair in self.netlab("stats").split())}

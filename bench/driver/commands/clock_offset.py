@@ -1,8 +1,7 @@
-#!/usr/bin/env python3
-"""Measures how far this machine's wall clock is from another's, for `sennit chaos check --skew`.
+"""How far this machine's wall clock is from another's, for `sennit chaos check --skew`.
 
-  bench/clock-offset serve PORT SECONDS     on one machine
-  bench/clock-offset HOST PORT              on each of the others
+  bench/run clock-offset serve PORT SECONDS     on one machine
+  bench/run clock-offset HOST PORT              on each of the others
 
 Prints the offset and its greatest possible error in seconds, from the quickest of 40 round trips, as NTP does.
 """
@@ -11,6 +10,12 @@ import socket
 import struct
 import sys
 import time
+
+
+def define(add):
+    add("host", help="or `serve`")
+    add("port", type=int)
+    add("seconds", type=float, nargs="?", default=60, help="for which to serve (60)")
 
 
 def serve(port, seconds):
@@ -45,9 +50,5 @@ def measure(host, port):
     print(f"{offset:+.4f} {error:.4f}")
 
 
-if len(sys.argv) == 4 and sys.argv[1] == "serve":
-    serve(int(sys.argv[2]), float(sys.argv[3]))
-elif len(sys.argv) == 3:
-    measure(sys.argv[1], int(sys.argv[2]))
-else:
-    sys.exit(__doc__)
+def run(options):
+    return serve(options.port, options.seconds) if options.host == "serve" else measure(options.host, options.port)

@@ -1,6 +1,8 @@
 """Results as text."""
 
-from .runs import by_contender, grouped
+from statistics import median
+
+from .runs import by_contender, grouped, spread
 
 
 def number(value):
@@ -9,6 +11,18 @@ def number(value):
 
 def spread_text(spread):
     return "{} ({}-{})".format(*map(number, spread)) if spread else ""
+
+
+def spread_of(values, form=None):
+    """The median and the range, in a format such as ".2f", or else to three digits."""
+    figures = spread(list(values))
+    return "{1:{0}} ({2:{0}}-{3:{0}})".format(form, *figures) if form else spread_text(figures)
+
+
+def cell(values, rounds, brief=False):
+    """One contender's values of one figure, and how many runs gave none."""
+    text = number(median(values)) if brief and values else spread_of(values)
+    return text + (f", {rounds - len(values)} failed" if len(values) < rounds else "")
 
 
 def percent_text(percent):
@@ -43,6 +57,18 @@ def table(header, rows):
     widths = [max(map(len, column)) for column in zip(header, *rows)]
     lines = [header, ["-" * width for width in widths], *rows]
     return "\n".join("| " + " | ".join(map(str.ljust, line, widths)) + " |" for line in lines)
+
+
+def times_table(samples, entrants, rounds, brief=False):
+    """A row for each figure of `turns.alternate`, and a column for each contender."""
+    def row(figure, values):
+        best = min((median(values[each]) for each in entrants if each.is_fair_baseline and values[each]), default=None)
+        speeds = [f"{best / median(values[each]):.2f}x" if best and values[each] else ""
+                  for each in entrants if each.label.startswith("sennit")]
+        return [figure, *(cell(values[each], rounds, brief) for each in entrants), " ".join(speeds)]
+
+    header = ["", *(entrant.label for entrant in entrants), "speed against best baseline"]
+    return table(header, [row(figure, values) for figure, values in samples.items()])
 
 
 def case_text(results, more_fields):

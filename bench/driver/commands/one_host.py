@@ -1,12 +1,11 @@
-#!/usr/bin/python3
-"""Two processes of one machine: Sennit and its baselines, turn and turn about, pinned to the same two cores.
+"""Two processes of one machine: Sennit and its baselines, in turn, pinned to the same two cores.
 
 Prints medians and ranges as a Markdown table. In a virtual machine the cores move, so the time that a cache line takes
 between them is probed around each run, and --line keeps only the runs for which it lay in a range.
 
-  bench/one-host
-  bench/one-host --cores 6 7 -r 9 --line 0 100 --libfabric /opt/libfabric-main/lib
-  bench/one-host -t latency -c sennit sennit:SENNIT_ATTACH=0 sennit:build=../old/build ucx
+  bench/run one-host
+  bench/run one-host --cores 6 7 -r 9 --line 0 100 --libfabric /opt/libfabric-main/lib
+  bench/run one-host -t latency -c sennit sennit:SENNIT_ATTACH=0 sennit:build=../old/build ucx
 """
 
 import json
@@ -17,11 +16,9 @@ import subprocess
 import sys
 import time
 from collections import defaultdict, namedtuple
-from pathlib import Path
 
-from comparison.runs import spread
-from comparison.script import parser_for
-from comparison.tables import spread_text, table
+from .. import pair
+from ..tables import spread_of, table
 
 # `buffers` is how many a stream goes through, or 0 for a ping-pong. `scale` turns messages a second into the unit.
 Test = namedtuple("Test", "title size buffers scale sennit")
@@ -34,7 +31,6 @@ TESTS = {
     "cold": Test("1 MiB, 64 buffers, GB/s", MIB, 64, MIB / 1e9, "bandwidth"),
 }
 BASELINES = ["ucx", "mpi", "mpi-ucx", "libfabric"]
-MPI_LAYERS = {"mpi-ucx": "pml ucx --mca pml_ucx_tls any --mca pml_ucx_devices any"}
 
 
 def output_of(command, **variables):
@@ -42,30 +38,27 @@ def output_of(command, **variables):
                           capture_output=True).stdout
 
 
+def priority(options):
+    return "chrt --reset-on-fork --fifo 1" if options.realtime else ""
+
+
 def on_core(core, options):
-    return f"{'chrt --reset-on-fork --fifo 1 ' if options.realtime else ''}taskset -c {core}"
+    return [*priority(options).split(), "taskset", "-c", str(core)]
 
 
-def pinned(options, rank_variable):
-    """The start of a command line that puts rank 0 on the first core and rank 1 on the second."""
-    core = f"$(({rank_variable} ? {options.cores[1]} : {options.cores[0]}))"
-    return ["sh", "-c", f'exec {on_core(core, options)} "$@"', "sh"]
-
-
-def run_sennit(changes, test, options):
-    variables = dict(change.split("=", 1) for change in changes if not change.startswith("--"))
-    sennit = str(Path(variables.pop("build", options.build)) / "bin/sennit")
-    command = [sennit, "run", "-n", "2", "--", *pinned(options, "SENNIT_JOB_RANK"), sennit, "bench",
-               *test.sennit.split(), "--sizes", str(test.size), "--json", *(c for c in changes if c.startswith("--"))]
+def run_sennit(contender, test, options):
+    _, build, variables, flags = pair.parse_label(contender, options.build)
+    sennit = build / "bin/sennit"
+    command = [sennit, "run", "-n", "2", "--", *pair.pinned(options.cores, "SENNIT_JOB_RANK", priority(options)), sennit, "bench",
+               *test.sennit.split(), "--sizes", str(test.size), "--json", *flags]
     row = json.loads(output_of(command, **variables))["rows"][0]
     return row["million_per_s"] * 1e6 if test.buffers else row["mean_us"]
 
 
 def run_under_mpi(name, test, options):
-    layer = MPI_LAYERS.get(name, "pml ob1 --mca btl self,vader")
     program = [str(options.build / "bin/pair-baselines"), name.split("-")[0], str(test.size), str(test.buffers)]
-    command = ["mpirun", "--allow-run-as-root", "-n", "2", "--bind-to", "none", "--mca", *layer.split(),
-               *pinned(options, "OMPI_COMM_WORLD_RANK"), *program]
+    command = [*pair.mpirun(pair.UCX if name == "mpi-ucx" else pair.OWN_SHM),
+               *pair.pinned(options.cores, "OMPI_COMM_WORLD_RANK", priority(options)), *program]
     variables = {"LD_LIBRARY_PATH": options.libfabric} if name == "libfabric-other" else {}
     return float(output_of(command, **variables))
 
@@ -78,18 +71,18 @@ def run_ucx(test, options):
     count = max(5000, (4 << 30) // (test.size + 1000) // (1 if test.buffers else 4))
     common = ["ucx_perftest", "-p", port, "-t", "tag_bw" if test.buffers else "tag_lat", "-s", str(test.size),
               "-n", str(count), "-w", str(count // 20), "-f", *(["-O", "64"] if test.buffers else [])]
-    with subprocess.Popen(["timeout", "20", *on_core(options.cores[1], options).split(), *common], stdout=subprocess.DEVNULL,
+    with subprocess.Popen(["timeout", "20", *on_core(options.cores[1], options), *common], stdout=subprocess.DEVNULL,
                           stderr=subprocess.DEVNULL):
         time.sleep(0.3)
-        output = output_of([*on_core(options.cores[0], options).split(), *common, "127.0.0.1"])
+        output = output_of([*on_core(options.cores[0], options), *common, "127.0.0.1"])
     final = output.splitlines()[-1].split()
     return float(final[-1] if test.buffers else final[3])
 
 
-def run(contender, test, options):
-    name, *changes = contender.split(":")
+def value_of(contender, test, options):
+    name = contender.split(":")[0]
     if name == "sennit":
-        value = run_sennit(changes, test, options)
+        value = run_sennit(contender, test, options)
     else:
         value = run_ucx(test, options) if name == "ucx" else run_under_mpi(name, test, options)
     return value * test.scale if value and test.scale else value
@@ -109,7 +102,7 @@ def measure(options):
                 if not options.line[0] <= before <= options.line[1]:
                     continue
                 try:
-                    value = run(contender, TESTS[test], options)
+                    value = value_of(contender, TESTS[test], options)
                 except subprocess.CalledProcessError as error:
                     print(f"{contender} failed in {test}: {error.stderr or 'it hung'}", file=sys.stderr)
                     value = None
@@ -126,27 +119,22 @@ def against_best_baseline(values, test, options):
     return f"{speed['sennit'] / best:.2f}x" if best and "sennit" in speed else ""
 
 
-def main():
-    parser = parser_for(__doc__)
-    add = parser.add_argument
+def define(add):
     add("-c", "--contenders", nargs="+", default=["sennit", *BASELINES], help="NAME, or sennit:CHANGE:CHANGE...")
     add("-t", "--tests", nargs="+", default=list(TESTS), choices=TESTS)
     add("-r", "--repeats", type=int, default=5)
-    add("--cores", nargs=2, type=int, default=sorted(os.sched_getaffinity(0))[-2:])
-    add("--line", nargs=2, type=float, default=[0, float("inf")], metavar="NS")
+    pair.add_core_options(add)
     add("--patience", type=int, default=6, help="tries for each run that --line is to keep")
     add("--realtime", action="store_true", help="keep other work off the two cores, on a busy machine; needs root")
     add("--libfabric", metavar="FOLDER", help="also measure the libfabric in this folder")
-    options = parser.parse_args()
+
+
+def run(options):
     options.contenders += ["libfabric-other"] if options.libfabric else []
 
     values, lines = measure(options)
-    rows = [[c, *(spread_text(spread(values[c, test])) for test in options.tests)] for c in options.contenders]
+    rows = [[c, *(spread_of(values[c, test]) for test in options.tests)] for c in options.contenders]
     rows.append(["speed against best baseline", *(against_best_baseline(values, test, options) for test in options.tests)])
     print(table(["", *(TESTS[test].title for test in options.tests)], rows))
     fewest = min((len(found) for found in values.values() if found), default=0)
-    print(f"\nA cache line took {spread_text(spread(lines))} ns. Each figure is of at least {fewest} runs.")
-
-
-if __name__ == "__main__":
-    main()
+    print(f"\nA cache line took {spread_of(lines)} ns. Each figure is of at least {fewest} runs.")

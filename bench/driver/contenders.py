@@ -104,19 +104,19 @@ class Contender:
         elif name.isupper() or name.startswith("OMPI_"):
             self.variables[name] = value
         else:
-            sys.exit(f"compare: cannot make sense of '{text}' in '{self.label}'")
+            sys.exit(f"bench/run: cannot make sense of '{text}' in '{self.label}'")
 
 
 def parse(label, build):
     name, *changes = label.split(":")
     if name not in RECIPES:
-        sys.exit(f"compare: no contender '{name}'; there are {', '.join(NAMES)}")
+        sys.exit(f"bench/run: no contender '{name}'; there are {', '.join(NAMES)}")
     arguments, variables = RECIPES[name]
     contender = Contender(label, build, list(arguments), dict(variables))
     for change in changes:
         contender.change(change)
     if not Path(contender.command()[0]).exists():
-        sys.exit(f"compare: {contender.command()[0]} is not built; `packaging/install-packages bench` has what it needs")
+        sys.exit(f"bench/run: {contender.command()[0]} is not built; `packaging/install-packages bench` has what it needs")
     return contender
 
 

@@ -1,49 +1,39 @@
-#!/usr/bin/python3
 """Two pinned processes of one machine, at each message size: Sennit, Open MPI through the plug-in, and the baselines.
 
 In a virtual machine the cores move and their speed changes from one second to the next. So all contenders run at once and
 take turns of a few milliseconds. Prints Markdown: the median microseconds for a message, and the median of each turn's speed
 against the better baseline's. --line keeps only the turns in which a cache line's time between the cores lay in a range.
 
-  bench/one-host-sweep
-  bench/one-host-sweep -r 15 --line 0 200 --ratios
-  bench/one-host-sweep -p pingpong exchange-fresh -s 8 32768 -c sennit sennit:SENNIT_ATTACH=0 sennit:build=../old/build mpi
+  bench/run one-host-sweep
+  bench/run one-host-sweep -r 15 --line 0 200 --ratios
+  bench/run one-host-sweep -p pingpong exchange-fresh -s 8 32768 -c sennit sennit:SENNIT_ATTACH=0 sennit:build=../old/build mpi
 """
 
 import os
 import subprocess
 import tempfile
 from contextlib import ExitStack
-from pathlib import Path
 from statistics import median
 
-from comparison.runs import spread
-from comparison.script import in_turn, parser_for
-from comparison.tables import number, spread_text, table
+from .. import pair
+from ..tables import number, spread_of, table
+from ..turns import in_turn
 
 PATTERNS = [shape + data for data in ("", "-fresh") for shape in ("pingpong", "exchange", "stream", "bistream")]
 SIZES = [8, 256, *(1 << power for power in (10, 12, 13, 14, 15, 16, 18, 20))]
-LAYERS = {
-    "sennit": "pml ob1 --mca btl self,vader",  # MPI only starts it and shares the times.
-    "plugin": "pml cm --mca mtl ofi --mca btl self --mca opal_common_ofi_provider_include sennit",
-    "mpi": "pml ob1 --mca btl self,vader",
-    "mpi-ucx": "pml ucx --mca pml_ucx_tls any --mca pml_ucx_devices any",
-}
+# MPI only starts `sennit`, and shares its times.
+LAYERS = {"sennit": pair.OWN_SHM, "plugin": pair.PLUGIN, "mpi": pair.OWN_SHM, "mpi-ucx": pair.UCX}
 
 
 class Contender:
     """A pair of processes that sleep until they are given a case."""
 
     def __init__(self, contender, options, stack):
-        name, *changes = contender.split(":")
-        variables = dict(change.split("=", 1) for change in changes)
-        build = Path(variables.pop("build", options.build)).resolve()
+        name, build, variables, _ = pair.parse_label(contender, options.build)
         variables["FI_PROVIDER_PATH"] = str(build / "lib")
         path = stack.enter_context(tempfile.TemporaryDirectory()) + "/cases"
-        pin = f"taskset -c $((OMPI_COMM_WORLD_RANK ? {options.cores[1]} : {options.cores[0]}))"
-        priority = "nice -n -20" if options.priority else ""
-        command = ["timeout", "900", "mpirun", "--allow-run-as-root", "-n", "2", "--bind-to", "none", "--mca",
-                   *LAYERS[name].split(), "sh", "-c", f'exec {priority} {pin} "$@"', "sh", str(build / "bin/pair-sweep"),
+        pinned = pair.pinned(options.cores, "OMPI_COMM_WORLD_RANK", "nice -n -20" if options.priority else "")
+        command = ["timeout", "900", *pair.mpirun(LAYERS[name]), *pinned, build / "bin/pair-sweep",
                    "sennit" if name == "sennit" else "mpi", str(options.seconds), path]
         for rank in (0, 1):
             os.mkfifo(f"{path}.{rank}")
@@ -82,20 +72,18 @@ def rows_for(pattern, by_size, options):
         yield [pattern, f"{name}, speed", *(speed_text(name, turns, baselines) if turns else "" for turns in by_size)]
 
 
-def main():
-    parser = parser_for(__doc__)
-    add = parser.add_argument
+def define(add):
     add("-c", "--contenders", nargs="+", default=list(LAYERS), help="NAME, or NAME:CHANGE:CHANGE...")
     add("-p", "--patterns", nargs="+", default=PATTERNS, choices=PATTERNS)
     add("-s", "--sizes", nargs="+", type=int, default=SIZES)
     add("-r", "--repeats", type=int, default=9)
     add("--seconds", type=float, default=0.005, help="of each turn")
-    add("--cores", nargs=2, type=int, default=sorted(os.sched_getaffinity(0))[-2:])
+    pair.add_core_options(add)
     add("--priority", action="store_true", help="keep most other work off the two cores, on a busy machine; needs root")
-    add("--line", nargs=2, type=float, default=[0, float("inf")], metavar="NS")
     add("--ratios", action="store_true")
-    options = parser.parse_args()
 
+
+def run(options):
     rows, lines = [], []
     with ExitStack() as stack:
         contenders = {name: Contender(name, options, stack) for name in options.contenders}
@@ -103,8 +91,4 @@ def main():
             by_size = [turns_of((pattern, size), contenders, options, lines) for size in options.sizes]
             rows += rows_for(pattern, by_size, options)
     print(table(["", "", *(f"{size >> 10}K" if size >= 1024 else str(size) for size in options.sizes)], rows))
-    print(f"\nA cache line took {spread_text(spread(lines))} ns.")
-
-
-if __name__ == "__main__":
-    main()
+    print(f"\nA cache line took {spread_of(lines)} ns.")

@@ -1,16 +1,13 @@
-#!/usr/bin/env python3
-"""Runs the surviving night on the hosts of netlab through random faults, and reports what each kind cost. Needs root.
+"""The surviving night on netlab through random faults, and what each kind of fault costs. Needs root.
 
 A fault's cost is the time until the night goes on. For a pause or a partition it counts from the end of the fault,
 since only then can those who were written off exit and be replaced.
 """
 
-import argparse
 import json
 import os
 import queue
 import random
-import secrets
 import signal
 import statistics
 import subprocess
@@ -19,7 +16,10 @@ import threading
 import time
 from pathlib import Path
 
-HERE = Path(__file__).resolve().parent
+from .. import networks
+from ..lab import Lab, Shape
+from ..tables import table
+
 PORT = 7000
 TIMEOUT_S = 60
 
@@ -27,8 +27,8 @@ TIMEOUT_S = 60
 class Night:
     """One launcher for each machine of the job. The lab has one host more, for replacements."""
 
-    def __init__(self, options, steps):
-        self.options, self.steps = options, steps
+    def __init__(self, lab, options, steps):
+        self.lab, self.options, self.steps = lab, options, steps
         self.lines = queue.Queue()
         self.report = None
         self.hosts = list(range(options.hosts))
@@ -37,13 +37,13 @@ class Night:
         self.launchers = [self.launch(machine) for machine in range(options.hosts)]
 
     def launch(self, machine):
-        options = self.options
-        launcher = subprocess.Popen(
-            [HERE / "netlab", "on", str(self.hosts[machine]), options.sennit, "run", "-n", str(options.hosts * options.per_host),
+        options, sennit = self.options, self.options.build / "bin/sennit"
+        launcher = self.lab.start(
+            ["on", str(self.hosts[machine]), sennit, "run", "-n", str(options.hosts * options.per_host),
              "--nodes", str(options.hosts), "--node-rank", str(machine), *self.contacts[machine], "--restart", "10000", "--",
-             options.sennit, "night", "--survive", "--json", "--steps", str(self.steps), "--seed", str(options.seed),
+             sennit, "night", "--survive", "--json", "--steps", str(self.steps), "--seed", str(options.seed),
              "--step-bytes", options.step_bytes],
-            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         threading.Thread(target=self.listen, args=(machine, launcher), daemon=True).start()
         return launcher
 
@@ -107,10 +107,6 @@ def send(pids, number):
             pass
 
 
-def netlab(*arguments):
-    subprocess.run([HERE / "netlab", *map(str, arguments)], check=True)
-
-
 def any_machine(night):
     return 0 if random.random() < 0.25 else random.randrange(len(night.hosts))
 
@@ -139,7 +135,7 @@ def killed_machine(night):
 def silent_machine(night, meanwhile=lambda: None):
     """It loses power, and its ranks are replaced on the spare host, through a machine chosen at random."""
     machine = any_machine(night)
-    netlab("cut", night.hosts[machine])
+    night.lab.netlab("cut", night.hosts[machine])
     began = time.monotonic()
     night.kill_machine(machine)
     night.hosts[machine], night.spare = night.spare, night.hosts[machine]
@@ -173,9 +169,9 @@ def partition(night):
     side = random.sample(night.hosts, random.randint(1, len(night.hosts) // 2))
     for one in side:
         for other in set(night.hosts) - set(side):
-            netlab("cut", one, other)
+            night.lab.netlab("cut", one, other)
     time.sleep(random.uniform(10, 12))
-    netlab("heal")
+    night.lab.netlab("heal")
     return time.monotonic()
 
 
@@ -196,50 +192,41 @@ def suffer(night, kinds):
             if not night.lines.empty():
                 sys.exit("that fault should have cost no recovery")
         cost = 0 if since is None else night.await_recovery(since) - since
-        netlab("heal")
+        night.lab.netlab("heal")
         print(f"{cost:.2f} s", flush=True)
         costs.setdefault(fault.__name__, []).append(cost)
     return costs
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--faults", type=int, default=200)
-    parser.add_argument("--kinds", nargs="+", choices=[fault.__name__ for fault in FAULTS])
-    parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
-    parser.add_argument("--hosts", type=int, default=8)
-    parser.add_argument("--per-host", type=int, default=3)
-    parser.add_argument("--profile", default="lossy", help="netlab's")
-    parser.add_argument("--step-bytes", default="1MB")
-    parser.add_argument("--gap", type=float, default=0.4, help="seconds that the night runs between faults")
-    parser.add_argument("--sennit", default=str(HERE.parent / "build/bin/sennit"))
-    parser.add_argument("--verbose", action="store_true", help="show what the launchers and the ranks say")
-    options = parser.parse_args()
+def define(add):
+    add("--faults", type=int, default=200)
+    add("--kinds", nargs="+", choices=[fault.__name__ for fault in FAULTS])
+    add("--seed", type=int, default=random.randrange(1 << 30))
+    add("--hosts", type=int, default=8)
+    add("--per-host", type=int, default=3)
+    add("--profile", default="lossy", help="netlab's")
+    add("--step-bytes", default="1MB")
+    add("--gap", type=float, default=0.4, help="seconds that the night runs between faults")
+    add("--verbose", action="store_true", help="show what the launchers and the ranks say")
+
+
+def run(options):
     random.seed(options.seed)
-    os.environ.setdefault("NETLAB", f"survive{os.getpid()}")
-    os.environ.update(SENNIT_KEY=secrets.token_hex(16), SENNIT_INTERFACE="eth0")
     print(f"seed {options.seed}")
 
-    netlab("up", options.hosts + 1, options.profile)
-    try:
-        trial = Night(options, 100).finish()
+    with Lab(Shape(options.hosts + 1, options.per_host), networks.named(options.profile), options.build, SENNIT_INTERFACE="eth0") as lab:
+        trial = Night(lab, options, 100).finish()
         warm_up_s = 2 + 2 * trial["join_s"]
         # Three times what should fit between the faults, since the machine's speed varies.
-        night = Night(options, int(3 * (warm_up_s + options.faults * options.gap) / (trial["p50_step_ms"] / 1000)))
+        night = Night(lab, options, int(3 * (warm_up_s + options.faults * options.gap) / (trial["p50_step_ms"] / 1000)))
         time.sleep(warm_up_s)
-        costs = suffer(night, [fault for fault in FAULTS if fault.__name__ in (options.kinds or [fault.__name__])])
+        try:
+            costs = suffer(night, [fault for fault in FAULTS if fault.__name__ in (options.kinds or [fault.__name__])])
+        except queue.Empty:
+            sys.exit(f"the night has not gone on for {TIMEOUT_S} s")
         report = night.finish()
-    except queue.Empty:
-        sys.exit(f"the night has not gone on for {TIMEOUT_S} s")
-    finally:
-        netlab("down")
 
-    print(f"\n{'fault':26}{'count':>6}{'median s':>10}{'worst s':>9}")
-    for kind, times in sorted(costs.items()):
-        print(f"{kind:26}{len(times):6}{statistics.median(times):10.2f}{max(times):9.2f}")
+    rows = [[kind, str(len(times)), f"{statistics.median(times):.2f}", f"{max(times):.2f}"] for kind, times in sorted(costs.items())]
+    print("\n" + table(["fault", "count", "median s", "worst s"], rows))
     print(", ".join(f"{name} {report[name]}" for name in ("steps", "recoveries", "wrong")))
-    sys.exit(report["wrong"] != 0)
-
-
-if __name__ == "__main__":
-    main()
+    return report["wrong"] != 0

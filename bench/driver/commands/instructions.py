@@ -1,13 +1,12 @@
-#!/usr/bin/python3
 """Instructions and system calls for one small send and its receive, by layer, and for one poll that finds nothing.
 
 Two processes play ping-pong in lock step under callgrind, on a made-up clock (baselines/pair_steps.cpp), so the figures
 do not depend on the machine's load. They count user space on both sides, from posting to completion. Code that was
 inlined from the standard library or src/base counts for the layer around it. Build with SENNIT_LTO=ON, the default.
 
-  bench/instructions
-  bench/instructions -c shm --functions 20 --lines 40
-  bench/instructions -c mpi-udp mpi-udp:FI_SENNIT_COMPLETION=inject mpi-udp:build=../old/build --size 1024
+  bench/run instructions
+  bench/run instructions -c shm --functions 20 --lines 40
+  bench/run instructions -c mpi-udp mpi-udp:FI_SENNIT_COMPLETION=inject mpi-udp:build=../old/build --size 1024
 """
 
 import os
@@ -18,20 +17,18 @@ from collections import Counter, namedtuple
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from comparison.script import parser_for
-from comparison.tables import table
+from ..pair import OWN_SHM, OWN_TCP, PLUGIN, mpirun, parse_label
+from ..tables import table
 
 # `turn_ns` is what one message takes at full speed, roughly.
 Case = namedtuple("Case", "interface layer providers turn_ns")
-OWN = "pml ob1 --mca btl self,vader"
-PLUGIN = "pml cm --mca mtl ofi --mca btl self --mca opal_common_ofi_provider_include sennit"
 CASES = {
-    "shm": Case("sennit", OWN, "shm,udp", 200),  # MPI only starts it.
-    "udp": Case("sennit", OWN, "udp", 4000),
+    "shm": Case("sennit", OWN_SHM, "shm,udp", 200),  # MPI only starts it.
+    "udp": Case("sennit", OWN_SHM, "udp", 4000),
     "mpi-shm": Case("mpi", PLUGIN, "shm,udp", 200),
     "mpi-udp": Case("mpi", PLUGIN, "udp", 4000),
-    "mpi-own-shm": Case("mpi", OWN, "", 200),
-    "mpi-own-tcp": Case("mpi", "pml ob1 --mca btl self,tcp --mca btl_tcp_if_include lo", "", 4000),
+    "mpi-own-shm": Case("mpi", OWN_SHM, "", 200),
+    "mpi-own-tcp": Case("mpi", OWN_TCP, "", 4000),
 }
 FOLDERS = {"reliability": "src/(reliable|paths|wire)", "udp": "src/providers/(?!shm)", "shm": "src/providers/shm",
            "messaging": "src/messaging", "fabric": "src/(fabric|observe)", "plug-in": "bindings/libfabric/", "program": "bench/"}
@@ -86,17 +83,15 @@ class Profile:
 
 def measure(contender, options):
     """The profiles of a message and of an empty poll."""
-    name, *changes = contender.split(":")
-    case, variables = CASES[name], dict(change.split("=", 1) for change in changes)
-    libraries = str(Path(variables.pop("build", options.build)).resolve() / "lib")
+    name, build, variables, _ = parse_label(contender, options.build)
+    case, libraries = CASES[name], str(build / "lib")
     variables |= {"FI_PROVIDER_PATH": libraries, "LD_LIBRARY_PATH": libraries, "SENNIT_PROVIDERS": case.providers}
     with tempfile.TemporaryDirectory() as folder:
         callgrind = ("valgrind -q --tool=callgrind --toggle-collect=counted --dump-after=end_of_part --dump-instr=yes "
                      "--collect-systime=yes --compress-strings=no --compress-pos=no --fair-sched=yes "
                      f"--callgrind-out-file={folder}/%p")
-        job = subprocess.run(["timeout", "100", "mpirun", "--allow-run-as-root", "-n", "2", "--bind-to", "none", "--mca",
-                              *case.layer.split(), *callgrind.split(), options.build / "bin/pair-steps", case.interface,
-                              *map(str, (options.size, TURNS, case.turn_ns))],
+        job = subprocess.run(["timeout", "100", *mpirun(case.layer), *callgrind.split(), options.build / "bin/pair-steps",
+                              case.interface, *map(str, (options.size, TURNS, case.turn_ns))],
                              env=os.environ | variables, text=True, capture_output=True)
         if job.returncode != 0:
             raise SystemExit(f"{contender} failed:\n{job.stdout}{job.stderr}")
@@ -113,20 +108,15 @@ def report(title, profiles, options):
                 print(f"{title}, {name}:", *(f"{count:7.0f} {where}" for where, count in largest), "", sep="\n")
 
 
-def main():
-    parser = parser_for(__doc__)
-    add = parser.add_argument
+def define(add):
     add("-c", "--contenders", nargs="+", default=list(CASES), help=f"NAME, or NAME:CHANGE:CHANGE..., of {', '.join(CASES)}")
     add("--size", type=int, default=8, help="in bytes, up to the 2,048 that Open MPI sends without waiting")
     add("--functions", type=int, default=0, metavar="N", help="also list the N largest functions")
     add("--lines", type=int, default=0, metavar="N", help="also list the N largest source lines")
-    options = parser.parse_args()
 
+
+def run(options):
     with ThreadPoolExecutor(3) as pool:
         results = dict(zip(options.contenders, pool.map(lambda name: measure(name, options), options.contenders)))
     for part, title in enumerate(["a send and its receive", "an empty poll"]):
         report(title, {name: profiles[part] for name, profiles in results.items()}, options)
-
-
-if __name__ == "__main__":
-    main()

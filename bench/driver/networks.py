@@ -40,7 +40,7 @@ def named(name):
         return Network(name, "wire", FAULTS[name])
     if name.startswith(LOSS_PREFIX):
         return Network(name, "wire", ("loss", name.removeprefix(LOSS_PREFIX)))
-    sys.exit(f"compare: no network '{name}'; there are {', '.join(NAMES)}")
+    sys.exit(f"bench/run: no network '{name}'; there are {', '.join(NAMES)}")
 
 
 def choose(names):

@@ -1,4 +1,4 @@
-"""The programs of bench/mpi. Each prepares the current folder, gives its command, and turns its output into figures.
+"""The programs of bench/run mpi. Each prepares the current folder, gives its command, and turns its output into figures.
 
 The figures are times, so less is better. A figure named `checksum` must be the same in every run.
 """
@@ -8,7 +8,7 @@ import re
 import subprocess
 from pathlib import Path
 
-from .script import reports_in
+from .lab import reports_in
 
 
 class Solver:
