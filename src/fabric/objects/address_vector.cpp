@@ -10,8 +10,12 @@ namespace sennit::fabric {
 
 Peer AddressVectorState::insert(const Address& address) {
   const PeerIndex index = table_.intern(address);
+  if (const Peer known = number_of(index); known != kUnlistedPeer) return known;
+  if (index == PeerIndex{in_order_} && numbers_given_ == in_order_) {
+    numbers_given_ = ++in_order_;
+    return static_cast<Peer>(index);
+  }
   Peer& number = numbers_[index].value;
-  if (number != kUnlistedPeer) return number;
   const Peer lowest = free_numbers_.empty() ? Peer{numbers_given_} : free_numbers_.top();
   indexes_[lowest].value = index;
   if (free_numbers_.empty()) {
@@ -31,9 +35,11 @@ Status AddressVectorState::replace(Peer peer, const Address& address) try {
   const std::optional<PeerIndex> old_index = index_of(peer);
   if (!old_index) return Errc::unknown_peer;
   const PeerIndex index = table_.intern(address);
+  if (index == *old_index) return {};
+  write_out_entries();
   Peer& number = numbers_[index].value;
-  if (number != kUnlistedPeer && number != peer) return Errc::invalid_argument;
-  if (index != *old_index) tell_of_renumbering(peer);
+  if (number != kUnlistedPeer) return Errc::invalid_argument;
+  tell_of_renumbering(peer);
   numbers_[*old_index] = {};
   number = peer;
   indexes_[peer].value = index;
@@ -62,6 +68,7 @@ Status AddressVectorState::restarted(Peer peer, const Address& address) try {
 Status AddressVectorState::remove(Peer peer) try {
   const std::optional<PeerIndex> index = index_of(peer);
   if (!index) return Errc::unknown_peer;
+  write_out_entries();
   tell_of_renumbering(peer);
   free_numbers_.push(peer);
   numbers_[*index] = {};
@@ -69,6 +76,14 @@ Status AddressVectorState::remove(Peer peer) try {
   return {};
 } catch (const std::bad_alloc&) {
   return Errc::out_of_resources;
+}
+
+void AddressVectorState::write_out_entries() {
+  for (std::uint32_t same = 0; same < in_order_; ++same) {
+    indexes_[Peer{same}].value = PeerIndex{same};
+    numbers_[PeerIndex{same}].value = Peer{same};
+  }
+  in_order_ = 0;
 }
 
 void AddressVectorState::tell_of_renumbering(Peer peer) {

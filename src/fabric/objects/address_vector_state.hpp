@@ -29,17 +29,15 @@ class AddressVectorState : public InDomain, public paths::Directory {
   void set_relays(std::vector<Address> addresses);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
 
-  /// Null if the number is not in use.
-  const PeerIndex* find_index(Peer peer) const {
-    const Entry<PeerIndex>* entry = indexes_.find(peer);
-    return entry != nullptr && entry->value != kNoIndex ? &entry->value : nullptr;
-  }
+  /// Nothing if the number is not in use.
   std::optional<PeerIndex> index_of(Peer peer) const {
-    const PeerIndex* index = find_index(peer);
-    return index != nullptr ? std::optional(*index) : std::nullopt;
+    if (static_cast<std::uint32_t>(peer) < in_order_) return static_cast<PeerIndex>(peer);
+    const Entry<PeerIndex>* entry = indexes_.find(peer);
+    return entry != nullptr && entry->value != kNoIndex ? std::optional(entry->value) : std::nullopt;
   }
   /// `kUnlistedPeer` if it has no number.
   Peer number_of(PeerIndex index) const {
+    if (number(index) < in_order_) return static_cast<Peer>(index);
     const Entry<Peer>* entry = numbers_.find(index);
     return entry != nullptr ? entry->value : kUnlistedPeer;
   }
@@ -60,10 +58,15 @@ class AddressVectorState : public InDomain, public paths::Directory {
     Id value{static_cast<std::uint32_t>(kUnlistedPeer)};
   };
 
+  /// Gives the peers below `in_order_` entries in both arrays, so that any of them can be changed.
+  void write_out_entries();
   void tell_of_renumbering(Peer peer);
   const std::vector<Address>& sorted_relays() const;
 
   PeerTable table_;
+  /// Each number below this equals its index, and has no entry in the two arrays. That holds for all peers that are
+  /// inserted before any stranger calls. It falls to 0 for good when a number is replaced or removed.
+  std::uint32_t in_order_ = 0;
   ChunkedArray<Entry<PeerIndex>, Peer> indexes_;
   PerPeer<Entry<Peer>> numbers_;
   PerPeer<std::uint64_t> incarnations_;

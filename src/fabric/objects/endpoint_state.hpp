@@ -60,8 +60,8 @@ class EndpointState : public InDomain {
   Status post_to(Peer peer, const Options& options, Call call) {
     return post(options, [&](messaging::Messenger& messenger) -> Status {
       if (std::is_same_v<Options, ReceiveOptions> && peer == kAnyPeer) return call(messenger, messaging::kAnySource);
-      const PeerIndex* index = stack_->peers().find_index(peer);
-      if (index == nullptr) return Errc::unknown_peer;
+      const std::optional<PeerIndex> index = stack_->peers().index_of(peer);
+      if (!index) return Errc::unknown_peer;
       return stack_->router().admits(*index) ? call(messenger, *index) : Errc::no_route;
     });
   }
