@@ -67,6 +67,26 @@ TEST(Install, EveryCommandAndSettingIsInTheManual) {
   EXPECT_THAT(result.output, HasSubstr("sennit-doctor.1"));
 }
 
+TEST(Install, NoFileHoldsAPathOfTheSourceTree) {
+  const ShellResult result = with_installation(R"(
+    find usr -name '*.gz' -exec gunzip --force {} +
+    grep -rlP "(?<![\w./-])\Q$source\E/" usr || echo none)");
+  EXPECT_EQ(result.output, "none\n");
+}
+
+TEST(Install, TheCommandHasNoToolsOfDevelopers) {
+  const ShellResult result = with_installation("sennit --help; ls usr/share/man/man1");
+  EXPECT_THAT(result.output, testing::ContainsRegex("\n  doctor "));
+  EXPECT_THAT(result.output, testing::Not(testing::ContainsRegex("(\n  |sennit-)(sim|chaos)[ .]")));
+}
+
+TEST(Install, AUsersBuildCompilesOnlyWhatShips) {
+  const ShellResult result = job_script("source=" SENNIT_SOURCE_DIR R"(
+    cmake -S $source -B $dir/build -G Ninja >/dev/null
+    ninja -C $dir/build -t commands all | grep -oP " -c $source/\K[^/]+" | sort -u)");
+  EXPECT_EQ(result.output, "bindings\nsrc\ntools\n");
+}
+
 TEST(Install, WithoutAptTheMissingPackagesAreListed) {
   const ShellResult result = job_script("source=" SENNIT_SOURCE_DIR R"(
     mkdir $dir/bin; ln -s $(which bash dirname g++ as cmake make pkg-config) $dir/bin
