@@ -23,8 +23,7 @@ class Neighbourhood {
  private:
   class Slot final : public Mailslot {
    public:
-    Slot(Slot*& entry, const Address& address, Carrier carrier)
-        : Mailslot(address, std::move(carrier)), entry_(entry) {}
+    Slot(Slot*& entry, unsigned side, Carrier carrier) : Mailslot(side, 1, std::move(carrier)), entry_(entry) {}
     ~Slot() override { entry_ = nullptr; }
 
     int wait_descriptor() const override { return never_ready_.get(); }
@@ -44,7 +43,7 @@ class Neighbourhood {
 
   std::unique_ptr<DatagramProvider> open(std::uint16_t port) {
     const Address self = address_of(port - 1);
-    return std::make_unique<Slot>(slots_[port], self, [this, self](const Address& to, Data packet) {
+    return std::make_unique<Slot>(slots_[port], port - 1, [this, self](const Address& to, Data packet) {
       if (Slot* slot = slots_[to.port]) slot->deliver(self, std::move(packet));
     });
   }

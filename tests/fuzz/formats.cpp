@@ -1,4 +1,5 @@
 // Any bytes at all, straight into each decoder. What one accepts must be written and read back unchanged.
+#include "base/byte_order.hpp"
 #include "harness/target.hpp"
 #include "job/bootstrap/messages.hpp"
 #include "wire/session_packet.hpp"
@@ -15,6 +16,9 @@ void read_as_packet(Input& input) {
   Data written(packet.size());
   wire::write_header(written.data(), parsed.header);
   wire::write_ack(&written[wire::Header::kBytes], parsed.ack, parsed.header.offset);
+  if (parsed.ack.padded_probe || parsed.ack.padded_answer)
+    store(&written[wire::Header::kBytes + parsed.ack.size_bytes()],
+          static_cast<std::uint16_t>(parsed.ack.padding.size()));
   require(wire::parse(written, expected, ranges_again, again) && ranges_again == ranges &&
               again.header.offset == parsed.header.offset && again.ack.cumulative_ack == parsed.ack.cumulative_ack &&
               again.data.size() == parsed.data.size(),

@@ -1,7 +1,10 @@
-// A peer that holds the key: it forges records, packets and hellos, and gives each a valid checksum or signature.
+// A peer that holds the key: it forges records, packets, hellos, envelopes and exit notices, and gives each a valid
+// checksum or signature.
 #include "harness/conversation.hpp"
 #include "harness/target.hpp"
 #include "wire/cursor.hpp"
+#include "wire/envelope.hpp"
+#include "wire/exit_notice.hpp"
 #include "wire/hello.hpp"
 #include "wire/session_packet.hpp"
 
@@ -73,6 +76,40 @@ void tamper(std::vector<Data>& wire, unsigned deed, Input& input) {
   wire::add_checksum(packet);
 }
 
+/// Puts the last packet that `side` has sent, or any bytes, in an envelope that either side will open.
+void forge_envelope(Conversation& talk, unsigned side, Input& input) {
+  static const wire::EnvelopeKey key(Conversation::key());
+  const unsigned choice = input.get(), receiver = choice % 2;
+  const wire::Timestamp now = wire::timestamp_of(talk.now());
+  const wire::Envelope envelope{.purpose = wire::Envelope::Purpose(choice / 2 % 4),
+                                .step = wire::Envelope::Step(input.below(8)),
+                                .flow = static_cast<std::uint8_t>(input.below(16)),
+                                .reply_flow = static_cast<std::uint8_t>(choice / 16),
+                                .source = address_of(side),
+                                .via = address_of(input.below(Conversation::kNamedSides + 1), input.below(2)),
+                                .timestamp = now,
+                                .echo = now - input.number()};
+  const bool wraps = choice / 8 % 2 == 0 && !talk[side].sent.empty();
+  const ConstBytes body = wraps ? wire::without_envelope(talk[side].sent.back()) : input.bytes(input.get());
+  const auto sealed = key.seal(envelope, address_of(receiver), envelope.carries_packet() ? ConstBytes{} : body);
+  Data packet(sealed.begin(), sealed.end());
+  packet.insert(packet.end(), body.begin(), body.end());
+  talk[receiver].slot.deliver(envelope.via, std::move(packet));
+}
+
+/// The peer's machine returns the last packet that `side` has sent, or its witness answers it, truthfully or not.
+void deny_peer(Conversation& talk, unsigned side, Input& input) {
+  if (talk[side].sent.empty()) return;
+  const Data& packet = talk[side].sent.back();
+  const Address peer = address_of(1 - side);
+  if (input.flag()) return talk[side].slot.bounce(peer, packet);
+  const wire::ExitNotice notice{.address = peer, .incarnation = input.below(6), .last_words = input.get()};
+  if (const auto reply = wire::answer_for(notice, address_of(side), packet, Conversation::key())) {
+    require(reply->packet.size() <= packet.size(), "a witness amplifies nothing");
+    talk[side].slot.deliver(peer, reply->packet);
+  }
+}
+
 void interrupt(Conversation& talk, unsigned side, Input& input) {
   const unsigned choice = input.get();
   if (choice == 0) {
@@ -92,7 +129,9 @@ void attack(Input input) {
   Conversation talk(input, false, false);
   while (!input.empty()) {
     const unsigned choice = input.get(), side = choice % 2, deed = choice / 2 % (Conversation::kHonestDeeds + 5);
-    if (deed >= 5) {
+    if (choice >= 234) {
+      choice < 246 ? forge_envelope(talk, side, input) : deny_peer(talk, side, input);
+    } else if (deed >= 5) {
       talk.act(deed - 5, side, input);
     } else if (deed == 4) {
       interrupt(talk, side, input);

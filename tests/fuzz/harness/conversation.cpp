@@ -9,8 +9,8 @@ constexpr int kMostSlices = 10'000;
 
 }  // namespace
 
-Conversation::Party::Party(unsigned side, const reliable::Options& options, bool trusting)
-    : slot(address_of(side), [this](const Address&, Data packet) { sent.push_back(std::move(packet)); }),
+Conversation::Party::Party(unsigned side, unsigned adapters, const reliable::Options& options, bool trusting)
+    : slot(side, adapters, [this](const Address&, Data packet) { sent.push_back(std::move(packet)); }),
       application(options.settings, trusting),
       transport(reliable::make_transport(slot, application, peers, application.statistics(), options)) {
   peers.intern(address_of(1 - side));
@@ -18,9 +18,12 @@ Conversation::Party::Party(unsigned side, const reliable::Options& options, bool
 }
 
 Conversation::Conversation(Input& input, bool encrypted, bool trusting)
-    : options_{.settings = cramped_settings(input.get()), .job_key = key()}, trusting_(trusting) {
+    : options_{.settings = cramped_settings(input.get()), .job_key = key(), .directory = this}, trusting_(trusting) {
   options_.settings.encrypt = encrypted;
-  informed_ = input.below(4);
+  const unsigned choice = input.get();
+  informed_ = choice % 4;
+  adapters_ = 1 + choice / 4 % 2;
+  options_.peers_have_started = choice / 8 % 2 != 0;
   if (input.flag()) options_.first_offset = (std::uint64_t{1} << 48) - 1000;
   restart(0);
   restart(1);
@@ -31,13 +34,21 @@ const Secret& Conversation::key() {
   return key;
 }
 
+bool Conversation::contains(const Address& address) const {
+  return address.ip[15] <= kNamedSides && address == address_of(address.ip[15] - 1U);
+}
+
+void Conversation::for_each(const std::function<void(const Address&)>& visit) const {
+  for (unsigned side = 0; side < kNamedSides; ++side) visit(address_of(side));
+}
+
 void Conversation::restart(unsigned side) {
   options_.incarnation = incarnations_[side];
   incarnations_[side] += 2;
   const unsigned other = 1 - side;
   const std::uint64_t named = (informed_ >> side & 1) == 0 ? 0 : incarnations_[other] - (parties_[other] ? 2 : 0);
   options_.named_incarnation = [named](PeerIndex) { return named; };
-  parties_[side].emplace(side, options_, trusting_);
+  parties_[side].emplace(side, adapters_, options_, trusting_);
 }
 
 void Conversation::act(unsigned deed, unsigned side, Input& input) {

@@ -8,10 +8,10 @@
 
 namespace sennit::fuzz {
 
-class Conversation {
+class Conversation final : paths::Directory {
  public:
   struct Party {
-    Party(unsigned side, const reliable::Options& options, bool trusting);
+    Party(unsigned side, unsigned adapters, const reliable::Options& options, bool trusting);
 
     std::vector<Data> sent;  ///< On the wire.
     Mailslot slot;
@@ -21,6 +21,9 @@ class Conversation {
   };
 
   Conversation(Input& input, bool encrypted, bool trusting);
+
+  /// The sides from 2 up to this are named in the job, as possible relays, and only a fuzz target speaks for them.
+  static constexpr unsigned kNamedSides = 4;
 
   static const Secret& key();
   Party& operator[](unsigned side) { return *parties_[side]; }
@@ -39,7 +42,12 @@ class Conversation {
   void carry(unsigned side);
 
  private:
+  std::size_t count() const override { return kNamedSides; }
+  bool contains(const Address& address) const override;
+  void for_each(const std::function<void(const Address&)>& visit) const override;
+
   reliable::Options options_;
+  unsigned adapters_ = 1;  ///< Of each side.
   bool trusting_;
   unsigned informed_ = 0;  ///< A bit for each side that is told the other's incarnation as it starts.
   std::array<std::uint64_t, 2> incarnations_{1, 2};  ///< The next of each side.
