@@ -5,20 +5,26 @@
 
 #include "paths/client.hpp"
 #include "paths/paths.hpp"
+#include "reliable/send/ready_list.hpp"
+#include "reliable/tracer.hpp"
 #include "sennit/peer_path.hpp"
-#include "transport/peer_table.hpp"
+#include "transport/liveness.hpp"
 
 namespace sennit::reliable {
-
-struct SharedState;
 
 /// Serves the paths layer below: sends its packets, and acts on a change of path.
 class PathClient final : public paths::Client {
  public:
-  explicit PathClient(SharedState& shared) : shared_(shared) {}
+  using OnReroute = std::function<void(PeerIndex, const PeerPath&)>;
 
-  /// The options of the paths layer, from the endpoint's settings and its provider.
-  paths::Options options() const;
+  PathClient(const Sessions& sessions, Liveness& liveness, PacketBuilder& packet_builder, ReadyList& ready_list,
+             Tracer tracer, const OnReroute& on_reroute)
+      : sessions_(sessions),
+        liveness_(liveness),
+        packet_builder_(packet_builder),
+        ready_list_(ready_list),
+        tracer_(tracer),
+        on_reroute_(on_reroute) {}
 
   void send(const paths::Departure& departure, ConstBytes body) override;
   Duration time_against(const Address& peer, Time now) override;
@@ -31,7 +37,12 @@ class PathClient final : public paths::Client {
   bool wants_probes() const { return !to_probe_.empty(); }
 
  private:
-  SharedState& shared_;
+  const Sessions& sessions_;
+  Liveness& liveness_;
+  PacketBuilder& packet_builder_;
+  ReadyList& ready_list_;
+  Tracer tracer_;
+  const OnReroute& on_reroute_;
   std::vector<PeerIndex> to_probe_;
 };
 

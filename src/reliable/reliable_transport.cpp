@@ -1,13 +1,13 @@
 #include "reliable/reliable_transport.hpp"
 
 #include <array>
-#include <deque>
 #include <utility>
 
-#include "reliable/receive/packet_input.hpp"
+#include "base/earliest.hpp"
+#include "reliable/path_client.hpp"
+#include "reliable/receive/demultiplexer.hpp"
 #include "reliable/send/tx_scheduler.hpp"
-#include "reliable/session/exit_proofs.hpp"
-#include "reliable/session/handshake.hpp"
+#include "reliable/session/session_starter.hpp"
 #include "reliable/session/session_timers.hpp"
 
 namespace sennit::reliable {
@@ -16,53 +16,56 @@ namespace {
 constexpr std::size_t kArrivalsInSlice = 16;
 // A timer that is due while packets keep coming waits this long for them, since its answer may be among them.
 constexpr Duration kTimerSlack = std::chrono::milliseconds(1);
-// When packets have waited this long for us, reading goes first. Else, with thousands of peers, the probes for
-// answers that lie unread take all the time that there is. See journal/scale.md.
-constexpr Duration kFarBehind = std::chrono::milliseconds(2);
 constexpr std::uint64_t kPacketsWhenFarBehind = 512;
 // Small arrivals are cheap to read and dear to answer one by one, so reading goes on until so much has come.
 // See journal/fewer-sends.md.
 constexpr std::uint64_t kBytesWorthAnswering = 128 << 10;
 
+// Pre-granted credits and acknowledgements arrive on top of what is granted, so the provider's queue needs slack.
+std::size_t most_in_flight(const ProviderLimits& limits) {
+  return std::min<std::size_t>(limits.receive_bytes * 3 / 4, kMaxWindow);
+}
+
+/// Owns every mechanism of the layer, hands each the others that it needs, and runs them in order.
 class ReliableTransport final : public Transport {
  public:
   ReliableTransport(DatagramProvider& provider, TransportClient& client, PeerTable& peers, Statistics& statistics,
                     const Options& options)
-      : shared_(provider, client, peers, statistics, options) {}
+      : provider_(provider), client_(client), peers_(peers), statistics_(statistics), options_(options) {}
 
   void request_send(PeerIndex peer) override {
-    if (ActiveSession* active = shared_.sessions[peer].active) {
-      shared_.ready_list.mark_ready(*active);
-      if (shared_.liveness.watching(peer)) return;
+    if (ActiveSession* active = sessions_[peer].active) {
+      ready_list_.mark_ready(*active);
+      if (liveness_.watching(peer)) return;
     }
-    want(peer);
+    starter_.want(peer);
   }
 
   bool send_now(PeerIndex peer, const PushedRecords& records) override { return short_path_.push(peer, records); }
 
   bool watching(PeerIndex peer) const override {
-    const Session* session = shared_.sessions.all().find(peer);
-    return session != nullptr && session->state != Session::State::closed && shared_.liveness.watching(peer);
+    const Session* session = sessions_.find(peer);
+    return session != nullptr && session->state != Session::State::closed && liveness_.watching(peer);
   }
   void watch(PeerIndex peer) override {
-    if (!watching(peer)) want(peer);
+    if (!watching(peer)) starter_.want(peer);
   }
 
-  void abort(PeerIndex peer, Errc reason) override { active_sessions_.abort(peer, reason); }
+  void abort(PeerIndex peer, Errc reason) override { sessions_.abort(peer, reason); }
   void void_handshakes(PeerIndex peer, Time now) override {
-    shared_.sessions.void_challenges(peer, now);
+    sessions_.void_challenges(peer, now);
     exit_proofs_.void_challenges();
   }
 
   [[gnu::flatten]] bool receive(Time now) override {
-    shared_.coalescing.polling(now);
-    const std::size_t count = shared_.provider.receive(arrivals_);
+    tx_scheduler_.caller_polls(now);
+    const std::size_t count = provider_.receive(arrivals_);
     more_may_have_arrived_ = count != 0;
     timer_slack_ = count != 0 ? kTimerSlack : Duration::zero();
     if (count > 1 || (count == 1 && !take_predicted(arrivals_[0], now))) {
       read_on(count, now);
     } else {
-      shared_.liveness.set_unread({});
+      liveness_.set_unread({});
       // All that came before this packet has been read, so no earlier timer has an answer among what is left.
       if (count != 0) timer_slack_ = std::min(waited(arrivals_[0], now), kTimerSlack);
     }
@@ -73,55 +76,55 @@ class ReliableTransport final : public Transport {
     const bool arrivals_flowing = std::exchange(more_may_have_arrived_, false);
     // While posting, the caller has not looked at what has arrived, so no answer can be called late.
     const Duration slack = std::exchange(timer_slack_, {});
-    if (moment != Moment::posting && now - slack >= timers_.next_deadline()) timers_.run_timers(now);
-    if (active_sessions_.has_aborted() || !wanted_.empty() || !deferred_.empty() || handshake_.has_unsent())
+    if (moment != Moment::posting && now - slack >= next_timer()) run_timers(now);
+    if (sessions_.has_aborted() || starter_.has_wanted() || starter_.has_deferred() || hellos_.has_unsent())
       start_and_end(now);
-    return tx_scheduler_.run(now, moment, arrivals_flowing) || !wanted_.empty() || can_send_hellos();
+    return tx_scheduler_.run(now, moment, arrivals_flowing) || starter_.has_wanted() || can_send_hellos();
   }
 
-  void caller_left(Time now) override { shared_.coalescing.caller_left(now); }
+  void caller_left(Time now) override { tx_scheduler_.caller_left(now); }
 
   [[gnu::flatten]] Time next_deadline() const override {
-    if (!wanted_.empty() || can_send_hellos()) return Time{};
-    return std::min(timers_.next_deadline(), tx_scheduler_.next_deadline());
+    if (starter_.has_wanted() || can_send_hellos()) return Time{};
+    return std::min(next_timer(), tx_scheduler_.next_deadline());
   }
 
-  int wait_descriptor() const override { return shared_.provider.wait_descriptor(); }
-  bool prepare_to_sleep() override { return shared_.provider.prepare_to_sleep(); }
+  int wait_descriptor() const override { return provider_.wait_descriptor(); }
+  bool prepare_to_sleep() override { return provider_.prepare_to_sleep(); }
 
-  void memory_registered(ConstBytes range) override { shared_.device_buffers.register_memory(range); }
+  void memory_registered(ConstBytes range) override { records_.device_buffers().register_memory(range); }
   void memory_deregistered(ConstBytes range) override {
     active_sessions_.for_each([&](ActiveSession& active) { active.out.stream.detach(range); });
-    shared_.device_buffers.deregister_memory(range);
+    records_.device_buffers().deregister_memory(range);
   }
 
   void begin_close() override {
     handshake_.turn_away_newcomers();
-    timers_.begin_close();
-    shared_.paths.begin_close();
+    close_.begin();
+    paths_.begin_close();
   }
-  void cut_close_short(Time now) override { timers_.cut_close_short(now); }
+  void cut_close_short(Time now) override { close_.cut_short(now); }
   std::size_t lingering_peers() const override {
-    return std::max<std::size_t>(timers_.lingering_peers(), shared_.paths.lingers() ? 1 : 0);
+    return std::max<std::size_t>(close_.lingering_peers(), paths_.lingers() ? 1 : 0);
   }
 
-  std::uint64_t incarnation() const override { return shared_.sessions.incarnation(); }
+  std::uint64_t incarnation() const override { return sessions_.incarnation(); }
   std::optional<std::uint64_t> last_words_of(PeerIndex peer, Time now) const override {
     return exit_proofs_.last_words_of(peer, now);
   }
 
   PathState path_to(PeerIndex peer, Time now) const override {
-    const Session* session = shared_.sessions.all().find(peer);
+    const Session* session = sessions_.find(peer);
     if (session == nullptr || !session->usable()) return {session && session->state == Session::State::connecting};
     PathState path{.min_rtt = session->queueing_delay.min_rtt()};
     if (const ActiveSession* active = session->active) {
       path.stuck_for = active->out.stuck_for(now);
       path.unacknowledged_bytes = active->out.sent() - active->out.stream.acknowledged();
-      path.reduced_mtu = active->packet_bytes < session->packet_bytes ? active->packet_bytes : 0;
+      path.reduced_mtu = active->mtu.packet_bytes() < session->packet_bytes ? active->mtu.packet_bytes() : 0;
       path.rtt = active->out.rtt().if_measured();
     }
-    const Address& address = shared_.peers.address_of(peer);
-    const paths::PathReport report = shared_.paths.report(address);
+    const Address& address = sessions_.address_of(peer);
+    const paths::PathReport report = paths_.report(address);
     path.path = describe_path(address, report.path);
     path.searching = report.searching;
     path.adapter_pairs = report.adapter_pairs;
@@ -130,16 +133,59 @@ class ReliableTransport final : public Transport {
   }
 
   void measure(Gauges& gauges) const override {
-    gauges.reorder_bytes = shared_.pages.lent_bytes();
-    gauges.datagram_sessions = shared_.sessions.live();
-    gauges.peers_on_detours = shared_.paths.peers_on_detours();
-    gauges.rtt_us = shared_.network.typical_rtt.if_measured() / std::chrono::microseconds(1);
+    gauges.reorder_bytes = pages_.lent_bytes();
+    gauges.datagram_sessions = sessions_.live();
+    gauges.peers_on_detours = paths_.peers_on_detours();
+    gauges.rtt_us = network_.typical_rtt().if_measured() / std::chrono::microseconds(1);
   }
 
  private:
-  bool can_send_hellos() const { return handshake_.has_unsent() && !tx_scheduler_.jammed(); }
+  bool can_send_hellos() const { return hellos_.has_unsent() && !tx_scheduler_.jammed(); }
 
-  [[gnu::noinline]] void want(PeerIndex peer) { wanted_.push_back(peer); }
+  RateContract::Setting contract_setting() {
+    const auto incarnation_of = [this](PeerIndex peer) {
+      const Session& session = sessions_[peer];
+      return session.state == Session::State::open ? session.peer_incarnation : SharedLiveness::kAnyIncarnation;
+    };
+    return {.peers = &peers_,
+            .job_size = options_.job_size,
+            .phantom_peers = options_.phantom_peers,
+            .own_port = provider_.address().port,
+            .own_incarnation = options_.incarnation,
+            .incarnation_of = incarnation_of,
+            .open_shared = options_.open_shared_liveness};
+  }
+
+  std::uint64_t seed() const { return options_.incarnation ^ PeerTable::hash_of(provider_.address()); }
+
+  paths::Options path_options() const {
+    const Settings& settings = options_.settings;
+    return {.adapters = provider_.adapters(),
+            .flows = std::clamp<std::size_t>(packet_builder_.limits().flows, 1, settings.flows),
+            .directory = options_.directory,
+            .detours = settings.detours,
+            .relay_rate = settings.relay_rate,
+            .deadline = settings.peer_timeout,
+            .seed = mix(seed()),
+            .open_shared_notes = options_.open_path_notes};
+  }
+
+  Time next_timer() const {
+    if (path_client_.wants_probes() || sessions_.has_aborted()) return Time{};
+    return earliest(active_sessions_.next_deadline(), liveness_.next_deadline(), close_.next_deadline(),
+                    paths_.next_deadline());
+  }
+
+  [[gnu::noinline]] void run_timers(Time now) {
+    liveness_.contract().set_conditions(network_.ack_allowance(), network_.lossy());
+    liveness_.run(now, keepalive_);
+    session_timers_.run(now);
+    close_.run(now);
+    for (const PeerIndex peer : path_client_.take_probes()) {
+      if (sessions_[peer].state != Session::State::closed) keepalive_.probe(peer, now);
+    }
+    if (now >= paths_.next_deadline()) paths_.run_timers(now);
+  }
 
   static Duration waited(const Arrival& arrival, Time now) { return now - std::min(arrival.at.value_or(now), now); }
 
@@ -149,142 +195,94 @@ class ReliableTransport final : public Transport {
 
   /// Takes in the `count` arrivals that have been read, and reads more while that is worth it.
   [[gnu::noinline, gnu::flatten]] void read_on(std::size_t count, Time now) {
-    const Statistics& totals = shared_.statistics;
-    const std::uint64_t most_packets = totals.packets_received + kPacketsWhenFarBehind;
-    const std::uint64_t enough_bytes = totals.bytes_received + kBytesWorthAnswering;
-    for (; count != 0; count = shared_.provider.receive(arrivals_)) {
+    const std::uint64_t most_packets = statistics_.packets_received + kPacketsWhenFarBehind;
+    const std::uint64_t enough_bytes = statistics_.bytes_received + kBytesWorthAnswering;
+    for (; count != 0; count = provider_.receive(arrivals_)) {
       for (const Arrival& arrival : std::span(arrivals_).first(count)) {
-        if (!take_predicted(arrival, now)) take(arrival, now);
+        if (!take_predicted(arrival, now)) demultiplexer_.take(arrival, now);
       }
       // A lone arrival is likely to be all, and to be waited for.
-      const bool enough = count == 1 || totals.bytes_received >= enough_bytes;
-      if (totals.packets_received >= most_packets || (enough && waited(arrivals_[count - 1], now) <= kFarBehind)) break;
+      const bool enough = count == 1 || statistics_.bytes_received >= enough_bytes;
+      if (statistics_.packets_received >= most_packets || (enough && waited(arrivals_[count - 1], now) <= kFarBehind))
+        break;
     }
-    shared_.liveness.set_unread(count != 0 ? waited(arrivals_[count - 1], now) : Duration{});
+    liveness_.set_unread(count != 0 ? waited(arrivals_[count - 1], now) : Duration{});
   }
 
   /// Ends the sessions that were aborted, and starts those that are wanted.
   [[gnu::noinline]] void start_and_end(Time now) {
-    timers_.reap_aborted(now);
-    take_up_deferred(now);
-    if (!wanted_.empty()) take_up_wanted(now);
-    if (handshake_.has_unsent()) handshake_.send_unsent(kArrivalsInSlice, now);
+    teardown_.reap_aborted(now);
+    starter_.run(kArrivalsInSlice, now);
+    if (hellos_.has_unsent()) hellos_.send_unsent(kArrivalsInSlice, now);
   }
 
-  void take(const Arrival& arrival, Time now) {
-    if (arrival.bounced) [[unlikely]] {
-      return exit_proofs_.take_bounce(arrival.from, wire::without_envelope(arrival.bytes), now);
-    }
-    const Time arrived = std::min(arrival.at.value_or(now), now);
-    const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
-    shared_.statistics.bytes_received += arrival.bytes.size();
-    shared_.network.suspect_lateness(now - arrived);
-    std::optional<PacketInput> input;
-    std::uint64_t input_id = 0;
-    for (Bytes rest = arrival.bytes; !rest.empty();) {
-      Bytes packet = rest.first(std::min(packet_bytes, rest.size()));
-      rest = rest.subspan(packet.size());
-      ++shared_.statistics.packets_received;
-      const Address* from = &arrival.from;
-      if (packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::envelope) [[unlikely]] {
-        // A path trial is answered at once. Answering those that are seconds old would keep us from ever catching up.
-        const bool is_trial = packet.size() == wire::Envelope::kBytes;
-        if (is_trial && now - arrived > shared_.liveness.contract().longest_interval()) continue;
-        // The packets before it must not count as having come by the path that it may confirm.
-        if (input && !shared_.paths.repeats_last_envelope(packet)) {
-          input->finish();
-          input.reset();
-        }
-        unwrapped_ = shared_.paths.take(packet, arrival.adapter, arrived, now);
-        if (!unwrapped_) continue;
-        from = &unwrapped_->source;
-        packet = unwrapped_->packet;
-      }
-      const bool in_session = wire::belongs_to_session(packet);
-      if (input && (!in_session || wire::id_of(packet) != input_id)) {
-        input->finish();
-        input.reset();
-      }
-      const ConstBytes hello = in_session ? wire::detach_hello(packet) : ConstBytes{};
-      if (!input && in_session) {
-        input_id = wire::id_of(packet);
-        auto peer = shared_.sessions.addressed_by(input_id);
-        if (!peer && !hello.empty()) [[unlikely]] {
-          handshake_.take(*from, hello, now);
-          peer = shared_.sessions.addressed_by(input_id);
-          if (!peer) {
-            ++shared_.statistics.dropped_no_session;  // The hello has drawn the only answer that is due.
-            continue;
-          }
-        }
-        if (peer && !active_sessions_.admits(*peer, now)) {
-          ++shared_.statistics.dropped_no_room;
-          continue;
-        }
-        if (peer) input.emplace(shared_, active_sessions_, *peer, range_storage_, arrived, now);
-        if (peer && now - arrived > kFarBehind && shared_.options.observer != nullptr) [[unlikely]] {
-          shared_.options.observer->noticed(TraceEvent::read_late, *peer, (now - arrived).count());
-        }
-      }
-      if (input) {
-        if (arrival.ecn_marked) input->saw_ecn_mark();
-        input->take(packet);
-      } else if (wire::is_about_exit(packet)) {
-        exit_proofs_.take(packet);
-      } else {
-        handshake_.take(*from, packet, now);
-      }
-    }
-    if (input) input->finish();
-  }
+  DatagramProvider& provider_;
+  TransportClient& client_;
+  PeerTable& peers_;
+  Statistics& statistics_;
+  const Options options_;
+  const Tracer tracer_{options_.observer};
+  Random jitter_{seed()};
 
-  void take_up_deferred(Time now) {
-    for (; !deferred_.empty() && !active_sessions_.scarce(); deferred_.pop_front()) {
-      if (shared_.sessions[deferred_.front()].usable())
-        shared_.ready_list.mark_ready(active_sessions_.of(deferred_.front(), now));
-    }
-  }
+  // Each mechanism refers only to those above it. First come the ones that hold state and call no other.
+  PacketProtection protection_{options_.settings.encrypt, options_.job_key, options_.incarnation, statistics_};
+  NetworkEstimates network_{PacketClock(statistics_)};
+  PacketBuilder packet_builder_{provider_, statistics_};
+  SentRecords records_{provider_, packet_builder_, client_};
+  Sessions sessions_{options_, provider_.address(), packet_builder_.limits().packet_bytes, peers_};
+  Liveness liveness_{options_.settings.peer_timeout, jitter_.next(), contract_setting()};
+  CongestionControl congestion_{packet_builder_.limits().packet_bytes, most_in_flight(packet_builder_.limits())};
+  GrantScheduler grants_{congestion_.cwnd(), packet_builder_.limits().packet_bytes - protection_.overhead_bytes()};
+  ReadyList ready_list_;
+  PagePool pages_{options_.settings.reorder_bytes};
 
-  /// Notes from the client carry no time, so what they start is started here.
-  [[gnu::noinline]] void take_up_wanted(Time now) {
-    std::size_t taken = 0;
-    for (; taken < wanted_.size() && taken < kArrivalsInSlice; ++taken) take_up(wanted_[taken], now);
-    wanted_.erase(wanted_.begin(), wanted_.begin() + static_cast<std::ptrdiff_t>(taken));
-  }
+  PathClient path_client_{sessions_, liveness_, packet_builder_, ready_list_, tracer_, options_.on_reroute};
+  paths::Paths paths_{path_client_, statistics_, options_.job_key, path_options()};
+  ActiveSessions active_sessions_{sessions_,
+                                  liveness_,
+                                  protection_,
+                                  network_,
+                                  jitter_,
+                                  ready_list_,
+                                  grants_,
+                                  pages_,
+                                  options_.most_waiters,
+                                  options_.fixed_policy ? &*options_.fixed_policy : nullptr};
+  ProofOfLife proof_of_life_{liveness_, paths_, sessions_, jitter_};
 
-  void take_up(PeerIndex peer, Time now) {
-    const Session& session = shared_.sessions[peer];
-    const bool has_backlog = shared_.client.backlog(peer).bytes != 0;
-    if (session.state == Session::State::closed) {
-      if (!has_backlog && !shared_.client.waiting_on(peer)) return;
-      if (timers_.closing()) return active_sessions_.abort(peer, Errc::closed);
-      handshake_.begin_attempt(peer, now);
-    }
-    shared_.liveness.watch(peer, now);
-    if (session.state == Session::State::connecting) {
-      if (session.active == nullptr) handshake_.greet(peer, has_backlog, now);
-    } else if (has_backlog && session.active == nullptr && active_sessions_.scarce()) {
-      ++shared_.statistics.sends_deferred;
-      deferred_.push_back(peer);
-    } else if (has_backlog) {
-      shared_.ready_list.mark_ready(active_sessions_.of(peer, now));
-    }
-  }
+  // Sending.
+  HelloSender hellos_{sessions_, proof_of_life_, liveness_.contract(), packet_builder_, paths_, options_.job_key};
+  Transmitter transmitter_{client_, sessions_,      records_, packet_builder_, protection_,
+                           paths_,  proof_of_life_, grants_,  statistics_,     tracer_};
+  ShortPath short_path_{client_.record_handler(), sessions_, active_sessions_, network_,    liveness_,  records_,
+                        packet_builder_,          paths_,    grants_,          ready_list_, statistics_};
+  TxScheduler tx_scheduler_{client_,     ready_list_, active_sessions_, transmitter_,
+                            short_path_, grants_,     packet_builder_,  records_.device_buffers(),
+                            network_,    statistics_, tracer_};
 
-  SharedState shared_;
-  ActiveSessions active_sessions_{shared_};
-  Handshake handshake_{shared_, active_sessions_};
-  ExitProofs exit_proofs_{shared_, active_sessions_};
-  ShortPath short_path_{shared_, active_sessions_};
-  TxScheduler tx_scheduler_{shared_, active_sessions_};
-  SessionTimers timers_{shared_, active_sessions_, handshake_};
+  // The life of a session.
+  Teardown teardown_{client_, sessions_,  active_sessions_, transmitter_, records_, liveness_.contract(),
+                     paths_,  statistics_};
+  Handshake handshake_{options_,  client_,  peers_,  sessions_, active_sessions_, hellos_,    teardown_,
+                       liveness_, network_, jitter_, paths_,    ready_list_,      statistics_};
+  Keepalive keepalive_{client_, sessions_, active_sessions_, proof_of_life_, hellos_, ready_list_, statistics_};
+  GracefulClose close_{client_, sessions_, active_sessions_, keepalive_, transmitter_, packet_builder_, jitter_};
+  SessionStarter starter_{client_, sessions_, active_sessions_, handshake_,
+                          close_,  liveness_, ready_list_,      statistics_};
+  ExitProofs exit_proofs_{options_, client_, sessions_, liveness_, packet_builder_, statistics_};
+  BlackHoles black_holes_{provider_, sessions_, liveness_, statistics_, tracer_};
+  SessionTimers session_timers_{active_sessions_, handshake_, close_,  black_holes_, liveness_,   proof_of_life_,
+                                network_,         jitter_,    grants_, ready_list_,  statistics_, tracer_};
 
-  std::deque<PeerIndex> wanted_;
-  /// Waiting for an active session. If dead peers hold them all, the keepalive lends one soon.
-  std::deque<PeerIndex> deferred_;
+  // Receiving.
+  CongestionMonitor congestion_monitor_{congestion_, network_, statistics_, tracer_};
+  PacketInput packet_input_{client_,  sessions_,      active_sessions_, protection_, pages_,
+                            records_, proof_of_life_, hellos_,          paths_,      congestion_monitor_,
+                            grants_,  network_,       ready_list_,      statistics_, tracer_};
+  Demultiplexer demultiplexer_{sessions_, active_sessions_, packet_input_,        handshake_,  exit_proofs_,
+                               paths_,    network_,         liveness_.contract(), statistics_, tracer_};
+
   std::array<Arrival, kArrivalsInSlice> arrivals_;
-  std::optional<paths::Unwrapped> unwrapped_;
-  std::vector<wire::Range> range_storage_;
   bool more_may_have_arrived_ = false;
   Duration timer_slack_{};  ///< How long a timer that is due waits, in the next `transmit`.
 };

@@ -6,20 +6,33 @@
 // from it, and if nothing is amiss *predicts* that the session stays so. Until the prediction runs out, such packets
 // only move the two streams on. journal/short-path-udp.md has the measurements.
 //
-// Invariant: whatever is not predicted is left as it was found, for `PacketInput` or `Transmission`. The packets are
+// Invariant: whatever is not predicted is left as it was found, for `PacketInput` or `Transmitter`. The packets are
 // the same either way, so a peer cannot tell which path they took.
 #pragma once
 
+#include "paths/paths.hpp"
+#include "reliable/send/sent_records.hpp"
 #include "reliable/session/active_sessions.hpp"
 
 namespace sennit::reliable {
 
 class ShortPath {
  public:
-  static constexpr Duration kPrediction = std::chrono::milliseconds(1);
-
-  ShortPath(SharedState& shared, ActiveSessions& active_sessions)
-      : shared_(shared), active_sessions_(active_sessions) {}
+  /// `client` is the record handler of the transport's client.
+  ShortPath(TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions,
+            const NetworkEstimates& network, Liveness& liveness, SentRecords& records, PacketBuilder& packet_builder,
+            paths::Paths& paths, const GrantScheduler& grants, ReadyList& ready_list, Statistics& statistics)
+      : client_(client),
+        sessions_(sessions),
+        active_sessions_(active_sessions),
+        network_(network),
+        liveness_(liveness),
+        records_(records),
+        packet_builder_(packet_builder),
+        paths_(paths),
+        grants_(grants),
+        ready_list_(ready_list),
+        statistics_(statistics) {}
 
   /// Takes the arrival in if it is the predicted packet, and returns whether it was.
   [[gnu::noinline]] bool receive(const Arrival& arrival, Time now);
@@ -31,19 +44,27 @@ class ShortPath {
 
  private:
   bool predicted(const ActiveSession& active, Time now) const {
-    return now < active.predicted_until && active.session->usable() && !shared_.network.lossy();
+    return active.prediction.holds(now) && active.session->usable() && !network_.lossy();
   }
   /// For stream bytes in the predicted packet, on any path.
   static std::size_t room_in_packet(const ActiveSession& active) {
-    return active.packet_bytes - wire::WholeTurn::kBytes - wire::Envelope::kBytes;
+    return active.mtu.packet_bytes() - wire::WholeTurn::kBytes - wire::Envelope::kBytes;
   }
   void deliver(ActiveSession& active, ConstBytes data, Time now);
   /// Returns whether the client has nothing left, and the stream's unsent bytes fit in `room`.
   bool pull_all(ActiveSession& active, std::size_t room);
 
-  SharedState& shared_;
+  TransportClient& client_;
+  Sessions& sessions_;
   ActiveSessions& active_sessions_;
-  TransportClient& client_ = shared_.client.record_handler();
+  const NetworkEstimates& network_;
+  Liveness& liveness_;
+  SentRecords& records_;
+  PacketBuilder& packet_builder_;
+  paths::Paths& paths_;
+  const GrantScheduler& grants_;
+  ReadyList& ready_list_;
+  Statistics& statistics_;
 };
 
 }  // namespace sennit::reliable

@@ -37,6 +37,8 @@ class Liveness {
       : deadline_(deadline), contract_(deadline, std::move(setting)), random_(seed) {}
 
   RateContract& contract() { return contract_; }
+  /// How long a watched peer may be silent before it is given up.
+  Duration deadline() const { return deadline_; }
 
   bool watching(PeerIndex peer) const {
     const std::uint32_t* proof = proofs_.find(peer);

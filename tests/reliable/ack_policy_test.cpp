@@ -10,7 +10,7 @@ using wire::AckRequest;
 
 TEST(AckPolicy, UnderLossEachSmallPacketAsksForNoMoreThanItNeeds) {
   Statistics statistics;
-  NetworkEstimates network(statistics, 1);
+  NetworkEstimates network{PacketClock(statistics)};
   const auto lone = [&](TurnEnd turn) {
     turn.has_data = turn.lone_packet = true;
     return ack_request_under_loss(turn, network);
@@ -21,7 +21,7 @@ TEST(AckPolicy, UnderLossEachSmallPacketAsksForNoMoreThanItNeeds) {
   EXPECT_EQ(lone({.draws_response = true}), AckRequest::ack_soon);
   EXPECT_EQ(lone({.deferrable = true}), AckRequest::nothing);
   EXPECT_EQ(lone({.peer_times_it = true}), AckRequest::nothing);
-  network.high_random_loss = true;
+  network.set_random_loss(0.3);
   EXPECT_EQ(lone({.peer_times_it = true}), AckRequest::ack_soon);
 }
 

@@ -10,36 +10,38 @@ using namespace std::chrono_literals;
 // A receiver with thousands of waiting senders answers each long after its next probe has left.
 TEST(SendState, StopsProbingOnceAnyCopyOfItsRequestIsAnswered) {
   Statistics statistics;
-  NetworkEstimates network(statistics, 1);
+  NetworkEstimates network{PacketClock(statistics)};
+  Random jitter(1);
   Time now = Time{} + 1s;
-  SendState out(0, network, now);
+  SendState out(0, network, jitter, now);
   const auto request = [&] {
     const wire::Timestamp timestamp = out.next_timestamp(now);
     wire::AckFrame ack;
-    out.describe(ack, 100'000, TurnEnd{}, network);
-    out.arm_pto(wire::AckRequest::ack_soon, now, network);
+    out.describe(ack, 100'000, TurnEnd{});
+    out.arm_pto(wire::AckRequest::ack_soon, now);
     return timestamp;
   };
   wire::AckFrame answer;
   answer.echo = request();
   now = out.next_deadline();
-  out.run_timers(now, 1'400, network);
+  out.run_timers(now, 1'400);
   ASSERT_TRUE(out.must_probe());
   request();
 
-  ASSERT_TRUE(out.take(answer, true, now, now, network));
+  ASSERT_TRUE(out.take(answer, true, now, now));
   EXPECT_EQ(out.next_deadline(), kNever);
 }
 
 TEST(SendState, WithASpentBudgetEachAnswerIsWorthOneRetransmission) {
   Statistics statistics;
-  NetworkEstimates network(statistics, 1);
-  network.retransmission_budget.on_retransmitted(network.retransmission_budget.bytes());
+  NetworkEstimates network{PacketClock(statistics)};
+  Random jitter(1);
+  network.retransmission_budget().on_retransmitted(network.retransmission_budget().bytes());
   const Time now = Time{} + 1s;
-  SendState out(0, network, now);
+  SendState out(0, network, jitter, now);
   out.sent_new(100'000, out.next_timestamp(now));
   for (int answers = 0; answers < 3; ++answers) {
-    ASSERT_TRUE(out.take({.echo = out.next_timestamp(now)}, true, now, now, network));
+    ASSERT_TRUE(out.take({.echo = out.next_timestamp(now)}, true, now, now));
     ASSERT_TRUE(out.must_retransmit());
     out.sent_retransmission(1'400, out.next_timestamp(now));
     EXPECT_FALSE(out.must_retransmit());
@@ -49,9 +51,10 @@ TEST(SendState, WithASpentBudgetEachAnswerIsWorthOneRetransmission) {
 // In a lock-step job both sides speak at once, so each echoes a timestamp from the step before.
 TEST(SendState, TheQuietBetweenStepsIsNoLag) {
   Statistics statistics;
-  NetworkEstimates network(statistics, 1);
+  NetworkEstimates network{PacketClock(statistics)};
+  Random jitter(1);
   Time now = Time{} + 1s;
-  SendState out(0, network, now);
+  SendState out(0, network, jitter, now);
   for (int step = 0; step < 20; ++step) {
     wire::AckFrame crossing;
     crossing.cumulative_ack = out.sent();
@@ -59,14 +62,14 @@ TEST(SendState, TheQuietBetweenStepsIsNoLag) {
     now += 40ms;
     const wire::Timestamp timestamp = out.next_timestamp(now);
     out.sent_new(100, timestamp);
-    ASSERT_TRUE(out.take(crossing, true, now, now, network));
+    ASSERT_TRUE(out.take(crossing, true, now, now));
     wire::AckFrame answer;
     answer.cumulative_ack = out.sent();
     answer.echo = timestamp;
     now += 1ms;
-    ASSERT_TRUE(out.take(answer, true, now, now, network));
+    ASSERT_TRUE(out.take(answer, true, now, now));
   }
-  EXPECT_EQ(network.ack_latency.allowance(), Duration::zero());
+  EXPECT_EQ(network.ack_allowance(), Duration::zero());
 }
 
 /// One sender of single packets, on a network with no delay, whose peer answers when it is told to.
@@ -79,27 +82,28 @@ struct LatePeer : testing::Test {
     int probes = 0;
     for (; out.next_deadline() < answered; ++probes) {
       now = out.next_deadline();
-      out.run_timers(now, 0, network);
+      out.run_timers(now, 0);
       answer.echo = send_frame();
       answer.ack_delay = answered - now;
     }
     now = answered;
-    EXPECT_TRUE(out.take(answer, true, now, now, network));
+    EXPECT_TRUE(out.take(answer, true, now, now));
     return probes;
   }
   wire::Timestamp send_frame() {
     const wire::Timestamp timestamp = out.next_timestamp(now);
     wire::AckFrame frame;
-    out.describe(frame, 0, TurnEnd{.has_data = true}, network);
-    out.arm_pto(frame.ack_request, now, network);
+    out.describe(frame, 0, TurnEnd{.has_data = true});
+    out.arm_pto(frame.ack_request, now);
     return timestamp;
   }
 
   Statistics statistics;
-  NetworkEstimates network{statistics, 1};
+  NetworkEstimates network{PacketClock(statistics)};
+  Random jitter{1};
   Random random{1};
   Time now = Time{} + 1s;
-  SendState out{0, network, now};
+  SendState out{0, network, jitter, now};
 };
 
 TEST_F(LatePeer, IsHardlyProbedAlthoughAPacketWasLostOnce) {

@@ -34,7 +34,7 @@ inline wire::AckRequest ack_request_under_loss(const TurnEnd& turn, const Networ
   using enum wire::AckRequest;
   if (!turn.has_data) return nothing;  // Or two idle peers would acknowledge each other for ever.
   // A timer at the other end needs two packets to get through, not one, which tells where very many are lost.
-  if (!turn.lone_packet || network.high_random_loss) return ack_soon;
+  if (!turn.lone_packet || network.high_random_loss()) return ack_soon;
   if (turn.peer_times_it || turn.deferrable) return nothing;
   return turn.draws_response ? ack_soon : ack_shortly;
 }

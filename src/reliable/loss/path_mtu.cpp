@@ -1,5 +1,7 @@
 #include "reliable/loss/path_mtu.hpp"
 
+#include "sennit/datagram_provider.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -10,30 +12,24 @@ constexpr std::size_t kSafePacketBytes = 1200;
 constexpr std::size_t kSmallestPacketBytes = ProviderLimits::least_packet_bytes;
 constexpr Duration kShrunkFor = std::chrono::seconds(30);
 
-void shrink(SharedState& shared, ActiveSession& active, Time now) {
-  const std::size_t guess = active.packet_bytes > kSafePacketBytes ? kSafePacketBytes : kSmallestPacketBytes;
-  const auto known = shared.provider.path_packet_bytes(shared.peers.address_of(active.peer));
-  active.packet_bytes = known && *known < active.packet_bytes ? std::max(*known, kSmallestPacketBytes) : guess;
-  active.keep_until = now + kShrunkFor;
-  active.failures_at_last_shrink = active.out.failed_retransmissions();
-  ++shared.statistics.mtu_reductions;
-  shared.trace(TraceEvent::mtu_reductions, active, active.packet_bytes);
-}
-
 }  // namespace
 
-void adjust_packet_size(SharedState& shared, ActiveSessions& active_sessions, ActiveSession& active, Time now) {
-  const Duration stuck = active.out.stuck_for(now);
-  if (active.out.failed_retransmissions() < active.failures_at_last_shrink) active.failures_at_last_shrink = 0;
-  const int failures = active.out.failed_retransmissions() - active.failures_at_last_shrink;
-  if (failures < kFailedRetransmissions || stuck < kBlackHoleAfter) {
-    if (now >= active.keep_until) active.packet_bytes = active.session->packet_bytes;
-  } else if (active.packet_bytes > kSmallestPacketBytes) {
-    shrink(shared, active, now);
-  } else if (failures >= 4 * kFailedRetransmissions && shared.liveness.past_deadline(now - stuck, now)) {
-    // Keepalives of the same size get through, so something on the path objects to these very bytes.
-    active_sessions.abort(active.peer, Errc::path_drops_data);
+PathMtu::Verdict PathMtu::judge(int failures, Duration stuck, std::uint16_t agreed_bytes, Time now) {
+  if (failures < failures_at_last_shrink_) failures_at_last_shrink_ = 0;
+  const int at_this_size = failures - failures_at_last_shrink_;
+  if (at_this_size < kFailedRetransmissions || stuck < kBlackHoleAfter) {
+    if (now >= shrunk_until_) packet_bytes_ = agreed_bytes;
+    return Verdict::keep;
   }
+  if (packet_bytes_ > kSmallestPacketBytes) return Verdict::shrink;
+  return at_this_size >= 4 * kFailedRetransmissions ? Verdict::hopeless : Verdict::keep;
+}
+
+void PathMtu::shrink(int failures, std::optional<std::size_t> known_bytes, Time now) {
+  const std::size_t guess = packet_bytes_ > kSafePacketBytes ? kSafePacketBytes : kSmallestPacketBytes;
+  packet_bytes_ = known_bytes && *known_bytes < packet_bytes_ ? std::max(*known_bytes, kSmallestPacketBytes) : guess;
+  shrunk_until_ = now + kShrunkFor;
+  failures_at_last_shrink_ = failures;
 }
 
 }  // namespace sennit::reliable

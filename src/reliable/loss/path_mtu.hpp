@@ -3,14 +3,54 @@
 // If the peer keeps answering that the same bytes are missing, however often they are sent again, the session's packets
 // shrink: to the path's MTU if the kernel knows it, else to 1,200 bytes and then to the least that a provider must
 // carry. After half a minute they grow back. A path that does not carry even the least size fails the session, through
-// the padded keepalives of session/keepalive.hpp.
+// the padded keepalives of session/proof_of_life.hpp.
 #pragma once
 
-#include "reliable/session/active_sessions.hpp"
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+#include "sennit/time.hpp"
+#include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
 
-/// Call whenever one of the session's timers is due.
-void adjust_packet_size(SharedState& shared, ActiveSessions& active_sessions, ActiveSession& active, Time now);
+/// The size of one session's packets.
+class PathMtu {
+ public:
+  enum class Verdict : std::uint8_t {
+    keep,
+    shrink,    ///< Packets of the present size seem to vanish, so the caller should call `shrink`.
+    hopeless,  ///< Data keeps vanishing although the packets are as small as they can be.
+  };
+
+  /// Starts a session with packets of `packet_bytes`, of which `overhead_bytes` are header and trailer.
+  void start(std::uint16_t packet_bytes, std::size_t overhead_bytes) {
+    packet_bytes_ = packet_bytes;
+    overhead_bytes_ = static_cast<std::uint16_t>(overhead_bytes);
+  }
+  void limit(std::uint16_t most_bytes) { packet_bytes_ = std::min(packet_bytes_, most_bytes); }
+
+  /// Call whenever a timer of the session is due. Its oldest unacknowledged byte has been so for `stuck`, and has been
+  /// retransmitted `failures` times. Packets that have been small for long enough grow back to `agreed_bytes`.
+  Verdict judge(int failures, Duration stuck, std::uint16_t agreed_bytes, Time now);
+  /// Makes packets smaller: as small as `known_bytes` if the kernel knows the path's MTU, and else by one step.
+  void shrink(int failures, std::optional<std::size_t> known_bytes, Time now);
+
+  /// The size of a full packet: what the two ends agreed on, or less while larger packets have been vanishing.
+  std::uint16_t packet_bytes() const { return packet_bytes_; }
+  /// The bytes that a full packet has left after its header and trailer.
+  std::size_t payload() const { return packet_bytes_ - overhead_bytes_; }
+  /// The stream bytes that fit in one packet together with an ACK frame that has no SACK blocks.
+  std::size_t lone_payload() const { return payload() - wire::AckFrame::kFixedBytes; }
+  /// When packets that have shrunk may grow back. In the past if they have not shrunk.
+  Time shrunk_until() const { return shrunk_until_; }
+
+ private:
+  Time shrunk_until_{};
+  int failures_at_last_shrink_ = 0;  ///< The failed retransmissions of the stuck byte that were made at a larger size.
+  std::uint16_t packet_bytes_ = 0;
+  std::uint16_t overhead_bytes_ = 0;
+};
 
 }  // namespace sennit::reliable

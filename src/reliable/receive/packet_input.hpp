@@ -9,14 +9,60 @@
 
 #include <vector>
 
+#include "reliable/congestion/congestion_monitor.hpp"
+#include "reliable/send/sent_records.hpp"
 #include "reliable/session/active_sessions.hpp"
+#include "reliable/session/hello_sender.hpp"
 
 namespace sennit::reliable {
 
 class PacketInput {
  public:
-  PacketInput(SharedState& shared, ActiveSessions& active_sessions, PeerIndex peer,
-              std::vector<wire::Range>& range_storage, Time arrived, Time now);
+  class Run;
+
+  PacketInput(TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions,
+              PacketProtection& protection, PagePool& pages, SentRecords& records, ProofOfLife& proof_of_life,
+              HelloSender& hellos, const paths::Paths& paths, CongestionMonitor& congestion, GrantScheduler& grants,
+              NetworkEstimates& network, ReadyList& ready_list, Statistics& statistics, Tracer tracer)
+      : client_(client),
+        sessions_(sessions),
+        active_sessions_(active_sessions),
+        protection_(protection),
+        pages_(pages),
+        records_(records),
+        proof_of_life_(proof_of_life),
+        hellos_(hellos),
+        paths_(paths),
+        congestion_(congestion),
+        grants_(grants),
+        network_(network),
+        ready_list_(ready_list),
+        statistics_(statistics),
+        tracer_(tracer) {}
+
+ private:
+  TransportClient& client_;
+  Sessions& sessions_;
+  ActiveSessions& active_sessions_;
+  PacketProtection& protection_;
+  PagePool& pages_;
+  SentRecords& records_;
+  ProofOfLife& proof_of_life_;
+  HelloSender& hellos_;
+  const paths::Paths& paths_;
+  CongestionMonitor& congestion_;
+  GrantScheduler& grants_;
+  NetworkEstimates& network_;
+  ReadyList& ready_list_;
+  Statistics& statistics_;
+  Tracer tracer_;
+  std::vector<wire::Range> range_storage_;  ///< Room for the SACK blocks of the packet that is being parsed.
+};
+
+/// The packets of one session that arrived together. Call `take` for each, and then `finish`.
+class PacketInput::Run {
+ public:
+  Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now);
 
   void take(Bytes packet);
   /// A switch has marked these packets with ECN's "congestion experienced".
@@ -24,16 +70,10 @@ class PacketInput {
   void finish();
 
  private:
-  /// Verifies the packet, and decrypts it if need be.
-  bool unseal(Bytes& packet);
   void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
   /// `alone`: the packet holds no stream bytes.
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp, bool alone);
-  void take_padded_probe(const wire::AckFrame& ack);
-  void note_path_works(bool proves_life);
   void obey(wire::AckRequest ack_request);
-  /// Tells congestion control about the run's delay, gaps and marks.
-  void judge_congestion();
   /// Opens the short path for a while, or closes it.
   void predict();
   bool is_striped();
@@ -41,11 +81,9 @@ class PacketInput {
   void note_gap(std::uint64_t bytes);
   void schedule_ack(AckUrgency urgency) { urgency_ = std::max(urgency_, urgency); }
 
-  SharedState& shared_;
-  ActiveSessions& active_sessions_;
+  PacketInput& rx_;
   ActiveSession& active_;
   RecordReader reader_;
-  std::vector<wire::Range>& range_storage_;
   Time arrived_;
   Time now_;
 

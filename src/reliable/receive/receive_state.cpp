@@ -23,8 +23,13 @@ static_assert(wire::Envelope::kBytes + wire::Header::kBytes + AckFrame::kFixedBy
 
 }  // namespace
 
-ReceiveState::ReceiveState(PeerIndex peer, wire::Offset start)
-    : reassembly(start), credit{.limit = start, .demand = start, .arrived = start, .ceiling = start, .peer = peer} {}
+ReceiveState::ReceiveState(PeerIndex peer, wire::Offset start, const NetworkEstimates& network, Random& jitter,
+                           bool times_grants)
+    : reassembly(start),
+      credit{.limit = start, .demand = start, .arrived = start, .ceiling = start, .peer = peer},
+      network_(&network),
+      jitter_(&jitter),
+      times_grants_(times_grants) {}
 
 wire::Timestamp ReceiveState::saw_timestamp(wire::Timestamp short_timestamp, Time arrived) {
   // The first is put far from 0, so that an older one can be widened too.
@@ -139,28 +144,25 @@ void ReceiveState::describe(wire::WholeTurn& turn, const GrantScheduler& grants,
   acks.sent();
 }
 
-void ReceiveState::expect(bool afresh, Duration pto, Time now, NetworkEstimates& network) {
-  if (credit.expected() == 0 || network.fixed_policy) {
+void ReceiveState::expect(bool afresh, Duration pto, Time now) {
+  if (credit.expected() == 0 || !times_grants_) {
     grant_timer_.stop();
   } else if (afresh || !grant_timer_.running()) {
     // The sender's own probe is the quicker remedy for all but a lost grant, so this waits for two.
     grant_timer_.start(now,
-                       2 * pto + (network.lossy() ? Duration::zero() : NetworkEstimates::kDelayedAckWait) +
-                           network.ack_latency.allowance(),
-                       network.ack_latency.allowance(), network.random);
+                       2 * pto + (network_->lossy() ? Duration::zero() : NetworkEstimates::kDelayedAckWait) +
+                           network_->ack_allowance(),
+                       network_->ack_allowance(), *jitter_);
   }
 }
 
-bool ReceiveState::run_timers(Time now, GrantScheduler& grants, NetworkEstimates& network) {
+ReceiveState::Grant ReceiveState::run_timers(Time now, GrantScheduler& grants) {
   acks.run_timer(now);
-  if (!grant_timer_.expire(now)) return false;
-  ++network.statistics.grants_repeated;
-  if (grant_timer_.level() >= kLevelOfStall && !credit.stalled) {
-    credit.stalled = true;
-    grants.update(credit);
-    ++network.statistics.grants_taken_back;
-  }
-  return true;
+  if (!grant_timer_.expire(now)) return Grant::in_time;
+  if (grant_timer_.level() < kLevelOfStall || credit.stalled) return Grant::overdue;
+  credit.stalled = true;
+  grants.update(credit);
+  return Grant::taken_back;
 }
 
 bool ReceiveState::idle() const {

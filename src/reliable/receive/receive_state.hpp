@@ -13,8 +13,16 @@ namespace sennit::reliable {
 /// told.
 class ReceiveState {
  public:
+  /// What has become of a grant whose bytes are awaited.
+  enum class Grant : std::uint8_t {
+    in_time,
+    overdue,     ///< The granted bytes are late, so the peer should be told of the grant again.
+    taken_back,  ///< The grant has been overdue so often that its share of the window now goes to other senders.
+  };
+
   ReceiveState() = default;
-  ReceiveState(PeerIndex peer, wire::Offset start);
+  /// What it refers to must outlive it. Unless it `times_grants`, no grant is ever overdue.
+  ReceiveState(PeerIndex peer, wire::Offset start, const NetworkEstimates& network, Random& jitter, bool times_grants);
 
   Reassembly reassembly;
   RecordPosition position;
@@ -67,9 +75,8 @@ class ReceiveState {
   void describe(wire::WholeTurn& turn, const GrantScheduler& grants, Time now);
 
   /// Times the bytes that were granted, if any are expected. `afresh` restarts a running timer.
-  void expect(bool afresh, Duration pto, Time now, NetworkEstimates& network);
-  /// Returns whether the peer should be asked where its bytes are.
-  bool run_timers(Time now, GrantScheduler& grants, NetworkEstimates& network);
+  void expect(bool afresh, Duration pto, Time now);
+  Grant run_timers(Time now, GrantScheduler& grants);
   Time next_deadline() const { return std::min(acks.deadline(), grant_timer_.deadline()); }
 
   ProbeTimeout& grant_timeout() { return grant_timer_; }
@@ -82,6 +89,10 @@ class ReceiveState {
 
  private:
   std::span<const wire::Range> blocks_to_report(bool brief) const;
+
+  const NetworkEstimates* network_ = nullptr;
+  Random* jitter_ = nullptr;
+  bool times_grants_ = true;
 
   std::optional<wire::Timestamp> timestamp_;  ///< The peer's highest.
   Time timestamp_arrived_{};

@@ -45,4 +45,16 @@ class Coalescing {
   Time first_post_at_{};
 };
 
+/// Bounds how long one session's acknowledgements are held back to share a packet with later data.
+class AckHold {
+ public:
+  /// Starts the clock, unless it is running.
+  void begin(Time now) { since_ = std::min(since_, now); }
+  void end() { since_ = kNever; }
+  bool may_last(Time now) const { return now - since_ < Coalescing::kLongestHold; }
+
+ private:
+  Time since_ = kNever;  ///< When the oldest unsent acknowledgement was first held back, or `kNever` if none is.
+};
+
 }  // namespace sennit::reliable

@@ -10,8 +10,8 @@ class ReadyList {
  public:
   /// The active session may have something new.
   void mark_ready(ActiveSession& active) {
-    if (active.held) drop_quick(active);
-    if (active.quick_hook.linked()) return;
+    if (active.held_) drop_quick(active);
+    if (active.quick_hook_.linked()) return;
     quick_.push_back(active);
     ++small_;
   }
@@ -22,12 +22,12 @@ class ReadyList {
     ++small_;
   }
   void hold(ActiveSession& active) {
-    active.held = true;
+    active.held_ = true;
     held_.push_back(active);
     ++small_;
   }
   void add_bulk(ActiveSession& active) {
-    if (active.bulk_hook.linked()) return;
+    if (active.bulk_hook_.linked()) return;
     bulk_.push_back(active);
     ++large_;
   }
@@ -36,7 +36,7 @@ class ReadyList {
   }
   void forget(ActiveSession& active) {
     drop_quick(active);
-    if (active.bulk_hook.linked()) drop_bulk(active);
+    if (active.bulk_hook_.linked()) drop_bulk(active);
   }
 
   ActiveSession* next_quick() {
@@ -58,12 +58,12 @@ class ReadyList {
   bool has_quick() const { return !quick_.empty(); }
   bool has_bulk() const { return !bulk_.empty(); }
   bool empty() const { return small_ + large_ == 0; }
-  static bool lists(const ActiveSession& active) { return active.quick_hook.linked() || active.bulk_hook.linked(); }
+  static bool lists(const ActiveSession& active) { return active.quick_hook_.linked() || active.bulk_hook_.linked(); }
 
  private:
   void drop_quick(ActiveSession& active) {
-    if (!active.quick_hook.linked()) return;
-    (std::exchange(active.held, false) ? held_ : quick_).remove(active);
+    if (!active.quick_hook_.linked()) return;
+    (std::exchange(active.held_, false) ? held_ : quick_).remove(active);
     --small_;
   }
   void drop_bulk(ActiveSession& active) {
@@ -71,9 +71,9 @@ class ReadyList {
     --large_;
   }
 
-  IntrusiveList<ActiveSession, &ActiveSession::quick_hook> quick_;
-  IntrusiveList<ActiveSession, &ActiveSession::quick_hook> held_;
-  IntrusiveList<ActiveSession, &ActiveSession::bulk_hook> bulk_;
+  IntrusiveList<ActiveSession, &ActiveSession::quick_hook_> quick_;
+  IntrusiveList<ActiveSession, &ActiveSession::quick_hook_> held_;
+  IntrusiveList<ActiveSession, &ActiveSession::bulk_hook_> bulk_;
   std::size_t small_ = 0, large_ = 0;
 };
 

@@ -12,14 +12,18 @@ constexpr std::size_t kFewRecordsInFlight = 32;
 
 }  // namespace
 
-SendState::SendState(wire::Offset start, const NetworkEstimates& network, Time now)
+SendState::SendState(wire::Offset start, NetworkEstimates& network, Random& jitter, Time now,
+                     const FixedPolicy* fixed_policy)
     : stream(start),
+      network_(&network),
+      jitter_(&jitter),
+      fixed_policy_(fixed_policy),
       sent_(start),
-      limit_(start + (network.fixed_policy ? network.fixed_policy->window_bytes : 0)),
+      limit_(start + (fixed_policy ? fixed_policy->window_bytes : 0)),
       told_demand_(start),
       timestamp_(wire::timestamp_of(now)),
       progressed_at_(now),
-      rtt_(network.typical_rtt.as_guess()) {}
+      rtt_(network.typical_rtt().as_guess()) {}
 
 std::uint64_t SendState::credit(std::uint64_t backlog, std::size_t packet_payload) const {
   if (withheld_) return 0;
@@ -56,10 +60,10 @@ void SendState::sent_retransmission(std::size_t bytes, wire::Timestamp timestamp
   if (loss_detector.first_loss().begin == stream.acknowledged() && !must_probe_) ++failed_retransmissions_;
   may_retransmit_ -= std::min<std::uint64_t>(may_retransmit_, bytes);
   loss_detector.retransmitted(bytes, timestamp);
+  network_->retransmission_budget().on_retransmitted(bytes);
 }
 
-void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, const std::optional<TurnEnd>& end,
-                         const NetworkEstimates& network) {
+void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, const std::optional<TurnEnd>& end) {
   ack.sent = sent_;
   ack.backlog = stream.end() - sent_ + backlog;
   const wire::Offset demand = ack.sent + ack.backlog;
@@ -75,41 +79,41 @@ void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, const std::
     ack.ack_request = wire::AckRequest::ack_now;
   } else if (end && (requests || (echoed_ == 0 && end->has_data))) {
     ack.ack_request = wire::AckRequest::ack_soon;
-  } else if (end && network.lossy()) {
-    ack.ack_request = ack_request_under_loss(*end, network);
+  } else if (end && network_->lossy()) {
+    ack.ack_request = ack_request_under_loss(*end, *network_);
   }
 }
 
-void SendState::arm_pto(wire::AckRequest request, Time gone, NetworkEstimates& network) {
+void SendState::arm_pto(wire::AckRequest request, Time gone) {
   // An earlier request stays in force until it is answered.
   if (request != wire::AckRequest::nothing) {
     prompt_timestamp_ = timestamp_;
     prompt_end_ = sent_;
     prompt_delay_ = request == wire::AckRequest::ack_shortly ? wire::kShortAckDelay : Duration::zero();
   }
-  restart_timer(gone, network);
+  restart_timer(gone);
 }
 
-Duration SendState::time_to_answer(const NetworkEstimates& network) const {
+Duration SendState::time_to_answer() const {
   // Without recent loss, an unanswered first packet is more likely to be part of an incast than lost at random.
-  const bool wants_prompt_ack = prompt_timestamp_ != 0 && (network.lossy() || (echoed_ == 0 && probe_.level() > 0));
+  const bool wants_prompt_ack = prompt_timestamp_ != 0 && (network_->lossy() || (echoed_ == 0 && probe_.level() > 0));
   return rtt_.pto() + (wants_prompt_ack ? prompt_delay_ : NetworkEstimates::kDelayedAckWait);
 }
 
-void SendState::note_lateness(Time arrived, NetworkEstimates& network) const {
-  const Duration expected = time_to_answer(network);
+void SendState::note_lateness(Time arrived) const {
+  const Duration expected = time_to_answer();
   Duration lateness = arrived - wire::time_of(echoed_) - expected;
   // A peer that is late for a probe too has most likely read it together with the packet that it asks about.
   if (lateness > Duration::zero() && probe_.level() > 0)
     lateness = std::max(lateness, arrived - probe_.since() - expected);
-  network.ack_latency.answered(lateness, network.lossy());
+  network_->saw_answer(lateness);
 }
 
-void SendState::restart_timer(Time now, NetworkEstimates& network) {
-  if (network.fixed_policy && !loss_detector.empty()) {
-    probe_.start_exactly(now + network.fixed_policy->timeout);
+void SendState::restart_timer(Time now) {
+  if (fixed_policy_ && !loss_detector.empty()) {
+    probe_.start_exactly(now + fixed_policy_->timeout);
   } else if (!loss_detector.empty() || request_timestamp_ != 0) {
-    probe_.start(now, time_to_answer(network), network.ack_latency.allowance(), network.random);
+    probe_.start(now, time_to_answer(), network_->ack_allowance(), *jitter_);
   } else {
     // A peer that has our request repeats a grant that is lost. In case it has forgotten us, keepalives repeat the
     // request.
@@ -117,11 +121,11 @@ void SendState::restart_timer(Time now, NetworkEstimates& network) {
   }
 }
 
-bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time now, NetworkEstimates& network) {
+bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time now) {
   const wire::Offset highest = ack.sack_blocks.empty() ? ack.cumulative_ack : ack.sack_blocks.back().end;
   if (highest > sent_) return false;
   if (newest) {
-    limit_ = network.fixed_policy ? ack.cumulative_ack + network.fixed_policy->window_bytes : ack.limit;
+    limit_ = fixed_policy_ ? ack.cumulative_ack + fixed_policy_->window_bytes : ack.limit;
     reordering_ = ack.reordering;
   }
   const bool answers = ack.echo && *ack.echo > echoed_ && *ack.echo <= timestamp_;
@@ -130,14 +134,13 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
     must_probe_ = false;
     const bool answers_request = request_timestamp_ != 0 && echoed_ >= request_timestamp_;
     // When both sides speak after a quiet time, each echoes something old that nobody was waiting on.
-    if (answers_request || loss_detector.awaited_since(echoed_)) note_lateness(arrived, network);
+    if (answers_request || loss_detector.awaited_since(echoed_)) note_lateness(arrived);
     if (answers_request) request_timestamp_ = 0;
     if (ack.ack_delay) {
       const Duration sample = std::max(arrived - wire::time_of(echoed_) - *ack.ack_delay, Duration::zero());
       sample_ = sample;
       rtt_.add(sample);
-      network.typical_rtt.add(sample);
-      network.min_rtt = std::min(network.min_rtt, sample);
+      network_->saw_rtt(sample);
     }
   }
   if (ack.cumulative_ack > stream.acknowledged()) {
@@ -146,14 +149,14 @@ bool SendState::take(const wire::AckFrame& ack, bool newest, Time arrived, Time 
   }
   if (ack.cumulative_ack >= prompt_end_ && request_timestamp_ == 0) prompt_timestamp_ = 0;
   const std::uint64_t delivered = ack.cumulative_ack >= stream.acknowledged() ? loss_detector.acknowledge(ack) : 0;
-  detect_lost(now, network);
+  detect_lost(now);
   if (answers || delivered != 0) {
-    network.retransmission_budget.on_delivered(delivered);
+    network_->retransmission_budget().on_delivered(delivered);
     // An answer is always worth one packet, so that a spent budget stops no stream for good.
-    may_retransmit_ = network.fixed_policy ? sent_ : std::max<std::uint64_t>(network.retransmission_budget.bytes(), 1);
+    may_retransmit_ = fixed_policy_ ? sent_ : std::max<std::uint64_t>(network_->retransmission_budget().bytes(), 1);
     // Data that stays lost while probes are answered must not be repeated at full speed for seconds.
     if (!retransmissions_keep_failing()) probe_.answered();
-    restart_timer(now, network);
+    restart_timer(now);
   }
   return true;
 }
@@ -164,14 +167,14 @@ bool SendState::may_send_whole_turn(std::size_t bytes) const {
          stream.record_count() < kFewRecordsInFlight;
 }
 
-wire::Timestamp SendState::sent_whole_turn(Time now, NetworkEstimates& network) {
+wire::Timestamp SendState::sent_whole_turn(Time now) {
   sent_new(stream.end() - sent_, next_timestamp(now));
   told_demand_ = 0;
-  restart_timer(now, network);
+  restart_timer(now);
   return timestamp_;
 }
 
-bool SendState::take_if_predicted(const wire::WholeTurn& turn, Time now, NetworkEstimates& network) {
+bool SendState::take_if_predicted(const wire::WholeTurn& turn, Time now) {
   if (!calm() || turn.cumulative_ack < stream.acknowledged() || turn.cumulative_ack > sent_ || turn.echo < echoed_ ||
       turn.echo > timestamp_ || !loss_detector.acknowledge_in_order(turn.cumulative_ack, turn.echo)) {
     return false;
@@ -183,17 +186,17 @@ bool SendState::take_if_predicted(const wire::WholeTurn& turn, Time now, Network
   progressed_at_ = now;
   failed_retransmissions_ = 0;
   probe_.answered();
-  restart_timer(now, network);
+  restart_timer(now);
   return true;
 }
 
-void SendState::detect_lost(Time now, NetworkEstimates& network) {
+void SendState::detect_lost(Time now) {
   const Duration reordering_window = reordering_ == Duration::zero() ? reordering_ : rtt_.srtt() + reordering_ * 5 / 4;
   const bool had_losses = loss_detector.has_losses();
   // In a striped session, the reordering that the peer reports is the skew between the lanes.
   loss_time_ = loss_detector.striped() ? loss_detector.detect_lost(now, {}, reordering_window + rtt_.pto() + kLeastSkew)
                                        : loss_detector.detect_lost(now, reordering_window);
-  if (loss_detector.has_losses() && !had_losses) network.saw_loss();
+  if (loss_detector.has_losses() && !had_losses) network_->saw_loss();
 }
 
 void SendState::declare_tail_lost(std::size_t most_bytes, Time sent_by) {
@@ -204,13 +207,13 @@ void SendState::probe_tail(std::size_t packet_payload, Time probe_arrived) {
   declare_tail_lost(packet_payload, probe_arrived - rtt_.srtt());
 }
 
-bool SendState::run_timers(Time now, std::size_t packet_payload, NetworkEstimates& network) {
-  if (now >= loss_time_) detect_lost(now, network);
+bool SendState::run_timers(Time now, std::size_t packet_payload) {
+  if (now >= loss_time_) detect_lost(now);
   if (!probe_.expire(now)) return false;
   must_probe_ = true;
-  if (network.fixed_policy) declare_tail_lost(kMaxRecordPayload, now);
+  if (fixed_policy_) declare_tail_lost(kMaxRecordPayload, now);
   // Where packets are being lost, a small tail is its own probe, which saves a round trip.
-  if (network.lossy()) declare_tail_lost(packet_payload, now);
+  if (network_->lossy()) declare_tail_lost(packet_payload, now);
   return true;
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "reliable/loss/ack_policy.hpp"
+#include "reliable/loss/fixed_policy.hpp"
 #include "reliable/loss/loss_detector.hpp"
 #include "reliable/loss/network_estimates.hpp"
 #include "reliable/loss/probe_timeout.hpp"
@@ -15,7 +16,9 @@ namespace sennit::reliable {
 class SendState {
  public:
   SendState() = default;
-  SendState(wire::Offset start, const NetworkEstimates& network, Time now);
+  /// What it refers to must outlive it. With a `fixed_policy`, grants and measured timeouts are ignored.
+  SendState(wire::Offset start, NetworkEstimates& network, Random& jitter, Time now,
+            const FixedPolicy* fixed_policy = nullptr);
 
   SendStream stream;
   LossDetector loss_detector;
@@ -47,13 +50,12 @@ class SendState {
   void sent_new(std::size_t bytes, wire::Timestamp timestamp);
   void sent_retransmission(std::size_t bytes, wire::Timestamp timestamp);
   /// Fills in our half of an ACK frame. `end` is set if nothing more can be sent until the peer or the client acts.
-  void describe(wire::AckFrame& ack, std::uint64_t backlog, const std::optional<TurnEnd>& end,
-                const NetworkEstimates& network);
+  void describe(wire::AckFrame& ack, std::uint64_t backlog, const std::optional<TurnEnd>& end);
   /// Starts the timer for a transmission that leaves by `gone`, and that has asked for this.
-  void arm_pto(wire::AckRequest request, Time gone, NetworkEstimates& network);
+  void arm_pto(wire::AckRequest request, Time gone);
 
   /// Takes in the peer's half of an ACK frame. `newest`: no later block has come. Returns false if it is malformed.
-  bool take(const wire::AckFrame& ack, bool newest, Time arrived, Time now, NetworkEstimates& network);
+  bool take(const wire::AckFrame& ack, bool newest, Time arrived, Time now);
   /// The round trip that was measured since the last call, if one was.
   std::optional<Duration> take_sample() { return std::exchange(sample_, std::nullopt); }
   /// The peer has probed us. If our last small packet has had time to arrive and has not, it goes with the answer.
@@ -64,12 +66,12 @@ class SendState {
   /// Whether up to so many new bytes may leave in one packet that asks for nothing.
   bool may_send_whole_turn(std::size_t bytes) const;
   /// The rest of the stream leaves in such a packet. Returns its timestamp.
-  wire::Timestamp sent_whole_turn(Time now, NetworkEstimates& network);
+  wire::Timestamp sent_whole_turn(Time now);
   /// As `take`, but it measures nothing. Does nothing and returns false if the frame may show a loss.
-  bool take_if_predicted(const wire::WholeTurn& turn, Time now, NetworkEstimates& network);
+  bool take_if_predicted(const wire::WholeTurn& turn, Time now);
 
   /// Returns whether an answer has become overdue, so that a probe must go.
-  bool run_timers(Time now, std::size_t packet_payload, NetworkEstimates& network);
+  bool run_timers(Time now, std::size_t packet_payload);
   ProbeTimeout& probe_timeout() { return probe_; }
   Time next_deadline() const { return std::min(probe_.deadline(), loss_time_); }
 
@@ -82,6 +84,7 @@ class SendState {
   bool idle() const { return stream.acknowledged() == stream.end(); }
   /// Whether, beyond being idle, it waits for no answer and no grant.
   bool finished() const { return idle() && next_deadline() == kNever && must_request(); }
+  bool has_fixed_policy() const { return fixed_policy_ != nullptr; }
   const RttEstimator& rtt() const { return rtt_; }
 
  private:
@@ -89,13 +92,17 @@ class SendState {
 
   /// Whether it waits for nothing but plain acknowledgements.
   bool calm() const { return !must_probe_ && request_timestamp_ == 0 && !loss_detector.has_losses(); }
-  void detect_lost(Time now, NetworkEstimates& network);
+  void detect_lost(Time now);
   /// How long the answer to our last transmission takes, if the peer is not late.
-  Duration time_to_answer(const NetworkEstimates& network) const;
+  Duration time_to_answer() const;
   /// Call when `echoed_` has just answered something that was awaited.
-  void note_lateness(Time arrived, NetworkEstimates& network) const;
+  void note_lateness(Time arrived) const;
   void declare_tail_lost(std::size_t most_bytes, Time sent_by);
-  void restart_timer(Time now, NetworkEstimates& network);
+  void restart_timer(Time now);
+
+  NetworkEstimates* network_ = nullptr;
+  Random* jitter_ = nullptr;
+  const FixedPolicy* fixed_policy_ = nullptr;
 
   wire::Offset sent_ = 0;
   wire::Offset limit_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "reliable/send/transmitter.hpp"
 #include "reliable/short_path.hpp"
 
 namespace sennit::reliable {
@@ -8,8 +9,25 @@ namespace sennit::reliable {
 /// call, so that arrivals are looked at in between and each burst bears the time at which it really left.
 class TxScheduler {
  public:
-  TxScheduler(SharedState& shared, ActiveSessions& active_sessions)
-      : shared_(shared), active_sessions_(active_sessions) {}
+  TxScheduler(TransportClient& client, ReadyList& ready_list, ActiveSessions& active_sessions, Transmitter& transmitter,
+              ShortPath& short_path, GrantScheduler& grants, PacketBuilder& packet_builder,
+              DeviceBuffers& device_buffers, const NetworkEstimates& network, Statistics& statistics, Tracer tracer)
+      : client_(client),
+        ready_list_(ready_list),
+        active_sessions_(active_sessions),
+        transmitter_(transmitter),
+        short_path_(short_path),
+        grants_(grants),
+        packet_builder_(packet_builder),
+        device_buffers_(device_buffers),
+        network_(network),
+        statistics_(statistics),
+        tracer_(tracer) {}
+
+  /// The application is in the library, to poll or to wait.
+  void caller_polls(Time now) { coalescing_.polling(now); }
+  /// The application has control from now on.
+  void caller_left(Time now) { coalescing_.caller_left(now); }
 
   /// Returns whether more could be sent at once.
   bool run(Time now, Moment moment, bool arrivals_flowing);
@@ -30,10 +48,20 @@ class TxScheduler {
   [[gnu::noinline]] void give_turn(ActiveSession& active, std::size_t most_packets, Time now);
   bool has_room() const;
 
-  SharedState& shared_;
+  TransportClient& client_;
+  ReadyList& ready_list_;
   ActiveSessions& active_sessions_;
-  TransportClient& client_ = shared_.client.record_handler();
-  ShortPath short_path_{shared_, active_sessions_};
+  Transmitter& transmitter_;
+  ShortPath& short_path_;
+  GrantScheduler& grants_;
+  PacketBuilder& packet_builder_;
+  DeviceBuffers& device_buffers_;
+  const NetworkEstimates& network_;
+  Statistics& statistics_;
+  Tracer tracer_;
+  TransportClient& record_handler_ = client_.record_handler();
+
+  Coalescing coalescing_;
   Time moved_at_{};            ///< When the provider last took a packet, or had none to refuse.
   Time retry_at_ = kNever;     ///< Set while the provider has no room, or holds memory that is wanted back.
   bool holding_acks_ = false;  ///< During this `run`.

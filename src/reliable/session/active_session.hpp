@@ -1,65 +1,70 @@
 #pragma once
 
+#include "reliable/loss/path_mtu.hpp"
+#include "reliable/packet_protection.hpp"
+#include "reliable/prediction.hpp"
 #include "reliable/receive/receive_state.hpp"
+#include "reliable/send/coalescing.hpp"
 #include "reliable/send/send_state.hpp"
+#include "reliable/session/confirmation.hpp"
+#include "reliable/session/fin_count.hpp"
+#include "reliable/session/padded_exchange.hpp"
 #include "reliable/session/sessions.hpp"
-#include "sennit/datagram_provider.hpp"
-#include "wire/replay_window.hpp"
 
 namespace sennit::reliable {
 
-/// The working state of a session. It is lent while packets flow, and taken back soon after they stop.
-struct ActiveSession {
+/// The working state of a session: one part for each mechanism. It is lent while packets flow, and taken back soon
+/// after they stop.
+class ActiveSession {
+ public:
   PeerIndex peer{};
-  std::uint16_t packet_bytes = 0;  ///< The session's, unless large packets have been vanishing.
-  std::uint8_t fins_left = 0;
-  bool final_ack_requested = false;  ///< We are closing, and have asked for its last acknowledgement.
-  bool pushed = false;  ///< Its stream holds records that the client has pushed, and it has had no turn since.
-  bool held = false;    ///< Which list `quick_hook` is in.
-  bool heard = false;   ///< A packet of the peer's has arrived since the active session was lent.
-  Session* session = nullptr;
-  SessionIds ids;  ///< Kept here, because each costs a keyed hash.
-
-  // Only with encryption.
-  std::uint64_t next_packet_number = 0;
-  wire::ReplayWindow replay_window;
-
+  PaddedExchange padding;
+  FinCount fins;
+  const Address* address = nullptr;  ///< The peer's address in the peer table, kept here to save a look-up per packet.
+  Session* session = nullptr;        ///< The peer's lasting record. Null while this object is not lent.
+  SessionIds ids;                    ///< The session's ids on the wire, kept here because each costs a keyed hash.
+  PathMtu mtu;
+  Prediction prediction;
+  AckHold ack_hold;
   SendState out;
   ReceiveState in;
-
-  // See session/keepalive.hpp.
-  bool owes_padded_probe = false;
-  std::uint8_t padded_answers_owed = 0;  ///< Copies of one answer.
-  int failures_at_last_shrink = 0;       ///< Of `out.failed_retransmissions()`, those that larger packets account for.
-
-  /// Repeats the first hello or the FIN. It runs for as long as one is unanswered.
+  Confirmation confirmation;
+  /// The timer that repeats our first hello, or our FIN. It runs for as long as one of those is unanswered.
   ProbeTimeout handshake_timer;
-  bool confirming = false;   ///< The peer may not hold the session, so every packet carries our confirmation.
-  bool introducing = false;  ///< We opened the session unasked, and have seen no hello to echo.
-  wire::Timestamp hello_timestamp = 0;  ///< The peer's, for our confirmation to echo.
+  PacketProtection::Numbers packet_numbers;
 
-  Time predicted_until{};    ///< See short_path.hpp. Until then, nothing is amiss and no backlog waits for the peer.
-  Time held_since = kNever;  ///< When an acknowledgement that has yet to leave was first held back.
-  Time last_packet_at{};     ///< Of the last packet either way.
-  Time keep_until{};         ///< Set when packets shrink, so that it is not learned anew for every message.
-  Time timer_at = kNever;    ///< Its earliest entry among the timers.
-  ListHook<ActiveSession> quick_hook;
-  ListHook<ActiveSession> bulk_hook;
+  /// Call when a packet of the session has left or arrived. It puts off the time at which this object is taken back.
+  void note_packet(Time now) { last_packet_at_ = now; }
+  /// Call when the peer has shown that it holds the session, which is then not dormant and may carry new data.
+  void note_peer_heard() {
+    heard_ = true;
+    out.set_withheld(false);
+  }
+  /// Call with the largest packet size that the peer takes. After an introduction we learn it from an ACK frame.
+  void limit_packets(std::uint16_t most_bytes) {
+    if (most_bytes >= session->packet_bytes || most_bytes < ProviderLimits::least_packet_bytes) return;
+    session->packet_bytes = most_bytes;
+    mtu.limit(most_bytes);
+  }
 
-  void echo_in_hellos(const wire::Hello& hello) {
-    hello_timestamp = hello.timestamp;
-    introducing = false;
-  }
-  /// The peer takes no larger packets than this. In a session that we introduced, its first ACK frame says so.
-  void limit_packets(std::uint16_t most) {
-    if (most >= session->packet_bytes || most < ProviderLimits::least_packet_bytes) return;
-    session->packet_bytes = most;
-    packet_bytes = std::min(packet_bytes, most);
-  }
-  /// Whether it has something to send that somebody is blocked on.
+  /// Whether the session has an ACK, a probe or a retransmission to send that must not wait.
   bool is_urgent() const {
-    return in.acks.urgency() == AckUrgency::now || out.must_probe() || out.must_retransmit() || owes_padded_probe;
+    return in.acks.urgency() == AckUrgency::now || out.must_probe() || out.must_retransmit() || padding.owes_probe();
   }
+  /// Whether the session waits for something that only the peer can do. A peer that is merely queued for a grant is
+  /// waiting for us, and does not count until its turn comes.
+  bool waits_for_peer() const { return !out.finished() || handshake_timer.running() || in.expects_bytes(); }
+
+ private:
+  friend class ActiveSessions;
+  Time last_packet_at_{};   ///< When the session last sent or received a packet.
+  Time timer_at_ = kNever;  ///< The time of this session's earliest entry in the heap of timers, or `kNever`.
+  bool heard_ = false;      ///< Whether anything has come from the peer since this object was lent.
+
+  friend class ReadyList;
+  bool held_ = false;  ///< Whether `quick_hook_` is in the list of held ACKs, and not in that of quick turns.
+  ListHook<ActiveSession> quick_hook_;
+  ListHook<ActiveSession> bulk_hook_;
 };
 
 }  // namespace sennit::reliable

@@ -12,15 +12,22 @@
 
 #include <map>
 
-#include "reliable/session/active_sessions.hpp"
+#include "reliable/session/active_session.hpp"
+#include "transport/liveness.hpp"
 #include "wire/exit_notice.hpp"
 
 namespace sennit::reliable {
 
 class ExitProofs {
  public:
-  ExitProofs(SharedState& shared, ActiveSessions& active_sessions)
-      : shared_(shared), active_sessions_(active_sessions) {}
+  ExitProofs(const Options& options, const TransportClient& client, Sessions& sessions, const Liveness& liveness,
+             PacketBuilder& packet_builder, Statistics& statistics)
+      : options_(options),
+        client_(client),
+        sessions_(sessions),
+        liveness_(liveness),
+        packet_builder_(packet_builder),
+        statistics_(statistics) {}
 
   /// Takes a packet that `is_about_exit`.
   [[gnu::noinline]] void take(ConstBytes packet);
@@ -43,8 +50,13 @@ class ExitProofs {
   bool has_started(PeerIndex peer, const Session& session) const;
   std::uint64_t challenge_for(PeerIndex peer, const Session& session) const;
 
-  SharedState& shared_;
-  ActiveSessions& active_sessions_;
+  const Options& options_;
+  const TransportClient& client_;
+  Sessions& sessions_;
+  const Liveness& liveness_;
+  PacketBuilder& packet_builder_;
+  Statistics& statistics_;
+
   std::uint64_t generation_ = 0;
   std::map<PeerIndex, Testimony> testimonies_;
   std::map<PeerIndex, Time> bounced_at_;

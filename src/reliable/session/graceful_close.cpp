@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "reliable/send/transmission.hpp"
-
 namespace sennit::reliable {
 namespace {
 
@@ -15,13 +13,13 @@ constexpr Duration kFinGap = std::chrono::milliseconds(1);
 
 void GracefulClose::begin() {
   if (std::exchange(begun_, true)) return;
-  shared_.sessions.all().for_each([&](PeerIndex peer, const Session& session) {
+  sessions_.all().for_each([&](PeerIndex peer, const Session& session) {
     if (session.state != Session::State::closed) to_close_.push_back(peer);
   });
 }
 
 std::size_t GracefulClose::lingering_peers() const {
-  return std::max<std::size_t>(shared_.sessions.live(), shared_.packet_builder.idle() ? 0 : 1);
+  return std::max<std::size_t>(sessions_.live(), packet_builder_.idle() ? 0 : 1);
 }
 
 void GracefulClose::run(Time now) {
@@ -29,21 +27,21 @@ void GracefulClose::run(Time now) {
   next_drain_ = now + kFinGap;
   int fins_in_slice = kPeersInSlice;
   std::erase_if(to_close_, [&](PeerIndex peer) {
-    const Session& session = shared_.sessions[peer];
+    const Session& session = sessions_[peer];
     if (session.state == Session::State::closed || session.close_reason != Errc::ok) return true;
-    if (shared_.client.backlog(peer).bytes != 0 || fins_in_slice == 0) return false;
+    if (client_.backlog(peer).bytes != 0 || fins_in_slice == 0) return false;
     if (session.state == Session::State::connecting) {
-      active_sessions_.abort(peer, Errc::closed);
+      sessions_.abort(peer, Errc::closed);
       return true;
     }
     // A session that has been quiet is owed nothing, and gets one FIN that is not retransmitted.
     const bool quiet = session.active == nullptr;
     ActiveSession& active = active_sessions_.of(peer, now);
     if (!active.out.idle()) {
-      if (!std::exchange(active.final_ack_requested, true)) keepalive_.probe(peer, now);
+      if (active.fins.request_final_ack()) keepalive_.probe(peer, now);
       return false;
     }
-    active.fins_left = quiet ? 1 : kFins;
+    active.fins.begin(quiet ? 1 : kFins);
     send_fin(active, now);
     --fins_in_slice;
     return true;
@@ -52,20 +50,20 @@ void GracefulClose::run(Time now) {
 
 void GracefulClose::cut_short(Time now) {
   for (const PeerIndex peer : std::exchange(to_close_, {})) {
-    if (!shared_.sessions[peer].usable()) continue;
-    Transmission(shared_, active_sessions_.of(peer, now), now).send_last(wire::AckRequest::fin);
-    shared_.packet_builder.flush();
+    if (!sessions_[peer].usable()) continue;
+    transmitter_.send_last(active_sessions_.of(peer, now), wire::AckRequest::fin, now);
+    packet_builder_.flush();
   }
 }
 
 void GracefulClose::send_fin(ActiveSession& active, Time now) {
-  Transmission(shared_, active, now).send_last(wire::AckRequest::fin);
-  if (--active.fins_left == 0) {
-    active_sessions_.abort(active.peer, Errc::closed);
+  transmitter_.send_last(active, wire::AckRequest::fin, now);
+  if (active.fins.sent()) {
+    sessions_.abort(active.peer, Errc::closed);
     return;
   }
   active.handshake_timer.answered();
-  active.handshake_timer.start(now, active.out.rtt().pto() + kFinGap, {}, shared_.network.random);
+  active.handshake_timer.start(now, active.out.rtt().pto() + kFinGap, {}, jitter_);
   active_sessions_.arm(active, now);
 }
 

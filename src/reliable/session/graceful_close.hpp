@@ -9,6 +9,7 @@
 
 #include <vector>
 
+#include "reliable/send/transmitter.hpp"
 #include "reliable/session/active_sessions.hpp"
 #include "reliable/session/keepalive.hpp"
 
@@ -16,8 +17,15 @@ namespace sennit::reliable {
 
 class GracefulClose {
  public:
-  GracefulClose(SharedState& shared, ActiveSessions& active_sessions, Keepalive& keepalive)
-      : shared_(shared), active_sessions_(active_sessions), keepalive_(keepalive) {}
+  GracefulClose(const TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions,
+                Keepalive& keepalive, Transmitter& transmitter, PacketBuilder& packet_builder, Random& jitter)
+      : client_(client),
+        sessions_(sessions),
+        active_sessions_(active_sessions),
+        keepalive_(keepalive),
+        transmitter_(transmitter),
+        packet_builder_(packet_builder),
+        jitter_(jitter) {}
 
   void begin();
   bool begun() const { return begun_; }
@@ -32,9 +40,14 @@ class GracefulClose {
   void send_fin(ActiveSession& active, Time now);
 
  private:
-  SharedState& shared_;
+  const TransportClient& client_;
+  Sessions& sessions_;
   ActiveSessions& active_sessions_;
   Keepalive& keepalive_;
+  Transmitter& transmitter_;
+  PacketBuilder& packet_builder_;
+  Random& jitter_;
+
   bool begun_ = false;
   std::vector<PeerIndex> to_close_;  ///< Peers that have not been sent a FIN yet.
   Time next_drain_{};

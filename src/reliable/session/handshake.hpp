@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
-
 #include "reliable/session/active_sessions.hpp"
+#include "reliable/session/hello_sender.hpp"
+#include "reliable/session/teardown.hpp"
 
 namespace sennit::reliable {
 
@@ -10,8 +10,23 @@ namespace sennit::reliable {
 /// An unauthenticated packet allocates nothing, and draws at most a rejection: a smaller packet, at a bounded rate.
 class Handshake {
  public:
-  Handshake(SharedState& shared, ActiveSessions& active_sessions)
-      : shared_(shared), active_sessions_(active_sessions) {}
+  Handshake(const Options& options, TransportClient& client, PeerTable& peers, Sessions& sessions,
+            ActiveSessions& active_sessions, HelloSender& hellos, Teardown& teardown, Liveness& liveness,
+            NetworkEstimates& network, Random& jitter, paths::Paths& paths, ReadyList& ready_list,
+            Statistics& statistics)
+      : options_(options),
+        client_(client),
+        peers_(peers),
+        sessions_(sessions),
+        active_sessions_(active_sessions),
+        hellos_(hellos),
+        teardown_(teardown),
+        liveness_(liveness),
+        network_(network),
+        jitter_(jitter),
+        paths_(paths),
+        ready_list_(ready_list),
+        statistics_(statistics) {}
 
   /// Starts the deadline of an attempt at a session. Its first hello is for `greet`, or else for a keepalive.
   [[gnu::noinline]] void begin_attempt(PeerIndex peer, Time now);
@@ -20,11 +35,6 @@ class Handshake {
   /// Sends the active session's first hello, and sets the timer that repeats it.
   [[gnu::noinline]] void repeat(ActiveSession& active, Time now);
   [[gnu::noinline]] void take(const Address& from, ConstBytes packet, Time now);
-  /// Sends a first hello, once.
-  void send_hello(PeerIndex peer, Time now);
-  /// Hellos for which the provider had no room wait in order, since nothing else would remember to answer them.
-  bool has_unsent() const { return !unsent_.empty(); }
-  [[gnu::noinline]] void send_unsent(std::size_t most, Time now);
   /// From now on, opens only the sessions that we are asking for.
   void turn_away_newcomers() { closing_ = true; }
 
@@ -40,15 +50,20 @@ class Handshake {
   void take_answer(ActiveSession& active, const wire::Hello& hello, Time now);
   /// Has a packet leave at once, and all carry our confirmation until the peer is heard.
   void confirm(ActiveSession& active);
-  void send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now, const paths::Turn& turn = {});
-  void reject(const Address& to, wire::Kind kind, std::uint64_t id, Time now);
 
-  SharedState& shared_;
+  const Options& options_;
+  TransportClient& client_;
+  PeerTable& peers_;
+  Sessions& sessions_;
   ActiveSessions& active_sessions_;
-  std::deque<std::pair<wire::Hello, paths::Turn>> unsent_;
-  RateLimit rejections_to_peers_{std::chrono::microseconds(500), 64};
-  /// One to a forged address on our own subnet holds room in the socket until ARP gives up (journal/security.md).
-  RateLimit rejections_to_unknown_{std::chrono::milliseconds(50), 64};
+  HelloSender& hellos_;
+  Teardown& teardown_;
+  Liveness& liveness_;
+  NetworkEstimates& network_;
+  Random& jitter_;
+  paths::Paths& paths_;
+  ReadyList& ready_list_;
+  Statistics& statistics_;
   bool closing_ = false;
 };
 

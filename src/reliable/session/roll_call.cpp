@@ -13,12 +13,12 @@ constexpr std::size_t kEntryBytes = 2 + Neighbour::kIncarnationBytes + 1;
 
 }  // namespace
 
-void write_roll_call(SharedState& shared, PeerIndex peer, Bytes padding, Time now) {
+void RollCall::write(PeerIndex peer, Bytes padding, Time now) {
   std::ranges::fill(padding, std::byte{0});
-  const SharedLiveness* machine = shared.liveness.contract().shared_for(peer);
+  const SharedLiveness* machine = liveness_.contract().shared_for(peer);
   if (machine == nullptr) return;
   // If they do not all fit, each answer lists others.
-  for (const Neighbour& neighbour : machine->awake(shared.network.random.next(), now)) {
+  for (const Neighbour& neighbour : machine->awake(random_.next(), now)) {
     if (padding.size() < kEntryBytes) return;
     wire::Writer(padding.data())
         .put<2>(neighbour.port)
@@ -28,21 +28,21 @@ void write_roll_call(SharedState& shared, PeerIndex peer, Bytes padding, Time no
   }
 }
 
-void take_roll_call(SharedState& shared, PeerIndex peer, ConstBytes padding, Time asked, Time now) {
-  shared.liveness.contract().machine_answered(peer, asked, now);
-  Address address = shared.peers.address_of(peer);
+void RollCall::take(PeerIndex peer, ConstBytes padding, Time asked, Time now) {
+  liveness_.contract().machine_answered(peer, asked, now);
+  Address address = sessions_.address_of(peer);
   for (; padding.size() >= kEntryBytes; padding = padding.subspan(kEntryBytes)) {
     wire::Reader reader(padding.data());
     address.port = static_cast<std::uint16_t>(reader.get<2>());
     if (address.port == 0) return;
     const std::uint64_t incarnation = reader.get<Neighbour::kIncarnationBytes>();
     const Neighbour::Age age(reader.get<1>());
-    const auto listed = shared.peers.find(address);
-    const Session* session = listed ? shared.sessions.all().find(*listed) : nullptr;
+    const auto listed = sessions_.peer_at(address);
+    const Session* session = listed ? sessions_.find(*listed) : nullptr;
     if (session == nullptr) continue;
     const bool any_incarnation = session->state == Session::State::connecting;
     if (any_incarnation || Neighbour::part_of(session->peer_incarnation) == incarnation) {
-      shared.liveness.vouch(*listed, asked - age, now);
+      liveness_.vouch(*listed, asked - age, now);
     }
   }
 }

@@ -8,13 +8,25 @@
 // both ways. A process that is paused or dead drops out of the list, and is then probed for itself.
 #pragma once
 
-#include "reliable/shared_state.hpp"
+#include "reliable/session/sessions.hpp"
+#include "transport/liveness.hpp"
 
 namespace sennit::reliable {
 
-/// Fills the padding of an answer to `peer`. Zeros are an empty list.
-void write_roll_call(SharedState& shared, PeerIndex peer, Bytes padding, Time now);
-/// `peer` has answered the probe that left at `asked`, with this padding.
-void take_roll_call(SharedState& shared, PeerIndex peer, ConstBytes padding, Time asked, Time now);
+class RollCall {
+ public:
+  RollCall(Liveness& liveness, const Sessions& sessions, Random& random)
+      : liveness_(liveness), sessions_(sessions), random_(random) {}
+
+  /// Fills the padding of an answer to `peer`. Zeros are an empty list.
+  void write(PeerIndex peer, Bytes padding, Time now);
+  /// `peer` has answered the probe that left at `asked`, with this padding.
+  void take(PeerIndex peer, ConstBytes padding, Time asked, Time now);
+
+ private:
+  Liveness& liveness_;
+  const Sessions& sessions_;
+  Random& random_;
+};
 
 }  // namespace sennit::reliable

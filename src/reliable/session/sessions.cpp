@@ -48,7 +48,7 @@ std::uint64_t Sessions::next_nonce(PeerIndex peer, const Session& session) const
 }
 
 template <class Predicate>
-std::optional<PeerIndex> Sessions::find(std::uint64_t nonce_or_id, Predicate matches) const {
+std::optional<PeerIndex> Sessions::find_peer(std::uint64_t nonce_or_id, Predicate matches) const {
   return peers_.find_if((nonce_or_id ^ seed_) & kPeerBits, [&](PeerIndex peer) {
     const Session* session = sessions_.find(peer);
     return session != nullptr && matches(peer, *session);
@@ -56,7 +56,7 @@ std::optional<PeerIndex> Sessions::find(std::uint64_t nonce_or_id, Predicate mat
 }
 
 std::optional<PeerIndex> Sessions::addressed_by(std::uint64_t id) const {
-  return find(id, [&](PeerIndex, const Session& session) {
+  return find_peer(id, [&](PeerIndex, const Session& session) {
     if (session.state != Session::State::open || ((session.nonce ^ id) & kPeerBits) != 0) return false;
     return id == (session.active ? session.active->ids.incoming : session_id(session.nonce, session.peer_nonce));
   });
@@ -68,7 +68,7 @@ ActiveSession* Sessions::active_for(std::uint64_t id) const {
     active = session.active;
     return active != nullptr && active->ids.incoming == id;
   };
-  return find(id, matches) ? active : nullptr;
+  return find_peer(id, matches) ? active : nullptr;
 }
 
 SessionIds Sessions::ids_of(const Session& session) const {
@@ -76,18 +76,11 @@ SessionIds Sessions::ids_of(const Session& session) const {
 }
 
 std::optional<PeerIndex> Sessions::connecting_with(std::uint64_t nonce) const {
-  return find(nonce, [&](PeerIndex peer, const Session& session) {
+  return find_peer(nonce, [&](PeerIndex peer, const Session& session) {
     if (session.state == Session::State::connecting) return next_nonce(peer, session) == nonce;
-    return session.nonce == nonce && !session.took_packet && session.active != nullptr && session.active->introducing;
+    return session.nonce == nonce && !session.took_packet && session.active != nullptr &&
+           session.active->confirmation.introduces();
   });
-}
-
-wire::KeyName Sessions::outgoing_key(const Session& session) const {
-  return {session.nonce, session.peer_nonce, incarnation(), session.peer_incarnation};
-}
-
-wire::KeyName Sessions::incoming_key(const Session& session) const {
-  return {session.peer_nonce, session.nonce, session.peer_incarnation, incarnation()};
 }
 
 Time Sessions::challenged_at(const wire::Hello& hello, Time now) {
@@ -156,11 +149,8 @@ void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
              .took_packet = session.took_packet && session.peer_incarnation == hello.incarnation,
              .packet_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(packet_bytes_, hello.packet_bytes)),
              .state = Session::State::open};
-  if (options_.settings.encrypt) replay_floor(peer) = 0;
   if (options_.on_meeting) options_.on_meeting(peers_.address_of(peer));
-  if (session.active == nullptr) return;
-  session.active->ids = ids_of(session);
-  session.active->replay_window = {};
+  if (session.active != nullptr) session.active->ids = ids_of(session);
 }
 
 void Sessions::close(PeerIndex peer) {
@@ -170,6 +160,22 @@ void Sessions::close(PeerIndex peer) {
              .epoch = session.epoch + 1U,
              .needs_challenge = true,
              .took_packet = session.took_packet};
+}
+
+void Sessions::abort(PeerIndex peer, Errc reason) {
+  Session& session = sessions_[peer];
+  if (session.close_reason != Errc::ok) return;
+  aborted_.push_back(peer);
+  session.close_reason = reason;
+}
+
+std::optional<PeerIndex> Sessions::next_aborted() {
+  while (!aborted_.empty()) {
+    const PeerIndex peer = aborted_.back();
+    aborted_.pop_back();
+    if (sessions_[peer].close_reason != Errc::ok) return peer;
+  }
+  return std::nullopt;
 }
 
 void Sessions::void_challenges(PeerIndex peer, Time now) {
@@ -192,7 +198,11 @@ wire::Hello Sessions::hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, T
           .epoch = options_.epoch,
           .encrypted = options_.settings.encrypt,
           .nothing_taken = !session.took_packet,
-          .introduction = open && session.active != nullptr && session.active->introducing};
+          .introduction = open && session.active != nullptr && session.active->confirmation.introduces()};
+}
+
+std::vector<std::byte> Sessions::sealed_confirmation(const ActiveSession& active, Time now) {
+  return wire::sign(hello_to(active.peer, active.confirmation.echo(), now), options_.job_key);
 }
 
 wire::Hello Sessions::answer_to(PeerIndex peer, const wire::Hello& hello, Time now) {

@@ -23,19 +23,19 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/sip_hash.hpp"
 #include "reliable/congestion/queueing_delay.hpp"
 #include "reliable/options.hpp"
 #include "sennit/status.hpp"
 #include "transport/peer_table.hpp"
-#include "wire/cipher.hpp"
 #include "wire/hello.hpp"
 #include "wire/session_packet.hpp"
 
 namespace sennit::reliable {
 
-struct ActiveSession;
+class ActiveSession;
 
 /// All that this layer keeps for good about a peer.
 struct Session {
@@ -80,7 +80,12 @@ class Sessions {
   Sessions(const Options& options, const Address& own_address, std::size_t packet_bytes, const PeerTable& peers);
 
   Session& operator[](PeerIndex peer) { return sessions_[peer]; }
+  /// Allocates nothing. It may return null for a peer with which no session has ever been attempted.
+  const Session* find(PeerIndex peer) const { return sessions_.find(peer); }
   const PerPeer<Session>& all() const { return sessions_; }
+  const Address& own_address() const { return own_address_; }
+  const Address& address_of(PeerIndex peer) const { return peers_.address_of(peer); }
+  std::optional<PeerIndex> peer_at(const Address& address) const { return peers_.find(address); }
 
   /// Whose open session an arriving packet belongs to.
   std::optional<PeerIndex> addressed_by(std::uint64_t session_id) const;
@@ -89,10 +94,6 @@ class Sessions {
   SessionIds ids_of(const Session& session) const;
   /// To whom we are sending first hellos, or introductions, with this nonce.
   std::optional<PeerIndex> connecting_with(std::uint64_t nonce) const;
-  wire::KeyName outgoing_key(const Session& session) const;
-  wire::KeyName incoming_key(const Session& session) const;
-  /// What an encrypted session keeps of its replay window while it is idle: the lowest packet number that is still new.
-  std::uint64_t& replay_floor(PeerIndex peer) { return replay_floors_[peer]; }
 
   /// When we sent what the hello says that it answers.
   static Time challenged_at(const wire::Hello& hello, Time now);
@@ -103,6 +104,10 @@ class Sessions {
   /// After the verdict `open`, or with a foreseen answer.
   void open(PeerIndex peer, const wire::Hello& hello);
   void close(PeerIndex peer);
+  /// Stops a session's traffic now, and leaves ending it to the caller of `next_aborted`. Safe from within the client.
+  void abort(PeerIndex peer, Errc reason);
+  bool has_aborted() const { return !aborted_.empty(); }
+  std::optional<PeerIndex> next_aborted();
   void require_challenge(PeerIndex peer) { sessions_[peer].needs_challenge = true; }
   /// Makes answers to what we sent before `now` too old to open a session. Our nonce stays: if it changed, a live peer
   /// could open a session with the old one while we open another with the new one, and both would fail.
@@ -110,6 +115,8 @@ class Sessions {
 
   /// A first hello, or in an open session a confirmation, which echoes `peer_timestamp`.
   wire::Hello hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, Time now);
+  /// The signed hello that follows each packet of a session whose confirmation is pending.
+  std::vector<std::byte> sealed_confirmation(const ActiveSession& active, Time now);
   wire::Hello answer_to(PeerIndex peer, const wire::Hello& hello, Time now);
 
   std::uint64_t incarnation() const { return options_.incarnation; }
@@ -119,7 +126,7 @@ class Sessions {
  private:
   /// The peer that a nonce of ours, or an incoming session id, stands for, if its session `matches`.
   template <class Predicate>
-  std::optional<PeerIndex> find(std::uint64_t nonce_or_id, Predicate matches) const;
+  std::optional<PeerIndex> find_peer(std::uint64_t nonce_or_id, Predicate matches) const;
   /// What all nonces of one endpoint are made from.
   std::uint64_t seed_of(std::uint64_t incarnation, const Address& address) const;
   std::uint64_t nonce_for(std::uint64_t seed, const Address& peer, std::uint32_t epoch) const;
@@ -135,8 +142,8 @@ class Sessions {
   SipHash nonce_hash_;
   std::uint64_t seed_;
   PerPeer<Session> sessions_;
-  PerPeer<std::uint64_t> replay_floors_;  ///< Takes no memory without encryption.
-  PerPeer<Time> voided_until_;            ///< Takes no memory until the application reports a restart.
+  PerPeer<Time> voided_until_;      ///< Takes no memory until the application reports a restart.
+  std::vector<PeerIndex> aborted_;  ///< The peers whose sessions have been aborted, and have yet to be ended.
   std::size_t live_ = 0;
 };
 

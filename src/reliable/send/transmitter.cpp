@@ -1,34 +1,72 @@
-#include "reliable/send/transmission.hpp"
+#include "reliable/send/transmitter.hpp"
 
-#include "reliable/session/keepalive.hpp"
-#include "reliable/session/roll_call.hpp"
 #include "wire/cursor.hpp"
 
 namespace sennit::reliable {
 namespace {
-
-// Caps on records in flight. Past the endpoint's, each active session still gets a few.
-constexpr std::size_t kMostRecordsOfSession = 2048;
-constexpr std::size_t kMostRecords = 8192;
-constexpr std::size_t kFewRecords = 4;
 
 constexpr std::size_t kMostRetransmissionsInTurn = 64;
 constexpr std::size_t kMostPacketsOfSmallTurn = 4;
 
 }  // namespace
 
-Transmission::Transmission(SharedState& shared, ActiveSession& active, Time now)
-    : shared_(shared),
-      active_(active),
-      out_(active.out),
-      now_(now),
-      payload_(shared.payload_in(active.packet_bytes)),
-      ack_bytes_(active.in.ack_bytes(active.confirming)) {}
+/// What is known and decided within one turn.
+class Transmitter::Turn {
+ public:
+  Turn(const Transmitter& tx, ActiveSession& active, Time now)
+      : tx_(tx),
+        active_(active),
+        out_(active.out),
+        now_(now),
+        payload_(active.mtu.payload()),
+        ack_bytes_(active.in.ack_bytes(active.confirmation.pending())) {}
 
-bool Transmission::run(std::size_t most_packets) {
-  if (active_.confirming) [[unlikely]] {
-    hello_ =
-        wire::sign(shared_.sessions.hello_to(active_.peer, active_.hello_timestamp, now_), shared_.options.job_key);
+  bool run(std::size_t most_packets);
+  void send_last(wire::AckRequest last_request);
+
+ private:
+  enum class Carries : std::uint8_t { new_data, retransmission, copy };
+
+  /// Pulls records from the client until the stream holds `room` unsent bytes, or may take no more.
+  void fill_stream(std::size_t room);
+  /// Asks for the path of this turn, whose envelope may leave less room in each packet.
+  void choose_path(bool is_probe);
+  bool may_pull() const { return tx_.records_.has_room_in(out_.stream); }
+  bool can_go_on() const;
+  void send_retransmissions();
+  void send_new_data();
+  /// Whether the next ACK frame is a padded probe or answer.
+  bool pads() const { return active_.padding.pads(); }
+  /// Whether these are the turn's last bytes, and leave room for the ACK frame in their packet.
+  bool ack_fits_after(wire::Range range) const;
+  void send_lone_ack(Carries carries = Carries::new_data);
+  /// False if the packet builder is full.
+  bool send_packet(wire::Range range, Carries carries, bool with_ack);
+  void add_ack(wire::Range range, Carries carries);
+  void add_padding(std::size_t stream_bytes);
+
+  const Transmitter& tx_;
+  ActiveSession& active_;
+  SendState& out_;
+  paths::Departure departure_;
+  Time now_;
+  wire::Timestamp timestamp_ = 0;  ///< 0 until a packet needs one.
+  std::size_t payload_;            ///< Of a full packet.
+  std::size_t ack_bytes_;          ///< Of our ACK frame.
+  std::uint64_t backlog_ = 0;      ///< What the client has left.
+  std::size_t packets_ = 0;
+  std::vector<std::byte> hello_;  ///< The confirmation that follows each packet, if the peer may not hold the session.
+  TurnEnd end_;
+  wire::AckRequest ack_request_ = wire::AckRequest::nothing;
+  bool sent_retransmission_ = false;
+  bool sent_new_data_ = false;
+  bool sent_ack_ = false;
+  bool jammed_ = false;  ///< The packet builder is full.
+};
+
+bool Transmitter::Turn::run(std::size_t most_packets) {
+  if (active_.confirmation.pending()) [[unlikely]] {
+    hello_ = tx_.sessions_.sealed_confirmation(active_, now_);
     payload_ -= hello_.size();
   }
   fill_stream(most_packets == 0 ? 0 : most_packets * payload_ - std::min(ack_bytes_, payload_ / 2));
@@ -36,10 +74,8 @@ bool Transmission::run(std::size_t most_packets) {
   if (backlog_ != 0 && !may_pull() && out_.sent() < out_.stream.end()) out_.request_immediate_ack();
   choose_path(out_.suspects_silence());
   const auto requests = [&] { return backlog_ != 0 && !can_go_on() && out_.must_request() && may_pull(); };
-  // What is answered anyway may as well serve as a keepalive. Once the proof is overdue, so may any ACK of data.
-  if (long_silent(shared_, active_.peer, now_)) [[unlikely]] {
-    active_.owes_padded_probe |= out_.sent() < out_.stream.end() || requests() ||
-                                 (active_.in.expects_bytes() && shared_.liveness.contract().retrying(active_.peer));
+  if (tx_.proof_of_life_.long_silent(active_.peer, now_)) [[unlikely]] {
+    tx_.proof_of_life_.probe_in_passing(active_, out_.sent() < out_.stream.end() || requests());
   }
   send_retransmissions();
   send_new_data();
@@ -47,54 +83,49 @@ bool Transmission::run(std::size_t most_packets) {
       (sent_new_data_ || requests() || out_.must_probe() || pads() || active_.in.acks.urgency() >= AckUrgency::soon)) {
     send_lone_ack();
   }
-  while (active_.padded_answers_owed != 0 && !jammed_) send_lone_ack(Carries::copy);
+  while (active_.padding.owes_answer() && !jammed_) send_lone_ack(Carries::copy);
 
-  if (packets_ != 0) active_.last_packet_at = now_;
+  if (packets_ != 0) active_.note_packet(now_);
   // The next ACK must put the session on the ready list, and the short path sends only whole records.
-  if (backlog_ != 0 || out_.sent() < out_.stream.end()) active_.predicted_until = {};
+  if (backlog_ != 0 || out_.sent() < out_.stream.end()) active_.prediction.withdraw();
   if (sent_new_data_ || sent_retransmission_ || ack_request_ != wire::AckRequest::nothing) {
     // A turn's packets leave one after another, and the answer's clock starts with the last.
-    const std::size_t ahead = shared_.packet_builder.waiting_bytes() / active_.packet_bytes;
+    const std::size_t ahead = tx_.packet_builder_.waiting_bytes() / active_.mtu.packet_bytes();
     out_.arm_pto(sent_retransmission_ ? wire::AckRequest::ack_soon : ack_request_,
-                 now_ + static_cast<int>(ahead) * kTimePerPacket, shared_.network);
+                 now_ + static_cast<int>(ahead) * kTimePerPacket);
   }
-  active_.in.expect(false, out_.rtt().pto(), now_, shared_.network);
+  active_.in.expect(false, out_.rtt().pto(), now_);
   return jammed_ || can_go_on();
 }
 
-void Transmission::send_last(wire::AckRequest last_request) {
+void Transmitter::Turn::send_last(wire::AckRequest last_request) {
   ack_request_ = last_request;
   choose_path(last_request == wire::AckRequest::fin);
   send_lone_ack();
 }
 
-void Transmission::choose_path(bool is_probe) {
+void Transmitter::Turn::choose_path(bool is_probe) {
   // Small messages and retransmissions are waited for, so they stay on the path that is surest.
   const std::size_t new_bytes = out_.stream.end() - out_.sent();
   const bool is_bulk = new_bytes > kMostPacketsOfSmallTurn * payload_ && !out_.must_retransmit();
   const paths::Turn turn{
       .is_probe = is_probe, .is_first = out_.must_probe() && !is_probe, .bytes = new_bytes, .is_bulk = is_bulk};
-  departure_ = shared_.paths.depart(shared_.peers.address_of(active_.peer), turn, now_);
+  departure_ = tx_.paths_.depart(*active_.address, turn, now_);
   payload_ -= departure_.envelope.size();
 }
 
-bool Transmission::may_pull() const {
-  const std::size_t most = shared_.records.lent() < kMostRecords ? kMostRecordsOfSession : kFewRecords;
-  return out_.stream.record_count() < most;
-}
-
-bool Transmission::can_go_on() const {
+bool Transmitter::Turn::can_go_on() const {
   return out_.must_retransmit() ||
-         (backlog_ != 0 && may_pull() && out_.credit(backlog_, shared_.lone_payload(active_)) != 0);
+         (backlog_ != 0 && may_pull() && out_.credit(backlog_, active_.mtu.lone_payload()) != 0);
 }
 
-void Transmission::fill_stream(std::size_t room) {
-  TransportClient& client = shared_.client;
+void Transmitter::Turn::fill_stream(std::size_t room) {
+  TransportClient& client = tx_.client_;
   const Backlog backlog = client.backlog(active_.peer);
   backlog_ = backlog.bytes;
   if (backlog_ == 0) return;
   end_.deferrable = backlog.deferrable;
-  const std::size_t lone_payload = shared_.lone_payload(active_);
+  const std::size_t lone_payload = active_.mtu.lone_payload();
   const wire::Offset granted_end = out_.stream.end() + out_.credit(backlog_, lone_payload);
   const wire::Offset end = std::min(granted_end, out_.sent() + room);
   while (active_.session->usable() && may_pull()) {
@@ -104,31 +135,28 @@ void Transmission::fill_stream(std::size_t room) {
         out_.may_overdraw(lone_payload) && out_.stream.end() - out_.sent() < room + lone_payload;
     if (!has_room && !has_urgent_room) break;
     const std::size_t payload_room = has_room ? end - out_.stream.end() - (kLeastUsefulGrant - 1) : 0;
-    SentRecord* record = out_.stream.pull(client, active_.peer, payload_room, shared_.records);
+    SentRecord* record = tx_.records_.pull(out_.stream, client, active_.peer, payload_room);
     if (record == nullptr) break;
     end_.draws_response |= record->draws_response;
-    if (record->changing || shared_.cipher) continue;
-    record->key = shared_.device_buffers.key_for(record->payload);
-    record->lent = record->key.has_value();
+    if (!tx_.protection_.encrypts()) tx_.records_.lend_to_device(*record);
   }
   backlog_ = client.backlog(active_.peer).bytes;
 }
 
-void Transmission::send_retransmissions() {
+void Transmitter::Turn::send_retransmissions() {
   while (out_.must_retransmit() && packets_ < kMostRetransmissionsInTurn) {
     wire::Range range = out_.loss_detector.first_loss();
     range.end = std::min(range.end, range.begin + payload_);
     // A small tail shares its packet with the ACK frame.
     const bool alone = !pads() && ack_fits_after(range);
     if (!send_packet(range, Carries::retransmission, alone)) return;
-    ++shared_.statistics.retransmissions;
-    shared_.network.retransmission_budget.on_retransmitted(range.size());
-    shared_.trace(TraceEvent::retransmission, active_, range.size());
+    ++tx_.statistics_.retransmissions;
+    tx_.tracer_.trace(TraceEvent::retransmission, active_.peer, range.size());
     sent_retransmission_ = true;
   }
 }
 
-void Transmission::send_new_data() {
+void Transmitter::Turn::send_new_data() {
   while (out_.sent() < out_.stream.end()) {
     const wire::Range range{out_.sent(), std::min(out_.stream.end(), out_.sent() + payload_)};
     // A probe that is overdue travels alone, in case only packets of the least size get through.
@@ -138,22 +166,22 @@ void Transmission::send_new_data() {
   }
 }
 
-bool Transmission::ack_fits_after(wire::Range range) const {
+bool Transmitter::Turn::ack_fits_after(wire::Range range) const {
   const std::size_t bytes = range.size() + ack_bytes_ + (pads() ? wire::AckFrame::kPaddingSizeBytes : 0);
   return range.end == out_.stream.end() && bytes <= payload_;
 }
 
-void Transmission::send_lone_ack(Carries carries) {
+void Transmitter::Turn::send_lone_ack(Carries carries) {
   // Under a later timestamp than the data before it, so that its echo shows whether that was lost.
   timestamp_ = 0;
   send_packet({out_.sent(), out_.sent()}, carries, true);
 }
 
-bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack) {
-  PacketBuilder& packet_builder = shared_.packet_builder;
+bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool with_ack) {
+  PacketBuilder& packet_builder = tx_.packet_builder_;
   if (range.size() == 0 && packets_ != 0 && carries != Carries::copy) {
-    packet_builder.begin_trailing_packet(departure_, active_.packet_bytes);
-  } else if (jammed_ || !packet_builder.begin_packet(departure_, active_.packet_bytes)) {
+    packet_builder.begin_trailing_packet(departure_, active_.mtu.packet_bytes());
+  } else if (jammed_ || !packet_builder.begin_packet(departure_, active_.mtu.packet_bytes())) {
     jammed_ = true;
     return false;
   }
@@ -173,64 +201,42 @@ bool Transmission::send_packet(wire::Range range, Carries carries, bool with_ack
                                                                    .retransmission = carries == Carries::retransmission,
                                                                    .has_hello = !hello_.empty()});
   if (with_ack) add_ack(range, carries);
-  shared_.cipher ? end_encrypted(range, with_ack) : end_checksummed(range);
+  tx_.protection_.seal(packet_builder, out_.stream, range, with_ack, *active_.session, active_.packet_numbers);
   if (!hello_.empty()) packet_builder.append(hello_);
   return true;
 }
 
-void Transmission::end_checksummed(wire::Range range) {
-  out_.stream.read(range,
-                   [&](ConstBytes bytes, std::optional<MemoryKey> key) { shared_.packet_builder.add(bytes, key); });
-  shared_.packet_builder.end_packet();
-}
-
-void Transmission::end_encrypted(wire::Range range, bool with_ack) {
-  PacketBuilder& packet_builder = shared_.packet_builder;
-  // Nearly every packet of a large message is one piece of it and nothing else. The cipher then does the copying.
-  const std::byte* body = nullptr;
-  out_.stream.read(range, [&](ConstBytes bytes, std::optional<MemoryKey>) {
-    if (with_ack || bytes.size() != range.size()) return packet_builder.add_plain(bytes);
-    body = bytes.data();
-    packet_builder.extend(bytes.size());
-  });
-  packet_builder.extend(wire::Cipher::kTrailerBytes);
-  const Bytes packet = packet_builder.end_plain_packet();
-  shared_.cipher->encrypt(shared_.sessions.outgoing_key(*active_.session), active_.next_packet_number++, packet, body);
-  packet_builder.mask_header();
-}
-
-void Transmission::add_ack(wire::Range range, Carries carries) {
-  RateContract& contract = shared_.liveness.contract();
+void Transmitter::Turn::add_ack(wire::Range range, Carries carries) {
   wire::AckFrame ack;
-  ack.probe_gap = contract.advertised_gap();
   ack.packet_bytes = active_.session->packet_bytes;
-  if (pads()) [[unlikely]] {
-    ack.padded_probe = active_.owes_padded_probe;
-    ack.padded_answer = active_.padded_answers_owed != 0;
-    ack.retry = ack.padded_probe && contract.retrying(active_.peer);
-    if (ack.padded_probe) contract.sent_probe(active_.peer, true, now_);
-    active_.padded_answers_owed -= ack.padded_answer ? 1 : 0;
-    active_.owes_padded_probe &= active_.padded_answers_owed != 0;
-  }
+  tx_.proof_of_life_.describe(active_, ack, now_);
   end_.has_data = packets_ > 1 || range.begin != out_.sent();
   end_.lone_packet = packets_ == 1 && carries == Carries::new_data;
   // In an incast the senders' timers are held back by the rate contract.
-  end_.peer_times_it = active_.in.acks.peer_times_next_packet(now_) && !shared_.grants.incast();
-  active_.in.describe(ack, shared_.grants, active_.confirming, now_);
-  out_.describe(ack, backlog_, can_go_on() ? std::nullopt : std::optional(end_), shared_.network);
+  end_.peer_times_it = active_.in.acks.peer_times_next_packet(now_) && !tx_.grants_.incast();
+  active_.in.describe(ack, tx_.grants_, active_.confirmation.pending(), now_);
+  out_.describe(ack, backlog_, can_go_on() ? std::nullopt : std::optional(end_));
   ack_request_ = ack.ack_request = std::max(ack_request_, ack.ack_request);
-  wire::write_ack(shared_.packet_builder.extend(ack_bytes_), ack, range.begin);
+  wire::write_ack(tx_.packet_builder_.extend(ack_bytes_), ack, range.begin);
   if (ack.padded_probe || ack.padded_answer) add_padding(range.size());
   sent_ack_ = true;
 }
 
-void Transmission::add_padding(std::size_t stream_bytes) {
+void Transmitter::Turn::add_padding(std::size_t stream_bytes) {
   constexpr std::size_t kSizeBytes = wire::AckFrame::kPaddingSizeBytes;
-  const std::size_t least = shared_.payload_in(ProviderLimits::least_packet_bytes);
+  const std::size_t least = ProviderLimits::least_packet_bytes - tx_.protection_.overhead_bytes();
   const std::size_t used = departure_.envelope.size() + ack_bytes_ + kSizeBytes + stream_bytes + hello_.size();
   const std::size_t size = least - std::min(least, used);
-  wire::Writer(shared_.packet_builder.extend(kSizeBytes)).put<kSizeBytes>(size);
-  write_roll_call(shared_, active_.peer, {shared_.packet_builder.extend(size), size}, now_);
+  wire::Writer(tx_.packet_builder_.extend(kSizeBytes)).put<kSizeBytes>(size);
+  tx_.proof_of_life_.fill_padding(active_.peer, {tx_.packet_builder_.extend(size), size}, now_);
+}
+
+bool Transmitter::run(ActiveSession& active, std::size_t most_packets, Time now) {
+  return Turn(*this, active, now).run(most_packets);
+}
+
+void Transmitter::send_last(ActiveSession& active, wire::AckRequest last_request, Time now) {
+  Turn(*this, active, now).send_last(last_request);
 }
 
 }  // namespace sennit::reliable

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "reliable/congestion/congestion_control.hpp"
+#include "reliable/session/active_session.hpp"
+#include "reliable/tracer.hpp"
+
+namespace sennit::reliable {
+
+/// Measures the queueing delay of what arrives, and passes it to congestion control with the gaps and ECN marks.
+class CongestionMonitor {
+ public:
+  CongestionMonitor(CongestionControl& control, NetworkEstimates& network, Statistics& statistics, Tracer tracer)
+      : control_(control), network_(network), statistics_(statistics), tracer_(tracer) {}
+
+  /// Takes in a run of the session's packets. The last of them bore the timestamp `sent`. Completes the `sample`.
+  void observe(ActiveSession& active, CongestionSample& sample, wire::Timestamp sent, Time arrived, bool incast,
+               Time now);
+
+ private:
+  CongestionControl& control_;
+  NetworkEstimates& network_;
+  Statistics& statistics_;
+  Tracer tracer_;
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,58 @@
+#include "reliable/packet_protection.hpp"
+
+namespace sennit::reliable {
+
+PacketProtection::PacketProtection(bool encrypt, const Secret& job_key, std::uint64_t incarnation,
+                                   Statistics& statistics)
+    : cipher_(encrypt ? std::make_optional<wire::Cipher>(job_key) : std::nullopt),
+      incarnation_(incarnation),
+      statistics_(statistics) {}
+
+PacketProtection::Numbers PacketProtection::resume(PeerIndex peer) {
+  if (!cipher_) return {};
+  return {cipher_->first_unused_number(), wire::ReplayWindow(replay_floors_[peer])};
+}
+
+void PacketProtection::suspend(PeerIndex peer, const Numbers& numbers) {
+  if (cipher_) replay_floors_[peer] = numbers.received.next();
+}
+
+void PacketProtection::restart(PeerIndex peer, Numbers* numbers) {
+  if (cipher_) replay_floors_[peer] = 0;
+  if (numbers != nullptr) numbers->received = {};
+}
+
+void PacketProtection::seal(PacketBuilder& packet_builder, SendStream& stream, wire::Range range, bool with_ack,
+                            const Session& session, Numbers& numbers) {
+  if (!cipher_) {
+    stream.read(range, [&](ConstBytes bytes, std::optional<MemoryKey> key) { packet_builder.add(bytes, key); });
+    return packet_builder.end_packet();
+  }
+  // Nearly every packet of a large message is one piece of it and nothing else. The cipher then does the copying.
+  const std::byte* body = nullptr;
+  stream.read(range, [&](ConstBytes bytes, std::optional<MemoryKey>) {
+    if (with_ack || bytes.size() != range.size()) return packet_builder.add_plain(bytes);
+    body = bytes.data();
+    packet_builder.extend(bytes.size());
+  });
+  packet_builder.extend(wire::Cipher::kTrailerBytes);
+  const wire::KeyName key{session.nonce, session.peer_nonce, incarnation_, session.peer_incarnation};
+  cipher_->encrypt(key, numbers.next_sent++, packet_builder.end_plain_packet(), body);
+  packet_builder.mask_header();
+}
+
+bool PacketProtection::unseal(Bytes& packet, const Session& session, Numbers& numbers) {
+  if (!cipher_) {
+    if (wire::checksum_holds(packet)) return true;
+  } else if (const auto number = cipher_->decrypt(
+                 {session.peer_nonce, session.nonce, session.peer_incarnation, incarnation_}, packet)) {
+    packet = packet.first(packet.size() - wire::Cipher::kTrailerBytes);
+    if (numbers.received.accept(*number)) return true;
+    ++statistics_.dropped_replayed;
+    return false;
+  }
+  ++statistics_.dropped_corrupt;
+  return false;
+}
+
+}  // namespace sennit::reliable

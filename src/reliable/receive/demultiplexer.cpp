@@ -1,0 +1,72 @@
+#include "reliable/receive/demultiplexer.hpp"
+
+namespace sennit::reliable {
+
+void Demultiplexer::take(const Arrival& arrival, Time now) {
+  if (arrival.bounced) [[unlikely]] {
+    return exit_proofs_.take_bounce(arrival.from, wire::without_envelope(arrival.bytes), now);
+  }
+  const Time arrived = std::min(arrival.at.value_or(now), now);
+  const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();
+  statistics_.bytes_received += arrival.bytes.size();
+  network_.suspect_lateness(now - arrived);
+  std::optional<PacketInput::Run> input;
+  std::uint64_t input_id = 0;
+  for (Bytes rest = arrival.bytes; !rest.empty();) {
+    Bytes packet = rest.first(std::min(packet_bytes, rest.size()));
+    rest = rest.subspan(packet.size());
+    ++statistics_.packets_received;
+    const Address* from = &arrival.from;
+    if (packet.size() >= wire::kPrefixBytes && wire::kind_of(packet) == wire::Kind::envelope) [[unlikely]] {
+      // A path trial is answered at once. Answering those that are seconds old would keep us from ever catching up.
+      const bool is_trial = packet.size() == wire::Envelope::kBytes;
+      if (is_trial && now - arrived > contract_.longest_interval()) continue;
+      // The packets before it must not count as having come by the path that it may confirm.
+      if (input && !paths_.repeats_last_envelope(packet)) {
+        input->finish();
+        input.reset();
+      }
+      unwrapped_ = paths_.take(packet, arrival.adapter, arrived, now);
+      if (!unwrapped_) continue;
+      from = &unwrapped_->source;
+      packet = unwrapped_->packet;
+    }
+    const bool in_session = wire::belongs_to_session(packet);
+    if (input && (!in_session || wire::id_of(packet) != input_id)) {
+      input->finish();
+      input.reset();
+    }
+    const ConstBytes hello = in_session ? wire::detach_hello(packet) : ConstBytes{};
+    if (!input && in_session) {
+      input_id = wire::id_of(packet);
+      auto peer = sessions_.addressed_by(input_id);
+      if (!peer && !hello.empty()) [[unlikely]] {
+        handshake_.take(*from, hello, now);
+        peer = sessions_.addressed_by(input_id);
+        if (!peer) {
+          ++statistics_.dropped_no_session;  // The hello has drawn the only answer that is due.
+          continue;
+        }
+      }
+      if (peer && !active_sessions_.admits(*peer, now)) {
+        ++statistics_.dropped_no_room;
+        continue;
+      }
+      if (peer) input.emplace(packet_input_, *peer, arrived, now);
+      if (peer && now - arrived > kFarBehind) [[unlikely]] {
+        tracer_.trace(TraceEvent::read_late, *peer, (now - arrived).count());
+      }
+    }
+    if (input) {
+      if (arrival.ecn_marked) input->saw_ecn_mark();
+      input->take(packet);
+    } else if (wire::is_about_exit(packet)) {
+      exit_proofs_.take(packet);
+    } else {
+      handshake_.take(*from, packet, now);
+    }
+  }
+  if (input) input->finish();
+}
+
+}  // namespace sennit::reliable

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "reliable/receive/packet_input.hpp"
+#include "reliable/session/exit_proofs.hpp"
+#include "reliable/session/handshake.hpp"
+
+namespace sennit::reliable {
+
+/// When packets have waited this long for us, reading goes first. Else, with thousands of peers, the probes for
+/// answers that lie unread take all the time that there is. See journal/scale.md.
+inline constexpr Duration kFarBehind = std::chrono::milliseconds(2);
+
+/// Cuts an arrival into packets, has the paths layer unwrap those in envelopes, and hands each to its session, to the
+/// handshake or to the proofs of exit.
+class Demultiplexer {
+ public:
+  Demultiplexer(const Sessions& sessions, ActiveSessions& active_sessions, PacketInput& packet_input,
+                Handshake& handshake, ExitProofs& exit_proofs, paths::Paths& paths, NetworkEstimates& network,
+                const RateContract& contract, Statistics& statistics, Tracer tracer)
+      : sessions_(sessions),
+        active_sessions_(active_sessions),
+        packet_input_(packet_input),
+        handshake_(handshake),
+        exit_proofs_(exit_proofs),
+        paths_(paths),
+        network_(network),
+        contract_(contract),
+        statistics_(statistics),
+        tracer_(tracer) {}
+
+  void take(const Arrival& arrival, Time now);
+
+ private:
+  const Sessions& sessions_;
+  ActiveSessions& active_sessions_;
+  PacketInput& packet_input_;
+  Handshake& handshake_;
+  ExitProofs& exit_proofs_;
+  paths::Paths& paths_;
+  NetworkEstimates& network_;
+  const RateContract& contract_;
+  Statistics& statistics_;
+  Tracer tracer_;
+  std::optional<paths::Unwrapped> unwrapped_;  ///< The source and contents of the envelope that was opened last.
+};
+
+}  // namespace sennit::reliable

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+
+#include "base/rate_limit.hpp"
+#include "reliable/session/proof_of_life.hpp"
+
+namespace sennit::reliable {
+
+/// Sends the packets that travel outside any session: hellos, which it queues and signs, and rejections, whose rate it
+/// bounds.
+class HelloSender {
+ public:
+  HelloSender(Sessions& sessions, const ProofOfLife& proof_of_life, RateContract& contract,
+              PacketBuilder& packet_builder, paths::Paths& paths, const Secret& job_key)
+      : sessions_(sessions),
+        proof_of_life_(proof_of_life),
+        contract_(contract),
+        packet_builder_(packet_builder),
+        paths_(paths),
+        job_key_(job_key) {}
+
+  /// Sends one hello that challenges the peer to open a session.
+  void send_first(PeerIndex peer, Time now);
+  /// `echoes_padded`: the hello answers a padded one. An answer leaves only with the next `send_unsent`.
+  void send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now, const paths::Turn& turn = {});
+  /// Whether any hello is queued: an answer, or one for which the provider had no room.
+  bool has_unsent() const { return !unsent_.empty(); }
+  [[gnu::noinline]] void send_unsent(std::size_t most, Time now);
+
+  /// Tells the sender of the packet with this `id` that it was not accepted, unless too many have been told so lately.
+  void reject(const Address& to, wire::Kind kind, std::uint64_t id, Time now);
+  /// Tells a peer that has sent its FIN that the session is over.
+  void answer_fin(const ActiveSession& active, Time now);
+
+ private:
+  void send_rejection(const Address& to, wire::Kind kind, std::uint64_t id, Time now);
+
+  Sessions& sessions_;
+  const ProofOfLife& proof_of_life_;
+  RateContract& contract_;
+  PacketBuilder& packet_builder_;
+  paths::Paths& paths_;
+  const Secret& job_key_;
+
+  std::deque<std::pair<wire::Hello, paths::Turn>> unsent_;  ///< The queued hellos, in the order in which they leave.
+  RateLimit rejections_to_peers_{std::chrono::microseconds(500), 64};
+  /// The rate of rejections to addresses that are not in the peer table. It is low because one to a forged address on
+  /// our own subnet holds room in the socket until ARP gives up (journal/security.md).
+  RateLimit rejections_to_unknown_{std::chrono::milliseconds(50), 64};
+};
+
+}  // namespace sennit::reliable

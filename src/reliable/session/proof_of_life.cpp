@@ -1,0 +1,67 @@
+#include "reliable/session/proof_of_life.hpp"
+
+namespace sennit::reliable {
+namespace {
+
+// Each transmission takes a new timestamp, so when transmissions come quickly they run a little ahead of the clock.
+constexpr Duration kTimestampLead = std::chrono::milliseconds(100);
+
+}  // namespace
+
+bool ProofOfLife::in_doubt(const ActiveSession& active, Time now) const {
+  // Both ends see the same stuck data. The sender should give up first, as a reset would not tell it the reason.
+  const Duration deadline = liveness_.deadline();
+  return long_silent(active.peer, now) || active.out.stuck_for(now) > deadline / 32 ||
+         active.in.stuck_for(now) > deadline / 20;
+}
+
+void ProofOfLife::probe_in_passing(ActiveSession& active, bool draws_answer) {
+  // Once the proof is overdue, any ACK of data may serve too.
+  if (draws_answer || (active.in.expects_bytes() && liveness_.contract().retrying(active.peer)))
+    active.padding.owe_probe();
+}
+
+void ProofOfLife::describe(ActiveSession& active, wire::AckFrame& ack, Time now) {
+  RateContract& contract = liveness_.contract();
+  ack.probe_gap = contract.advertised_gap();
+  if (!active.padding.pads()) [[likely]] {
+    return;
+  }
+  active.padding.describe(ack);
+  ack.retry = ack.padded_probe && contract.retrying(active.peer);
+  if (ack.padded_probe) contract.sent_probe(active.peer, true, now);
+}
+
+void ProofOfLife::take(ActiveSession& active, const wire::AckFrame& ack, Findings findings, Time now) {
+  if (findings.newest) liveness_.contract().take_advertised(active.peer, ack.probe_gap);
+  if (findings.new_echo) {
+    liveness_.contract().earn_probes();
+    // A relay that passes probes and drops data must not keep the session from looking for another.
+    const bool may_drop_data = !findings.proves_life || active.out.retransmissions_keep_failing();
+    if (!may_drop_data || !paths_.on_detour(*active.address)) paths_.answered(*active.address, now);
+  }
+  // An echo from the future proves nothing.
+  if (ack.echo && wire::time_of(*ack.echo) <= now + kTimestampLead) take_echo(active.peer, ack, findings, now);
+  if (ack.padded_probe) take_padded_probe(active, ack, now);
+}
+
+void ProofOfLife::take_echo(PeerIndex peer, const wire::AckFrame& ack, Findings findings, Time now) {
+  const Time asked = std::min(wire::time_of(*ack.echo), now);
+  if (findings.proves_life) {
+    liveness_.answered(peer, asked, ack.padded_answer, now);
+  } else {
+    liveness_.contract().answered(peer, asked, false, now);
+  }
+  if (ack.padded_answer && findings.alone) roll_call_.take(peer, ack.padding, asked, now);
+}
+
+void ProofOfLife::take_padded_probe(ActiveSession& active, const wire::AckFrame& ack, Time now) {
+  RateContract& contract = liveness_.contract();
+  contract.join_roll_call(active.peer, now);
+  active.padding.owe_answers(ack.retry ? contract.copies_of_answer(active.peer, now) : 1);
+  // If we need a proof too, our probe is piggybacked on the answer. That saves a packet, and gives one more try under
+  // heavy loss.
+  if (!ack.padded_answer && long_silent(active.peer, now)) active.padding.owe_probe();
+}
+
+}  // namespace sennit::reliable

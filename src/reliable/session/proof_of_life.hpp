@@ -1,0 +1,56 @@
+// Which answers prove that a peer is alive, and what must be sent to get one.
+//
+// A path can carry small packets and drop all that hold data, so a small answer alone does not show that a peer is
+// within reach. A session is *in doubt* once the peer has been silent, or either stream has been stuck, for a fraction
+// of a second. While it is in doubt, probes and hellos are padded to the least size in which data can travel, the peer
+// pads its answers to them, and only such an answer proves liveness. QUIC pads its Initial and PATH_CHALLENGE packets
+// for the same reason (RFC 9000, sections 8.2 and 14.1). New data carries probes and answers for free.
+//
+// Invariant: a session whose path cannot carry data both ways gains no proof later than a second into the trouble,
+// whatever else happens meanwhile. So one deadline covers death, partitions, black holes and any sequence of them.
+#pragma once
+
+#include "paths/paths.hpp"
+#include "reliable/session/active_session.hpp"
+#include "reliable/session/roll_call.hpp"
+
+namespace sennit::reliable {
+
+class ProofOfLife {
+ public:
+  /// What an ACK frame was found to be, apart from what it says.
+  struct Findings {
+    bool proves_life = false;  ///< It is a padded answer, or the session was not in doubt when it came.
+    bool newest = false;       ///< No frame that the peer sent later has come before it.
+    bool new_echo = false;     ///< It answers a packet of ours that had not been answered before.
+    bool alone = false;        ///< Its packet holds no stream bytes.
+  };
+
+  ProofOfLife(Liveness& liveness, paths::Paths& paths, const Sessions& sessions, Random& random)
+      : liveness_(liveness), paths_(paths), roll_call_(liveness, sessions, random) {}
+
+  /// Whether the peer has been silent for nearly as long as the first keepalive waits. So every keepalive is padded.
+  bool long_silent(PeerIndex peer, Time now) const { return liveness_.silence(peer, now) > liveness_.deadline() / 20; }
+  /// Whether only a padded exchange proves that the peer is alive.
+  bool in_doubt(const ActiveSession& active, Time now) const;
+
+  /// Makes the turn that a long silent session is about to take serve as a keepalive, where that costs no packet.
+  /// `draws_answer`: the turn has data or a request, which the peer will answer anyway.
+  void probe_in_passing(ActiveSession& active, bool draws_answer);
+  /// Fills in the fields of an outgoing ACK frame that concern liveness.
+  void describe(ActiveSession& active, wire::AckFrame& ack, Time now);
+  void fill_padding(PeerIndex peer, Bytes padding, Time now) { roll_call_.write(peer, padding, now); }
+
+  /// Passes what an arriving ACK frame shows to the failure detector and the paths layer, and notes a probe in it.
+  void take(ActiveSession& active, const wire::AckFrame& ack, Findings findings, Time now);
+
+ private:
+  void take_echo(PeerIndex peer, const wire::AckFrame& ack, Findings findings, Time now);
+  void take_padded_probe(ActiveSession& active, const wire::AckFrame& ack, Time now);
+
+  Liveness& liveness_;
+  paths::Paths& paths_;
+  RollCall roll_call_;
+};
+
+}  // namespace sennit::reliable
