@@ -70,6 +70,8 @@ class Job {
     require(garbled_ || (report && bytes.size() <= max_report_bytes(kSlots)), "a true report can be received");
     if (!report) return;
     Membership& receiver = processes_[report->receiver.monitor.port % kProcesses];
+    if (!garbled_ && report->view && report->view->contains(receiver.self()) && receiver.view())
+      require(report->view->number <= receiver.view()->number + 1, "no member is two views behind");
     receiver.take(*report);
     run(receiver);
   }

@@ -122,7 +122,8 @@ void Membership::catch_up(const Report& report) {
     next.apply(report.last_change);
     if (!next.members.empty()) enter(std::move(next), report.last_change);
   } else if (report.view && (view_ ? report.view->number > view_->number : !introducers_.empty())) {
-    enter(*report.view, report.last_change);
+    // Every member sees every view, so a report that would have us skip one as a member is false.
+    if (!view_ || !report.view->contains(self_)) enter(*report.view, report.last_change);
   }
 }
 
