@@ -9,6 +9,7 @@
 
 #include <array>
 #include <csignal>
+#include <filesystem>
 #include <system_error>
 #include <utility>
 
@@ -16,6 +17,14 @@ namespace sennit::test {
 namespace {
 
 constexpr std::size_t kLargestMessage = 64 << 10;
+
+/// Set in a child whose parent had several threads. It has copies of their memory, but not the stacks that refer to it.
+bool lacks_parents_threads = false;
+
+bool has_several_threads() {
+  std::error_code ignored;
+  return std::distance(std::filesystem::directory_iterator("/proc/self/task", ignored), {}) > 1;
+}
 
 [[noreturn]] void run_child(const std::function<void(const Channel&)>& body, int descriptor) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -28,6 +37,8 @@ constexpr std::size_t kLargestMessage = 64 << 10;
 }
 
 }  // namespace
+
+extern "C" [[gnu::visibility("default")]] int __lsan_is_turned_off() { return lacks_parents_threads; }
 
 Channel::~Channel() { close(descriptor_); }
 
@@ -47,12 +58,16 @@ void Channel::hang_up() const { shutdown(descriptor_, SHUT_WR); }
 
 Process::Process(const std::function<void(const Channel&)>& body) {
   std::array<int, 2> ends{};
+  const bool threaded = has_several_threads();
   std::fflush(nullptr);
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0 || (id_ = fork()) < 0) {
     throw std::system_error(errno, std::generic_category(), "cannot start a process");
   }
   close(ends[id_ == 0 ? 0 : 1]);
-  if (id_ == 0) run_child(body, ends[1]);
+  if (id_ == 0) {
+    lacks_parents_threads = lacks_parents_threads || threaded;
+    run_child(body, ends[1]);
+  }
   channel_.emplace(ends[0]);
 }
 

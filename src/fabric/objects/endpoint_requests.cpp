@@ -28,6 +28,7 @@ Request start(const std::shared_ptr<fabric::EndpointState>& endpoint, const Comp
   if (const Status status = valid ? post(options) : Errc::invalid_argument; !status.ok()) {
     Completion refusal = state->completion;
     refusal.status = status;
+    if (state->inherited()) state->self.reset();  // In a forked child the next line throws.
     const auto locked = state->lock();
     state->finish(refusal);
   }
