@@ -18,35 +18,41 @@ namespace sennit::reliable {
 struct Options {
   Settings settings;
   Secret job_key;
-  /// Random and not 0. It must never be used twice with one address and key, since all nonces follow from the three.
+  /// This endpoint's incarnation: random and not 0. It must never be used twice with one address and key, since all
+  /// nonces follow from the three.
   std::uint64_t incarnation = 0;
-  /// The incarnation that the application has named for a peer, or 0.
+  /// Returns the incarnation that the application has given for a peer, or 0 if it has given none.
   std::function<std::uint64_t(PeerIndex)> named_incarnation = [](PeerIndex) { return std::uint64_t{0}; };
-  bool peers_have_started = false;  ///< As in `EndpointOptions`.
-  std::uint32_t epoch = 0;          ///< As in `EndpointOptions`. `job_key` is this epoch's.
-  /// Where each session's stream starts counting. The simulator starts near the end, to see the wrap.
+  /// Whether every peer is known to have been running, so that a vacant address means an exit and not a late start.
+  bool peers_have_started = false;
+  /// The number of the job's epoch, which each recovery raises. `job_key` must be the key of that epoch.
+  std::uint32_t epoch = 0;
+  /// The offset of the first byte of each session's streams. The simulator sets it high, so that offsets wrap early.
   std::uint64_t first_offset = 0;
-  /// Bounds the working state, whatever the number of peers: so many senders may wait here for a grant, and a quarter
-  /// as many active sessions are lent to start sending. The others wait their turn without one.
+  /// The most senders that may be queued here for a grant. A quarter as many sessions may be active for sending. It
+  /// bounds memory whatever the number of peers.
   std::size_t most_waiters = 8192;
-  /// For the rate contract, if the job has more processes than this endpoint knows the addresses of.
+  /// The number of processes in the job, for the rate contract. Needed only if this endpoint knows fewer addresses.
   std::uint32_t job_size = 0;
-  /// Counted as if they had sessions here. With it, the simulator puts a hub in a run of a few processes.
+  /// A number of imaginary peers that the rate contract adds to the real ones, so the simulator can have a hub in a
+  /// small run.
   std::uint32_t phantom_peers = 0;
-  /// Opens what the processes of this machine share about their peers. It is called at most once, and may return null.
+  /// Opens the memory in which this machine's processes share proofs that peers are alive. It is called at most once,
+  /// and may return null.
   std::function<SharedLiveness*()> open_shared_liveness{};
-  /// The same for what they share about paths: `MachineNotes::kSharedWords` words, or none.
+  /// Opens the memory in which this machine's processes share what they know of paths: `MachineNotes::kSharedWords`
+  /// words, or none.
   std::function<std::span<std::uint64_t>()> open_path_notes{};
   std::optional<FixedPolicy> fixed_policy{};
   TraceEventObserver* observer = nullptr;
-  /// Where relays come from. Without it there are no detours.
+  /// The job's addresses, from which relays are chosen. If null, no detours are taken.
   const paths::Directory* directory = nullptr;
   std::function<void(PeerIndex, const PeerPath&)> on_reroute{};
-  /// What exit notices are signed with, if not `job_key`. A witness knows nothing of epochs.
+  /// The key that signs exit notices, if it is not `job_key`. Unlike that key, it stays the same in every epoch.
   std::optional<Secret> witness_key{};
-  /// A session with this peer has opened.
+  /// Called with the peer's address whenever a session opens.
   std::function<void(const Address&)> on_meeting{};
-  /// A packet for this peer has bounced. The incarnation is the last that we have met there, or 0.
+  /// Called when ICMP reports a peer's port unreachable, with the incarnation that we last met there, or 0.
   std::function<void(const Address&, std::uint64_t incarnation)> on_bounce{};
 };
 

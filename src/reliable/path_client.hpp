@@ -32,7 +32,7 @@ class PathClient final : public paths::Client {
   std::optional<Nonces> session_with(const Address& peer) const override;
   void rerouted(const Address& peer, const paths::Path& path, Time now) override;
 
-  /// The peers that `probe` has named since the last call.
+  /// Returns, and forgets, the peers that the paths layer has asked to have probed since the last call.
   std::vector<PeerIndex> take_probes() { return std::exchange(to_probe_, {}); }
   bool wants_probes() const { return !to_probe_.empty(); }
 

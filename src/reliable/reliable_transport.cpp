@@ -284,7 +284,8 @@ class ReliableTransport final : public Transport {
 
   std::array<Arrival, kArrivalsInSlice> arrivals_;
   bool more_may_have_arrived_ = false;
-  Duration timer_slack_{};  ///< How long a timer that is due waits, in the next `transmit`.
+  /// How long the next `transmit` lets a due timer wait, because its ACK may be among the packets still unread.
+  Duration timer_slack_{};
 };
 
 }  // namespace

@@ -34,9 +34,10 @@ class ShortPath {
         ready_list_(ready_list),
         statistics_(statistics) {}
 
-  /// Takes the arrival in if it is the predicted packet, and returns whether it was.
+  /// Takes the arrival in and returns true, if it is a predicted packet. Otherwise changes nothing.
   [[gnu::noinline]] bool receive(const Arrival& arrival, Time now);
-  /// As `TransportNotes::send_now`. The records wait in the stream for the session's next turn.
+  /// Appends records without payload to the peer's stream, to leave in its next turn. Returns false, and does nothing,
+  /// unless the session may take the short path.
   bool push(PeerIndex peer, const PushedRecords& records);
   /// Sends what was pushed, and all of the client's `backlog` bytes, in one packet, and returns whether it did. If not,
   /// it may have pulled records into the stream.
@@ -46,12 +47,13 @@ class ShortPath {
   bool predicted(const ActiveSession& active, Time now) const {
     return active.prediction.holds(now) && active.session->usable() && !network_.lossy();
   }
-  /// For stream bytes in the predicted packet, on any path.
+  /// The stream bytes that fit in a short-path packet, leaving room for the envelope that some paths need.
   static std::size_t room_in_packet(const ActiveSession& active) {
     return active.mtu.packet_bytes() - wire::WholeTurn::kBytes - wire::Envelope::kBytes;
   }
   void deliver(ActiveSession& active, ConstBytes data, Time now);
-  /// Returns whether the client has nothing left, and the stream's unsent bytes fit in `room`.
+  /// Pulls records from the client until the unsent bytes would exceed `room`. Returns whether that took all that it
+  /// had.
   bool pull_all(ActiveSession& active, std::size_t room);
 
   TransportClient& client_;

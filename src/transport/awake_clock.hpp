@@ -17,10 +17,12 @@ namespace sennit {
 
 class AwakeClock {
  public:
-  /// Lateness up to `tolerance` counts as being awake, so the clock advances however seldom the process runs.
+  /// Timers that fire up to `tolerance` late do not show a pause, so the clock advances however seldom the process
+  /// runs.
   explicit AwakeClock(Duration tolerance) : tolerance_(tolerance) {}
 
-  /// The timers are running at `now`, and the earliest of them was due at `due`.
+  /// Call whenever timers run, with the time at which the earliest was `due`. If that is long past, a pause is
+  /// recorded.
   void timers_ran(Time due, Time now) {
     const Time stopped = std::max(due, last_run_) + tolerance_;
     last_run_ = now;
@@ -47,7 +49,7 @@ class AwakeClock {
 
   Duration tolerance_;
   Time last_run_{};
-  std::vector<Pause> pauses_;  ///< The latest, oldest first.
+  std::vector<Pause> pauses_;  ///< The most recent spans in which this process was stopped, oldest first.
 };
 
 }  // namespace sennit

@@ -20,7 +20,7 @@ Duration between(std::uint32_t earlier, std::uint32_t later) {
   return milliseconds(static_cast<std::int32_t>(later - earlier));
 }
 
-/// The start of the two milliseconds that the ticks stand for.
+/// Converts a proof from ticks back to a time, rounded down to a multiple of two milliseconds.
 Time time_of(std::uint32_t then, Time now) {
   using Pairs = std::chrono::duration<std::int64_t, std::ratio<2, 1000>>;
   return Time(std::chrono::floor<Pairs>(now.time_since_epoch())) - between(then, ticks(now));

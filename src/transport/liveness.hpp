@@ -29,7 +29,7 @@ class Liveness {
     virtual bool needs(PeerIndex peer) const = 0;
     /// Send the peer a keepalive.
     virtual void probe(PeerIndex peer, Time now) = 0;
-    /// The deadline has passed. The peer is no longer watched.
+    /// Called when the peer has been silent for the whole deadline. It is then no longer watched.
     virtual void give_up(PeerIndex peer, Time now) = 0;
   };
 
@@ -44,25 +44,27 @@ class Liveness {
     const std::uint32_t* proof = proofs_.find(peer);
     return proof != nullptr && *proof != kUnwatched;
   }
-  /// Starts the peer's clock, unless it is running.
+  /// Starts to watch the peer, counting its silence from `now`, unless it is watched already.
   void watch(PeerIndex peer, Time now);
-  /// Counts the peer's silence from `then`, unless it counts from later already. Returns whether that moved it.
+  /// Counts a watched peer's silence from `then`, unless a later proof is known. Returns whether `then` was the latest.
   bool alive_at(PeerIndex peer, Time then);
-  /// The peer has answered something that we sent `then`, however long ago. Neighbours on this machine may learn of it.
+  /// Call when the peer answers a packet that we sent at `then`. If the answer is `padded`, other local processes may
+  /// count it too.
   void answered(PeerIndex peer, Time then, bool padded, Time now) {
     // One that brings no news is a copy, or was overtaken.
     const bool is_news = alive_at(peer, then) || !watching(peer);
     contract_.answered(peer, then, padded && is_news, now);
   }
-  /// Another process, of the peer's machine or of ours, has shown that the peer was alive `then`.
+  /// Call when another process, on the peer's machine or on ours, has shown that the peer was alive at `then`.
   void vouch(PeerIndex peer, Time then, Time now);
   /// How long ago a watched peer last proved to this process that it is alive.
   Duration silence(PeerIndex peer, Time now) const;
   /// How much of its deadline a watched peer has used up, counting what others have vouched.
   Duration time_against(PeerIndex peer, Time now);
-  /// What arrived in the last `span` has yet to be read. The answers may be among it, so that time does not count.
+  /// Says that packets which arrived in the last `span` are still unread. That time does not count against any peer.
   void set_unread(Duration span) { unread_ = span; }
-  /// Probes and gives up as due. Call it after taking in what has arrived.
+  /// Sends the keepalives that are due, and gives up the peers whose deadline has passed. Call it after reading
+  /// arrivals.
   void run(Time now, Subject& subject);
   Time next_deadline() const { return std::min(checks_.next_deadline(), contract_.next_mark()); }
   /// Whether we have been awake for a whole deadline since `then`.
@@ -72,10 +74,11 @@ class Liveness {
   static constexpr std::uint32_t kUnwatched = 0;
 
   void check(PeerIndex peer, Time now, Subject& subject);
-  /// The latest that counts, by anyone.
+  /// The latest time at which the peer is known to have been alive, from `own_proof` or from another process.
   Time best_proof(PeerIndex peer, Time own_proof, Time now);
   void unwatch(PeerIndex peer);
-  /// Up to a quarter later than `due`, so that processes which began to wait together do not probe together.
+  /// Adds up to a quarter of the wait to `due`, at random, so that processes which began to wait together do not probe
+  /// together.
   Time jittered(Time due, Time now) { return due + random_.between({}, (due - now) / 4); }
 
   Duration deadline_;
@@ -83,9 +86,14 @@ class Liveness {
   RateContract contract_;
   Random random_;
   Duration unread_{};
-  Time now_{};                      ///< When a watch last began or was checked.
-  PerPeer<std::uint32_t> proofs_;   ///< Our own last proof, in wrapping milliseconds made odd; or `kUnwatched`.
-  PerPeer<std::uint32_t> vouched_;  ///< Likewise the last by another process, or 0. Few endpoints ever have any.
+  /// The latest time that `watch` or `run` has seen. Proofs that are days older are ignored, since their ticks could
+  /// wrap.
+  Time now_{};
+  /// For each peer, when it last proved to this process that it was alive, in odd milliseconds that wrap; or
+  /// `kUnwatched`.
+  PerPeer<std::uint32_t> proofs_;
+  /// For each peer, when another process last showed it to be alive, in the units of `proofs_`; or 0 if none has.
+  PerPeer<std::uint32_t> vouched_;
   TimerHeap<PeerIndex> checks_;
   std::size_t watched_ = 0;
 };

@@ -8,18 +8,18 @@
 
 namespace sennit {
 
-/// Something out of the ordinary with a peer, and what its `detail` is.
+/// Something unusual that has happened with a peer. Each says what its `detail` holds, if that is not just 0.
 enum class TraceEvent : std::uint8_t {
-  gap,             ///< Bytes of the peer's that were skipped: lost, or overtaken.
-  retransmission,  ///< Bytes sent again.
-  probe,           ///< 0. An answer is overdue.
-  cwnd_reduction,  ///< 0. A loss from this peer looked like a full queue.
-  mtu_reductions,  ///< Their new size.
-  session_opened,  ///< 0.
-  session_ended,   ///< An `Errc`.
-  rerouted,        ///< 0. Its path has changed.
-  grant,           ///< 0. It has been given the credit that it asked for.
-  read_late,       ///< For how many nanoseconds a packet of the peer's lay here before we read it.
+  gap,             ///< A gap has opened in the peer's stream. The detail is its size in bytes.
+  retransmission,  ///< We have sent data again. The detail is its size in bytes.
+  probe,           ///< An ACK from the peer is overdue, so a probe is sent.
+  cwnd_reduction,  ///< The congestion window was reduced, for a loss or an ECN mark in the peer's packets.
+  mtu_reductions,  ///< Our packets to the peer have been made smaller. The detail is their new size in bytes.
+  session_opened,  ///< A session with the peer has opened.
+  session_ended,   ///< The session has ended. The detail is the reason, as an `Errc`.
+  rerouted,        ///< Our packets now take another path to the peer.
+  grant,           ///< The peer has been granted credit that it asked for.
+  read_late,       ///< A packet of the peer's lay unread here for long. The detail is that time in nanoseconds.
 };
 
 /// Names an operation between its beginning and its end. Slots are small numbers, and are used again.
@@ -40,7 +40,7 @@ class OperationObserver {
   virtual ~OperationObserver() = default;
 
   virtual void began(OperationSlot operation) noexcept = 0;
-  /// A multi-receive ends once for each message.
+  /// Called when an operation completes. For a multi-receive it is called once for each message.
   virtual void ended(OperationSlot operation, const Completion& completion, PeerIndex peer) noexcept = 0;
 };
 

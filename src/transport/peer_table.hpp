@@ -30,16 +30,17 @@ class PeerTable {
   static constexpr std::uint32_t kMaxPeers = 1 << kShortHashBits;
   static_assert(kMaxPeers == Limits::peers);
 
-  /// The same in every process.
+  /// A hash of the address that is the same in every process.
   static std::uint64_t hash_of(const Address& address);
   static std::uint32_t short_hash_of(const Address& address) { return hash_of(address) % kMaxPeers; }
 
   /// The address's index, new if need be. Throws `Error` when the table is full.
   PeerIndex intern(const Address& address);
-  /// As `intern`, for an address that a peer claims: nothing if it is new, and `most` have come in this way before.
+  /// Like `intern`, for an address that a peer claims as its own. Returns nothing if it is new and `most` such
+  /// addresses have been admitted already.
   std::optional<PeerIndex> admit(const Address& address, std::size_t most);
   std::optional<PeerIndex> find(const Address& address) const;
-  /// The first peer that `matches`, among a few that include all with this short hash.
+  /// The first peer with this short hash for which `matches(peer)` holds. A few other peers may be tried too.
   template <class Predicate>
   std::optional<PeerIndex> find_if(std::uint32_t short_hash, Predicate matches) const {
     const std::uint32_t index = slots_[probe(short_hash, matches)];
@@ -51,7 +52,7 @@ class PeerTable {
  private:
   static constexpr std::uint32_t kEmpty = ~0U;
 
-  /// The slot of the first match, or else the empty one that ends the search.
+  /// The slot of the first peer that `matches`, or else the empty slot that ends the search.
   template <class Predicate>
   std::size_t probe(std::uint32_t short_hash, Predicate matches) const {
     std::size_t slot = short_hash * slots_.size() >> kShortHashBits;
@@ -62,7 +63,8 @@ class PeerTable {
   void grow();
 
   PerPeer<Address> addresses_;
-  std::vector<std::uint32_t> slots_ = std::vector<std::uint32_t>(16, kEmpty);  ///< Open addressing; holds indexes.
+  /// A hash table with open addressing, from addresses to peer indexes. Unused slots hold `kEmpty`.
+  std::vector<std::uint32_t> slots_ = std::vector<std::uint32_t>(16, kEmpty);
   std::uint32_t size_ = 0;
   std::uint32_t admitted_ = 0;
 };

@@ -30,76 +30,84 @@ class RateContract {
   /// What is known of the job. The default, for a transport that needs no contract, leaves every gap at zero.
   struct Setting {
     const PeerTable* peers = nullptr;
-    std::uint32_t job_size = 0;       ///< If the job has more processes than `peers` holds.
+    /// The number of processes in the job. It matters only if that is more than `peers` holds.
+    std::uint32_t job_size = 0;
     std::uint32_t phantom_peers = 0;  ///< Added to the number of peers from which the advertised gap is computed.
     std::uint16_t own_port = 0;
     std::uint64_t own_incarnation = 0;
-    /// That of the peer's open session, or `kAnyIncarnation`.
+    /// Returns the peer's incarnation in its open session, or `kAnyIncarnation` if none is open.
     std::function<std::uint64_t(PeerIndex)> incarnation_of{};
-    /// Called once, when sharing first matters. It may return null.
+    /// Opens the memory that this machine's processes share. It is called once, when a hub first appears, and may
+    /// return null.
     std::function<SharedLiveness*()> open_shared{};
-    /// No keepalive is ever lost, so one that is unanswered is not repeated any sooner. True of shared memory.
+    /// Whether the transport never loses a keepalive, as shared memory does not, so that none needs a quick retry.
     bool lossless = false;
   };
 
   /// When a watched peer was last known to be alive. A *proof* is the time at which a packet left that it answered.
   struct Evidence {
-    Time own_proof;    ///< From an answer to this process.
-    Time proof;        ///< The later of that and of the proofs of other processes, as far as they count.
+    Time own_proof;  ///< When the latest packet left this process that the peer has answered.
+    Time proof;      ///< The later of `own_proof` and the latest proof from another process that still counts as ours.
     Duration silence;  ///< How long we have been awake since `proof`.
-    Duration unread;   ///< How far we are behind with our reading.
+    Duration unread;   ///< How long the oldest packet that we have yet to read has been waiting.
   };
 
   RateContract(Duration deadline, Setting setting) : deadline_(deadline), setting_(std::move(setting)) {}
 
   // As a receiver.
 
-  /// The peer has shown that it holds the job's key, and may ask us things until `forget`.
+  /// Counts the peer among those that may probe us, which widens the gap that we advertise, until `forget`.
   void meet(PeerIndex peer);
   void forget(PeerIndex peer);
   Duration advertised_gap() const { return kGapPerPeer * peers_met_; }
-  /// How many copies to send of the answer to a retry. Where the peer may try only seldom, loss must not take them all.
+  /// How many copies to send of the answer to a retried keepalive. It is up to 3 where the peer may retry only seldom.
   int copies_of_answer(PeerIndex peer, Time now);
 
   // As a sender.
 
   void take_advertised(PeerIndex peer, Duration gap);
-  /// Answers are taking `lag` longer than on idle machines. `lossy`: data has lately been lost.
+  /// Tells the contract by how much ACKs are arriving late (`lag`), and whether data has lately been lost (`lossy`).
   void set_conditions(Duration lag, bool lossy) { lag_ = lag, lossy_ = lossy; }
-  /// Whether a timer may probe now for what has been unanswered `since` then. If so, the probe is counted as sent.
+  /// Whether a timer may now probe the peer about a packet that has been unanswered since `since`. If so, the probe is
+  /// counted as sent.
   bool admit_probe(PeerIndex peer, Time since, Time now);
-  /// Counts a packet that asks for an answer.
+  /// Records that a packet which asks for an answer has just been sent to the peer.
   void sent_probe(PeerIndex peer, bool padded, Time now);
-  /// Also brings `retrying` up to date.
+  /// When the next keepalive to the peer is due. It also brings `retrying` up to date.
   Time keepalive_due(PeerIndex peer, const Evidence& evidence, Time now);
-  /// Counts a keepalive that is due. Returns false for a retry that must be left out, because there are thousands.
+  /// Counts a keepalive that is due as sent. Returns false if it is a retry that must be skipped, because too many
+  /// peers are being retried.
   bool admit_keepalive(PeerIndex peer, const Evidence& evidence, Time now);
   /// Whether the peer's proof is overdue although it has been asked, so that the next probe is a *retry*.
   bool retrying(PeerIndex peer) { return records_[peer].retrying; }
-  /// The peer has answered what we sent `then`. `padded`: in packets large enough to prove that data can pass.
+  /// Call when the peer answers a packet sent at `then`. `padded` is true if the answer was large enough to prove that
+  /// data can pass.
   void answered(PeerIndex peer, Time then, bool padded, Time now);
-  /// Some peer has answered a packet for the first time. That pays for two probes, which is enough at 30% loss each
-  /// way.
+  /// Call when any peer answers a packet for the first time. That allows two more probes, enough at 30% loss each way.
   void earn_probes() { probe_budget_.add(2); }
-  /// The peer has answered with a roll call of its machine.
+  /// Call when the peer answers a probe sent at `then` with a roll call, which lists the awake processes of its
+  /// machine.
   void machine_answered(PeerIndex peer, Time then, Time now);
-  /// No peer is watched any more.
+  /// Frees the records of our probes of other machines. Call it when no peer is watched any more.
   void forget_machines() { machines_ = {}; }
 
   // With the other processes of this machine.
 
-  /// Null unless the peer is a hub.
+  /// The memory in which this machine's processes share their probes and proofs of the peer. Null unless the peer is a
+  /// hub.
   SharedLiveness* shared_for(PeerIndex peer) { return peers_gap(peer) > longest_interval() ? open_shared() : nullptr; }
-  /// If the peer is a hub, this process appears in its machine's roll calls for as long as that hub may rely on them.
+  /// If the peer is a hub, keeps this process listed as awake in its machine's roll calls for the length of the hub's
+  /// gap.
   void join_roll_call(PeerIndex peer, Time now);
-  /// Renews our mark for the roll call, if `next_mark` has come.
+  /// Marks this process as awake in its machine's shared memory, if the time `next_mark` has come.
   void mark_awake(Time now);
   Time next_mark() const { return next_mark_; }
   Time neighbours_proof(PeerIndex peer, Time now);
-  /// The latest proof of another process that counts as ours. It is bounded, since a path can fail for one port alone.
+  /// The latest time up to which other processes' proofs of the peer count as ours. It is bounded after `own_proof`,
+  /// since a path can fail for one port alone.
   Time vouching_ends(PeerIndex peer, Time own_proof, Time now);
 
-  /// The range of the silence after which a keepalive is sent.
+  /// The least silence after which a keepalive is sent. `longest_interval` is the most.
   Duration shortest_interval() const { return deadline_ / 16; }
   Duration longest_interval() const { return deadline_ / 6; }
 
@@ -110,28 +118,37 @@ class RateContract {
   static constexpr int kTickBits = 20;
 
   struct Record {
-    std::uint32_t asked : kTickBits = 0;  ///< When this process last asked, in ticks that wrap after 9 minutes.
-    std::uint32_t gap_root : 8 = 0;       ///< The square root of the advertised milliseconds, rounded up; else 0.
-    std::uint32_t met : 1 = 0;            ///< The peer counts towards the gap that we advertise.
+    /// When this process last probed the peer, in ticks of 512 µs that wrap after 9 minutes.
+    std::uint32_t asked : kTickBits = 0;
+    /// The square root of the peer's advertised gap in milliseconds, rounded up; or 0 before it has advertised one.
+    std::uint32_t gap_root : 8 = 0;
+    /// Whether the peer is counted in `peers_met_`, from which the gap that we advertise follows.
+    std::uint32_t met : 1 = 0;
     std::uint32_t retrying : 1 = 0;
-    std::uint32_t patient = 0;  ///< As in `Turns`, in the same ticks, which here wrap after 25 days.
+    /// Until when retries to the peer are put off because its answers come late, in ticks of 512 µs that wrap after 25
+    /// days.
+    std::uint32_t patient = 0;
   };
 
-  /// The silence after which there is nothing to lose by asking often.
+  /// The silence, just short of the deadline, after which a peer is probed at the fastest pace.
   Duration last_resort() const { return deadline_ - deadline_ / 8; }
   SharedLiveness* open_shared();
   Duration peers_gap(PeerIndex peer);
   Duration gap(PeerIndex peer) { return std::max(peers_gap(peer), advertised_gap()); }
   Time last_asked(PeerIndex peer, Time now);
-  /// Our turns with the peer's machine. Null unless we are a hub, and the peer is not a far larger one.
+  /// The record of our probes of the peer's whole machine. Null unless we are a hub and the peer is not a far larger
+  /// one.
   Turns* machine_of(PeerIndex peer);
-  /// Null also if that machine's last roll call left the peer out, so that it must be asked for itself.
+  /// Like `machine_of`, but null also if that machine's last roll call left the peer out, so that it must be probed
+  /// itself.
   Turns* machine_that_lists(PeerIndex peer, const Evidence& evidence);
-  /// Ours, and those of our neighbours if the peer is a hub.
+  /// When the peer was last probed and last answered: by this process and, if the peer is a hub, by any of this
+  /// machine.
   Turns turns_with(PeerIndex peer, Time now);
-  /// The turns of all who ask on our behalf, or on the peer's.
+  /// When the peer was last probed and last answered, counting every probe whose answer would prove it alive to us.
   Turns turns_with(PeerIndex peer, const Evidence& evidence, Time now);
-  /// The next value of `Turns::patient`, when an answer comes now to what was sent `then`.
+  /// Until when to put off retries, now that a probe sent at `then` has been answered. `patient` is the previous such
+  /// time.
   Time patience_after(Time patient, Time then, Time now) const;
 
   Duration deadline_;
@@ -142,7 +159,9 @@ class RateContract {
   std::uint32_t peers_met_ = setting_.phantom_peers;
   Duration lag_{};
   bool lossy_ = false;
-  bool lost_keepalive_ = false;  ///< A retry has been answered promptly, so what went before it was lost and not late.
+  /// Whether a retried keepalive has ever been answered promptly, which shows that keepalives get lost. Retries then
+  /// come sooner.
+  bool lost_keepalive_ = false;
   Time next_mark_ = kNever, marks_end_{};
   // To all peers together.
   RateLimit retries_{std::chrono::microseconds(500), 64};

@@ -42,7 +42,7 @@ std::uint64_t mark_time(Time time) {
   return static_cast<std::uint64_t>(std::chrono::floor<Neighbour::Age>(time.time_since_epoch()).count()) << kTimeShift;
 }
 
-/// Nothing for a mark that is empty or stale.
+/// Decodes the word by which a process marks itself awake. Returns nothing if it is empty or too old.
 std::optional<Neighbour> read_mark(std::uint64_t mark, Time now) {
   const Neighbour::Age age(static_cast<std::int64_t>(mark_time(now) - (mark >> kTimeShift << kTimeShift)) >>
                            kTimeShift);

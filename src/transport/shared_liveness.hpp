@@ -24,17 +24,19 @@ namespace sennit {
 
 class SharedLiveness {
  public:
-  /// What the readers return if there is no note.
+  /// The time that the functions which read a note return if there is none.
   static constexpr Time kUnknown = Time::min();
-  /// Stands for whichever incarnation is at the address.
+  /// Stands in place of an incarnation for whichever process is at the address.
   static constexpr std::uint64_t kAnyIncarnation = 0;
 
-  /// What those who take turns in asking one peer have done so far.
+  /// When the processes that take turns in probing one peer last did so, and with what result.
   struct Turns {
-    Time probed = kUnknown;    ///< When the last of them sent a probe of any size.
-    Time asked = kUnknown;     ///< When the last sent a padded one, whose answer will be a proof for all.
-    Time answered = kUnknown;  ///< When the latest packet left that has been answered.
-    Time patient = kUnknown;   ///< Until when the lateness of an answer suggests that the next is on its way.
+    Time probed = kUnknown;  ///< When any of those processes last sent the peer a probe, padded or not.
+    /// When any of them last sent the peer a padded probe, whose answer is a proof for them all.
+    Time asked = kUnknown;
+    Time answered = kUnknown;  ///< When the latest packet was sent that the peer has answered.
+    /// Until when retries are put off, because the peer's last answer was late and so the next may be on its way.
+    Time patient = kUnknown;
   };
 
   /// A process of this machine that was lately awake.
@@ -45,14 +47,14 @@ class SharedLiveness {
     static std::uint32_t part_of(std::uint64_t incarnation) { return incarnation % (1U << 8 * kIncarnationBytes); }
 
     std::uint16_t port = 0;
-    std::uint32_t incarnation = 0;  ///< `part_of` it.
-    Age age{};                      ///< Rounded up.
+    std::uint32_t incarnation = 0;  ///< The low three bytes of the process's incarnation.
+    Age age{};                      ///< How long ago the process last marked itself awake, rounded up.
   };
 
-  /// The words, a few thousand or more, must be zero at first, and outlive this.
+  /// `words` is the shared memory: a few thousand words or more, all zero at first. It must outlive this object.
   explicit SharedLiveness(std::span<std::uint64_t> words) : words_(words) {}
 
-  /// Raises each of the times that it is given.
+  /// Records the times in `turns` for the peer, each unless a later one is recorded already.
   void note(const Address& peer, const Turns& turns);
   Turns turns(const Address& peer, Time now) const;
 
@@ -62,7 +64,7 @@ class SharedLiveness {
   }
 
   void note_awake(std::uint16_t port, std::uint64_t incarnation, Time now);
-  /// In an order that depends on `rotation`.
+  /// Lists the processes of this machine that were lately awake. `rotation` chooses where the list starts.
   std::vector<Neighbour> awake(std::uint64_t rotation, Time now) const;
 
  private:
@@ -75,7 +77,8 @@ class SharedLiveness {
 
   std::atomic_ref<std::uint64_t> mark_at(std::uint64_t place) const;
 
-  /// A hash table of the marks of those that are awake; then a direct-mapped table of the other notes.
+  /// The shared memory. It holds a hash table of the processes that are awake, and then a direct-mapped table of the
+  /// other notes.
   std::span<std::uint64_t> words_;
 };
 

@@ -32,16 +32,19 @@ inline constexpr std::size_t kMaxRecordPayload = (1 << 24) - 1;
 struct OutRecord {
   /// Set by the transport: room for `kMaxRecordHeader` bytes, not aligned, for the client to write the header into.
   std::byte* header = nullptr;
-  /// Set by a transport whose receiver can fetch a payload from where it lies. One that is not `changing`, and that
-  /// will land in `scratch`, may then be this long even if `payload_room` is less.
+  /// Set by a transport whose receiver can copy a payload straight from the sender: the most bytes that it takes that
+  /// way. A payload that is not `changing`, and that will land in `scratch`, may be this long even if `payload_room` is
+  /// less.
   std::size_t single_copy_room = 0;
-  std::size_t header_size = 0;  ///< At least 1.
+  std::size_t header_size = 0;  ///< The bytes of header that the client has written: at least 1.
   ConstBytes payload;
-  /// If not 0, the payload stays valid until the transport passes this to `released`. Needed with any payload.
+  /// The client's handle for the payload, which stays valid until the transport passes this to `released`. It may be 0
+  /// only if there is no payload.
   std::uint64_t loan = 0;
-  /// The payload lies in a region that may be written meanwhile: copy it before checksumming, and never lend it on.
+  /// Whether the payload lies in a region that may be written meanwhile. The transport must then copy it before
+  /// checksumming, and never lend it to a device.
   bool changing = false;
-  /// The peer's client will send a record in response as soon as it can, on which an ACK can be piggybacked.
+  /// Whether the peer's client will respond to this record at once, so that an ACK can be piggybacked on the response.
   bool draws_response = false;
 };
 
@@ -50,34 +53,41 @@ inline constexpr std::size_t kPushedHeaderPadding = 16;
 
 /// All that the client has for one peer: one record, and perhaps before it one that is only a header.
 struct PushedRecords {
-  ConstBytes first_header;  ///< Empty if there is only one record.
+  /// The header of the first of two records, which has no payload. Empty if there is only one record.
+  ConstBytes first_header;
   ConstBytes header;
   ConstBytes payload;
 };
 
 /// What the client could send to one peer now, given room.
 struct Backlog {
-  std::uint64_t bytes = 0;          ///< Headers and payloads, roughly; 0 exactly when there is nothing.
-  bool only_delivery_acks = false;  ///< Only delivery ACKs, which may be piggybacked on a prompt reply.
-  std::uint32_t reply_bytes = 0;    ///< What the peer will send back as soon as it has this, if known: a read's size.
-  /// Nobody is waiting for any of it: it is the delivery ACKs of injects. It should go with the next record, or else
-  /// within a millisecond or two. The client calls `request_send` again when this stops being true.
+  /// Roughly the bytes of all headers and payloads. It is 0 exactly when there is nothing to send.
+  std::uint64_t bytes = 0;
+  /// Whether the backlog is only delivery ACKs, which may wait to be piggybacked on a prompt reply.
+  bool only_delivery_acks = false;
+  /// The bytes that the peer will send back as soon as it has the backlog, such as the size of a read. 0 if unknown.
+  std::uint32_t reply_bytes = 0;
+  /// Whether the backlog is only delivery ACKs of injects, for which nobody waits. They should go with the next record,
+  /// or else within a millisecond or two. The client calls `request_send` again when this stops being true.
   bool deferrable = false;
 };
 
 /// Where the next bytes of a payload go. Good until control returns to the client.
 struct Landing {
-  std::byte* data = nullptr;  ///< Null: skip these bytes.
-  std::size_t size = 0;       ///< At least 1. It may be more or less than is left of the record.
-  /// Bytes may be written here before they are verified, since nobody looks until `landed`. Never so for a region.
+  std::byte* data = nullptr;  ///< The address to copy the bytes to, or null if they are to be discarded.
+  /// The room at `data` in bytes: at least 1. It may be more or less than is left of the record.
+  std::size_t size = 0;
+  /// Whether bytes may be written here before they are verified, since nobody looks until `landed`. Never so for a
+  /// region.
   bool scratch = false;
 };
 
 /// What the application has pending, by which a transport can tell one place in a program from another.
 struct CallerState {
-  std::uint64_t posted_bytes = 0;   ///< The payload of sends and writes so far.
-  std::uint32_t posts = 0;          ///< Sends, reads, writes and atomics so far. It wraps.
-  std::uint32_t awaited_sends = 0;  ///< Those of them that are pending, and will have a completion.
+  std::uint64_t posted_bytes = 0;  ///< The total payload of all sends and writes that have been posted.
+  std::uint32_t posts = 0;         ///< How many sends, reads, writes and atomics have been posted. It wraps.
+  /// How many posted sends, reads, writes and atomics are pending and will produce a completion.
+  std::uint32_t awaited_sends = 0;
   std::uint32_t receives = 0;
 };
 
@@ -85,7 +95,8 @@ class TransportClient {
  public:
   virtual ~TransportClient() = default;
 
-  /// Whom to call about the records of a session that is open and not aborted, if that is quicker than calling this.
+  /// The object to call about the records of a session that is open and not aborted. It is this client, or one above it
+  /// that is quicker to call directly.
   virtual TransportClient& record_handler() { return *this; }
 
   virtual CallerState caller_state() const { return {}; }
@@ -93,14 +104,14 @@ class TransportClient {
   /// Fills in the next record, with at most `payload_room` bytes of payload, or returns false. With no room, only
   /// urgent records that have no payload are given: delivery ACKs, pulls, requests. Called only in an open session.
   virtual bool next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) = 0;
-  /// The transport and its device are done with a payload. Comes once for each loan, in any order against the peer's
+  /// Called when the transport and its device are done with a payload: once for each loan, before or after the peer's
   /// answer to the record, and perhaps after `session_ended`. It says nothing about delivery.
   virtual void released(std::uint64_t loan) = 0;
 
-  /// A record begins. `first` is the start of its payload: all of it, some or none. The header may be malformed, but
-  /// does not change during the call; `first` may, if the peer is hostile.
+  /// Called when a record's header has arrived. `first` is the start of its payload: all of it, some or none. The
+  /// header may be malformed, but does not change during the call; `first` may, if the peer is hostile.
   virtual void record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size, ConstBytes first) = 0;
-  /// The rest of the payload follows through these two, before the peer's next record.
+  /// Returns where the next bytes of the current record's payload go. The transport then reports them with `landed`.
   virtual Landing landing(PeerIndex peer) = 0;
   virtual void landed(PeerIndex peer, std::size_t size) = 0;
 
@@ -112,7 +123,8 @@ class TransportClient {
   /// next. Returns true if the client has failed all that depended on the old session, and kept what it has yet to
   /// send for the new. Otherwise `session_ended` follows.
   virtual bool session_lapsed(PeerIndex /*peer*/) { return false; }
-  /// `new_incarnation`: we have had a session with another incarnation at this address.
+  /// Called when a session opens. `new_incarnation` is true if our last session at this address was with another
+  /// process.
   virtual void session_opened(PeerIndex peer, bool new_incarnation) = 0;
   /// The session, or the attempt to open one, is over, and nothing more of it will arrive. The client drops all that
   /// it had for the peer. A later `request_send` or `watch` tries a new session.
@@ -121,9 +133,9 @@ class TransportClient {
 
 /// What the caller of `transmit` will do next, which decides what is worth holding back to share a packet.
 enum class Moment : std::uint8_t {
-  posting,    ///< It has posted an operation and may post more. One that is likely to be alone goes at once.
-  returning,  ///< It is about to hand completions to the application, which may reply.
-  waiting,    ///< It has nothing better to do: hold nothing back.
+  posting,    ///< The caller has posted an operation and may post more. One that is likely to be alone goes at once.
+  returning,  ///< The caller is about to hand completions to the application, which may reply.
+  waiting,    ///< The caller is waiting for something to happen, so nothing is held back.
 };
 
 /// All that a client says to its transport. Notes are cheap, may be repeated, and are acted on in the next `transmit`.
@@ -142,20 +154,21 @@ class TransportNotes {
   virtual void watch(PeerIndex peer) = 0;
   /// End the session. No more of its records are delivered or pulled, and `session_ended` follows with this reason.
   virtual void abort(PeerIndex peer, Errc reason) = 0;
-  /// No handshake that the peer has begun so far opens a session, unless it shows itself alive after `now`. Only a
-  /// transport whose handshakes can be delayed needs this.
+  /// Makes sure that no handshake which the peer began before `now` opens a session. Only a transport whose handshakes
+  /// can be delayed needs this.
   virtual void void_handshakes(PeerIndex /*peer*/, Time /*now*/) {}
 };
 
 /// How the network is treating one peer.
 struct PathState {
   bool connecting = false;
-  Duration stuck_for{};  ///< How long the oldest unacknowledged byte has been so.
+  Duration stuck_for{};  ///< How long data has been in flight to the peer without any more of it being acknowledged.
   std::uint64_t unacknowledged_bytes = 0;
-  std::size_t reduced_mtu = 0;  ///< The size of packets, if larger ones have been vanishing.
-  Duration rtt{}, min_rtt{};    ///< 0 if not known.
+  /// The size in bytes to which packets have shrunk because larger ones were vanishing, or 0 if they have not.
+  std::size_t reduced_mtu = 0;
+  Duration rtt{}, min_rtt{};  ///< The smoothed and the minimum round trip to the peer, each 0 if not known.
   PeerPath path{};
-  bool searching = false;  ///< It is silent, and other paths are being tried.
+  bool searching = false;  ///< Whether the peer is silent on its path, so that other paths are being tried.
   std::size_t adapter_pairs = 1, adapter_pairs_up = 1;
 };
 
@@ -170,21 +183,23 @@ class Transport : public TransportNotes {
   virtual bool receive(Time now) = 0;
   /// Runs timers, and sends. Returns whether it should be called again at once, even if the caller is about to leave.
   virtual bool transmit(Time now, Moment moment) = 0;
-  /// After the last `transmit` of a post, or before completions are returned: the application has control from now on.
+  /// Call when control returns to the application: after the last `transmit` of a post, or before completions are
+  /// returned.
   virtual void caller_left(Time /*now*/) {}
   /// When `transmit(…, waiting)` is next needed if nothing arrives; in the past if something is held back.
   virtual Time next_deadline() const = 0;
 
   // Sleeping.
 
-  /// Becomes readable when `receive` has work, provided that `prepare_to_sleep` returned true since the last one.
+  /// A descriptor that becomes readable when `receive` has work, provided that `prepare_to_sleep` has returned true
+  /// since the last `receive`.
   virtual int wait_descriptor() const = 0;
   virtual bool prepare_to_sleep() = 0;
 
   // The application's registered memory.
 
   virtual void memory_registered(ConstBytes range) = 0;
-  /// On return, no `changing` payload in this range is read again.
+  /// Call when the application closes a region. On return, no `changing` payload in this range is read again.
   virtual void memory_deregistered(ConstBytes range) = 0;
 
   // Closing.
@@ -195,14 +210,15 @@ class Transport : public TransportNotes {
   /// After `begin_close`: how many peers are still owed something. The transport may be destroyed at any time, and
   /// then touches no payload again; it does not call the client from its destructor.
   virtual std::size_t lingering_peers() const = 0;
-  /// The time for closing has run out. Tells the peers that still linger once, unless the destructor does so anyway.
+  /// Call when the time for closing has run out. Announces the close once to each peer that still lingers, unless the
+  /// destructor does so anyway.
   virtual void cut_close_short(Time /*now*/) {}
 
   // Exits, for a transport whose peers may be on other machines.
 
-  /// What a notice of our exit must name.
+  /// This endpoint's incarnation, which a notice of its exit must name. 0 for a transport that has no such notices.
   virtual std::uint64_t incarnation() const { return 0; }
-  /// As `Endpoint::last_words_of`.
+  /// The number that the peer left for others when it exited, if its exit is known. See `Endpoint::last_words_of`.
   virtual std::optional<std::uint64_t> last_words_of(PeerIndex /*peer*/, Time /*now*/) const { return std::nullopt; }
 
   // Looking inside. A transport without a network has nothing to show.

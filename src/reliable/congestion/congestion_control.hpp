@@ -23,23 +23,27 @@ namespace sennit::reliable {
 struct CongestionSample {
   std::size_t packets = 0;
   std::size_t new_bytes = 0;
-  std::size_t leading = 0;      ///< First copies at the front of the stream. Only their loss shows as a new gap.
-  std::size_t missing = 0;      ///< Packets in the gaps that are new.
-  std::size_t longest_gap = 0;  ///< In packets.
-  std::optional<Duration> queueing_delay;  ///< Not known until the sender's first RTT sample.
-  Duration min_rtt = kForever;             ///< Over all of the endpoint's paths.
-  Duration lag{};                          ///< How long answers wait for processors, at either end.
-  bool filled_gap = false;                 ///< A retransmission came, so an earlier gap was loss and not reordering.
+  /// The packets that were first transmissions and advanced the stream's highest offset. Only the loss of such a packet
+  /// shows as a new gap.
+  std::size_t leading = 0;
+  std::size_t missing = 0;      ///< The packets that are missing in the gaps which this run has revealed.
+  std::size_t longest_gap = 0;  ///< The most packets that are missing in a row in those gaps.
+  /// How long the run waited in the network's queues. Empty until the session has its first RTT sample.
+  std::optional<Duration> queueing_delay;
+  Duration min_rtt = kForever;  ///< The shortest round trip that the endpoint has seen to any peer.
+  Duration lag{};  ///< How long ACKs are being delayed because processes, here or at the peers, wait for a core.
+  /// Whether a retransmission filled a gap, which proves that the gap was loss and not reordering.
+  bool filled_gap = false;
   bool ecn_marked = false;
 };
 
 class CongestionControl {
  public:
-  /// `most_bytes` is what the provider's receive queue can hold.
+  /// The window never exceeds `most_bytes`, which is what the provider's receive queue can hold.
   CongestionControl(std::size_t packet_bytes, std::size_t most_bytes) : cwnd_(packet_bytes, most_bytes) {}
 
-  /// Returns whether the window was reduced. `suspects_overflow` belongs to the sender's stream: it is set while a gap
-  /// there looks like a full queue, and has yet to prove to be loss.
+  /// Takes in a sample, and returns whether the window was reduced. `suspects_overflow` is a flag of the sender's
+  /// stream. It is set here when a gap looks like a full queue, and cleared when a retransmission confirms that loss.
   bool on_arrival(const CongestionSample& sample, bool incast, bool& suspects_overflow, Time now);
 
   CongestionWindow& cwnd() { return cwnd_; }
@@ -49,8 +53,10 @@ class CongestionControl {
   CongestionWindow cwnd_;
   LossClassifier classifier_;
   ProbeRtt probe_rtt_;
-  Duration baseline_ = kForever;  ///< The minimum RTT under which the classifier has learned what it knows.
-  bool queue_stands_ = false;     ///< The last packets whose delay was known had met a bottleneck.
+  /// The minimum RTT when `classifier_` was last reset. It is reset again when a much shorter RTT is seen.
+  Duration baseline_ = kForever;
+  /// Whether the latest packets whose queueing delay was known had waited at a bottleneck.
+  bool queue_stands_ = false;
 };
 
 }  // namespace sennit::reliable

@@ -17,19 +17,19 @@ class CongestionWindow {
   CongestionWindow(std::size_t packet_bytes, std::size_t most_bytes);
 
   std::size_t window() const { return static_cast<std::size_t>(draining_ ? least_ : window_); }
-  /// While this is set, the window is at its minimum. Afterwards it is as it was.
+  /// While draining, `window` returns the minimum, so that queues empty. Afterwards it returns to its earlier size.
   void set_draining(bool draining) { draining_ = draining; }
 
   void on_delivery(std::size_t bytes, bool met_queue, bool incast);
-  /// Packets that are lost have left the network too. If only arrivals ended a recovery, then the more was lost, the
-  /// more seldom the window would be reduced.
+  /// Counts lost packets towards the end of the recovery period, as arrivals are. Otherwise the more was lost, the more
+  /// seldom the window would be reduced.
   void on_loss(std::size_t packets) { recovery_left_ -= static_cast<double>(packets) * packet_bytes_; }
-  /// So much of a grant has been taken back. During a recovery the network is the likely cause, so nobody else gets it.
+  /// Call when a stalled sender's grant of `bytes` is taken back. During a recovery the window shrinks by as much.
   void on_stall(std::size_t bytes);
-  /// A sender had to ask for more than it was given.
+  /// Call when a sender wants more than it was granted. The window may then grow while two windows of data arrive.
   void on_limited() { growth_left_ = 2 * window_; }
-  /// Returns whether the window was reduced, which it is not until the data granted before the last reduction has come
-  /// or been lost.
+  /// Reduces the window, unless the data granted before the last reduction has yet to arrive or be lost. Returns
+  /// whether it did.
   bool on_congestion();
 
  private:
@@ -37,9 +37,12 @@ class CongestionWindow {
   double least_;
   double most_;
   double window_;
-  double growth_left_ = 0;    ///< Bytes whose arrival may still grow the window.
-  double recovery_left_ = 0;  ///< Bytes still to come that were granted before the last reduction.
-  double reduced_from_ = 0;   ///< The window before the last reduction; 0 during slow start.
+  /// How many more arriving bytes may grow the window. Refilled whenever a sender wants more than its grant.
+  double growth_left_ = 0;
+  /// The bytes granted before the last reduction that have yet to arrive or be lost. While it is positive the window
+  /// neither grows nor is reduced again.
+  double recovery_left_ = 0;
+  double reduced_from_ = 0;  ///< The window in bytes just before the last reduction, or 0 during slow start.
   bool draining_ = false;
 };
 

@@ -15,11 +15,11 @@ namespace sennit::reliable {
 
 class LossClassifier {
  public:
-  /// So many packets have arrived, with `missing` between them and at most `longest_gap` of those in a row. Returns
-  /// whether that shows an overflow.
+  /// Takes in a run in which `arrived` packets came and `missing` did not, at most `longest_gap` of them in a row.
+  /// Returns whether the losses show that a queue has overflowed.
   bool observe(std::size_t arrived, std::size_t missing, std::size_t longest_gap, bool met_queue);
   double random_loss() const { return random_loss_; }
-  /// Whether so much is put down to chance that it would be costly to be wrong.
+  /// Whether the estimated rate of random loss is above 2%, at which mistaking congestion for it would be costly.
   bool heavy_loss() const { return random_loss_ > kHeavyLoss; }
 
  private:
@@ -29,8 +29,10 @@ class LossClassifier {
   bool too_long_for_chance(std::size_t missing) const;
 
   double random_loss_ = 0;
-  double weight_ = 128;  ///< Of that estimate, in packets.
-  double evidence_ = 0;  ///< The logarithm of how much better an overflow explains the latest packets.
+  /// How many packets the estimate `random_loss_` is averaged over. It grows with each sample, up to a limit.
+  double weight_ = 128;
+  /// The log-likelihood ratio that recent losses come from an overflow and not from chance. Reset when it is enough.
+  double evidence_ = 0;
 };
 
 }  // namespace sennit::reliable

@@ -17,7 +17,7 @@ namespace sennit::reliable {
 /// minimum.
 class QueueingDelay {
  public:
-  /// `rtt` is the one that this packet completes, if it does.
+  /// Returns the queueing delay of a packet with the peer's timestamp `sent`. `rtt` is its RTT sample, if it gave one.
   Duration measure(wire::Timestamp sent, Time arrived, std::optional<Duration> rtt) {
     const auto transit = static_cast<std::uint32_t>(wire::timestamp_of(arrived) - sent);
     const auto period = static_cast<std::uint16_t>(arrived.time_since_epoch() / kPeriod);
@@ -42,26 +42,31 @@ class QueueingDelay {
   }
 
   bool has_rtt() const { return min_rtt_ != kUnknown; }
-  /// 0 before the first.
+  /// The shortest recent round trip to this peer, or 0 before the first sample.
   Duration min_rtt() const { return min_rtt_ == kUnknown ? Duration::zero() : min_rtt_ * kTicksInStep * wire::kTick; }
 
  private:
-  /// One step in each period is 122 parts in a million.
+  /// The unit of `min_rtt_`, in ticks of the wire's clock. Clocks may drift by one such step in each `kPeriod` (122
+  /// ppm).
   static constexpr std::uint32_t kTicksInStep = 4;
   static constexpr Duration kPeriod = wire::kTick * kTicksInStep * 8192;
-  static constexpr std::uint16_t kStepBack = 0xffff;  ///< Arrival times may.
+  /// The difference in periods when a packet's arrival time lies one period before that of the previous packet.
+  static constexpr std::uint16_t kStepBack = 0xffff;
   static constexpr std::uint16_t kUnknown = 0xffff;
 
-  /// In ticks. While traffic lasts the least round trip rises slowly, in case the path has become longer.
+  /// Updates the minimum RTT with a sample, and returns by how many ticks the sample exceeds it. If `rises`, the
+  /// minimum first goes up a step, in case the path has become longer.
   std::int64_t excess_of(Duration rtt, bool rises) {
     const std::int64_t steps = std::min<std::int64_t>(rtt / (wire::kTick * kTicksInStep), kUnknown - 1);
     min_rtt_ = static_cast<std::uint16_t>(std::min<std::int64_t>(min_rtt_ + rises, steps));
     return rtt / wire::kTick - min_rtt_ * kTicksInStep;
   }
 
-  std::uint32_t shortest_ = 0;        ///< In wrapping ticks.
-  std::uint16_t period_ = 0;          ///< Of the last measurement.
-  std::uint16_t min_rtt_ = kUnknown;  ///< In steps.
+  /// The shortest one-way transit time, including the offset between the two clocks, in ticks that wrap.
+  std::uint32_t shortest_ = 0;
+  std::uint16_t period_ = 0;  ///< The arrival time of the last packet measured, in units of `kPeriod`. It wraps.
+  /// The minimum RTT in units of `kTicksInStep` ticks, or `kUnknown` before the first sample.
+  std::uint16_t min_rtt_ = kUnknown;
 };
 
 }  // namespace sennit::reliable

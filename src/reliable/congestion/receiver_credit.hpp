@@ -20,20 +20,25 @@
 
 namespace sennit::reliable {
 
-/// Less of a grant than this is no use, so both sides take it as spent.
+/// The fewest bytes of grant that can carry a record. Both sides treat a smaller remainder as spent.
 inline constexpr std::uint64_t kLeastUsefulGrant = 128;
 
-/// What one sender has been allowed. It must stay in place until `GrantScheduler` has forgotten every credit.
+/// The receiver's account of what one sender may send. It must not move until `GrantScheduler` has forgotten every
+/// credit.
 struct Credit {
-  wire::Offset limit = 0;     ///< The grant: the offset up to which the sender may send.
-  wire::Offset demand = 0;    ///< Where the sender's stream would end if it sent all that it has.
-  wire::Offset arrived = 0;   ///< The stream's start plus all bytes received, in order or not.
-  wire::Offset ceiling = 0;   ///< The end of the reassembly window, beyond which nothing is granted.
-  std::uint64_t place = 0;    ///< Its priority in the queue, lowest first; 0 if it is not queued.
-  std::uint32_t counted = 0;  ///< Its part of the bytes in flight.
+  wire::Offset limit = 0;  ///< The stream offset up to which the sender has been granted permission to send.
+  /// The offset at which the sender's stream would end if it sent its whole backlog, as it last reported.
+  wire::Offset demand = 0;
+  wire::Offset arrived = 0;  ///< The stream's first offset plus all bytes that have been received, in order or not.
+  wire::Offset ceiling = 0;  ///< The offset at which the reassembly window ends. No grant goes beyond it.
+  /// The sender's priority in the queue for grants, where the lowest is served first. 0 while it is not queued.
+  std::uint64_t place = 0;
+  /// The bytes of this sender's grant that are counted in the scheduler's total of bytes in flight.
+  std::uint32_t counted = 0;
   PeerIndex peer{};
-  bool active = false;   ///< It has sent or asked, and so has a share.
-  bool stalled = false;  ///< It has left its grant unused, which then no longer counts.
+  bool active = false;  ///< Whether the sender has sent data or asked for a grant, and so gets a share of the window.
+  /// Whether the sender has left its grant unused through several timeouts, so that it no longer counts as in flight.
+  bool stalled = false;
 
   /// The bytes that are granted, within the reported backlog and not yet received.
   std::uint64_t expected() const;
@@ -53,7 +58,7 @@ class GrantScheduler {
   wire::Offset announce(Credit& credit) const;
   void forget(Credit& credit);
 
-  /// Whether so many senders wait that this is an incast.
+  /// Whether so many senders are queued for a grant that this counts as an incast.
   bool incast() const { return queue_.size() >= kIncastSenders; }
   std::size_t waiting() const { return queue_.size(); }
 
@@ -65,24 +70,29 @@ class GrantScheduler {
     Credit* credit;
   };
 
-  /// How much the sender could be granted now if the window were free. 0 if too little to be worth a packet.
+  /// The bytes that the sender could be granted now if the window were free, or 0 if too few to be worth a packet.
   std::uint64_t worth_granting(const Credit& credit) const;
-  /// The most that one sender may hold while others wait.
+  /// The most granted bytes that one sender may have in flight while other senders are queued.
   std::uint64_t contested_share() const;
-  /// The smallest grant that is issued to a sender that needs at least as much.
+  /// The smallest grant, in bytes, that is issued to a sender that needs at least as much.
   std::uint64_t quantum() const;
-  /// The window less the bytes in flight. Writes those off first if `write_off_at_` has passed.
+  /// The bytes of the window that are not in flight. If `write_off_at_` has passed, first writes off all that is in
+  /// flight.
   std::uint64_t free_window(Time now);
   void leave_queue();
 
   CongestionWindow& cwnd_;
   std::size_t packet_;
-  std::vector<Waiter> queue_;  ///< A heap. An entry whose place is not its credit's is stale.
-  std::uint64_t granted_ = 1;  ///< All bytes ever granted: the clock by which waiters age.
+  /// The senders that wait for a grant, as a heap by `place`. An entry whose place differs from its credit's is stale.
+  std::vector<Waiter> queue_;
+  /// The total of all bytes ever granted. A sender's place in the queue starts from it, so earlier senders come first.
+  std::uint64_t granted_ = 1;
   std::size_t in_flight_ = 0;
-  std::size_t written_off_ = 0;  ///< The part of `in_flight_` that blocked all grants for too long.
-  Time write_off_at_ = kNever;   ///< Set while somebody waits and nothing can be granted.
-  std::size_t senders_ = 0;      ///< Active credits.
+  /// The bytes of `in_flight_` that are ignored, because they kept all other senders from a grant for a second.
+  std::size_t written_off_ = 0;
+  /// When the bytes in flight will be written off. Set while a sender is queued and the window is full, else `kNever`.
+  Time write_off_at_ = kNever;
+  std::size_t senders_ = 0;  ///< How many senders have an active credit, and so share the window.
 };
 
 }  // namespace sennit::reliable

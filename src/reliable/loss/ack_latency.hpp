@@ -15,8 +15,8 @@ namespace sennit::reliable {
 
 class AckLatency {
  public:
-  /// An answer has come this much later than a timeout without any allowance, or sooner if it is negative. While
-  /// packets are being lost, one straggler must not slow the repair of all that follow, so the allowance only doubles.
+  /// Call when an ACK has come `lateness` after its timeout would have expired without any allowance; negative if it
+  /// came before. While `lossy`, the allowance at most doubles, so that one straggler does not slow all repairs.
   void answered(Duration lateness, bool lossy) {
     if (lateness <= allowance_) {
       allowance_ -= allowance_ / kAnswersRemembered;
@@ -26,11 +26,11 @@ class AckLatency {
   }
   void lost() { allowance_ -= allowance_ / kLossesRemembered; }
 
-  /// Zero on machines that keep up.
+  /// The time to add to each probe timeout because ACKs have been late. Zero on machines that keep up.
   Duration allowance() const { return allowance_; }
 
  private:
-  /// Beyond this, a keepalive is about to ask anyway.
+  /// The largest allowance. A longer one would be pointless, since a keepalive is then due anyway.
   static constexpr Duration kLongest = std::chrono::milliseconds(400);
   static constexpr Duration kLeastStep = std::chrono::microseconds(30);
   static constexpr int kAnswersRemembered = 256;

@@ -22,14 +22,17 @@ namespace sennit::reliable {
 
 /// The end of a turn of sending, after which nothing more can be sent until the peer or the client acts.
 struct TurnEnd {
-  bool has_data = false;        ///< New or retransmitted.
-  bool lone_packet = false;     ///< All of it is one packet of new data.
-  bool draws_response = false;  ///< The peer's client will respond as soon as it can.
-  bool deferrable = false;      ///< Nobody waits for any of it.
-  bool peer_times_it = false;   ///< See `AckSchedule::peer_times_next_packet`.
+  bool has_data = false;     ///< Whether the turn sent stream bytes, new or retransmitted.
+  bool lone_packet = false;  ///< Whether the whole turn was a single packet of new data.
+  /// Whether the turn holds a record to which the peer's client will respond at once, so an ACK can ride on that.
+  bool draws_response = false;
+  /// Whether the turn holds only records that nobody is waiting for, such as the delivery ACKs of injects.
+  bool deferrable = false;
+  /// Whether the peer's own probe timeout is running for an ACK in this turn, so that it would notice the turn's loss.
+  bool peer_times_it = false;
 };
 
-/// What a turn asks for while packets are being lost.
+/// Chooses how prompt an ACK the end of a turn asks for, while packets are being lost.
 inline wire::AckRequest ack_request_under_loss(const TurnEnd& turn, const NetworkEstimates& network) {
   using enum wire::AckRequest;
   if (!turn.has_data) return nothing;  // Or two idle peers would acknowledge each other for ever.
@@ -42,9 +45,9 @@ inline wire::AckRequest ack_request_under_loss(const TurnEnd& turn, const Networ
 /// How soon a peer is to hear what we have received. In each case the ACK goes with the next packet, if there is one.
 enum class AckUrgency : std::uint8_t {
   none,
-  delayed,  ///< After `kMaxAckDelay`.
-  shortly,  ///< After `kShortAckDelay`.
-  soon,     ///< When we have nothing better to do.
+  delayed,  ///< The ACK may wait for `kMaxAckDelay`.
+  shortly,  ///< The ACK may wait for `kShortAckDelay`.
+  soon,     ///< The ACK leaves in the next turn, unless it is worth holding to share a packet.
   now,
 };
 
@@ -61,8 +64,7 @@ class AckSchedule {
     due_ = kNever;
     urgency_ = urgency_ == AckUrgency::shortly ? AckUrgency::soon : AckUrgency::now;
   }
-  /// The peer has asked for a prompt ACK of new data, and not by a probe: so its timer is short, and has not backed
-  /// off.
+  /// Call when the peer asks for a prompt ACK of new data, and not by a probe: its probe timeout is then short.
   void peer_started_timer(Time now) { peer_timer_at_ = now; }
   void sent() { *this = {}; }
 

@@ -24,7 +24,7 @@ class LossDetector {
  public:
   static constexpr wire::Timestamp kLanes = 4;
 
-  /// From now on, a timestamp's remainder by `kLanes` is its lane.
+  /// Call when the session starts to use several adapters. From then on a timestamp modulo `kLanes` names its lane.
   void begin_striping() { striped_ = true; }
   bool striped() const { return striped_; }
 
@@ -33,8 +33,8 @@ class LossDetector {
   /// Forgets the ranges that the frame acknowledges, and marks as overtaken those that left before something that has
   /// arrived. Returns how many bytes were newly acknowledged.
   std::uint64_t acknowledge(const wire::AckFrame& ack);
-  /// The same for a frame without SACK blocks, but only if it ends on a range and all that is left was sent after its
-  /// echo, so that nothing is overtaken. Returns whether that was so.
+  /// A quick `acknowledge` for a frame without SACK blocks. Does nothing and returns false if the frame ends within a
+  /// range, or leaves unacknowledged anything sent by `echo`, which may be lost.
   bool acknowledge_in_order(wire::Offset cumulative_ack, wire::Timestamp echo);
   /// Declares lost the overtaken ranges that left at least `reordering_window` ago, or `skew_window` ago if they were
   /// overtaken only on other lanes. Returns when to call again.
@@ -43,13 +43,13 @@ class LossDetector {
   bool declare_tail_lost(std::size_t most_bytes, Time sent_by);
 
   bool has_losses() const { return lost_ranges_ != 0; }
-  /// The first lost range. Needs `has_losses`.
+  /// The lost range of the stream with the lowest offset. Call it only if `has_losses`.
   wire::Range first_loss() const;
-  /// That many bytes at its start have been sent again.
+  /// Call when the first `bytes` of `first_loss` have been sent again, under `timestamp`.
   void retransmitted(std::size_t bytes, wire::Timestamp timestamp);
 
   bool empty() const { return sent_ranges_.empty(); }
-  /// Whether the oldest bytes in flight had left by then.
+  /// Whether the oldest unacknowledged bytes were last sent at or before `timestamp`.
   bool awaited_since(wire::Timestamp timestamp) const {
     return !sent_ranges_.empty() && sent_ranges_.front().timestamp <= timestamp;
   }
@@ -62,7 +62,7 @@ class LossDetector {
     State state = State::in_flight;
   };
 
-  /// When something left, and where it ended.
+  /// A point in the order of sending: the timestamp of a transmission, and the stream offset at which it ends.
   using Position = std::pair<wire::Timestamp, wire::Offset>;
   /// What one ACK frame has shown.
   struct Progress {
@@ -75,9 +75,11 @@ class LossDetector {
   std::size_t remove(wire::Range arrived, std::size_t at, Progress& progress);
   void note_arrival(Position position, Progress& progress);
 
-  std::vector<SentRange> sent_ranges_;  ///< In order of offset, and disjoint.
+  /// The ranges that are sent and not acknowledged. They are disjoint, and in order of offset.
+  std::vector<SentRange> sent_ranges_;
   std::uint32_t lost_ranges_ = 0;
-  /// The latest to leave of all that is known to have arrived.
+  /// The most recently sent data that is known to have arrived. Anything sent before it that is still missing may be
+  /// lost.
   Position newest_arrived_{};
   bool striped_ = false;
 };

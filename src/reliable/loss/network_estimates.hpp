@@ -58,9 +58,8 @@ class NetworkEstimates {
 
   /// Call when an awaited ACK has come, `lateness` after the time at which it was due, or before it if negative.
   void saw_answer(Duration lateness) { ack_latency_.answered(lateness, lossy()); }
-  /// Something other than an answer suggests that peers are this late: a packet has waited so long for us to read it,
-  /// or a first packet to a peer is still unanswered. Until a loss is seen that is believed, with as much again to
-  /// spare, so that an endpoint which has just started need not let each of its timers fire in vain.
+  /// Call when a packet has lain unread here for `wait`, or a first hello has been unanswered for as long. Unless
+  /// packets are being lost, that shows busy machines, and raises `ack_allowance` before timers fire in vain.
   void suspect_lateness(Duration wait) {
     const Duration lateness = 2 * (wait - kDelayedAckWait);
     if (lateness > ack_allowance() && !lossy()) ack_latency_.answered(lateness, false);

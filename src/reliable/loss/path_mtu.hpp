@@ -48,7 +48,8 @@ class PathMtu {
 
  private:
   Time shrunk_until_{};
-  int failures_at_last_shrink_ = 0;  ///< The failed retransmissions of the stuck byte that were made at a larger size.
+  /// How often the stuck byte had been retransmitted when packets last shrank. Only later failures count at this size.
+  int failures_at_last_shrink_ = 0;
   std::uint16_t packet_bytes_ = 0;
   std::uint16_t overhead_bytes_ = 0;
 };

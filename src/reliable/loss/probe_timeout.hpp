@@ -16,8 +16,8 @@ namespace sennit::reliable {
 
 class ProbeTimeout {
  public:
-  /// Waits for `first_wait`, backed off by the expiries since the last answer, and up to half as long again. The
-  /// `allowance` for late peers comes on top.
+  /// Starts the timer. It waits for `first_wait`, backed off by the expiries since the last answer, plus up to half as
+  /// much again at random, plus the `allowance` for late ACKs.
   void start(Time now, Duration first_wait, Duration allowance, Random& random) {
     Duration wait = first_wait;
     if (level_ == 0) {
@@ -28,7 +28,7 @@ class ProbeTimeout {
     allowance_ = allowance;
     deadline_ = now + random.between(wait, wait + wait / 2) + allowance;
   }
-  /// Moves the deadline of a running timer on, if peers have turned out to be later than was known at its start.
+  /// Extends a running timer, if the allowance for late ACKs has grown since it was started.
   void allow(Duration allowance) {
     if (allowance <= allowance_) return;
     deadline_ += allowance - allowance_;
@@ -45,7 +45,7 @@ class ProbeTimeout {
     level_ = std::min(level_ + 1, kHighestLevel);
     return true;
   }
-  /// For a timer that is due, and may not probe yet.
+  /// Puts off a timer that is due but may not probe yet, by up to a quarter of the time that it has waited.
   void postpone(Time now, Random& random) {
     const Duration most = std::min((now - since_) / 4, kLongest);
     deadline_ = now + random.between(most / 2, most);
@@ -53,9 +53,9 @@ class ProbeTimeout {
 
   bool running() const { return deadline_ != kNever; }
   Time deadline() const { return deadline_; }
-  /// When the first packet left that is still unanswered.
+  /// When the timer was first started for what is still unanswered. Expiries do not move it.
   Time since() const { return since_; }
-  /// How often it has expired since the last answer.
+  /// The back-off level: how often the timer has expired since the last answer.
   int level() const { return level_; }
 
  private:

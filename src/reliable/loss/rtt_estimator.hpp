@@ -24,7 +24,7 @@ class RttEstimator {
     srtt_ += (sample - srtt_) / 8;
   }
 
-  /// A first guess for another path, which its first sample replaces.
+  /// Returns a copy that serves as the first guess for another peer, and that its first sample overwrites.
   RttEstimator as_guess() const {
     RttEstimator guess = *this;
     guess.measured_ = false;
@@ -33,7 +33,7 @@ class RttEstimator {
 
   Duration srtt() const { return srtt_; }
   Duration if_measured() const { return measured_ ? srtt_ : Duration::zero(); }
-  /// An answer that takes longer than this is probably not coming.
+  /// The probe timeout, without the peer's ACK delay: an ACK that takes longer is probably not coming.
   Duration pto() const { return srtt_ + 2 * rttvar_ + kTurnaround; }
 
  private:

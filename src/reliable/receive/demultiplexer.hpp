@@ -8,8 +8,8 @@
 
 namespace sennit::reliable {
 
-/// When packets have waited this long for us, reading goes first. Else, with thousands of peers, the probes for
-/// answers that lie unread take all the time that there is. See journal/scale.md.
+/// If packets have lain unread for longer than this, reading goes before sending and timers. Otherwise, with thousands
+/// of peers, probing for ACKs that have already arrived would take all the time. See journal/scale.md.
 inline constexpr Duration kFarBehind = std::chrono::milliseconds(2);
 
 /// Cuts an arrival into packets, has the paths layer unwrap those in envelopes, and hands each to its session, to the

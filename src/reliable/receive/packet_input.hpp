@@ -65,16 +65,16 @@ class PacketInput::Run {
   Run(PacketInput& rx, PeerIndex peer, Time arrived, Time now);
 
   void take(Bytes packet);
-  /// A switch has marked these packets with ECN's "congestion experienced".
+  /// Call if a switch has marked the run's packets with ECN's "congestion experienced".
   void saw_ecn_mark() { sample_.ecn_marked = true; }
   void finish();
 
  private:
   void take_data(const wire::SessionPacket& packet, wire::Timestamp timestamp);
-  /// `alone`: the packet holds no stream bytes.
+  /// Acts on the ACK frame of a packet with this timestamp. `alone` is true if the packet holds no stream bytes.
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp, bool alone);
   void obey(wire::AckRequest ack_request);
-  /// Opens the short path for a while, or closes it.
+  /// Lets the session take the short path for the next millisecond if nothing is amiss, and bars it if there is a gap.
   void predict();
   bool is_striped();
   void take_striped(const wire::Header& header, bool overtaken, wire::Timestamp timestamp);
@@ -87,11 +87,12 @@ class PacketInput::Run {
   Time arrived_;
   Time now_;
 
-  CongestionSample sample_;  ///< Of the packets that were sound.
+  CongestionSample sample_;  ///< What the run's valid packets show about congestion, added up until `finish`.
   wire::Timestamp last_timestamp_ = 0;
   AckUrgency urgency_ = AckUrgency::none;
   bool saw_ack_frame_ = false;
-  bool learnt_all_ = false;  ///< A new echo has measured the path, and has proved the peer alive.
+  /// Whether an ACK in this run echoed a new timestamp and proved the peer alive, as the short path requires.
+  bool learnt_all_ = false;
 };
 
 }  // namespace sennit::reliable

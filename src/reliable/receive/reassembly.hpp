@@ -15,7 +15,7 @@
 
 namespace sennit::reliable {
 
-/// No grant reaches further than this beyond what has arrived in order.
+/// The reassembly window in bytes: no grant reaches further beyond what has arrived in order.
 inline constexpr std::uint64_t kMaxWindow = 4 << 20;
 
 class PagePool {
@@ -25,7 +25,8 @@ class PagePool {
 
   explicit PagePool(std::size_t most_bytes) : most_pages_(most_bytes / kPageBytes) {}
 
-  /// Null when none is left. The last third is kept for borrowers that hold few, so one dead peer cannot take all.
+  /// Lends a page, or returns null if none is left. The last third of the pool is kept for streams that hold few pages,
+  /// so that one dead peer cannot take all.
   Page* take(std::size_t held_already) {
     const std::size_t most = held_already < kFewPages ? most_pages_ : most_pages_ * 2 / 3;
     return pages_.lent() < most ? &pages_.take() : nullptr;
@@ -46,15 +47,16 @@ class Reassembly {
 
   explicit Reassembly(wire::Offset start = 0) : in_order_(start) {}
 
-  /// All before this has been handed on.
+  /// The offset before which every byte has arrived and been delivered.
   wire::Offset in_order() const { return in_order_; }
-  /// What waits beyond it.
+  /// The ranges that have arrived beyond a gap, and wait to be delivered.
   std::span<const wire::Range> ranges() const { return ranges_; }
   wire::Offset highest() const { return ranges_.empty() ? in_order_ : ranges_.back().end; }
-  /// `in_order` and the size of all that waits.
+  /// The offset `in_order` plus the number of bytes that wait beyond gaps.
   wire::Offset total() const { return in_order_ + waiting_bytes_; }
 
-  /// Calls `deliver(bytes)` for whatever these bytes put in order, or else keeps them.
+  /// Takes in bytes at `offset`. If they are next in order, calls `deliver(bytes)` for them and for all that waited
+  /// behind them. Otherwise keeps a copy.
   template <class Deliver>
   Kept add(wire::Offset offset, ConstBytes bytes, PagePool& pool, Deliver deliver) {
     if (offset > in_order_) return keep(offset, bytes, pool);
@@ -68,10 +70,10 @@ class Reassembly {
     return Kept::kept;
   }
 
-  /// The caller has handed the next bytes on itself. Nothing may be waiting.
+  /// Advances `in_order` over bytes that the caller delivers itself. Call it only while there is no gap.
   void pass(std::size_t bytes) { in_order_ += bytes; }
 
-  /// Gives back every page.
+  /// Discards the bytes that wait beyond gaps, and returns their pages to the pool.
   void drop_waiting(PagePool& pool);
 
  private:
@@ -82,8 +84,10 @@ class Reassembly {
   Bytes page_from(wire::Offset offset) const;
 
   wire::Offset in_order_;
-  std::vector<wire::Range> ranges_;     ///< In order, and neither touching nor overlapping.
-  std::vector<PagePool::Page*> pages_;  ///< By offset from `first_page_`; null where nothing has arrived.
+  /// The ranges that wait beyond gaps, in order of offset. They neither touch nor overlap.
+  std::vector<wire::Range> ranges_;
+  /// The pages that hold the waiting bytes, in order of offset from page number `first_page_`. Null within a gap.
+  std::vector<PagePool::Page*> pages_;
   std::uint64_t first_page_ = 0;
   std::uint32_t waiting_bytes_ = 0;
   std::uint32_t pages_held_ = 0;

@@ -21,46 +21,49 @@ class ReceiveState {
   };
 
   ReceiveState() = default;
-  /// What it refers to must outlive it. Unless it `times_grants`, no grant is ever overdue.
+  /// `network` and `jitter` must outlive it. If `times_grants` is false, no grant is ever overdue.
   ReceiveState(PeerIndex peer, wire::Offset start, const NetworkEstimates& network, Random& jitter, bool times_grants);
 
   Reassembly reassembly;
   RecordPosition position;
   Credit credit;
   AckSchedule acks;
-  /// A gap in this stream looked like a full queue. It counts as one when a retransmission proves it to be loss.
+  /// Whether a gap in this stream looked like a full queue. The window is reduced if a retransmission then fills it.
   bool suspects_overflow = false;
-  bool striped = false;  ///< It comes by several adapters.
+  /// Whether the peer may send this stream over several adapters, so that gaps need not mean loss.
+  bool striped = false;
 
-  /// Notes a packet's timestamp, and returns it widened.
+  /// Notes the truncated timestamp of a packet of the peer's, and returns it widened to 64 bits.
   wire::Timestamp saw_timestamp(wire::Timestamp short_timestamp, Time arrived);
-  /// How long before the latest that we have seen a packet with this timestamp left.
+  /// How much earlier a packet with this timestamp was sent than the newest packet that has arrived.
   Duration age_behind_newest(wire::Timestamp timestamp) const {
     return static_cast<std::int64_t>(*timestamp_ - timestamp) * wire::kTick;
   }
-  /// A first copy has filled a gap: it was overtaken and not lost.
+  /// Call when a first transmission arrives after later packets. Raises the reordering that our ACKs report.
   void saw_reordered(wire::Timestamp timestamp, Time arrived);
-  /// A packet beyond a gap had to be dropped. It must be sent again even if the gap fills, so waiting gains nothing.
+  /// Resets the reordering that our ACKs report. Call it when a packet beyond a gap is dropped for lack of room, since
+  /// the sender then gains nothing by waiting.
   void forget_reordering() { reordering_ = {}; }
-  /// Whether no ACK frame with a later timestamp has come.
+  /// Notes the timestamp of an ACK frame, and returns false if a frame that was sent later has already come.
   bool is_newest_ack(wire::Timestamp timestamp);
-  /// Takes in the peer's half of its newest ACK frame.
+  /// Updates the peer's credit from its newest ACK frame, which says how much it has sent and how much more it has.
   void take(const wire::AckFrame& ack);
-  /// The stream is missing bytes from `highest` up to here. Returns how many of them were not known to be missing.
+  /// Notes that the bytes from offset `highest` to `end` were sent and are missing. Returns how many of them are news.
   std::uint64_t widen_gap(wire::Offset highest, wire::Offset end);
-  /// We are asking the peer for this much, so it need not ask us in turn.
+  /// Queues a grant for a reply of `bytes` that we are about to ask for, so that the peer need not request one.
   void invite(std::uint64_t bytes, GrantScheduler& grants);
-  /// Forgets a newcomer's request for a grant, and returns whether there was one. The sender will ask again.
+  /// Drops the peer's request for a grant unless it is being served, and returns whether it did. The peer will ask
+  /// again.
   bool turn_away();
-  /// After a run of packets: brings the credit up to date.
+  /// Brings the peer's credit up to date after a run of packets. `progressed` is true if they brought new bytes.
   void settle(bool progressed, GrantScheduler& grants);
 
-  /// After a run of packets: starts, restarts or stops the clock of `stuck_for`.
+  /// Starts, restarts or stops the clock of `stuck_for`. Call it after each run of packets.
   void time_gap(Time now);
-  /// How long the stream's next byte is known to have been sent, and has not come.
+  /// How long the stream has been blocked on a byte that the peer is known to have sent. Zero if there is no gap.
   Duration stuck_for(Time now) const { return stuck_since_ == kNever ? Duration::zero() : now - stuck_since_; }
 
-  /// Fills in our half of an ACK frame. A `brief` one leaves room for a hello.
+  /// Fills in the receiver's fields of an ACK frame. A `brief` frame has few SACK blocks, to leave room for a hello.
   void describe(wire::AckFrame& ack, const GrantScheduler& grants, bool brief, Time now);
   std::size_t ack_bytes(bool brief) const;
 
@@ -68,13 +71,13 @@ class ReceiveState {
 
   /// Whether all that the peer is known to have sent, or to want to send, has arrived.
   bool caught_up() const { return credit.active && credit.demand == reassembly.in_order() && stuck_since_ == kNever; }
-  /// Whether the packet is the next of such a stream, and the latest to have left.
+  /// Whether the short path may take this packet: the stream is `caught_up`, and the packet is the next and the newest.
   bool predicts(const wire::WholeTurn& turn) const;
-  /// Moves the stream on. Delivering the bytes is left to the caller.
+  /// Advances the stream over a packet that `predicts` has accepted. The caller delivers the bytes.
   void take_predicted(const wire::WholeTurn& turn, std::size_t data_bytes, Time arrived);
   void describe(wire::WholeTurn& turn, const GrantScheduler& grants, Time now);
 
-  /// Times the bytes that were granted, if any are expected. `afresh` restarts a running timer.
+  /// Runs the grant's timer while granted bytes are outstanding, and stops it otherwise. `afresh` restarts it.
   void expect(bool afresh, Duration pto, Time now);
   Grant run_timers(Time now, GrantScheduler& grants);
   Time next_deadline() const { return std::min(acks.deadline(), grant_timer_.deadline()); }
@@ -82,7 +85,7 @@ class ReceiveState {
   ProbeTimeout& grant_timeout() { return grant_timer_; }
 
   bool idle() const;
-  /// Whether the peer owes us bytes that it is free to send.
+  /// Whether bytes are missing from the stream that the peer needs no further grant to send.
   bool expects_bytes() const {
     return !reassembly.ranges().empty() || !position.between_records() || credit.expected() != 0;
   }
@@ -94,7 +97,8 @@ class ReceiveState {
   Random* jitter_ = nullptr;
   bool times_grants_ = true;
 
-  std::optional<wire::Timestamp> timestamp_;  ///< The peer's highest.
+  /// The highest timestamp that has come from the peer, which our ACKs echo. Empty before the first packet.
+  std::optional<wire::Timestamp> timestamp_;
   Time timestamp_arrived_{};
   wire::Timestamp ack_timestamp_ = 0;
   wire::Offset gaps_end_ = 0;

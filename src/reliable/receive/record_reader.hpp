@@ -15,7 +15,8 @@ namespace sennit::reliable {
 /// Where one peer's stream stands within a record, between packets.
 struct RecordPosition {
   std::uint32_t payload_left = 0;
-  std::uint8_t head_size = 0;  ///< Of a head that a packet's end has cut.
+  /// The bytes in `head` so far, if a record's head is split between packets. Otherwise 0.
+  std::uint8_t head_size = 0;
   std::array<std::byte, wire::kRecordPrefixBytes + kMaxRecordHeader> head;
 
   bool between_records() const { return payload_left == 0 && head_size == 0; }
@@ -24,17 +25,17 @@ struct RecordPosition {
 /// Lasts for one run of packets. Call `finish` before anything else calls the client.
 class RecordReader {
  public:
-  /// It stops delivering once `close_reason` is set, which the client can cause.
+  /// The reader stops delivering once `close_reason` is set, as it is if the client aborts the session.
   RecordReader(TransportClient& client, PeerIndex peer, RecordPosition& position, const Errc& close_reason)
       : client_(client), peer_(peer), position_(position), close_reason_(close_reason) {}
 
-  /// Returns false if the bytes are not records.
+  /// Hands the stream's next bytes to the client. Returns false if they are not well-formed records.
   bool read(ConstBytes bytes);
   void finish();
 
  private:
   std::size_t read_payload(ConstBytes bytes);
-  /// Returns the bytes taken, or 0 if they make no sense.
+  /// Reads the head of a record, or part of one. Returns how many bytes it consumed, or 0 if the head is malformed.
   std::size_t read_head(ConstBytes bytes);
   std::size_t begin_record(ConstBytes head, ConstBytes following);
 

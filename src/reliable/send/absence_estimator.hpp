@@ -21,16 +21,17 @@ namespace sennit::reliable {
 
 class AbsenceEstimator {
  public:
-  /// Longer absences count as this long, because the progress thread then takes over.
+  /// The longest absence that is recorded. After that long the progress thread takes over.
   static constexpr Duration kLongest = std::chrono::microseconds(400);
 
   struct Estimate {
     Duration absence{};
-    bool posted = false;       ///< This call has posted something to send.
-    bool posts_again = false;  ///< If so: mostly another such post follows before the caller polls.
+    bool posted = false;  ///< Whether the call that is ending has posted something to send.
+    /// Whether a post at this place in the program is usually followed by another before the next poll.
+    bool posts_again = false;
   };
 
-  /// The caller is in the library, to poll or to wait.
+  /// Call when the application enters the library to poll or to wait.
   void polling(Time now) {
     came_back(now);
     settle_last_post(false);
@@ -38,7 +39,8 @@ class AbsenceEstimator {
     posts_in_run_ = 0;
   }
 
-  /// The caller is about to leave. This may be asked several times before it does.
+  /// Estimates how long the application, which is about to get control back, will stay away. It may be called
+  /// repeatedly.
   Estimate leaving(const CallerState& state, Moment moment, Time now) {
     came_back(now);
     const std::uint32_t new_posts = state.posts - std::exchange(posts_seen_, state.posts);
@@ -63,7 +65,8 @@ class AbsenceEstimator {
 
   struct Place {
     std::chrono::duration<std::int32_t, std::nano> absence = kLongest / 4;
-    std::int8_t posts_again = 0;  ///< A saturating counter, from -1 to 2.
+    /// Counts up when a post here is followed by another, and down when by a poll. It saturates at -1 and 2.
+    std::int8_t posts_again = 0;
   };
 
   void came_back(Time now) {
@@ -82,8 +85,11 @@ class AbsenceEstimator {
 
   std::array<std::array<Place, kLongestRun>, kCounts> after_post_;
   std::array<std::array<Place, kCounts>, kCounts> otherwise_;
-  Place* place_ = nullptr;      ///< From which the caller is leaving, or has left.
-  Place* last_post_ = nullptr;  ///< Until it is known whether a post or a poll follows it.
+  /// The table's entry for the place in the program from which the application is leaving, or has left. Null on its
+  /// return.
+  Place* place_ = nullptr;
+  /// The table's entry for the latest post, kept until it is known whether a post or a poll follows it.
+  Place* last_post_ = nullptr;
   Time left_at_ = kNever;
   std::size_t posts_in_run_ = 0;
   std::uint32_t posts_seen_ = 0;

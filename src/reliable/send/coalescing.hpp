@@ -19,17 +19,19 @@ class Coalescing {
   static constexpr Duration kLongestHold = AbsenceEstimator::kLongest;
 
   enum class Plan : std::uint8_t {
-    send_all,         ///< The caller is idle, or is leaving for long.
+    send_all,         ///< Send everything now, because the application is idle or will be away for long.
     hold_acks,        ///< Send data, but hold acknowledgements and delivery ACKs to piggyback them on later data.
-    hold_everything,  ///< More posts are coming.
+    hold_everything,  ///< Send nothing yet, because more posts are expected at once.
   };
 
   void polling(Time now) { absence_.polling(now); }
   void caller_left(Time now) { absence_.left(now); }
 
-  /// For a caller that is about to leave. `sends` is how many it would take to send all that is ready or held.
+  /// Decides what to hold when the application is about to get control back. `sends` is the number of system calls that
+  /// sending everything would take.
   Plan leaving(const CallerState& state, Moment moment, std::size_t sends, Time now);
-  /// For a caller that stays. While it is `occupied` with reading or with bulk, more is likely to join an ACK.
+  /// Decides what to hold while the application waits in the library. ACKs are held only while it is `occupied` with
+  /// reading or with bulk.
   Plan waiting(bool occupied) {
     posts_held_ = 0;
     return occupied ? Plan::hold_acks : Plan::send_all;
@@ -37,7 +39,8 @@ class Coalescing {
 
  private:
   AbsenceEstimator absence_;
-  std::uint64_t posted_bytes_ = 0;  ///< As `CallerState` last gave it.
+  /// `CallerState::posted_bytes` at the last call of `leaving`, from which newly posted bytes are counted.
+  std::uint64_t posted_bytes_ = 0;
 
   // The run of posts that is being held.
   std::size_t posts_held_ = 0;
@@ -48,7 +51,7 @@ class Coalescing {
 /// Bounds how long one session's acknowledgements are held back to share a packet with later data.
 class AckHold {
  public:
-  /// Starts the clock, unless it is running.
+  /// Notes that an acknowledgement is being held back from now on, unless an earlier one already is.
   void begin(Time now) { since_ = std::min(since_, now); }
   void end() { since_ = kNever; }
   bool may_last(Time now) const { return now - since_ < Coalescing::kLongestHold; }

@@ -18,20 +18,22 @@ class DeviceBuffers {
  public:
   DeviceBuffers(DatagramProvider& provider, const PacketBuilder& packet_builder, TransportClient& client)
       : provider_(provider), packet_builder_(packet_builder), client_(client) {}
-  /// Gives back all that the provider has registered, since it may go on to serve another epoch.
+  /// Deregisters all memory from the provider, which may go on to serve another epoch.
   ~DeviceBuffers();
   DeviceBuffers(const DeviceBuffers&) = delete;
   DeviceBuffers& operator=(const DeviceBuffers&) = delete;
 
-  /// At the provider's limit the range simply stays unregistered, and is sent through staging.
+  /// Registers a range with the provider, if it needs that. If it refuses, data in the range is copied before it is
+  /// sent.
   void register_memory(ConstBytes range);
   void deregister_memory(ConstBytes range);
-  /// The key under which the device can read this payload in place.
+  /// The provider's key for the registered range that contains this payload, or nothing if none does.
   std::optional<MemoryKey> key_for(ConstBytes payload) const;
 
-  /// The stream is done with the record. The client hears of it once the device is too.
+  /// Call when a record has been acknowledged or abandoned. Its payload goes back to the client once the device has
+  /// finished reading it.
   void retire(const SentRecord& record);
-  /// Finishes what was waiting for the device.
+  /// Releases the payloads and deregisters the keys that the device has finished with since the last call.
   void settle();
   bool waiting() const { return !waiting_.empty(); }
 
@@ -42,8 +44,8 @@ class DeviceBuffers {
   };
   struct Waiting {
     PacketBuilder::Ticket ticket;
-    std::uint64_t loan;            ///< To be released, if not 0.
-    std::optional<MemoryKey> key;  ///< To be deregistered.
+    std::uint64_t loan;  ///< The client's handle of a payload to release when the device is done, or 0 for none.
+    std::optional<MemoryKey> key;  ///< The provider's key to deregister when the device is done, if any.
   };
 
   DatagramProvider& provider_;

@@ -27,7 +27,7 @@ inline constexpr Duration kTimePerPacket = std::chrono::microseconds(3);
 
 class PacketBuilder {
  public:
-  /// Counts bursts: "all that was built until now".
+  /// A count of bursts since the start. It names all the bursts that had been built when it was taken.
   using Ticket = std::uint64_t;
 
   PacketBuilder(DatagramProvider& provider, Statistics& statistics);
@@ -43,34 +43,35 @@ class PacketBuilder {
   /// Starts a packet that is smaller than `least_packet_bytes`, straight after one from `begin_packet` or a refusal of
   /// the next. Room for that is always kept, so that no amount of data can shut out the ACK frame that ends it.
   void begin_trailing_packet(const paths::Departure& departure, std::size_t packet_bytes);
-  /// The next bytes of the packet, to be filled in.
+  /// Lengthens the packet by `size` bytes, and returns them for the caller to fill in.
   std::byte* extend(std::size_t size);
   /// Adds bytes to a packet that will get no checksum.
   void add_plain(ConstBytes bytes) { std::memcpy(extend(bytes.size()), bytes.data(), bytes.size()); }
-  /// Adds bytes, without a copy if they have a key and that pays. All before them must have been filled in.
+  /// Adds bytes to the packet and to its checksum. Large ones with a `key` are not copied. Earlier bytes must have been
+  /// filled in.
   void add(ConstBytes bytes, std::optional<MemoryKey> key);
   /// Ends the packet with its checksum.
   void end_packet();
   /// Ends a packet of plain bytes, and returns it for the caller to seal and then to `mask_header`.
   Bytes end_plain_packet();
-  /// Masks the packet that has just ended, if its departure asks for that.
+  /// Masks the envelope and header of the packet that has just ended, if its departure has a key for that.
   void mask_header();
   /// Adds bytes behind the packet that has just ended, which must have left room for them.
   void append(ConstBytes bytes);
   /// Sends a finished packet, or returns false if there is no room. One that is too large is dropped.
   bool send_or_drop(const paths::Departure& departure, ConstBytes packet);
 
-  /// Offers the provider what waits. Returns whether it took everything, and there is room for more.
+  /// Offers the waiting bursts to the provider. Returns whether it took them all, and there is room for more.
   bool flush() { return idle() ? !full() : offer(); }
-  /// Whether a packet found no room, and nothing has left or finished since.
+  /// Whether a packet was refused for lack of room, and no burst has been taken or finished since.
   bool full() const { return full_at_ == accepted_ + finished_; }
-  /// Whether nothing waits, and the device holds nothing.
+  /// Whether no burst waits for the provider, and the device has finished all that it took.
   bool idle() const { return waiting_.empty() && accepted_ == finished_; }
   bool empty() const { return waiting_.empty(); }
   std::size_t waiting_bytes() const { return waiting_bytes_; }
 
   Ticket ticket() const { return accepted_ + waiting_.size(); }
-  /// Whether the device is done with the bursts before the ticket, as of the last `flush`.
+  /// Whether the device has finished all bursts that were built before the ticket was taken, as of the last `flush`.
   bool finished(Ticket ticket) const { return finished_ >= ticket; }
 
  private:
@@ -90,22 +91,23 @@ class PacketBuilder {
   void start_packet(const paths::Departure& departure);
   void sum_staged();
   [[gnu::noinline]] bool offer();
-  /// The device has finished all bursts but the last `held`.
+  /// Records that the device has finished every burst that it took, except the last `held`.
   void note_finished(std::size_t held);
   void retire(std::size_t bursts);
 
   DatagramProvider& provider_;
   Statistics& statistics_;
   ProviderLimits limits_;
-  std::size_t burst_room_;  ///< The staging that a burst may need, with its trailing packet.
+  std::size_t burst_room_;  ///< The bytes of staging memory that one burst may need, including a trailing ACK packet.
   std::size_t staging_bytes_;
   AlignedBytes staging_;
   MemoryKey staging_key_{};
-  std::size_t head_ = 0;                ///< Where the next staged byte goes.
-  std::deque<std::size_t> unfinished_;  ///< Where the staging of each burst that the device holds starts.
+  std::size_t head_ = 0;  ///< The offset in the ring of staging memory at which the next byte is written.
+  /// For each burst that the device still holds, oldest first, the offset in the staging ring at which it starts.
+  std::deque<std::size_t> unfinished_;
 
   std::vector<Draft> waiting_;
-  std::vector<BurstPiece> pieces_;  ///< Of all waiting bursts.
+  std::vector<BurstPiece> pieces_;  ///< The gather lists of all waiting bursts, end to end.
   std::vector<Burst> offered_;
   std::size_t waiting_bytes_ = 0;
   Ticket accepted_ = 0;
@@ -113,11 +115,12 @@ class PacketBuilder {
   Ticket full_at_ = ~Ticket{0};
 
   // The packet being built.
-  std::byte* packet_ = nullptr;  ///< After its envelope.
+  std::byte* packet_ = nullptr;  ///< The first byte, after any envelope, of the packet that is being built.
   std::size_t envelope_size_ = 0;
   const wire::EnvelopeKey* mask_key_ = nullptr;
   wire::Checksum checksum_;
-  std::size_t unsummed_ = 0;  ///< Where the staged bytes begin that `checksum_` has yet to take in.
+  /// The offset in the staging ring of the first byte of this packet that is not yet in `checksum_`.
+  std::size_t unsummed_ = 0;
   std::size_t packet_size_ = 0;
 };
 

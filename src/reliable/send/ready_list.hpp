@@ -8,14 +8,15 @@ namespace sennit::reliable {
 /// each.
 class ReadyList {
  public:
-  /// The active session may have something new.
+  /// Queues the session for a quick turn, since it may have something new to send.
   void mark_ready(ActiveSession& active) {
     if (active.held_) drop_quick(active);
     if (active.quick_hook_.linked()) return;
     quick_.push_back(active);
     ++small_;
   }
-  /// The same for a keepalive or the answer to a retry, which must not wait behind thousands of other sessions.
+  /// Queues the session ahead of all others. It is for keepalives and their answers, which must not wait behind
+  /// thousands.
   void mark_first(ActiveSession& active) {
     drop_quick(active);
     quick_.push_front(active);
@@ -52,7 +53,7 @@ class ReadyList {
   const ActiveSession* first_held() const { return held_.front(); }
   /// Whether the active session would get the next turn for bulk.
   bool is_next(const ActiveSession& active) const { return bulk_.empty() || bulk_.front() == &active; }
-  /// Sessions that are ready or held, and those with bulk.
+  /// How many sessions are queued for a quick turn or are holding an ACK. `large` counts those queued for bulk.
   std::size_t small() const { return small_; }
   std::size_t large() const { return large_; }
   bool has_quick() const { return !quick_.empty(); }

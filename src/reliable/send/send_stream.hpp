@@ -27,12 +27,16 @@ struct SentRecord {
   wire::Offset begin = 0;
   ConstBytes payload;
   std::uint64_t loan = 0;
-  std::unique_ptr<std::byte[]> snapshot;  ///< Holds the payload if its region was closed.
-  std::optional<MemoryKey> key;           ///< Set if the device may read the payload where it is.
-  bool lent = false;                      ///< It has had a key, so the device may still be reading it.
+  /// A private copy of the payload, made if its memory region is closed before the record is acknowledged.
+  std::unique_ptr<std::byte[]> snapshot;
+  /// The provider's key for the payload's memory, while the device may read the payload without a copy.
+  std::optional<MemoryKey> key;
+  /// Whether the payload was ever given to the device without a copy, so that the device may still be reading it.
+  bool lent = false;
   bool draws_response = false;
   bool changing = false;
-  std::uint32_t head_size = 0;  ///< If it were a byte, g++ would copy heads with a slow loop of its own.
+  /// The bytes in use in `head`. It is not a single byte, because g++ would then copy heads with a slow loop.
+  std::uint32_t head_size = 0;
   std::array<std::byte, wire::kRecordPrefixBytes + kMaxRecordHeader> head;
 
   wire::Offset end() const { return begin + head_size + payload.size(); }
@@ -44,7 +48,7 @@ class SendStream {
 
   wire::Offset acknowledged() const { return acknowledged_; }
   wire::Offset end() const { return end_; }
-  /// The record that ends the stream, if it is unacknowledged.
+  /// How many records the stream holds that are not yet acknowledged.
   std::size_t record_count() const { return record_count_; }
 
   /// Asks the client for a record and appends it. Null if it has none.
@@ -72,7 +76,7 @@ class SendStream {
     }
   }
 
-  /// Copies the last so many bytes, which must be whole records.
+  /// Copies the last `size` bytes of the stream to `to`. They must begin at the start of a record.
   void copy_last(std::size_t size, std::byte* to) const {
     for (const SentRecord* record = records_.back(); size != 0; record = record->hook.previous) {
       size -= record->head_size + record->payload.size();
@@ -96,15 +100,17 @@ class SendStream {
     }
   }
 
-  /// The application has deregistered this memory: copies the payloads there that it may now free.
+  /// Call when the application deregisters this memory. Payloads in it lose their keys, and those that it may now free
+  /// are copied.
   void detach(ConstBytes memory);
 
  private:
-  /// The record already holds its header.
+  /// Adds the record to the end of the stream. Its header must already have been written into `record.head`.
   void append(SentRecord& record, const OutRecord& out);
 
   IntrusiveList<SentRecord, &SentRecord::hook> records_;
-  SentRecord* cursor_ = nullptr;  ///< Where the last read ended. The next is usually near.
+  /// The record in which the last `read` ended, where the next begins its search. Null once that is acknowledged.
+  SentRecord* cursor_ = nullptr;
   wire::Offset acknowledged_;
   wire::Offset end_;
   std::size_t record_count_ = 0;

@@ -27,7 +27,7 @@ class SentRecords {
     record.lent = record.key.has_value();
   }
 
-  /// Whether two records can be pushed without allocating.
+  /// Whether the pool has two spare records, so that a push allocates nothing.
   bool can_push() const { return pool_.spare() >= 2; }
   void push(SendStream& stream, ConstBytes header) { stream.push(header, pool_); }
 

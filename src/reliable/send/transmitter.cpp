@@ -37,10 +37,10 @@ class Transmitter::Turn {
   void send_new_data();
   /// Whether the next ACK frame is a padded probe or answer.
   bool pads() const { return active_.padding.pads(); }
-  /// Whether these are the turn's last bytes, and leave room for the ACK frame in their packet.
+  /// Whether the range ends the turn's data, and leaves room for the ACK frame in its packet.
   bool ack_fits_after(wire::Range range) const;
   void send_lone_ack(Carries carries = Carries::new_data);
-  /// False if the packet builder is full.
+  /// Builds one packet with this range of the stream. Returns false if the packet builder has no room.
   bool send_packet(wire::Range range, Carries carries, bool with_ack);
   void add_ack(wire::Range range, Carries carries);
   void add_padding(std::size_t stream_bytes);
@@ -50,18 +50,21 @@ class Transmitter::Turn {
   SendState& out_;
   paths::Departure departure_;
   Time now_;
-  wire::Timestamp timestamp_ = 0;  ///< 0 until a packet needs one.
-  std::size_t payload_;            ///< Of a full packet.
-  std::size_t ack_bytes_;          ///< Of our ACK frame.
-  std::uint64_t backlog_ = 0;      ///< What the client has left.
+  wire::Timestamp timestamp_ = 0;  ///< The timestamp of this turn's packets. It is 0 until the first packet is built.
+  /// The stream bytes that fit in a full packet of this turn, after any envelope and confirmation.
+  std::size_t payload_;
+  std::size_t ack_bytes_;  ///< The size in bytes of the ACK frame that this turn will send.
+  /// The bytes that the client still has for the peer, after this turn has pulled what it may.
+  std::uint64_t backlog_ = 0;
   std::size_t packets_ = 0;
-  std::vector<std::byte> hello_;  ///< The confirmation that follows each packet, if the peer may not hold the session.
+  /// The signed hello that follows each packet of this turn. Empty unless the session's confirmation is pending.
+  std::vector<std::byte> hello_;
   TurnEnd end_;
   wire::AckRequest ack_request_ = wire::AckRequest::nothing;
   bool sent_retransmission_ = false;
   bool sent_new_data_ = false;
   bool sent_ack_ = false;
-  bool jammed_ = false;  ///< The packet builder is full.
+  bool jammed_ = false;  ///< Whether the packet builder has refused a packet of this turn for lack of room.
 };
 
 bool Transmitter::Turn::run(std::size_t most_packets) {

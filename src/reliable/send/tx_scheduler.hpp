@@ -24,16 +24,16 @@ class TxScheduler {
         statistics_(statistics),
         tracer_(tracer) {}
 
-  /// The application is in the library, to poll or to wait.
+  /// Call when the application enters the library to poll or to wait.
   void caller_polls(Time now) { coalescing_.polling(now); }
-  /// The application has control from now on.
+  /// Call when control returns to the application.
   void caller_left(Time now) { coalescing_.caller_left(now); }
 
-  /// Returns whether more could be sent at once.
+  /// Gives turns to some of the sessions that are ready. Returns whether more could be sent at once.
   bool run(Time now, Moment moment, bool arrivals_flowing);
-  /// When `run` is next needed.
+  /// When `run` must next be called if nothing arrives. In the past if something is ready to be sent.
   Time next_deadline() const;
-  /// The provider refuses packets for now.
+  /// Whether the provider refused packets in the last `run`, so that no new ones are built.
   bool jammed() const { return jammed_; }
 
  private:
@@ -62,9 +62,11 @@ class TxScheduler {
   TransportClient& record_handler_ = client_.record_handler();
 
   Coalescing coalescing_;
-  Time moved_at_{};            ///< When the provider last took a packet, or had none to refuse.
-  Time retry_at_ = kNever;     ///< Set while the provider has no room, or holds memory that is wanted back.
-  bool holding_acks_ = false;  ///< During this `run`.
+  /// When the provider last took a packet, or was not refusing any. The longer ago, the more seldom it is tried again.
+  Time moved_at_{};
+  /// When to try the provider again, while it has no room or still holds a payload that is due back. Else `kNever`.
+  Time retry_at_ = kNever;
+  bool holding_acks_ = false;  ///< Whether the present `run` may hold ACKs back, to piggyback them on later data.
   bool jammed_ = false;
 };
 

@@ -30,33 +30,34 @@ class ActiveSessions {
   ActiveSession& of(PeerIndex peer, Time now);
   /// Opens the session that the hello names, and returns its active session.
   ActiveSession& open(PeerIndex peer, const wire::Hello& hello, Time now);
-  /// Whether so many are lent that this endpoint is the centre of a gather or the like.
+  /// Whether so many sessions are active (by default over 256) that this endpoint is the centre of a gather or the
+  /// like.
   bool many() const { return pool_.lent() > most_waiters_ / 32; }
-  /// Whether sending to one more peer should wait. Active sessions that wait for our grants do not count: two busy
-  /// endpoints would otherwise wait for each other.
+  /// Whether so many sessions are active that starting to send to another peer should wait. Those that are queued for
+  /// our grants do not count, or two busy endpoints would wait for each other.
   bool scarce() const { return pool_.lent() > grants_.waiting() + most_waiters_ / 4; }
   /// Whether so many senders are queued for a grant that a newcomer must be turned away.
   bool too_many_wait() const { return grants_.waiting() >= most_waiters_; }
-  /// Whether a packet from this peer may be taken in. When far too many active sessions are lent, new ones are lent at
-  /// a fixed rate and other packets are dropped: not none, since dead peers may be holding the rest.
+  /// Whether a packet from this peer may be taken in. When far too many sessions are active, further ones are activated
+  /// only at a fixed rate. That rate is not zero, since dead peers may be holding the rest.
   bool admits(PeerIndex peer, Time now) {
     return pool_.lent() <= most_waiters_ * 9 / 8 || sessions_[peer].active != nullptr || beyond_limit_.allows(now);
   }
   /// Whether the peer has been silent in an open session for so long that it may have given the session up during a
   /// partition. Such a session carries nothing new until the peer answers in it (journal/restarts.md).
   bool dormant(PeerIndex peer, Time now) const;
-  /// Sets the active session's streams to where its session stands.
+  /// Starts both streams of the active session afresh, at the offsets that its `Session` has kept.
   void rewind(ActiveSession& active, Time now);
-  /// Whether the active session has nothing unfinished.
+  /// Whether the session has nothing to send, acknowledge, reassemble or confirm, and waits for nothing.
   static bool idle(const ActiveSession& active);
   /// Takes the active session back if it has been idle for long enough. Returns whether it did.
   bool reclaim(ActiveSession& active, Time now);
   /// Takes the active session back at once, because its session is ending.
   void give_back(ActiveSession& active);
 
-  /// Makes sure that the active session comes up by the earliest of its deadlines.
+  /// Makes sure that `next_due` returns the session by the earliest of its deadlines. Call it after changing one.
   [[gnu::noinline]] void arm(ActiveSession& active, Time now);
-  /// The same, if only the timers of its streams can have been brought forward. Mostly an earlier entry covers them.
+  /// A cheaper `arm`, for when only the timers of the session's two streams can have been brought forward.
   void arm_for_streams(ActiveSession& active, Time now) {
     if (std::min(active.out.next_deadline(), active.in.next_deadline()) < active.timer_at_) arm(active, now);
   }
@@ -87,7 +88,8 @@ class ActiveSessions {
 
   Pool<ActiveSession> pool_;
   TimerHeap<PeerIndex> timers_;
-  /// In wrapping hundredths of a second. Written when an active session is taken back.
+  /// When each idle session last had traffic, in hundredths of a second that wrap. Written when an active session that
+  /// has heard its peer is taken back.
   PerPeer<std::uint32_t> last_heard_;
   RateLimit beyond_limit_{std::chrono::microseconds(50), 64};
 };

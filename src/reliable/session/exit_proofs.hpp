@@ -29,24 +29,25 @@ class ExitProofs {
         packet_builder_(packet_builder),
         statistics_(statistics) {}
 
-  /// Takes a packet that `is_about_exit`.
+  /// Takes in an exit notice, and aborts the session or the attempt that it proves to be over. A query is ignored.
   [[gnu::noinline]] void take(ConstBytes packet);
-  /// The machine of `to`, or its firewall, has returned a packet of ours.
+  /// Call when ICMP reports the port of `to` unreachable. `quoted` is the start of the packet of ours that it returns.
   [[gnu::noinline]] void take_bounce(const Address& to, ConstBytes quoted, Time now);
-  /// From now on, no answer to an earlier challenge ends an attempt.
+  /// Changes our challenges, so that an exit notice which answers an earlier one ends no attempt at a session.
   void void_challenges() { ++generation_; }
-  /// As `Endpoint::last_words_of`.
+  /// The number that the peer left for others when it exited, if its exit is known. See `Endpoint::last_words_of`.
   std::optional<std::uint64_t> last_words_of(PeerIndex peer, Time now) const;
 
  private:
   struct Testimony {
     std::uint64_t last_words = 0;
-    std::uint64_t incarnation = 0;  ///< The latest that we had met when it came. A later one makes it void.
+    /// The peer's incarnation that we had last met when the notice came. The notice is void once we meet a later one.
+    std::uint64_t incarnation = 0;
   };
 
   void take(PeerIndex peer, const Session& session, const wire::ExitNotice& notice);
   void query(PeerIndex peer, const Session& session);
-  /// Otherwise nobody at its address means that it has yet to start.
+  /// Whether the peer is known to have run. If not, a vacant address may only mean that it has yet to start.
   bool has_started(PeerIndex peer, const Session& session) const;
   std::uint64_t challenge_for(PeerIndex peer, const Session& session) const;
 
@@ -60,7 +61,8 @@ class ExitProofs {
   std::uint64_t generation_ = 0;
   std::map<PeerIndex, Testimony> testimonies_;
   std::map<PeerIndex, Time> bounced_at_;
-  std::map<PeerIndex, std::uint32_t> queries_;  ///< How many each peer's witness has been sent.
+  /// How many exit queries have been sent about each peer. The count chooses the flow of the next one.
+  std::map<PeerIndex, std::uint32_t> queries_;
 };
 
 }  // namespace sennit::reliable

@@ -31,10 +31,10 @@ class GracefulClose {
   bool begun() const { return begun_; }
   std::size_t lingering_peers() const;
 
-  /// Sends FINs to some of the peers that have everything by now.
+  /// Sends the first FIN to some of the peers that have acknowledged all of our stream by now.
   void run(Time now);
   Time next_deadline() const { return begun_ && lingering_peers() != 0 ? next_drain_ : kNever; }
-  /// Sends one FIN to each peer that has had none, whatever it still lacks.
+  /// Sends one FIN to each peer that has had none, even if it has not acknowledged all of our stream.
   void cut_short(Time now);
   /// Sends a FIN, and sets the timer that repeats it.
   void send_fin(ActiveSession& active, Time now);

@@ -28,9 +28,10 @@ class Handshake {
         ready_list_(ready_list),
         statistics_(statistics) {}
 
-  /// Starts the deadline of an attempt at a session. Its first hello is for `greet`, or else for a keepalive.
+  /// Marks the session as connecting, and starts its deadline. It sends nothing: `greet` or a keepalive does.
   [[gnu::noinline]] void begin_attempt(PeerIndex peer, Time now);
-  /// For an attempt that has no active session yet: introduces us, sends a first hello, or waits for the peer's.
+  /// Makes the first move of an attempt: opens the session at once by an introduction, sends a first hello, or waits
+  /// for the peer's.
   [[gnu::noinline]] void greet(PeerIndex peer, bool has_backlog, Time now);
   /// Sends the active session's first hello, and sets the timer that repeats it.
   [[gnu::noinline]] void repeat(ActiveSession& active, Time now);
@@ -44,11 +45,11 @@ class Handshake {
   void take_stateless_reset(const Address& from, std::uint64_t session_id, Time now);
   void open(PeerIndex peer, const wire::Hello& hello, Time now);
   void introduce(PeerIndex peer, const wire::Hello& foreseen, Time now);
-  /// Makes the session that the hello names the present one.
+  /// Opens the session that the hello names, stops repeating our first hello, and queues the session for a turn.
   ActiveSession& adopt(PeerIndex peer, const wire::Hello& hello, Time now);
-  /// Learns from a hello that echoes our challenge.
+  /// Takes a proof of life and a round trip from a hello that echoes our challenge.
   void take_answer(ActiveSession& active, const wire::Hello& hello, Time now);
-  /// Has a packet leave at once, and all carry our confirmation until the peer is heard.
+  /// Makes the session send a packet at once, and attach our confirmation to every packet until the peer is heard.
   void confirm(ActiveSession& active);
 
   const Options& options_;

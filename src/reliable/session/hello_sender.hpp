@@ -22,7 +22,8 @@ class HelloSender {
 
   /// Sends one hello that challenges the peer to open a session.
   void send_first(PeerIndex peer, Time now);
-  /// `echoes_padded`: the hello answers a padded one. An answer leaves only with the next `send_unsent`.
+  /// Queues a hello, which is padded if it `echoes_padded` or the peer is long silent. An answer waits for
+  /// `send_unsent`, and any other hello is sent at once.
   void send(PeerIndex peer, wire::Hello hello, bool echoes_padded, Time now, const paths::Turn& turn = {});
   /// Whether any hello is queued: an answer, or one for which the provider had no room.
   bool has_unsent() const { return !unsent_.empty(); }
@@ -45,8 +46,8 @@ class HelloSender {
 
   std::deque<std::pair<wire::Hello, paths::Turn>> unsent_;  ///< The queued hellos, in the order in which they leave.
   RateLimit rejections_to_peers_{std::chrono::microseconds(500), 64};
-  /// The rate of rejections to addresses that are not in the peer table. It is low because one to a forged address on
-  /// our own subnet holds room in the socket until ARP gives up (journal/security.md).
+  /// Limits the rate of rejections to addresses that are not in the peer table. It is low because one to a forged
+  /// address on our own subnet holds room in the socket until ARP gives up (journal/security.md).
   RateLimit rejections_to_unknown_{std::chrono::milliseconds(50), 64};
 };
 

@@ -20,10 +20,11 @@ class ProofOfLife {
  public:
   /// What an ACK frame was found to be, apart from what it says.
   struct Findings {
-    bool proves_life = false;  ///< It is a padded answer, or the session was not in doubt when it came.
-    bool newest = false;       ///< No frame that the peer sent later has come before it.
-    bool new_echo = false;     ///< It answers a packet of ours that had not been answered before.
-    bool alone = false;        ///< Its packet holds no stream bytes.
+    /// Whether the frame proves the peer alive: it is a padded answer, or the session was not in doubt.
+    bool proves_life = false;
+    bool newest = false;    ///< Whether the frame was sent later than every other that has come from the peer.
+    bool new_echo = false;  ///< Whether the frame echoes a timestamp of ours that had not been echoed before.
+    bool alone = false;     ///< Whether the frame's packet holds no stream bytes.
   };
 
   ProofOfLife(Liveness& liveness, paths::Paths& paths, const Sessions& sessions, Random& random)

@@ -18,9 +18,10 @@ class RollCall {
   RollCall(Liveness& liveness, const Sessions& sessions, Random& random)
       : liveness_(liveness), sessions_(sessions), random_(random) {}
 
-  /// Fills the padding of an answer to `peer`. Zeros are an empty list.
+  /// Lists this machine's awake processes in the padding of an answer to `peer`, if that is a hub. The rest is zeros.
   void write(PeerIndex peer, Bytes padding, Time now);
-  /// `peer` has answered the probe that left at `asked`, with this padding.
+  /// Reads the list in the padding of `peer`'s answer to a probe sent at `asked`, and counts the listed processes as
+  /// alive.
   void take(PeerIndex peer, ConstBytes padding, Time asked, Time now);
 
  private:

@@ -43,25 +43,30 @@ struct Session {
 
   std::uint64_t nonce = 0;
   std::uint64_t peer_nonce = 0;
-  std::uint64_t peer_incarnation = 0;  ///< Of the last session; 0 before the first.
-  wire::Offset sent = 0;               ///< Where the two streams stand while there is no active session.
+  /// The peer's incarnation in the present or the last session, or 0 before the first.
+  std::uint64_t peer_incarnation = 0;
+  /// The offset at which our stream resumes. It is up to date only while there is no active session, as `received` is.
+  wire::Offset sent = 0;
   wire::Offset received = 0;
   ActiveSession* active = nullptr;
   QueueingDelay queueing_delay;
-  std::uint32_t epoch : 30 = 0;  ///< How often a session, or an attempt at one, has opened or ended.
-  /// The time for introductions is over: the epoch has moved, we have answered a hello, or we were told of a restart.
+  /// How often a session with this peer, or an attempt at one, has opened or ended. Our next nonce depends on it.
+  std::uint32_t epoch : 30 = 0;
+  /// Whether a session with this peer now needs the full handshake, and no introduction (0-RTT) is made or accepted.
+  /// Set for good once a session has opened or ended, we have answered a hello, or we are told of a restart.
   std::uint32_t needs_challenge : 1 = false;
-  std::uint32_t took_packet : 1 = false;  ///< A session packet of `peer_incarnation` has been taken in, in any session.
+  /// Whether we have taken in any session packet from the peer's incarnation `peer_incarnation`, in any session.
+  std::uint32_t took_packet : 1 = false;
   std::uint16_t packet_bytes = 0;
   State state = State::closed;
-  /// If set, the session is about to be ended for this reason, and carries nothing more.
+  /// The reason for which the session has been aborted, or `ok`. Once it is set the session carries nothing more.
   Errc close_reason = Errc::ok;
 
   bool usable() const { return state == State::open && close_reason == Errc::ok; }
 };
 static_assert(sizeof(Session) <= 64);
 
-/// What marks the packets of a session, in each direction.
+/// The ids that a session's packets bear, one for each direction.
 struct SessionIds {
   std::uint64_t outgoing = 0;
   std::uint64_t incoming = 0;
@@ -72,36 +77,37 @@ class Sessions {
   /// What a verified hello calls for.
   enum class Verdict : std::uint8_t {
     ignore,
-    answer,     ///< Send `answer_to` it.
-    open,       ///< It answers our challenge. End the present session, if any, and `open` the new one.
-    reconfirm,  ///< The peer has yet to hear that we hold it.
+    answer,     ///< The hello is to be answered with `answer_to`.
+    open,       ///< The hello answers our challenge: end the present session, if any, and `open` the new one.
+    reconfirm,  ///< The peer does not know yet that we hold the session, so our confirmation must be sent again.
   };
 
   Sessions(const Options& options, const Address& own_address, std::size_t packet_bytes, const PeerTable& peers);
 
   Session& operator[](PeerIndex peer) { return sessions_[peer]; }
-  /// Allocates nothing. It may return null for a peer with which no session has ever been attempted.
+  /// The peer's record, without allocating one. It may be null if no session with the peer has been attempted.
   const Session* find(PeerIndex peer) const { return sessions_.find(peer); }
   const PerPeer<Session>& all() const { return sessions_; }
   const Address& own_address() const { return own_address_; }
   const Address& address_of(PeerIndex peer) const { return peers_.address_of(peer); }
   std::optional<PeerIndex> peer_at(const Address& address) const { return peers_.find(address); }
 
-  /// Whose open session an arriving packet belongs to.
+  /// The peer whose open session has this incoming id, if there is one.
   std::optional<PeerIndex> addressed_by(std::uint64_t session_id) const;
-  /// The same, but only among active sessions, and whether they are open or not.
+  /// The active session that has this incoming id, or null. Unlike `addressed_by`, it does not check that it is open.
   ActiveSession* active_for(std::uint64_t session_id) const;
   SessionIds ids_of(const Session& session) const;
-  /// To whom we are sending first hellos, or introductions, with this nonce.
+  /// The peer to which we are sending first hellos or introductions that bear this nonce of ours, if there is one.
   std::optional<PeerIndex> connecting_with(std::uint64_t nonce) const;
 
-  /// When we sent what the hello says that it answers.
+  /// The time at which we sent the hello that this one answers, from the timestamp that it echoes.
   static Time challenged_at(const wire::Hello& hello, Time now);
   Verdict judge(PeerIndex peer, const wire::Hello& hello, Time now);
   void start_connecting(PeerIndex peer);
-  /// What the peer would answer to a first hello, if that can be known without asking.
+  /// Works out what the peer would answer to a first hello. That is possible only for the first session with a peer
+  /// whose incarnation is known.
   std::optional<wire::Hello> foresee_answer(PeerIndex peer);
-  /// After the verdict `open`, or with a foreseen answer.
+  /// Records the session that the hello names as open. Call it after the verdict `open`, or with a foreseen answer.
   void open(PeerIndex peer, const wire::Hello& hello);
   void close(PeerIndex peer);
   /// Stops a session's traffic now, and leaves ending it to the caller of `next_aborted`. Safe from within the client.
@@ -113,21 +119,21 @@ class Sessions {
   /// could open a session with the old one while we open another with the new one, and both would fail.
   void void_challenges(PeerIndex peer, Time now);
 
-  /// A first hello, or in an open session a confirmation, which echoes `peer_timestamp`.
+  /// Builds a first hello for the peer or, if the session is open, a confirmation that echoes `peer_timestamp`.
   wire::Hello hello_to(PeerIndex peer, wire::Timestamp peer_timestamp, Time now);
   /// The signed hello that follows each packet of a session whose confirmation is pending.
   std::vector<std::byte> sealed_confirmation(const ActiveSession& active, Time now);
   wire::Hello answer_to(PeerIndex peer, const wire::Hello& hello, Time now);
 
   std::uint64_t incarnation() const { return options_.incarnation; }
-  /// How many are open or being attempted.
+  /// How many sessions are open or being attempted.
   std::size_t live() const { return live_; }
 
  private:
   /// The peer that a nonce of ours, or an incoming session id, stands for, if its session `matches`.
   template <class Predicate>
   std::optional<PeerIndex> find_peer(std::uint64_t nonce_or_id, Predicate matches) const;
-  /// What all nonces of one endpoint are made from.
+  /// The secret from which the endpoint with this incarnation and address derives all of its nonces.
   std::uint64_t seed_of(std::uint64_t incarnation, const Address& address) const;
   std::uint64_t nonce_for(std::uint64_t seed, const Address& peer, std::uint32_t epoch) const;
   bool is_fresh(PeerIndex peer, const Session& session, const wire::Hello& hello, Time now) const;
@@ -142,7 +148,9 @@ class Sessions {
   SipHash nonce_hash_;
   std::uint64_t seed_;
   PerPeer<Session> sessions_;
-  PerPeer<Time> voided_until_;      ///< Takes no memory until the application reports a restart.
+  /// For each peer, the time before which our challenges are void. Set when the application reports that it has
+  /// restarted.
+  PerPeer<Time> voided_until_;
   std::vector<PeerIndex> aborted_;  ///< The peers whose sessions have been aborted, and have yet to be ended.
   std::size_t live_ = 0;
 };
