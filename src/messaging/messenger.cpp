@@ -16,7 +16,7 @@ struct Messenger::Parts : Mechanisms {
     if (peer_state.keeps_for_peer()) shared.peer_states.watch(peer_state);
   }
 
-  /// Fails and forgets all that there was with a peer. Returns how many injects were lost.
+  /// Fails every operation with the peer, and drops all that is kept for it. Returns how many injects were lost.
   std::uint64_t end_session(PeerState& peer_state, Errc reason) {
     sender.session_ended(peer_state);
     const bool was_pinged = requests.fail_all(peer_state, reason) != 0;
@@ -29,7 +29,8 @@ struct Messenger::Parts : Mechanisms {
     return lost_injects;
   }
 
-  /// What is left to do once our own operations have failed or moved on. The peer state may be gone afterwards.
+  /// Drops what is kept for the peer, once our own operations have failed or moved to the next session. The peer state
+  /// may be gone afterwards.
   std::uint64_t forget_session(PeerState& peer_state) {
     responder.session_ended(peer_state);
     shared.control_messages.drop_all(peer_state);

@@ -22,10 +22,10 @@ namespace sennit::messaging {
 /// Whether a send, write or non-fetching atomic gets a completion.
 enum class Posting : std::uint8_t {
   normal,
-  inject,  ///< Its data is copied, it reports to no queue, and `flush` waits for it. Its counter still counts it.
+  inject,  ///< Its data is copied, it produces no completion, and `flush` waits for it. Its counter still counts it.
 };
 
-/// With more busy peers than this, the state of the others is compacted (journal/busy-peers.md).
+/// The most busy peers whose state is kept at full size. That of the others is compacted (journal/busy-peers.md).
 inline constexpr std::size_t kMostExpandedPeers = 2048;
 
 /// One endpoint's messaging. Not thread-safe. A posting call only leaves notes with the transport: its caller then
@@ -33,13 +33,14 @@ inline constexpr std::size_t kMostExpandedPeers = 2048;
 /// `TransportNotes::send_now`.
 class Messenger final : public TransportClient {
  public:
-  /// Copies what it needs of the settings; the others must outlive it.
+  /// Copies what it needs of `settings`. The other arguments must outlive it.
   Messenger(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink,
             std::size_t most_expanded_peers = kMostExpandedPeers);
-  /// Reports nothing. The transport must be gone, or never run again: it may hold payloads that die here.
+  /// Completes no operation. The transport must be gone, or never run again, since it may hold payloads that die here.
   ~Messenger() override;
 
-  /// Once, before any other call. With several transports, pass one that forwards each note by its peer.
+  /// Connects the transport. Call it once, before all else. With several transports, pass a router that picks one by
+  /// peer.
   void attach(TransportNotes& transport);
 
   // Posting: as in `Endpoint`. `out_of_resources` means that memory ran out. If it does so while a compacted peer state
@@ -49,14 +50,16 @@ class Messenger final : public TransportClient {
               Posting posting = Posting::normal);
   Status receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options);
   Status peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options);
-  /// If the message's session has ended since the claim, these two are accepted and fail with the reason.
+  /// Receives a message that a peek has claimed. If its session has ended since, the receive is accepted and fails with
+  /// the reason, as a `discard` does.
   Status receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options);
   Status discard(Claim claim, const ReceiveOptions& options);
   bool cancel(void* context);
   Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes);
-  /// Above the claim of every message that has matched so far.
+  /// A claim that is higher than that of every message that has matched so far.
   Claim next_claim() const;
-  /// For a peer with no session that is known to have restarted: nothing that came from it can be put back any more.
+  /// Call when a peer with no session is known to have restarted. No message that came from it can be put back
+  /// afterwards.
   void fence_returned_messages(PeerIndex peer);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
@@ -69,16 +72,16 @@ class Messenger final : public TransportClient {
   Status ping(PeerIndex peer);
   bool pinging() const;
 
-  /// Whether the transport was left a note since the last call of this. Posting a receive mostly leaves none.
+  /// Whether the transport has been asked for anything since the last call, so that `transmit` should run.
   bool take_transmit_due();
 
   // Flushing: take a mark, make progress until `flushed(mark)`, then return `flush_result(mark)`.
 
   FlushMark flush_mark();
-  /// Whether everything that was injected before the mark has ended, one way or the other.
+  /// Whether every inject that was posted before the mark was taken has succeeded or failed.
   bool flushed(const FlushMark& mark) const;
-  /// The failure of an injected operation, unless it had been reported when the mark was taken. So all flushes that
-  /// wait together learn of it, and no later one.
+  /// The error of an inject that had not been reported when the mark was taken, or ok. So all flushes that wait
+  /// together learn of it, and no later one.
   Status flush_result(const FlushMark& mark);
 
   // Closing: `begin_close`; progress until `settled`; `Transport::begin_close`; progress until no peer lingers; destroy
@@ -88,16 +91,17 @@ class Messenger final : public TransportClient {
   void begin_close();
   /// Whether every operation that was accepted has ended.
   bool settled() const;
-  /// Completes all that is left as `canceled`, without waiting for loans and without calling the transport, which must
-  /// never run again. Fills in all of the report but `unconfirmed_peers`.
+  /// Completes every remaining operation as `canceled`, without waiting for the transport, which must never run again.
+  /// Fills in all of the report but `unconfirmed_peers`.
   CloseReport abandon();
 
   // Looking inside.
 
-  /// Optional. `clock` is a time that the caller keeps roughly current, for the ages in `pending`. `observer` may be
-  /// null.
+  /// Sets the clock for the ages in `pending`, which the caller keeps roughly current, and an observer, which may be
+  /// null. Calling it is optional.
   void observe(const Time& clock, OperationObserver* observer);
-  /// The oldest `limit` requests, then receives, then unexpected messages. Takes time in proportion to the queues.
+  /// Lists the oldest `limit` requests, then receives, then unexpected messages. Takes time in proportion to the
+  /// queues.
   std::vector<Pending> pending(std::size_t limit) const;
   void measure(Gauges& gauges) const;
 

@@ -14,16 +14,16 @@ namespace sennit::messaging {
 /// One operation that has not completed, for people who want to know why.
 struct Pending {
   Operation operation = Operation::send;
-  PeerIndex peer{};  ///< May be `kAnySource`.
+  PeerIndex peer{};  ///< The peer that it is with, or `kAnySource` for a receive from anyone.
   Tag tag = 0;
   Tag ignore = 0;
   std::uint64_t size = 0;
   void* context = nullptr;
   bool untagged = false;
-  /// Not an operation of ours: a message that came before its receive. `operation` is `send`.
+  /// Whether this is a message that came before its receive, and no operation of ours. `operation` is then `send`.
   bool unexpected = false;
-  Duration age{};              ///< By the clock given to `Messenger::observe`.
-  std::string_view waits_for;  ///< Such as "no matching receive". Static text.
+  Duration age{};              ///< How long ago it was posted or arrived, by the clock given to `Messenger::observe`.
+  std::string_view waits_for;  ///< What it is waiting for, as static text such as "no matching receive".
 };
 
 struct Mechanisms;

@@ -11,7 +11,7 @@ Awaited awaited_of(std::uint8_t first_byte) {
   return kind_of(first_byte) >= RecordKind::unawaited_message ? Awaited::no : Awaited::yes;
 }
 
-/// Whether a peer may end one of our requests with this.
+/// Whether the error is one with which an honest peer could fail a request of ours.
 bool plausible(const Failed& control_message) {
   switch (control_message.code) {
     case Errc::truncated:

@@ -12,7 +12,7 @@ class RecordInput {
   /// The short path, after TCP's header prediction. It takes the two commonest records, which leave nothing behind to
   /// keep for the peer. For any other it does nothing, and returns false.
   bool take_predicted(ConstBytes header, std::size_t payload_size, ConstBytes first);
-  /// A malformed record aborts the session.
+  /// Takes in a record of any kind. A malformed one aborts the session.
   void take_any(ConstBytes header, std::size_t payload_size, ConstBytes first);
   Landing landing();
   void landed(std::size_t size);
@@ -24,7 +24,8 @@ class RecordInput {
     std::size_t size;
     ConstBytes first;
 
-    /// For when the fields have been read: what is left of the header is the payload. False if anything is amiss.
+    /// Call once the header's fields have been read: any bytes left in it are an inline payload. False if the record is
+    /// malformed.
     bool settle(const HeaderReader& header);
   };
 

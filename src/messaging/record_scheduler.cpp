@@ -5,7 +5,8 @@ namespace {
 
 enum Lane : std::uint8_t { kMessages, kRma, kRendezvousSmall, kReplies, kRendezvousLarge, kLanes };
 
-/// A lane keeps its turn for this long. Turns of one record would send one small message for each chunk of bulk.
+/// The bytes that one lane may send before the next gets its turn. With turns of one record, each small message would
+/// wait for a whole chunk of bulk.
 constexpr std::size_t kTurnBytes = 32 << 10;
 
 std::size_t message_room(std::size_t room, const OutRecord& record) { return std::max(room, record.single_copy_room); }

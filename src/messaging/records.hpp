@@ -13,16 +13,17 @@
 
 namespace sennit::messaging {
 
-/// A payload up to this size is inlined in the header. Such a message still fits one cache line with its framing.
+/// The largest payload that is carried inside the record's header. Such a message still fits one cache line with its
+/// framing.
 inline constexpr std::size_t kInlineBytes = 40;
 /// The most payload in one record, and so the most by which one transfer delays another.
 inline constexpr std::size_t kChunkBytes = 256 << 10;
-/// What a record's header counts for in a backlog.
+/// The bytes that one record's header is counted as, in a backlog.
 inline constexpr std::size_t kTypicalHeader = 24;
 
 /// How many reads, writes and atomics may await their answers from one peer. See `window_cost`.
 inline constexpr std::uint32_t kRmaWindow = 1024;
-/// A long result counts for more, because the target has to keep it.
+/// How much of `kRmaWindow` an operation uses. A long result counts for more, because the target has to keep it.
 constexpr std::uint32_t window_cost(std::size_t fetched_bytes) { return 1 + fetched_bytes / 64; }
 
 /// The most match requests in one round, and the most messages in one `ResendHeaders`.
@@ -31,27 +32,33 @@ inline constexpr std::uint32_t kMostHeadersResent = 1024;
 
 enum class RecordKind : std::uint8_t {
   control_messages,  ///< Any number of control messages, each a `ControlMessageKind` and its fields.
-  message,           ///< `MessageFields`, [data]. The payload is the whole message.
-  message_head,      ///< `MessageFields`, [data], `HeadFields`. The payload is its start.
-  eager,             ///< More of the last message's eager part.
-  rendezvous_data,   ///< The id from a `ClearToSend`. More of that message.
-  no_candidate,      ///< No held message matches the match request.
-  read,              ///< `RmaFields`, a 64-bit size.
-  write,             ///< `RmaFields`, a 64-bit size, [data]. The payload is the start of the bytes.
-  atomic,            ///< `RmaFields`, `AtomicFields`. The payload is the start of the operands, then compare values.
-  rma_more,          ///< More of the last write or atomic.
-  reply,             ///< The id of a read or fetching atomic. More of what it asked for.
+  message,  ///< A whole message. The header has `MessageFields` and perhaps immediate data; the payload is the message.
+  message_head,     ///< The start of a longer message. The header is as for `message`, followed by `HeadFields`.
+  eager,            ///< The next bytes of the eager part of the message that began last.
+  rendezvous_data,  ///< The next bytes of a matched message. The header has the delivery's id from the `ClearToSend`.
+  no_candidate,     ///< The answer to a match request that no held message matches.
+  read,             ///< A request to read. The header has `RmaFields` and a 64-bit size.
+  /// A write. The header has `RmaFields`, a 64-bit size and perhaps immediate data; the payload is the first bytes.
+  write,
+  /// An atomic. The header has `RmaFields` and `AtomicFields`; the payload begins the operands and then the compare
+  /// values.
+  atomic,
+  rma_more,  ///< The next bytes of the write or atomic that began last.
+  reply,     ///< The next bytes that a read or a fetching atomic asked for. The header has the id of that request.
   // As `message` and `message_head`, but the sender is not waiting for the delivery ACK, which may be deferred.
   unawaited_message,
   unawaited_message_head,
 };
 
 inline constexpr std::uint8_t kKindMask = 0x0f;
-inline constexpr std::uint8_t kHasData = 0x10;   ///< Messages and writes: [data] is there, 64 bits.
-inline constexpr std::uint8_t kUntagged = 0x20;  ///< Messages.
+/// Flag of a message or write: 64 bits of immediate data follow its fields.
+inline constexpr std::uint8_t kHasData = 0x10;
+/// Flag of a message: it has no tag, and matches only untagged receives.
+inline constexpr std::uint8_t kUntagged = 0x20;
 inline constexpr std::uint8_t kCandidate =
-    0x40;  ///< Messages: a held one, in answer to a match request or `ResendHeaders`.
-inline constexpr std::uint8_t kHeaderOnly = 0x80;  ///< Messages: without an eager part, as the receiver advised.
+    0x40;  ///< Flag of a message: it is a held one, offered in answer to a match request or to `ResendHeaders`.
+/// Flag of a message: its eager part is left out, as the receiver advised.
+inline constexpr std::uint8_t kHeaderOnly = 0x80;
 
 enum class ControlMessageKind : std::uint8_t {
   done,
@@ -77,7 +84,8 @@ struct MessageFields {
 
 struct HeadFields {
   std::uint64_t size;
-  std::uint32_t eager;  ///< How much comes unasked, this record's payload included.
+  /// The bytes of the message that come without a clear-to-send, including this record's payload.
+  std::uint32_t eager;
 };
 
 struct RmaFields {
@@ -93,7 +101,8 @@ struct AtomicFields {
   std::uint16_t count;
 };
 
-/// The message is in its receive's buffer; or the RMA operation has taken effect.
+/// Tells the initiator of request `id` that its message is in the receive's buffer, or that its RMA operation has taken
+/// effect.
 struct Done {
   static constexpr ControlMessageKind kKind = ControlMessageKind::done;
   std::uint32_t id;
@@ -106,14 +115,15 @@ struct Failed {
   Outcome outcome;
 };
 
-/// An atomic has taken effect. Its result follows: `size` bytes, at most `kInlineBytes`.
+/// Tells the initiator that its atomic has taken effect. The result follows: `size` bytes, at most `kInlineBytes`.
 struct Fetched {
   static constexpr ControlMessageKind kKind = ControlMessageKind::fetched;
   std::uint32_t id;
   std::uint8_t size;
 };
 
-/// The message is matched: send this range of it. `from` is 0, or the end of its eager part.
+/// Tells a sender that its message is matched, and to send the bytes from `from` to `until`. `from` is 0, or the end of
+/// the eager part.
 struct ClearToSend {
   static constexpr ControlMessageKind kKind = ControlMessageKind::clear_to_send;
   std::uint32_t id;
@@ -122,52 +132,54 @@ struct ClearToSend {
   std::uint64_t until;
 };
 
-/// Whether to leave out eager parts from now on, because they are being dropped.
+/// Tells a sender whether to leave out eager parts from now on, because the receiver is dropping them.
 struct EagerAdvice {
   static constexpr ControlMessageKind kKind = ControlMessageKind::advice;
   std::uint8_t header_only;
 };
 
-/// The receiver has forgotten this message, and will forget each later one to which it does not respond.
+/// Tells a sender that the receiver has forgotten message `id`, and will forget each later one to which it does not
+/// respond.
 struct HoldMessages {
   static constexpr ControlMessageKind kKind = ControlMessageKind::hold;
   std::uint32_t id;
 };
 
-/// The receiver has now kept this held message.
+/// Tells a sender that the receiver now keeps the header of held message `id`, which is therefore no longer held.
 struct Kept {
   static constexpr ControlMessageKind kKind = ControlMessageKind::kept;
   std::uint32_t id;
 };
 
-/// Match requests follow. Candidates that were proposed before and not accepted may be proposed again.
+/// Begins a round of so many match requests. Candidates that were proposed before and not accepted may be proposed
+/// again.
 struct MatchRound {
   static constexpr ControlMessageKind kKind = ControlMessageKind::round;
   std::uint8_t match_requests;
 };
 
-/// Propose the earliest held message that matches, and that no earlier match request of this round took.
+/// Asks a sender to propose its earliest held message that matches, and that no earlier request of this round took.
 struct MatchRequest {
   static constexpr ControlMessageKind kKind = ControlMessageKind::match_request;
   Tag tag;
   Tag ignore;
   std::uint8_t untagged;
-  std::uint8_t look;  ///< This match request takes nothing.
+  std::uint8_t look;  ///< Not 0 for a plain peek, which leaves its candidate available to later match requests.
 };
 
-/// Propose the earliest `count` held messages.
+/// Asks a sender to send the headers of its earliest `count` held messages again.
 struct ResendHeaders {
   static constexpr ControlMessageKind kKind = ControlMessageKind::request_headers;
   std::uint16_t count;
 };
 
-/// The receiver knows of every held message, so the sender carries on as before `HoldMessages`.
+/// Tells a sender that the receiver knows of every held message, so it carries on as before `HoldMessages`.
 struct Release {
   static constexpr ControlMessageKind kKind = ControlMessageKind::release;
   std::uint8_t unused = 0;
 };
 
-/// The sender now waits for the delivery ACKs of all messages that it has sent before this.
+/// Tells a receiver that the sender now waits for the delivery ACKs of all messages that it has sent before this.
 struct Flush {
   static constexpr ControlMessageKind kKind = ControlMessageKind::flush;
   std::uint8_t unused = 0;

@@ -13,14 +13,16 @@
 
 namespace sennit::messaging {
 
-/// What may be held of copies: injects, operations with `copy`, and atomics' operands.
+/// The budget in bytes for the library's copies of outgoing data: injects, operations with `copy`, and atomics'
+/// operands.
 inline constexpr std::size_t kCopyBytes = 2 << 20;
-/// About a millisecond, so that ages wrap after 52 days.
+/// The unit in which the ages of operations are kept: about a millisecond, so that 32 bits wrap after 52 days.
 inline constexpr Duration kAgeUnit{1 << 20};
 
 /// What every mechanism of one messenger uses.
 struct SharedState {
-  /// Two million delivery ACKs: a peer that lets more pile up is not taking them.
+  /// The most blocks of control messages that may be queued for one peer. They hold two million delivery ACKs, so a
+  /// peer that lets more pile up is not reading.
   static constexpr std::size_t kControlMessageBlocks = 1 << 17;
 
   SharedState(const Settings& settings, Statistics& statistics, Sink& sink, std::size_t most_expanded_peers)
@@ -31,7 +33,7 @@ struct SharedState {
         peer_states(most_expanded_peers),
         control_messages(peer_states, std::max(kControlMessageBlocks, settings.receive_queue)) {}
 
-  /// Hands a completion to the sink, unless nobody would hear of it.
+  /// Hands a completion to the sink, unless it is the success of a quiet operation that has no counter.
   void report(Completion& completion, PeerIndex peer, Counter* counter, bool quiet) {
     const bool enqueue = !quiet || !completion.status.ok();
     if (closing && completion.status == Errc::canceled) ++canceled_by_closing;
@@ -60,7 +62,8 @@ struct SharedState {
   BufferPool buffers;
   PeerStates peer_states;
   ControlMessages control_messages;
-  const Time* clock = &kNever;  ///< Only for ages.
+  /// The caller's rough clock, which is read only to tell the ages of pending operations.
+  const Time* clock = &kNever;
   OperationObserver* observer = nullptr;
   bool closing = false;
   std::uint64_t canceled_by_closing = 0;

@@ -7,7 +7,8 @@
 
 namespace sennit::messaging {
 
-/// As the source of a receive or peek: whoever. Also the peer of such a receive's completion if it never matched.
+/// The source of a receive or peek that takes a message from any peer. Its completion names this too if it never
+/// matched.
 inline constexpr PeerIndex kAnySource{~0U};
 
 enum class RemoteAccess : std::uint8_t {
@@ -21,17 +22,19 @@ class Sink {
  public:
   virtual ~Sink() = default;
 
-  /// An operation ended. `completion` is complete but for `peer` and `address`, which the sink may fill in in place.
-  /// `counter`, if set, counts it. `enqueue` is false for the success of a quiet operation.
+  /// Called when an operation ends. The sink may fill in the completion's `peer` and `address`. `counter`, if set,
+  /// counts it. `enqueue` is false for the success of a quiet operation.
   virtual void completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) = 0;
-  /// A peer's RMA operation succeeded. `region_counter` is the region's write counter, if it has one and was written.
+  /// Called when a peer's RMA operation has succeeded here. `region_counter` is the region's write counter, if it has
+  /// one and was written.
   virtual void accessed(RemoteAccess access, Counter* region_counter) = 0;
-  /// `event` is complete but for `peer` and `address`. It follows the completions of what failed with the session,
-  /// except those whose buffers the transport still holds.
+  /// Called when a session opens or ends. The sink fills in the event's `peer` and `address`. It follows the
+  /// completions of what failed with the session, except those whose buffers the transport still holds.
   virtual void peer_changed(PeerEvent& event, PeerIndex peer) = 0;
-  /// Follows the event of a lapsed session: all that is pending with the peer belongs to the next one.
+  /// Called after the event of a lapsed session, to say that all operations still pending with the peer belong to the
+  /// next session.
   virtual void operations_moved(PeerIndex /*peer*/) {}
-  /// Whether so many completions lie unread that peers must cause no more than the application has posted.
+  /// Whether so many completions lie unread that peers must not add any of their own, such as those of remote writes.
   virtual bool completions_piled_up() const { return false; }
 };
 

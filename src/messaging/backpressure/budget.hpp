@@ -14,7 +14,7 @@ class FairBudget {
   explicit FairBudget(std::uint64_t total)
       : total_(static_cast<std::int64_t>(std::min(total, std::uint64_t{1} << 56))), free_(total_) {}
 
-  /// How much more a peer that holds `held` may take.
+  /// How much more of the budget a peer may take that already holds `held` of it.
   std::uint64_t allowance(std::uint64_t held) const {
     return std::max<std::int64_t>(0, kWeight * (free_ + 1) - static_cast<std::int64_t>(held)) / (kWeight + 1);
   }

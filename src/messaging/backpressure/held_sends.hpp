@@ -8,11 +8,12 @@
 
 namespace sennit::messaging {
 
-/// The requests of a peer that has told us to hold messages.
+/// What a receiver that has told us to hold our messages is now asking us about them.
 struct HeldState {
-  std::vector<MatchRequest> match_requests;  ///< Of this round.
-  std::uint32_t answered = 0;                ///< How many of them.
-  std::uint32_t round_size = 0;              ///< How many there will be.
+  /// The receiver's match requests that have come in the present round, in order.
+  std::vector<MatchRequest> match_requests;
+  std::uint32_t answered = 0;    ///< How many of `match_requests` we have answered.
+  std::uint32_t round_size = 0;  ///< How many match requests the receiver has announced for the present round.
   std::uint32_t round = 0;
   std::uint32_t headers_to_resend = 0;
   Request* next_to_resend = nullptr;
@@ -40,7 +41,7 @@ class HeldSends {
   bool take(PeerState& peer_state, const ResendHeaders& control_message);
   bool take(PeerState& peer_state, const Release& control_message);
 
-  /// Holds a message that has just been announced.
+  /// Puts a message whose header has just been sent among the held ones, since the receiver may forget it.
   static void add(PeerState& peer_state, Request& request);
   /// Moves a held message back among the announced, because the peer has answered it.
   void remove(PeerState& peer_state, Request& request);
@@ -48,11 +49,11 @@ class HeldSends {
   static std::uint32_t answers_due(const PeerState& peer_state) {
     return peer_state.held ? peer_state.held->answers_due() : 0;
   }
-  /// The message to propose for the next answer that is due, or null if there is none. It is chosen only now, so that
-  /// it is true of everything that precedes it in the stream.
+  /// Takes the receiver's next match request or request for a header, and returns the held message that answers it, or
+  /// null if none does. It is chosen only now, so that it agrees with all that precedes it in the stream.
   Request* next_candidate(PeerState& peer_state);
 
-  /// Stops holding, if we do.
+  /// Stops holding messages for the peer, and moves them back among the announced. Does nothing if none are held.
   void end(PeerState& peer_state);
 
  private:

@@ -28,15 +28,17 @@
 
 namespace sennit::messaging {
 
-/// What we know of a peer that we make hold messages. It does not grow with their number.
+/// What a receiver knows of a peer that it has told to hold its messages. It does not grow with their number.
 struct BackpressureState {
-  /// A receive that may be gone, and its place taken by another, by the time that the answer comes.
+  /// A receive for which a match request was sent. Its `order` shows whether it is still the same when the answer
+  /// comes.
   struct Asked {
     Receive* receive;
     std::uint64_t order;
   };
 
-  ListHook<BackpressureState> hook;  ///< Linked while no round is under way.
+  /// The link in the list `between_rounds_`, which holds this peer while no answer is due from it.
+  ListHook<BackpressureState> hook;
   std::uint64_t watermark = 0;
   std::uint64_t forgotten = 0;
   std::vector<Asked> asked;
@@ -44,8 +46,10 @@ struct BackpressureState {
   std::uint32_t answers_due = 0;
   std::uint32_t id = 0;
   bool lent = false;
-  bool resending = false;  ///< The kind of this round, or of the last.
-  bool bypassed = false;   ///< During this round, a new message went straight to a receive.
+  /// Whether the present round, or else the last, asks for headers to be resent and not for matches.
+  bool resending = false;
+  /// Whether a new message of the peer's has gone straight to a receive during this round, which voids its candidates.
+  bool bypassed = false;
   bool voided = false;
 };
 
@@ -54,17 +58,17 @@ class ReceiverBackpressure {
   ReceiverBackpressure(SharedState& shared, Receives& receives, UnexpectedMessages& unexpected)
       : shared_(shared), receives_(receives), unexpected_(unexpected) {}
 
-  /// Forgets a message that matches no receive, and begins to hold its sender.
+  /// Forgets a message for which there is neither a receive nor room, and tells its sender to hold it and later ones.
   void hold(PeerState& peer_state, std::uint32_t message_id);
-  /// A new message from a held peer has been matched, or else is forgotten.
+  /// Call when a new message comes from a peer that is holding messages. Unless `matched`, it counts as forgotten.
   void announced(PeerState& peer_state, bool matched);
 
-  /// How many peers may hold a message from this source.
+  /// How many peers are holding messages that a receive from `source` might match.
   std::uint32_t holders(PeerIndex source) const;
   void receive_posted(PeerIndex source) {
     if (!between_rounds_.empty()) wake_for(source);
   }
-  /// One of this peer's unexpected messages has made room.
+  /// Call when an unexpected message of this peer's has been removed, so that there may be room for held headers.
   void header_freed(PeerState& peer_state) {
     if (!between_rounds_.empty()) share_room(peer_state);
   }
@@ -81,7 +85,7 @@ class ReceiverBackpressure {
   void no_candidate(PeerState& peer_state);
   void header_resent(PeerState& peer_state);
 
-  /// Stops holding the peer, if we do, without telling it.
+  /// Ends backpressure on the peer, if there is any, without sending it a `Release`.
   void end(PeerState& peer_state);
 
  private:

@@ -10,7 +10,7 @@ namespace sennit::messaging {
 
 /// What a message is matched by.
 struct Envelope {
-  Tag tag = 0;  ///< 0 if untagged.
+  Tag tag = 0;  ///< The message's tag, or 0 if it is untagged.
   PeerIndex peer{};
   bool untagged = false;
 };
@@ -19,7 +19,7 @@ struct Envelope {
 enum class Awaited : std::uint8_t {
   yes,
   no,
-  by_flush,  ///< So are all earlier messages of that sender.
+  by_flush,  ///< The sender is flushing, so it waits for the delivery ACKs of this message and of all its earlier ones.
 };
 
 /// All that a message says about itself.
@@ -27,8 +27,8 @@ struct MessageHeader {
   Envelope envelope;
   std::uint64_t size = 0;
   std::uint64_t data = 0;
-  std::uint32_t id = 0;     ///< The sender's.
-  std::uint32_t eager = 0;  ///< How many bytes come without a clear-to-send.
+  std::uint32_t id = 0;     ///< The sender's id of its request, which our delivery ACK or clear-to-send repeats.
+  std::uint32_t eager = 0;  ///< How many bytes of the message the sender sends without waiting for a clear-to-send.
   bool has_data = false;
   Awaited awaited = Awaited::yes;
   bool candidate = false;
@@ -45,7 +45,7 @@ struct Shape {
 
 /// What a receive or peek accepts.
 struct Pattern {
-  Tag tag = 0;  ///< Its ignored bits are 0.
+  Tag tag = 0;  ///< The tag to match, with the bits of `ignore` cleared.
   Tag ignore = 0;
   PeerIndex source = kAnySource;
   bool untagged = false;

@@ -26,10 +26,10 @@ class KeyedQueues {
     };
     return buckets_[locate(hash, test)].first;
   }
-  /// The next in the item's queue; after the last comes the first.
+  /// The item that follows `item` in its queue. After the last comes the first.
   std::uint32_t after(std::uint32_t item) const { return rings_[item].next; }
 
-  /// May throw `std::bad_alloc`, and has then changed nothing.
+  /// Appends the item to its key's queue. It may throw `std::bad_alloc`, and has then changed nothing.
   template <class HasKey>
   void push_back(std::uint32_t hash, std::uint32_t item, HasKey has_key) {
     if (item >= rings_.size() || 2 * keys_ >= buckets_.size()) make_room(item);
@@ -37,7 +37,8 @@ class KeyedQueues {
   }
   void remove(std::uint32_t hash, std::uint32_t item);
 
-  /// Calls `enter(item)`, which pushes it, for `first` and each after it in its list. Buckets are fetched ahead.
+  /// Calls `enter(item)` for `first` and each later item of its list, and prefetches the buckets that they will go
+  /// into.
   template <class List, class Item, class Hash, class Enter>
   void enter_from(Item* first, Hash hash_of, Enter enter) {
     Item* ahead = first;
@@ -60,7 +61,7 @@ class KeyedQueues {
     std::uint32_t previous = kNone;
   };
 
-  /// The key's bucket, or the free one where it would go.
+  /// The index of the key's bucket, or of the free bucket where the key would go.
   template <class HasKey>
   std::size_t locate(std::uint32_t hash, HasKey has_key) const {
     const std::size_t mask = buckets_.size() - 1;
@@ -74,8 +75,9 @@ class KeyedQueues {
   void peer_state(Bucket& bucket, std::uint32_t hash, std::uint32_t item);
   void erase_bucket(std::size_t at);
 
-  HugeVector<Bucket> buckets_;  ///< Linear probing; a power of two in size, and at most half full.
-  HugeVector<Ring> rings_;      ///< By item.
+  /// The hash table, with linear probing. Its size is a power of two, and it is at most half full.
+  HugeVector<Bucket> buckets_;
+  HugeVector<Ring> rings_;  ///< For each item, its neighbours in its circular queue; or `kNone` if it is in no queue.
   std::size_t keys_ = 0;
 };
 

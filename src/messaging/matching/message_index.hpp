@@ -19,8 +19,8 @@ class MessageIndex {
  public:
   explicit MessageIndex(const Slab<Message>& messages) : messages_(messages) {}
 
-  /// `list` holds, oldest first, the messages of the pattern's source, or all of them if it has none. Those for which
-  /// `eligible` is false are passed over one by one.
+  /// Returns the oldest `eligible` message in `list` that matches the pattern, or null. `list` must hold, oldest first,
+  /// the messages of the pattern's source, or all messages if it takes any source.
   template <class List, class Eligible>
   Message* earliest(const List& list, const Pattern& pattern, Eligible eligible) {
     int depth = 0;
@@ -36,7 +36,7 @@ class MessageIndex {
     return nullptr;
   }
 
-  /// For each message that leaves the lists.
+  /// Removes a message from the index. Call it for each message that leaves its owner's lists.
   void remove(const Message& message) {
     for (Table& table : tables_) {
       if (table.queues.empty() || !table.queues.contains(slot_of(message.id))) continue;
@@ -45,7 +45,7 @@ class MessageIndex {
   }
 
  private:
-  /// Bounds the memory. Open MPI uses four shapes.
+  /// The most shapes of pattern that are indexed at a time, which bounds the memory. Open MPI uses four.
   static constexpr std::size_t kMaxTables = 16;
 
   struct Table {
@@ -60,7 +60,7 @@ class MessageIndex {
     };
   }
 
-  /// Brings the shape's table to the front, and enters what it lacks, which is always a tail of the list.
+  /// Makes the shape's table the first, and enters the list's newest messages that it lacks. False if memory runs out.
   template <class List>
   bool catch_up(const List& list, const Shape& shape) {
     return try_allocating([&] {
@@ -102,7 +102,7 @@ class MessageIndex {
   }
 
   const Slab<Message>& messages_;
-  std::vector<Table> tables_;  ///< The most recently used first.
+  std::vector<Table> tables_;  ///< One hash table for each shape of pattern in use, the most recently used first.
 };
 
 }  // namespace sennit::messaging

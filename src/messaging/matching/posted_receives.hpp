@@ -26,19 +26,19 @@ class PostedReceives {
     list_of(source).remove(receive);
   }
 
-  /// The earliest that matches a message from this peer.
+  /// The earliest posted receive that matches this message from the peer, or null.
   Receive* earliest(const PeerState& peer_state, const Envelope& envelope) {
     Receive* oldest = earlier(peer_state.posted.front(), any_source_.front());
     return oldest == nullptr || oldest->pattern.matches(envelope) ? oldest : search(peer_state, envelope);
   }
 
-  /// The earliest that names this peer or nobody, whatever its tag.
+  /// The earliest posted receive from this peer or from any source, whatever its tag; or null.
   Receive* oldest(const PeerState& peer_state) const { return earlier(peer_state.posted.front(), any_source_.front()); }
 
   std::uint64_t next_order() const { return next_order_; }
 
-  /// Calls `visit(receive)`, in order and until it returns false, for each from `order` on that names this peer state's
-  /// peer or nobody. It may remove the one that it is given.
+  /// Calls `visit(receive)`, in posting order and until it returns false, for each receive from this peer or from any
+  /// source whose `order` is at least the one given. `visit` may remove the receive that it is given.
   template <class Visit>
   void for_each_from(const PeerState& peer_state, std::uint64_t order, Visit visit) const {
     Receive* named = first_from(peer_state.posted, order);
@@ -71,7 +71,8 @@ class PostedReceives {
   const Slab<Receive>& receives_;
   ReceiveList any_source_;
   std::uint64_t next_order_ = 0;
-  KeyedQueues index_;  ///< By pattern. It holds a front part of each list.
+  /// A hash table of receives by pattern. It holds only the older part of each list, as far as searches have needed.
+  KeyedQueues index_;
   std::vector<ShapeInUse> shapes_;
 };
 

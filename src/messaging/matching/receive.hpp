@@ -15,24 +15,29 @@ enum class Role : std::uint8_t { receive, multi_receive, discard, peek_look, pee
 
 /// A receive, peek or discard of ours, from posting to its last completion.
 struct Receive {
-  ListHook<Receive> hook;  ///< Linked while it is posted.
+  /// The link in the list of posted receives. The receive is in it for as long as it waits for a message.
+  ListHook<Receive> hook;
   Pattern pattern;
-  std::uint64_t order = 0;  ///< Grows with each one that is posted. Once it has matched, the claim of its message.
+  /// While it is posted, its position in the order of posting. Once it has matched, the claim of its message.
+  std::uint64_t order = 0;
   std::uint32_t id = 0;
   bool lent = false;
   bool quiet = false;
-  bool accepting = true;  ///< It may be given another message.
+  /// Whether it can still be matched with a message. False once it is used up, canceled or failed.
+  bool accepting = true;
   Role role = Role::receive;
   Buffer buffer;
   void* context = nullptr;
   Counter* counter = nullptr;
-  std::uint64_t used = 0;      ///< Bytes of the buffer that messages have been given.
-  std::uint64_t min_free = 0;  ///< Multi-receives.
+  std::uint64_t used = 0;      ///< The bytes of the buffer that have been assigned to messages so far.
+  std::uint64_t min_free = 0;  ///< For a multi-receive: it ends when fewer than this many bytes of its buffer are free.
   std::uint32_t label = 0;
   std::uint32_t posted_at = 0;
-  /// Deliveries under way; or, for a peek, peers that have yet to say whether they hold a match.
+  /// How many matched messages are still arriving into it. For a peek, how many peers have yet to say whether they hold
+  /// a match.
   std::uint32_t outstanding = 0;
-  Errc ending = Errc::ok;  ///< Why it stopped accepting, if it was not by being matched.
+  /// The error for which it stopped accepting messages, or `ok` if it has not or was simply matched.
+  Errc ending = Errc::ok;
 
   bool is_peek() const { return role >= Role::peek_look; }
 };
@@ -42,8 +47,8 @@ struct Delivery {
   ListHook<Delivery> hook;
   MessageHeader message;
   Receive* receive = nullptr;
-  std::uint64_t start = 0;   ///< Its place in the receive's buffer.
-  std::uint64_t wanted = 0;  ///< As much of it as fits there.
+  std::uint64_t start = 0;   ///< The offset in the receive's buffer at which the message begins.
+  std::uint64_t wanted = 0;  ///< How many of the message's bytes will be placed: its size, or less if it is truncated.
   std::uint64_t filled = 0;
   std::uint32_t id = 0;
   bool lent = false;
@@ -52,16 +57,18 @@ struct Delivery {
 /// A message that came before its receive, or that a peek has claimed.
 struct UnexpectedMessage {
   ListHook<UnexpectedMessage> peer_hook;
-  ListHook<UnexpectedMessage> arrival_hook;  ///< Not linked once it is claimed.
-  MessageHeader message;                     ///< Its `eager` is the size of `payload`: 0 if that was dropped.
+  /// The link in the list of all unclaimed messages, in order of arrival. A claimed message is not in it.
+  ListHook<UnexpectedMessage> arrival_hook;
+  /// The message's header. Its `eager` is the size of `payload`, which is 0 if the eager bytes were dropped.
+  MessageHeader message;
   std::byte* payload = nullptr;
   Claim claim{};
   std::uint32_t filled = 0;
   std::uint32_t arrived_at = 0;
   std::uint32_t id = 0;
   bool lent = false;
-  Errc lost = Errc::ok;  ///< Claimed, and then its session ended for this reason.
-  /// `payload` points here if it fits, and then counts against no budget.
+  Errc lost = Errc::ok;  ///< The error with which its session ended after a peek had claimed it, or `ok`.
+  /// Room for a tiny payload. `payload` points here if it fits, and then counts against no budget.
   std::array<std::byte, 18> tiny;
 
   const Envelope& envelope() const { return message.envelope; }

@@ -19,25 +19,25 @@ class Receives {
 
   Receives(SharedState& shared, const Settings& settings);
 
-  /// The new receive lacks its pattern, and is not posted yet. `queued` is false for those that must work with a full
-  /// queue.
+  /// Allocates a receive, which has no pattern and is not posted yet. If `queued` is false it may use the reserve
+  /// beyond a full queue.
   Errc admit(Role role, const IoVec& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted);
-  /// Makes it wait for a message. Returns false if it had to be failed for lack of memory.
+  /// Adds the receive to those that wait for a message. Returns false if it had to be failed for lack of memory.
   bool post(Receive& receive);
 
-  /// Gives a message its place. `conclude` must follow, now or when its bytes have come.
+  /// Reserves a part of the receive's buffer for a message. `conclude` must follow, now or when its bytes have come.
   Share assign(Receive& receive, const MessageHeader& message);
-  /// Reports one message, of which `placed` is in the buffer.
+  /// Reports the completion of one message of the receive. `placed` is the part of the buffer that holds its bytes.
   void conclude(Receive& receive, const MessageHeader& message, Share placed, Status status, Claim claim = {});
   /// Does `assign` and `conclude` at once, for the commonest case: a plain receive has all of a message from this peer.
   void succeed(PeerState& peer_state, Receive& receive, const MessageHeader& message);
-  /// Ends a receive that is still accepting.
+  /// Ends with an error a receive that could still have been matched.
   void fail(Receive& receive, Errc reason);
 
   bool cancel(void* context);
   void cancel_all();
 
-  /// Each message that matches gets the next claim, with which it can be put back.
+  /// The claim that the next message to match will get. Claims count up, and identify a message that is put back.
   Claim next_claim() const { return Claim{next_claim_}; }
   bool has_issued(Claim claim) const { return claim >= first_claim_ && claim < next_claim(); }
 
@@ -46,7 +46,7 @@ class Receives {
   bool any_peek_posted() const { return posted_peeks_ != 0; }
 
  private:
-  /// How many peeks, discards and receives of claimed messages are taken beyond a full queue.
+  /// How many peeks, discards and receives of claimed messages are accepted beyond a full receive queue.
   static constexpr std::size_t kReserve = 1024;
 
   void stop_accepting(Receive& receive);

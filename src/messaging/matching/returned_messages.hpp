@@ -18,18 +18,20 @@ class ReturnedMessages {
  public:
   ReturnedMessages(SharedState& shared, Receives& receives) : shared_(shared), receives_(receives) {}
 
-  /// As `Endpoint::put_back`.
+  /// Keeps a copy of a message that has been received, so that it matches again. See `Endpoint::put_back`.
   Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes);
-  /// Ends a new receive or peek with the earliest message that it matches. Returns false if there is none.
+  /// Completes a new receive or peek with the earliest returned message that it matches. Returns false if there is
+  /// none.
   bool satisfy(Receive& receive) { return !messages_.empty() && give_earliest(receive); }
 
   bool is_claimed(Claim claim) const;
-  /// Ends a receive or discard with the message for which `is_claimed` holds.
+  /// Completes a receive or discard with a returned message that a peek has claimed. `is_claimed` must hold.
   void give_claimed(Receive& receive, Claim claim);
 
-  /// The peer has restarted. All that has matched from it so far is dropped, and is refused if it is put back later.
+  /// Call when the peer has restarted. Its returned messages are dropped, and older ones are refused if put back later.
   void fence(PeerIndex peer);
-  /// All that has matched from the peer so far is lost, also if it is put back later.
+  /// Call when the peer's session fails. Its returned messages, and older ones that are put back later, then fail their
+  /// receives with `reason`.
   void session_failed(PeerIndex peer, Errc reason);
 
  private:
@@ -45,21 +47,24 @@ class ReturnedMessages {
     Errc reason = Errc::ok;
   };
 
-  /// Why a message is lost, or `ok`.
+  /// The error with which the session of the message with this claim has failed, or `ok` if it has not.
   Errc loss_of(PeerIndex peer, Claim claim) const;
   bool is_fenced(PeerIndex peer, Claim claim) const;
   [[gnu::noinline]] bool give_earliest(Receive& receive);
-  /// Returns whether the message was taken, which a peek that only looks does not do.
+  /// Completes the receive or peek with a returned message. Returns whether that consumed it: a plain peek does not.
   bool give(Receive& receive, Messages::iterator entry);
 
   SharedState& shared_;
   Receives& receives_;
   Messages messages_;
   std::map<PeerIndex, Claim>
-      fences_;             ///< For each peer that has restarted, the first claim that is not of an old life.
-  Claim fence_for_all_{};  ///< Takes the place of an entry in `fences_` for which there was no memory.
-  std::map<PeerIndex, Failure> failures_;  ///< The latest of each peer.
-  Failure failure_of_all_;                 ///< Likewise for `failures_`.
+      fences_;  ///< For each peer that has restarted, the first claim that can belong to its new incarnation.
+  /// A fence that applies to every peer. It is raised when there is no memory for an entry in `fences_`.
+  Claim fence_for_all_{};
+  /// For each peer, the latest failure of its session, and the first claim that was issued after it.
+  std::map<PeerIndex, Failure> failures_;
+  /// A failure that applies to every peer. It is set when there is no memory for an entry in `failures_`.
+  Failure failure_of_all_;
 };
 
 }  // namespace sennit::messaging

@@ -21,10 +21,10 @@ class TagMatcher {
 
   Status receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options);
   Status peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options);
-  /// `role` is `receive` or `discard`.
+  /// Receives or discards, as `role` says, the message that a peek has claimed.
   Status take_claimed(Claim claim, Role role, const IoVec& buffer, const ReceiveOptions& options);
 
-  /// `first` is what has come of the message's eager part.
+  /// Matches a new message, or keeps it as unexpected. `first` is as much of its eager part as has arrived.
   bool message_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
   /// A shortcut for a message that has come whole. It applies only if the oldest receive matches, is a plain one and
   /// has room; otherwise it does nothing and returns false.
@@ -41,10 +41,10 @@ class TagMatcher {
     return true;
   }
   bool no_candidate_arrived(PeerState& peer_state);
-  /// The peer now waits for the delivery ACK of every message that it has sent.
+  /// Call when the peer flushes: it then waits for the delivery ACK of every message that it has sent.
   void flush_arrived(PeerState& peer_state);
 
-  /// Where the eager bytes that come next belong; empty if they are not wanted.
+  /// Where to copy the next eager bytes that come from the peer. Empty if they are to be discarded.
   static Bytes eager_landing(const PeerState& peer_state);
   void eager_landed(PeerState& peer_state, std::size_t size);
 

@@ -15,16 +15,18 @@ class UnexpectedMessages {
  public:
   UnexpectedMessages(SharedState& shared, const Settings& settings);
 
-  /// How many more headers the peer may have kept.
+  /// How many more unexpected messages of this peer's the budget for headers has room for.
   std::uint64_t header_allowance(const PeerState& peer_state) const {
     return headers_.allowance(peer_state.unexpected.headers);
   }
   void reserve_headers(PeerState& peer_state, std::uint32_t count);
   void release_headers(PeerState& peer_state, std::uint32_t count);
 
-  /// Keeps the header whatever its allowance. `first` is what has come of the eager part. Null without memory.
+  /// Keeps a message as unexpected, even beyond the budget for headers. `first` is as much of its eager part as has
+  /// arrived. Returns null if memory has run out.
   UnexpectedMessage* keep(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
-  /// For a header-only message that has arrived: lets the peer send eager parts again if they would not go to waste.
+  /// Call when a message comes without its eager part. Tells the peer to send those again, if they would no longer be
+  /// dropped.
   void reconsider_advice(PeerState& peer_state, const MessageHeader& message, bool matched);
 
   static Bytes landing(const UnexpectedMessage& unexpected) {
@@ -40,16 +42,16 @@ class UnexpectedMessages {
     const PeerState* peer_state = shared_.peer_states.find(pattern.source);
     return peer_state ? index_.earliest(peer_state->unexpected.unclaimed, pattern, any) : nullptr;
   }
-  /// Whether none is unclaimed.
+  /// Whether no unclaimed unexpected message is kept.
   bool empty() const { return arrived_.empty(); }
   void remove(PeerState& peer_state, UnexpectedMessage& unexpected);
 
   Claim claim(PeerState& peer_state, UnexpectedMessage& unexpected);
   UnexpectedMessage* find_claimed(Claim claim) const;
-  /// For a claimed message that was `lost`.
+  /// Frees a claimed message whose session has ended, so that it is no longer in any peer's lists.
   void forget(UnexpectedMessage& unexpected) { slab_.give_back(unexpected); }
 
-  /// Drops all of a peer's messages. Claims stay valid, and lead to the reason.
+  /// Drops all of a peer's unexpected messages. A claim on one stays valid, and its receive fails with `reason`.
   void purge(PeerState& peer_state, Errc reason);
   const Slab<UnexpectedMessage>& all() const { return slab_; }
 

@@ -8,14 +8,15 @@
 
 namespace sennit::messaging {
 
-/// Whether a list of the application's has bytes at a null pointer.
+/// Whether any of the application's pieces has a null pointer and a size that is not 0.
 template <class Piece>
 bool has_null_piece(std::span<const Piece> pieces) {
   const auto is_null = [](const Piece& piece) { return piece.data() == nullptr && !piece.empty(); };
   return pieces.size() == 1 ? is_null(pieces[0]) : std::ranges::any_of(pieces, is_null);
 }
 
-/// From `offset` into the pieces, joined, to the end of the piece in which it lies. Empty if it lies in none.
+/// The bytes from `offset` to the end of the piece that contains it, with the pieces taken end to end. Empty if
+/// `offset` is beyond them.
 inline Bytes piece_at(std::span<const Bytes> pieces, std::uint64_t offset) {
   for (const Bytes& piece : pieces) {
     if (offset < piece.size()) return piece.subspan(offset);
@@ -35,12 +36,14 @@ inline void copy_bytes(std::byte* to, ConstBytes from) {
 
 /// The memory of one operation, remembered beyond the posting call. What it owns comes from a `BufferPool`.
 struct Buffer {
-  std::byte* data = nullptr;  ///< The bytes; or, if `pieces` is not 0, an owned array of that many `Bytes`.
+  /// The start of the bytes; or, if `pieces` is not 0, an owned array of that many `Bytes`.
+  std::byte* data = nullptr;
   std::uint64_t size = 0;
   std::uint8_t pieces = 0;
-  bool copy = false;  ///< The bytes are owned.
+  /// Whether `data` is the library's own copy, which goes back to the pool, and not the application's memory.
+  bool copy = false;
 
-  /// From `offset`, which is below `size`, to the end of its piece.
+  /// The contiguous bytes from `offset`, which must be below `size`, to the end of the piece that contains it.
   Bytes at(std::uint64_t offset) const {
     if (pieces == 0) [[likely]] {
       return {data + offset, size - offset};

@@ -21,14 +21,14 @@ class BufferPool {
   BufferPool& operator=(const BufferPool&) = delete;
   ~BufferPool();
 
-  /// What a block of this size really takes.
+  /// The bytes that a block of `size` really takes, once it is rounded up to one of the pool's sizes.
   static constexpr std::size_t cost(std::size_t size) { return size == 0 ? 0 : class_size(class_of(size)); }
 
-  /// `size` is from 1 to `kLargest`. Null if memory has run out.
+  /// Lends a block of `size` bytes, from 1 to `kLargest`. Returns null if memory has run out.
   std::byte* take(std::size_t size);
   void give_back(std::byte* block, std::size_t size);
 
-  /// Lent or spare.
+  /// The bytes of all blocks that the pool has allocated, whether they are lent or spare.
   std::size_t held_bytes() const { return held_bytes_; }
 
   // Each of these fills in an empty buffer, or returns false if memory has run out.
@@ -48,7 +48,7 @@ class BufferPool {
   }
 
  private:
-  /// Precedes each block's bytes. A spare block's first bytes point at the next spare one of its size.
+  /// The header before each block's bytes. A spare block's first bytes point at the next spare one of its size.
   struct Block {
     ListHook<Block> hook;
   };
@@ -63,7 +63,7 @@ class BufferPool {
     return 4 * doublings + ((size - 1) >> doublings) / (kSmallest / 4) - 3;
   }
 
-  /// A sender's pieces lose their const here, and are only ever read.
+  /// Casts const away, so that senders and receivers can share `Buffer`. A sender's bytes are still only read.
   static Bytes writable(ConstBytes piece) { return {const_cast<std::byte*>(piece.data()), piece.size()}; }
   template <class Byte>
   [[gnu::noinline]] bool refer_to_list(Buffer& buffer, std::span<const std::span<Byte>> pieces);

@@ -10,7 +10,7 @@
 
 namespace sennit::messaging {
 
-/// An id is a slot in its low bits, and in the rest a generation that changes whenever the slot is given back.
+/// The most objects in a slab. An id is the object's slot, plus this many for each time that the slot was given back.
 inline constexpr std::uint32_t kSlots = 1 << 24;
 constexpr std::uint32_t slot_of(std::uint32_t id) { return id % kSlots; }
 
@@ -19,7 +19,7 @@ constexpr std::uint32_t slot_of(std::uint32_t id) { return id % kSlots; }
 template <class T>
 class Slab {
  public:
-  /// Null if memory or ids have run out.
+  /// Lends an object, or returns null if memory or slots have run out.
   T* take() {
     T* object = nullptr;
     if (free_count_ != 0) {
@@ -43,7 +43,7 @@ class Slab {
     }
   }
 
-  /// Null unless `id` names an object that is lent.
+  /// The lent object with this id, or null if there is none.
   T* find(std::uint32_t id) const {
     T* object = find_in_slot(slot_of(id));
     return object && object->id == id ? object : nullptr;
@@ -51,10 +51,10 @@ class Slab {
   T* find_in_slot(std::uint32_t slot) const { return slot < fresh_ && in_slot(slot).lent ? &in_slot(slot) : nullptr; }
   T& in_slot(std::uint32_t slot) const { return chunks_[slot / kChunk][slot % kChunk]; }
   std::size_t lent() const { return fresh_ - free_count_; }
-  /// No object from this slot on is lent.
+  /// One more than the highest slot that may be lent.
   std::uint32_t slots_in_use() const { return fresh_; }
 
-  /// Whether there are so many that one picked at random is unlikely to be in the cache.
+  /// Whether the slab holds so many objects that one picked at random is unlikely to be in the processor's cache.
   bool outgrows_cache() const { return fresh_ > kManyObjects; }
   void fetch_ahead(std::uint32_t id) const {
     if (slot_of(id) >= fresh_) return;
@@ -73,7 +73,8 @@ class Slab {
 
  private:
   static constexpr std::uint32_t kChunk = 32;
-  /// More than the default queues hold. From here on the slab grows by this many at a time, on huge pages.
+  /// The size, above that of the default queues, beyond which the slab grows by this many objects at a time, on huge
+  /// pages.
   static constexpr std::uint32_t kManyObjects = 1 << 16;
 
   [[gnu::noinline]] bool grow() {
@@ -91,7 +92,8 @@ class Slab {
   std::vector<T*> chunks_;
   std::vector<T*> free_;
   std::uint32_t free_count_ = 0;
-  std::uint32_t fresh_ = 0;  ///< The slots from here on are free too, without being listed.
+  /// The first slot that has not been handed out. It and all later ones are free, without being listed in `free_`.
+  std::uint32_t fresh_ = 0;
   std::uint32_t size_ = 0;
   std::vector<HugeVector<T>> blocks_;
 };

@@ -18,7 +18,7 @@ struct IncomingRma;
 enum class Urgency : std::uint8_t {
   deferrable,  ///< A delivery ACK for which nobody waits.
   awaited,     ///< A delivery ACK for which the sender waits.
-  urgent,      ///< Anything else.
+  urgent,      ///< Any other control message. It leaves with the next turn.
 };
 
 /// One record's worth of control messages.
@@ -27,19 +27,19 @@ struct ControlMessageBlock {
   std::size_t size = 0;
   std::uint32_t id = 0;
   bool lent = false;
-  std::uint8_t answers = 0;  ///< How many of them answer RMA operations.
+  std::uint8_t answers = 0;  ///< How many of the block's control messages are responses to the peer's RMA operations.
   std::array<std::byte, kMaxRecordHeader> header;
 };
 
-/// The bytes that a peer's read or long fetching atomic is owed.
+/// The bytes that we have yet to send in reply to a peer's read, or to its fetching atomic with a long result.
 struct Reply {
   ListHook<Reply> hook;
-  Buffer result;  ///< An atomic's. Empty for a read.
+  Buffer result;  ///< The fetched values, for an atomic. Empty for a read, whose bytes come from the region.
   RegionKey key{};
   std::uint64_t serial = 0;
-  std::uint64_t offset = 0;  ///< Of the next byte, in the region or the result.
+  std::uint64_t offset = 0;  ///< The offset of the next byte to send, in the region or in `result`.
   std::uint64_t left = 0;
-  std::uint32_t request = 0;  ///< The peer's id.
+  std::uint32_t request = 0;  ///< The peer's id of the request that this replies to.
   std::uint32_t loans = 0;
   std::uint32_t id = 0;
   bool lent = false;
@@ -47,18 +47,22 @@ struct Reply {
 
 struct PeerState {
   struct Requests {
-    /// What the quotas count, apart for messages and RMA operations so that a flood of one does not shut out the other.
+    /// What one peer's pending requests use of the quotas. Messages and RMA operations are counted apart, so that a
+    /// flood of one kind does not shut out the other.
     struct Usage {
       std::uint32_t count = 0;
       std::uint32_t copied_bytes = 0;
     };
 
     std::array<RequestList, static_cast<std::size_t>(Stage::orphaned)> lists;
-    std::array<Usage, 2> usage;      ///< By `is_rma`.
-    std::uint64_t queued_bytes = 0;  ///< What the `queued` would put on the wire unasked.
-    std::uint64_t rma_bytes = 0;     ///< The same for those in `Stage::rma`.
-    std::uint32_t started = 0;       ///< Not fenced, and not complete.
-    std::uint32_t lost_injects = 0;  ///< For the event at the session's end.
+    std::array<Usage, 2> usage;  ///< The use of the quotas by messages (index 0) and by RMA operations (index 1).
+    /// The bytes of headers and eager parts that the messages in `Stage::queued` will send.
+    std::uint64_t queued_bytes = 0;
+    /// The bytes of headers and payloads that the operations in `Stage::rma` have yet to send.
+    std::uint64_t rma_bytes = 0;
+    std::uint32_t started = 0;  ///< How many requests to the peer are pending and not held behind a fence.
+    /// How many injects to the peer have been lost. The event at the end of the session reports it.
+    std::uint32_t lost_injects = 0;
 
     RequestList& operator[](Stage stage) { return lists[static_cast<std::size_t>(stage)]; }
     const RequestList& operator[](Stage stage) const { return lists[static_cast<std::size_t>(stage)]; }
@@ -69,16 +73,19 @@ struct PeerState {
     IntrusiveList<ControlMessageBlock, &ControlMessageBlock::hook> blocks;
     std::uint32_t block_count = 0;
     std::uint16_t answers = 0;
-    Urgency urgency = Urgency::deferrable;  ///< The greatest among them.
-    std::uint8_t singles = 0;               ///< The bits of `ControlMessages::once`.
+    Urgency urgency = Urgency::deferrable;  ///< The urgency of the most urgent control message that is queued.
+    /// One bit for each kind of control message that is queued at most once (advice, flush). Cleared when the queue
+    /// empties.
+    std::uint8_t singles = 0;
   };
 
   struct UnexpectedMessages {
     PeerUnexpectedList unclaimed;
     PeerUnexpectedList claimed;
-    UnexpectedMessage* arriving = nullptr;  ///< Takes the eager bytes that come next.
+    UnexpectedMessage* arriving = nullptr;  ///< The unexpected message whose eager part is still arriving, or null.
     std::uint64_t bytes = 0;
-    std::uint64_t headers = 0;  ///< Unclaimed, and set aside for a `ResendHeaders`.
+    /// The peer's use of the budget for headers: its unclaimed messages, and room set aside for a `ResendHeaders`.
+    std::uint64_t headers = 0;
   };
 
   /// The record whose payload is coming in.
@@ -86,7 +93,7 @@ struct PeerState {
     enum class Into : std::uint32_t { eager, delivery, access, reply };
 
     std::uint32_t left = 0;
-    std::uint32_t id = 0;  ///< Of the delivery, or of the request that is replied to.
+    std::uint32_t id = 0;  ///< The id of the delivery that the payload goes into, or of our request that it replies to.
     Into into = Into::eager;
   };
 
@@ -94,26 +101,32 @@ struct PeerState {
   std::uint32_t id = 0;
   bool lent = false;
   bool aborted = false;
-  bool header_only = false;       ///< The peer has advised us to leave out eager parts.
-  std::uint8_t lane = 0;          ///< Whose turn it is to send,
-  std::uint32_t lane_bytes = 0;   ///< and what it has sent in this turn.
-  std::uint16_t window_used = 0;  ///< By our RMA operations.
-  std::uint16_t reply_cost = 0;   ///< What `replies` use of the peer's window.
+  /// Whether the peer has asked us to send only the headers of new messages, because it was dropping their eager parts.
+  bool header_only = false;
+  std::uint8_t lane = 0;  ///< Which kind of traffic (a lane of record_scheduler.cpp) has the turn to send to this peer.
+  std::uint32_t lane_bytes = 0;   ///< The bytes that the present lane has sent since its turn began.
+  std::uint16_t window_used = 0;  ///< How much of `kRmaWindow` our unanswered RMA operations to the peer use.
+  std::uint16_t reply_cost = 0;   ///< How much of the peer's `kRmaWindow` our unsent `replies` use.
   Arrival arrival;
-  std::uint64_t owed_bytes = 0;  ///< Unsent bytes of `streaming`, of rendezvous messages and of replies.
+  /// The payload bytes that are due to the peer and unsent: of `streaming`, of matched rendezvous messages and of
+  /// replies.
+  std::uint64_t owed_bytes = 0;
   ControlMessages control_messages;
 
   Requests requests;
-  Request* streaming = nullptr;  ///< The message whose eager part is being sent.
-  HeldState* held = nullptr;     ///< Set while the peer makes us hold messages.
+  /// The message whose eager part is partly sent, and must be finished before the next message begins; or null.
+  Request* streaming = nullptr;
+  /// Our side of backpressure, while the peer has told us to hold our messages. Otherwise null.
+  HeldState* held = nullptr;
 
-  ReceiveList posted;  ///< Those that name this peer.
+  ReceiveList posted;  ///< The posted receives that name this peer as their source, in posting order.
   IntrusiveList<Delivery, &Delivery::hook> deliveries;
-  Delivery* eager_delivery = nullptr;  ///< Takes the eager bytes that come next.
+  Delivery* eager_delivery = nullptr;  ///< The matched message whose eager part is still arriving, or null.
   UnexpectedMessages unexpected;
-  BackpressureState* backpressure = nullptr;  ///< Set while we make the peer hold messages.
+  /// Our side of backpressure, while we have told the peer to hold its messages. Otherwise null.
+  BackpressureState* backpressure = nullptr;
 
-  IncomingRma* incoming = nullptr;  ///< The peer's write or atomic whose bytes are coming.
+  IncomingRma* incoming = nullptr;  ///< The peer's write or atomic whose bytes are still arriving, or null.
   IntrusiveList<Reply, &Reply::hook> replies;
 
   /// Whether we keep something for the peer that only the peer, or the end of its session, is sure to release.

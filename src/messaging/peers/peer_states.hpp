@@ -16,10 +16,11 @@ class PeerStates {
   explicit PeerStates(std::size_t most_expanded) : most_expanded_(most_expanded) {}
 
   void attach(TransportNotes& transport) { transport_ = &transport; }
-  /// Leaves no more notes.
+  /// Disconnects the transport, which is then asked for nothing more.
   void detach() { transport_ = nullptr; }
 
-  /// Throws `std::bad_alloc` if the peer state is compacted, none is spare, and memory has run out.
+  /// The peer's state, expanded if it was compacted, or null if it has none. Throws `std::bad_alloc` if memory runs
+  /// out.
   PeerState* find(PeerIndex peer) {
     PeerState* peer_state = find_expanded(peer);
     return peer_state || compacted_count_ == 0 ? peer_state : find_compacted(peer);
@@ -30,24 +31,25 @@ class PeerStates {
     if (const PeerState* peer_state = find_expanded(peer)) return look(*peer_state);
     return compacted_count_ == 0 ? Result{} : inspect_compacted(peer, look);
   }
-  /// Null if memory has run out. Only for outermost calls, as any other peer state may be compacted afterwards.
+  /// The peer's state, lent now if it had none; or null if memory has run out. It may compact other peers' states, so
+  /// the caller must hold none.
   PeerState* get(PeerIndex peer) {
     PeerState* peer_state = find_expanded(peer);
     return peer_state ? peer_state : lend(peer);
   }
-  /// Only for outermost calls.
+  /// Compacts peer states until at most `most_expanded` are at full size. The caller must hold none.
   void compact_surplus() {
     if (peer_states_.lent() > most_expanded_) [[unlikely]] {
       compact_down();
     }
   }
-  /// Takes the peer state back if nothing is under way. Only for outermost calls, as any peer state may be gone
-  /// afterwards.
+  /// Takes the peer state back if nothing is under way with the peer. The caller must not use it afterwards.
   void tidy(PeerState& peer_state) {
     if (peer_state.idle()) take_back(peer_state);
   }
 
-  /// It needs no memory if each visit gives its peer state back.
+  /// Calls `visit(peer_state)` for every peer that has one. Expanding them needs no memory if each visit leaves its own
+  /// idle and tidies it.
   template <class Visit>
   void for_each(Visit visit) {
     peer_states_.for_each(visit);
@@ -68,7 +70,8 @@ class PeerStates {
     transmit_due_ = true;
     if (transport_) transport_->watch(peer_state.peer);
   }
-  /// Gives the session up. Its state stays, untouched by the peer, until the transport says that it has ended.
+  /// Asks the transport to abort the session. The peer state stays, and takes no more records, until the session has
+  /// ended.
   [[gnu::noinline, gnu::cold]] void abort(PeerIndex peer, Errc reason);
   bool take_transmit_due() { return std::exchange(transmit_due_, false); }
 
@@ -98,7 +101,8 @@ class PeerStates {
   std::size_t most_expanded_;
   std::size_t compacted_count_ = 0;
   PerPeer<CompactedPeerState> compacted_;
-  std::uint32_t next_to_compact_ = 0;  ///< A slot. They take turns.
+  /// The slot of the peer state that was compacted last. The next is sought after it, round robin.
+  std::uint32_t next_to_compact_ = 0;
   TransportNotes* transport_ = nullptr;
   bool transmit_due_ = false;
 };

@@ -11,7 +11,7 @@
 namespace sennit::messaging {
 namespace {
 
-/// Integers are combined as unsigned 64-bit ones, so that they wrap.
+/// The type in which values of `T` are combined. Integers are combined as unsigned 64-bit ones, so that they wrap.
 template <class T>
 using Wide = std::conditional_t<std::is_integral_v<T>, std::uint64_t, T>;
 
@@ -20,7 +20,7 @@ std::optional<T> only_if(bool condition, T value) {
   return condition ? std::optional<T>(value) : std::nullopt;
 }
 
-/// The target's new value, or nothing if it is to be left alone.
+/// The value that the operation stores in the target, or nothing if it leaves the target alone.
 template <class T>
 std::optional<T> updated(AtomicOp op, T old, T operand, T compare) {
   if constexpr (std::is_integral_v<T>) {
@@ -50,7 +50,7 @@ std::optional<T> updated(AtomicOp op, T old, T operand, T compare) {
   // clang-format on
 }
 
-/// Returns the value from before.
+/// Applies the operation to one element atomically, and returns the element's previous value.
 template <class T>
 T apply_one(AtomicOp op, T& element, T operand, T compare) {
   std::atomic_ref<T> target(element);

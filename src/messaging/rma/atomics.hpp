@@ -12,11 +12,11 @@ namespace sennit::messaging {
 constexpr bool takes_operand(AtomicOp op) { return op != AtomicOp::read; }
 constexpr bool takes_compare(AtomicOp op) { return op >= AtomicOp::compare_swap; }
 
-/// Whether there is such an atomic. The values need not be those of enumerators.
+/// Returns `ok` if this combination of operation, type and count is supported. `op` and `type` may hold any number.
 Errc check_atomic(AtomicOp op, AtomicType type, std::size_t count, bool fetch);
 
-/// Applies a checked atomic to each element of `target`, which is aligned. The rest need not be, and is as long as
-/// `target` or else null: `operand` and `compare` if the operation takes none, and `result` if it is not wanted.
+/// Applies an atomic that `check_atomic` has passed to each element of `target`, which must be aligned. The other
+/// arrays need not be. Each is as long as `target`, or null if the operation does not use it or no result is wanted.
 void apply_atomic(AtomicOp op, AtomicType type, Bytes target, const std::byte* operand, const std::byte* compare,
                   std::byte* result);
 

@@ -16,7 +16,7 @@ void aim(Request& request, RemoteAddress address) {
 
 bool fetches(const Request& request) { return request.operation == Operation::atomic && request.result; }
 
-/// How many bytes come back.
+/// How many bytes the target sends back for this read or atomic.
 std::uint64_t reply_size(const Request& request) {
   return request.operation == Operation::read || fetches(request) ? request.size() : 0;
 }

@@ -18,22 +18,22 @@ class Initiator {
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options, bool injected);
   Status atomic(PeerIndex to, RemoteAddress target, const Atomic& atomic, const SendOptions& options, bool injected);
-  /// An empty read beyond the end of any region. The peer's library refuses it without the application's knowledge,
-  /// which proves that the session is with an incarnation that was alive after this call.
+  /// Posts an empty read beyond the end of any region. The peer's library refuses it without the application's
+  /// knowledge, which proves that the session is with an incarnation that was alive after this call.
   Status ping(PeerIndex peer);
 
-  /// The size of the next RMA operation to be sent, if that is a read.
+  /// The size in bytes of the next RMA operation to be sent to the peer, if that is a read. Otherwise 0.
   static std::uint32_t next_read_bytes(const PeerState& peer_state);
   static std::uint64_t backlog(const PeerState& peer_state) {
     return sendable(peer_state) ? peer_state.requests.rma_bytes : 0;
   }
-  /// With no room, gives only a record that needs none.
+  /// Makes the next record of the peer's RMA operations, with at most `room` bytes of payload. False if there is none.
   static bool next_record(PeerState& peer_state, std::size_t room, OutRecord& record);
 
   bool answer(PeerState& peer_state, Request& request, Status status);
   bool fetched(PeerState& peer_state, std::uint32_t id, ConstBytes result);
 
-  /// The request that a `reply` record names, if it lacks at least `size` bytes.
+  /// Our request that a `reply` record names, or null unless it still lacks at least `size` bytes.
   Request* find_replied(const PeerState& peer_state, std::uint32_t id, std::size_t size) const;
   static Bytes landing(const Request& request);
   void landed(PeerState& peer_state, Request& request, std::size_t size);

@@ -18,38 +18,39 @@ struct Region {
   std::vector<Bytes> pieces;
   std::uint64_t base = 0;
   std::uint64_t size = 0;
-  /// Differs between two regions that had the same key, so that an RMA operation under way never moves on to the
-  /// second.
+  /// A number that no other region of the table has had, so that an RMA operation under way notices if its key is
+  /// reused.
   std::uint64_t serial = 0;
   Counter* write_counter = nullptr;
   Rights rights = Rights::none;
-  /// Set for a sparse region, which has no `pieces` but `size` addresses from `sparse_start`, mapped or not.
+  /// Checks whether pages are mapped. It is set only for a sparse region, which has no `pieces` but `size` addresses
+  /// from `sparse_start`.
   PageProbe probe = nullptr;
   std::uintptr_t sparse_start = 0;
 
-  /// `out_of_bounds`, `access_denied` or ok.
+  /// Whether a peer may access this range with the `needed` rights: `ok`, `out_of_bounds` or `access_denied`.
   Errc check(std::uint64_t offset, std::uint64_t length, Rights needed) const;
-  /// From `offset`, which is within bounds, to the end of its piece.
+  /// The contiguous bytes from `offset`, which must be within bounds, to the end of the piece that contains it.
   Bytes at(std::uint64_t offset) const;
 };
 
-/// The regions of one domain, shared by its endpoints. Whoever changes it keeps their messengers still meanwhile.
+/// The regions of one domain, shared by its endpoints. While it is being changed, none of their messengers may run.
 class RegionTable {
  public:
-  /// `options.key` is not looked at. Returns `invalid_argument` if the key is in use or the range passes 2^64.
-  /// A sparse region needs `probe`.
+  /// Registers memory under `key`, ignoring `options.key`. Returns `invalid_argument` if the key is in use or the range
+  /// passes 2^64. A sparse region needs `probe`.
   Status open(RegionKey key, IoVec memory, const RegionOptions& options, PageProbe probe = nullptr);
-  /// Messengers look a region up anew for every piece of an RMA operation, so none touches the memory after this. What
-  /// they have lent out is called back by `Transport::memory_deregistered`, which is the caller's to call.
+  /// Removes the region. No messenger touches its memory afterwards, but the caller must still call
+  /// `Transport::memory_deregistered`, for payloads that a transport has borrowed.
   void close(RegionKey key);
   void set_write_counter(RegionKey key, Counter* counter);
 
-  /// Null if there is none. Good until the table changes.
+  /// The region with this key, or null. The pointer is good until the table changes.
   const Region* find(RegionKey key) const {
     const auto found = regions_.find(key);
     return found == regions_.end() ? nullptr : &found->second;
   }
-  /// Null also if the key has since passed to another region.
+  /// The region with this key and serial number, or null if it has been closed, even if the key is in use again.
   const Region* find(RegionKey key, std::uint64_t serial) const {
     const Region* region = find(key);
     return region && region->serial == serial ? region : nullptr;

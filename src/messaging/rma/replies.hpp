@@ -12,12 +12,14 @@ class Replies {
  public:
   Replies(SharedState& shared, const RegionTable& regions) : shared_(shared), regions_(regions) {}
 
-  /// For a checked read of at least one byte.
+  /// Queues the reply to a read of at least one byte, whose key, range and rights have been checked.
   void add_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, std::uint64_t serial);
-  /// Returns where to put the result, or null if memory has run out.
+  /// Queues the reply to a fetching atomic. Returns where to put its `size` bytes of result, or null if memory has run
+  /// out.
   std::byte* add_result(PeerState& peer_state, std::uint32_t request, std::size_t size);
 
-  /// If a region has closed under its read, the record is the control message of that.
+  /// Makes the next record of the peer's replies, if there is one. If a read's region has closed, the record says that
+  /// it failed.
   bool next_record(PeerState& peer_state, std::size_t room, OutRecord& record);
   void released(std::uint32_t id);
   void drop_all(PeerState& peer_state);
@@ -25,7 +27,8 @@ class Replies {
  private:
   Reply* add(PeerState& peer_state, std::uint32_t request, std::uint64_t size, const Buffer& result);
   bool cut_short(PeerState& peer_state, Reply& read, Errc reason, OutRecord& record);
-  /// Copies the bytes into an unlisted reply, which lives until the transport returns them. Null if memory has run out.
+  /// Points `bytes` at a copy of them, owned by a reply that is in no list and lives until the transport returns it.
+  /// Null if memory has run out.
   Reply* snapshot(ConstBytes& bytes);
   void unlist(PeerState& peer_state, Reply& reply);
   void retire_if_done(Reply& reply);

@@ -14,11 +14,13 @@ struct IncomingRma {
   RmaFields access{};
   std::uint64_t size = 0;
   std::uint64_t arrived = 0;
-  std::uint64_t serial = 0;  ///< Of a write's region.
+  /// For a write, the serial number of its region when it began. If that changes, the region has been closed.
+  std::uint64_t serial = 0;
   std::optional<std::uint64_t> data;
   std::optional<AtomicFields> atomic;
-  Buffer operands;  ///< An atomic's, kept until all have come.
-  Status status;    ///< If not ok, the bytes are skipped.
+  Buffer operands;  ///< For an atomic, a copy of its operands and compare values, kept until all have come.
+  /// The error that the operation will be answered with, or ok. After an error its remaining bytes are discarded.
+  Status status;
   std::uint32_t id = 0;
   bool lent = false;
 };
@@ -38,11 +40,11 @@ class Responder {
                      std::optional<std::uint64_t> data);
   bool atomic_arrived(PeerState& peer_state, const RmaFields& access, const AtomicFields& atomic);
 
-  /// How many bytes the write or atomic that is coming still lacks.
+  /// How many bytes of the peer's present write or atomic have yet to arrive. 0 if none is under way.
   static std::uint64_t expected(const PeerState& peer_state) {
     return peer_state.incoming ? peer_state.incoming->size - peer_state.incoming->arrived : 0;
   }
-  /// Empty if the bytes are not wanted.
+  /// Where to copy the next bytes of the peer's write or atomic. Empty if they are to be discarded.
   Bytes landing(const PeerState& peer_state);
   void landed(PeerState& peer_state, std::size_t size);
 

@@ -16,7 +16,7 @@ class ControlMessages {
   ControlMessages(PeerStates& peer_states, std::size_t max_blocks_per_peer)
       : peer_states_(peer_states), max_blocks_(max_blocks_per_peer) {}
 
-  /// Says that a message is in its receive's buffer.
+  /// Queues the delivery ACK that tells the sender that its message is in a receive's buffer.
   void delivery_ack(PeerState& peer_state, const MessageHeader& message) {
     const Urgency urgency = message.awaited == Awaited::no ? Urgency::deferrable : Urgency::awaited;
     PeerState::ControlMessages& queued = peer_state.control_messages;
@@ -29,7 +29,7 @@ class ControlMessages {
     }
   }
 
-  /// The peer has begun to wait for the delivery ACKs that are queued.
+  /// Makes the peer's queued delivery ACKs urgent, because the peer has begun to wait for them.
   void expedite(PeerState& peer_state) {
     if (peer_state.control_messages.blocks.empty()) return;
     peer_state.control_messages.urgency = Urgency::urgent;
@@ -41,7 +41,7 @@ class ControlMessages {
     if (queue(peer_state, control_message, {})) peer_state.control_messages.urgency = Urgency::urgent;
   }
 
-  /// The end of a peer's RMA operation, which counts against that peer's window until it has left.
+  /// Queues the response to a peer's RMA operation. It counts against that peer's window until it has been sent.
   template <class ControlMessage>
   void answer(PeerState& peer_state, const ControlMessage& control_message, ConstBytes tail = {}) {
     if (ControlMessageBlock* block = queue(peer_state, control_message, tail)) {
@@ -51,18 +51,20 @@ class ControlMessages {
     }
   }
 
-  /// At most one piece of advice is queued at a time. If it turns out wrong, the next message causes another.
+  /// Tells the peer whether to leave out eager parts, unless advice is queued already. If that turns out wrong, the
+  /// next message causes more.
   void advise(PeerState& peer_state, bool header_only) { once(peer_state, kAdvice, EagerAdvice{header_only}); }
-  /// One `Flush` that has yet to leave covers every message that has left.
+  /// Tells the peer that we wait for the delivery ACKs of all that we have sent, unless a `Flush` is queued already.
   void flush(PeerState& peer_state) { once(peer_state, kFlush, Flush{}); }
 
   static std::uint64_t backlog(const PeerState& peer_state) {
     const ControlMessageBlock* last = peer_state.control_messages.blocks.back();
     return last ? (peer_state.control_messages.block_count - 1) * kMaxRecordHeader + last->size : 0;
   }
-  /// The peer's queue must not be empty.
+  /// Moves the peer's oldest block of control messages into a record. The queue must not be empty.
   void next_record(PeerState& peer_state, OutRecord& record);
-  /// The header that `next_record` would give, or nothing. If that is sent by other means, `pop` must follow.
+  /// The header that `next_record` would give, or nothing if the queue is empty. If it is sent by other means, call
+  /// `pop`.
   static ConstBytes front(const PeerState& peer_state) {
     const ControlMessageBlock* block = peer_state.control_messages.blocks.front();
     return block ? ConstBytes(block->header.data(), block->size) : ConstBytes();

@@ -8,17 +8,17 @@
 
 namespace sennit::messaging {
 
-/// How things stood when a flush began.
+/// The state of the ledger when a flush began, which decides what that flush waits for and reports.
 struct FlushMark {
   std::uint64_t epoch = 0;
-  std::uint64_t reported = 0;  ///< Failures.
+  std::uint64_t reported = 0;  ///< How many failed injects had been reported by earlier flushes.
 };
 
 /// Counts injected operations for `flush`. Each mark ends an epoch, so that a flush does not wait for what another
 /// thread injects after it.
 class InjectLedger {
  public:
-  /// Returns what `ended` needs.
+  /// Counts a new inject as pending. Returns its epoch, to be passed to `ended`.
   std::uint32_t began() {
     ++current_.pending;
     return static_cast<std::uint32_t>(current_.number);
@@ -29,7 +29,8 @@ class InjectLedger {
   bool flushed(const FlushMark& mark) const {
     return (earlier_.empty() ? current_ : earlier_.front()).number >= mark.epoch;
   }
-  /// A failure that no flush had reported when the mark was taken, or ok.
+  /// Returns the error of an inject that no flush had reported when the mark was taken, or ok. All count as reported
+  /// afterwards.
   Status report(const FlushMark& mark) {
     reported_ = failures_;
     return failures_ != mark.reported ? first_failure_ : Status();
@@ -43,8 +44,9 @@ class InjectLedger {
   };
 
   Epoch current_;
-  std::vector<Epoch> earlier_;  ///< Those with something pending, oldest first.
-  Status first_failure_;        ///< Of those that are unreported, or that were reported last.
+  std::vector<Epoch> earlier_;  ///< The past epochs that still have injects pending, oldest first.
+  /// The error of the first inject that failed since the last report, or else the error that was last reported.
+  Status first_failure_;
   std::uint64_t failures_ = 0;
   std::uint64_t reported_ = 0;
 };

@@ -13,14 +13,15 @@ class RendezvousReceiver {
  public:
   RendezvousReceiver(SharedState& shared, Receives& receives) : shared_(shared), receives_(receives) {}
 
-  /// `first` is what has come of the eager part. If that is not all, the rest is what the peer sends next.
+  /// Starts to deliver a message into the receive that it has matched. `first` is as much of its eager part as has
+  /// arrived.
   void begin(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes first) {
     if (receive.role != Role::receive || first.size() != message.size || message.size > receive.buffer.size) {
       return begin_in_steps(peer_state, receive, message, first);
     }
     deliver_whole(peer_state, receive, message, first);
   }
-  /// The commonest case: all of the message is here, and a plain receive has room for it.
+  /// Copies a whole message into a plain receive that has room for it, completes that, and queues the delivery ACK.
   void deliver_whole(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes bytes) {
     receive.buffer.write(0, bytes);
     ++shared_.statistics.messages_received;
@@ -28,7 +29,8 @@ class RendezvousReceiver {
     receives_.succeed(peer_state, receive, message);
   }
 
-  /// The delivery that a `rendezvous_data` record names, if it is the peer's and lacks at least `size` bytes.
+  /// The delivery that a `rendezvous_data` record names, or null unless it is this peer's and lacks at least `size`
+  /// bytes.
   Delivery* find_rendezvous(const PeerState& peer_state, std::uint32_t id, std::size_t size) const;
   Delivery& get(std::uint32_t id) const { return slab_.in_slot(slot_of(id)); }
 

@@ -13,7 +13,7 @@ RecordKind kind_for(const Request& request, bool whole) {
   return whole ? RecordKind::unawaited_message : RecordKind::unawaited_message_head;
 }
 
-/// Makes the record of a message that is in one piece and leaves whole. Its payload is not on loan.
+/// Makes the record of a message that is in one piece and leaves whole. It does not lend the payload to the transport.
 [[gnu::always_inline]] inline void write_whole_message(const Request& request, OutRecord& record) {
   const ConstBytes payload(request.buffer.data, request.buffer.size);
   begin_header(record, kind_for(request, true), (request.has_data ? kHasData : 0) | (request.untagged ? kUntagged : 0));

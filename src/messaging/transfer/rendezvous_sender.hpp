@@ -22,7 +22,7 @@ class RendezvousSender {
 
   Status send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options, bool injected);
 
-  /// Without `PeerState::owed_bytes`.
+  /// The bytes of headers and eager parts of messages that have yet to begin. `PeerState::owed_bytes` counts the rest.
   static std::uint64_t backlog(const PeerState& peer_state);
   bool next_candidate(PeerState& peer_state, OutRecord& record);
   bool next_message(PeerState& peer_state, std::size_t room, OutRecord& record);
@@ -44,7 +44,7 @@ class RendezvousSender {
   [[gnu::noinline]] Status post_pieces(const Requests::Draft& draft, Tag tag);
   /// The short path: a message that has nothing to queue behind leaves from its post, if the transport can take it.
   bool send_now(PeerState& peer_state, Request& request);
-  /// Returns nothing if the send cannot be buffered.
+  /// Copies the message and reports success at once. Returns nothing if it cannot, and it must then be sent as usual.
   [[gnu::noinline, gnu::flatten, gnu::hot]] std::optional<Status> send_buffered(PeerIndex to, Tag tag,
                                                                                 const ConstIoVec& data,
                                                                                 const SendOptions& options);

@@ -11,15 +11,17 @@ namespace sennit::messaging {
 
 /// Where a request is. Each stage but the last is a list in the peer's state.
 enum class Stage : std::uint8_t {
-  awaiting,          ///< All sent: it waits for its answer, or for the transport to return its buffer.
-  rendezvous_large,  ///< A matched message with bytes to send. Two lanes, so that small ones pass large ones.
+  awaiting,  ///< All of it has been sent. It waits for the peer's response, or for the transport to return its buffer.
+  /// A matched message with more than `kChunkBytes` to send. Smaller ones have a list of their own, so they pass it.
+  rendezvous_large,
   rendezvous_small,
-  announced,  ///< A message that the peer has been told of, and has not answered.
-  held,       ///< The same, but the peer may have forgotten it.
-  queued,     ///< A message that the peer has not been told of.
+  announced,  ///< A message whose header has been sent, and to which the peer has not responded.
+  held,       ///< A message whose header has been sent, but which the peer may have forgotten for lack of room.
+  queued,     ///< A message whose header has yet to be sent.
   rma,        ///< A read, write or atomic that is not yet wholly sent.
-  fenced,     ///< It waits for earlier requests to complete.
-  orphaned,   ///< Its session has ended, and the transport still has its buffer.
+  fenced,     ///< It is held back by a fence, until earlier requests to the peer have completed.
+  /// It has left its peer's lists. It is completing, or its session has ended and the transport still has its buffer.
+  orphaned,
 };
 
 /// A send, read, write or atomic of ours, from posting to completion.
@@ -30,42 +32,52 @@ struct Request {
   bool lent = false;
   Stage stage = Stage::queued;
   Operation operation = Operation::send;
-  bool handed = false;  ///< The transport has had some of it.
+  /// Whether any of it has been given to the transport, so that after a failure it may have happened.
+  bool handed = false;
   bool answered = false;
   bool injected = false;
-  bool buffered = false;  ///< An injected send that has reported success already, and still reports a failure.
-  bool awaited = true;    ///< Its delivery ACK is wanted at once: see `UnawaitedSends`.
+  /// Whether it is a buffered send, which reported success when it was posted and reports again only if it fails.
+  bool buffered = false;
+  /// Whether its delivery ACK is wanted at once. False while nobody could see it complete: see `UnawaitedSends`.
+  bool awaited = true;
   bool quiet = false;
   bool fence = false;
   bool has_data = false;
   bool untagged = false;
-  bool ping = false;  ///< The library's own: see `Initiator::ping`.
-  Status status;      ///< Once answered.
+  /// Whether it is the library's own test that the peer is alive, which has no completion: see `Initiator::ping`.
+  bool ping = false;
+  Status status;  ///< Its result. Valid once `answered` is set.
   PeerIndex peer{};
-  Tag tag = 0;  ///< For an RMA operation, the region's key.
+  Tag tag = 0;  ///< The message's tag or, for an RMA operation, the region's key.
   void* context = nullptr;
   Counter* counter = nullptr;
-  Buffer buffer;            ///< For an atomic, its operands, its compare values, and any list of result pieces.
-  std::uint64_t moved = 0;  ///< Bytes sent; or, once a read or atomic is awaiting, bytes received.
-  std::uint64_t until = 0;  ///< How far sending may go for now.
+  /// The bytes to send or to read into. For an atomic: its operands, its compare values, and any list of result pieces.
+  Buffer buffer;
+  /// The bytes sent so far; or, once a read or atomic is in `Stage::awaiting`, the bytes received.
+  std::uint64_t moved = 0;
+  /// The offset in `buffer` up to which it may be sent for now. A clear-to-send raises it beyond the eager part.
+  std::uint64_t until = 0;
   std::uint32_t label = 0;
   std::uint32_t posted_at = 0;
   std::uint32_t flush_epoch = 0;
-  std::uint32_t delivery = 0;     ///< Rendezvous messages: the receiver's id.
-  std::uint32_t proposed_in = 0;  ///< Held messages: the last round in which a match request took it.
+  /// For a matched rendezvous message, the receiver's id of the delivery, which each of its records bears.
+  std::uint32_t delivery = 0;
+  /// For a held message, the last round of match requests in which it was proposed, or 0 if none.
+  std::uint32_t proposed_in = 0;
   AtomicOp op = AtomicOp::sum;
   AtomicType type = AtomicType::u64;
   std::uint16_t count = 0;
-  std::uint64_t offset = 0;  ///< Into the region.
+  std::uint64_t offset = 0;  ///< For an RMA operation, where it starts in the remote region.
   union {
-    std::uint64_t data = 0;  ///< Sends and writes.
-    std::byte* result;       ///< Atomics; null if it does not fetch.
+    /// For a send or write, the immediate data that goes to the peer's completion if `has_data`.
+    std::uint64_t data = 0;
+    std::byte* result;  ///< For an atomic, where the fetched values go, or null if it does not fetch.
   };
 
   Envelope envelope() const { return {tag, peer, untagged}; }
   bool is_signaled() const { return !injected && !quiet; }
   bool is_rma() const { return operation != Operation::send; }
-  /// The size as the application sees it.
+  /// The operation's size in bytes as the application sees it, which for an atomic is that of the target.
   std::uint64_t size() const { return operation == Operation::atomic ? count * size_of(type) : buffer.size; }
 };
 

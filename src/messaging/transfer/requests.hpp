@@ -26,7 +26,7 @@ class Requests {
     const SendOptions& options;
     bool copy = false;
     bool injected = false;
-    bool ping = false;  ///< It passes fences and full queues, and has no completion.
+    bool ping = false;  ///< Whether it is a ping, which passes fences and full queues, and has no completion.
     bool buffered = false;
   };
 
@@ -37,7 +37,7 @@ class Requests {
   Status post(const Draft& draft, Describe describe) {
     return post(draft, describe, [](PeerState&, Request&) { return false; });
   }
-  /// The same for a message that `send_now(peer_state, request)` may send whole, so that it is never queued.
+  /// Posts a message, and first lets `send_now(peer_state, request)` try to send it whole, so that it is never queued.
   template <class Describe, class SendNow>
   Status post(const Draft& draft, Describe describe, SendNow send_now) {
     PeerState* peer_state = shared_.peer_states.get(draft.peer);
@@ -59,7 +59,7 @@ class Requests {
     return {};
   }
 
-  /// The request that a peer names, if it is that peer's, has been sent to it, and has no answer yet.
+  /// The request that a peer names by `id`, or null unless it is to that peer, has been sent, and has no response yet.
   Request* find(const PeerState& peer_state, std::uint32_t id) const {
     Request* request = slab_.find(id);
     return request && request->peer == peer_state.peer && request->handed && !request->answered ? request : nullptr;
@@ -73,12 +73,13 @@ class Requests {
     request.stage = stage;
   }
 
-  /// How many of the request's next bytes, short of `end`, can go into one record.
+  /// How many of the request's unsent bytes before offset `end` can go into one record that has `room` for payload.
   static std::size_t next_size(const Request& request, std::uint64_t end, std::size_t room) {
     const std::uint64_t left = end - request.moved;
     return left <= kInlineBytes ? left : std::min({left, room, kChunkBytes, request.buffer.at(request.moved).size()});
   }
-  /// Makes that many the payload of a record whose fields are written: inline if they are few, else as a loan.
+  /// Adds the request's next `size` bytes to a record whose fields are written: inside the header if they are few, else
+  /// as a loan.
   [[gnu::always_inline]] static void attach(Request& request, std::size_t size, OutRecord& record) {
     if (size <= kInlineBytes) {
       request.buffer.read(request.moved, {record.header + record.header_size, size});
@@ -92,19 +93,19 @@ class Requests {
     request.handed = true;
   }
 
-  /// Whether a copy of this size fits the limits now.
+  /// Whether the quota for copies has room now for `size` more bytes to this peer.
   bool has_room_for_copy(PeerIndex peer, std::size_t size) const;
-  /// Somebody begins to wait for all that has been posted: asks peers for the delivery ACKs that they may be deferring.
+  /// Asks peers for all the delivery ACKs that they may be deferring. Call it when a flush, fence or close begins to
+  /// wait.
   [[gnu::noinline]] void await_all();
 
   void released(std::uint32_t id);
   void answer(PeerState& peer_state, Request& request, Status status);
-  /// Fails all that have no answer yet, and cuts the rest loose from the peer state. Returns how many pings were among
-  /// them.
+  /// Fails the peer's requests that have no response yet, and removes all from its lists. Returns how many were pings.
   std::size_t fail_all(PeerState& peer_state, Errc reason);
-  /// Whether the transport has had no part of any of the peer state's requests.
+  /// Whether no part of any pending request to the peer has been given to the transport.
   static bool all_unsent(const PeerState& peer_state);
-  /// Completes those that wait for loans which will never come back.
+  /// Completes the requests that still wait for the transport to return their buffers, since it never will.
   void abandon();
 
   std::size_t pings() const { return pings_; }

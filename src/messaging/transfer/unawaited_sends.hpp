@@ -19,14 +19,15 @@ class UnawaitedSends {
  public:
   explicit UnawaitedSends(const Slab<Request>& requests) : requests_(requests) {}
 
-  /// Without memory to list it, the send stays awaited.
+  /// Marks the send as not awaited, and lists it. If there is no memory for that, it stays awaited.
   void add(Request& request) {
     if (ids_.size() == ids_.capacity() && !make_room()) return;
     ids_.push_back(request.id);
     request.awaited = false;
   }
 
-  /// Makes all of them awaited. Calls `visit(request)` for each that its receiver may have been told otherwise about.
+  /// Marks every listed send as awaited. Calls `visit(request)` for each whose receiver may have been told that it was
+  /// not.
   template <class Visit>
   void await_all(Visit visit) {
     for (const std::uint32_t id : ids_) {
@@ -39,8 +40,7 @@ class UnawaitedSends {
  private:
   static constexpr std::size_t kLeastCapacity = 64;
 
-  /// Sends that have completed stay listed until the list is full. An id can come round again before that, and is then
-  /// listed twice; but each pending send is kept only once here.
+  /// Drops completed sends and duplicates from the full list, and grows it if need be. False if memory has run out.
   [[gnu::noinline]] bool make_room() {
     std::erase_if(ids_, [this](std::uint32_t id) {
       Request* request = requests_.find(id);
