@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "sennit/buffers.hpp"
 #include "sennit/values.hpp"
 
 namespace sennit {
@@ -9,6 +10,16 @@ namespace sennit {
 /// For each rank of a group, how many elements its block has. Blocks lie end to end, in rank order. Empty means that
 /// all blocks are the same size. The list is copied by the call.
 using Counts = std::span<const std::size_t>;
+
+/// The messages of `Group::exchange`. `to` and `from` are other members of the group.
+struct Outgoing {
+  int to = 0;
+  ConstBytes bytes;
+};
+struct Incoming {
+  int from = 0;
+  Bytes bytes;
+};
 
 /// One collective call as data, for `Group::run` and `Group::start`. The named methods of `Group` fill this in, and
 /// say what each field means for each kind.
@@ -23,6 +34,7 @@ struct Collective {
     all_gather,
     reduce_scatter,
     all_to_all,
+    exchange,
   };
 
   Kind kind = Kind::barrier;
@@ -30,8 +42,10 @@ struct Collective {
   Values out{};  ///< A broadcast has only this.
   Reduction reduction{};
   int root = 0;
-  Counts counts{};          ///< For an all-to-all, those of `in`.
-  Counts receive_counts{};  ///< For an all-to-all, those of `out`.
+  Counts counts{};                    ///< For an all-to-all, those of `in`.
+  Counts receive_counts{};            ///< For an all-to-all, those of `out`.
+  std::span<const Outgoing> sends{};  ///< An exchange has only these two lists, which the call copies.
+  std::span<const Incoming> receives{};
 };
 
 }  // namespace sennit

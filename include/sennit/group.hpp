@@ -110,6 +110,15 @@ class SENNIT_API Group {
     return start({Kind::all_to_all, in, out, {}, 0, send_counts, receive_counts});
   }
 
+  /// Each rank sends to a few others, and receives from a few, as in MPI's neighbourhood collectives. Messages between
+  /// two ranks match in the order listed. The call fails unless every one has a receive of exactly its size.
+  void exchange(std::span<const Outgoing> sends, std::span<const Incoming> receives) {
+    run({.kind = Kind::exchange, .sends = sends, .receives = receives});
+  }
+  Request async_exchange(std::span<const Outgoing> sends, std::span<const Incoming> receives) {
+    return start({.kind = Kind::exchange, .sends = sends, .receives = receives});
+  }
+
   // Short forms, for one value from each rank.
 
   template <SingleValue T>

@@ -208,6 +208,26 @@ void outlive_job(Job& job, const Words& /*words*/) {
   }
 }
 
+/// Each rank sends two messages to the next. With "swapped" or "missing", one rank's receives do not fit.
+void exchange(Job& job, const Words& words) {
+  const int next = (job.rank() + 1) % job.size(), previous = (job.rank() + job.size() - 1) % job.size();
+  const std::vector<int> large(100'000, job.rank()), small(3, -job.rank());
+  std::vector<int> got_large(large.size()), got_small(small.size());
+  const std::vector<Outgoing> sends{{next, std::as_bytes(std::span(large))}, {next, std::as_bytes(std::span(small))}};
+  std::vector<Incoming> receives{{previous, std::as_writable_bytes(std::span(got_large))},
+                                 {previous, std::as_writable_bytes(std::span(got_small))}};
+  if (job.rank() == 3 && !words.empty())
+    words[0] == "swapped" ? std::ranges::reverse(receives), void() : receives.clear();
+  try {
+    job.world().exchange(sends, receives);
+  } catch (const Error& error) {
+    return fmt::print(stderr, "{}\n", error.what());
+  }
+  if (got_large != std::vector(large.size(), previous) || got_small != std::vector(small.size(), -previous))
+    throw std::runtime_error("an exchange gave wrong data");
+  fmt::print(stderr, "exchanged\n");
+}
+
 Settings settings_for_machine() {
   Settings settings = Settings::from_environment();
   if (const char* list = std::getenv("MACHINES")) {
@@ -233,6 +253,7 @@ int main(int count, char** arguments) try {
                                                                       {"throw", throwing_operation},
                                                                       {"free", operation_that_frees_a_group},
                                                                       {"booleans", booleans},
+                                                                      {"exchange", exchange},
                                                                       {"outlive", outlive_job}};
   Job job = Job::join({.settings = settings_for_machine()});
   const int rank = job.rank(), size = job.size();

@@ -39,6 +39,18 @@ class Checker {
     return Blocks::uneven(group_size_, [&](std::size_t rank) { return counts[rank] * element.size_bytes; });
   }
 
+  /// Those that are not empty.
+  template <class Message>
+  std::vector<Message> messages(std::span<const Message> listed, int Message::* peer, Rank self) const {
+    std::vector<Message> kept;
+    for (const Message& message : listed) {
+      const auto other = static_cast<Rank>(message.*peer);
+      require(other < group_size_ && other != self, "{} is not another rank of the group", message.*peer);
+      if (!message.bytes.empty()) kept.push_back(message);
+    }
+    return kept;
+  }
+
   /// The arrays are apart, or `part` is just where it would be copied to or from in `whole`.
   void require_no_overlap(ConstBytes part, ConstBytes whole, std::optional<std::size_t> in_place_at) const {
     const auto at = [](ConstBytes bytes) { return reinterpret_cast<std::uintptr_t>(bytes.data()); };
@@ -61,13 +73,17 @@ bool reduces(Kind kind) { return kind == Kind::reduce || kind == Kind::all_reduc
 /// Fills in the blocks, and returns the size that the signature carries.
 std::uint64_t measure(Arguments& arguments, const Collective& call, Rank rank, std::uint32_t group_size) {
   const Checker check(call, group_size);
-  const auto& [kind, in, out, element, reduction, root, blocks, receive_blocks, signature] = arguments;
+  const auto& [kind, in, out, element, reduction, root, blocks, receive_blocks, sends, receives, signature] = arguments;
   const auto require_in = [&](std::size_t bytes) { check.require_array("input", call.in, arguments.element, bytes); };
   const auto require_out = [&](std::size_t bytes) {
     check.require_array("output", call.out, arguments.element, bytes);
   };
   switch (kind) {
     case Kind::barrier:
+      return 0;
+    case Kind::exchange:
+      arguments.sends = check.messages(call.sends, &Outgoing::to, rank);
+      arguments.receives = check.messages(call.receives, &Incoming::from, rank);
       return 0;
     case Kind::broadcast:
       require_out(out.size());
@@ -121,7 +137,7 @@ Arguments::Arguments(const Collective& call, Rank rank, std::uint32_t group_size
       in(static_cast<const std::byte*>(call.in.data), call.in.size_bytes()),
       out(static_cast<std::byte*>(call.out.data), call.out.size_bytes()) {
   const Checker check(call, group_size);
-  check.require(kind <= Kind::all_to_all, "there is no such collective");
+  check.require(kind <= Kind::exchange, "there is no such collective");
   // The array that decides the type is one that every rank has.
   if (kind != Kind::barrier) {
     element = kind == Kind::broadcast || kind == Kind::scatter ? call.out.element : call.in.element;

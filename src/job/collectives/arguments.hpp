@@ -20,7 +20,9 @@ struct Arguments {
   Rank root = 0;
   /// The blocks of whichever array has one for each rank. For an all-to-all, those of `in`.
   Blocks blocks;
-  Blocks receive_blocks;  ///< For an all-to-all, those of `out`.
+  Blocks receive_blocks;        ///< For an all-to-all, those of `out`.
+  std::vector<Outgoing> sends;  ///< For an exchange. Empty messages are left out of both lists.
+  std::vector<Incoming> receives;
   Signature signature;
 };
 

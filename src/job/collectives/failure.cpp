@@ -16,7 +16,7 @@ std::string Failure::describe(const std::function<int(Rank)>& number_of) const {
           reporter_call.describe());
     case Cause::uneven_counts:
       return fmt::format(
-          "the ranks gave different numbers of bytes to a collective: in call {} of their group, an all_to_all, some "
+          "the ranks gave different numbers of bytes to a collective: in call {} of their group, some "
           "rank's receive count is not what its peer sends",
           sequence + 1);
     case Cause::local:

@@ -14,7 +14,7 @@ struct Failure {
   enum class Cause : std::uint8_t {
     peer,           ///< A transfer with `culprit` failed.
     disagreement,   ///< `culprit` and `reporter` made different calls.
-    uneven_counts,  ///< In an all-to-all, some rank expects another size than it is sent.
+    uneven_counts,  ///< In an all-to-all or exchange, some rank expects another size than it is sent.
     local,          ///< `culprit` could not do its part: its arguments were wrong, or its operation threw.
     aborted,        ///< `culprit` aborted the group, or closed its endpoint.
   };

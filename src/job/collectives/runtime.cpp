@@ -18,6 +18,8 @@ constexpr Duration kLinger = std::chrono::seconds(10);
 
 Collective referring_to(const Reduction::Combine& operation, const Collective& call) {
   Collective same{call.kind, call.in, call.out, call.reduction.op, call.root, call.counts, call.receive_counts};
+  same.sends = call.sends;
+  same.receives = call.receives;
   same.reduction.commutative = call.reduction.commutative;
   same.reduction.element = call.reduction.element;
   if (operation) same.reduction.combine = std::cref(operation);

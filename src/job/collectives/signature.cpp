@@ -30,7 +30,7 @@ constexpr std::uint64_t kOpaqueSizes = 47;
 
 std::string_view name_of(Kind kind) {
   static constexpr std::array kNames{"barrier", "broadcast",  "reduce",         "all_reduce", "gather",
-                                     "scatter", "all_gather", "reduce_scatter", "all_to_all"};
+                                     "scatter", "all_gather", "reduce_scatter", "all_to_all", "exchange"};
   return static_cast<std::size_t>(kind) < kNames.size() ? kNames[static_cast<std::size_t>(kind)] : "a collective";
 }
 
@@ -47,7 +47,7 @@ Signature::Signature(Kind kind, ElementType element, const Reduction& reduction,
 std::string Signature::describe() const {
   const auto kind = static_cast<Kind>(kKind.of(bits_));
   std::string text(name_of(kind));
-  if (kind == Kind::barrier) return text;
+  if (kind == Kind::barrier || kind == Kind::exchange) return text;
   if (kUneven.of(bits_) != 0) {
     text += " of uneven blocks";
   } else {

@@ -36,6 +36,12 @@ TEST(Groups, SplitGroupsAreOrderedByKeyAndRunSideBySideInThreads) { expect_all_o
 
 TEST(Groups, AnOperationOfOnesOwnMayDestroyAGroup) { expect_all_ok(run_job("free"), kRanks); }
 
+TEST(Groups, AnExchangeDeliversItsMessagesOrFailsEverywhereIfTheyDoNotFit) {
+  EXPECT_EQ(occurrences(run_job("exchange"), "exchanged"), kRanks);
+  expect_every_rank_to_fail("exchange swapped", "different numbers of bytes");
+  expect_every_rank_to_fail("exchange missing", "different numbers of bytes");
+}
+
 TEST(Groups, TheSumOfBooleansIsTheirOr) { expect_all_ok(run_job("booleans"), kRanks); }
 
 TEST(Groups, FloatingPointSumsAreTheSameOnEveryRankAndInEveryRun) {

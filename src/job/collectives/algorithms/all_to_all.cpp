@@ -167,18 +167,18 @@ Task all_to_all_forwarded(Call& call) {
   });
 }
 
-// Each rank adds a hash for every block that it sends, and subtracts one for every block that it expects.
 Task compare_all_to_all_counts(Call& call) {
   const Arguments& arguments = call.arguments();
-  const auto hash = [](std::uint64_t from, std::uint64_t to, std::uint64_t size) {
-    return mix(mix(from << 32 | to) + size);
-  };
-  const Scratch scratch(call, sizeof(std::uint64_t));
   std::uint64_t balance = 0;
   for (Rank peer = 0; peer < call.layout().size(); ++peer) {
-    balance += hash(call.rank(), peer, arguments.blocks.size(peer));
-    balance -= hash(peer, call.rank(), arguments.receive_blocks.size(peer));
+    balance += hash_of_message(call.rank(), peer, arguments.blocks.size(peer));
+    balance -= hash_of_message(peer, call.rank(), arguments.receive_blocks.size(peer));
   }
+  return require_balance(call, balance);
+}
+
+Task require_balance(Call& call, std::uint64_t balance) {
+  const Scratch scratch(call, sizeof(std::uint64_t));
   copy_bytes(bytes_of(balance), scratch.bytes());
   const Reduction sum = built_in(ReduceOp::sum, element_type_of<std::uint64_t>());
   co_await exchange_combined(call, sum, scratch.bytes(), scratch.bytes());

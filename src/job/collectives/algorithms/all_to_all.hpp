@@ -17,5 +17,11 @@ Task all_to_all_direct(Call& call);
 Task all_to_all_forwarded(Call& call);
 /// The tree exchange for uneven blocks, which also fails the call unless every rank expects the sizes that it is sent.
 Task compare_all_to_all_counts(Call& call);
+/// Each rank adds this hash to its `balance` for every message that it sends, and subtracts it for every one that it
+/// expects. `require_balance` is a tree exchange that fails the call unless the balances add up to zero.
+constexpr std::uint64_t hash_of_message(std::uint64_t from, std::uint64_t to, std::uint64_t size_bytes) {
+  return mix(mix(from << 32 | to) + size_bytes);
+}
+Task require_balance(Call& call, std::uint64_t balance);
 
 }  // namespace sennit::collectives

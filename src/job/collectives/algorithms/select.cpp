@@ -3,6 +3,7 @@
 #include "job/collectives/algorithms/all_to_all.hpp"
 #include "job/collectives/algorithms/broadcast.hpp"
 #include "job/collectives/algorithms/gather_scatter.hpp"
+#include "job/collectives/algorithms/neighbours.hpp"
 #include "job/collectives/algorithms/reduce.hpp"
 #include "job/collectives/algorithms/subtree.hpp"
 #include "job/collectives/algorithms/tree_exchange.hpp"
@@ -119,7 +120,7 @@ Task run_inside_exchange(Call& call) {
       return gather_small(call);
     case Kind::scatter:
       return scatter_small(call);
-    case Kind::all_to_all:
+    default:
       break;
   }
   return all_to_all_small(call);
@@ -178,6 +179,7 @@ Task run_beside_exchange(Call& call) {
 
 Task run_collective(Call& call) {
   if (call.layout().size() == 1) return copy_own_data(call);
+  if (call.arguments().kind == Kind::exchange) return exchange_with_neighbours(call);
   return exchanged_bytes(call) <= kSmallBytes ? run_inside_exchange(call) : run_beside_exchange(call);
 }
 
