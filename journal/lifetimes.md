@@ -21,6 +21,7 @@ next works. A fork must end nothing, so that column checks that the state is sti
 | unexpected messages | `Lifetimes.UnexpectedMessages/Failure` | `Lifetimes.UnexpectedMessages/Restart` | `Lifetimes.UnexpectedMessages/Epoch` | `Lifetimes.UnexpectedMessages/Fork` | `Lifetimes.UnexpectedMessages/Close` | `Lifetimes.UnexpectedMessages/Suspend` |
 | collectives | `Lifetimes.Collectives/Failure` | `Lifetimes.Collectives/Restart` | `Lifetimes.Collectives/Epoch` | `Lifetimes.Collectives/Fork` | `Lifetimes.Collectives/Close` | `Lifetimes.Collectives/Suspend` |
 | requests | `Lifetimes.Requests/Failure` | `Lifetimes.Requests/Restart` | `Lifetimes.Requests/Epoch` | `Lifetimes.Requests/Fork` | `Lifetimes.Requests/Close` | `Lifetimes.Requests/Suspend` |
+| checkpoints | `CheckpointLifetimes.Failure` | `CheckpointLifetimes.Restart` | `CheckpointLifetimes.Epoch` | `CheckpointLifetimes.Fork` | `CheckpointLifetimes.Close` | `CheckpointLifetimes.Suspend` |
 | C | `BindingLifetimes.C/Failure_udp` | `BindingLifetimes.C/Restart_udp` | `BindingsAcrossAnEpoch.C` | `BindingLifetimes.C/Fork_udp` | `BindingLifetimes.C/Close_udp` | `BindingLifetimes.C/Suspend_udp` |
 | Python | `BindingLifetimes.Python/Failure_udp` | `BindingLifetimes.Python/Restart_udp` | `BindingsAcrossAnEpoch.Python` | `BindingLifetimes.Python/Fork_udp` | `BindingLifetimes.Python/Close_udp` | `BindingLifetimes.Python/Suspend_udp` |
 | libfabric | `BindingLifetimes.Libfabric/Failure_udp` | `BindingLifetimes.Libfabric/Restart_udp` | `BindingsAcrossAnEpoch.Libfabric` | `BindingLifetimes.Libfabric/Fork_udp` | `BindingLifetimes.Libfabric/Close_udp` | `BindingLifetimes.Libfabric/Suspend_udp` |
@@ -43,6 +44,7 @@ New state about a peer gets a row, which is one `TEST_P` in `library_test.cpp`.
 | streams, loss recovery, grants, reordered data | `ActiveSession` | the same |
 | requests, receives, unexpected messages, backpressure, remote accesses under way | `messaging::PeerState` | `Messenger::session_ended` |
 | rings, loans, a copy that is being asked for | `shm::Session` | its destruction |
+| a checkpoint's group, placement and unfinished save | `Epoch` in `checkpoint.cpp` | its first call in another epoch; only the copies stay, and the next vote drops a stale one |
 | all of these, for a new epoch | `fabric::Stack` | its destruction; only the sockets stay |
 
 Collectives hold nothing about a peer but posted operations, and a group that has failed stays failed. One thing crosses from a

@@ -76,6 +76,7 @@ int to_fi_errno(Errc code) {
     case Errc::closed:           return FI_EOPBADSTATE;
     case Errc::out_of_resources: return FI_ENOMEM;
     case Errc::system:           return FI_EIO;
+    case Errc::data_lost:        return FI_EIO;
   }
   // clang-format on
   return FI_EOTHER;

@@ -50,6 +50,7 @@ class SENNIT_API Job {
   int rank() const;
   int size() const;
 
+  const Settings& settings() const;
   Domain& domain();
   Endpoint& endpoint();
   CompletionQueue& queue();

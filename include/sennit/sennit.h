@@ -1,7 +1,7 @@
 /* The C interface, for C99 and, through ISO_C_BINDING, Fortran. A `sennit_endpoint` is a C++ `Endpoint` with a domain,
  * an address vector and a completion queue of its own, and keeps the same promises: see sennit/endpoint.hpp. Open one
  * with `sennit_open` for a service or its client, or with `sennit_join` for a rank of a parallel job. The
- * collectives are in sennit/group.h.
+ * collectives are in sennit/group.h, and checkpoints in sennit/checkpoint.h.
  *
  * A function that can fail returns SENNIT_OK or an error code, and `sennit_last_error` then says more. A posting call
  * that returns SENNIT_OK ends in exactly one completion, and its buffer must last until then. A send completes only
@@ -48,7 +48,8 @@ enum sennit_error {
   SENNIT_CLOSED,
   SENNIT_OUT_OF_RESOURCES,
   SENNIT_BAD_SETTING,
-  SENNIT_SYSTEM
+  SENNIT_SYSTEM,
+  SENNIT_DATA_LOST
 };
 
 enum sennit_outcome { SENNIT_HAPPENED, SENNIT_DID_NOT_HAPPEN, SENNIT_MAY_HAVE_HAPPENED };

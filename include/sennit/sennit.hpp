@@ -1,6 +1,7 @@
 // The whole C++ interface.
 #pragma once
 
+#include "sennit/checkpoint.hpp"     // IWYU pragma: export
 #include "sennit/counter.hpp"        // IWYU pragma: export
 #include "sennit/endpoint.hpp"       // IWYU pragma: export
 #include "sennit/job.hpp"            // IWYU pragma: export

@@ -44,6 +44,7 @@ enum class Errc : std::uint8_t {
   out_of_resources,  ///< Memory, descriptors or registrations ran out.
   bad_setting,       ///< A setting is mistyped or out of range.
   system,            ///< The operating system refused; the message says what.
+  data_lost,         ///< A checkpoint cannot be restored: every copy of some rank's part is gone or corrupt.
 };
 
 /// What a failed operation did at its peer.

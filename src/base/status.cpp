@@ -63,6 +63,7 @@ Texts texts_of(Errc code) {
     SENNIT_CASE(out_of_resources, "memory, descriptors or registrations ran out; check `ulimit -a`");
     SENNIT_CASE(bad_setting, "a setting is mistyped or out of range; `sennit info` lists them");
     SENNIT_CASE(system, "the operating system refused a request");
+    SENNIT_CASE(data_lost, "more copies of a checkpoint were lost than it had to spare; raise `copies`");
   }
 #undef SENNIT_CASE
   return {"unknown", "an unknown error"};

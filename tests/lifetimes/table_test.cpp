@@ -21,7 +21,7 @@ std::set<std::string> tests_of_this_program() {
 }
 
 TEST(Table, NamesATestInEveryCell) {
-  constexpr std::size_t kHolders = 10, kEndings = 6;
+  constexpr std::size_t kHolders = 11, kEndings = 6;
   std::set<std::string> unnamed = tests_of_this_program();
   std::ifstream page(SENNIT_SOURCE_DIR "/journal/lifetimes.md");
   std::string row;

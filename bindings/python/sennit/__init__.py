@@ -11,10 +11,11 @@
 
 from ._core import ANY_PEER, Completion, Op, PeerEvent
 from ._core import version as __version__
+from .checkpoint import Checkpoint, Protection, Restored
 from .counter import Counter
 from .endpoint import Endpoint
-from .errors import (Canceled, Closed, Error, InvalidArgument, PeerFailed, RemoteAccessError, TimedOut, Truncated,
-                     TryAgain, WrittenOff)
+from .errors import (Canceled, Closed, DataLost, Error, InvalidArgument, PeerFailed, RemoteAccessError, TimedOut,
+                     Truncated, TryAgain, WrittenOff)
 from .group import Group
 from .job import Job, Recovery, join
 from .memory import Region, RemoteAddress
@@ -23,4 +24,5 @@ from .request import Request
 
 __all__ = ["ANY_PEER", "Canceled", "Closed", "Completion", "Counter", "Endpoint", "Error", "Group", "InvalidArgument", "Job",
            "Op", "PeerEvent", "PeerFailed", "Peers", "Region", "RemoteAccessError", "RemoteAddress", "Request", "TimedOut",
-           "Truncated", "TryAgain", "WrittenOff", "Recovery", "join", "__version__"]
+           "Truncated", "TryAgain", "WrittenOff", "Recovery", "Checkpoint", "DataLost", "Protection", "Restored",
+           "join", "__version__"]

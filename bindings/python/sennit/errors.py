@@ -32,6 +32,12 @@ class WrittenOff(Error):
     codes = ("written_off",)
 
 
+class DataLost(Error):
+    """A checkpoint cannot be restored, since more has failed than it had copies for. Every rank gets this."""
+
+    codes = ("data_lost",)
+
+
 class RemoteAccessError(Error):
     """The target refused a read, write or atomic."""
 

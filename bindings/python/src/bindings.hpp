@@ -72,6 +72,7 @@ Address address_from(const std::string& text);
 
 void define_results(py::module_& module);
 void define_groups(py::module_& module);
+void define_checkpoints(py::module_& module);
 void define_memory(py::module_& module);
 void define_endpoint(py::class_<EndpointHandle>& endpoint);
 void define_operations(py::class_<EndpointHandle>& endpoint);

@@ -31,6 +31,7 @@ PYBIND11_MODULE(_core, module) {
   define_operations(endpoint);
   define_job(endpoint);
   define_groups(module);
+  define_checkpoints(module);
   py::register_local_exception_translator(translate);
 }
 

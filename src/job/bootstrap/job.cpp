@@ -169,6 +169,7 @@ Job::~Job() = default;
 
 int Job::rank() const { return static_cast<int>(state_->rank); }
 int Job::size() const { return static_cast<int>(state_->size); }
+const Settings& Job::settings() const { return state_->fabric.settings(); }
 Domain& Job::domain() { return state_->domain; }
 Endpoint& Job::endpoint() { return state_->endpoint; }
 CompletionQueue& Job::queue() { return state_->queue; }

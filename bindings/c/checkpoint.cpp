@@ -1,0 +1,75 @@
+#include "sennit/checkpoint.h"
+
+#include "bindings/c/handles.hpp"
+
+using namespace sennit;
+using namespace sennit::c;
+
+struct sennit_checkpoint {
+  Checkpoint checkpoint;
+  Restored restored{};  ///< The last one, whose list the caller has a pointer to.
+};
+
+namespace {
+
+NamedBuffers buffers_of(const sennit_named_buffer* buffers, std::size_t count) {
+  NamedBuffers named;
+  for (const auto& [name, data, size] : std::span(buffers, count)) {
+    if (name == nullptr || (data == nullptr && size != 0))
+      throw Error(Errc::invalid_argument, "the name or the data of a checkpoint's buffer is a null pointer");
+    named.emplace_back(name, data, size);
+  }
+  return named;
+}
+
+}  // namespace
+
+int sennit_checkpoint_open(sennit_job* job, int copies, sennit_checkpoint** checkpoint) {
+  *checkpoint = nullptr;
+  return guarded([&] { *checkpoint = new sennit_checkpoint{Checkpoint(job->joined(), {.copies = copies})}; });
+}
+
+void sennit_checkpoint_close(sennit_checkpoint* checkpoint) { delete checkpoint; }
+
+int sennit_checkpoint_save(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count,
+                           uint64_t* version) {
+  const int error = sennit_checkpoint_begin_save(checkpoint, buffers, count);
+  return error != SENNIT_OK ? error : sennit_checkpoint_end_save(checkpoint, version);
+}
+
+int sennit_checkpoint_begin_save(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count) {
+  return guarded([&] { checkpoint->checkpoint.begin_save(buffers_of(buffers, count)); });
+}
+
+int sennit_checkpoint_end_save(sennit_checkpoint* checkpoint, uint64_t* version) {
+  return guarded([&] {
+    const std::uint64_t saved = checkpoint->checkpoint.end_save();
+    if (version != nullptr) *version = saved;
+  });
+}
+
+int sennit_checkpoint_restore(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count,
+                              sennit_restored* restored) {
+  return guarded([&] {
+    const auto& [version, parts, part, inherited] = checkpoint->restored =
+        checkpoint->checkpoint.restore(buffers_of(buffers, count));
+    *restored = {version, parts, part, static_cast<int>(inherited.size()), inherited.data()};
+  });
+}
+
+int sennit_checkpoint_read(const sennit_checkpoint* checkpoint, int part, const char* name, const void** data,
+                           size_t* size) {
+  return guarded([&] {
+    const ConstBytes bytes = checkpoint->checkpoint.read(part, name);
+    *data = bytes.data();
+    *size = bytes.size();
+  });
+}
+
+int sennit_checkpoint_protection(const sennit_checkpoint* checkpoint, int* machines, int* ranks) {
+  return guarded([&] {
+    const Protection protection = checkpoint->checkpoint.protection();
+    *machines = protection.machines;
+    *ranks = protection.ranks;
+  });
+}

@@ -1,0 +1,83 @@
+#include <list>
+
+#include "bindings.hpp"
+
+namespace sennit::python {
+namespace {
+
+using Arrays = std::vector<std::pair<std::string, py::object>>;
+
+class CheckpointHandle {
+ public:
+  CheckpointHandle(EndpointHandle& job, int copies)
+      : job_(job), checkpoint_(std::in_place, job.job(), CheckpointOptions{.copies = copies}) {}
+  ~CheckpointHandle() { GilReleased(), checkpoint_.reset(); }
+
+  /// Throws `Error` if another thread is in a call.
+  Checkpoint& get() {
+    Checkpoint& checkpoint = **checkpoint_;
+    if (in_call_) throw Error(Errc::invalid_argument, "only one thread at a time may use a checkpoint");
+    return checkpoint;
+  }
+
+  /// Returns `call(checkpoint, buffers, on_wait)`, run without the GIL.
+  template <class Call>
+  auto run(const Arrays& arrays, Buffer::Access access, Call call) {
+    std::list<Buffer> views;
+    NamedBuffers buffers;
+    for (const auto& [name, array] : arrays) {
+      const Bytes bytes = views.emplace_back(array, access).bytes();
+      buffers.emplace_back(name, bytes.data(), bytes.size());
+    }
+    Checkpoint& checkpoint = get();
+    in_call_ = true;
+    const std::unique_ptr<bool, void (*)(bool*)> ends_call(&in_call_, [](bool* flag) { *flag = false; });
+    return job_.run_collective(job_.job().world(),
+                               [&](const OnWait& on_wait) { return call(checkpoint, buffers, on_wait); });
+  }
+
+ private:
+  EndpointHandle& job_;
+  std::optional<ProcessBound<Checkpoint>> checkpoint_;
+  bool in_call_ = false;  ///< Changed only under the GIL.
+};
+
+void begin_save(CheckpointHandle& self, const Arrays& arrays) {
+  self.run(arrays, Buffer::read, std::mem_fn(&Checkpoint::begin_save));
+}
+
+std::uint64_t end_save(CheckpointHandle& self) {
+  return self.run({}, Buffer::read, [](Checkpoint& checkpoint, const NamedBuffers&, const OnWait& on_wait) {
+    return checkpoint.end_save(on_wait);
+  });
+}
+
+auto restore(CheckpointHandle& self, const Arrays& arrays) {
+  const Restored restored = self.run(arrays, Buffer::write, std::mem_fn(&Checkpoint::restore));
+  return std::tuple(restored.version, restored.parts, restored.part, restored.inherited);
+}
+
+// A copy, since the checkpoint reuses its memory.
+py::bytearray read(CheckpointHandle& self, int part, const std::string& name) {
+  const ConstBytes bytes = self.get().read(part, name);
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+std::pair<int, int> protection(CheckpointHandle& self) {
+  const Protection protection = self.get().protection();
+  return {protection.machines, protection.ranks};
+}
+
+}  // namespace
+
+void define_checkpoints(py::module_& module) {
+  py::class_<CheckpointHandle>(module, "Checkpoint")
+      .def(py::init<EndpointHandle&, int>(), py::keep_alive<1, 2>())
+      .def("begin_save", &begin_save)
+      .def("end_save", &end_save)
+      .def("restore", &restore)
+      .def("read", &read)
+      .def("protection", &protection);
+}
+
+}  // namespace sennit::python

@@ -1,0 +1,57 @@
+/* Checkpoints in memory, in C. They are those of the C++ `Checkpoint`, and keep its rules: see sennit/checkpoint.hpp.
+ * Saving and restoring are collectives of the whole job. If one returns an error for which `sennit_is_peer_failure`
+ * holds, call `sennit_recover` and then `sennit_checkpoint_restore`. */
+#ifndef SENNIT_CHECKPOINT_H
+#define SENNIT_CHECKPOINT_H
+
+#include "sennit/sennit.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+typedef struct sennit_checkpoint sennit_checkpoint;
+
+typedef struct sennit_named_buffer {
+  const char* name;
+  void* data; /* Saving only reads it. */
+  size_t size;
+} sennit_named_buffer;
+
+/* A part is what one rank saved, and has the number that the rank had then. */
+typedef struct sennit_restored {
+  uint64_t version; /* 0 if nothing was ever saved. */
+  int parts;        /* How many ranks the job had then. */
+  int part;         /* The one that this rank got. It is its rank unless the job has shrunk since. */
+  int inherited_count;
+  const int* inherited; /* Parts of ranks that are gone for good, and fall to this one. Valid until the next restore. */
+} sennit_restored;
+
+/* `copies` other ranks, on other machines, keep a copy of each rank's data. Sends nothing. */
+int sennit_checkpoint_open(sennit_job* job, int copies, sennit_checkpoint** checkpoint);
+void sennit_checkpoint_close(sennit_checkpoint* checkpoint);
+
+/* `version` may be null. */
+int sennit_checkpoint_save(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count,
+                           uint64_t* version);
+/* The same in two halves. Between them the buffers may change, and the copies travel while the caller computes. */
+int sennit_checkpoint_begin_save(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count);
+int sennit_checkpoint_end_save(sennit_checkpoint* checkpoint, uint64_t* version);
+
+/* Each buffer must have the size that was saved. Leave out those whose size you do not know, and read them afterwards.
+ * Every rank gets SENNIT_DATA_LOST if too much has failed. */
+int sennit_checkpoint_restore(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count,
+                              sennit_restored* restored);
+/* After a restore: a buffer of this rank's part, or of an inherited one. It is valid until the next save or restore. */
+int sennit_checkpoint_read(const sennit_checkpoint* checkpoint, int part, const char* name, const void** data,
+                           size_t* size);
+
+/* How many machines, or else how many processes, may fail between one save or restore and the next. */
+int sennit_checkpoint_protection(const sennit_checkpoint* checkpoint, int* machines, int* ranks);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+#endif

@@ -1,0 +1,136 @@
+// Checkpoints in memory: a job's data outlives its ranks and machines. docs/checkpoints.md is the guide.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "sennit/job.hpp"
+
+namespace sennit {
+
+/// Memory that is saved and restored under a name. It refers to the memory, and does not own it.
+class NamedBuffer {
+ public:
+  /// A plain value, or a contiguous range of them. A vector or string is looked at anew in every call, and `restore`
+  /// resizes it. Anything else must have the size that was saved. What is const can only be saved.
+  template <class T>
+  NamedBuffer(std::string name, T& value) : name_(std::move(name)) {
+    if constexpr (PlainRange<T>) {
+      using Element = std::remove_reference_t<std::ranges::range_reference_t<T>>;
+      static_assert(!std::is_pointer_v<Element>, "pointers mean nothing to a replacement");
+      bytes_ = [&value] { return std::as_bytes(std::span(std::ranges::data(value), std::ranges::size(value))); };
+      element_bytes_ = sizeof(Element);
+      writable_ = !std::is_const_v<Element>;
+      if constexpr (requires { value.resize(std::size_t{}); })
+        resize_ = [&value](std::size_t count) { value.resize(count); };
+    } else {
+      static_assert(std::is_trivially_copyable_v<T> && !std::is_pointer_v<T>, "only plain values can be saved");
+      bytes_ = [&value] { return ConstBytes(bytes_of(value)); };
+      writable_ = !std::is_const_v<T>;
+    }
+  }
+  NamedBuffer(std::string name, const void* data, std::size_t size_bytes)
+      : name_(std::move(name)), bytes_([=] { return ConstBytes(static_cast<const std::byte*>(data), size_bytes); }) {}
+  NamedBuffer(std::string name, void* data, std::size_t size_bytes)
+      : NamedBuffer(std::move(name), static_cast<const void*>(data), size_bytes) {
+    writable_ = true;
+  }
+
+  const std::string& name() const { return name_; }
+  ConstBytes bytes() const { return bytes_(); }
+  bool can_take(std::size_t size_bytes) const {
+    return writable_ && (resize_ ? size_bytes % element_bytes_ == 0 : size_bytes == bytes().size());
+  }
+  /// `can_take` must hold for their size.
+  void take(ConstBytes saved) const {
+    if (resize_) resize_(saved.size() / element_bytes_);
+    if (!saved.empty()) std::memcpy(const_cast<std::byte*>(bytes().data()), saved.data(), saved.size());
+  }
+
+ private:
+  std::string name_;
+  std::function<ConstBytes()> bytes_;
+  std::function<void(std::size_t count)> resize_;  ///< Empty if the size is fixed.
+  std::size_t element_bytes_ = 1;
+  bool writable_ = false;
+};
+
+using NamedBuffers = std::vector<NamedBuffer>;
+
+struct CheckpointOptions {
+  /// How many other ranks keep a copy of each rank's data, each on a machine of its own while there are enough. Every
+  /// rank gives the same.
+  int copies = 1;
+};
+
+/// How much may fail between one `save` or `restore` and the next: any `machines` machines, or any `ranks` processes.
+/// Both are `CheckpointOptions::copies`, unless the job is too small for that.
+struct Protection {
+  int machines = 0;
+  int ranks = 0;
+};
+
+/// What `restore` found. A *part* is what one rank saved, and has the number that the rank had then.
+struct Restored {
+  std::uint64_t version = 0;  ///< As `save` returned it, or 0 if nothing was ever saved. The same on every rank.
+  int parts = 0;              ///< How many ranks the job had then.
+  int part = 0;               ///< The one that this rank got. It is `Job::rank` unless the job has shrunk since.
+  /// Parts whose ranks the job has lost for good. Each is listed by exactly one rank, which can `read` it.
+  std::vector<int> inherited;
+
+  explicit operator bool() const { return version != 0; }
+};
+
+/// Keeps the latest version of every rank's buffers in the memory of other ranks, on other machines.
+///
+/// `save`, `begin_save`, `end_save` and `restore` are collectives of the whole job, and count among the calls of
+/// `Job::world`. They throw `PeerFailed` as those do: call `Job::recover`, and then `restore`. If `on_wait` throws, or
+/// memory runs out, the call fails on every rank, and so do all others until the next epoch.
+/// Only one thread at a time may use a checkpoint.
+class SENNIT_API Checkpoint {
+ public:
+  /// Sends nothing. The job must stay where it is while the checkpoint is used. Make it outside the loop that recovers,
+  /// since the copies that this rank keeps for others go with it.
+  explicit Checkpoint(Job& job, const CheckpointOptions& options = {});
+  Checkpoint(Checkpoint&&) noexcept;
+  Checkpoint& operator=(Checkpoint&&) noexcept;
+  /// If a save was begun and not ended, it fails on every rank.
+  ~Checkpoint();
+
+  /// Saves every rank's buffers as the next version, and returns its number, from 1. Names and sizes may differ between
+  /// ranks and versions. Once it has returned on any rank, no `restore` gives an earlier version.
+  std::uint64_t save(const NamedBuffers& buffers, const OnWait& on_wait = {});
+  /// The same in two halves. When `begin_save` returns the buffers may change, and copies of them travel while the
+  /// caller computes. The version counts only from `end_save`, which any other of these calls makes first if need be.
+  void begin_save(const NamedBuffers& buffers, const OnWait& on_wait = {});
+  /// Does nothing, and returns 0, if no save is under way. A recovery abandons the one that was.
+  std::uint64_t end_save(const OnWait& on_wait = {});
+
+  /// Fills the buffers from the latest complete version, and makes new copies for those that were lost. If nothing was
+  /// ever saved the result is false, and the caller must set its state to that of the start.
+  /// Every rank throws `data_lost` if any part has no intact copy left, and `invalid_argument` if any rank lists a
+  /// buffer that it did not save or that does not fit. The checkpoint stays usable, and no buffer has been changed.
+  [[nodiscard]] Restored restore(const NamedBuffers& buffers = {}, const OnWait& on_wait = {});
+
+  /// After `restore`: a buffer of this rank's part or of one that it has inherited, aligned for any type. It is valid
+  /// until the next of the calls above. Throws `invalid_argument` if there is none such.
+  ConstBytes read(int part, std::string_view name) const;
+  template <class T>
+    requires std::is_trivially_copyable_v<T>
+  std::span<const T> read(int part, std::string_view name) const {
+    const ConstBytes bytes = read(part, name);
+    if (bytes.size() % sizeof(T) != 0) throw Error(Errc::invalid_argument, "the buffer was saved with another type");
+    return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
+  }
+  /// The names of such a part's buffers, in the order saved.
+  std::vector<std::string> names(int part) const;
+
+  /// For the job as it is now. If it is less than was asked for, the first save of an epoch logs a warning.
+  Protection protection() const;
+
+ private:
+  struct __attribute__((visibility("hidden"))) State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace sennit

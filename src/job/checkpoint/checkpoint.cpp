@@ -1,0 +1,199 @@
+// Drives saves and restores in a real job, on the caller's thread. The collectives' own thread moves the copies of a
+// save that was begun.
+#include "sennit/checkpoint.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/fork.hpp"
+#include "base/log.hpp"
+#include "job/checkpoint/restore.hpp"
+#include "job/checkpoint/save.hpp"
+
+namespace sennit {
+
+using namespace checkpoint;
+
+namespace {
+
+constexpr Duration kInterruptPeriod = std::chrono::milliseconds(100);
+
+Placement placement_of(Job& job, int copies) {
+  std::vector<Address> addresses(job.size());
+  for (int rank = 0; rank < job.size(); ++rank)
+    addresses[rank] = job.peers().address_of(Peer(rank)).value_or(Address());
+  return {addresses, copies};
+}
+
+/// All that a checkpoint holds for one epoch, and that goes with it.
+class Epoch {
+ public:
+  Epoch(Job& job, int copies, const OnWait& on_wait)
+      : seat(job.epoch(), job.rank(), placement_of(job, copies)), group_(job.world().split(0, 0, on_wait)) {}
+  Epoch(const Epoch&) = delete;
+  ~Epoch() {
+    if (save) give_up();
+  }
+
+  StartCollective starter() {
+    return [this](const Collective& collective) {
+      Request& request = requests_.emplace_back();  // First, so that nothing can throw between starting and keeping it.
+      request = group_.start(collective);
+    };
+  }
+
+  /// Advances the procedure until it is done, or until `enough`. If that throws, no collective is left pending.
+  void run(Procedure& procedure, const OnWait& on_wait, const std::function<bool()>& enough = {}) try {
+    while (!procedure.done() && !(enough && enough())) {
+      await_collectives(on_wait);
+      procedure.advance();
+    }
+  } catch (...) {
+    give_up();
+    save.reset();
+    throw;
+  }
+
+  const Seat seat;
+  std::unique_ptr<Save> save;  ///< From `begin_save` until `end_save`.
+  bool has_saved = false;
+
+ private:
+  void await_collectives(const OnWait& on_wait) {
+    for (Request& request : requests_) {
+      Status status;
+      while ((status = request.wait(on_wait ? kInterruptPeriod : kForever).status) == Errc::timed_out) on_wait();
+      if (!status.ok()) group_.check();
+      status.check();
+    }
+    requests_.clear();
+  }
+
+  /// The other ranks would otherwise wait for this one's next step.
+  void give_up() {
+    group_.abort();
+    requests_.clear();
+  }
+
+  Group group_;
+  std::vector<Request> requests_;
+};
+
+void throw_if_refused(const Procedure& procedure) {
+  if (procedure.refusal()) throw_error(procedure.refusal()->code(), procedure.refusal()->what(), {});
+}
+
+}  // namespace
+
+struct Checkpoint::State {
+  State(Job& its_job, int its_copies) : job(its_job), copies(its_copies), store(its_job.epoch()) {}
+
+  /// Ends any save that this epoch has begun.
+  Epoch& enter(const OnWait& on_wait) {
+    end_save(on_wait);
+    readable.clear();
+    if (!epoch) epoch.emplace(job, copies, on_wait);
+    return *epoch;
+  }
+
+  std::uint64_t end_save(const OnWait& on_wait) {
+    owner.check();
+    if (epoch && epoch->seat.epoch != job.epoch()) epoch.reset();
+    if (!epoch || !epoch->save) return 0;
+    epoch->run(*epoch->save, on_wait);
+    epoch->save.reset();
+    return store.committed().number;
+  }
+
+  void warn_if_exposed() const {
+    const Protection protection = epoch->seat.placement.protection();
+    if (protection.machines == copies || job.rank() != 0) return;
+    Log(job.settings())
+        .write(LogLevel::warn,
+               "the job has {} machine{}, so its checkpoint survives the loss of {} of its {} processes but of {}; {} "
+               "would need {} machines",
+               protection.machines + 1, protection.machines == 0 ? "" : "s", protection.ranks, job.size(),
+               protection.machines == 0 ? "no machine" : fmt::format("only {} of the machines", protection.machines),
+               fmt::format("`copies` = {}", copies), copies + 1);
+  }
+
+  std::vector<SavedBuffer> buffers_of(int part) const {
+    owner.check();
+    if (std::ranges::count(readable, part) == 0) {
+      throw Error(Errc::invalid_argument,
+                  fmt::format("cannot read part {} of the checkpoint: a rank can read those that `restore` has just "
+                              "given it, until it saves again",
+                              part));
+    }
+    auto buffers = buffers_in(store.committed().copies.at(part).bytes());
+    if (!buffers) throw Error(Errc::data_lost, "a copy of the checkpoint was overwritten in memory: restore it again");
+    return *std::move(buffers);
+  }
+
+  const OwningProcess owner;
+  Job& job;
+  const int copies;
+  Store store;
+  std::optional<Epoch> epoch;  ///< After the store, since its collectives may be writing there.
+  std::vector<int> readable;   ///< The parts that the last call gave this rank, if that was a `restore`.
+};
+
+Checkpoint::Checkpoint(Job& job, const CheckpointOptions& options)
+    : state_(make_process_bound<State>(job, options.copies)) {
+  if (options.copies < 0) throw Error(Errc::invalid_argument, "a checkpoint cannot have fewer than 0 copies");
+}
+
+Checkpoint::Checkpoint(Checkpoint&&) noexcept = default;
+Checkpoint& Checkpoint::operator=(Checkpoint&&) noexcept = default;
+Checkpoint::~Checkpoint() = default;
+
+std::uint64_t Checkpoint::save(const NamedBuffers& buffers, const OnWait& on_wait) {
+  begin_save(buffers, on_wait);
+  return end_save(on_wait);
+}
+
+void Checkpoint::begin_save(const NamedBuffers& buffers, const OnWait& on_wait) {
+  Epoch& epoch = state_->enter(on_wait);
+  if (!std::exchange(epoch.has_saved, true)) state_->warn_if_exposed();
+  auto save = std::make_unique<Save>(state_->store, epoch.seat, epoch.starter(), buffers);
+  epoch.run(*save, on_wait, [&] { return save->has_snapshot(); });
+  throw_if_refused(*save);
+  epoch.save = std::move(save);
+}
+
+std::uint64_t Checkpoint::end_save(const OnWait& on_wait) { return state_->end_save(on_wait); }
+
+Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait) {
+  Epoch& epoch = state_->enter(on_wait);
+  Restore restore(state_->store, epoch.seat, epoch.starter(), buffers);
+  epoch.run(restore, on_wait);
+  if (restore.corrupt_copies() != 0) {
+    Log(state_->job.settings())
+        .write(LogLevel::warn, "rank {} has dropped {} of its copies of the checkpoint, which were corrupted in memory",
+               epoch.seat.rank, restore.corrupt_copies());
+  }
+  throw_if_refused(restore);
+  if (restore.restored()) {
+    state_->readable = restore.restored().inherited;
+    state_->readable.push_back(restore.restored().part);
+  }
+  return restore.restored();
+}
+
+ConstBytes Checkpoint::read(int part, std::string_view name) const {
+  if (const std::optional<ConstBytes> bytes = find_buffer(state_->buffers_of(part), name)) return *bytes;
+  throw Error(Errc::invalid_argument, fmt::format("rank {} saved no buffer named \"{}\"", part, name));
+}
+
+std::vector<std::string> Checkpoint::names(int part) const {
+  std::vector<std::string> names;
+  for (const SavedBuffer& buffer : state_->buffers_of(part)) names.emplace_back(buffer.name);
+  return names;
+}
+
+Protection Checkpoint::protection() const {
+  state_->owner.check();
+  return placement_of(state_->job, state_->copies).protection();
+}
+
+}  // namespace sennit

@@ -1,0 +1,136 @@
+#include "job/checkpoint/copy.hpp"
+
+#include <isa-l/crc64.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "base/byte_order.hpp"
+
+namespace sennit::checkpoint {
+namespace {
+
+struct Header {
+  std::uint64_t version;
+  Part part;
+  std::uint32_t buffers;
+};
+
+struct TableEntry {
+  std::uint64_t name_bytes, data_bytes;
+};
+
+constexpr std::size_t kAlignment = 64, kChecksumBytes = 8, kHugePage = 2 << 20;
+// So much is copied at a time, so that the checksum finds it in the cache.
+constexpr std::size_t kStretchBytes = 128 << 10;
+constexpr std::array<std::byte, kAlignment> kPadding{};
+
+constexpr std::size_t padding_after(std::size_t offset) { return -offset % kAlignment; }
+
+std::uint64_t extend_checksum(std::uint64_t checksum, ConstBytes bytes) {
+  return crc64_ecma_refl(checksum, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+}
+
+}  // namespace
+
+Copy::Copy(std::size_t size_bytes) { resize(size_bytes); }
+
+void Copy::resize(std::size_t size_bytes) {
+  if (size_bytes > capacity_bytes_ || size_bytes < capacity_bytes_ / 2) {
+    *this = {};
+    // The room to grow costs nothing until it is touched.
+    const std::size_t capacity = size_bytes + size_bytes / 8;
+    void* memory = nullptr;
+    if (::posix_memalign(&memory, capacity < kHugePage ? kAlignment : kHugePage, capacity) != 0) throw std::bad_alloc();
+    if (capacity >= kHugePage) ::madvise(memory, capacity - capacity % kHugePage, MADV_HUGEPAGE);  // Only a hint.
+    memory_.reset(static_cast<std::byte*>(memory));
+    capacity_bytes_ = capacity;
+  }
+  size_bytes_ = size_bytes;
+}
+
+void Copy::Free::operator()(std::byte* memory) const { std::free(memory); }
+
+bool is_intact(ConstBytes copy, std::uint64_t version, Part part) {
+  if (!buffers_in(copy)) return false;
+  const auto header = load<Header>(copy.data());
+  const ConstBytes body = copy.first(copy.size() - kChecksumBytes);
+  return header.version == version && header.part == part &&
+         extend_checksum(0, body) == load<std::uint64_t>(copy.data() + body.size());
+}
+
+std::optional<std::vector<SavedBuffer>> buffers_in(ConstBytes copy) {
+  if (copy.size() < sizeof(Header) + kChecksumBytes) return std::nullopt;
+  const ConstBytes body = copy.first(copy.size() - kChecksumBytes);
+  std::size_t offset = sizeof(Header);
+  const auto take = [&](std::uint64_t size_bytes) -> std::optional<ConstBytes> {
+    if (size_bytes > body.size() - offset) return std::nullopt;
+    offset += size_bytes;
+    return body.subspan(offset - size_bytes, size_bytes);
+  };
+  const std::optional<ConstBytes> table = take(sizeof(TableEntry) * load<Header>(body.data()).buffers);
+  if (!table) return std::nullopt;
+  const auto entry = [&](std::size_t index) { return load<TableEntry>(table->data() + index * sizeof(TableEntry)); };
+
+  std::vector<SavedBuffer> buffers(table->size() / sizeof(TableEntry));
+  for (std::size_t index = 0; index < buffers.size(); ++index) {
+    const std::optional<ConstBytes> name = take(entry(index).name_bytes);
+    if (!name) return std::nullopt;
+    buffers[index].name = {reinterpret_cast<const char*>(name->data()), name->size()};
+  }
+  for (std::size_t index = 0; index < buffers.size(); ++index) {
+    const std::optional<ConstBytes> data = take(padding_after(offset)) ? take(entry(index).data_bytes) : std::nullopt;
+    if (!data) return std::nullopt;
+    buffers[index].bytes = *data;
+  }
+  if (offset != body.size()) return std::nullopt;
+  return buffers;
+}
+
+std::optional<ConstBytes> find_buffer(std::span<const SavedBuffer> buffers, std::string_view name) {
+  const auto found = std::ranges::find(buffers, name, &SavedBuffer::name);
+  return found != buffers.end() ? std::optional(found->bytes) : std::nullopt;
+}
+
+CopyWriter::CopyWriter(const NamedBuffers& buffers) {
+  const auto append = [this](ConstBytes bytes) { table_.insert(table_.end(), bytes.begin(), bytes.end()); };
+  const Header header{.version = 0, .part = 0, .buffers = static_cast<std::uint32_t>(buffers.size())};
+  append(bytes_of(header));
+  for (const NamedBuffer& buffer : buffers) {
+    const TableEntry entry{buffer.name().size(), buffer.bytes().size()};
+    append(bytes_of(entry));
+  }
+  for (const NamedBuffer& buffer : buffers) append(std::as_bytes(std::span(buffer.name())));
+
+  const auto add_source = [this](ConstBytes bytes) {
+    if (!bytes.empty()) sources_.push_back(bytes);
+    size_bytes_ += bytes.size();
+  };
+  add_source(table_);
+  for (const NamedBuffer& buffer : buffers) {
+    add_source(std::span(kPadding).first(padding_after(size_bytes_)));
+    add_source(buffer.bytes());
+  }
+  size_bytes_ += kChecksumBytes;
+}
+
+void CopyWriter::label(std::uint64_t version, Part part) {
+  store(table_.data(), Header{version, part, load<Header>(table_.data()).buffers});
+}
+
+void CopyWriter::write_until(Bytes copy, std::size_t end) {
+  while (written_bytes_ < end && next_source_ < sources_.size()) {
+    ConstBytes& source = sources_[next_source_];
+    const Bytes stretch = copy.subspan(written_bytes_, std::min(source.size(), kStretchBytes));
+    std::memcpy(stretch.data(), source.data(), stretch.size());
+    checksum_ = extend_checksum(checksum_, stretch);
+    written_bytes_ += stretch.size();
+    source = source.subspan(stretch.size());
+    if (source.empty()) ++next_source_;
+  }
+  if (next_source_ < sources_.size() || written_bytes_ == size_bytes_) return;
+  store(copy.data() + written_bytes_, checksum_);
+  written_bytes_ = size_bytes_;
+}
+
+}  // namespace sennit::checkpoint

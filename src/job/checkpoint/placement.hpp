@@ -1,0 +1,41 @@
+// Which ranks keep the copies of each part. Every rank computes the same from the same list of addresses.
+//
+// With the ranks lined up by machine, the copies of a part lie at equal distances round that ring. So each rank keeps
+// as many as it sends, each machine trades with a few others, and neighbouring machines, which tend to fail together,
+// keep nothing for each other. If a machine is so large that two copies would meet on it, or if copies were lost, the
+// least loaded rank of another machine takes one.
+#pragma once
+
+#include "job/checkpoint/copy.hpp"
+
+namespace sennit::checkpoint {
+
+/// For each part, the ranks that keep a copy.
+using Holders = std::vector<std::vector<Rank>>;
+
+class Placement {
+ public:
+  /// Ranks with one IP address are on one machine.
+  Placement(std::span<const Address> ranks, int copies);
+
+  std::uint32_t size() const { return static_cast<std::uint32_t>(machine_of_.size()); }
+  int copies() const { return copies_; }
+  bool share_machine(Rank one, Rank other) const { return machine_of_[one] == machine_of_[other]; }
+  Protection protection() const;
+
+  /// For a new version. Each list starts with the part's own rank.
+  Holders holders() const;
+  /// Appends ranks to the lists until every part has the `protection`.
+  void replenish(Holders& holders) const;
+
+ private:
+  std::size_t machines_among(std::span<const Rank> holders) const;
+  /// Whether one more copy, at this rank, would bring the part closer to the `protection`.
+  bool helps(std::span<const Rank> holders, bool needs_machine, Rank rank) const;
+
+  std::vector<std::uint32_t> machine_of_;  ///< Machines are numbered in the order of their lowest ranks.
+  int machines_ = 0;
+  int copies_;
+};
+
+}  // namespace sennit::checkpoint

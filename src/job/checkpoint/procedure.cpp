@@ -1,0 +1,50 @@
+#include "job/checkpoint/procedure.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+namespace sennit::checkpoint {
+
+Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement)
+    : epoch(epoch_number), rank(own_rank), placement(std::move(job_placement)) {
+  const Holders all = placement.holders();
+  holders.assign(all[rank].begin() + 1, all[rank].end());
+  for (Rank owner = 0; owner < all.size(); ++owner) {
+    if (owner != rank && std::ranges::count(all[owner], rank) != 0) owners.push_back(owner);
+  }
+}
+
+void Procedure::start_opening(Opening own, const NamedBuffers& buffers) {
+  std::set<std::string_view> names;
+  for (const NamedBuffer& buffer : buffers) names.insert(buffer.name());
+  opening_ = own;
+  opening_.vote = store_.vote(seat_.epoch);
+  opening_.copies = seat_.placement.copies();
+  opening_.inverted_copies = ~opening_.copies;
+  opening_.repeats_a_name = names.size() != buffers.size() ? seat_.rank + 1 : 0;
+  const Values fields(&opening_, sizeof opening_ / sizeof(std::uint64_t), element_type_of<std::uint64_t>());
+  start_({Collective::Kind::all_reduce, fields, fields, ReduceOp::max});
+}
+
+bool Procedure::end_opening() {
+  store_.follow(opening_.vote);
+  if (opening_.saves != 0 && opening_.restores != 0) {
+    refuse(Errc::invalid_argument,
+           "some ranks save the checkpoint while others restore it: after a recovery, every rank calls `restore`");
+  } else if (opening_.copies != ~opening_.inverted_copies) {
+    refuse(Errc::invalid_argument, fmt::format("some ranks ask for {} copies of the checkpoint, and others for {}",
+                                               ~opening_.inverted_copies, opening_.copies));
+  } else if (opening_.repeats_a_name != 0) {
+    refuse(Errc::invalid_argument, fmt::format("rank {} lists two buffers of one name", opening_.repeats_a_name - 1));
+  }
+  return !done_;
+}
+
+void Procedure::refuse(Errc code, const std::string& message) {
+  refusal_.emplace(code, message);
+  finish();
+}
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,66 @@
+// Saving and restoring are sequences of steps, with collectives between them. They do no I/O, read no clock and start
+// no thread: a driver runs the collectives, so the simulator runs the code that ships. docs/checkpoints.md has the
+// whole picture.
+#pragma once
+
+#include "job/checkpoint/placement.hpp"
+#include "job/checkpoint/store.hpp"
+
+namespace sennit::checkpoint {
+
+/// One rank's place in one epoch.
+struct Seat {
+  Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement);
+
+  std::uint32_t epoch;
+  Rank rank;
+  Placement placement;
+  std::vector<Rank> holders;  ///< The other ranks that get a copy of what this one saves.
+  std::vector<Rank> owners;   ///< The other ranks whose copies this one gets.
+};
+
+/// Starts a collective on a group of all ranks that nothing else uses, and returns at once.
+using StartCollective = std::function<void(const Collective&)>;
+
+class Procedure {
+ public:
+  Procedure(const Procedure&) = delete;
+  virtual ~Procedure() = default;
+
+  /// Takes the next step. Call it at first, and then whenever all the collectives that it started have succeeded, until
+  /// `done`. If one fails or a step throws, the procedure is over, but it must last until the others have ended.
+  virtual void advance() = 0;
+  bool done() const { return done_; }
+  /// Once it is done: the error that every rank has agreed on, if any. The group is still good.
+  const std::optional<Error>& refusal() const { return refusal_; }
+
+ protected:
+  Procedure(Store& store, const Seat& seat, StartCollective start)
+      : store_(store), seat_(seat), start_(std::move(start)) {}
+
+  /// All that is said in the first collective of either procedure. The result has the largest of each field.
+  struct Opening {
+    Vote vote{};
+    std::uint64_t saves = 0, restores = 0;
+    std::uint64_t copies = 0, inverted_copies = 0;
+    std::uint64_t size_bytes = 0;      ///< Of the part that is to be saved.
+    std::uint64_t repeats_a_name = 0;  ///< The rank's number plus one, if it does.
+  };
+
+  void start_opening(Opening own, const NamedBuffers& buffers);
+  /// Follows the vote. Returns false if it has refused, because the ranks' calls do not fit.
+  bool end_opening();
+  void finish() { done_ = true; }
+  void refuse(Errc code, const std::string& message);
+
+  Store& store_;
+  const Seat& seat_;
+  const StartCollective start_;
+  Opening opening_;
+
+ private:
+  bool done_ = false;
+  std::optional<Error> refusal_;
+};
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,80 @@
+#include "job/checkpoint/repair_plan.hpp"
+
+#include <algorithm>
+
+namespace sennit::checkpoint {
+namespace {
+
+constexpr Rank kNobody = UINT32_MAX;
+
+void require(bool holds) {
+  if (!holds)
+    throw Error(Errc::protocol_error, "the ranks' lists of their copies of the checkpoint do not fit together");
+}
+
+/// A replacement takes the part after that of the rank before it. Unless the job has shrunk, that is its predecessor's.
+std::vector<Part> own_parts(std::uint32_t ranks, std::uint32_t parts, std::span<const Holding> holdings) {
+  std::vector<std::optional<Part>> claims(ranks);
+  for (const Holding& holding : holdings) {
+    if (holding.is_own != 0) claims[holding.rank] = holding.part;
+  }
+  std::vector<Part> own;
+  for (const std::optional<Part>& claim : claims) {
+    const Part first_free = own.empty() ? 0 : own.back() + 1;
+    own.push_back(claim.value_or(first_free));
+    require(own.back() >= first_free && own.back() < parts);
+  }
+  return own;
+}
+
+/// A part with no rank of its own goes to whichever of its holders has inherited least.
+std::vector<Rank> readers(std::span<const Part> own_part, const Holders& holders) {
+  std::vector<Rank> reader(holders.size(), kNobody);
+  for (Rank rank = 0; rank < own_part.size(); ++rank) reader[own_part[rank]] = rank;
+  std::vector<std::uint32_t> inherited(own_part.size());
+  for (Part part = 0; part < holders.size(); ++part) {
+    if (reader[part] != kNobody) continue;
+    reader[part] = std::ranges::min(holders[part], {}, [&](Rank rank) { return inherited[rank]; });
+    ++inherited[reader[part]];
+  }
+  return reader;
+}
+
+}  // namespace
+
+RepairPlan::RepairPlan(const Placement& placement, std::uint32_t parts, std::span<const Holding> holdings) {
+  Holders sources(parts);
+  std::vector<std::uint64_t> sizes(parts);
+  for (const Holding& holding : holdings) {
+    require(holding.rank < placement.size() && holding.part < parts);
+    if (holding.size_bytes == 0) continue;
+    std::vector<Rank>& ranks = sources[holding.part];
+    require(ranks.empty() || (ranks.back() < holding.rank && sizes[holding.part] == holding.size_bytes));
+    ranks.push_back(holding.rank);
+    sizes[holding.part] = holding.size_bytes;
+  }
+  for (Part part = 0; part < parts; ++part) {
+    if (sources[part].empty()) lost.push_back(part);
+  }
+  if (!lost.empty()) return;
+
+  own_part = own_parts(placement.size(), parts, holdings);
+  reader = readers(own_part, sources);
+  Holders holders = sources;
+  for (Part part = 0; part < parts; ++part) {
+    if (std::ranges::count(holders[part], reader[part]) == 0) holders[part].push_back(reader[part]);
+  }
+  placement.replenish(holders);
+
+  std::vector<std::uint64_t> bytes_sent(placement.size());
+  for (Part part = 0; part < parts; ++part) {
+    for (const Rank to : std::span(holders[part]).subspan(sources[part].size())) {
+      const auto cost = [&](Rank rank) { return std::pair(!placement.share_machine(rank, to), bytes_sent[rank]); };
+      const Rank from = std::ranges::min(sources[part], {}, cost);
+      bytes_sent[from] += sizes[part];
+      moves.push_back({part, from, to, sizes[part]});
+    }
+  }
+}
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,32 @@
+// What a restore has to move. Every rank computes the same plan from the same list of the intact copies.
+#pragma once
+
+#include "job/checkpoint/placement.hpp"
+
+namespace sennit::checkpoint {
+
+/// One rank's word about one part.
+struct Holding {
+  Rank rank = 0;
+  Part part = 0;
+  std::uint64_t size_bytes : 63 = 0;  ///< Of the rank's intact copy, or 0 if it has none.
+  std::uint64_t is_own : 1 = 0;       ///< The rank saved this part, or was given it by an earlier restore.
+};
+
+struct RepairPlan {
+  struct Move {
+    Part part;
+    Rank from, to;
+    std::uint64_t size_bytes;
+  };
+
+  /// `holdings` are in the order of their ranks. Throws `Error` with `protocol_error` if they make no sense.
+  RepairPlan(const Placement& placement, std::uint32_t parts, std::span<const Holding> holdings);
+
+  std::vector<Part> lost;      ///< The parts with no intact copy. If there is one, the rest of the plan is empty.
+  std::vector<Part> own_part;  ///< For each rank. They ascend, since ranks close up in order when the job shrinks.
+  std::vector<Rank> reader;    ///< For each part, the rank whose own it is, or else the one that inherits it.
+  std::vector<Move> moves;     ///< After these every reader has a copy, and every part has the full protection.
+};
+
+}  // namespace sennit::checkpoint

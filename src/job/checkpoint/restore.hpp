@@ -1,0 +1,50 @@
+// Restoring never gives up an intact copy of the version that it restores, so a failure in the middle costs only what
+// the failed ranks held, and the next restore starts afresh:
+//
+//   1. The ranks vote on the latest version.
+//   2. Each verifies its copies, drops those that are corrupt, and tells all others which it has.
+//   3. All compute the same `RepairPlan`, and move copies to the ranks that need them.
+//   4. A last vote shows that every rank has its new copies, and that they fit its buffers. Only then are those filled.
+#pragma once
+
+#include "job/checkpoint/procedure.hpp"
+#include "job/checkpoint/repair_plan.hpp"
+
+namespace sennit::checkpoint {
+
+class Restore final : public Procedure {
+ public:
+  Restore(Store& store, const Seat& seat, StartCollective start, NamedBuffers buffers)
+      : Procedure(store, seat, std::move(start)), buffers_(std::move(buffers)) {}
+
+  void advance() override { (this->*next_step_)(); }
+  /// Once it is done, with no refusal.
+  const Restored& restored() const { return restored_; }
+  /// How many of this rank's copies were found to be corrupt.
+  std::size_t corrupt_copies() const { return corrupt_copies_; }
+
+ private:
+  void open();
+  void count_holdings();
+  void gather_holdings();
+  void move_copies();
+  void check_arrivals();
+  void fill_buffers();
+
+  void refuse_for_loss(std::span<const Part> lost);
+  std::vector<SavedBuffer> own_buffers() const;
+  /// What is wrong with the first of the caller's buffers that cannot be filled, if there is one.
+  std::optional<std::string> misfit() const;
+
+  void (Restore::*next_step_)() = &Restore::open;
+  const NamedBuffers buffers_;
+  std::vector<Holding> own_holdings_, all_holdings_;
+  std::vector<std::size_t> counts_;  ///< Of each rank's holdings.
+  std::map<Part, Copy> arriving_;    ///< These join the store once they are whole.
+  /// For the last vote: the numbers, plus one, of a rank that got a corrupt copy and of one whose buffers do not fit.
+  std::array<Rank, 2> complaints_{};
+  std::size_t corrupt_copies_ = 0;
+  Restored restored_;
+};
+
+}  // namespace sennit::checkpoint

@@ -1,0 +1,42 @@
+// Saving is a two-phase commit, beside the version before, which stays whole until the new one is:
+//
+//   1. The ranks vote on the latest version, and each tells the holders of its copies their size.
+//   2. Each writes its own copy and sends it, slice by slice, so that writing and sending overlap.
+//   3. A barrier shows that every rank has all its copies. Each then commits.
+//   4. A second barrier shows that every rank has committed. So once a save returns anywhere, any survivor knows of it.
+#pragma once
+
+#include "job/checkpoint/procedure.hpp"
+
+namespace sennit::checkpoint {
+
+class Save final : public Procedure {
+ public:
+  /// The buffers must stay as they are until `has_snapshot`. `least_slice_bytes` is for the simulator's small parts.
+  Save(Store& store, const Seat& seat, StartCollective start, NamedBuffers buffers,
+       std::size_t least_slice_bytes = kLeastSliceBytes);
+
+  void advance() override { (this->*next_step_)(); }
+  /// Whether the buffers have been copied. The copies then travel with no further step.
+  bool has_snapshot() const { return has_snapshot_; }
+
+ private:
+  // Each slice is a collective, which costs every rank a few small messages. See journal/checkpoints.md.
+  static constexpr std::size_t kLeastSliceBytes = 1 << 20, kMostSlices = 32;
+
+  void open();
+  void exchange_sizes();
+  void send_copies();
+  void prepare();
+  void commit();
+
+  void (Save::*next_step_)() = &Save::open;
+  const NamedBuffers buffers_;
+  CopyWriter writer_;
+  const std::size_t least_slice_bytes_;
+  const std::uint64_t size_bytes_ = writer_.size_bytes();
+  std::vector<std::uint64_t> owners_sizes_;  ///< In bytes, in the order of `Seat::owners`.
+  bool has_snapshot_ = false;
+};
+
+}  // namespace sennit::checkpoint

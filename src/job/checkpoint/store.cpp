@@ -1,0 +1,46 @@
+#include "job/checkpoint/store.hpp"
+
+#include <utility>
+
+namespace sennit::checkpoint {
+namespace {
+
+constexpr unsigned kPartsBits = 24;
+
+}  // namespace
+
+Vote Store::vote(std::uint32_t epoch) const {
+  return {.latest = committed_.number << kPartsBits | committed_.parts,
+          .knows_history = knows_history_,
+          .has_missed_history = !knows_history_ && epoch != first_epoch_};
+}
+
+// Some rank survives each recovery. So if every store is of this epoch, they were all made for a new checkpoint.
+void Store::follow(const Vote& result) {
+  const std::uint64_t latest = result.latest >> kPartsBits;
+  knows_history_ = result.knows_history != 0 || result.has_missed_history == 0;
+  if (latest != committed_.number) {
+    const auto parts = static_cast<std::uint32_t>(result.latest % (1U << kPartsBits));
+    if (candidate_.number != latest) candidate_ = {.number = latest, .parts = parts};
+    commit();
+  }
+  candidate_ = {};
+}
+
+Version& Store::new_candidate(std::uint32_t parts, Part own) {
+  return candidate_ = {.number = committed_.number + 1, .parts = parts, .own = own};
+}
+
+void Store::commit() {
+  spare_ = std::exchange(committed_, std::exchange(candidate_, {})).copies;
+  knows_history_ = true;
+}
+
+Copy Store::allocate(Part part, std::size_t size_bytes) {
+  Copy copy;
+  if (auto spare = spare_.extract(part)) copy = std::move(spare.mapped());
+  copy.resize(size_bytes);
+  return copy;
+}
+
+}  // namespace sennit::checkpoint
