@@ -20,11 +20,17 @@ void speak_for_the_dead(const Address& dead, const Address& mourner, const Chann
     sendto(port.get(), packet.data(), packet.size(), 0, &there.generic, there.size());
   };
   test.put();
-  std::array<std::byte, wire::Hello::kBytes> heard;
-  while (recv(port.get(), heard.data(), heard.size(), 0) > 0 && wire::kind_of(heard) != wire::Kind::hello) {
-    send(wire::make_rejection(wire::Kind::stateless_reset, wire::id_of(heard)));
+  std::array<std::byte, 2048> heard;
+  ConstBytes hello;
+  while (hello.empty()) {
+    const ssize_t size = recv(port.get(), heard.data(), heard.size(), 0);
+    ASSERT_GT(size, 0);
+    Bytes packet = std::span(heard).first(size);
+    if (wire::kind_of(packet) == wire::Kind::hello) hello = packet;
+    if (wire::kind_of(packet) == wire::Kind::session) hello = wire::detach_hello(packet);
+    if (hello.empty()) send(wire::make_rejection(wire::Kind::stateless_reset, wire::id_of(packet)));
   }
-  const std::uint64_t nonce = wire::id_of(heard), echo = load<std::uint64_t>(&heard[wire::kPrefixBytes]);
+  const std::uint64_t nonce = wire::id_of(hello), echo = load<std::uint64_t>(&hello[wire::kPrefixBytes]);
   for (const std::uint64_t id : {nonce, echo, nonce ^ (mix(echo) >> 24 << 24)}) {
     std::array<std::byte, wire::Header::kBytes + wire::AckFrame::kFixedBytes> fin{};
     wire::write_header(fin.data(), {.session_id = id, .has_ack = true});
