@@ -44,7 +44,14 @@ void forge_control(Data& packet, Input& input) {
     end = range.end = range.begin + input.number();
   }
   ack.sack_blocks = ranges;
-  packet.resize(wire::Header::kBytes + ack.size_bytes() + input.get());
+  const unsigned choice = input.get();
+  ack.padded_answer = choice >= 192;
+  packet.resize(wire::Header::kBytes + ack.size_bytes() + (ack.padded_answer ? 0 : choice));
+  if (ack.padded_answer) {
+    const ConstBytes roll_call = input.bytes(choice % 32);
+    packet.insert(packet.end(), {std::byte(roll_call.size()), std::byte{0}});
+    packet.insert(packet.end(), roll_call.begin(), roll_call.end());
+  }
   wire::write_header(packet.data(), header);
   wire::write_ack(&packet[wire::Header::kBytes], ack, header.offset);
 }

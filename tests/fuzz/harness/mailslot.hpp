@@ -40,8 +40,9 @@ class Mailslot : public DatagramProvider {
     const auto end = waiting_.begin() + std::min(std::ssize(arrivals), std::ssize(waiting_));
     lent_.assign(std::make_move_iterator(waiting_.begin()), std::make_move_iterator(end));
     waiting_.erase(waiting_.begin(), end);
-    for (std::size_t i = 0; i < lent_.size(); ++i)
-      arrivals[i] = {.from = lent_[i].from, .bytes = lent_[i].packet, .bounced = lent_[i].bounced};
+    for (std::size_t i = 0; Letter & letter : lent_)
+      arrivals[i++] = {
+          .from = letter.from, .bytes = letter.packet, .packet_bytes = letter.packet.size(), .bounced = letter.bounced};
     return lent_.size();
   }
 
