@@ -44,6 +44,10 @@ if(TARGET night-mpi)
   sennit_test_program(beside_mpi Sennit::sennit PkgConfig::openmpi)
 endif()
 
+# The longest tests come first, so that a run does not end with all cores but a few idle.
+sennit_test_folder(sim/tests sennit_sim)
+sennit_test_folder(chaos/tests sennit_chaos sennit)
+
 # One folder for each of src/.
 sennit_test_folder(base)
 sennit_test_folder(fabric)
@@ -74,10 +78,8 @@ sennit_test_folder(security bench_attacker)
 # What lies beside it.
 sennit_test_folder(bench)
 sennit_test_folder(bindings/c)
-sennit_test_folder(chaos/tests sennit_chaos sennit)
 sennit_test_folder(examples)
 sennit_test_folder(tools/night sennit_night nlohmann_json::nlohmann_json)
-sennit_test_folder(sim/tests sennit_sim)
 sennit_test_folder(tools/bench nlohmann_json::nlohmann_json)
 sennit_test_folder(tools/doctor)
 if(TARGET sennit-fi)
