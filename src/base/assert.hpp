@@ -4,8 +4,8 @@
 
 namespace sennit {
 
-/// The simulator shares its program with the benchmarks, so it turns this on at run time. Nothing in the shipped
-/// library writes it, and the assertions there are optimised away.
+/// Whether `SENNIT_ASSERT` checks its condition. The simulator shares its program with the benchmarks, so it turns this
+/// on at run time. Nothing in the shipped library writes it, and the assertions there are optimised away.
 #ifdef SENNIT_ASSERTIONS
 inline bool assertions_enabled = true;
 #else

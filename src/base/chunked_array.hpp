@@ -27,7 +27,7 @@ class ChunkedArray {
     return element ? *element : add_chunk_for(index);
   }
 
-  /// Null if neither this element nor a neighbour was ever touched.
+  /// The element, without allocating; or null if no element of its chunk has ever been touched.
   T* find(Index index) const {
     const auto at = static_cast<std::size_t>(index);
     return at < end_ && chunks_[at / kChunk] ? &(*chunks_[at / kChunk])[at % kChunk] : nullptr;
@@ -53,7 +53,8 @@ class ChunkedArray {
   // A chunk has 24 bytes of overhead, so small elements come in larger ones.
   static constexpr std::size_t kChunk = sizeof(T) <= 8 ? 256 : 64;
   std::vector<std::unique_ptr<std::array<T, kChunk>>> chunks_;
-  std::size_t end_ = 0;  ///< Of the last chunk. Every message makes a dozen look-ups, so this is not worked out anew.
+  /// The index just past the last chunk. It is stored because every message makes a dozen look-ups.
+  std::size_t end_ = 0;
 };
 
 }  // namespace sennit

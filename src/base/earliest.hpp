@@ -6,7 +6,7 @@
 
 namespace sennit {
 
-/// As `std::min` of a list, which g++ compiles to a loop over memory. Every poll asks for the next deadline.
+/// The earliest of the times. `std::min` of a list would compile to a loop over memory, and every poll needs this.
 template <class... Times>
 constexpr Time earliest(Time first, Times... others) {
   ((first = std::min(first, others)), ...);

@@ -25,7 +25,7 @@ struct NotInherited {
     }
   }
 
-  int end = 0;  ///< Above every member.
+  int end = 0;  ///< A number above every descriptor in the set.
   std::bitset<kMostDescriptors> members;
 };
 constinit NotInherited not_inherited_set;

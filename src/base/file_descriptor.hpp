@@ -15,9 +15,10 @@ class FileDescriptor {
  public:
   FileDescriptor() = default;
   explicit FileDescriptor(int fd) : fd_(fd) {}
-  /// One that every forked child closes, as `exec` would. Linux has no FD_CLOFORK.
+  /// Owns a descriptor that every forked child closes, as `exec` would. Linux has no FD_CLOFORK.
   FileDescriptor(int fd, const ForksHeldOff& since_it_was_opened);
-  /// The same, for what `open()` returns.
+  /// Calls `open()` while forks are held off, and owns the descriptor that it returns as one that forked children
+  /// close.
   template <class Open>
   static FileDescriptor not_inherited(Open open) {
     const ForksHeldOff held_off;
@@ -35,7 +36,7 @@ class FileDescriptor {
   }
 
   int get() const { return fd_; }
-  /// The caller becomes responsible for closing it, and children inherit it.
+  /// Gives up ownership and returns the descriptor. The caller must close it, and forked children inherit it.
   int release();
   explicit operator bool() const { return fd_ >= 0; }
 
@@ -43,13 +44,14 @@ class FileDescriptor {
   void close();
 
   int fd_ = -1;
-  std::optional<OwningProcess> owner_;  ///< Set if it is not inherited.
+  /// The process that opened the descriptor. It is set only for one that forked children close.
+  std::optional<OwningProcess> owner_;
 };
 
 /// Throws `Error` for the current `errno`: "cannot <what>: <cause>".
 [[noreturn]] void throw_system_error(std::string_view what);
 
-/// Takes the result of a call that makes a descriptor, or throws as above.
+/// Owns the result of a call that makes a descriptor, or throws `Error` for the current `errno` if it failed.
 inline FileDescriptor own_or_throw(FileDescriptor file, std::string_view what) {
   if (!file) throw_system_error(what);
   return file;

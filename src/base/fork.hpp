@@ -19,7 +19,7 @@ namespace sennit {
 class OwningProcess {
  public:
   bool inherited() const { return generation_ != current_generation; }
-  /// Throws `Error` in a forked child.
+  /// Throws `Error` if this is a forked child of the process that made the object.
   void check() const {
     if (inherited()) [[unlikely]] {
       refuse();
@@ -37,8 +37,8 @@ class OwningProcess {
   std::uint32_t generation_ = current_generation;
 };
 
-/// While one exists, `fork` waits. So no child is made between opening something and marking it as not inherited. A
-/// thread must not make a second, and closing a descriptor that is not inherited makes one.
+/// While one of these exists, `fork` waits. So no child is made between opening something and marking it as not
+/// inherited. A thread must not make a second, and closing a descriptor that is not inherited makes one.
 class ForksHeldOff {
  public:
   ForksHeldOff();

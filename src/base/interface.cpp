@@ -39,7 +39,8 @@ struct Subnet {
   }
 };
 
-/// A lone address is a subnet of one, except that "0.0.0.0" and "::" stand for their whole family.
+/// Parses a subnet such as "10.0.0.0/8". A lone address is a subnet of one, except that "0.0.0.0" and "::" stand for
+/// their whole family.
 std::optional<Subnet> parse_subnet(std::string_view text) {
   const std::string_view host = text.substr(0, text.find('/'));
   const bool bare_ipv6 = host.find(':') != std::string_view::npos && !host.starts_with('[');
@@ -54,7 +55,7 @@ std::optional<Subnet> parse_subnet(std::string_view text) {
   return Subnet{*base, kAddressBits - family_bits + bits};
 }
 
-/// Where one of the kernel's route tables keeps what matters here.
+/// The file of one of the kernel's route tables, and the columns in it that show a default route.
 struct RouteTable {
   const char* path;
   std::size_t name_column, prefix_column, flags_column;

@@ -15,18 +15,19 @@ namespace sennit {
 /// One address of a network interface.
 struct Interface {
   std::string name;
-  Address address;  ///< With port 0.
+  Address address;  ///< The interface's IP address, with port 0.
   std::size_t mtu = 0;
   bool loopback = false;
   bool has_carrier = true;
-  bool has_default_route = false;  ///< For this address's family.
+  bool has_default_route = false;  ///< Whether the default route of this address's family leaves by this interface.
 };
 
-/// Those that are up. IPv6 link-local addresses are left out: they mean nothing to a peer without a scope.
+/// The addresses of the interfaces that are up. IPv6 link-local ones are left out: they mean nothing to a peer without
+/// a scope.
 std::vector<Interface> list_interfaces();
 
-/// `wanted` is a name, an address or a subnet. Among those that it fits, or all if it is empty, prefers the default
-/// route, then anything but loopback, then IPv4. Throws `Error`, listing the choices, if it fits none.
+/// Picks an interface that fits `wanted`: a name, an address, a subnet, or empty for any. It prefers the default route,
+/// then anything but loopback, then IPv4. Throws `Error`, listing the choices, if none fits.
 Interface choose_interface(std::span<const Interface> interfaces, std::string_view wanted);
 
 /// The entries of a list such as "eth0,eth1". Given such a list, `choose_interface` heeds the first.

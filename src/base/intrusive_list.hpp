@@ -7,8 +7,9 @@ namespace sennit {
 /// A member of `T` through which it joins one list at a time.
 template <class T>
 struct ListHook {
-  T* next = nullptr;      ///< Null for the last.
-  T* previous = nullptr;  ///< The first points at the last. Null while in no list.
+  T* next = nullptr;  ///< The next item of the list, or null for the last.
+  /// The previous item of the list, or the last one if this is the first. Null while in no list.
+  T* previous = nullptr;
 
   bool linked() const { return previous != nullptr; }
 };
@@ -23,7 +24,7 @@ class IntrusiveList {
   static T* next(const T& item) { return (item.*Hook).next; }
   T* previous(const T& item) const { return &item == first_ ? nullptr : (item.*Hook).previous; }
 
-  /// Before removing an item whose neighbours are unlikely to be in the cache.
+  /// Starts to fetch the item's neighbours into the cache, ahead of removing it.
   static void prefetch_neighbours(const T& item) {
     prefetch((item.*Hook).next);
     prefetch((item.*Hook).previous);
@@ -32,7 +33,7 @@ class IntrusiveList {
   void push_back(T& item) { insert_before(nullptr, item); }
   void push_front(T& item) { insert_before(first_, item); }
 
-  /// A null `place` is the end.
+  /// Inserts the item before `place`, or at the end if `place` is null.
   void insert_before(T* place, T& item) {
     if (first_ == nullptr) {
       item.*Hook = {nullptr, &item};

@@ -6,7 +6,7 @@
 
 namespace sennit {
 
-/// A new thread inherits its maker's mask, so no signal can ever reach one that is started while this exists.
+/// Blocks all signals in this thread while it exists. A thread that is started meanwhile inherits that mask for good.
 class SignalsBlocked {
  public:
   SignalsBlocked() {
@@ -20,11 +20,12 @@ class SignalsBlocked {
   sigset_t before_{};
 };
 
-/// A thread inherits its creator's cores and priority. Under a real-time policy it would then never run while its
-/// creator computes, so it is scheduled in one of these ways instead.
+/// How a library thread is scheduled if its creator has a real-time policy. With the creator's cores and priority, it
+/// would never run while the creator computes.
 enum class BesideRealTime : bool {
   ordinary,  ///< Under the ordinary policy, on any core. It gets an idle core, or the share that the kernel reserves.
-  preempt,   ///< One priority higher if that is allowed, or else as above. Only for a thread that never spins.
+  /// One priority above its creator if that is allowed, or else as `ordinary`. Only for a thread that never spins.
+  preempt,
 };
 
 /// Starts a thread of the library's own: named, and deaf to the application's signals. Throws `Error` if it cannot.

@@ -22,11 +22,11 @@ class Pool {
     free_.push_back(&object);
     --lent_;
   }
-  /// Frees every object, if none is out.
+  /// Frees the memory of all objects, if none is lent.
   void trim() {
     if (lent() == 0) *this = {};
   }
-  /// How many can be taken without allocating.
+  /// How many objects can be taken without allocating.
   std::size_t spare() const { return free_.size(); }
   std::size_t lent() const { return lent_; }
 

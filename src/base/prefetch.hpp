@@ -23,11 +23,12 @@ inline void prefetch(const void* address) {
 #endif
 }
 
-/// The processor's own prefetcher stops at each page's end, which is every third packet (journal/kernel-udp.md).
+/// How many bytes ahead to prefetch: a page, since the processor's own prefetcher stops at each page's end
+/// (journal/kernel-udp.md).
 inline constexpr std::size_t kPrefetchDistance = 4096;
 
-/// For a loop that is reading `at`, which need not be a page from its buffer's end. These functions are always inlined,
-/// or g++ would drop their calls as above.
+/// Prefetches the line one page after `at`, even beyond the buffer's end. It is always inlined, or g++ would drop its
+/// calls.
 [[gnu::always_inline]] inline void prefetch_next_page(const std::byte* at) {
   __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(at) + kPrefetchDistance), 0, 2);
 }

@@ -10,12 +10,12 @@
 
 namespace sennit {
 
-/// A whole number, perhaps followed by K, M or G (also KB, KiB, ...), which are powers of 1024.
+/// Parses a whole number, perhaps followed by K, M or G (also KB, KiB, ...), which are powers of 1024.
 std::optional<std::uint64_t> parse_size(std::string_view text);
-/// A number followed by ns, us, ms, s, min or h.
+/// Parses a number followed by ns, us, ms, s, min or h.
 std::optional<Duration> parse_duration(std::string_view text);
 
-/// Exact, and in the largest unit that keeps it so.
+/// Writes a size exactly, in the largest unit that keeps it whole.
 std::string format_size(std::uint64_t size);
 std::string format_duration(Duration duration);
 

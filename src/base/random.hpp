@@ -19,11 +19,11 @@ class Random {
   explicit Random(std::uint64_t seed) : state_(mix(seed)) {}
 
   std::uint64_t next() { return mix(state_ += 0x9e3779b97f4a7c15); }
-  /// In [0, bound), or 0 if the bound is.
+  /// A random number from 0 up to but not including `bound`, or 0 if `bound` is 0.
   std::uint64_t below(std::uint64_t bound) {
     return static_cast<std::uint64_t>((static_cast<__uint128_t>(next()) * bound) >> 64);
   }
-  /// In [0, 1).
+  /// A random number from 0 up to but not including 1.
   double fraction() { return static_cast<double>(next() >> 11) * 0x1p-53; }
   bool chance(double probability) { return fraction() < probability; }
   Duration between(Duration least, Duration most) { return least + Duration(below((most - least).count() + 1)); }

@@ -16,7 +16,7 @@ class RateLimit {
     paid_until_ = std::max(paid_until_, now) + interval_;
     return true;
   }
-  /// Allows it so many more times, as far as the burst has room for them.
+  /// Allows `count` more events at once, as far as the burst has room for them.
   void add(int count) { paid_until_ = std::max(paid_until_ - interval_ * count, Time{}); }
 
  private:

@@ -17,12 +17,13 @@ class Secret {
  public:
   explicit Secret(const Digest& bytes) : bytes_(bytes) {}
   static Secret from_text(std::string_view text);
-  /// From the operating system's generator. Not for the protocol core, which is handed its secrets.
+  /// Draws a secret from the operating system's generator. The protocol core must not call it, but is handed its
+  /// secrets.
   static Secret generate();
 
   /// HMAC-SHA-256 of the parts, joined. `purpose` keeps a signature for one use from serving another.
   Digest sign(std::string_view purpose, std::initializer_list<ConstBytes> parts) const;
-  /// 64 bits of that signature: a number that only holders of the secret can work out.
+  /// 64 bits of the signature that `sign` gives: a number that only holders of the secret can work out.
   std::uint64_t derive(std::string_view purpose, std::initializer_list<ConstBytes> parts = {}) const;
   const Digest& bytes() const { return bytes_; }
 
@@ -30,12 +31,12 @@ class Secret {
   Digest bytes_;
 };
 
-/// From the operating system's generator, as `Secret::generate`.
+/// 64 random bits from the operating system's generator.
 std::uint64_t unguessable_number();
-/// The same, but never 0.
+/// A fresh incarnation for an endpoint: 64 random bits from the operating system's generator, and never 0.
 std::uint64_t draw_incarnation();
 
-/// Compares in time that does not depend on the contents.
+/// Whether two signatures are equal. The time that it takes does not depend on their contents.
 bool same_signature(ConstBytes a, ConstBytes b);
 
 }  // namespace sennit

@@ -135,14 +135,14 @@ void for_each_setting(Row row) {
   row("path_events", &S::path_events, Switch{}, "report each change of a peer's path as an event");
 }
 
-/// "unexpected_bytes" and "SENNIT_UNEXPECTED_BYTES" both give the latter.
+/// The environment variable for a setting: "unexpected_bytes" and "SENNIT_UNEXPECTED_BYTES" both give the latter.
 std::string variable_of(std::string_view name) {
   std::string upper(name);
   std::ranges::transform(upper, upper.begin(), [](unsigned char letter) { return std::toupper(letter); });
   return upper.starts_with(kPrefix) ? upper : std::string(kPrefix) + upper;
 }
 
-/// A setting that was renamed keeps working under its old name.
+/// The present name of a setting's variable. One that was renamed keeps working under its old name.
 std::string current_name(const std::string& variable) {
   if (variable == "SENNIT_EARLY_BYTES") return "SENNIT_UNEXPECTED_BYTES";
   if (variable == "SENNIT_EARLY_MESSAGES") return "SENNIT_UNEXPECTED_MESSAGES";

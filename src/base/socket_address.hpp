@@ -27,7 +27,7 @@ union SocketAddress {
   socklen_t size() const { return generic.sa_family == AF_INET ? sizeof four : sizeof six; }
 };
 
-/// `address` is of the IPv4 or the IPv6 family.
+/// Converts a socket address, which must be of the IPv4 or the IPv6 family.
 inline Address to_address(const sockaddr& address) {
   if (address.sa_family == AF_INET) {
     const auto four = load<sockaddr_in>(&address);

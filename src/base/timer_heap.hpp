@@ -46,7 +46,7 @@ class TimerHeap {
   static constexpr auto kLater = [](const Entry& a, const Entry& b) { return a.ticks > b.ticks; };
 
   std::vector<Entry> entries_;
-  Time next_ = kNever;  ///< Of the first entry. Every poll asks for it.
+  Time next_ = kNever;  ///< The time of the earliest entry, or `kNever`. It is stored because every poll asks for it.
 };
 
 }  // namespace sennit

@@ -12,7 +12,8 @@ struct History {
   std::uint32_t retransmissions = 0;
   std::uint16_t probes = 0;
   std::uint8_t sessions_failed = 0;
-  Errc last_failure = Errc::ok;  ///< Ok once a session has opened since.
+  /// The error with which the peer's last session failed. It is `ok` again once a new session has opened.
+  Errc last_failure = Errc::ok;
 };
 
 /// An endpoint's observer. It keeps each peer's history, at no cost in memory while all is well, and the trace if the

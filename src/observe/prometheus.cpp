@@ -8,7 +8,7 @@
 namespace sennit {
 namespace {
 
-/// The format wants all samples of one name together, under one heading.
+/// Groups samples by the name of their metric, since the format wants each name's together under one heading.
 class Families {
  public:
   void add(const std::string& name, const char* help, const std::string& labels, std::uint64_t value) {
@@ -18,7 +18,7 @@ class Families {
     text += fmt::format("sennit_{}{{{}}} {}\n", name, labels, value);
   }
 
-  /// Adds each field that is a number, under the name that `pattern` makes of its own.
+  /// Adds a sample for each numeric field of `value`. Its metric's name is `pattern` with the field's name filled in.
   void add_fields(const auto& value, fmt::format_string<const char*&> pattern, const std::string& labels) {
     observe::for_each_field(value, [&]<class Field>(const char* name, const Field& field, const char* help) {
       if constexpr (std::is_integral_v<Field>) add(fmt::format(pattern, name), help, labels, field);

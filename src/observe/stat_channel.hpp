@@ -17,16 +17,18 @@ namespace sennit::observe {
 
 class StatChannel {
  public:
-  /// If the system refuses, the channel stays closed: the process runs, and cannot be looked into.
+  /// Opens the channel. If the system refuses, it stays closed: the process runs, but `sennit stat` cannot look into
+  /// it.
   StatChannel();
 
-  /// Readable when a client has asked. -1 if closed.
+  /// A descriptor that is readable when a client has asked for a report, or -1 if the channel is closed.
   int descriptor() const { return request_pipe_.get(); }
   /// Publishes `report()`, unless the last one is so recent that answering would take over a twentieth of the time.
   void answer(const std::function<std::string()>& report);
 
  private:
-  FileDescriptor request_pipe_, request_pipe_writer_;  ///< Without a writer, a pipe would always be readable.
+  /// The two ends of the pipe on which clients ask. We keep the writing end open, or the pipe would always be readable.
+  FileDescriptor request_pipe_, request_pipe_writer_;
   FileDescriptor report_file_;
   std::uint64_t answers_ = 0;
   Time rest_until_{};

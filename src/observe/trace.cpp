@@ -32,7 +32,7 @@ class Appender {
 
   bool holds_trace() const { return at_ == 0 || (has(kOpening, 0) && has(kClosing, at_)); }
 
-  /// Call it once. The file is then whole again.
+  /// Appends the events, and closes the list so that the file is valid JSON again. Call it only once.
   void add(std::string_view events) const {
     const std::string text = fmt::format("{}\n{}{}", at_ == 0 ? kOpening : ",", events, kClosing);
     if (pwrite(file_, text.data(), text.size(), at_) != std::ssize(text)) throw_system_error("write the trace");

@@ -22,7 +22,7 @@ class Trace final : public TraceEventObserver, public OperationObserver {
 
   using PeerNamer = std::function<std::string(PeerIndex)>;
 
-  /// Throws `Error` if the file cannot be written, or holds something else than a trace.
+  /// Opens the trace file. Throws `Error` if it cannot be written, or holds something other than a trace.
   Trace(const std::string& path, const Address& self, PeerNamer name_peer);
 
   void noticed(TraceEvent event, PeerIndex peer, std::uint64_t detail) noexcept override;
@@ -45,9 +45,9 @@ class Trace final : public TraceEventObserver, public OperationObserver {
   };
 
   void add(const Entry& entry);
-  /// Whether the last entry says that this peer's packets lay unread, and so covers those that are read with them.
+  /// Whether the last entry already reports this peer's packets as read late, and so covers one that came at `arrived`.
   bool continues_backlog(PeerIndex peer, Time arrived) const;
-  /// Returns false if another process is writing.
+  /// Appends one entry to the file without waiting. Returns false if another process is writing.
   bool write_at_once(const Entry& entry) const noexcept;
   std::string heading() const;
   std::string events_of(const Entry& entry, std::uint64_t id) const;
@@ -55,12 +55,15 @@ class Trace final : public TraceEventObserver, public OperationObserver {
 
   FileDescriptor file_;
   std::string title_;
-  std::string place_;  ///< The fields that tell the viewer whose an event is.
+  /// The JSON fields, the same in each event, that tell the viewer which process and endpoint it belongs to.
+  std::string place_;
   PeerNamer name_peer_;
-  Duration to_wall_clock_;  ///< So that the traces of several machines line up.
+  /// The offset from the monotonic clock to the wall clock, which lines up the traces of several machines.
+  Duration to_wall_clock_;
   std::vector<Entry> ring_;
   std::uint64_t added_ = 0;
-  std::array<std::vector<Time>, 2> began_;  ///< By `OperationSlot`.
+  /// When each pending operation was posted, indexed by its `OperationSlot`: first by `receive`, then by `slot`.
+  std::array<std::vector<Time>, 2> began_;
 };
 
 }  // namespace sennit::observe

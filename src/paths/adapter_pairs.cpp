@@ -18,7 +18,8 @@ int common_prefix_bits(const Address& a, const Address& b) {
   return in_a == a.ip.end() ? whole : whole + std::countl_zero(static_cast<std::uint8_t>(*in_a ^ *in_b));
 }
 
-/// Adapters on one subnet differ only in their last bits, by chance. They are paired by their places in the lists.
+/// The index in `others` of the adapter to pair with ours at index `place`: the one with the longest common prefix.
+/// Within one subnet, where the last bits differ by chance, it goes by the index.
 std::size_t best_match(const Address& address, std::size_t place, std::span<const Address> others) {
   constexpr int kBitsOfSubnet = 128 - 8;
   const auto nearness = [&](std::size_t i) { return std::min(common_prefix_bits(address, others[i]), kBitsOfSubnet); };

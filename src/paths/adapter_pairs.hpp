@@ -15,12 +15,13 @@
 
 namespace sennit::paths {
 
-/// Where the exchange of lists with one peer stands, in one session.
+/// The exchange of lists of adapters with one peer, in one session.
 class AdapterExchange {
  public:
-  /// Whether our list should go to the peer now. It is repeated with backoff until the peer has answered with its own.
+  /// Whether to send the peer our list of adapters now. It is repeated with backoff until the peer has answered with
+  /// its own.
   bool should_announce(Time now);
-  /// `has_ours`: it came in answer to ours.
+  /// Takes in the peer's list of adapters. `has_ours` is true if it came in answer to our list.
   void take_list(ConstBytes list, bool has_ours);
 
   std::span<const Address> theirs() const { return theirs_; }
@@ -40,10 +41,10 @@ class AdapterPairs {
 
   const Address& own(std::uint8_t adapter) const { return own_[adapter]; }
   bool we_have_several() const { return own_.size() > 1; }
-  /// Our addresses, as they are sent.
+  /// The addresses of our adapters, encoded as they are sent to peers.
   ConstBytes list() const { return list_; }
 
-  /// The default path first, and then the others. All are on flow 0.
+  /// One path for each pair of our adapters and `theirs`, the default path first. All are on flow 0.
   std::vector<Path> paths_to(const Address& peer, std::span<const Address> theirs) const;
   bool pairs_several_with(std::span<const Address> theirs) const { return own_.size() * theirs.size() > 1; }
 

@@ -10,7 +10,7 @@ namespace sennit::paths {
 /// What the paths layer needs of the reliability layer above it.
 class Client {
  public:
-  /// The two halves that name a session.
+  /// Our nonce and the peer's, which together name a session.
   struct Nonces {
     std::uint64_t ours = 0, theirs = 0;
   };
@@ -21,11 +21,11 @@ class Client {
   virtual void send(const Departure& departure, ConstBytes body) = 0;
   /// Soon sends the peer a probe or a hello, by whatever is then its path.
   virtual void probe(const Address& peer) = 0;
-  /// How much of the deadline, after which the peer is given up, has passed.
+  /// How long the peer has been silent, as counted towards the deadline after which it is given up.
   virtual Duration time_against(const Address& peer, Time now) = 0;
-  /// Nothing, unless a session with the peer is open.
+  /// The nonces of the open session with the peer, or nothing if there is none.
   virtual std::optional<Nonces> session_with(const Address& peer) const = 0;
-  /// The peer has a new path that is known to work. What was sent on the old one may be lost.
+  /// Called when the peer has a new path that is known to work. What was sent on the old one may be lost.
   virtual void rerouted(const Address& peer, const Path& path, Time now) = 0;
 };
 

@@ -11,10 +11,10 @@ class Directory {
  public:
   virtual ~Directory() = default;
 
-  /// About how many there are.
+  /// Roughly how many addresses the directory holds.
   virtual std::size_t count() const = 0;
   virtual bool contains(const Address& address) const = 0;
-  /// Walks them all, so it is for rare occasions.
+  /// Calls `visit` for every address. It takes time in proportion to the job, so it is for rare occasions.
   virtual void for_each(const std::function<void(const Address&)>& visit) const = 0;
 };
 

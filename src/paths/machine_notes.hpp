@@ -21,10 +21,10 @@ class MachineNotes {
  public:
   static constexpr std::size_t kSharedWords = 8192;
 
-  /// The way by which a remote machine last answered any process of this one.
+  /// When, and by which way, a remote machine last answered any process of this one.
   struct Answer {
     Time at;
-    std::uint16_t relay = 0;  ///< Its `short_name`, or 0 if the answer came directly.
+    std::uint16_t relay = 0;  ///< The `short_name` of the relay that the answer came through, or 0 if it came directly.
   };
   enum class Turn : std::uint8_t { direct_trial = 1, detour_trial, forwarded_trial };
 
@@ -35,16 +35,17 @@ class MachineNotes {
   void note_answer(Machine machine, const Answer& answer);
   std::optional<Answer> last_answer(Machine machine, Time now);
 
-  /// Returns true to one process of the machine in each `gap`, for each kind of turn and each subject. After a rest
-  /// it does so `burst` times at once.
+  /// A rate limit that the machine's processes share: returns true to one of them in each `gap`, for each kind of turn
+  /// and each subject. After a pause it does so `burst` times at once.
   bool take_turn(Turn turn, std::uint64_t subject, Duration gap, Time now, int burst = 1);
-  /// As if those turns had long been resting.
+  /// Refills the rate limit of `take_turn` for this kind and subject, so that a whole burst is allowed at once.
   void rest(Turn turn, std::uint64_t subject);
 
-  /// The silence that working paths have lately been seen to keep. It fades steadily to zero.
+  /// How long to wait before suspecting a silent path, judged from silences that have lately ended by themselves. It
+  /// fades steadily to zero.
   Duration patience(Time now);
   void set_patience(Duration patience, Time now);
-  /// When a process of this machine last proved a path broken.
+  /// Records that a process of this machine has just proved a path broken.
   void note_proof(Time now) { write(kProof, {.at = now}); }
   std::optional<Answer> last_proof(Time now) { return read(kProof, now); }
 
@@ -57,12 +58,13 @@ class MachineNotes {
   std::optional<Answer> read(std::uint64_t key, Time now);
 
   std::function<std::span<std::uint64_t>()> open_;
-  /// When the patience will have faded, and then a direct-mapped table of the other notes.
+  /// The shared memory. Its first word is the time at which the patience will have faded; a direct-mapped table of the
+  /// other notes follows.
   std::span<std::uint64_t> words_;
   std::vector<std::uint64_t> own_words_;
 };
 
-/// Stands for a relay in a note. It is never 0.
+/// A 16-bit hash of a relay's address, which stands for it in a note. It is never 0.
 inline std::uint16_t short_name(const Address& relay) {
   return static_cast<std::uint16_t>(mix(AddressHash{}(relay)) | 1);
 }

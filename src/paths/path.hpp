@@ -12,13 +12,13 @@ namespace sennit::paths {
 
 /// One way for packets to reach a peer. The default path is the peer's own address, from adapter 0 on flow 0.
 struct Path {
-  Address next_hop{};  ///< One of the peer's adapters, or a relay.
+  Address next_hop{};  ///< The address that packets are sent to: one of the peer's adapters, or a relay.
   std::uint8_t adapter = 0;
   std::uint8_t flow = 0;
   std::uint8_t reply_flow = 0;  ///< The flow on which the peer is asked to answer.
   bool relayed = false;
 
-  /// Whether the two differ in no more than their flows.
+  /// Whether the two paths join the same adapters or relay, and so differ at most in their flows.
   bool same_ends(const Path& other) const {
     return next_hop == other.next_hop && adapter == other.adapter && relayed == other.relayed;
   }
@@ -30,12 +30,16 @@ struct Departure {
   Address to{};
   std::uint8_t adapter = 0;
   std::uint8_t flow = 0;
-  ConstBytes envelope{};  ///< Goes in front of each packet, and counts in its size. Valid until the next departure.
-  std::uint8_t lane = 0;  ///< Not 0 for a burst that is striped onto another path than the peer's main one.
-  const wire::EnvelopeKey* mask_key = nullptr;  ///< On the way to a relay, it must mask each packet.
+  /// The bytes that go in front of each packet and count in its size, if any. Valid until the next departure.
+  ConstBytes envelope{};
+  /// Which of the peer's striped paths the burst takes. It is 0 for the main path, and without striping.
+  std::uint8_t lane = 0;
+  /// The key with which each packet's header must be masked, if it is going to a relay. Otherwise null.
+  const wire::EnvelopeKey* mask_key = nullptr;
 };
 
-/// Stands for an IP address. The processes of a machine share their cuts, their tunnels and their neighbour entries.
+/// A hash of an IP address. The processes of a machine share their broken links, their tunnels and their neighbour
+/// entries.
 enum class Machine : std::uint64_t {};
 
 inline Machine machine_of(const Address& address) {

@@ -23,33 +23,34 @@ class PathSearch {
  public:
   explicit PathSearch(SharedState& shared) : shared_(shared), random_(shared.options.seed) {}
 
-  /// Reliability is sending the peer something that it must answer at once.
+  /// Call when the peer is sent something that it must answer at once. It starts a search, unless one is under way.
   void probed(const Address& peer, Time now);
   /// Whether the peer's machine last answered this one by a detour.
   bool neighbours_take_detour(const Address& peer, Time now) const;
-  /// The peer has answered. `route` is null on the default path.
+  /// Call when the peer answers on its present path, which ends any search. `route` is null on the default path.
   void answered(const Address& peer, Route* route, Time now);
-  /// The peer has responded on this path to a challenge that left at `sent`. Returns whether to use it.
+  /// Call when the peer responds on `path` to a challenge sent at `sent`. Returns whether to move to that path.
   bool responded(const Address& peer, const Path& path, Time sent, Time now);
 
   void run(Time now);
   Time next_deadline() const { return shared_.peers.has_searches() ? next_deadline_ : kNever; }
 
  private:
-  /// Whether this machine has lately proved one broken. The next silence is then likelier to be another.
+  /// Whether a process of this machine has lately proved a path broken. The next silence is then likelier to be
+  /// another.
   bool paths_are_breaking(Time now) const;
   Duration patience(Time now) const;
-  /// The time between two trials.
+  /// The time to leave between two trials of this search. It grows with the silence.
   Duration gap(const Search& search, Time now) const;
   /// When the search may begin to try detours.
   Time detours_from(const Address& peer, const Search& search, Time now) const;
   void schedule(Search& search, Time due);
 
-  /// The present path has turned out to work.
+  /// Ends a search because the present path has answered, and lengthens the machine's patience if it was a false alarm.
   void end(const Address& peer, const Search& search, Time now);
   void heed_neighbours(const Address& peer, Search& search, Time now);
   void take_step(const Address& peer, Search& search, Time now);
-  /// Challenges the present path and then the candidate.
+  /// Challenges the present path and then the candidate, to see which of them answers.
   void race(const Address& peer, Search& search, Time now);
   /// Challenges a path of which nothing is known, if the time for that has come.
   void guess(const Address& peer, Search& search, Time now);

@@ -7,7 +7,7 @@ namespace {
 
 using Step = wire::Envelope::Step;
 
-/// Direct is better than relayed, and the first adapters are better than others.
+/// Ranks a path to the peer: direct is better than relayed, and the first adapters are better than others.
 int merit(const Address& peer, const Path& path) {
   if (path.relayed) return 0;
   return path.same_ends({.next_hop = peer}) ? 2 : 1;

@@ -17,12 +17,13 @@ class PathValidation {
  public:
   PathValidation(SharedState& shared, PathSearch& search) : shared_(shared), search_(search) {}
 
-  /// `path` leads back to the envelope's source.
+  /// Acts on the step of path validation in an envelope. `path` leads back to the envelope's source.
   void take(const wire::Envelope& envelope, const Path& path, Time arrived, Time now);
 
  private:
   void take_response(const wire::Envelope& envelope, const Path& path, Time sent, Time now);
-  /// Moves on the word of an echo of `sent`. Returns null if that is older than the last move, or there is no room.
+  /// Moves the peer to `path`, which has echoed our timestamp `sent`. Returns null if that is older than the last move,
+  /// or there are too many routes.
   Route* move(const Address& peer, const Path& path, Time sent, Time now);
 
   SharedState& shared_;

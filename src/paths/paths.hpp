@@ -16,11 +16,13 @@ namespace sennit::paths {
 
 /// What reliability is about to send to one peer.
 struct Turn {
-  bool is_probe = false;  ///< The peer must answer it at once.
-  bool is_first = false;  ///< It opens a session.
+  /// Whether the peer has been silent and must answer this at once, so that a search may begin.
+  bool is_probe = false;
+  bool is_first = false;  ///< Whether these are the packets that open a session.
   std::size_t bytes = 0;
-  bool is_bulk = false;  ///< It may go by any adapter.
-  /// The peer will know it only by where it comes from.
+  bool is_bulk = false;  ///< Whether it is a large burst, which may go by any of the adapters.
+  /// Whether the peer can tell who sent it only from its source address, so that another port or adapter needs an
+  /// envelope.
   bool needs_source = false;
 };
 
@@ -34,7 +36,8 @@ struct Unwrapped {
 struct PathReport {
   Path path;
   bool searching = false;
-  std::size_t adapter_pairs = 1, adapter_pairs_up = 1;  ///< Known only while bulk is being sent.
+  /// How many pairs of adapters lead to the peer, and how many of them answer. Known only while bulk is being sent.
+  std::size_t adapter_pairs = 1, adapter_pairs_up = 1;
 };
 
 class Paths {
@@ -48,17 +51,17 @@ class Paths {
     }
     return choose_departure(peer, turn, now);
   }
-  /// The peer has echoed something new.
+  /// Call when the peer has answered a packet for the first time, which shows that its present path works.
   [[gnu::noinline]] void answered(const Address& peer, Time now);
   /// Whether the peer's bulk may come by several adapters, and so out of order.
   bool may_stripe(const Address& peer) const { return !shared_.peers.empty() && shared_.has_several_pairs(peer); }
   bool on_detour(const Address& peer) const { return shared_.path_to(peer).relayed; }
   void session_opened(const Address& peer, Time now);
-  /// The session, or the attempt at one, is over. All that was known of the ways to the peer goes with it.
+  /// Call when a session, or an attempt at one, is over. It forgets all that was known of the paths to the peer.
   void session_ended(const Address& peer, Time now);
-  /// Takes a packet of the kind `envelope`, and returns what it holds for reliability.
+  /// Opens an envelope and acts on it. Returns the packet inside, if there is one for reliability.
   [[gnu::noinline]] std::optional<Unwrapped> take(Bytes bytes, std::uint8_t adapter, Time arrived, Time now);
-  /// Whether the packet continues a burst that came in one envelope.
+  /// Whether the packet has the same envelope as the last that was opened, as the packets of one burst do.
   bool repeats_last_envelope(ConstBytes bytes) const;
 
   [[gnu::noinline]] void run_timers(Time now);
@@ -77,7 +80,7 @@ class Paths {
   void announce_adapters(const Address& peer, Time now);
   void send_adapter_list(const Address& peer, wire::Envelope::Step step, Time now);
   void take_adapter_list(const wire::Envelope& envelope, ConstBytes body, Time now);
-  /// There may now be state to expire.
+  /// Makes sure that the timer runs which expires unused routes.
   void note_activity(Time now);
 
   SharedState shared_;

@@ -17,15 +17,15 @@ namespace sennit::paths {
 
 class PeerPaths {
  public:
-  /// An echo that is older than `longest_round_trip` proves nothing, so the end of a session is kept for that long.
+  /// The end of a session is remembered for `longest_round_trip`, beyond which an echo proves nothing anyway.
   explicit PeerPaths(Duration longest_round_trip) : longest_round_trip_(longest_round_trip) {}
 
-  /// Null if the peer is on its default path.
+  /// The peer's route, or null if it is on its default path and has none.
   Route* route(const Address& peer) const {
     const auto found = records_.find(peer);
     return found != records_.end() ? found->second.route.get() : nullptr;
   }
-  /// Null if there are too many routes. The peer then stays on its default path.
+  /// The peer's route, made now if need be. Null if there are too many, and the peer then stays on its default path.
   Route* route_or_new(const Address& peer, Time now);
 
   /// The peers that have been probed and have not answered.
@@ -39,7 +39,7 @@ class PeerPaths {
   bool is_sought(const Address& peer) const { return searches_.contains(peer) && searches_.at(peer).trying; }
   void end_search(const Address& peer);
 
-  /// The addresses that the peer has listed in this session.
+  /// The addresses of the adapters that the peer has listed in this session.
   std::span<const Address> adapters_of(const Address& peer) const;
   AdapterExchange& adapter_exchange(const Address& peer) { return records_[peer].adapters; }
 
@@ -52,7 +52,8 @@ class PeerPaths {
 
  private:
   struct Record {
-    Time began{};  ///< When the last session ended. A route heeds no answer to what was sent before.
+    /// When the peer's last session ended. A new route ignores answers to anything that was sent before then.
+    Time began{};
     AdapterExchange adapters;
     std::unique_ptr<Route> route;
   };
@@ -60,7 +61,7 @@ class PeerPaths {
   Duration longest_round_trip_;
   std::unordered_map<Address, Record, AddressHash> records_;
   std::unordered_map<Address, Search, AddressHash> searches_;
-  std::size_t routes_ = 0;  ///< How many records have one.
+  std::size_t routes_ = 0;  ///< How many of the records have a route.
 };
 
 }  // namespace sennit::paths

@@ -15,11 +15,12 @@ class Relay {
  public:
   explicit Relay(SharedState& shared);
 
-  /// `bytes` is the whole arrival, of which `envelope` is the start.
+  /// Passes a packet on to the destination that its envelope names. `bytes` is the whole packet, including that
+  /// envelope.
   void forward(const wire::Envelope& envelope, ConstBytes bytes, Time now);
 
-  /// A closing endpoint takes on nobody new. It stays for a moment if it has been relaying, since the others may have
-  /// nobody else.
+  /// Call when the endpoint begins to close. If it has been relaying it stays for a moment, since the others may have
+  /// no other relay.
   void begin_close() { closing_ = true; }
   bool lingers() const { return closing_ && needed_until_ != kNever; }
   void run(Time now);
@@ -31,7 +32,8 @@ class Relay {
 
   SharedState& shared_;
   RateLimit budget_;
-  Time needed_until_ = kNever;  ///< When others will probably have stopped relying on us, if they do.
+  /// When the processes that we relay for will probably have stopped needing us, or `kNever` if there are none.
+  Time needed_until_ = kNever;
   Time leave_by_ = kNever;
   bool closing_ = false;
   // The packets of a burst all have the same envelope, so it is sealed again only once.

@@ -17,17 +17,17 @@ namespace sennit::paths {
 
 class RelayPool {
  public:
-  /// `job_salt` is the same in all processes of the job.
+  /// `job_salt` decides which machines are relays, and must be the same in all processes of the job.
   RelayPool(const Directory& directory, const Address& own, std::uint64_t job_salt)
       : directory_(directory), own_(own), job_salt_(job_salt) {}
 
   /// Draws a relay towards the peer, on another machine than `avoid` if there is one. Those that have lately answered
   /// this machine are likelier.
   std::optional<Address> draw(const Address& peer, const Address& avoid, MachineNotes& notes, Random& random, Time now);
-  /// The relay that has this `short_name`.
+  /// The address of the relay that has this `short_name`, if it is in the pool.
   std::optional<Address> find(std::uint16_t name, Time now);
   std::size_t machines(Time now) { return members(now).size(); }
-  /// Gives back the memory.
+  /// Frees the list of relays. It is made again when it is next needed.
   void forget() { members_ = {}; }
 
  private:
@@ -38,7 +38,7 @@ class RelayPool {
   const Directory& directory_;
   Address own_;
   std::uint64_t job_salt_;
-  std::vector<Processes> members_;  ///< One for each machine but our own.
+  std::vector<Processes> members_;  ///< For each machine in the pool except our own, the addresses of its processes.
   Time elected_at_{};
 };
 

@@ -14,7 +14,8 @@ struct Route {
   Path path;
   Time changed_at{};
   Time used_at{};
-  /// From our move until the peer next answers: the timestamp of its response, which every packet then confirms.
+  /// The timestamp of the peer's response on the path that we have moved to. Each packet echoes it, to make the peer
+  /// move too, until the peer next answers.
   std::optional<wire::Timestamp> to_confirm;
 
   Time recheck_at{};  ///< When the default path is next tried, if this is a detour or another adapter.
@@ -28,27 +29,33 @@ struct Search {
   /// A path that there is a reason to think works.
   struct Candidate {
     Path path;
-    Time due{};             ///< When it is next challenged,
-    Duration round_trip{};  ///< and how long its last response took.
+    Time due{};             ///< When the candidate is next challenged.
+    Duration round_trip{};  ///< How long the candidate's last response took, or zero before the first.
     std::uint8_t tries_left = 4;
   };
 
-  Time since{};               ///< The first probe.
-  Time probed_at{};           ///< The latest.
+  Time since{};               ///< When the peer was first probed in this silence.
+  Time probed_at{};           ///< When the peer was last probed.
   Time due{};                 ///< When a trial is next considered.
-  Duration first_patience{};  ///< The machine's, at the first probe.
+  Duration first_patience{};  ///< The machine's patience with silent paths at the time of the first probe.
 
   std::optional<Candidate> candidate;
-  Time won_at{};                   ///< When the latest response was counted. One to an earlier challenge is not.
-  std::uint16_t heeded_relay = 0;  ///< The `short_name` of the last relay that was tried on a neighbour's word.
-  std::optional<std::uint8_t> flow_that_arrives;  ///< The peer's, on which a challenge of its own has come.
+  /// When the latest response was counted in `wins`. A response to a challenge from before then does not count.
+  Time won_at{};
+  /// The `short_name` of the last relay that was tried because another process of this machine uses it.
+  std::uint16_t heeded_relay = 0;
+  /// The peer's flow on which a challenge of its own has reached us, and on which it is therefore asked to reply.
+  std::optional<std::uint8_t> flow_that_arrives;
   std::uint16_t direct_trials = 0;
-  std::uint8_t wins = 0;            ///< Responses that have been counted since the search began or the path changed.
-  bool trying = false;              ///< A trial has been sent.
-  bool at_risk = false;             ///< The peer is halfway to being given up, and that would cost more than any trial.
-  bool present_path_tried = false;  ///< It has been challenged, or probed on a response's account.
-  bool detours_turn = false;        ///< Direct guesses and detours alternate.
-  bool moved = false;               ///< The path has changed, or been confirmed by the peer, during this search.
+  /// How many responses have come on other paths since the search began or the path changed. The fourth causes a move.
+  std::uint8_t wins = 0;
+  bool trying = false;  ///< Whether the search has sent a challenge yet.
+  /// Whether half of the peer's deadline has passed, so that trials are no longer held back by patience.
+  bool at_risk = false;
+  /// Whether the present path has been challenged or probed again since a candidate responded.
+  bool present_path_tried = false;
+  bool detours_turn = false;  ///< Whether the next guess should be a detour. Direct guesses and detours alternate.
+  bool moved = false;         ///< Whether the path has changed, or been confirmed by the peer, during this search.
 };
 
 }  // namespace sennit::paths

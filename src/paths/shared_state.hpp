@@ -15,21 +15,22 @@
 namespace sennit::paths {
 
 struct Options {
-  std::vector<Address> adapters;  ///< Our own. The first names the endpoint.
+  std::vector<Address> adapters;  ///< The addresses of our own adapters. The first is the endpoint's address.
   std::size_t flows = 1;
   const Directory* directory = nullptr;
-  bool detours = false;        ///< Whether we take them and serve as one. It needs the directory.
+  bool detours = false;        ///< Whether we send through relays, and serve as one. It needs the directory.
   std::size_t relay_rate = 0;  ///< The most packets a second that we forward.
-  Duration deadline{};         ///< A peer is given up after this much silence, and an older echo proves nothing.
+  Duration deadline{};  ///< The silence after which a peer is given up. An echo that is older than this proves nothing.
   std::uint64_t seed = 0;
-  std::function<std::span<std::uint64_t>()> open_shared_notes{};  ///< See `MachineNotes`.
+  /// Opens the memory in which this machine's processes share what they know of paths. See `MachineNotes`.
+  std::function<std::span<std::uint64_t>()> open_shared_notes{};
 };
 
-/// Where each machine keeps this gap for each process of the job, or each relay ten times as much for each relay, a
-/// silent machine is sent about a hundred trials a second.
+/// The gap between one machine's trials towards a silent peer, for each process of the job. Relays keep ten times as
+/// much for each relay. So a silent machine is sent about a hundred trials a second.
 inline constexpr Duration kTrialGapPerProcess = std::chrono::milliseconds(1);
 
-/// Timestamps are rounded down to a tick.
+/// Whether something was sent at or after `limit`, allowing for `sent` having been rounded down to a tick.
 inline bool not_before(Time sent, Time limit) { return sent + wire::kTick > limit; }
 
 /// What the parts of the paths layer draw on, and the sealing of their envelopes.
@@ -53,7 +54,7 @@ struct SharedState {
   std::vector<Path> direct_paths_to(const Address& peer) const {
     return adapter_pairs.paths_to(peer, peers.adapters_of(peer));
   }
-  /// The path that we use to the peer, unless that is a detour: a packet is relayed only once.
+  /// The path that we use to the peer, or the default path if that is a detour: a packet is relayed only once.
   Path direct_path_to(const Address& peer, Time now);
   /// The path by which an answer to this envelope goes back.
   Path path_back(const wire::Envelope& envelope, std::uint8_t adapter) const;
@@ -73,11 +74,11 @@ struct SharedState {
   PeerPaths peers{options.deadline};
   AdapterPairs adapter_pairs;
   MachineNotes notes{options.open_shared_notes};
-  std::optional<RelayPool> relay_pool;  ///< Unless detours are off.
+  std::optional<RelayPool> relay_pool;  ///< The processes that may serve us as relays. Empty if detours are off.
   Time active_at{};                     ///< When an envelope was last sealed or opened, or a route used.
 
  private:
-  wire::Envelope::Sealed sealed_{};  ///< Of the latest departure.
+  wire::Envelope::Sealed sealed_{};  ///< The envelope of the latest departure, which points into it.
 };
 
 }  // namespace sennit::paths

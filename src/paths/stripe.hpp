@@ -16,18 +16,20 @@ namespace sennit::paths {
 
 class Stripe {
  public:
-  /// `working` is known to work, and stands in for the candidate with the same ends.
+  /// Makes a lane for each candidate. `working` is known to work, and replaces the candidate with the same ends.
   Stripe(const std::vector<Path>& candidates, const Path& working);
 
-  /// Chooses and charges the lane for a burst of this size. Lane 0 is `working`.
+  /// Chooses the lane for a burst of this size, and counts the bytes against it. Lane 0 is the path that was known to
+  /// work.
   std::uint8_t next(std::size_t bytes, Time now);
   void charge(std::uint8_t lane, std::size_t bytes) {
     lanes_[lane].virtual_bytes += static_cast<double>(bytes) / lanes_[lane].weight;
   }
   const Path& path_of(std::uint8_t lane) const { return lanes_[lane].path; }
-  /// Begins a round if one is due, by calling `ping` for some paths. A pair that is down tries the next of its `flows`.
+  /// Begins a round of pings if one is due, by calling `ping` for each pair. A pair that is down tries the next of its
+  /// `flows`.
   void run(Time now, std::size_t flows, const std::function<void(const Path&)>& ping);
-  /// The ping that left at `sent` has come back on this path.
+  /// Call when the answer to a ping that left at `sent` has come back on this path.
   void take_pong(const Path& path, Time sent, Time arrived);
 
   std::size_t paths_up() const;
@@ -39,8 +41,10 @@ class Stripe {
   struct Lane {
     Path path;
     double weight = 1;
-    double virtual_bytes = 0;        ///< What it has been given, over its weight.
-    Duration round_trip = kForever;  ///< In this round.
+    /// The bytes that the lane has been given, divided by its weight. The lane with the least gets the next burst.
+    double virtual_bytes = 0;
+    /// The round trip of the lane's ping in the present round, or `kForever` until it is answered.
+    Duration round_trip = kForever;
     Time pinged_at{};
     int misses = kMissesUntilDown;
 
@@ -50,7 +54,7 @@ class Stripe {
   void end_round(Duration fastest);
   Lane& least_loaded();
 
-  std::vector<Lane> lanes_;  ///< The first is the one that is known to work.
+  std::vector<Lane> lanes_;  ///< One lane for each pair of adapters. The first is the one that was known to work.
   Time round_began_{};
   Time used_at_{};
 };

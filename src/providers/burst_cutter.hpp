@@ -38,7 +38,7 @@ class BurstCutter {
 
   std::span<const BurstPiece> pieces_;
   std::size_t packet_bytes_;
-  std::size_t offset_ = 0;  ///< Into the first piece.
+  std::size_t offset_ = 0;  ///< How many bytes of the first remaining piece have been visited.
 };
 
 }  // namespace sennit

@@ -10,7 +10,7 @@ namespace sennit::wire {
 class Checksum {
  public:
   Checksum& add(ConstBytes bytes);
-  /// Copies the bytes, and adds the copy.
+  /// Copies the bytes to `to`, and adds the copy to the checksum.
   Checksum& add_copy(ConstBytes bytes, std::byte* to);
   std::uint32_t value() const { return ~state_; }
 

@@ -33,10 +33,10 @@ class Cipher {
   explicit Cipher(const Secret& job_key);
 
   std::uint64_t first_unused_number() const { return first_unused_number_; }
-  /// The packet ends with room for the trailer. What lies between that and the header is encrypted in place, or, if
-  /// `body` is given, on its way from there.
+  /// Encrypts a packet that ends with room for the trailer. Its body is encrypted in place or, if `body` is given, as
+  /// it is copied from there.
   void encrypt(const KeyName& name, std::uint64_t number, Bytes packet, const std::byte* body = nullptr);
-  /// Returns the packet's number if it is authentic, and otherwise leaves garbage.
+  /// Decrypts a packet in place, and returns its number. If it is not authentic, returns nothing and leaves garbage.
   std::optional<std::uint64_t> decrypt(const KeyName& name, Bytes packet);
 
  private:

@@ -16,7 +16,7 @@ namespace sennit::wire {
 
 struct Envelope {
   static constexpr std::size_t kBytes = 61;
-  /// A body of its own fits the smallest packet, with the envelope.
+  /// The most bytes of the paths layer's own that may follow an envelope, so that both fit the smallest packet.
   static constexpr std::size_t kMostBodyBytes = 512 - kBytes;
   using Sealed = std::array<std::byte, kBytes>;
 
@@ -30,26 +30,28 @@ struct Envelope {
   enum class Step : std::uint8_t {
     none,
     challenge,
-    response,  ///< It echoes the challenge, and challenges in turn.
-    confirm,   ///< It echoes the response. Its sender has moved to this path.
-    ping,      ///< These two only measure a path.
+    response,  ///< It echoes the challenge's timestamp, and is itself a challenge to the other side.
+    confirm,   ///< It echoes the response's timestamp, and says that its sender has moved to this path.
+    ping,      ///< It asks for a `pong`. The two only measure a path, and move nobody to it.
     pong,
     search,  ///< A challenge on a path that is only a guess. Relays pass on few of them.
   };
 
   Purpose purpose = Purpose::deliver;
   Step step = Step::none;
-  std::uint8_t flow = 0;        ///< The flow that the source used,
-  std::uint8_t reply_flow = 0;  ///< and the one to answer on. Both are below 16.
-  Address source{};             ///< The address that names the first sender.
-  Address via{};                ///< Unless the purpose says otherwise, the adapter of the source that sent it.
-  Timestamp timestamp = 0;      ///< Both stay short when read.
+  std::uint8_t flow = 0;        ///< The flow that the source sent the envelope on, which is below 16.
+  std::uint8_t reply_flow = 0;  ///< The flow on which the receiver is to answer, which is below 16.
+  Address source{};             ///< The address of the endpoint that first sent it, however it was relayed.
+  /// The destination if it is to be forwarded, the relay if it was relayed, and else the source's adapter that sent it.
+  Address via{};
+  /// The sender's clock when it sealed the envelope. It and `echo` are read as their low 40 bits, and not widened.
+  Timestamp timestamp = 0;
   Timestamp echo = 0;
 
   bool carries_packet() const { return purpose <= Purpose::relayed; }
 };
 
-/// What follows the envelope, if the bytes begin with one. Nothing is checked.
+/// The bytes after the envelope, or all of them if they do not begin with one. Nothing is verified.
 inline ConstBytes without_envelope(ConstBytes bytes) {
   const bool has_one = bytes.size() >= Envelope::kBytes && kind_of(bytes) == Kind::envelope;
   return has_one ? bytes.subspan(Envelope::kBytes) : bytes;
@@ -64,9 +66,9 @@ class EnvelopeKey {
  public:
   explicit EnvelopeKey(const Secret& job_key);
 
-  /// `body` is what will follow, unless that is a packet.
+  /// Encodes and signs an envelope for one receiver. `body` is what will follow it, unless that is a packet.
   Envelope::Sealed seal(const Envelope& envelope, const Address& receiver, ConstBytes body = {}) const;
-  /// Nothing, unless the bytes begin with an envelope that was sealed for this receiver.
+  /// Decodes the envelope that the bytes begin with. Returns nothing unless it was sealed for this receiver.
   std::optional<Envelope> open(ConstBytes bytes, const Address& receiver) const;
   /// Masks or unmasks the checksum and the id of the packet that follows a `forward` envelope, after QUIC's header
   /// protection (RFC 9001, section 5.4). Whoever takes the port of a relay that has exited is sent packets of sessions

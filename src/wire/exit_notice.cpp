@@ -16,7 +16,8 @@ Digest signature_of(ConstBytes packet, const Secret& job_key) {
                       {bytes_of(kWireVersion), packet.subspan(kChecksumBytes, kSignedEnd - kChecksumBytes)});
 }
 
-/// Two witnesses, or a witness and an endpoint, must never keep answering each other.
+/// Whether a packet of this kind is itself an answer. None is answered, or two witnesses could answer each other for
+/// ever.
 bool is_answer(Kind kind) {
   return kind == Kind::exit_notice || kind == Kind::stateless_reset || kind == Kind::auth_reject;
 }

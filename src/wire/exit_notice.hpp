@@ -13,11 +13,12 @@
 namespace sennit::wire {
 
 struct ExitNotice {
-  static constexpr std::size_t kBytes = 61;  ///< No more than a path trial, so that one may draw it.
+  /// The size of a notice: no more than a path trial, so that it may be sent in answer to one.
+  static constexpr std::size_t kBytes = 61;
   using Packet = std::array<std::byte, kBytes>;
 
   Address address;
-  std::uint64_t incarnation = 0;  ///< It was at that address, and never will be again.
+  std::uint64_t incarnation = 0;  ///< The incarnation of the endpoint that was at `address`, and never will be again.
   std::uint64_t last_words = 0;
   /// The id of a packet that found nobody at the address, or 0 if the notice answers none.
   std::uint64_t echo = 0;
@@ -29,7 +30,7 @@ inline bool is_about_exit(ConstBytes packet) {
 }
 
 ExitNotice::Packet sign(const ExitNotice& notice, const Secret& job_key);
-/// Nothing, unless the packet is a notice of this version signed with this key.
+/// Decodes an exit notice. Returns nothing unless it is of this version, and signed with this key.
 std::optional<ExitNotice> verify_exit_notice(ConstBytes packet, const Secret& job_key);
 
 /// A packet whose only purpose is to be echoed by a notice. A live endpoint ignores it. It names the port for the
@@ -37,7 +38,7 @@ std::optional<ExitNotice> verify_exit_notice(ConstBytes packet, const Secret& jo
 ExitNotice::Packet make_exit_query(std::uint64_t challenge, std::uint16_t own_port);
 
 struct WitnessReply {
-  Address to;  ///< Always on the machine that the packet came from.
+  Address to;  ///< Where to send the answer: always an address of the machine that the packet came from.
   std::vector<std::byte> packet;
 };
 

@@ -13,30 +13,34 @@ namespace sennit::wire {
 
 struct Hello {
   static constexpr std::size_t kBytes = 105;
-  /// With zeros after it, up to the least size in which data can travel.
+  /// The size of a padded hello, which is filled with zeros up to the least size in which data can travel.
   static constexpr std::size_t kPaddedBytes = 512;
 
-  std::uint64_t nonce = 0;       ///< The sender's half of the session.
-  std::uint64_t echo = 0;        ///< The receiver's half, or 0 in a first hello.
-  std::uint64_t next_nonce = 0;  ///< Not 0 if the sender holds this session open: its half of the one after.
+  std::uint64_t nonce = 0;  ///< The sender's nonce for the session.
+  std::uint64_t echo = 0;   ///< The receiver's nonce for the session, or 0 in a first hello.
+  /// If the sender holds this session open, its nonce for the session that would replace it. Otherwise 0.
+  std::uint64_t next_nonce = 0;
   std::uint64_t incarnation = 0;
   Timestamp timestamp = 0;
-  Timestamp echo_timestamp = 0;  ///< The timestamp that came with `echo`.
+  Timestamp echo_timestamp = 0;  ///< The timestamp of the receiver's hello that this one answers.
   Address from;
   Address to;
-  std::uint16_t packet_bytes = 0;  ///< The largest that the sender can take.
-  std::uint32_t epoch = 0;         ///< The job's, as in `EndpointOptions`. Each has a key of its own.
+  std::uint16_t packet_bytes = 0;  ///< The size of the largest packet that the sender can take.
+  std::uint32_t epoch = 0;         ///< The job's epoch, which each recovery raises. Each epoch has a key of its own.
   bool encrypted = false;
-  bool nothing_taken = false;  ///< No session packet of the incarnation that it answers has ever reached the sender.
-  bool introduction = false;   ///< It answers no challenge: the sender has worked `echo` out for itself.
+  /// Whether the sender has never taken in a session packet of the incarnation that it is answering.
+  bool nothing_taken = false;
+  /// Whether this opens a first session without a round trip (0-RTT): the sender has worked `echo` out for itself.
+  bool introduction = false;
   bool padded = false;
 
   bool holds_open() const { return next_nonce != 0; }
 };
 
-/// An envelope counts towards the padding.
+/// Encodes and signs a hello. If it will travel `in_envelope`, that counts towards its padding.
 std::vector<std::byte> sign(const Hello& hello, const Secret& job_key, bool in_envelope = false);
-/// Nothing, unless the packet is a hello of this version signed with this key. Its timestamps stay short.
+/// Decodes a hello, without widening its timestamps. Returns nothing unless it is of this version, and signed with this
+/// key.
 std::optional<Hello> verify(ConstBytes packet, const Secret& job_key);
 /// The epoch that a hello claims, which can be read without its key. Nothing if the packet has not the size of a hello.
 std::optional<std::uint32_t> claimed_epoch(ConstBytes packet);

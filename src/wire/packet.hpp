@@ -18,7 +18,7 @@ enum class Kind : std::uint8_t {
   stateless_reset,  ///< "I hold no session with this id." Only a hint: anyone could send it.
   auth_reject,      ///< "Your hello with this nonce is not signed with my key."
   exit_notice = 6,  ///< "This incarnation is gone", signed by its own machine.
-  exit_query,       ///< Asks for one.
+  exit_query,       ///< Asks the witness at a vacant address for an exit notice.
   envelope = 8,     ///< Belongs to the paths layer, and may hold a packet of any other kind.
 };
 
@@ -38,7 +38,7 @@ inline bool checksum_holds(ConstBytes packet) {
   return load<std::uint32_t>(packet.data()) == Checksum().add(packet.subspan(kChecksumBytes)).value();
 }
 
-/// How an `auth_reject` names its sender's wire version, beside its kind. Version 1 left these bits at zero.
+/// The bits, beside the kind, in which an `auth_reject` names its sender's wire version. Version 1 left them at zero.
 constexpr std::byte version_bits(std::uint8_t version) { return std::byte((version - 1) << 4); }
 inline bool rejected_by_another_version(ConstBytes rejection) {
   return (rejection[kPrefixBytes - 1] & ~std::byte(kKindMask)) != version_bits(kWireVersion);

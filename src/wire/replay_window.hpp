@@ -14,11 +14,11 @@ class ReplayWindow {
   static constexpr std::uint64_t kWordBits = 64, kWords = 32;
 
  public:
-  /// A packet is accepted if no more than this many have overtaken it.
+  /// The most packets that may overtake a packet before it is refused as too old.
   static constexpr std::uint64_t kReach = (kWords - 1) * kWordBits;
 
   ReplayWindow() = default;
-  /// Refuses every number below `floor`.
+  /// Makes a window that refuses every packet number below `floor`.
   explicit ReplayWindow(std::uint64_t floor) : floor_(floor), next_(floor) {}
 
   /// One more than the highest number accepted.

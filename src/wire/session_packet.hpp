@@ -29,11 +29,11 @@ struct Header {
   static constexpr std::size_t kBytes = 24;
 
   std::uint64_t session_id = 0;
-  Offset offset = 0;  ///< Of the first stream byte in the packet.
+  Offset offset = 0;  ///< The stream offset of the first stream byte in the packet.
   Timestamp timestamp = 0;
   bool has_ack = false;
-  bool retransmission = false;  ///< These bytes were sent before.
-  bool has_hello = false;       ///< A hello follows the packet in the same datagram, outside its checksum or tag.
+  bool retransmission = false;  ///< Whether the packet's stream bytes have been sent before.
+  bool has_hello = false;  ///< Whether a hello follows the packet in the same datagram, outside its checksum or tag.
 };
 
 /// What an ACK frame asks of its reader.
@@ -57,48 +57,56 @@ struct AckFrame {
   AckRequest ack_request = AckRequest::nothing;
   // With either of these, the frame ends in as much padding as brings the packet to the least size in which data can
   // travel. The size of the padding comes before it.
-  bool padded_probe = false;   ///< It asks for a padded answer.
-  bool padded_answer = false;  ///< The writer has had a padded probe.
-  bool retry = false;          ///< Earlier padded probes have gone unanswered.
-  ConstBytes padding;          ///< Only as read. It may hold a roll call of the writer's machine.
-  Duration probe_gap{};        ///< The writer's rate contract. It travels in whole milliseconds, up to a minute.
+  bool padded_probe = false;   ///< Whether the frame is a keepalive that asks for a padded answer.
+  bool padded_answer = false;  ///< Whether the frame answers a padded probe.
+  /// Whether the writer's earlier padded probes have gone unanswered, so that this one's answer may be sent in copies.
+  bool retry = false;
+  /// The padding of a frame that has been read, which may hold a roll call of the writer's machine. It is not used for
+  /// writing.
+  ConstBytes padding;
+  /// The time that the writer asks each peer to leave between probes of it. It travels in whole milliseconds, up to a
+  /// minute.
+  Duration probe_gap{};
 
   // About the reader's stream.
-  Offset cumulative_ack = 0;           ///< All before this has arrived.
-  std::span<const Range> sack_blocks;  ///< So have these, in rising order.
-  bool more_sack_blocks = false;       ///< Nothing is said about what lies beyond the last range.
-  Offset limit = 0;                    ///< The grant: the reader may send up to here.
-  std::optional<Timestamp> echo;       ///< The highest timestamp seen.
-  std::optional<Duration> ack_delay;   ///< How long ago that arrived, unless it was seconds.
-  Duration reordering{};               ///< How far packets have lately been overtaken.
-  std::uint16_t packet_bytes = 0;      ///< The largest packet that the writer takes.
+  Offset cumulative_ack = 0;           ///< The offset before which all of the reader's stream has arrived.
+  std::span<const Range> sack_blocks;  ///< The ranges beyond `cumulative_ack` that have arrived, in rising order.
+  /// Whether more ranges have arrived than the frame lists, so that it says nothing about what lies beyond the last.
+  bool more_sack_blocks = false;
+  Offset limit = 0;  ///< The grant: the offset up to which the reader may send.
+  /// The highest timestamp that the writer has seen from the reader, if it has seen any.
+  std::optional<Timestamp> echo;
+  /// The time between the arrival of the echoed packet and the writing of this frame. Empty if that was seconds.
+  std::optional<Duration> ack_delay;
+  Duration reordering{};           ///< The longest time by which the reader's packets have lately been overtaken.
+  std::uint16_t packet_bytes = 0;  ///< The largest packet that the writer takes.
 
   // About the writer's stream.
   Offset sent = 0;
-  std::uint64_t backlog = 0;  ///< Bytes waiting beyond `sent`.
+  std::uint64_t backlog = 0;  ///< The bytes that the writer has yet to send, beyond the offset `sent`.
 
   std::size_t size_bytes() const { return kFixedBytes + sack_blocks.size() * kBytesPerSackBlock; }
 };
 
-/// Leaves the checksum for later.
+/// Writes a packet's header, except for the checksum, which is added when the packet is complete.
 void write_header(std::byte* to, const Header& header);
-/// `offset` is the header's.
+/// Writes an ACK frame for a packet whose header has this `offset`.
 void write_ack(std::byte* to, const AckFrame& ack, Offset offset);
 
 /// What the reader of a packet knows already, and widens its short fields by.
 struct ExpectedNumbers {
-  Offset incoming = 0;  ///< Near the packet's offset.
-  Offset outgoing = 0;  ///< Near what it acknowledges.
+  Offset incoming = 0;  ///< An offset of the incoming stream that is near the packet's own.
+  Offset outgoing = 0;  ///< An offset of the outgoing stream that is near what the packet acknowledges.
   Timestamp now = 0;
 };
 
 struct SessionPacket {
-  Header header;  ///< Its timestamp is the peer's, and stays short.
+  Header header;  ///< The packet's header. Its timestamp is the peer's, and has not been widened.
   AckFrame ack;
   ConstBytes data;
 };
 
-/// Returns false if the packet is malformed. The ACK frame's ranges are kept in `storage`.
+/// Decodes a session packet into `out`, with its SACK blocks in `storage`. Returns false if it is malformed.
 bool parse(ConstBytes packet, const ExpectedNumbers& expected, std::vector<Range>& storage, SessionPacket& out);
 
 /// The commonest packet, which has a fixed layout: all that its sender had to send, for the first time, under an ACK
@@ -107,11 +115,12 @@ struct WholeTurn {
   static constexpr std::size_t kBytes = Header::kBytes + AckFrame::kFixedBytes;
 
   Offset offset = 0;
-  Timestamp timestamp = 0;  ///< Short, as read.
+  Timestamp timestamp = 0;  ///< The sender's timestamp. In a packet that has been read, it has not been widened.
   Offset cumulative_ack = 0;
   Offset limit = 0;
   Timestamp echo = 0;
-  Duration ack_delay{}, reordering{};  ///< Written, and not read.
+  /// As in `AckFrame`. They are written to a packet, but the short path does not read them.
+  Duration ack_delay{}, reordering{};
 };
 
 bool is_whole_turn(ConstBytes packet);

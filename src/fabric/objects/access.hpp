@@ -21,7 +21,7 @@ struct Access {
   }
 };
 
-/// Runs a step of set-up, which throws `Error` and nothing else.
+/// Runs a step of set-up, and turns `std::bad_alloc` into `Error`, so that set-up throws nothing else.
 template <class Step>
 decltype(auto) setting_up(Step step) {
   // Made beforehand: when it is needed, there may be no memory for its text.

@@ -29,19 +29,19 @@ class AddressVectorState : public InDomain, public paths::Directory {
   void set_relays(std::vector<Address> addresses);
   std::size_t size() const { return numbers_given_ - free_numbers_.size(); }
 
-  /// Nothing if the number is not in use.
+  /// The library's index for the application's peer number, or nothing if that number is not in use.
   std::optional<PeerIndex> index_of(Peer peer) const {
     if (static_cast<std::uint32_t>(peer) < in_order_) return static_cast<PeerIndex>(peer);
     const Entry<PeerIndex>* entry = indexes_.find(peer);
     return entry != nullptr && entry->value != kNoIndex ? std::optional(entry->value) : std::nullopt;
   }
-  /// `kUnlistedPeer` if it has no number.
+  /// The application's peer number for an index, or `kUnlistedPeer` if it has given the address none.
   Peer number_of(PeerIndex index) const {
     if (number(index) < in_order_) return static_cast<Peer>(index);
     const Entry<Peer>* entry = numbers_.find(index);
     return entry != nullptr ? entry->value : kUnlistedPeer;
   }
-  /// 0 unless the application has named one.
+  /// The incarnation that the application gave when it inserted the peer, or 0 if it gave none.
   std::uint64_t incarnation_of(PeerIndex index) const {
     const std::uint64_t* named = incarnations_.find(index);
     return named != nullptr ? *named : 0;
@@ -64,15 +64,16 @@ class AddressVectorState : public InDomain, public paths::Directory {
   const std::vector<Address>& sorted_relays() const;
 
   PeerTable table_;
-  /// Each number below this equals its index, and has no entry in the two arrays. That holds for all peers that are
-  /// inserted before any stranger calls. It falls to 0 for good when a number is replaced or removed.
+  /// How many peers have a number equal to their index, and so need no entry in the two arrays. It grows while peers
+  /// are inserted before any stranger calls, and falls to 0 for good when a number is replaced or removed.
   std::uint32_t in_order_ = 0;
   ChunkedArray<Entry<PeerIndex>, Peer> indexes_;
   PerPeer<Entry<Peer>> numbers_;
   PerPeer<std::uint64_t> incarnations_;
   std::uint32_t numbers_given_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;
-  mutable std::vector<Address> relays_;  ///< Sorted when first searched, which most jobs never do.
+  /// The addresses that may serve as relays. They are sorted when first searched, which most jobs never do.
+  mutable std::vector<Address> relays_;
   mutable bool relays_sorted_ = false;
 };
 

@@ -11,7 +11,8 @@ namespace {
 
 using fabric::ResumeQueue;
 
-/// Weak, so that a thread keeps no domain alive: a queue lasts as long as a coroutine is suspended in it.
+/// This thread's queues of suspended coroutines, one for each domain. The pointers are weak, so that a thread keeps no
+/// domain alive.
 thread_local std::vector<std::weak_ptr<ResumeQueue>> queues_of_thread;
 
 std::shared_ptr<ResumeQueue> queue_of_thread_for(const fabric::InDomain& member) {

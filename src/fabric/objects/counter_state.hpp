@@ -5,7 +5,7 @@
 
 namespace sennit::fabric {
 
-/// Its users hold the domain's lock.
+/// The state behind a `Counter`. Use it only under the domain's lock.
 class CounterState : public InDomain {
  public:
   using InDomain::InDomain;
@@ -24,7 +24,9 @@ class CounterState : public InDomain {
   std::uint64_t successes = 0;
   std::uint64_t errors = 0;
   Status last_failure;
-  bool failure_unseen = false;  ///< By `errors` or `wait`. It may have come just before a wait, which must not hang.
+  /// Whether a failure has been counted that neither `errors` nor `wait` has reported yet. It ends the next wait at
+  /// once.
+  bool failure_unseen = false;
   ReadyFlag changed;
 };
 

@@ -29,7 +29,7 @@ class InDomain {
 
   DomainState& domain() const { return *domain_; }
   const std::shared_ptr<DomainState>& shared_domain() const { return domain_; }
-  /// Whether a handle, if there is one, belongs to this domain too. Only then does our lock cover it.
+  /// Whether the handle is null or belongs to this domain too, so that our lock covers it.
   template <class Handle>
   bool shares_domain_with(const Handle* handle) const {
     return handle == nullptr || &Access::state(*handle)->domain() == domain_.get();

@@ -16,7 +16,7 @@ namespace sennit::fabric {
 class EndpointState : public InDomain {
  public:
   EndpointState(std::shared_ptr<DomainState> owner, const EndpointOptions& options);
-  /// For `successor` alone.
+  /// Makes the endpoint that follows `predecessor` in a new epoch. Only `successor` calls it.
   EndpointState(const EndpointState& predecessor, std::uint32_t epoch);
   ~EndpointState();
 
@@ -28,7 +28,8 @@ class EndpointState : public InDomain {
     return port_.incarnation();
   }
 
-  /// Runs `call(messenger)`, which returns a `Status`, and then sends what that has queued.
+  /// Posts an operation: runs `call(messenger)`, which returns a `Status`, under the lock, and then sends what that has
+  /// queued.
   template <class Options, class Call>
   Status post(const Options& options, Call call) {
     Progress& progress = this->progress();
@@ -55,7 +56,7 @@ class EndpointState : public InDomain {
     return status;
   }
 
-  /// As `post`, for `call(messenger, index)`.
+  /// Posts an operation to one peer: like `post`, but it looks the peer's index up and runs `call(messenger, index)`.
   template <class Options, class Call>
   Status post_to(Peer peer, const Options& options, Call call) {
     return post(options, [&](messaging::Messenger& messenger) -> Status {

@@ -19,7 +19,7 @@ struct NamedFactory {
   ProviderFactory open;
 };
 
-/// What `Settings::providers` comes to on this machine. At least one of the two is set.
+/// The providers that `Settings::providers` selects on this machine: shared memory, one for datagrams, or both.
 struct Selection {
   bool shm = false;
   std::optional<NamedFactory> datagrams;
@@ -36,16 +36,17 @@ class FabricState {
   const Settings& settings() const { return settings_; }
   const Secret& key() const { return key_; }
 
-  /// Made on first use. Throws `Error`.
+  /// The table of this machine's endpoints, and its witness. It is made on first use, which may throw `Error`.
   Neighbourhood& neighbourhood();
 
   void add_provider(NamedFactory factory);
-  /// Throws `Error` if the settings name an unknown provider, or only ones that cannot work.
+  /// Chooses the providers for an endpoint. Throws `Error` if the settings name an unknown one, or only ones that
+  /// cannot work.
   Selection select() const;
   std::vector<ProviderInfo> survey() const;
 
  private:
-  /// Throws `Error` in a forked child.
+  /// Takes the fabric's mutex. Throws `Error` in a forked child.
   std::scoped_lock<std::mutex> lock() const;
   std::vector<NamedFactory> factories() const;
   bool wants(std::string_view name) const;

@@ -35,10 +35,13 @@ class QueueState : public InDomain {
   [[gnu::noinline]] std::size_t take_lost(std::span<Completion> out);
   std::size_t take(std::span<Completion> out);
 
-  std::vector<Completion> entries_;  ///< Not a ring: a queue that keeps up then stays in the same few cache lines.
+  /// The completions, of which those from `first_` on are unread. It is not a ring, so a queue that keeps up stays in a
+  /// few cache lines.
+  std::vector<Completion> entries_;
   std::size_t first_ = 0;
-  std::size_t lost_ = 0;  ///< Completions that there was no memory for. Each is reported as a bare failure.
-  std::size_t size_ = 0;  ///< The entries from `first_` on, and the lost ones.
+  /// How many completions were dropped for lack of memory. Each is reported as a failure with no details.
+  std::size_t lost_ = 0;
+  std::size_t size_ = 0;  ///< How many completions are unread: the entries from `first_` on, and the lost ones.
   ReadyFlag ready_;
   std::uint32_t waiters_ = 0;
   std::uint32_t interrupts_ = 0;

@@ -24,10 +24,10 @@ class Reporter final : public messaging::Sink {
   void peer_changed(PeerEvent& event, PeerIndex peer) override;
   bool completions_piled_up() const override;
 
-  /// From now on, what would end as `canceled` ends with this.
+  /// Sets the error with which operations complete from now on, in place of `canceled`.
   void blame(Status cause) { cancel_cause_ = cause; }
 
-  /// Throws as the constructor does.
+  /// Sets the counters of peers' reads and writes. Throws `Error` if one belongs to another domain.
   void count_remote_accesses(const Counter* reads, const Counter* writes);
 
   const Log& log() const { return log_; }

@@ -38,31 +38,36 @@ class ResumeQueue : public InDomain {
   using InDomain::InDomain;
 
   SuspensionList ready;
-  std::size_t suspended = 0;  ///< Ready or not.
+  /// How many of the thread's coroutines are suspended on this domain's requests, including those in `ready`.
+  std::size_t suspended = 0;
 };
 
-/// Everything but `ended` needs the domain's lock.
+/// The state behind a `Request`. Everything but `ended` needs the domain's lock.
 class RequestState : public InDomain {
  public:
   using InDomain::InDomain;
 
-  /// Never dereferenced.
+  /// The pseudo-counter that marks an operation as posted for a `Request`. It is only compared, never dereferenced.
   static Counter* marker() {
     static constinit void* reserved = nullptr;
     return reinterpret_cast<Counter*>(&reserved);
   }
 
-  /// Once this is true, `completion` no longer changes and may be read without the lock.
+  /// Whether the request has completed. Once it has, `completion` no longer changes and may be read without the lock.
   bool ended() const { return ended_.load(std::memory_order_acquire); }
   /// Ends the request, with the application's context in place of that of `result`. This may destroy the state.
   void finish(const Completion& result);
 
-  /// Until the request ends: the operation, peer, tag and context that it was posted with.
+  /// The request's result. Until it ends, this holds the operation, peer, tag and context that it was posted with.
   Completion completion;
-  Counter* counter = nullptr;             ///< The application's.
-  std::weak_ptr<EndpointState> receiver;  ///< Set if the request can be canceled there.
+  /// The counter that the application passed with the operation, if any. It counts the request when that ends.
+  Counter* counter = nullptr;
+  /// The endpoint on which the request was posted, if it is a receive and so can be canceled.
+  std::weak_ptr<EndpointState> receiver;
   std::shared_ptr<RequestState> self;
-  std::function<void(Duration)> advance;  ///< Of a promise. It never changes, and is called without the lock.
+  /// For a request made by a promise, the function that a waiter calls, without the lock, to make progress. It never
+  /// changes.
+  std::function<void(Duration)> advance;
   SuspensionList awaiting;
   bool returned_by_wait_any = false;
 
@@ -70,7 +75,7 @@ class RequestState : public InDomain {
   std::atomic<bool> ended_ = false;
 };
 
-/// One thread can wait in only one domain at a time. While it waits for several, it visits each for this long.
+/// How long a thread that waits for requests of several domains waits in each before it turns to the next.
 inline constexpr Duration kTimeSliceOfDomain = std::chrono::microseconds(200);
 
 inline Request make_request(std::shared_ptr<RequestState> state) {

@@ -39,12 +39,13 @@ class BiasedLock {
     }
   }
 
-  /// A hint, for whoever would rather come back later than wait.
+  /// Whether some thread seems to hold the lock. It is only a hint, for a caller that would rather not wait.
   bool seems_held() const {
     return owner_inside_.load(std::memory_order_relaxed) != 0 || mutex_held_.load(std::memory_order_relaxed);
   }
 
-  /// For a holder that stays long: if somebody waits, lets one in and then takes the lock again.
+  /// If another thread waits for the lock, lets it have a turn and then takes the lock again. A holder that stays long
+  /// calls it.
   void let_others_in() {
     if (contenders_.load(std::memory_order_relaxed) != 0) [[unlikely]] {
       step_aside();
@@ -66,11 +67,14 @@ class BiasedLock {
   [[gnu::noinline]] void step_aside();
 
   std::atomic<void*> bias_owner_ = nullptr;
-  std::atomic<std::uint32_t> owner_inside_ = 0;  ///< Also a futex.
+  /// 1 while the bias owner holds the lock without the mutex, else 0. A thread that revokes the bias sleeps on it as a
+  /// futex.
+  std::atomic<std::uint32_t> owner_inside_ = 0;
   std::atomic<bool> biased_ = false;
   std::atomic<bool> revoking_ = false;
   std::atomic<std::uint32_t> contenders_ = 0;
-  std::atomic<std::uint32_t> turns_ = 0;  ///< How often the lock was taken through the mutex. Also a futex.
+  /// How often the lock has been taken through the mutex. A holder that steps aside sleeps on it as a futex.
+  std::atomic<std::uint32_t> turns_ = 0;
 
   // The holder's.
   std::atomic<bool> mutex_held_ = false;

@@ -20,33 +20,35 @@ class HandoffTimer {
 
   // For callers, who hold the lock.
 
-  /// A caller has made progress. `holding_back`: it leaves something unsent.
+  /// Call when an application thread has made progress. `holding_back` is true if it leaves something unsent.
   void served(Time now, bool holding_back = false) {
     served_at_.store(now, std::memory_order_relaxed);
     held_at_.store(holding_back ? now : kNever, std::memory_order_relaxed);
     if (!caller_in_charge()) resume_caller();
   }
-  /// A caller has posted. That takes nothing in, so however long it goes on, it does not keep the progress thread away.
+  /// Call when an application thread has posted. A post reads no arrivals, so it does not put off the progress thread's
+  /// takeover.
   void posted(Time now, bool holding_back) {
     if (!caller_in_charge()) return served(now, holding_back);
     if (holding_back) held_at_.store(now, std::memory_order_relaxed);
   }
-  /// Nobody relies on a caller's return any more: the timer is to fire at `when`.
+  /// Records that no application thread is expected back, and sets the timer to wake the progress thread at `when`.
   void take_over(Time when);
 
   // For the progress thread, which need not hold it.
 
   int descriptor() const { return timer_.get(); }
   void acknowledge();
-  /// Whether a caller has been here since the last `take_over`.
+  /// Whether an application thread has been in the library since the last `take_over`.
   bool caller_in_charge() const { return caller_in_charge_.load(); }
-  /// When the caller will have been away for too long, unless it comes back.
+  /// When the progress thread should take over, unless the application comes back before then.
   Time due() const;
-  /// When to look at `due` again.
+  /// When the progress thread should next wake to check `due`.
   Time next_look(Time now);
-  /// The same, for a caller that is overdue only because it has lost its core inside the library.
+  /// When the progress thread should next wake, if the application is overdue only because it has lost its core inside
+  /// the library.
   Time next_look_after_preemption(Time now);
-  /// The progress thread is taking over from a caller that stayed away.
+  /// Call when the progress thread takes over from an application that stayed away.
   void note_absence(Time now);
 
  private:
@@ -59,8 +61,12 @@ class HandoffTimer {
   std::atomic<bool> caller_in_charge_ = false;
   std::atomic<Time> served_at_{};
   std::atomic<Time> held_at_ = kNever;
-  std::atomic<Duration> least_gap_{};  ///< Between looks. Only the progress thread writes it.
-  Time wary_until_{};                  ///< The progress thread's own.
+  /// The least time between two wake-ups of the progress thread. It doubles whenever that finds a preempted caller, and
+  /// else halves.
+  std::atomic<Duration> least_gap_{};
+  /// Until when the progress thread wakes more often, because the application lately went away with something held
+  /// back.
+  Time wary_until_{};
 };
 
 }  // namespace sennit::fabric

@@ -40,7 +40,8 @@ class WaitPredicate {
   bool (*ask_)(const void*);
 };
 
-/// Also the domain's lock, which all else here needs. Unlocking wakes the waiters whose predicates were met meanwhile.
+/// Runs a domain's transports. It is also the domain's lock, which all its other methods need. Unlocking wakes the
+/// waiters whose predicates were met meanwhile.
 class Progress {
  public:
   /// A side task for the progress thread, which it runs without the lock whenever the descriptor is readable.
@@ -52,7 +53,7 @@ class Progress {
   explicit Progress(SideTask side_task);
   ~Progress();
 
-  /// Throws `Error` in a forked child, where the lock may be held by a thread that does not exist.
+  /// Takes the domain's lock. Throws `Error` in a forked child, where it may be held by a thread that does not exist.
   void lock() {
     owner_.check();
     lock_.lock();
@@ -67,13 +68,14 @@ class Progress {
   bool inherited() const { return owner_.inherited(); }
   TransportPoller& poller() { return poller_; }
 
-  /// Before a post. The transports' clock stands still while everyone sleeps, and operations take their ages from it.
+  /// Refreshes the rough clock from which operations take their ages, if it has stood still while everyone slept. Call
+  /// it before a post.
   void wind_clock() {
     if (!handoff_.caller_in_charge()) [[unlikely]] {
       poller_.recent_time();
     }
   }
-  /// After transports were left notes. With `more`, they may wait for the next call.
+  /// Sends what a post has queued. With `more`, that may wait for the next call.
   void posted(bool more = false) {
     wind_clock();
     if (more) poller_.more_follows();
@@ -81,15 +83,17 @@ class Progress {
     polled_since_sleep_ = true;
     if (leader_ == nullptr) handoff_.posted(poller_.clock(), holding_back);
   }
-  /// A bounded slice of work. Once the predicate is met, what a reply could carry is held back for one.
+  /// Does a bounded slice of receiving and sending. Once the predicate is met, ACKs that a reply could carry are held
+  /// back.
   void poll(WaitPredicate predicate);
-  /// The same for a caller that wants nothing in particular.
+  /// Does a bounded slice of receiving and sending, for a caller that waits for nothing in particular.
   [[gnu::noinline]] void poll();
   /// Makes progress until the predicate is met, and returns whether it was in time.
   bool wait(WaitPredicate predicate, Duration timeout);
-  /// The caller is about to sleep elsewhere.
+  /// Lets the progress thread take over at once, because the caller is about to sleep outside the library.
   void hand_over();
-  /// Before a transport goes. A thread that sleeps on a socket keeps its port bound, even once it is closed.
+  /// Wakes the threads that sleep on the transports' descriptors. Call it before destroying a transport, since such a
+  /// thread would keep a closed socket's port bound.
   void recall_watchers();
 
  private:
@@ -100,16 +104,17 @@ class Progress {
     ListHook<Follower> hook{};
   };
   struct Pass {
-    bool busy;       ///< Something arrived, or more can be sent.
-    bool satisfied;  ///< The predicate is met.
+    bool busy;       ///< Whether something arrived in the pass, or more can be sent.
+    bool satisfied;  ///< Whether the caller's predicate is met after the pass.
   };
 
   Pass pass(Time now, WaitPredicate predicate, bool idle = false);
   [[gnu::noinline]] void rest(SpinPolicy::Step step);
   void leave(Time now, bool with_results);
-  /// Returns whether the predicate was met in time, or nothing if the leader is in others' way.
+  /// Waits as the leader. Returns whether the predicate was met in time, or nothing if it steps down because it is in
+  /// other callers' way.
   std::optional<bool> lead(WaitPredicate predicate, Time& now, Time deadline, Time long_after);
-  /// Returns whether another caller came meanwhile.
+  /// Sleeps on the transports' descriptors without the lock. Returns whether another caller came in meanwhile.
   [[gnu::noinline]] bool sleep_as_leader(Time now, Time deadline);
   void follow(WaitPredicate predicate, Time deadline, bool standing_by);
   [[gnu::noinline]] void wake_waiters();
@@ -124,12 +129,14 @@ class Progress {
 
   const WaitPredicate* leader_ = nullptr;  ///< The leader's predicate, while there is a leader.
   bool leader_asleep_ = false;
-  bool polled_since_sleep_ = false;  ///< They were run since the leader prepared its sleep, which may have undone that.
+  /// Whether the transports have been run since the leader prepared to sleep, which may have undone that preparation.
+  bool polled_since_sleep_ = false;
   ReadyFlag leader_event_;
   IntrusiveList<Follower, &Follower::hook> followers_;
 
-  std::atomic<int> watchers_ = 0;  ///< Threads that sleep on the transports' descriptors.
-  std::atomic<int> yielding_ = 0;  ///< Callers that have offered their core, and will go on when they get it back.
+  std::atomic<int> watchers_ = 0;  ///< How many threads are asleep on the transports' descriptors.
+  /// How many callers have yielded their core inside the library, and will go on when they get it back.
+  std::atomic<int> yielding_ = 0;
   bool stopping_ = false;
   std::optional<ProgressThread> progress_thread_;
 };

@@ -9,7 +9,7 @@ namespace sennit::fabric {
 /// it.
 class ProgressThread {
  public:
-  /// Throws `Error` if no thread can be made.
+  /// Starts the thread, which runs `body`. Throws `Error` if it cannot be started.
   explicit ProgressThread(std::function<void()> body);
 
   static bool is_current();

@@ -24,7 +24,8 @@ class SpinPolicy {
     spin_until_ = now + allowance_;
     saw_traffic(now, Duration::zero());
   }
-  /// Something arrived, though not what is waited for. More is likely to follow.
+  /// Call when something arrives that is not what the caller waits for. Spinning goes on for `likely_for`, since more
+  /// may follow.
   void saw_traffic(Time now, Duration likely_for = kAfterTraffic) {
     spin_until_ = std::max(spin_until_, now + likely_for);
     quiet_since_ = now;
@@ -32,20 +33,22 @@ class SpinPolicy {
     fruitless_offers_ = 0;
   }
   Step next_step(Time now) const;
-  /// The core was offered at `from` and was back at `now`.
+  /// Call after yielding the core at `from` and getting it back at `now`. How long that took shows whether another
+  /// thread wants it.
   void offered_core(Time from, Time now);
   void wait_ended(Time now, bool satisfied) {
     allowance_ = satisfied && now - began_ < 2 * kLongestSpin ? kLongestSpin : allowance_ / 8;
   }
 
-  /// A poll that began at `now` has found nothing. Only a caller who does nothing else pauses or yields.
+  /// Says what to do after a poll that began at `now` and found nothing. Only a caller that polls in a tight loop
+  /// pauses or yields.
   Step polled_in_vain(Time now) {
     if (now - poll_ended_ <= kTightLoop) return waking_step(now);
     saw_traffic(now, Duration::zero());
     return Step::spin;
   }
   void poll_ended(Time now) { poll_ended_ = now; }
-  /// The quiet is over, even if the caller is back within a microsecond, as in a ping-pong.
+  /// Call when a poll finds work, so that the next does not count as part of a tight loop however soon it comes.
   void poll_found_work() { poll_ended_ = Time{}; }
 
   /// Tells the processor that this is a spin, which it then leaves sooner.
@@ -72,8 +75,9 @@ class SpinPolicy {
   Time quiet_since_{};
   Time poll_ended_{};
   Time next_offer_{};
-  int fruitless_offers_ = 0;  ///< Taken since the last traffic.
-  bool shared_ = false;       ///< The last offer was taken.
+  /// How often another thread has taken the core that we yielded, since something last arrived.
+  int fruitless_offers_ = 0;
+  bool shared_ = false;  ///< Whether another thread took the core the last time that we yielded it.
 };
 
 }  // namespace sennit::fabric

@@ -37,9 +37,10 @@ class PollList {
     SENNIT_ASSERT(size_ < kCapacity);
     entries_[size_++] = {descriptor, POLLIN, 0};
   }
-  /// Returns whether the first is readable.
+  /// Sleeps until a descriptor is readable or the deadline has passed. Returns whether the first descriptor is
+  /// readable.
   bool sleep_until(Time deadline);
-  /// After a sleep.
+  /// Whether the descriptor at this index was readable when the last sleep ended.
   bool readable(std::size_t index) const { return entries_[index].revents != 0; }
 
  private:
@@ -60,12 +61,12 @@ class PolledTransport {
   ~PolledTransport();
 
   Transport& transport() const { return transport_; }
-  /// Whether the next pass, or else a new plan, is sure to look at it.
+  /// Whether the transport is in the poller's present plan, so that the next pass is sure to run it.
   bool in_pass() const { return planned_; }
-  /// The transport, for whoever leaves it something to do: it is run at the next opportunity.
+  /// Returns the transport to a caller that is leaving it work, and makes sure that it is run at the next opportunity.
   inline Transport& noted();
-  /// For whoever caught `bad_alloc` from the transport where the transport cannot be destroyed. It fails instead of
-  /// running.
+  /// Makes the transport fail at its next turn. Call it on catching `bad_alloc` from the transport where it cannot be
+  /// destroyed at once.
   void break_down() {
     broken_ = true;
     noted();
@@ -82,11 +83,11 @@ class PolledTransport {
   bool awake_ = false;
   bool noted_ = false;
   bool broken_ = false;
-  bool holding_ = false;  ///< It held something back when the caller last left.
+  bool holding_ = false;  ///< Whether the transport held something back when the application last got control.
   bool planned_ = false;
   Time last_traffic_{};
   Time next_poll_{};
-  Time alarm_ = kNever;  ///< Its earliest entry among the set's alarms.
+  Time alarm_ = kNever;  ///< The time of this transport's earliest entry among the poller's alarms, or `kNever`.
 };
 
 class TransportPoller {
@@ -98,15 +99,16 @@ class TransportPoller {
   bool receive(Time now, bool idle);
   /// Whether the last `receive` may have done more than look at memory.
   bool made_system_call() const { return made_system_call_; }
-  /// Runs the transports that the last `receive` polled and those with notes. Returns whether more could be sent at
-  /// once.
+  /// Lets the transports send that the last `receive` polled or that have been left work. Returns whether more could be
+  /// sent at once.
   bool transmit(Time now, Moment moment);
-  /// Runs only the transports with notes. Returns whether anything is left for later.
+  /// Lets only the transports send that have been left work. Returns whether anything is held back for later.
   bool transmit_posted() {
     posts_waiting_ = 0;
     return any_unsent_ && transmit_unsent();
   }
-  /// A post waits for those that follow. A long run still starts to leave, so that the receiver works meanwhile.
+  /// Counts a post that waits for those that follow. A long run of them still starts to leave, so that the receiver
+  /// works meanwhile.
   void more_follows() {
     if (++posts_waiting_ % kMostPostsWaiting == 0) transmit_early();
   }
@@ -123,7 +125,8 @@ class TransportPoller {
     for (const auto& [descriptor, polled] : by_descriptor_) visit(*polled);
   }
 
-  /// After a pass that found nothing: the passes of the next moment leave out the transports that cost a system call.
+  /// Leaves the transports that cost a system call out of the passes of the next two microseconds. Call it after a pass
+  /// that found nothing.
   void rest_sockets(Time now) {
     if (now < sockets_rest_until_) return;
     sockets_rest_until_ = now + kSocketRest;
@@ -132,9 +135,10 @@ class TransportPoller {
 
   /// A fresh reading of the clock.
   Time read_clock();
-  /// The last reading, unless that is more than a few milliseconds old. It is several times cheaper.
+  /// The last reading of the clock, renewed if it is more than a few milliseconds old. It is several times cheaper than
+  /// `read_clock`.
   [[gnu::noinline]] Time recent_time();
-  /// Where the last reading is kept.
+  /// The last reading of the clock. The reference stays valid, and follows later readings.
   const Time& clock() const { return clock_; }
 
  private:
@@ -142,7 +146,8 @@ class TransportPoller {
 
   static constexpr Duration kSocketRest = std::chrono::microseconds(2);  // A few times what an empty read costs.
   static constexpr unsigned kMostPostsWaiting = 16;
-  static constexpr unsigned kPostsWorthASystemCall = 2 * kMostPostsWaiting;  ///< Once in a run.
+  /// How many posts of one run must be waiting before sending early is worth a system call. That happens once in a run.
+  static constexpr unsigned kPostsWorthASystemCall = 2 * kMostPostsWaiting;
 
   void drop_plan() { plan_until_ = Time{}; }
   [[gnu::noinline]] void plan(Time now);
@@ -162,17 +167,20 @@ class TransportPoller {
 
   FileDescriptor epoll_;
   std::unordered_map<int, PolledTransport*> by_descriptor_;
-  std::vector<PolledTransport*> awake_;  ///< With room for all, so that waking never allocates.
-  std::vector<PolledTransport*> plan_;   ///< Those of them that a pass looks at. Likewise with room for all.
-  TimerHeap<int> alarms_;                ///< The descriptors of parked transports, by deadline.
+  /// The transports that are not parked. It has capacity for all, so that waking one never allocates.
+  std::vector<PolledTransport*> awake_;
+  /// The awake transports that a pass polls, until `plan_until_`. It has capacity for all.
+  std::vector<PolledTransport*> plan_;
+  TimerHeap<int> alarms_;  ///< The descriptors of parked transports, by deadline.
   Time clock_{};
-  Time busy_until_{};  ///< Until then, some transport counts as busy.
+  /// Until when some transport counts as busy, so that long quiet ones are polled only now and then.
+  Time busy_until_{};
   Time next_full_pass_{};
   Time sockets_rest_until_{};
   Time plan_until_{};
   unsigned posts_waiting_ = 0;
   bool made_system_call_ = false;
-  bool any_unsent_ = false;  ///< Whether a transport may have notes, or be holding something back.
+  bool any_unsent_ = false;  ///< Whether some transport may have been left work, or be holding something back.
 };
 
 Transport& PolledTransport::noted() {

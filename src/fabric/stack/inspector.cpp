@@ -15,7 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kWorstPeers = 8;
 constexpr std::size_t kOldestOfAKind = 16;
-/// No retransmission takes this long on a path that works.
+/// How long data must be unacknowledged before a peer is shown as stalled. No retransmission takes this long on a path
+/// that works.
 constexpr Duration kStalled = 500ms;
 
 /// Both what the transport knows of a peer now, and what has happened with it.

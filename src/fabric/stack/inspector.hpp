@@ -10,7 +10,7 @@ namespace sennit::fabric {
 
 class Stack;
 
-/// Needs the domain's lock. It takes time in proportion to the endpoint's peers and queues.
+/// Takes a snapshot of an endpoint's state. It needs the domain's lock, and time in proportion to the peers and queues.
 Inspection inspect(Stack& stack);
 
 /// Answers `sennit stat` for a domain's running endpoints, on its progress thread.

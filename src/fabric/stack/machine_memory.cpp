@@ -18,7 +18,8 @@ namespace {
 
 constexpr std::size_t kWords = 32768;
 constexpr int kOnlyOwner = 0600;
-/// Is set in the name of a segment that may yet lose to another that was made at the same moment.
+/// A bit in a segment's name that marks it as a proposal, which may yet lose to another that was made at the same
+/// moment.
 constexpr std::uint64_t kProposed = 1ULL << 62;
 
 std::uint64_t namespace_of(const char* link) {
@@ -26,7 +27,8 @@ std::uint64_t namespace_of(const char* link) {
   return stat(link, &status) == 0 ? status.st_ino : 0;
 }
 
-/// Some bits of the name are in the size, which can be read without attaching.
+/// The size in bytes of the segment with this name. It encodes some bits of the name, since a size can be read without
+/// attaching.
 std::size_t size_for(std::uint64_t name, std::size_t words) {
   return (1 + words) * sizeof(std::uint64_t) + name % 4096;
 }
@@ -62,7 +64,7 @@ bool rename(const Segment& segment, std::uint64_t from, std::uint64_t to) {
   return std::atomic_ref(*segment).compare_exchange_strong(from, to);
 }
 
-/// The first segment with this name, and its id.
+/// Attaches to the segment with this name and size that has the lowest id, and returns it with that id.
 std::pair<Segment, int> find(std::uint64_t name, std::size_t size) {
   for (const int id : ids_of_size(size)) {
     if (Segment segment = attach(id); segment && std::atomic_ref(*segment) == name) return {std::move(segment), id};
@@ -79,8 +81,8 @@ Segment propose(std::uint64_t name, std::size_t size) {
   return segment;
 }
 
-/// Names the first proposal, after striking out all others. So at most one segment gets the name, whoever calls this.
-/// Returns false if there is none.
+/// Gives the name to the first proposed segment, after striking out all other proposals, so that at most one ever gets
+/// it. Returns false if none is proposed.
 bool elect(std::uint64_t name, std::size_t size) {
   const auto [first, first_id] = find(name | kProposed, size);
   if (!first) return false;

@@ -17,15 +17,17 @@ namespace sennit::fabric {
 
 class MachineMemory {
  public:
-  /// Shared with the endpoints that have the same key, IP address, network namespace and clock.
+  /// Attaches to the memory of the endpoints that have the same key, IP address, network namespace and clock.
   MachineMemory(const Secret& job_key, const Address& own_address);
-  /// So many words, shared with the processes that give the same secret topic and have the same namespace and clock.
+  /// Attaches to so many words, shared with the processes that give the same secret topic and have the same namespace
+  /// and clock.
   MachineMemory(std::uint64_t topic, std::size_t words);
   ~MachineMemory();
   MachineMemory(const MachineMemory&) = delete;
   MachineMemory& operator=(const MachineMemory&) = delete;
 
-  /// Zero at first. Empty if the system gives no shared memory.
+  /// The shared words, which were all zero when the first process made them. Empty if the system gives no shared
+  /// memory.
   std::span<std::uint64_t> words() const;
 
  private:

@@ -5,7 +5,8 @@
 namespace sennit::fabric {
 namespace {
 
-/// An address that is asked for comes first. If several interfaces are set, the others still serve beside it.
+/// The interfaces for an endpoint to bind to. That of a requested address comes first, and any others in the settings
+/// follow.
 std::vector<std::string> interfaces_for(const Settings& settings, const std::optional<Address>& address) {
   std::vector<std::string> interfaces = split_interfaces(settings.interface);
   if (!address) return interfaces;

@@ -24,14 +24,16 @@ class Router final : public TransportNotes {
  public:
   Router(TransportClient& client, const PeerTable& peers, const Address& self, TraceEventObserver& observer);
 
-  /// What the transport of a route is to call.
+  /// The client that the transport of this route must call. It passes on only what concerns the peers that the route
+  /// serves.
   TransportClient& gate(Route route) { return gates_[route == Route::datagram ? 1 : 0]; }
-  /// Either may be null.
+  /// Connects the transports. The one for shared memory (given twice) or the one for datagrams may be null.
   void attach(PolledTransport* polled_shm, shm::LocalTransport* locator, PolledTransport* polled_datagrams);
 
   /// The route in use, or that a session would take now.
   Route route_of(PeerIndex peer) const;
-  /// Whether to accept an operation. A peer that we have met always is: its absence is a failure, not a lack of route.
+  /// Whether an operation to the peer can be accepted, because a route exists. For a peer that we have met it always
+  /// can: its absence is then a failure.
   bool admits(PeerIndex peer) const {
     const Record* record = records_.find(peer);
     return (record != nullptr && (record->route != Route::none || record->last_opened != Route::none)) ||
@@ -64,7 +66,8 @@ class Router final : public TransportNotes {
     const Record* record = records_.find(peer);
     return record != nullptr && record->route != Route::none;
   }
-  /// For a peer that we are not in contact with: a handshake that it began before now will open no session.
+  /// Makes sure that no handshake which the peer began before `now` opens a session. Call it only while not
+  /// `in_contact`.
   void void_handshakes(PeerIndex peer, Time now) override {
     if (polled_datagrams_ != nullptr) polled_datagrams_->noted().void_handshakes(peer, now);
   }
@@ -74,7 +77,9 @@ class Router final : public TransportNotes {
     Route route : 2 = Route::none;
     Route last_opened : 2 = Route::none;
     std::uint8_t open : 1 = 0;
-    std::uint8_t dismissed : 2 = 0;  ///< The routes, as bits, whose next `session_ended` we caused ourselves.
+    /// One bit for each route whose session we have aborted ourselves, so that its next `session_ended` is not passed
+    /// on.
+    std::uint8_t dismissed : 2 = 0;
   };
   static_assert(sizeof(Record) == 1);
 
@@ -126,7 +131,8 @@ class Router final : public TransportNotes {
     return record != nullptr && record->route != Route::none ? &transport_of(record->route) : nullptr;
   }
   [[gnu::noinline]] void note(PeerIndex peer, void (TransportNotes::*leave)(PeerIndex));
-  /// The client is in mid-step when it leaves a note, and could not cope with an exception.
+  /// Makes a transport fail at its next turn, after memory ran out in a note. The client that left the note could not
+  /// cope with an exception.
   [[gnu::cold]] void break_down() { (polled_shm_ != nullptr ? polled_shm_ : polled_datagrams_)->break_down(); }
   [[gnu::noinline]] bool has_route(PeerIndex peer) const;
   bool has_met(PeerIndex peer) const;

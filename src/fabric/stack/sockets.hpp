@@ -13,13 +13,14 @@ namespace sennit::fabric {
 /// nothing about any peer, so they alone pass from one epoch to the next.
 class Sockets {
  public:
-  /// The first interface gets the port of `settings`. Throws `Error` with the cause and the remedy.
+  /// Opens a provider on each interface. The first binds the port in `settings`. Throws `Error` with the cause and the
+  /// remedy.
   Sockets(const Selection& selection, const Settings& settings, const std::vector<std::string>& interfaces);
 
   Address address() const { return provider_ ? provider_->address() : placeholder_->address(); }
-  /// Null if shared memory is the only provider.
+  /// The provider of datagrams, or null if the endpoint uses only shared memory.
   DatagramProvider* provider() const { return provider_.get(); }
-  /// Opens it if need be. Null if another process has the name.
+  /// The socket that accepts shared-memory sessions, opened now if need be. Null if another process has its name.
   const shm::Listener* listener();
 
   /// Waits until the provider's device is done with all that it was given to send. Returns whether it was in time.
@@ -27,7 +28,8 @@ class Sockets {
 
  private:
   std::unique_ptr<DatagramProvider> provider_;
-  std::optional<udp::Socket> placeholder_;  ///< Without a provider, this keeps the address unique. It is never read.
+  /// A socket that is bound only if there is no provider, to keep the address unique. It is never read.
+  std::optional<udp::Socket> placeholder_;
   std::optional<shm::Listener> listener_;
 };
 

@@ -27,17 +27,17 @@ class Stack {
   const Router& router() const { return router_; }
   const Port& port() const { return port_; }
   const observe::EndpointObserver& observer() const { return observer_; }
-  /// Null if there is no datagram provider, or no longer.
+  /// The transport over datagrams, or null if there is none or it has been stopped.
   const Transport* datagrams() const { return datagrams_.get(); }
   const Statistics& statistics();
   std::string name_of(PeerIndex peer) const;
 
-  /// The application says that a peer has restarted at `now_at`, having been at `was_at`. The old incarnation is
-  /// fenced off once `fencing` is false.
+  /// Starts to cut off a peer that the application says has restarted at `now_at`, having been at `was_at`. Nothing
+  /// more comes from the old incarnation once `fencing` is false.
   void fence_old_incarnation(PeerIndex was_at, PeerIndex now_at);
   bool fencing() const { return health_ == Errc::ok && messenger_.pinging(); }
 
-  /// The number no longer stands for the address that it did, so it does not name the sender of any earlier message.
+  /// Call when a peer number is given to another address, so that it no longer names the sender of any earlier message.
   void renumbered(Peer peer) { renumbered_[peer] = messenger_.next_claim(); }
 
   // As on `Endpoint`.
@@ -45,16 +45,18 @@ class Stack {
   void leave_last_words(std::uint64_t words);
   std::optional<std::uint64_t> last_words_of(PeerIndex peer);
 
-  /// Ok while the transports run, and afterwards why they do not.
+  /// `ok` while the transports run, and afterwards the reason why they stopped.
   Status health() const { return health_; }
   bool running() const { return health_.ok(); }
-  /// Comes before `stop` if the endpoint will have a successor.
+  /// Makes peers in shared memory see silence, and not a close. Call it before `stop` if the endpoint will have a
+  /// successor.
   void leave_epoch() {
     if (shm_) shm_->leave_epoch();
   }
   /// Ends the transports, and with them every pending operation.
   [[gnu::noinline]] void stop(Status cause);
-  /// Closes as `Endpoint::close` says, or returns the report of whatever did so before.
+  /// Closes gracefully within `linger`, as `Endpoint::close` does. If it is closed or stopped already, returns the
+  /// earlier report.
   CloseReport close(Duration linger);
 
  private:

@@ -16,7 +16,7 @@ namespace sennit::fabric {
 
 class EndpointTable {
  public:
-  /// How many of an endpoint's latest peers are told of its exit unasked.
+  /// How many of an endpoint's latest peers are remembered, to be told of its exit without asking.
   static constexpr std::size_t kRecentPeers = 64;
 
   /// A reference to one use of one place in the table. Whatever is done through a stale one has no effect.
@@ -29,7 +29,8 @@ class EndpointTable {
 
   explicit EndpointTable(const Secret& job_key);
 
-  /// The address must have been bound by this incarnation already. Nothing if the table is full, or there is none.
+  /// Enters an endpoint, which must already have bound the address. Returns nothing if the table is full, or there is
+  /// no shared memory.
   std::optional<Entry> add(const Address& address, std::uint64_t incarnation);
   void remove(const Entry& entry);
   bool holds(const Entry& entry) const;
@@ -43,14 +44,14 @@ class EndpointTable {
 
   // For witnesses.
   std::vector<Address> peers(const Entry& entry) const;
-  /// A witness has seen the address vacant, so the last words are final.
+  /// Records that a witness has seen the entry's address vacant, so that its last words are final.
   void mark_gone(const Entry& entry);
-  /// Nothing unless the entry is marked as gone.
+  /// The number that the endpoint left for its peers, or nothing unless the entry is marked as gone.
   std::optional<std::uint64_t> last_words(const Entry& entry) const;
-  /// When a witness last said that it stands in for the endpoint.
+  /// When a witness last recorded that it is answering at the exited endpoint's address.
   Time tended_at(const Entry& entry) const;
   void tend(const Entry& entry, Time now);
-  /// Whether nobody has looked through the table within `gap`. If so, the caller is taken to do it now.
+  /// Returns true if no witness has swept the table within `gap`, and then records that the caller is doing so now.
   bool claim_sweep(Duration gap, Time now);
 
  private:

@@ -14,10 +14,11 @@ class Neighbourhood {
   void sweep_now() {
     if (witness_) witness_->sweep_now();
   }
-  /// There is a hint that nobody is at this address of our own machine. The incarnation is the last that we have met
-  /// there, or 0.
+  /// Has a witness check an address of this machine at which nobody seems to listen. `incarnation` is the last that we
+  /// met there, or 0.
   void suspect(const Address& address, std::uint64_t incarnation);
-  /// Nothing unless the address is of this machine, and a witness has seen it vacant.
+  /// The number that an exited endpoint of this machine left for its peers. Nothing unless a witness has seen the
+  /// address vacant.
   std::optional<std::uint64_t> last_words_at(const Address& address);
 
  private:
@@ -28,9 +29,10 @@ class Neighbourhood {
 /// An open endpoint's entry in the table.
 class Registration {
  public:
-  /// The address must be bound already. With `expected`, peers that we have not met may count on our being there.
+  /// Enters an endpoint whose address is already bound. `expected` says that peers which it has not met may count on
+  /// its being there.
   Registration(Neighbourhood& neighbourhood, const Address& address, std::uint64_t incarnation, bool expected);
-  /// The address must have been given up, or kept for a successor.
+  /// Destroy it only once the address has been closed, or kept for a successor.
   ~Registration();
   Registration(const Registration&) = delete;
   Registration& operator=(const Registration&) = delete;

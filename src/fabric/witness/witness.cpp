@@ -17,7 +17,7 @@ namespace {
 constexpr Duration kLongestStand = std::chrono::minutes(1);
 constexpr int kPacketsInTurn = 64;
 
-/// The rest is the application's.
+/// A quarter of the process's limit on open files: the most that the witness may use. The rest is the application's.
 std::size_t quarter_of_descriptors() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

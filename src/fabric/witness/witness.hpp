@@ -27,26 +27,26 @@ namespace sennit::fabric {
 
 class Witness {
  public:
-  /// A launcher that is the witness sets this variable to `name_for` the key.
+  /// The environment variable in which a launcher that acts as the witness puts `name_for` the job's key.
   static constexpr const char* kLauncherVariable = "SENNIT_JOB_WITNESS";
   static std::string name_for(const Secret& job_key);
-  /// A witness wakes this often. See journal/crashes.md.
+  /// The time between two of a witness's sweeps of the table. See journal/crashes.md.
   static constexpr Duration kPeriod = std::chrono::milliseconds(200);
-  /// The latest peers are told so many times, in case a notice is lost.
+  /// How often the notice of an exit is sent to the endpoint's latest peers, in case one is lost.
   static constexpr int kAnnouncements = 2;
 
-  /// Half of the notices that answer a packet leave from another port, since the one flow from the vacant port to the
-  /// asker may be broken. A notice is known by its signature, and not by where it comes from.
+  /// Whether to send this answer from a fresh port. Half of all notices are, since the one flow from the vacant port to
+  /// the asker may be broken. A notice is known by its signature, and not by its source.
   static bool takes_another_flow(const wire::WitnessReply& reply, Random& random) {
     return wire::is_about_exit(reply.packet) && random.chance(0.5);
   }
 
-  /// The table must outlive it. Throws `Error`.
+  /// Starts the witness's thread. The table must outlive it. Throws `Error`.
   Witness(EndpointTable& table, const Secret& job_key);
-  /// A sweep that has been asked for is still made, and its notices are sent.
+  /// Stops the thread, after making any sweep that has been asked for and sending its notices.
   ~Witness();
 
-  /// There is reason to think that an endpoint has just gone.
+  /// Makes the witness sweep at once, because an endpoint seems to have just gone.
   void sweep_now();
 
  private:
@@ -54,7 +54,8 @@ class Witness {
     EndpointTable::Entry entry;
     udp::VacantPort port;
     Time since;
-    /// How often the latest peers have been told. It is 0 until an arrival has shown that the address is vacant.
+    /// How often the exit has been announced to the latest peers. It is 0 until an arrival has shown that the address
+    /// is vacant.
     int announcements = 0;
   };
 
@@ -64,15 +65,16 @@ class Witness {
   void serve_until(Time deadline);
   void serve(StandIn& stand_in);
   void announce(StandIn& stand_in);
-  /// Nothing if the entry is no longer in the table.
+  /// The notice of this endpoint's exit, or nothing if its entry is no longer in the table.
   std::optional<wire::ExitNotice> notice_of(const EndpointTable::Entry& entry) const;
 
   EndpointTable& table_;
   const Secret key_;
   Random random_{unguessable_number()};
   const std::size_t most_stand_ins_;
-  std::deque<StandIn> stand_ins_;  ///< The oldest first.
-  /// Enough for every process of a large job to ask within a second.
+  std::deque<StandIn> stand_ins_;  ///< The vacant addresses at which this witness answers, the oldest first.
+  /// Limits the rate of answers to packets at vacant addresses. It lets every process of a large job ask within a
+  /// second.
   RateLimit answers_{std::chrono::microseconds(20), 1024};
 
   FileDescriptor wake_;

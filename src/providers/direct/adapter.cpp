@@ -30,7 +30,8 @@ std::size_t checked_depth(std::size_t depth) {
   throw Error(Errc::bad_setting, fmt::format("SENNIT_DIRECT_RING must be {} or more", Adapter::kSmallestRing));
 }
 
-/// Locks ahead of the device, which would otherwise take the lock again and again while the host is still waking.
+/// Takes a lock that the device's thread also uses, and sets `wanted` meanwhile. The device would otherwise retake it
+/// again and again while the host is still waking.
 std::unique_lock<std::mutex> lock_first(std::mutex& lock, std::atomic<bool>& wanted) {
   wanted = true;
   std::unique_lock held(lock);

@@ -14,7 +14,7 @@
 
 namespace sennit::direct {
 
-/// The host's calls must not overlap.
+/// The emulated adapter. The host must not call it from two threads at once.
 class Adapter {
  public:
   static constexpr std::size_t kSmallestRing = 8;
@@ -26,23 +26,24 @@ class Adapter {
 
   const udp::Socket& port() const { return port_; }
 
-  /// Takes as long as pinning the pages would. Returns nothing at the limit.
+  /// Registers memory and returns its key, or nothing at the limit. It takes as long as pinning the pages would.
   std::optional<MemoryKey> register_memory(ConstBytes range);
-  /// Once it returns, the device does not touch the memory; descriptors that still name it are refused.
+  /// Deregisters memory. Once it returns the device does not touch it, and descriptors that still name it are refused.
   void deregister_memory(MemoryKey key);
 
-  /// Returns false if the ring is full. A sleeping device notices only at the doorbell.
+  /// Queues a burst, or returns false if the ring is full. A sleeping device notices it only after `ring_doorbell`.
   bool post_send(const Burst& burst) { return sends_.post(burst); }
   void ring_doorbell() { doorbell_.raise(); }
-  /// One completion for each send, in order.
+  /// Takes the completion of the oldest send, if that has finished. Each send has exactly one.
   std::optional<CompletionStatus> poll_send() { return sends_.poll(); }
 
-  /// Returns false if the ring is full. The device looks at it when a packet comes, so it needs no doorbell.
+  /// Queues a receive buffer, or returns false if the ring is full. It needs no doorbell.
   bool post_receive(const ReceiveDescriptor& descriptor) { return receives_.post(descriptor); }
   std::optional<ReceiveCompletion> poll_receive() { return receives_.poll(); }
   std::uint64_t dropped_packets() const { return receives_.dropped(); }
 
-  /// Asks that the next completion of either kind make `interrupt_descriptor` readable. Returns false if one waits.
+  /// Makes the next completion of either kind raise `interrupt_descriptor`. Returns false if a completion is waiting
+  /// already.
   bool arm_interrupt();
   void disarm_interrupt() { interrupt_.disarm(); }
   int interrupt_descriptor() const { return interrupt_.descriptor(); }
@@ -54,14 +55,15 @@ class Adapter {
   void sleep();
 
   udp::Socket port_;
-  std::mutex keys_lock_;  ///< The device holds it while it touches the host's memory.
+  std::mutex keys_lock_;  ///< The lock on `keys_`. The device's thread holds it while it touches the host's memory.
   KeyTable keys_{kMostRegistrations};
   SendEngine sends_;
   ReceiveEngine receives_;
   SignalLine doorbell_, interrupt_;
   std::atomic<bool> host_wants_keys_ = false;
   std::atomic<bool> stopping_ = false;
-  std::jthread device_;  ///< Last, so that it is joined first.
+  /// The thread that plays the device. It is the last member, so that it is joined before the others are destroyed.
+  std::jthread device_;
 };
 
 }  // namespace sennit::direct

@@ -11,9 +11,9 @@ namespace sennit::direct {
 /// How the adapter dealt with a descriptor.
 enum class CompletionStatus : std::uint8_t {
   ok,
-  bad_key,       ///< Never registered, or deregistered since.
+  bad_key,       ///< The buffer's key was never registered, or has been deregistered since.
   out_of_range,  ///< The buffer does not lie within its key's memory.
-  malformed,     ///< Beyond the adapter's limits, or a receive buffer that is too small.
+  malformed,     ///< The descriptor is beyond the adapter's limits, or is a receive buffer that is too small.
 };
 
 /// A gather list, which the adapter cuts into packets.
@@ -32,8 +32,9 @@ struct ReceiveDescriptor {
 
 struct ReceiveCompletion {
   CompletionStatus status = CompletionStatus::ok;
-  bool buffer_returned = false;  ///< The adapter is done with the oldest posted buffer.
-  Arrival arrival;               ///< If the status is ok.
+  /// Whether the adapter has finished with the oldest posted buffer, which the host may then use again.
+  bool buffer_returned = false;
+  Arrival arrival;  ///< The packets that arrived. Valid only if the status is `ok`.
 };
 
 }  // namespace sennit::direct

@@ -8,7 +8,8 @@ namespace sennit::direct {
 namespace {
 
 constexpr std::size_t kBufferBytes = 256 << 10;
-/// One buffer takes hundreds of packets, so few of the ring's entries are needed: 2 MiB of buffers for a ring of 64.
+/// The driver posts one receive buffer for every 8 entries of the ring, within these bounds. That is 2 MiB for a ring
+/// of 64, since each buffer takes hundreds of packets.
 constexpr std::size_t kRingEntriesPerBuffer = 8, kFewestBuffers = 2, kMostBuffers = 64;
 
 /// Keeps the adapter's receive ring supplied, and presents its rings as a `DatagramProvider`.
@@ -77,14 +78,15 @@ class Driver final : public DatagramProvider {
   void deregister_memory(MemoryKey key) override { adapter_.deregister_memory(key); }
 
  private:
-  /// Packets that arrive one by one, while the caller holds a buffer.
+  /// How many packets of this size the posted buffers can take if they arrive one by one, while the caller holds one
+  /// buffer.
   std::size_t packets_that_fit(std::size_t packet_bytes) const {
     const std::size_t strides = (packet_bytes - 1) / ReceiveEngine::kStrideBytes + 1;
     const std::size_t each = (kBufferBytes - udp::kLargestArrival) / (strides * ReceiveEngine::kStrideBytes);
     return std::min((buffers_ - 1) * each, depth_ * ReceiveEngine::kCompletionsPerDescriptor);
   }
 
-  /// A refused descriptor is a lost burst, like any other.
+  /// Takes the completions of finished sends. A descriptor that the adapter refused counts as a lost burst.
   bool reap_sends() {
     const std::size_t before = unfinished_;
     while (unfinished_ > 0 && adapter_.poll_send()) --unfinished_;
@@ -95,7 +97,7 @@ class Driver final : public DatagramProvider {
     if (std::exchange(buffer_lent_, false)) post_next_buffer();
   }
 
-  /// Buffers come back in the order posted, so they go round.
+  /// Posts the next receive buffer in rotation. They come back in the order in which they were posted.
   void post_next_buffer() {
     adapter_.post_receive({{&memory_[next_buffer_ * kBufferBytes], kBufferBytes}, key_});
     next_buffer_ = (next_buffer_ + 1) % buffers_;

@@ -12,7 +12,8 @@ class KeyTable {
  public:
   explicit KeyTable(std::size_t capacity) : capacity_(capacity) {}
 
-  /// Returns nothing when the table is full. Keys are not reused until all 2^32 have had a turn, and none is 0.
+  /// Registers a range and returns its key, or nothing when the table is full. No key is 0, or is reused before all
+  /// 2^32 have had a turn.
   std::optional<MemoryKey> add(ConstBytes range) {
     if (ranges_.size() == capacity_) return std::nullopt;
     while (++last_key_ == 0 || !ranges_.emplace(MemoryKey{last_key_}, range).second) continue;

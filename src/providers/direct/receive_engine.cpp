@@ -5,7 +5,7 @@
 namespace sennit::direct {
 namespace {
 
-/// At least one, even for no bytes.
+/// How many units it takes to hold so many bytes: at least one, even for no bytes.
 std::size_t units_for(std::size_t bytes, std::size_t unit) { return bytes == 0 ? 1 : (bytes + unit - 1) / unit; }
 
 }  // namespace

@@ -23,12 +23,12 @@ class ReceiveEngine {
   bool post(const ReceiveDescriptor& descriptor) { return descriptors_.push(descriptor); }
   std::optional<ReceiveCompletion> poll();
   bool has_completion() const { return completions_.peek() != nullptr; }
-  /// Packets that found no posted buffer, or no room for their completion.
+  /// How many packets have been dropped because no buffer was posted, or there was no room for their completion.
   std::uint64_t dropped() const { return dropped_; }
 
   // For the device.
   enum class Outcome { idle, dropped, completed };
-  /// Deals with one arrival, or refuses one descriptor.
+  /// Does one step of the device's work: receives or drops one arrival, or refuses one bad descriptor.
   Outcome run();
 
  private:
@@ -43,7 +43,7 @@ class ReceiveEngine {
   Ring<ReceiveDescriptor> descriptors_;
   Ring<ReceiveCompletion> completions_;
   udp::ArrivalReader reader_;
-  std::size_t used_bytes_ = 0;  ///< Of the oldest posted buffer.
+  std::size_t used_bytes_ = 0;  ///< The bytes of the oldest posted buffer that arrivals have filled so far.
   std::unique_ptr<std::byte[]> discard_buffer_ = std::make_unique_for_overwrite<std::byte[]>(udp::kLargestArrival);
   std::atomic<std::uint64_t> dropped_ = 0;
 };

@@ -38,8 +38,8 @@ class Ring {
 
  private:
   std::vector<Entry> entries_;
-  /// Sequentially consistent, so that "publish, then look for a sleeper" and "announce sleep, then peek" cannot both
-  /// miss.
+  /// How many entries have been published. It is sequentially consistent, so that "publish, then look for a sleeper"
+  /// and "announce sleep, then peek" cannot both miss.
   alignas(kCacheLine) std::atomic<std::size_t> produced_ = 0;
   alignas(kCacheLine) std::atomic<std::size_t> consumed_ = 0;
 };

@@ -5,7 +5,8 @@
 namespace sennit::direct {
 namespace {
 
-/// After sending this much the device turns to its receives, so that acknowledgements do not wait behind a full ring.
+/// The bytes that the device sends before it turns to its receives, so that acknowledgements do not wait behind a full
+/// ring.
 constexpr std::size_t kTurnBytes = 32 << 10;
 
 }  // namespace

@@ -29,7 +29,8 @@ class SendEngine {
   ProviderLimits limits_;
   Ring<SendDescriptor> descriptors_;
   Ring<CompletionStatus> completions_;
-  std::size_t credits_;  ///< The host's: a descriptor's place is free again only once its completion is polled.
+  /// How many more descriptors the host may post. A place is free again only once the host has polled its completion.
+  std::size_t credits_;
   udp::BurstSender sender_;
   std::vector<Burst> batch_;
 };

@@ -14,7 +14,7 @@ class SignalLine {
  public:
   int descriptor() const { return event_.get(); }
 
-  /// For the sleeper, who must then look for work once more.
+  /// Makes the next `raise` wake the descriptor. The sleeper must then look for work once more before it sleeps.
   void arm() {
     eventfd_t count = 0;
     if (unread_.load() > 0 && ::eventfd_read(event_.get(), &count) == 0) unread_ -= count;

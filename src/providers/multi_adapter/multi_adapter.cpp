@@ -17,7 +17,8 @@ constexpr std::size_t kMostAdapters = 8;
 
 using Providers = std::vector<std::unique_ptr<DatagramProvider>>;
 
-/// Any burst may have to go by any adapter, and all of a window may arrive at one.
+/// The limits that hold on all of the adapters, since any burst may have to go by any, and a whole window may arrive at
+/// one.
 ProviderLimits common_limits(const Providers& providers) {
   ProviderLimits common = providers.front()->limits();
   for (const auto& provider : providers) {
@@ -159,8 +160,9 @@ class MultiAdapter final : public DatagramProvider {
   ProviderLimits limits_;
   FileDescriptor any_readable_;
   std::size_t next_reader_ = 0;
-  std::deque<std::uint8_t> unfinished_;  ///< The adapter of each burst that has not been reported finished.
-  std::vector<std::size_t> held_;        ///< How many of those each adapter has.
+  /// For each burst that has not been reported finished, oldest first, the adapter that it went by.
+  std::deque<std::uint8_t> unfinished_;
+  std::vector<std::size_t> held_;  ///< For each adapter, how many of the bursts in `unfinished_` went by it.
   std::unordered_map<MemoryKey, std::vector<MemoryKey>> keys_;
   std::vector<Burst> bursts_;
   std::vector<BurstPiece> pieces_;

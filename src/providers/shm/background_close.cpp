@@ -18,7 +18,8 @@ constexpr std::size_t kMostWaiting = 4096;
 
 class Closers {
  public:
-  /// Made without allocating, since destructors call this. Never destroyed, since a blocked thread may outlive `main`.
+  /// The process's one instance. It is made without allocating, since destructors call this, and never destroyed, since
+  /// a blocked thread may outlive `main`.
   static Closers& of_process() {
     alignas(Closers) static std::byte storage[sizeof(Closers)];
     static Closers* const closers = [] {

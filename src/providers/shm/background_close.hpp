@@ -14,7 +14,8 @@ namespace sennit::shm {
 /// are blocked, further descriptors wait their turn.
 void close_in_background(FileDescriptor file) noexcept;
 
-/// Whether descriptors are waiting their turn. Accept no connections meanwhile, or they could use up the open files.
+/// Whether descriptors are queued because all closing threads are blocked. Accept no connections meanwhile, or they
+/// could use up the open files.
 bool background_close_is_backlogged();
 
 }  // namespace sennit::shm

@@ -28,7 +28,8 @@ class BouncePool {
   BouncePool();
   const FileDescriptor& file() const { return file_; }
 
-  /// Takes a few lines of the returned blocks back into this core's cache. Call it while idle.
+  /// Takes a few cache lines of a returned block back from its last reader's core, so that the next write does not
+  /// stall. Call it while idle.
   void prefetch_returned() {
     if (const Block* block = returned_.front(); block != nullptr && block->written != 0) prefetch_slice();
   }
@@ -38,8 +39,10 @@ class BouncePool {
     ListHook<Block> hook;
     Lease* holder = nullptr;
     std::uint64_t last_frame = 0;  ///< The position in the holder's ring of the last frame that names this block.
-    std::size_t written = 0;       ///< A reader may have the bytes before this in its cache,
-    std::size_t prefetched = 0;    ///< except for those before this.
+    /// How many bytes at the block's start have been written, and so may be in a reader's cache.
+    std::size_t written = 0;
+    /// How many of the `written` bytes have been taken back into this core's cache since the block returned.
+    std::size_t prefetched = 0;
   };
   using BlockList = IntrusiveList<Block, &Block::hook>;
 
@@ -53,7 +56,9 @@ class BouncePool {
   std::array<Block, kBlocks> blocks_;
   // The free blocks. The most recent goes out first, so that a quiet endpoint touches little of its pool.
   BlockList prefetched_;
-  BlockList returned_;  ///< Those that were never used are at its end.
+  /// The free blocks that have yet to be prefetched, the latest to return first. Those that were never used are at its
+  /// end.
+  BlockList returned_;
   std::size_t free_count_ = kBlocks;
 };
 
@@ -64,19 +69,21 @@ class BouncePool::Lease {
   Lease(const Lease&) = delete;
   ~Lease();
 
-  /// Whether `place` can take up to `kBlockBytes`.
+  /// Whether `place` can take a payload of up to `kBlockBytes`. It frees consumed blocks if it must.
   bool has_room() { return may_acquire() || make_room(); }
-  /// Copies a payload for the frame at this position, and returns its offset in the pool.
+  /// Copies a payload into the pool, for the frame at ring position `frame`, and returns its offset in the pool.
   std::size_t place(ConstBytes payload, std::uint64_t frame);
-  /// Returns the blocks that the reader has passed. It costs a cache miss if any is held.
+  /// Gives back to the pool the blocks whose frames the reader has consumed. It costs a cache miss if any is held.
   [[gnu::noinline]] void release_consumed();
   std::size_t held_bytes() const { return count_ * kBlockBytes; }
   bool empty() const { return count_ == 0; }
 
  private:
-  /// Enough to keep both sides copying at once (journal/shm-large-payloads.md).
+  /// The most blocks that one session may hold: enough to keep both sides copying at once
+  /// (journal/shm-large-payloads.md).
   static constexpr std::size_t kMostHeld = 16;
-  /// Every block that a reader has touched stays resident in it, and at high fan-in other senders keep it busy.
+  /// The most blocks that a session may hold if its reader has many senders, since each block that it touches adds to
+  /// its resident memory.
   static constexpr std::size_t kMostHeldAtHighFanIn = 2;
 
   std::size_t most_held() const {
@@ -91,7 +98,7 @@ class BouncePool::Lease {
   const Side& reader_;
   BlockList held_;
   std::size_t count_ = 0;
-  std::size_t filled_ = 0;  ///< Of the newest block.
+  std::size_t filled_ = 0;  ///< The bytes that are in use in the newest block of this lease.
 };
 
 }  // namespace sennit::shm

@@ -22,13 +22,13 @@ class ConnectionManager {
    public:
     virtual ~Owner() = default;
     virtual bool admits(const Address& client) = 0;
-    /// A session is open, whichever side connected. Any attempt of ours to reach that peer is over.
+    /// Called when a session has opened, whichever side connected. Any attempt of ours to reach that peer is then over.
     virtual void connected(PeerIndex peer, HandshakeResult result, Time now) = 0;
-    /// `no_route` means that nobody listens there.
+    /// Called when an attempt to connect has failed for good. The reason `no_route` means that nobody listens there.
     virtual void connect_failed(PeerIndex peer, Errc reason) = 0;
   };
 
-  /// `doorbell` is only watched, so that one descriptor tells of everything. Throws `Error`.
+  /// `doorbell` is never read here, but is watched so that `wait_descriptor` covers it too. Throws `Error`.
   ConnectionManager(const Identity& self, const FileDescriptor& listener, const FileDescriptor& doorbell,
                     PeerTable& peers, Owner& owner);
 
@@ -52,7 +52,7 @@ class ConnectionManager {
   struct Connection {
     Handshake handshake;
     Time since;
-    std::optional<PeerIndex> server;  ///< Empty if the other side connected.
+    std::optional<PeerIndex> server;  ///< The peer that we connected to, or empty if the other side connected to us.
   };
   using Connections = std::list<Connection>;
 
@@ -77,9 +77,12 @@ class ConnectionManager {
   FileDescriptor events_;
   Random random_;
   Duration retry_gap_;
-  std::unordered_map<PeerIndex, Connection*> wanted_;  ///< Null while the attempt waits in `queue_`.
-  std::deque<PeerIndex> queue_;                        ///< May also hold peers that are no longer wanted.
-  Connections outgoing_, incoming_;                    ///< Oldest first.
+  /// The peers that we are trying to reach, each with its connection, or null while the attempt waits in `queue_`.
+  std::unordered_map<PeerIndex, Connection*> wanted_;
+  /// The peers whose connection is to be tried in the next round. It may also hold some that are no longer wanted.
+  std::deque<PeerIndex> queue_;
+  /// The connections in mid-handshake that we made and that we accepted, each oldest first.
+  Connections outgoing_, incoming_;
   std::unordered_map<int, Connections::iterator> by_socket_;
   Time next_round_ = kNever;
   Time expecting_until_{};

@@ -15,7 +15,8 @@ namespace sennit::shm {
 
 class DeliveryAckHold {
  public:
-  /// The caller is returning to the application, and only this peer has anything waiting. Returns whether to hold it.
+  /// Returns whether to hold this backlog for a reply. Call it when control returns to the application and only one
+  /// peer has anything waiting.
   bool begin(const Backlog& backlog, Time now) {
     if (holding_) return false;
     if (chances_to_skip_ != 0) {
@@ -27,15 +28,15 @@ class DeliveryAckHold {
     return holding_;
   }
 
-  /// Whatever waited is about to be sent.
+  /// Call when whatever was held is about to be sent. Unless a post is sending it, the hold counts as a miss.
   void end(Moment moment) {
     if (std::exchange(holding_, false) && moment != Moment::posting) missed();
   }
 
   void missed() { chances_to_skip_ = kChancesSkippedAfterMiss; }
 
-  /// The caller has come back to poll. A post reads no clock, so this is when a reply is found to have been late. It
-  /// takes two in a row to count, because an interrupt can make one late.
+  /// Call when the application polls. If it stayed away too long after two holds in a row, that counts as a miss. One
+  /// is not enough, because an interrupt can cause it.
   void polled(Time now) {
     if (reply_due_ == kNever) return;
     const bool late = now > std::exchange(reply_due_, kNever);

@@ -41,9 +41,10 @@ class Doorbell {
     }
   }
 
-  /// Asks to be notified. Look for work once more afterwards: a peer may have missed this.
+  /// Tells peers that we are going to sleep, so that they notify us. Look for work once more afterwards, since a peer
+  /// may have missed this.
   void announce_sleep();
-  /// Returns whether a sleep had been announced.
+  /// Tells peers that we are awake again. Returns whether a sleep had been announced.
   bool end_sleep() {
     if (!asleep_) [[likely]] {
       return false;
@@ -71,7 +72,7 @@ class Notifier {
  public:
   Notifier();
 
-  /// Returns false if that incarnation is over.
+  /// Wakes the endpoint with this incarnation. Returns false if its doorbell is gone, which proves that it has exited.
   bool notify(Incarnation incarnation, DoorbellToken token);
   /// Whether a datagram socket has this name. Its holder notices nothing.
   bool exists(const SocketName& name);

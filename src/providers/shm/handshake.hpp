@@ -29,7 +29,7 @@ struct Identity {
   Address address;
   Incarnation incarnation;
   Secret key;
-  std::uint32_t epoch;  ///< The job's, which `key` belongs to.
+  std::uint32_t epoch;  ///< The job's epoch, to which `key` belongs.
   bool may_attach;
   const FileDescriptor& bitmap_file;
   const FileDescriptor& bounce_pool_file;
@@ -42,7 +42,8 @@ struct HandshakeResult {
   HandshakeResult& operator=(HandshakeResult&&) = default;
   ~HandshakeResult();
 
-  /// For a session of an endpoint with itself, which reads the very ring that it writes. Throws `Error`.
+  /// Makes the memory for a session of an endpoint with itself, which reads the very ring that it writes. Throws
+  /// `Error`.
   static HandshakeResult to_self(const Identity& self);
 
   /// Ends the session that the peer may have opened already, unless it has been ended.
@@ -56,7 +57,8 @@ struct HandshakeResult {
   Address address;
   Incarnation incarnation{};
   DoorbellToken doorbell_token{};
-  Segment session_memory, bitmap, bounce_pool;  ///< The last two are the peer's.
+  /// The mappings of the session's own memory, of the peer's doorbell bitmap, and of the peer's bounce pool.
+  Segment session_memory, bitmap, bounce_pool;
   std::optional<PeerMemory> peer_memory;
   std::size_t ours = 0, theirs = 0;
 };
@@ -73,17 +75,18 @@ class Handshake {
     broken,
   };
 
-  /// The server's side of a connection.
+  /// Begins the server's side of the handshake, on a connection that has been accepted.
   Handshake(const Identity& self, UntrustedSocket socket);
-  /// The client's side of a connection to this address.
+  /// Begins the client's side of the handshake, on a connection to the address `server`.
   Handshake(const Identity& self, UntrustedSocket socket, const Address& server);
 
   /// Reads and answers the next handshake message, if it has come. Throws `Error` if memory cannot be made or mapped.
   Step advance();
-  /// Gives `accepted`; `held_up`; or `broken` if the client has closed the connection, and so will never use the
-  /// session.
+  /// Accepts the client's offer. Returns `accepted`; `held_up`; or `broken` if the client has closed the connection,
+  /// and so will never use the session.
   Step accept();
-  /// After this the other side cannot accept, so one more `advance` gives the last word.
+  /// Shuts the connection for reading, so that the other side can no longer accept. One more `advance` then shows
+  /// whether it had.
   void stop_listening();
 
   /// Whether the other side has shown a valid signature yet.
@@ -97,16 +100,18 @@ class Handshake {
 
   static constexpr std::uint16_t kVersion = kWireVersion << 8 | kLayoutVersion;
 
-  /// Its size and its first two fields are the same in every version.
+  /// One message of the handshake. Its size and its first two fields are the same in every version.
   struct Message {
     std::uint16_t version = kVersion;
     Kind kind{};
     Address from;
-    std::uint16_t epoch = 0;  ///< Its low bits.
+    std::uint16_t epoch = 0;  ///< The low 16 bits of the sender's epoch.
     std::uint64_t user = 0;
     Incarnation incarnation{};
     std::uint64_t incarnation_address =
-        0;  ///< Where the sender keeps its incarnation; told only to a peer that has proved itself.
+        /// Where the sender keeps its incarnation in its own memory, for cross-memory attach. It is sent only to a peer
+        /// that has proved itself.
+        0;
     Digest nonce{};
     Digest signature{};
   };
@@ -124,7 +129,8 @@ class Handshake {
   Kind expected_;
   Digest last_signature_{};
   bool held_up_ = false;
-  FileDescriptor session_file_;  ///< Until the offer has gone.
+  /// The client's descriptor of the session's memory, kept until it has been sent with the offer.
+  FileDescriptor session_file_;
   HandshakeResult result_;
 };
 

@@ -11,10 +11,12 @@
 
 namespace sennit::shm {
 
-/// Raised with every change to this file, to the frames of ring.hpp and record.hpp, or to the handshake.
+/// The version of the shared layout. Raise it with every change to this file, to the frames of ring.hpp and record.hpp,
+/// or to the handshake.
 inline constexpr std::uint16_t kLayoutVersion = 7;
 
-/// Processors fetch lines in pairs, so words with different writers are kept this far apart.
+/// The distance in bytes between words that have different writers. It is two cache lines, since processors fetch them
+/// in pairs.
 inline constexpr std::size_t kApart = 2 * kCacheLine;
 
 // The sizes are weighed in journal/shm-rings.md.
@@ -26,9 +28,9 @@ inline constexpr std::size_t kBouncePoolBytes = kBlocks * kBlockBytes;
 
 enum class Ending : std::uint32_t {
   none,
-  closed,      ///< What is in the ring still counts.
-  reset,       ///< It does not.
-  left_epoch,  ///< It does, and the peer lives on in another epoch.
+  closed,      ///< This side has closed in good order. The frames in its ring are still to be delivered.
+  reset,       ///< This side has given the session up. The frames in its ring are not to be delivered.
+  left_epoch,  ///< This side lives on in another epoch. The frames in its ring are still to be delivered.
 };
 
 constexpr Errc reason_for(Ending ending) {
@@ -39,29 +41,40 @@ constexpr Errc reason_for(Ending ending) {
 /// One side's half of a session. Only that side writes it, so its death at any instruction leaves nothing locked.
 struct Side {
   // Seldom written, and so always in the other side's cache.
-  alignas(kApart) std::atomic<std::uint32_t> notices;  ///< Raised to probe, after `ending` is set, and for a copy.
-  std::atomic<std::uint32_t> echo;                     ///< The other side's `notices`, as last seen.
+  /// A count that this side raises to make the other look at these words: to probe it, after `ending` is set, and about
+  /// a copy.
+  alignas(kApart) std::atomic<std::uint32_t> notices;
+  /// The other side's `notices`, as this side last saw it. Copying it here answers a probe.
+  std::atomic<std::uint32_t> echo;
   std::atomic<Ending> ending;
-  std::atomic<std::uint32_t> polling;     ///< This side looks at the session without being flagged.
-  std::atomic<std::uint32_t> wants_room;  ///< This side must be told when `consumed` moves.
-  /// A bit for each size class that this side would rather read from the other's private memory.
+  /// 1 while this side polls the session, so that the other need not flag it in the doorbell bitmap.
+  std::atomic<std::uint32_t> polling;
+  std::atomic<std::uint32_t> wants_room;  ///< 1 while this side must be notified when the other reads more of its ring.
+  /// A bit for each size class of payload that this side would rather read straight from the other's private memory.
   std::atomic<std::uint32_t> single_copy_classes;
-  std::atomic<std::uint32_t> flag;         ///< The session's flag in this side's doorbell bitmap.
-  std::atomic<std::uint32_t> high_fan_in;  ///< This side has so many sessions that each should lend it few blocks.
-  /// Raised to ask for a copy of bytes that this side could not read from the other's private memory, and which.
+  /// The number of the bit that stands for this session in this side's doorbell bitmap.
+  std::atomic<std::uint32_t> flag;
+  /// 1 while this side has so many sessions that each peer should lend it only a few bounce blocks.
+  std::atomic<std::uint32_t> high_fan_in;
+  /// A count that this side raises to ask for a copy of bytes that it could not read from the other's private memory.
+  /// `wanted_size` and `wanted_address` say which.
   std::atomic<std::uint32_t> copies_wanted, wanted_size;
   std::atomic<std::uint64_t> wanted_address;
-  std::atomic<std::uint32_t> copies_made;  ///< The other side's `copies_wanted`, once its bytes are in our `Spill`.
-  /// Raised now and then while this side waits with no receive posted, so that delivery ACKs are not held from it.
+  /// Set to the other side's `copies_wanted` once the bytes that it asked for are in this side's `Spill`.
+  std::atomic<std::uint32_t> copies_made;
+  /// A count that this side raises now and then while it waits with no receive posted, so that the other does not hold
+  /// delivery ACKs back.
   std::atomic<std::uint32_t> ack_waits;
 
-  alignas(kApart) std::atomic<std::uint64_t> consumed;  ///< How far this side has read the other's ring.
+  /// The position, in bytes since the session began, up to which this side has read the other's ring.
+  alignas(kApart) std::atomic<std::uint64_t> consumed;
 
-  /// A frame never wraps: one that starts near the end runs on into the slack.
+  /// The frames that this side writes. A frame never wraps: one that starts near the end runs on into the slack after
+  /// `kRingBytes`.
   alignas(kApart) std::array<std::byte, kRingBytes + kMaxFrameBytes> ring;
 };
 
-/// A store would take the line out of the peer's cache even if it changed nothing.
+/// Stores the value only if it differs, since any store takes the cache line away from the peer.
 inline void update(std::atomic<std::uint32_t>& word, std::uint32_t value) {
   if (word.load(std::memory_order_relaxed) != value) word.store(value, std::memory_order_relaxed);
 }
@@ -70,7 +83,8 @@ inline void update(std::atomic<std::uint32_t>& word, std::uint32_t value) {
 /// bounce pool would not do, since the frames behind the unread one may hold all of that.
 using Spill = std::array<std::byte, 8 << 10>;
 
-/// Made afresh for each session, so nothing of an old one can appear in it. The side that connected comes first.
+/// The shared memory of one session, with the connecting side first. It is made afresh, so nothing of an old session
+/// can appear in it.
 struct SessionMemory {
   std::array<Side, 2> sides;
   std::array<Spill, 2> spills;
@@ -81,7 +95,8 @@ struct SessionMemory {
 struct DoorbellBitmap {
   static constexpr std::uint32_t kFlags = 64 * 64;
 
-  alignas(kApart) std::atomic<std::uint64_t> sleep;   ///< 0 while awake; else it numbers the present sleep.
+  /// 0 while the endpoint is awake. While it sleeps, a number that differs for each sleep.
+  alignas(kApart) std::atomic<std::uint64_t> sleep;
   alignas(kApart) std::atomic<std::uint64_t> groups;  ///< One bit for each word of `flags` that may have any set.
   alignas(kApart) std::array<std::atomic<std::uint64_t>, 64> flags;
 };

@@ -10,7 +10,8 @@ namespace sennit::shm {
 /// is free, so it belongs to the address and serves the transports of one epoch after another.
 class Listener {
  public:
-  /// The port must not be 0. Returns nothing if the name is taken, and throws `Error` on other failures.
+  /// Binds the listener for an address, whose port must not be 0. Returns nothing if the name is taken, and throws
+  /// `Error` on other failures.
   static std::optional<Listener> open(const Address& address);
 
   const Address& address() const { return address_; }

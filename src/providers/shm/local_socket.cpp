@@ -22,7 +22,8 @@ constexpr std::size_t kMostFilesPassed = 253;  // The kernel's limit. It would c
 struct Envelope {
   Envelope(void* data, std::size_t size) : content{data, size} {}
 
-  /// As `recvmsg`. The descriptors that came with the message fill the start of `files`, which must all be empty.
+  /// Receives the message, and returns what `recvmsg` does. Its descriptors fill the start of `files`, which must all
+  /// be empty.
   ssize_t receive(const FileDescriptor& socket, std::span<FileDescriptor, kMostFilesPassed> files) {
     const ForksHeldOff held_off;
     const ssize_t size = recvmsg(socket.get(), &header, MSG_CMSG_CLOEXEC);
@@ -57,7 +58,7 @@ bool is_listener(const FileDescriptor& socket) {
   return getsockopt(socket.get(), SOL_SOCKET, SO_ACCEPTCONN, &listening, &size) == 0 && listening != 0;
 }
 
-/// Returns whether none is left.
+/// Accepts and closes connections that wait at the listener. Returns whether none is left.
 bool drop_waiting_connections(const FileDescriptor& listener) {
   while (!background_close_is_backlogged()) {
     const UntrustedSocket waiting = accept_local_socket(listener);

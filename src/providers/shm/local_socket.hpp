@@ -23,13 +23,13 @@ enum class Incarnation : std::uint64_t {};
 
 class SocketName {
  public:
-  /// Where the endpoint at an address accepts connections.
+  /// The name at which the endpoint with this address accepts connections.
   static SocketName listener(const Address& address);
-  /// Exists while an endpoint of the job is at the address. `key` is the `marker_key`, so a process without the job's
-  /// key can neither work the name out nor copy it from another machine, to make a remote peer look local. It also
-  /// tells whether the endpoint is in a user namespace.
+  /// The name of a socket that exists while an endpoint of the job is at the address, and that tells whether it is in a
+  /// user namespace. `key` is the `marker_key`, so a process without the job's key can neither work the name out nor
+  /// copy it from another machine, to make a remote peer look local.
   static SocketName marker(const Address& address, const Secret& key, bool in_user_namespace);
-  /// Wakes one incarnation, and exists exactly as long as it.
+  /// The name of the socket that wakes one incarnation of an endpoint, and that exists exactly as long as it.
   static SocketName doorbell(Incarnation incarnation);
 
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&address_); }
@@ -45,16 +45,17 @@ class SocketName {
 /// A key of this job that differs between machines, and between the network namespaces of one.
 Secret marker_key(const Secret& job_key);
 
-/// Non-blocking. Empty on failure, with `errno` set.
+/// Opens a non-blocking unix socket of this type. On failure it is empty, and `errno` is set.
 FileDescriptor open_local_socket(int type);
-/// Throws `Error`, but returns an empty descriptor if the name is taken.
+/// Opens a unix socket and binds it. Returns an empty descriptor if the name is taken, and throws `Error` on other
+/// failures.
 FileDescriptor bind_local_socket(int type, const SocketName& name);
 
 /// Gives an open socket its name. Throws `Error`, but returns false if the name is taken.
 bool name_socket(const FileDescriptor& socket, const SocketName& name);
 
-/// Whether senders may attach descriptors. A listener passes this on to its connections. Kernels before 6.16 always
-/// allow it, so this only spares work, and nothing may rely on it.
+/// Sets whether senders may attach descriptors. A listener passes this on to its connections. Kernels before 6.16
+/// always allow it, so this only spares work, and nothing may rely on it.
 void allow_files(const FileDescriptor& socket, bool allowed);
 
 /// A connection, or a listener, to which anybody may have sent descriptors. It is closed without ever blocking.
@@ -67,7 +68,7 @@ class UntrustedSocket : public FileDescriptor {
 
 /// A non-blocking connection that takes no descriptors. Empty on failure, with `errno` set.
 UntrustedSocket connect_local_socket(const SocketName& name);
-/// Non-blocking. Empty on failure, with `errno` set.
+/// Accepts a connection without blocking. On failure it is empty, and `errno` is set.
 UntrustedSocket accept_local_socket(const FileDescriptor& listener);
 
 /// Sends one message with descriptors. Returns whether it went.

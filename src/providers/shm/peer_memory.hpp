@@ -18,7 +18,8 @@ class PeerMemory {
   static std::optional<PeerMemory> attach(const FileDescriptor& socket, Incarnation incarnation,
                                           std::uint64_t incarnation_address);
 
-  /// Returns false if the bytes could not be read, or came from another process that has inherited the number.
+  /// Copies bytes from the peer's memory. Returns false if they could not be read, or if another process has since
+  /// taken its process id.
   bool read(std::uint64_t address, Bytes into) const;
 
  private:

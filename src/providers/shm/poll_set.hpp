@@ -39,9 +39,9 @@ class PollSet {
     active_.push_back(&session);
     session.active_ = true;
   }
-  /// So that `announce` need not allocate while there are so many sessions.
+  /// Allocates room for so many sessions, so that `announce` need not allocate.
   void reserve(std::size_t sessions) { unconfirmed_.reserve(std::bit_ceil(sessions)); }
-  /// Before a session goes. Not from within `poll`.
+  /// Removes a session that is about to be destroyed. It must not be called from within `poll`.
   void forget(PolledSession& session) {
     if (session.active_) std::erase(active_, &session);
     if (session.unconfirmed_) std::erase(unconfirmed_, &session);
@@ -69,10 +69,10 @@ class PollSet {
     empty_polls_ = any ? 0 : empty_polls_ + 1;
     return any;
   }
-  /// Whether the caller seems to be waiting, so that there is time for work that can be done ahead.
+  /// Whether the last few polls found nothing, so that the caller seems to be waiting and there is time to work ahead.
   bool idle() const { return empty_polls_ >= kPollsUntilIdle; }
 
-  /// After a write to the session, or a read that the peer may be waiting for.
+  /// Makes sure that the peer notices a write to the session, or a read that it may be waiting for.
   void announce(PolledSession& session) {
     if (!session.peer_polling()) {
       std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -90,9 +90,10 @@ class PollSet {
   bool prepare_to_sleep(Doorbell& doorbell);
 
  private:
-  /// Idle sessions are polled this many times in all before they are deactivated: the more there are, the sooner.
+  /// A session is deactivated once its idle polls, times the number of active sessions, exceed this.
   static constexpr std::size_t kIdlePolls = 16384;
-  /// A caller that empties its completion queue makes a fruitless poll or two on its way to the next send.
+  /// How many fruitless polls in a row count as idle. A caller that empties its completion queue makes one or two on
+  /// its way to the next send.
   static constexpr std::uint32_t kPollsUntilIdle = 3;
 
   static bool has_work(PolledSession& session) { return session.has_news() || session.writer().resumable(); }

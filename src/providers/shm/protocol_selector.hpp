@@ -17,26 +17,28 @@
 
 namespace sennit::shm {
 
-/// A system call alone takes longer than the two copies of a smaller payload.
+/// The smallest payload that may go by a single copy. For a smaller one, the system call alone takes longer than two
+/// copies.
 inline constexpr std::size_t kLeastSingleCopy = 8 << 10;
-/// Each is twice the last. The largest begins at a whole block, which is how larger payloads look after two copies.
+/// How many classes of payload size choose their protocol separately. Each begins at twice the size of the last, and
+/// the largest at a whole block.
 inline constexpr std::size_t kSizeClasses = std::bit_width(kBlockBytes / kLeastSingleCopy);
 inline constexpr std::size_t kLargestSizeClass = kSizeClasses - 1;
 
-/// For a size of at least `kLeastSingleCopy`.
+/// The size class of a payload of at least `kLeastSingleCopy` bytes.
 constexpr std::size_t size_class_of(std::size_t size) {
   return size >= kBlockBytes ? kLargestSizeClass : std::bit_width(size / kLeastSingleCopy) - 1;
 }
 
 class ProtocolSelector {
  public:
-  /// How many payloads a median is taken of. It ignores the first few of a trial, which warm the caches up.
+  /// How many payloads are timed for one median. A median ignores the first few of a trial, which warm the caches up.
   static constexpr std::size_t kSamples = 16;
 
   explicit ProtocolSelector(bool single_copy = true) : single_copy_(single_copy) {}
 
   bool single_copy() const { return single_copy_; }
-  /// A payload has come by one protocol or the other, and has cost so much time.
+  /// Records how long a payload took to copy, by a single copy or by two.
   void observe(bool by_single_copy, std::size_t bytes, Duration took);
 
  private:
@@ -49,7 +51,8 @@ class ProtocolSelector {
   void decide();
 
   std::array<float, kSamples> samples_{};
-  std::array<Measurement, 2> measurements_;  ///< By `single_copy_`.
+  /// The latest measurement of two copies (index 0) and of a single copy (index 1).
+  std::array<Measurement, 2> measurements_;
   float sampled_bytes_ = 0;
   float bytes_since_switch_ = 0;
   std::uint8_t count_ = 0;

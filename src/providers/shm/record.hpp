@@ -11,8 +11,8 @@ namespace sennit::shm {
 
 enum class Place : std::uint32_t {
   ring,
-  bounce_pool,  ///< The reference is a `BounceReference`.
-  sender,       ///< The reference is an address in the sender's private memory.
+  bounce_pool,  ///< The payload lies in the sender's bounce pool, and the reference is a `BounceReference`.
+  sender,       ///< The payload lies in the sender's private memory, and the reference is its address there.
 };
 
 using Reference = std::uint64_t;
@@ -36,7 +36,7 @@ class RecordWord {
   std::size_t payload_size() const { return bits_ >> 9; }
   /// Whether this is a well-formed record without a payload, as small messages and control messages are.
   bool is_only_header() const { return bits_ - 1 < kMaxRecordHeader; }
-  /// What the record takes of its frame.
+  /// The bytes that the record takes in its frame.
   std::size_t size() const {
     return sizeof bits_ + header_size() + (place() == Place::ring ? payload_size() : sizeof(Reference));
   }
@@ -45,7 +45,8 @@ class RecordWord {
   std::uint32_t bits_ = 0;
 };
 
-/// Copies in whole steps, or GCC would use `rep movsq`. So it may go a little past the end on both sides.
+/// Copies a header in steps of 16 bytes, or GCC would use `rep movsq`. It may therefore read and write a little past
+/// `size`.
 inline void copy_header(std::byte* to, const std::byte* from, std::size_t size) {
   constexpr std::size_t kStep = kPushedHeaderPadding;
   static_assert(kMaxRecordHeader % kStep == 0);

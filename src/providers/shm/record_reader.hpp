@@ -25,9 +25,11 @@ class RecordReader {
   bool has_frame() const { return ring_.next_size() != 0 && unread_.size == 0; }
   /// Whether `receive` has asked the sender for a copy since the last call, so that the sender must be notified.
   bool take_copy_request() { return std::exchange(copy_requested_, false); }
-  /// Whether the sender has other copying to do, so that its share of two copies does not overlap with ours.
+  /// Tells the reader whether the sender has other copying to do, so that its half of two copies would not overlap with
+  /// ours.
   void set_sender_busy(bool busy) { sender_busy_ = busy; }
-  /// Delivers a bounded number of records, and none once `close_reason` is set. Sets it if the session cannot go on.
+  /// Delivers a bounded number of records, and none once `close_reason` is set. It sets that if the session cannot go
+  /// on.
   void receive(Errc& close_reason);
 
  private:
@@ -37,12 +39,13 @@ class RecordReader {
     std::size_t size = 0;
   };
 
-  /// Returns what the frame counts for in a slice.
+  /// Gives a frame's records to the client. Returns how much that counts towards the bound on one `receive`.
   std::size_t deliver(ConstBytes frame, Errc& close_reason);
   [[gnu::noinline]] void deliver_distant(ConstBytes header, RecordWord word, Reference reference, Errc& close_reason);
   void read_from_sender(Errc& close_reason);
   void ask_for_copy();
-  /// Lands the sender's copy, if that has been made. Returns whether the payload is now complete.
+  /// Takes the bytes that the sender has copied to its spill area, if it has. Returns whether the payload is now
+  /// complete.
   [[gnu::noinline]] bool take_copy(const Errc& close_reason);
   void ask_for_protocols();
   bool read_piece(Bytes into, Errc& close_reason) const;
@@ -53,8 +56,11 @@ class RecordReader {
   const HandshakeResult& memory_;
   RingReader ring_;
   Unread unread_;
-  std::size_t stalled_frame_size_ = 0;  ///< Of the frame that `unread_` belongs to.
-  std::uint32_t copies_wanted_ = 0;     ///< Once it is not 0, we ask for no more single copies.
+  /// The size of the frame whose payload `unread_` has yet to be read. The frame is consumed when that is done.
+  std::size_t stalled_frame_size_ = 0;
+  /// How often we have asked the sender to copy bytes that we could not read. After the first, we ask for no more
+  /// single copies.
+  std::uint32_t copies_wanted_ = 0;
   bool copy_requested_ = false;
   bool sender_busy_ = false;
   std::array<ProtocolSelector, kSizeClasses> selectors_;

@@ -35,13 +35,14 @@ class RecordWriter {
   bool send(const Errc& close_reason);
   /// Writes one frame with these records, unless it would have to wait for room or might use a single copy.
   bool send_now(const PushedRecords& records);
-  /// Something has come from the peer, to which we will probably reply, if only with a delivery ACK.
+  /// Prepares the ring for a write. Call it when something has come from the peer, since we will probably reply or
+  /// acknowledge.
   void expect_reply() { ring_.expect_reply(); }
-  /// Whether records wait for room, or payloads to be read from our memory: whether the reader's progress matters.
+  /// Whether we are waiting for the reader: to make room for records, or to read payloads from our memory.
   bool stalled() const { return blocked_ || loan_count_ != 0; }
-  /// Whether it is worth calling `send` again.
+  /// Whether we were waiting for the reader and it has moved since, so that it is worth calling `send` again.
   bool resumable() const { return stalled() && ring_.reader_moved(); }
-  /// Whether the peer has yet to read something.
+  /// Whether our ring holds frames that the peer has yet to read.
   bool unread() const { return !ring_.all_read(); }
 
   /// Returns to the client the payloads that the peer has read from our memory.
@@ -56,8 +57,8 @@ class RecordWriter {
   bool peer_has_bulk_to_read() { return bulk_unread() && bulk_still_unread(); }
   void release_consumed_blocks() { lease_.release_consumed(); }
 
-  /// Once the peer has been told that the session is over, and so will trust nothing more that it reads from our
-  /// memory.
+  /// Gives all lent payloads back to the client. Call it only once the peer has been told that the session is over, and
+  /// so trusts nothing more that it reads from our memory.
   void recall_loans();
   bool holds_blocks();
 
@@ -68,7 +69,7 @@ class RecordWriter {
     ConstBytes payload;
   };
   static constexpr std::size_t kMostLoans = 32;
-  /// Less than this is over before the next message of an exchange, and can be prefetched for in the gaps.
+  /// The unread bytes from which the peer counts as busy copying. Less is over before the next message of an exchange.
   static constexpr std::size_t kBulkBytes = 4 * kBlockBytes;
 
   bool bulk_unread() const { return loaned_bytes_ + lease_.held_bytes() >= kBulkBytes; }

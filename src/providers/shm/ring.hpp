@@ -40,7 +40,7 @@ class RingCursor {
     return std::atomic_ref(*reinterpret_cast<std::uint32_t*>(ring_ + offset_));
   }
   std::uint32_t word_for(std::size_t body_size) const { return lap_ << 16 | static_cast<std::uint32_t>(body_size); }
-  /// The size of the body that `word` announces here, or 0 if it is left from an earlier lap.
+  /// The size of the frame's body that `word` announces at this position, or 0 if the word is left from an earlier lap.
   std::size_t announced_by(std::uint32_t word) const { return word >> 16 == lap_ ? word & 0xffff : 0; }
 
   void pass(std::size_t body_size) {
@@ -77,12 +77,14 @@ class RingWriter {
 
   std::uint64_t position() const { return cursor_.position(); }
 
-  /// The reader is polling the next frame's line. Taking that back is slow, so it begins while the reply is being made.
+  /// Starts to take the next frame's cache line back from the reader, which is polling it, while the reply is still
+  /// being made.
   void expect_reply() {
     prefetch_for_write(cursor_.body());
     frames_unanswered_ = 0;
   }
-  /// The frame is drafted elsewhere, so that the line which the reader polls is written in one go and crosses once.
+  /// Copies a finished frame into the ring. It is drafted elsewhere, so that the line which the reader polls is written
+  /// in one go and crosses once.
   void publish(const FrameDraft& draft, std::size_t body_size) {
     SENNIT_ASSERT(body_size != 0 && body_size <= kMaxFrameBody);
     const RingCursor frame = cursor_;
@@ -104,9 +106,11 @@ class RingWriter {
   }
 
  private:
-  /// Far enough to leave alone the lines that a waiting reader looks at.
+  /// How many bytes ahead of a write the ring is prefetched: far enough to leave alone the lines that a waiting reader
+  /// looks at.
   static constexpr std::size_t kPrefetchAhead = 8 * kCacheLine;
-  /// A delivery ACK and a message. More frames than this with nothing in return are a stream.
+  /// The most frames that make a reply: a delivery ACK and a message. More than that with nothing in return count as a
+  /// stream.
   static constexpr std::uint64_t kLongestReply = 2;
   static constexpr std::size_t kLinesTakenInStream = 4;
 
@@ -121,8 +125,9 @@ class RingWriter {
   RingCursor cursor_;
   const std::atomic<std::uint64_t>& consumed_;
   std::uint64_t known_consumed_ = 0;
-  std::uint64_t frames_unanswered_ = 0;  ///< Since something last came from the peer.
-  /// Kept here because a look at the line itself would fetch it from the reader's cache.
+  std::uint64_t frames_unanswered_ = 0;  ///< How many frames we have written since something last came from the peer.
+  /// For each cache line of the ring, whether it last held the middle of a frame, whose bytes could pass for a frame's
+  /// word. Looking at the line itself would fetch it from the reader's cache.
   std::array<bool, (kRingBytes + kMaxFrameBytes) / kCacheLine> inside_frame_{};
 };
 
@@ -139,7 +144,7 @@ class RingReader {
     const std::size_t end = kFrameWordBytes + body_size;
     for (std::size_t at = kCacheLine; at < end; at += kCacheLine) __builtin_prefetch(body() + at);
   }
-  /// Gives the frame, and the blocks that it named, back to the writer.
+  /// Moves past the current frame, which gives its room, and the bounce blocks that it named, back to the writer.
   void consume(std::size_t body_size) {
     cursor_.pass(body_size);
     consumed_.store(cursor_.position(), std::memory_order_release);

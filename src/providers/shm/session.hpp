@@ -20,7 +20,7 @@ class Session {
   // Records.
 
   RecordWriter& writer() { return writer_; }
-  /// Returns whether more could be sent at once.
+  /// Writes a bounded number of the client's records. Returns whether more could be sent at once.
   bool send() { return writer_.send(close_reason_); }
   bool has_news() const { return reader_.has_frame() || has_notice(); }
   /// Gives the client a bounded number of records, and answers probes.
@@ -35,16 +35,17 @@ class Session {
     }
   }
   void set_high_fan_in(bool high_fan_in) { update(ours_.high_fan_in, high_fan_in); }
-  /// We are waiting, and not for a reply. The peer is told only now and then, since that costs it a cache miss.
+  /// Call while we wait with no reply expected, so that the peer stops holding delivery ACKs. It is told only every
+  /// 16th time, since that costs it a cache miss.
   void waiting_for_ack() {
     if (++ack_waits_ % kAckWaitsPerNotice == 0) ours_.ack_waits.store(ack_waits_, std::memory_order_relaxed);
   }
-  /// Whether the peer has said so since the last call.
+  /// Whether the peer has said, since the last call, that it is waiting for a delivery ACK alone.
   bool take_peer_waited_for_ack() {
     const std::uint32_t waits = theirs_.ack_waits.load(std::memory_order_relaxed);
     return std::exchange(peer_ack_waits_, waits) != waits;
   }
-  /// Gives the client all that a peer who will write no more has left.
+  /// Delivers all records that are left in the ring of a peer that will write no more.
   void receive_rest();
 
   // Notification. A signal is sure to arrive only if a full fence lies between it and the write that it announces.
@@ -54,19 +55,22 @@ class Session {
     return theirs_.polling.load(std::memory_order_relaxed) != 0 && bitmap_.sleep.load(std::memory_order_relaxed) == 0;
   }
   bool peer_wants_room() const { return theirs_.wants_room.load(std::memory_order_relaxed) != 0; }
-  /// Flags and wakes the peer as needed, if it has anything to do.
+  /// Sets the session's bit in the peer's doorbell bitmap, and wakes the peer, as far as it has work and would not
+  /// notice.
   [[gnu::noinline]] void signal_if_owed();
   void set_polling(bool polling) { update(ours_.polling, polling); }
-  /// Before we look away, and after we are back: whether we need a signal when the peer has read something.
+  /// Tells the peer whether to notify us when it has read something. Set it before we stop polling, and clear it
+  /// afterwards.
   void want_room(bool wanted) { update(ours_.wants_room, wanted); }
 
   // Liveness and closing.
 
-  /// Asks for a sign of liveness, trusting nothing in the doorbell bitmap. Returns false if the peer is certainly dead.
+  /// Asks the peer for a sign of life, even if its doorbell bitmap says that it is polling. Returns false if it is
+  /// certainly dead.
   bool probe(Time now);
   /// Whether the peer's endpoint is still there, paused or not. Asking does not wake it.
   bool peer_exists();
-  /// When the last probe was sent, if it has been answered.
+  /// When our last probe was sent, or nothing if the peer has not answered it yet.
   std::optional<Time> answered_probe() const;
 
   /// Why the session must end, or `ok`. Once it is set no record moves.
@@ -85,7 +89,7 @@ class Session {
   bool has_notice() const { return theirs_.notices.load(std::memory_order_acquire) != notices_seen_; }
   [[gnu::noinline]] void take_notice();
   void post_notice();
-  /// Has the peer look at our control words, even if it sleeps.
+  /// Makes the peer look at our control words, and wakes it if it sleeps.
   [[gnu::noinline]] void notify();
   void wake();
 
@@ -103,7 +107,8 @@ class Session {
   RecordReader reader_;
   RecordWriter writer_;
   Time probed_at_{};
-  std::uint32_t probe_notice_ = 0;  ///< The notice that the last probe was.
+  /// The value of our count of notices when the last probe was sent. The probe is answered once the peer echoes it.
+  std::uint32_t probe_notice_ = 0;
 };
 
 }  // namespace sennit::shm

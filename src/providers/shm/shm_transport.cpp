@@ -30,7 +30,8 @@ constexpr std::size_t kHighFanIn = 32;  // Sessions. See journal/scale.md.
 
 Incarnation draw_incarnation() { return Incarnation{unguessable_number() | 1}; }
 
-/// Empty if the name is taken. The socket takes no datagrams, from the moment that it can be found.
+/// Binds the socket whose name shows that the endpoint is local, and which never takes a datagram. Empty if the name is
+/// taken.
 FileDescriptor make_marker(const SocketName& name) {
   FileDescriptor socket = open_local_socket(SOCK_DGRAM);
   if (!socket) throw_system_error("open a unix socket");
@@ -171,9 +172,11 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     Time next_proof{};
     Errc abort_reason = Errc::ok;
     bool noted = false;
-    bool deferred = false;  ///< It is in `deferred_`.
+    bool deferred = false;  ///< Whether the peer is in `deferred_`, because all that it is owed may wait.
     bool may_connect_while_closing = false;
-    bool left_epoch = false;  ///< The session is gone, but the client sees only a peer that is silent.
+    /// Whether the peer ended its session by moving to another epoch. The client is not told, and sees only a peer that
+    /// is silent.
+    bool left_epoch = false;
   };
 
   // Sending.
@@ -210,7 +213,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         std::remove_if(noted_.begin(), last, [&](PeerIndex peer) { return defer(peer, backlog_to(peer), now); }), last);
   }
 
-  /// Only good for deciding to wait: `serve` still finds out whether the peer is ours to serve.
+  /// The client's backlog for a peer, without asking whether this transport serves it. Use it only to decide whether to
+  /// wait.
   Backlog backlog_to(PeerIndex peer) const { return shared_.client.backlog(peer); }
 
   bool defer(PeerIndex peer, const Backlog& backlog, Time now) {
@@ -238,7 +242,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     deferred_until_ = kNever;
   }
 
-  /// Returns whether more could be sent at once.
+  /// Serves some of the peers for which the client has left work. Returns whether more could be sent at once.
   [[gnu::noinline]] bool serve_noted(Time now, Moment moment) {
     hold_.end(moment);
     deferral_over_ = false;
@@ -475,9 +479,11 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
   const RecordWriter::Shared shared_{client_.record_handler(), statistics_, bounce_pool_, draft_};
 
   PerPeer<Record> records_;
-  std::vector<std::unique_ptr<PolledSession>> retired_;  ///< Ended, but their peers may be paused in mid-copy.
+  /// Sessions that have ended, kept because their peers may be paused in the middle of reading our bounce blocks.
+  std::vector<std::unique_ptr<PolledSession>> retired_;
   std::vector<PeerIndex> noted_;
-  std::vector<PeerIndex> deferred_;  ///< Owed delivery ACKs that may wait for another record to go with.
+  /// The peers that are owed only delivery ACKs which may wait for another record to go with.
+  std::vector<PeerIndex> deferred_;
   Time deferred_until_ = kNever;
   bool deferral_over_ = false;
   std::vector<PeerIndex> unswept_;

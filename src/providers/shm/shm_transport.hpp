@@ -16,21 +16,24 @@ namespace sennit::shm {
 
 /// Who listens at an address, on this machine and in this network namespace.
 enum class Presence : std::uint8_t {
-  absent,   ///< Nobody. A session ends at once: `no_route`, or `peer_exited` if we have met the peer before.
-  ours,     ///< An endpoint that holds our key, and whose user we can tell.
-  foreign,  ///< Somebody else. A session ends with `peer_refused`; prefer any other route, as it may be a squatter.
+  /// Nobody listens there. A session ends at once with `no_route`, or `peer_exited` if we have met the peer before.
+  absent,
+  ours,  ///< An endpoint listens there that holds our key, and whose user we can tell.
+  /// Somebody else listens there, perhaps a squatter. A session ends with `peer_refused`, so any other route is better.
+  foreign,
 };
 
 class LocalTransport : public Transport {
  public:
-  /// A few system calls that never block, even if the peer is paused. True of this moment only.
+  /// Finds out who listens at the peer's address at this moment. It makes a few system calls, which never block even if
+  /// the peer is paused.
   virtual Presence locate(PeerIndex peer) = 0;
-  /// Comes just before the transport is destroyed. To its peers it then falls silent, where it would have closed.
+  /// Makes the transport's peers see silence, and not a close, when it is destroyed next.
   virtual void leave_epoch() = 0;
 };
 
-/// `key` is that of `epoch`, which is as in `EndpointOptions`. The listener, the client, the table and the statistics
-/// must outlive the transport. Throws `Error`.
+/// Makes the shared-memory transport for one epoch, to which `key` belongs. The listener, the client, the table and the
+/// statistics must outlive it. Throws `Error`.
 std::unique_ptr<LocalTransport> make_transport(const Listener& listener, TransportClient& client, PeerTable& peers,
                                                Statistics& statistics, const Settings& settings, const Secret& key,
                                                std::uint32_t epoch = 0);

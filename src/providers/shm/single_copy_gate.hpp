@@ -22,7 +22,8 @@ class SingleCopyGate {
  public:
   bool open() const { return score_ >= kOpenFrom; }
 
-  /// For a payload of at least `kLeastSingleCopy` bytes, by either protocol. Two of its words stand for the whole.
+  /// Notes whether a payload of at least `kLeastSingleCopy` bytes was sent before, unchanged. Two of its words stand
+  /// for the whole.
   void sent(ConstBytes payload) {
     const std::uint64_t address = mix(reinterpret_cast<std::uintptr_t>(payload.data()));
     const auto first = load<std::uint64_t>(payload.data());
@@ -35,7 +36,8 @@ class SingleCopyGate {
   void bounce_pool_ran_out() { score_ = kHighest; }
 
  private:
-  /// An open gate lasts for a whole measurement of the receiver's.
+  /// The score from which the gate is open, and the highest score. The difference lets it stay open for a whole
+  /// measurement of the receiver's.
   static constexpr int kOpenFrom = ProtocolSelector::kSamples, kHighest = 2 * kOpenFrom;
 
   std::array<std::uint16_t, 256> fingerprints_{};

@@ -10,7 +10,7 @@
 
 namespace sennit::shm {
 
-/// Also prefetches the lines that follow the copy, for the next one.
+/// Copies bytes, and prefetches the destination for writing, including the lines that follow it, for the next copy.
 inline void copy_with_prefetch(std::byte* to, ConstBytes from) {
   constexpr std::size_t kAhead = 1024;
   std::size_t at = 0;

@@ -17,7 +17,7 @@ class ArrivalClock {
  public:
   explicit ArrivalClock(Duration offset) : offset_(offset) {}
 
-  /// Call after reading a batch, before converting its stamps.
+  /// Takes in the present offset between the two clocks. Call it after reading a batch, before converting its stamps.
   void observe_offset(Duration offset) {
     if (std::chrono::abs(offset - offset_) < std::chrono::microseconds(1)) return;
     offset_ = offset;

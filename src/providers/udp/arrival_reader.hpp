@@ -11,7 +11,8 @@
 
 namespace sennit::udp {
 
-/// Takes packets from the kernel, many to a call, with their source, their time and where it merged them.
+/// Reads packets from the kernel, many to a call, with their source, their time of arrival, and their size if the
+/// kernel merged them.
 class ArrivalReader {
  public:
   static constexpr std::size_t kBatch = 8;
@@ -30,14 +31,16 @@ class ArrivalReader {
     alignas(cmsghdr) std::byte control[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
   };
 
-  /// As `recvmmsg`.
+  /// Reads up to `slots` arrivals from the socket, and returns what `recvmmsg` does.
   long fill(std::size_t slots);
   void describe(std::size_t index, Arrival& arrival);
 
   int descriptor_;
   Bounces& bounces_;
   ArrivalClock clock_{wall_clock_offset()};
-  Duration wall_tick_{};  ///< When the offset was last looked at.
+  /// The coarse wall clock when the offset between the clocks was last read. It is read again only when that has
+  /// ticked.
+  Duration wall_tick_{};
   std::array<mmsghdr, kBatch> messages_{};
   std::array<MessageStorage, kBatch> storage_{};
 };

@@ -13,10 +13,10 @@ namespace sennit::udp {
 
 class Bounces {
  public:
-  /// Asks the kernel for them. Without this call there are none.
+  /// Asks the kernel to queue ICMP errors for this socket. Without this call no bounces are seen.
   static void enable(int descriptor, const Address& local);
 
-  /// A call on the socket has failed or stopped short, perhaps because of an ICMP message. Any thread may say so.
+  /// Call when a call on the socket has failed or stopped short, perhaps because of an ICMP message. Any thread may.
   void suspect() { suspected_.store(true, std::memory_order_relaxed); }
   bool suspected() const { return suspected_.load(std::memory_order_relaxed); }
   /// The next packet that its destination's own machine has returned, read into `space`. Other errors are skipped.

@@ -14,12 +14,13 @@ namespace {
 constexpr std::size_t kBatchMessages = 64;
 constexpr std::size_t kBatchPieces = 1024;
 
-/// What an adapter, a tunnel or an older kernel says to a segmented send. A packet too large for the path says so too.
+/// Whether this `errno` from a segmented send may mean that the adapter, a tunnel or the kernel lacks offload. A packet
+/// that is too large for the path gives the same.
 bool may_be_refused_offload(int error) {
   return error == EIO || error == EINVAL || error == EMSGSIZE || error == EOPNOTSUPP;
 }
 
-/// In the socket's buffer, or in the queue of its device.
+/// Whether this `errno` from a send means that the socket's buffer, or the queue of its device, is full.
 bool is_lack_of_room(int error) { return error == EAGAIN || error == ENOBUFS; }
 
 }  // namespace

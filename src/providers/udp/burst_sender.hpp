@@ -17,8 +17,8 @@ class BurstSender {
  public:
   explicit BurstSender(const Socket& socket);
 
-  /// As `DatagramProvider::send`. It stops early only when the socket's buffer or the device's queue is full: call
-  /// again soon, since room may be made only by calling.
+  /// Sends bursts, and returns how many. It stops early only when the socket's buffer or the device's queue is full:
+  /// call again soon, since room may be made only by calling.
   std::size_t send(std::span<const Burst> bursts);
 
  private:
@@ -28,7 +28,8 @@ class BurstSender {
     alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(std::uint16_t))];
   };
 
-  /// By the cheapest call, if the burst is one packet in one piece. Whatever fails is left to `send_any`.
+  /// Sends a burst that is one packet in one piece, by the cheapest call. Returns false if it is not, or that fails;
+  /// `send_any` then tries.
   bool send_lone_packet(const Burst& burst);
   [[gnu::noinline]] std::size_t send_any(std::span<const Burst> bursts);
 

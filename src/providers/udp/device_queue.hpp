@@ -18,7 +18,7 @@ class DeviceQueue {
   bool refusing() const { return refusing_since_ != kNever; }
   Time retry_at() const { return retry_at_; }
 
-  /// Returns whether the burst is worth offering again.
+  /// Call when the device's queue has refused a burst. Returns whether to offer it again, and not count it as lost.
   bool refused(Time now) {
     refusing_since_ = std::min(refusing_since_, now);
     const Duration waited = now - refusing_since_;
@@ -31,7 +31,8 @@ class DeviceQueue {
 
  private:
   static constexpr Duration kLongestWait = std::chrono::milliseconds(250);
-  /// With longer gaps, the process that has waited longest would lose every race for the room that is made.
+  /// The longest wait between two tries. With longer ones, the process that has waited longest would lose every race
+  /// for room.
   static constexpr Duration kLongestGap = std::chrono::milliseconds(1);
 
   Time refusing_since_ = kNever;

@@ -12,7 +12,8 @@ class FlowSockets {
  public:
   explicit FlowSockets(const Socket& socket) : socket_(socket) {}
 
-  /// Negative if the kernel has no socket to spare. Sending to that fails, and the burst counts as lost.
+  /// The flow's socket, opened now if need be. Negative if the kernel has none to spare, and the burst then counts as
+  /// lost.
   int descriptor(std::uint8_t flow) {
     FileDescriptor& socket = sockets_[flow % kFlows];
     if (!socket) socket = socket_.open_flow();

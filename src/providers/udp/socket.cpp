@@ -35,7 +35,8 @@ std::size_t choose_packet_bytes(const Interface& interface, std::size_t wanted_m
   return mtu - header_bytes(interface.address);
 }
 
-/// The kernel charges a packet for the whole block that holds it, and frees up to a quarter of the buffer late.
+/// The payload bytes that a receive buffer of this size really holds. The kernel charges a packet for its whole block,
+/// and frees up to a quarter of the buffer late.
 std::size_t payload_that_fits(std::size_t buffer_bytes, std::size_t packet_bytes) {
   constexpr std::size_t kInBlockOverhead = 448, kPacketRecord = 256;
   const std::size_t charge = std::bit_ceil(packet_bytes + kInBlockOverhead) + kPacketRecord;
@@ -52,7 +53,7 @@ bool set_option(int descriptor, int level, int name, int value) {
   return ::setsockopt(descriptor, level, name, &value, sizeof value) == 0;
 }
 
-/// Its packets are ECN-capable, so that a switch may mark them where it would have dropped them.
+/// Opens a UDP socket whose packets are ECN-capable, so that a switch may mark them where it would have dropped them.
 FileDescriptor open_socket(const Address& local) {
   FileDescriptor socket = FileDescriptor::not_inherited(
       [&] { return ::socket(family_of(local), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });

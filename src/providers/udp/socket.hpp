@@ -9,10 +9,11 @@
 
 namespace sennit::udp {
 
-/// The most that one read returns, once the kernel has merged packets.
+/// The most bytes that one read returns, once the kernel has merged packets.
 inline constexpr std::size_t kLargestArrival = 64 << 10;
 
-/// With 30% of all flows broken, all of these fail towards one peer in 15,000.
+/// How many source ports an endpoint may send from. With 30% of all flows broken, all of them fail towards one peer in
+/// 15,000.
 inline constexpr std::size_t kFlows = 16;
 
 /// What IP and UDP take of the MTU.
@@ -29,11 +30,11 @@ class Socket {
   const Interface& interface() const { return interface_; }
   const Address& address() const { return address_; }
   const ProviderLimits& limits() const { return limits_; }
-  /// The kernel cuts a burst into packets for us (UDP GSO).
+  /// Whether the kernel cuts a burst into packets for us (UDP GSO).
   bool segments() const { return segments_; }
-  /// The kernel joins arriving packets for us (UDP GRO).
+  /// Whether the kernel joins arriving packets for us (UDP GRO).
   bool merges() const { return merges_; }
-  /// As `DatagramProvider::path_packet_bytes`.
+  /// The largest packet that the kernel believes can reach `to`, or nothing if it does not know.
   std::optional<std::size_t> path_packet_bytes(const Address& to) const;
   Bounces& bounces() const { return bounces_; }
   /// How often the kernel has dropped what arrived, nearly always for lack of room.
@@ -51,7 +52,8 @@ class Socket {
 
   Interface interface_;
   FileDescriptor descriptor_;
-  FileDescriptor address_lock_;  ///< Held only if a witness stood in at the address when we came.
+  /// The lock that keeps other endpoints off our address. It is held only if we bound over a witness's stand-in.
+  FileDescriptor address_lock_;
   Address address_;
   ProviderLimits limits_;
   bool segments_ = false;

@@ -10,9 +10,11 @@
 namespace sennit::udp {
 namespace {
 
-/// A burst is freed whole, and takes 5 ms at 100 Mbit/s.
+/// How long a full send buffer may go without shrinking before it counts as clogged. A burst is freed whole, and takes
+/// 5 ms at 100 Mbit/s.
 constexpr Duration kCloggedAfter = std::chrono::milliseconds(6);
-/// With less room than two bursts, a nearly clogged buffer would let the link idle.
+/// The free bytes in the send buffer at which sending resumes. With less than two bursts, a nearly clogged buffer would
+/// let the link idle.
 constexpr int kEnoughRoom = 2 * kLargestArrival;
 
 }  // namespace

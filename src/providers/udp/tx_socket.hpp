@@ -18,9 +18,10 @@ class TxSocket {
   explicit TxSocket(const Socket& socket) : socket_(socket), descriptor_(socket.descriptor()) {}
 
   int descriptor() const { return descriptor_; }
-  /// The kernel has refused a packet for lack of room.
+  /// Call when the kernel has refused a packet because the socket's buffer is full. Sending then pauses until that
+  /// drains.
   void filled();
-  /// Whether to send now. It may change the descriptor.
+  /// Whether sending may go on. If the buffer is clogged, this replaces the socket, and so changes `descriptor`.
   bool has_room() { return !draining_ || check_drain(); }
 
  private:
@@ -31,7 +32,7 @@ class TxSocket {
   FileDescriptor second_;
   int descriptor_;
   bool draining_ = false;
-  int resume_bytes_ = 0;  ///< Sending goes on once no more than this is queued.
+  int resume_bytes_ = 0;  ///< The bytes in the socket's buffer at or below which sending resumes.
   int last_bytes_ = 0;
   Time last_change_{};
 };

@@ -8,8 +8,8 @@
 namespace sennit::udp {
 namespace {
 
-/// Small enough to stay in the cache between the kernel's copy and ours. Only the pages that packets reach are
-/// resident.
+/// The size of the buffer that arrivals are read into. It is small enough to stay in the cache between the kernel's
+/// copy and ours.
 constexpr std::size_t kReceiveSpace = ArrivalReader::kBatch * kLargestArrival;
 constexpr std::size_t kEmptyReadsOfASpin = 3;
 

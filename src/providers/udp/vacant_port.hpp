@@ -18,7 +18,8 @@ class VacantPort {
  public:
   struct Packet {
     Address from;
-    ConstBytes start;  ///< Good until the next call. Empty if it was meant for another address of this machine.
+    /// The packet's first bytes, good until the next call. Empty if it was meant for another address of this machine.
+    ConstBytes start;
   };
 
   /// Tries one address after another, at one system call for each that is in use.
@@ -27,14 +28,15 @@ class VacantPort {
     std::optional<VacantPort> try_to_take(const Address& address);
 
    private:
-    std::array<FileDescriptor, 2> unbound_;  ///< For IPv6 and IPv4.
+    /// Sockets that are ready for the next try at binding: one for IPv6 and one for IPv4.
+    std::array<FileDescriptor, 2> unbound_;
   };
 
   int descriptor() const { return socket_.get(); }
   std::optional<Packet> receive();
   /// Sends from the vacant address, or drops the packet.
   void send(const Address& to, ConstBytes packet) const;
-  /// The same, but from a port that the kernel picks, and so by another flow each time.
+  /// Sends a packet from a port that the kernel picks, and so by another flow each time.
   void send_from_fresh_port(const Address& to, ConstBytes packet) const;
 
  private:
@@ -45,9 +47,8 @@ class VacantPort {
   std::array<std::byte, 128> start_{};
 };
 
-/// A socket with SO_REUSEPORT lets in any other of the same user that has it. So an endpoint sets that option only
-/// while it holds this lock on its address, and two never end up sharing one. It is empty if somebody else has the
-/// lock.
+/// Takes the lock that lets one endpoint bind an address with SO_REUSEPORT, which would otherwise let in any other
+/// socket of the same user. The result is empty if somebody else has the lock.
 FileDescriptor lock_address(const Address& address);
 
 /// Binds the socket, also where a `VacantPort` of the same user stands in. It then sets `lock`, which must be kept with

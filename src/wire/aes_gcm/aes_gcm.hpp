@@ -17,19 +17,19 @@ class AesGcm {
  public:
   using Key = std::array<std::byte, 32>;
   using Tag = std::array<std::byte, 16>;
-  /// Authenticated, but not encrypted.
+  /// The packet's header, which is authenticated but not encrypted.
   using Associated = std::span<const std::byte, 24>;
 
-  /// The faster of the two below. `set_key` must be called before any of them is used.
+  /// Makes the faster of the two implementations that is available. Call `set_key` before using it.
   static std::unique_ptr<AesGcm> make();
-  /// Null if the library is missing, or was when Sennit was built.
+  /// Makes the implementation that uses ipsec-mb. Null if that library is missing, or was when Sennit was built.
   static std::unique_ptr<AesGcm> make_ipsec_mb();
   static std::unique_ptr<AesGcm> make_openssl();
 
   virtual ~AesGcm() = default;
   virtual void set_key(const Key& key) = 0;
-  /// The nonce is `number` and four zero bytes. `to` is `plain.data()`, or does not overlap it. Each byte is read once,
-  /// so the tag is right even if the source is changing.
+  /// Encrypts `plain` to `to`, which is either the same place or does not overlap it, and returns the tag. The nonce is
+  /// `number` and four zero bytes. Each byte is read once, so the tag is right even if the source is changing.
   virtual Tag encrypt(std::uint64_t number, Associated associated, ConstBytes plain, std::byte* to) = 0;
   /// Decrypts in place. Returns false, leaving garbage, unless the tag is right.
   virtual bool decrypt(std::uint64_t number, Associated associated, Bytes text, const Tag& tag) = 0;

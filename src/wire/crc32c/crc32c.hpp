@@ -8,13 +8,13 @@
 
 namespace sennit::wire {
 
-/// The functions take and return the CRC's raw state.
+/// One implementation of CRC-32C. Its functions take and return the CRC's raw state.
 struct Crc32c {
   std::uint32_t (*sum)(std::uint32_t state, const std::byte* from, std::size_t size);
-  /// The sum is that of the copy, even if the source is changing.
+  /// Copies the bytes to `to` and sums them. The sum is that of the copy, even if the source is changing.
   std::uint32_t (*sum_and_copy)(std::uint32_t state, const std::byte* from, std::size_t size, std::byte* to);
 
-  /// Those that this processor can run, fastest first.
+  /// The implementations that this processor can run, fastest first.
   static std::span<const Crc32c> available();
 
  private:

@@ -109,7 +109,8 @@ class Folding {
     return state;
   }
 
-  /// The odd bytes go first, since a full packet ends on a cache line.
+  /// Sums the bytes, and copies them if the mode says so. Those beyond a whole number of vectors go first, since a full
+  /// packet ends on a cache line.
   template <Mode M>
   [[gnu::flatten]] SENNIT_CRC_TARGET static std::uint32_t sum(std::uint32_t state, const std::byte* from,
                                                               std::size_t size, std::byte* to) {
