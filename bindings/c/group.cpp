@@ -34,11 +34,15 @@ ElementType element_of(int type) {
   if (type == SENNIT_COMPLEX64) return element_type_of<std::complex<float>>();
   if (type == SENNIT_COMPLEX128) return element_type_of<std::complex<double>>();
   if (type == SENNIT_BOOL) return element_type_of<bool>();
+  if (type == SENNIT_F16) return element_type_of<Float16>();
+  if (type == SENNIT_BF16) return element_type_of<BFloat16>();
   return {DataType::opaque, static_cast<std::uint32_t>(std::max(type, SENNIT_OPAQUE(0)) - SENNIT_OPAQUE(0))};
 }
 
 Reduction reduction_of(sennit_op op, ElementType element, const Options& options) {
-  if (options.combine == nullptr) return static_cast<ReduceOp>(op);
+  if (options.combine == nullptr && op == SENNIT_AVERAGE) return ReduceOp::average;
+  // The group refuses a custom operation that has no function.
+  if (options.combine == nullptr) return op <= SENNIT_BIT_XOR ? static_cast<ReduceOp>(op) : ReduceOp::custom;
   const auto combine = [function = options.combine, context = options.combine_context](
                            void* result, const void* left, const void* right, std::size_t count) {
     function(result, left, right, count, context);
@@ -100,6 +104,13 @@ int sennit_group_split(sennit_group* group, int colour, int key, sennit_group** 
 int sennit_group_split_by_machine(sennit_group* group, sennit_group** part) {
   *part = nullptr;
   return guarded([&] { *part = new sennit_group{.part = std::make_unique<Group>(group->get().split_by_machine())}; });
+}
+
+int sennit_group_subgroup(sennit_group* group, const int* members, size_t count, uint64_t label, sennit_group** part) {
+  *part = nullptr;
+  return guarded([&] {
+    *part = new sennit_group{.part = std::make_unique<Group>(group->get().subgroup({members, count}, label))};
+  });
 }
 
 void sennit_group_free(sennit_group* group) {

@@ -1,8 +1,9 @@
 /* Collectives in C. They are those of the C++ `Group`, and keep its rules: see sennit/group.hpp.
  *
  * `count` is the number of elements in the whole array of a broadcast, reduce or all-reduce, and in one rank's block
- * for the others. `type` is an `enum sennit_type`, an `enum sennit_complex_type`, or SENNIT_OPAQUE(bytes). `op` is one
- * from SENNIT_SUM to SENNIT_BIT_XOR. `in` and `out` may be the same array in a reduce or all-reduce. */
+ * for the others. `type` is an `enum sennit_type`, one of the types below, or SENNIT_OPAQUE(bytes). `op` is one
+ * from SENNIT_SUM to SENNIT_BIT_XOR, or SENNIT_AVERAGE. `in` and `out` may be the same array in a reduce or all-reduce.
+ */
 #ifndef SENNIT_GROUP_H
 #define SENNIT_GROUP_H
 
@@ -18,6 +19,8 @@ typedef struct sennit_group sennit_group;
 enum sennit_complex_type { SENNIT_COMPLEX64 = SENNIT_F64 + 1, SENNIT_COMPLEX128 };
 /* One byte each, as C's `bool`. Their sum is their "or". */
 enum sennit_boolean_type { SENNIT_BOOL = SENNIT_COMPLEX128 + 1 };
+/* Two bytes each: IEEE 754's binary16, and the upper half of a `float`. */
+enum sennit_half_type { SENNIT_F16 = SENNIT_BOOL + 1, SENNIT_BF16 };
 
 /* Elements of so many bytes, which only an operation of your own can combine. */
 #define SENNIT_OPAQUE(bytes) (256 + (int)(bytes))
@@ -40,7 +43,8 @@ typedef struct sennit_collective_options {
 sennit_group* sennit_world(sennit_job* job);
 int sennit_group_split(sennit_group* group, int colour, int key, sennit_group** part);
 int sennit_group_split_by_machine(sennit_group* group, sennit_group** part);
-/* Frees a group from one of those two. Its pending calls go on. */
+int sennit_group_subgroup(sennit_group* group, const int* members, size_t count, uint64_t label, sennit_group** part);
+/* Frees a group from one of those three. Its pending calls go on. */
 void sennit_group_free(sennit_group* group);
 
 int sennit_group_rank(const sennit_group* group);

@@ -48,6 +48,9 @@ class SENNIT_API Group {
   Group split(int colour, int key = 0, const OnWait& on_wait = {});
   /// A collective. The members on this machine.
   Group split_by_machine(const OnWait& on_wait = {});
+  /// A new group of these members, in this order. Only they call it, and it sends nothing. All give the same `members`
+  /// and the same `label`, which none of them has given to this group before.
+  Group subgroup(std::span<const int> members, std::uint64_t label);
 
   void barrier() { run({}); }
   Request async_barrier() { return start({}); }

@@ -10,12 +10,23 @@
 
 namespace sennit {
 
+/// A process's place in a job that no launcher of ours describes. The program passes one address from rank 0 to the
+/// others by its own means, and gives all ranks the same `Settings::key`.
+struct Placement {
+  int rank = 0, size = 1;
+  /// For rank 0: called with the address of the bootstrap server, once that listens.
+  std::function<void(const Address& root)> announce{};
+  /// For the other ranks: that address, as text. For rank 0 it may name a host, whose network the job then uses.
+  std::string root{};
+};
+
 struct JoinOptions {
   Settings settings = Settings::from_environment();
   Duration timeout = std::chrono::minutes(2);  ///< Then the ranks that never arrived are named in an `Error`.
   OnWait on_wait{};
   /// Makes a job that goes on when ranks fail: see `Job::recover`. Every rank gives the same.
   bool survive = false;
+  std::optional<Placement> placement{};  ///< If set, the launcher's variables are not read.
 };
 
 struct RecoveryOptions {

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "sennit/atomic.hpp"
+#include "sennit/half.hpp"
 
 namespace sennit {
 
@@ -26,6 +27,8 @@ enum class DataType : std::uint8_t {
   complex64,
   complex128,
   boolean,
+  f16,
+  bf16,
   opaque
 };
 
@@ -44,6 +47,8 @@ constexpr ElementType element_type_of() {
   if constexpr (std::is_same_v<T, bool>) type = DataType::boolean;
   if constexpr (std::is_same_v<T, std::complex<float>>) type = DataType::complex64;
   if constexpr (std::is_same_v<T, std::complex<double>>) type = DataType::complex128;
+  if constexpr (std::is_same_v<T, Float16>) type = DataType::f16;
+  if constexpr (std::is_same_v<T, BFloat16>) type = DataType::bf16;
   return {type, sizeof(T)};
 }
 
@@ -80,7 +85,7 @@ using ConstValues = ValuesView<const void>;
 
 /// Each means what NumPy's function of two arrays does, and the result has the operands' type. So integers wrap around,
 /// the `sum` of booleans is their "or", and `min` and `max` give NaN if any value is NaN. The logical and bitwise
-/// operations are for integers and booleans, and complex numbers have only `sum` and `product`.
+/// operations are for integers and booleans, and complex numbers have no `min` or `max`.
 enum class ReduceOp : std::uint8_t {
   sum,
   product,
@@ -92,7 +97,8 @@ enum class ReduceOp : std::uint8_t {
   bit_or,
   bit_and,
   bit_xor,
-  custom,  ///< See `Reduction::of`.
+  average,  ///< The sum, divided by the size of the group. For floating-point and complex numbers.
+  custom,   ///< See `Reduction::of`.
 };
 
 enum class Commutative : bool { no, yes };

@@ -57,6 +57,19 @@ static void counts_requests_and_own_operations(sennit_group* group) {
   REQUIRE(size != 5 || (strcmp(all, "bccdddeeee") == 0 && digits.value == 12345));
 }
 
+static void halves_and_averages(sennit_group* group) {
+  const int rank = sennit_group_rank(group), members[] = {1, 0};
+  if (rank > 1) return;
+  sennit_group* pair;
+  OK(sennit_group_subgroup(group, members, 2, 1, &pair));
+  REQUIRE(sennit_group_rank(pair) == 1 - rank);
+  uint16_t half = rank == 0 ? 0x3c00 : 0x4200, brain = rank == 0 ? 0x3f80 : 0x4040; /* 1 and 3 */
+  OK(sennit_group_all_reduce(pair, &half, &half, 1, SENNIT_F16, SENNIT_AVERAGE, NULL));
+  OK(sennit_group_all_reduce(pair, &brain, &brain, 1, SENNIT_BF16, SENNIT_SUM, NULL));
+  REQUIRE(half == 0x4000 && brain == 0x4080); /* 2 and 4 */
+  sennit_group_free(pair);
+}
+
 int main(void) {
   sennit_job* job;
   sennit_group* half;
@@ -64,6 +77,7 @@ int main(void) {
   const int rank = sennit_rank(job);
   even_blocks(sennit_world(job));
   counts_requests_and_own_operations(sennit_world(job));
+  halves_and_averages(sennit_world(job));
 
   OK(sennit_group_split(sennit_world(job), rank % 2, 0, &half));
   REQUIRE(sennit_group_job_rank(half, rank / 2) == rank);

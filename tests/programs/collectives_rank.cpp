@@ -171,6 +171,15 @@ void booleans(Job& job, const Words& /*words*/) {
   require(std::bit_cast<std::uint8_t>(job.world().all_reduce(true)) == 1, "the sum of booleans");
 }
 
+void average(Job& job, const Words& /*words*/) {
+  for (const std::size_t count : {3, 100'003}) {
+    std::vector values(count, Float16(static_cast<float>(job.rank())));
+    job.world().all_reduce(values, values, ReduceOp::average);
+    const float mean = static_cast<float>(job.size() - 1) / 2;
+    require(std::ranges::all_of(values, [&](float value) { return value == mean; }), "the average");
+  }
+}
+
 /// The rank in the first word dies while all are busy with every kind of call.
 void die(Job& job, const Words& words) {
   job.barrier();
@@ -254,6 +263,7 @@ int main(int count, char** arguments) try {
                                                                       {"free", operation_that_frees_a_group},
                                                                       {"booleans", booleans},
                                                                       {"exchange", exchange},
+                                                                      {"average", average},
                                                                       {"outlive", outlive_job}};
   Job job = Job::join({.settings = settings_for_machine()});
   const int rank = job.rank(), size = job.size();

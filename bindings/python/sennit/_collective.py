@@ -16,12 +16,18 @@ from .errors import Error, error_for
 from .request import Request
 
 T = TypeVar("T")
-Operation = Union[Op, Callable[[np.ndarray, np.ndarray], Any]]
+Operation = Union[Op, str, Callable[[np.ndarray, np.ndarray], Any]]
 
-# In the order of `Collective::Kind` and of `DataType` in the C++ headers.
+bfloat16 = np.dtype([("bfloat16", np.uint16)])
+"""NumPy has no bfloat16. View the bits as this, and collectives take them for it: `bits.view(sennit.bfloat16)`."""
+
+# In the order of `Collective::Kind`, `DataType` and `ReduceOp` in the C++ headers.
 _KINDS = ["barrier", "broadcast", "reduce", "all_reduce", "gather", "scatter", "all_gather", "reduce_scatter", "all_to_all"]
-_TYPES = {np.dtype(name): number for number, name in enumerate("i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 c8 c16 bool".split())}
+_TYPES = {np.dtype(name): number for number, name in enumerate("i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 c8 c16 bool f2".split())}
+_TYPES[bfloat16] = len(_TYPES)
 _OPAQUE = len(_TYPES)
+_OPERATIONS = {name: number for number, name in enumerate(
+    "sum product min max logical_or logical_and logical_xor bit_or bit_and bit_xor average".split())}
 
 # An await blocks a thread of the loop's executor for so long at a time, so that it can be cancelled.
 _AWAIT_SLICE_SECONDS = 0.1
@@ -37,11 +43,18 @@ def _bytes_of(array: np.ndarray | None) -> Any:
     return array.reshape(-1).view(np.uint8)
 
 
+def _number_of(op: Op | str) -> int:
+    name = op if isinstance(op, str) else op.name
+    if name not in _OPERATIONS:
+        raise error_for("invalid_argument", f"collectives have no operation {name!r}: choose from {', '.join(_OPERATIONS)}")
+    return _OPERATIONS[name]
+
+
 class CollectiveRequest(Request[T]):
     """Its result is the output array. The call goes on, and keeps its arrays alive, even if the request is dropped."""
 
     def __init__(self, group: _core.Group, kind: str, data: np.ndarray | None, out: np.ndarray | None, *,
-                 op: Operation = Op.sum, commutative: bool = False, root: int = 0, counts: Sequence[int] = (),
+                 op: Operation = "sum", commutative: bool = False, root: int = 0, counts: Sequence[int] = (),
                  receive_counts: Sequence[int] = ()):
         self._tasks = {}
         self._group, self._out = group, out
@@ -50,7 +63,7 @@ class CollectiveRequest(Request[T]):
         dtype = next((array.dtype for array in (data, out) if array is not None), np.dtype("u1"))
         if out is not None and out.dtype != dtype:
             raise TypeError(f"the input is {dtype}, and the output {out.dtype}")
-        core_op = int(op) if isinstance(op, Op) else self._on_memory(op, dtype, self._raised)  # type: ignore[call-overload]
+        core_op = _number_of(op) if isinstance(op, (str, Op)) else self._on_memory(op, dtype, self._raised)
         self._call = group.start(_KINDS.index(kind), _bytes_of(data), _bytes_of(out),
                                  (_TYPES.get(dtype, _OPAQUE), dtype.itemsize), core_op, commutative, root, counts,
                                  receive_counts)

@@ -12,7 +12,6 @@ from numpy.typing import ArrayLike
 
 from . import _core
 from ._collective import CollectiveRequest, Operation
-from ._core import Op
 from .errors import Error
 from .request import Request
 
@@ -69,9 +68,9 @@ class Group:
 
     Each call blocks and returns its output, and has an `async_` form that returns a request to `wait()` for or `await`.
     The output is a new array unless `out` is given. Blocks are cut along the first axis: evenly, or with `counts[r]` rows
-    for rank r. `op` is an `Op` from `sum` to `bit_xor`, or an associative function of two arrays such as `np.hypot`.
-    Unless that is `commutative`, its left operand comes from lower ranks. The result keeps the dtype, as with `np.add`:
-    small integers wrap around, and the sum of booleans is their "or".
+    for rank r. `op` is an `Op` from `sum` to `bit_xor`, the name of one, "average", or an associative function of two arrays
+    such as `np.hypot`. Unless that is `commutative`, its left operand comes from lower ranks. The result keeps the dtype, as with
+    `np.add`: small integers wrap around, and the sum of booleans is their "or".
 
     If ranks disagree about a call or one fails, that call and all later ones of the group raise `Error` on every rank.
     Ctrl-C in a blocking call aborts the group or, if the job survives failures, revokes the epoch.
@@ -100,6 +99,10 @@ class Group:
         """The members on this machine."""
         return Group(self._core.split_by_machine())
 
+    def subgroup(self, members: Sequence[int], label: int) -> Group:
+        """A new group of these members, in this order. Only they call it, all with a `label` that is new to this group."""
+        return Group(self._core.subgroup(members, label))
+
     def abort(self) -> None:
         """Fails, on every member, the calls that this rank has not finished and all later ones."""
         self._core.abort()
@@ -117,7 +120,7 @@ class Group:
                                  root=root)
 
     @_aborting
-    def async_reduce(self, data: ArrayLike, op: Operation = Op.sum, root: int = 0, *, out: np.ndarray | None = None,
+    def async_reduce(self, data: ArrayLike, op: Operation = "sum", root: int = 0, *, out: np.ndarray | None = None,
                      commutative: bool = False) -> Request[Any]:
         """Combines all ranks' `data`, element by element. The root gets the result, and the others `None`."""
         data = _array(data)
@@ -125,7 +128,7 @@ class Group:
         return CollectiveRequest(self._core, "reduce", data, out, op=op, commutative=commutative, root=root)
 
     @_aborting
-    def async_all_reduce(self, data: ArrayLike, op: Operation = Op.sum, *, out: np.ndarray | None = None,
+    def async_all_reduce(self, data: ArrayLike, op: Operation = "sum", *, out: np.ndarray | None = None,
                          commutative: bool = False) -> Request[Any]:
         """As `reduce`, but every rank gets the result. `out` may be `data` itself."""
         data = _array(data)
@@ -154,7 +157,7 @@ class Group:
         return CollectiveRequest(self._core, "scatter", whole, out, root=root, counts=_elements(counts, out))
 
     @_aborting
-    def async_reduce_scatter(self, data: ArrayLike, op: Operation = Op.sum, *, counts: Counts = None,
+    def async_reduce_scatter(self, data: ArrayLike, op: Operation = "sum", *, counts: Counts = None,
                              out: np.ndarray | None = None, commutative: bool = False) -> Request[Any]:
         """Combines all ranks' `data`, and gives block r of the result to rank r."""
         data = _array(data)

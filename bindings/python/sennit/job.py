@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import pickle
 import weakref
-from typing import NamedTuple, TypeVar
+from typing import Callable, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -18,10 +18,22 @@ from .group import Group
 T = TypeVar("T")
 
 
-def join(timeout: float | None = 120.0, *, survive: bool = False, **settings: object) -> Job:
+class Placement(NamedTuple):
+    """A process's place in a job that no launcher describes: see `Placement` in sennit/job.hpp."""
+
+    rank: int
+    size: int
+    root: str = ""
+    """For all but rank 0: the address that it has announced. For rank 0 it may name a host on the job's network."""
+    announce: Callable[[str], object] | None = None
+    """For rank 0: passes an address to the other ranks."""
+
+
+def join(timeout: float | None = 120.0, *, survive: bool = False, placement: Placement | None = None,
+         **settings: object) -> Job:
     """Joins the job that a launcher started, or makes a job of one. `providers="udp"` is as SENNIT_PROVIDERS=udp.
     With `survive`, the job can go on when ranks fail: see `Job.recover`. End such a job with `finish`, or use `with`."""
-    return Job(_core.Endpoint.join(setting_texts(settings), seconds(timeout), survive), survive)
+    return Job(_core.Endpoint.join(setting_texts(settings), seconds(timeout), survive, placement), survive)
 
 
 class Recovery(NamedTuple):

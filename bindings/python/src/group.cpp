@@ -108,6 +108,12 @@ void define_groups(py::module_& module) {
             return part_of(self, [&](const OnWait& on_wait) { return self.get().split_by_machine(on_wait); });
           },
           py::keep_alive<0, 1>())
+      .def(
+          "subgroup",
+          [](GroupHandle& self, const std::vector<int>& members, std::uint64_t label) {
+            return part_of(self, [&](const OnWait&) { return self.get().subgroup(members, label); });
+          },
+          py::keep_alive<0, 1>())
       .def("start", &start, py::keep_alive<0, 1>())
       .def(
           "abort", [](GroupHandle& self) { self.get().abort(); }, WithoutGil())

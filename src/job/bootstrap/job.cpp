@@ -9,6 +9,7 @@
 #include "job/bootstrap/rank_claim.hpp"
 #include "job/bootstrap/registration.hpp"
 #include "job/bootstrap/survival.hpp"
+#include "sennit/limits.hpp"
 
 namespace sennit {
 
@@ -34,6 +35,21 @@ Pmix* ask_pmix(Launch& launch) {
   return pmix;
 }
 
+Launch launch_of(const Placement& placement) {
+  const bool is_root = placement.rank == 0;
+  if (placement.rank < 0 || placement.rank >= placement.size || std::cmp_greater(placement.size, Limits::peers) ||
+      (placement.size > 1 && (is_root ? !placement.announce : placement.root.empty()))) {
+    throw Error(Errc::invalid_argument,
+                "a placement needs a rank below its size, and `announce` on rank 0 or else `root`");
+  }
+  Launch launch{.rank = static_cast<Rank>(placement.rank),
+                .size = static_cast<std::uint32_t>(placement.size),
+                .hosts_root = is_root};
+  if (!is_root) launch.root = placement.root;
+  if (is_root && !placement.root.empty()) launch.hosts = {placement.root};
+  return launch;
+}
+
 Settings completed(Settings settings, const Launch& launch, const JoinWait& wait) {
   if (settings.key.empty()) settings.key = launch.key;
   if (settings.interface.empty()) settings.interface = interface_towards(launch.root, launch.hosts, wait);
@@ -54,7 +70,7 @@ struct Job::State : JobState {
     if (survival && std::uncaught_exceptions() == exceptions_in_flight) survival->leave();
   }
 
-  void find_root(const Launch& launch, Pmix* pmix, bool survive, const JoinWait& wait);
+  void find_root(const Launch& launch, Pmix* pmix, const JoinOptions& options, const JoinWait& wait);
   void register_rank(const JoinWait& wait);
   void take_back(const Address& address);
   void adopt_address_table();
@@ -78,17 +94,17 @@ Survival& Job::State::surviving() {
   return *survival;
 }
 
-void Job::State::find_root(const Launch& launch, Pmix* pmix, bool survive, const JoinWait& wait) {
+void Job::State::find_root(const Launch& launch, Pmix* pmix, const JoinOptions& options, const JoinWait& wait) {
   if (!launch.root.empty()) {
     root = resolve_root(launch.root, address, wait);
     try {
       if (launch.hosts_root) server.emplace(fabric, root, size);
     } catch (const Error&) {
-      if (!survive) throw;  // Otherwise we may be a replacement, and another rank has taken the server over.
+      if (!options.survive) throw;  // Otherwise we may be a replacement, and another rank has taken the server over.
     }
   } else if (launch.hosts_root) {
     root = server.emplace(fabric, Address{address.ip}, size).address();
-    pmix->publish_root(root);
+    options.placement ? options.placement->announce(root) : pmix->publish_root(root);
   } else {
     root = pmix->await_root(wait);
   }
@@ -145,11 +161,11 @@ void Job::State::take_back(const Address& old_address) {
 
 Job Job::join(const JoinOptions& options) {
   const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
-  Launch launch = read_launch(process_environment);
+  Launch launch = options.placement ? launch_of(*options.placement) : read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
   auto state = make_process_bound<State>(completed(options.settings, launch, wait), launch);
   state->control = std::make_unique<Mailbox>(state->domain, Address{state->address.ip}, state->incarnation);
-  if (launch.size > 1) state->find_root(launch, pmix, options.survive, wait);
+  if (launch.size > 1) state->find_root(launch, pmix, options, wait);
   if (options.survive) {
     state->survival.emplace(*state).join(wait);
   } else {

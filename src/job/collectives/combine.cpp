@@ -5,6 +5,7 @@
 #include <array>
 #include <tuple>
 
+#include "job/collectives/half_kernels.hpp"
 #include "sennit/status.hpp"
 
 // Vectorizing is only a hint here, and the sanitizers' checks prevent it.
@@ -15,11 +16,10 @@
 namespace sennit::collectives {
 namespace {
 
-using Kernel = void (*)(void* result, const void* left, const void* right, std::size_t count);
-
 /// In the order of `DataType`.
-using Numbers = std::tuple<std::int8_t, std::uint8_t, std::int16_t, std::uint16_t, std::int32_t, std::uint32_t,
-                           std::int64_t, std::uint64_t, float, double, std::complex<float>, std::complex<double>, bool>;
+using Numbers =
+    std::tuple<std::int8_t, std::uint8_t, std::int16_t, std::uint16_t, std::int32_t, std::uint32_t, std::int64_t,
+               std::uint64_t, float, double, std::complex<float>, std::complex<double>, bool, Float16, BFloat16>;
 
 // The result may be one of the operands, but never overlaps one in part, so the iterations are independent.
 template <class T, class Operation>
@@ -47,6 +47,7 @@ auto wrapping(T value) {
 
 template <class T>
 Kernel kernel_for(ReduceOp op) {
+  if (op == ReduceOp::average && !std::is_integral_v<T>) op = ReduceOp::sum;
   if (op == ReduceOp::sum) return kernel<T>([](T a, T b) { return wrapping(a) + wrapping(b); });
   if (op == ReduceOp::product) return kernel<T>([](T a, T b) { return wrapping(a) * wrapping(b); });
   if constexpr (std::is_arithmetic_v<T>) {
@@ -74,6 +75,24 @@ Kernel kernel_for<bool>(ReduceOp op) {
   return kernel_for<std::uint8_t>(op == bit_xor ? logical_xor : op);
 }
 
+template <>
+Kernel kernel_for<Float16>(ReduceOp op) {
+  return half_kernels(DataType::f16).front().kernel_for(op);
+}
+
+template <>
+Kernel kernel_for<BFloat16>(ReduceOp op) {
+  return half_kernels(DataType::bf16).front().kernel_for(op);
+}
+
+template <class Real>
+void divide(Bytes values, std::uint32_t divisor) {
+  auto* const reals = reinterpret_cast<Real*>(values.data());
+  const std::size_t count = values.size() / sizeof(Real);
+#pragma omp simd
+  for (std::size_t i = 0; i < count; ++i) reals[i] /= static_cast<Real>(divisor);
+}
+
 struct TypeInfo {
   std::size_t size_bytes;
   Kernel (*kernel_for)(ReduceOp);
@@ -96,6 +115,14 @@ Reduction built_in(ReduceOp op, ElementType element) {
   return reduction;
 }
 
+void finish_reduction(const Reduction& reduction, Bytes combined, std::uint32_t ranks) {
+  if (reduction.op != ReduceOp::average) return;
+  const DataType type = reduction.element.type;
+  if (type == DataType::f32 || type == DataType::complex64) return divide<float>(combined, ranks);
+  if (type == DataType::f64 || type == DataType::complex128) return divide<double>(combined, ranks);
+  half_kernels(type).front().divide(combined.data(), combined.size() / reduction.element.size_bytes, ranks);
+}
+
 bool is_valid(ElementType element) {
   const auto index = static_cast<std::size_t>(element.type);
   if (index < kTypes.size()) return element.size_bytes == kTypes[index].size_bytes;
@@ -103,14 +130,14 @@ bool is_valid(ElementType element) {
 }
 
 std::string_view name_of(DataType type) {
-  static constexpr std::array kNames{"i8",  "u8",  "i16", "u16",       "i32",        "u32", "i64",
-                                     "u64", "f32", "f64", "complex64", "complex128", "bool"};
+  static constexpr std::array kNames{"i8",  "u8",  "i16",       "u16",        "i32",  "u32", "i64", "u64",
+                                     "f32", "f64", "complex64", "complex128", "bool", "f16", "bf16"};
   return static_cast<std::size_t>(type) < kNames.size() ? kNames[static_cast<std::size_t>(type)] : "opaque";
 }
 
 std::string_view name_of(ReduceOp op) {
-  static constexpr std::array kNames{"sum",         "product",     "min",    "max",     "logical_or",
-                                     "logical_and", "logical_xor", "bit_or", "bit_and", "bit_xor"};
+  static constexpr std::array kNames{"sum",         "product", "min",     "max",     "logical_or", "logical_and",
+                                     "logical_xor", "bit_or",  "bit_and", "bit_xor", "average"};
   return static_cast<std::size_t>(op) < kNames.size() ? kNames[static_cast<std::size_t>(op)] : "a custom operation";
 }
 

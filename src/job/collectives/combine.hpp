@@ -3,12 +3,15 @@
 
 #include <string_view>
 
+#include "sennit/buffers.hpp"
 #include "sennit/values.hpp"
 
 namespace sennit::collectives {
 
 /// The reduction with its `combine` filled in. Throws `Error` with `unsupported` if the type has no such operation.
 Reduction built_in(ReduceOp op, ElementType element);
+/// Turns the values of all ranks, once they are combined, into the result. Only an average needs it.
+void finish_reduction(const Reduction& reduction, Bytes combined, std::uint32_t ranks);
 
 /// Whether the type exists, and has this size.
 bool is_valid(ElementType element);

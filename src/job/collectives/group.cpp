@@ -16,6 +16,18 @@ Sequence GroupState::run(const Collective& collective, CallOptions options, cons
   return call->sequence();
 }
 
+Group GroupState::part(const std::vector<Rank>& members, Sequence sequence, std::uint64_t label) const {
+  std::vector<Address> addresses;
+  std::vector<int> ranks_in_job;
+  for (const Rank member : members) {
+    addresses.push_back(communicator.layout().address_of(member));
+    ranks_in_job.push_back(job_rank(member));
+  }
+  const auto new_rank = static_cast<Rank>(std::ranges::find(members, communicator.rank()) - members.begin());
+  return runtime->make_group(derive_context(communicator.context(), sequence, label), std::move(addresses), new_rank,
+                             std::move(ranks_in_job));
+}
+
 void GroupState::raise(const Failure& failure, const std::exception_ptr& own_exception) const {
   if (own_exception) std::rethrow_exception(own_exception);
   const auto number_of = [this](Rank member) { return job_rank(member); };
@@ -50,16 +62,18 @@ Group Group::split(int colour, int key, const OnWait& on_wait) {
     if (choices[member].colour == colour) members.push_back(member);
   }
   std::ranges::sort(members, {}, [&](Rank member) { return std::pair(choices[member].key, member); });
-  const collectives::Communicator& parent = state_->communicator;
-  std::vector<Address> addresses;
-  std::vector<int> job_ranks;
-  for (const Rank member : members) {
-    addresses.push_back(parent.layout().address_of(member));
-    job_ranks.push_back(state_->job_rank(member));
+  return state_->part(members, sequence, static_cast<std::uint32_t>(colour));
+}
+
+Group Group::subgroup(std::span<const int> members, std::uint64_t label) {
+  std::vector<int> sorted(members.begin(), members.end());
+  std::ranges::sort(sorted);
+  if (!std::ranges::binary_search(sorted, rank()) || sorted.front() < 0 || sorted.back() >= size() ||
+      std::ranges::adjacent_find(sorted) != sorted.end()) {
+    throw Error(Errc::invalid_argument, "a subgroup lists ranks of its parent once each, and the caller among them");
   }
-  const auto new_rank = static_cast<Rank>(std::ranges::find(members, parent.rank()) - members.begin());
-  return state_->runtime->make_group(derive_context(parent.context(), sequence, static_cast<std::uint32_t>(colour)),
-                                     std::move(addresses), new_rank, std::move(job_ranks));
+  // No call has this sequence number, so no `split` derives the same context.
+  return state_->part({members.begin(), members.end()}, ~collectives::Sequence{0}, label);
 }
 
 Group Group::split_by_machine(const OnWait& on_wait) {

@@ -100,6 +100,8 @@ struct GroupState {
   int job_rank(Rank member) const { return job_ranks.empty() ? static_cast<int>(member) : job_ranks.at(member); }
   /// Returns the call's sequence number, or throws why it failed.
   Sequence run(const Collective& collective, CallOptions options = {}, const OnWait& on_wait = {}) const;
+  /// A group of some members, this rank among them. The two numbers tell it from every other part.
+  Group part(const std::vector<Rank>& members, Sequence sequence, std::uint64_t label) const;
   [[noreturn]] void raise(const Failure& failure, const std::exception_ptr& own_exception) const;
 
   std::shared_ptr<Runtime> runtime;

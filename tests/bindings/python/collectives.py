@@ -42,7 +42,7 @@ class Results(unittest.TestCase):
                      logical_and="logical_and", logical_xor="logical_xor", bit_or="bitwise_or", bit_and="bitwise_and",
                      bit_xor="bitwise_xor")
         for group in (world, world.split(rank)):
-            for dtype in map(np.dtype, "? i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 c8 c16".split()):
+            for dtype in map(np.dtype, "? i1 u1 i2 u2 i4 u4 i8 u8 f2 f4 f8 c8 c16".split()):
                 choices = {"b": [0, 1], "f": [0, 1, -2, np.inf, np.nan], "c": [0, 1j, 2 - 1j]}.get(dtype.kind, [0, 1, -1, 127, 2**62])
                 everyone = np.random.default_rng(0).choice(choices, (group.size, 500)).astype(dtype)
                 for name in list(names)[:{"f": 4, "c": 2}.get(dtype.kind)]:
@@ -52,6 +52,27 @@ class Results(unittest.TestCase):
                     assert_array_equal(got, expected, f"{name} of {dtype}")
                     if dtype == bool:  # A true that is not 1 would wrap around in a larger group.
                         assert_array_equal(got.view("u1"), expected.view("u1"), name)
+
+    def test_an_average_is_the_sum_divided_once(self):
+        for dtype in (np.float16, np.float32, np.float64, np.complex64):
+            for rows in (size, 20_000 * size):
+                everyone = np.stack([rows_of(member, rows, dtype) for member in range(size)])
+                total = everyone.sum(0, dtype=dtype)
+                mean = (total.view(total.real.dtype) / total.real.dtype.type(size)).view(dtype)
+                assert_array_equal(world.all_reduce(everyone[rank], "average"), mean)
+                assert_array_equal(world.reduce(everyone[rank], "average", 2), mean if rank == 2 else None)
+                assert_array_equal(world.reduce_scatter(everyone[rank], "average"), np.split(mean, size)[rank])
+
+    def test_bfloat16_is_reduced_as_its_bits(self):
+        def bits(value):
+            return (np.full(100, value, np.float32).view(np.uint32) >> 16).astype(np.uint16)
+
+        assert_array_equal(world.all_reduce(bits(rank).view(sennit.bfloat16)).view(np.uint16), bits(sum(range(size))))
+
+    def test_only_the_members_make_a_subgroup(self):
+        if rank in (1, 3):
+            assert_array_equal(world.subgroup([3, 1], label=7).all_gather(rank), [3, 1])
+        self.assertRaises(sennit.InvalidArgument, world.subgroup, [(rank + 1) % size], 8)
 
     def test_uneven_blocks(self):
         counts = range(size)
@@ -99,6 +120,10 @@ class Failures(unittest.TestCase):
     def test_ranks_that_disagree_all_raise(self):
         with self.assertRaisesRegex(sennit.InvalidArgument, "different types"):
             world.split(0).all_reduce(1 if rank == 0 else 1.0)
+
+    def test_an_operation_must_exist_for_the_type(self):
+        for value, op in ((1, "average"), (1.0, "mean"), (1.0, sennit.Op.read)):
+            self.assertRaises((sennit.InvalidArgument, sennit.Canceled), world.split(0).all_reduce, value, op)
 
     def test_an_exception_in_one_rank_fails_the_others(self):
         def fussy(left, right):

@@ -42,6 +42,8 @@ TEST(Groups, AnExchangeDeliversItsMessagesOrFailsEverywhereIfTheyDoNotFit) {
   expect_every_rank_to_fail("exchange missing", "different numbers of bytes");
 }
 
+TEST(Groups, AnAverageIsDividedOnceOnEveryRank) { expect_all_ok(run_job("average"), kRanks); }
+
 TEST(Groups, TheSumOfBooleansIsTheirOr) { expect_all_ok(run_job("booleans"), kRanks); }
 
 TEST(Groups, FloatingPointSumsAreTheSameOnEveryRankAndInEveryRun) {

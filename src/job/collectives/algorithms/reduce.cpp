@@ -2,6 +2,7 @@
 
 #include "job/collectives/algorithms/pipeline.hpp"
 #include "job/collectives/algorithms/subtree.hpp"
+#include "job/collectives/combine.hpp"
 
 namespace sennit::collectives {
 namespace {
@@ -19,6 +20,8 @@ Task all_reduce_segment(Call& call, Lane lane, TreeView view, ConstBytes in, Byt
     batch.receive(parent, out);
     batch.send(parent, is_leaf ? in : out);
     co_await batch;
+  } else {
+    finish_reduction(call.arguments().reduction, out, view.tree.size());
   }
   view.for_each_child(top, [&](NodeId, Rank child) { batch.send(child, out); });
   co_await batch;
@@ -42,6 +45,7 @@ Task reduce_segment(Call& call, Lane lane, TreeView view, ConstBytes in, std::si
     batch.receive(view.rank_for(view.tree.root()), own);
     batch.send(view.rank_for(view.tree[top].parent), is_leaf ? in : partial.bytes());
   } else {
+    finish_reduction(call.arguments().reduction, partial.bytes(), view.tree.size());
     for (std::size_t owner = owners.index_at(offset); owner <= owners.index_at(offset + in.size() - 1); ++owner) {
       const auto [begin, size] = part_of(owner);
       const ConstBytes part = partial.bytes().subspan(begin - offset, size);

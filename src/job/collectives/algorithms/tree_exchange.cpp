@@ -1,6 +1,7 @@
 #include "job/collectives/algorithms/tree_exchange.hpp"
 
 #include "job/collectives/algorithms/subtree.hpp"
+#include "job/collectives/combine.hpp"
 
 namespace sennit::collectives {
 namespace {
@@ -76,6 +77,7 @@ Task exchange_combined(Call& call, const Reduction& reduction, ConstBytes in, By
   for (const Edge& child : role.children) batch.send(child.rank, out);
   co_await batch;
   co_await gateway;
+  finish_reduction(reduction, out, tree.size());
 }
 
 Task exchange_concatenated(Call& call, Blocks blocks, Bytes all) {
