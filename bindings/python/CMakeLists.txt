@@ -17,16 +17,16 @@ target_include_directories(sennit_python SYSTEM PRIVATE ${PYBIND11_INCLUDE_DIR})
 target_compile_definitions(sennit_python PRIVATE SENNIT_VERSION="${PROJECT_VERSION}")
 target_link_libraries(sennit_python PRIVATE Sennit::sennit)
 
-file(GLOB modules CONFIGURE_DEPENDS sennit/*.py sennit/*.pyi sennit/py.typed)
-file(MAKE_DIRECTORY ${package})
-foreach(module ${modules})
-  configure_file(${module} ${package}/ COPYONLY)
-endforeach()
-
 set(SENNIT_PYTHON_DIR lib/python3/dist-packages CACHE STRING "Where, under the prefix, the Python package goes")
 cmake_path(SET installed_package NORMALIZE /${SENNIT_PYTHON_DIR}/sennit)
 file(RELATIVE_PATH to_libraries ${installed_package} /${CMAKE_INSTALL_LIBDIR})
 set_target_properties(sennit_python PROPERTIES OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY ${package}
                                                INSTALL_RPATH $ORIGIN/${to_libraries})
 install(TARGETS sennit_python DESTINATION ${SENNIT_PYTHON_DIR}/sennit COMPONENT runtime)
-install(FILES ${modules} DESTINATION ${SENNIT_PYTHON_DIR}/sennit COMPONENT runtime)
+
+file(GLOB_RECURSE modules RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS sennit/*.py sennit/*.pyi sennit/py.typed)
+foreach(module ${modules})
+  configure_file(${module} ${PROJECT_BINARY_DIR}/python/${module} COPYONLY)
+  cmake_path(GET module PARENT_PATH folder)
+  install(FILES ${module} DESTINATION ${SENNIT_PYTHON_DIR}/${folder} COMPONENT runtime)
+endforeach()

@@ -1,0 +1,14 @@
+"""Sennit as a back end of `torch.distributed`, for tensors on the CPU. docs/pytorch.md is the guide.
+
+    import sennit.torch
+    torch.distributed.init_process_group("sennit")
+
+`survive` runs a training loop that goes on when ranks fail.
+"""
+
+from ._registration import register
+from ._survival import State, survive
+
+__all__ = ["State", "survive"]
+
+register()

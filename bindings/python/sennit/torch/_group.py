@@ -1,0 +1,229 @@
+"""torch's calls in terms of Sennit's. The names and arguments are those of torch's `ProcessGroup`."""
+
+from __future__ import annotations
+
+import functools
+import weakref
+from datetime import timedelta
+from typing import Any, Callable, Sequence
+
+import numpy as np
+import torch.distributed as dist
+from torch import Tensor
+
+from .._collective import CollectiveRequest
+from .._core import ANY_PEER
+from ..errors import Error, PeerFailed, error_for
+from ..job import Job
+from ._channel import Channel
+from ._completer import Completer
+from ._errors import for_torch
+from ._operation import Collective, Operation, Receive, ReceiveFromAny
+from ._tensors import Flat
+from ._work import Work
+
+_OPERATIONS = [(getattr(dist.ReduceOp, theirs), ours) for theirs, ours in dict(
+    SUM="sum", AVG="average", MAX="max", MIN="min", PRODUCT="product", BAND="bit_and", BOR="bit_or", BXOR="bit_xor").items()]
+
+
+def _operation_of(options: Any) -> str:
+    """Here and below, a caller may give the one option itself in place of torch's options."""
+    if options is None:
+        return "sum"
+    op = getattr(options, "reduceOp", options)
+    for theirs, ours in _OPERATIONS:
+        if op == theirs:
+            return ours
+    raise error_for("unsupported", "PREMUL_SUM is only for NCCL")
+
+
+def _root_of(options: Any) -> int:
+    return 0 if options is None else int(getattr(options, "rootRank", options))
+
+
+def _one(tensors: Tensor | Sequence[Tensor]) -> Sequence[Tensor]:
+    if isinstance(tensors, Tensor):
+        return [tensors]
+    if len(tensors) != 1:
+        raise error_for("unsupported", f"each rank gives one tensor, not {len(tensors)}")
+    return tensors
+
+
+def _sizes(tensors: Sequence[Tensor]) -> list[int]:
+    return [tensor.numel() for tensor in tensors]
+
+
+def _starting(aborts: bool) -> Callable[[Callable[..., Operation]], Callable[..., Work]]:
+    """Gives a call its `Work`. A collective that cannot even start `aborts` the group, or the others would wait for it."""
+
+    def decorate(start: Callable[..., Operation]) -> Callable[..., Work]:
+        @functools.wraps(start)
+        def call(self: ProcessGroup, *arguments: Any, **keywords: Any) -> Work:
+            try:
+                if self._channel.closed:
+                    raise error_for("closed", "the process group is one from before a recovery, or its job has ended")
+                return Work(start(self, *arguments, **keywords), self._completer)
+            except Exception as error:
+                self._channel.has_lost_a_rank |= isinstance(error, PeerFailed)
+                if aborts:
+                    self._channel.abort()
+                if isinstance(error, Error):
+                    raise for_torch(error, start.__name__) from None
+                raise
+        return call
+    return decorate
+
+
+_collective, _message = _starting(aborts=True), _starting(aborts=False)
+
+
+class ProcessGroup(dist.ProcessGroup):
+    def __init__(self, job: Job, ranks: list[int], label: int, timeout: float):
+        super().__init__(ranks.index(job.rank), len(ranks))
+        self._channel = Channel(job, ranks, label, timeout)
+        self._completer = Completer()
+        weakref.finalize(self, self._completer.stop_when_idle).atexit = False
+
+    def getBackendName(self) -> str:
+        return "sennit"
+
+    def has_lost_a_rank(self) -> bool:
+        return self._channel.has_lost_a_rank
+
+    def close(self) -> None:
+        self._channel.close()
+        self._completer.stop()
+
+    def _start(self, kind: str, data: Flat | None, out: Flat | None, options: Any, **arguments: Any) -> Collective:
+        source, target = (None if flat is None else flat.array for flat in (data, out))
+        if source is not None and target is not None and data is not out:
+            if source.dtype != target.dtype:
+                raise error_for("invalid_argument", "the input and the output have different dtypes")
+            if np.may_share_memory(source, target):
+                source = source.copy()
+        request: CollectiveRequest[Any] = CollectiveRequest(self._channel.group._core, kind, source, target, **arguments)
+        operation = Collective(self._channel, kind, request, out)
+        if (timeout := getattr(options, "timeout", None)) is not None and (seconds := timeout.total_seconds()) > 0:
+            operation.timeout = seconds
+        return operation
+
+    def _blocks(self, tensors: Sequence[Any], like: Tensor | None = None) -> Sequence[Tensor]:
+        """A tensor for each rank. If `like` is given, each has as many elements as that."""
+        blocks = tensors[0] if len(tensors) == 1 and not isinstance(tensors[0], Tensor) else tensors
+        if len(blocks) != self.size():
+            raise error_for("invalid_argument", f"the list has {len(blocks)} tensors, and the group {self.size()} ranks")
+        if like is not None and any(block.numel() != like.numel() for block in blocks):
+            raise error_for("invalid_argument", f"each tensor of the list should have {like.numel()} elements")
+        return blocks
+
+    @staticmethod
+    def _counts(blocks: Sequence[Tensor]) -> list[int]:
+        sizes = _sizes(blocks)
+        return sizes if len(set(sizes)) > 1 else []
+
+    def _split(self, tensor: Tensor, rows: Sequence[int]) -> list[int]:
+        length = len(tensor) if tensor.dim() else 1
+        rows = rows or [length // self.size()] * self.size()
+        if len(rows) != self.size() or sum(rows) != length or min(rows) < 0:
+            raise error_for("invalid_argument", f"{list(rows)} does not split {length} rows among {self.size()} ranks")
+        return [count * (tensor.numel() // max(length, 1)) for count in rows]
+
+    @_collective
+    def barrier(self, opts: Any = None) -> Operation:
+        return self._start("barrier", None, None, opts)
+
+    def monitored_barrier(self, timeout: timedelta | None = None, wait_all_ranks: bool = False) -> None:
+        """Every collective that times out names all the ranks that have not made it."""
+        options = dist.BarrierOptions()
+        if timeout is not None:
+            options.timeout = max(timeout, timedelta(milliseconds=1))
+        self.barrier(options).wait()
+
+    @_collective
+    def broadcast(self, tensors: Any, opts: Any = None) -> Operation:
+        root = _root_of(opts)
+        return self._start("broadcast", None, Flat(_one(tensors), read=root == self.rank()), opts, root=root)
+
+    @_collective
+    def allreduce(self, tensors: Any, opts: Any = None) -> Operation:
+        flat = Flat(_one(tensors), read=True)
+        return self._start("all_reduce", flat, flat, opts, op=_operation_of(opts))
+
+    @_collective
+    def allreduce_coalesced(self, tensors: Sequence[Tensor], opts: Any = None) -> Operation:
+        flat = Flat(tensors, read=True)
+        return self._start("all_reduce", flat, flat, opts, op=_operation_of(opts))
+
+    @_collective
+    def reduce(self, tensors: Any, opts: Any = None, op: Any = None) -> Operation:
+        flat, root = Flat(_one(tensors), read=True), _root_of(opts)
+        op = _operation_of(op if isinstance(opts, int) else opts)
+        return self._start("reduce", flat, flat if root == self.rank() else None, opts, op=op, root=root)
+
+    @_collective
+    def allgather(self, outputs: Any, inputs: Any, opts: Any = None) -> Operation:
+        blocks = self._blocks(outputs)
+        return self._start("all_gather", Flat(_one(inputs), read=True), Flat(blocks, read=False), opts,
+                           counts=self._counts(blocks))
+
+    @_collective
+    def _allgather_base(self, output: Tensor, input: Tensor, opts: Any = None) -> Operation:
+        return self._start("all_gather", Flat([input], read=True), Flat([output], read=False), opts)
+
+    @_collective
+    def allgather_coalesced(self, outputs: Sequence[Sequence[Tensor]], inputs: Sequence[Tensor], opts: Any = None) -> Operation:
+        if len(outputs) != self.size() or any(_sizes(each) != _sizes(inputs) for each in outputs):
+            raise error_for("invalid_argument", "the output should have, for each rank, tensors of the inputs' sizes")
+        return self._start("all_gather", Flat(inputs, read=True), Flat([t for each in outputs for t in each], read=False), opts)
+
+    @_collective
+    def gather(self, outputs: Any, inputs: Any, opts: Any = None) -> Operation:
+        own, root = _one(inputs), _root_of(opts)
+        out = Flat(self._blocks(outputs, own[0]), read=False) if root == self.rank() else None
+        return self._start("gather", Flat(own, read=True), out, opts, root=root)
+
+    @_collective
+    def scatter(self, outputs: Any, inputs: Any, opts: Any = None) -> Operation:
+        own, root = _one(outputs), _root_of(opts)
+        data = Flat(self._blocks(inputs, own[0]), read=True) if root == self.rank() else None
+        return self._start("scatter", data, Flat(own, read=False), opts, root=root)
+
+    @_collective
+    def reduce_scatter(self, outputs: Any, inputs: Any, opts: Any = None) -> Operation:
+        blocks = self._blocks(inputs)
+        return self._start("reduce_scatter", Flat(blocks, read=True), Flat(_one(outputs), read=False), opts,
+                           op=_operation_of(opts), counts=self._counts(blocks))
+
+    @_collective
+    def _reduce_scatter_base(self, output: Tensor, input: Tensor, opts: Any = None) -> Operation:
+        return self._start("reduce_scatter", Flat([input], read=True), Flat([output], read=False), opts, op=_operation_of(opts))
+
+    @_collective
+    def alltoall(self, outputs: Sequence[Tensor], inputs: Sequence[Tensor], opts: Any = None) -> Operation:
+        return self._start("all_to_all", Flat(self._blocks(inputs), read=True), Flat(self._blocks(outputs), read=False), opts,
+                           counts=_sizes(inputs), receive_counts=_sizes(outputs))
+
+    @_collective
+    def alltoall_base(self, output: Tensor, input: Tensor, output_rows: Sequence[int], input_rows: Sequence[int],
+                      opts: Any = None) -> Operation:
+        return self._start("all_to_all", Flat([input], read=True), Flat([output], read=False), opts,
+                           counts=self._split(input, input_rows), receive_counts=self._split(output, output_rows))
+
+    @_message
+    def send(self, tensors: Any, to: int, tag: int) -> Operation:
+        channel, data = self._channel, Flat(_one(tensors), read=True)
+        peer = channel.peer_for(to)
+        return Operation(channel, f"send to rank {peer}", channel.job.send(peer, channel.tag_for(tag), data.array.view("u1")))
+
+    @_message
+    def recv(self, tensors: Any, source: int, tag: int) -> Operation:
+        peer = self._channel.peer_for(source)
+        return self._receive(Receive, f"recv from rank {peer}", tensors, peer, tag)
+
+    @_message
+    def recv_anysource(self, tensors: Any, tag: int) -> Operation:
+        return self._receive(ReceiveFromAny, "recv from any rank", tensors, ANY_PEER, tag)
+
+    def _receive(self, kind: type[Receive], name: str, tensors: Any, peer: int, tag: int) -> Operation:
+        channel, out = self._channel, Flat(_one(tensors), read=False)
+        return kind(channel, name, channel.job.receive(peer, channel.tag_for(tag), out.array.view("u1")), out)

@@ -1,0 +1,124 @@
+"""A training loop that outlives its ranks.
+
+Every rank of a data-parallel job holds the whole state. A failure leaves each survivor at the end of some step, since
+the optimizer runs only once the gradients have all arrived. So the one that has come furthest gives its state to those
+that are behind it, the replacements among them, and nothing needs to be saved beforehand.
+"""
+
+from __future__ import annotations
+
+import gc
+import io
+from datetime import timedelta
+from typing import Any, Callable, TypeVar
+
+import numpy as np
+import torch
+import torch.distributed as dist
+
+from ..errors import Error, PeerFailed
+from ..job import Job, join
+from . import _joining
+
+T = TypeVar("T")
+_NO_STEP = -1
+
+
+class State:
+    """What a training loop needs in order to go on, as attributes. It must be the same on every rank at the same `step`.
+
+    An attribute with `load_state_dict`, such as a model or an optimizer, is restored in place. Any other is pickled.
+    Add one to `step` straight after the optimizer's step, with no communication between the two.
+    """
+
+    def __init__(self, step: int = 0, **attributes: Any):
+        self.step = step
+        vars(self).update(attributes)
+
+    def __getattr__(self, name: str) -> Any:  # Only so that type checkers accept any attribute.
+        raise AttributeError(name)
+
+    def _save(self) -> np.ndarray:
+        values = {name: value.state_dict() if _in_place(value) else value for name, value in vars(self).items()}
+        torch.save(values, stream := io.BytesIO())
+        return np.frombuffer(stream.getbuffer(), np.uint8)
+
+    def _load(self, saved: np.ndarray) -> None:
+        for name, value in torch.load(io.BytesIO(saved.data), weights_only=False).items():
+            own = vars(self).get(name)
+            if own is not None and _in_place(own):
+                own.load_state_dict(value)
+            else:
+                setattr(self, name, value)
+
+
+def _in_place(value: object) -> bool:
+    return hasattr(value, "load_state_dict")
+
+
+class _NoStore(dist.Store):
+    """A real store lives on one machine, and would die with it. Groups of Sennit's need none. torch only counts the
+    ranks in it after making a group, and is told that all have come."""
+
+    def __init__(self, job: Job):
+        super().__init__()
+        self._job = job
+
+    def add(self, key: str, amount: int) -> int:
+        return self._job.size
+
+    def set(self, *_: Any) -> Any:
+        raise RuntimeError('a job that survives failures has no store, so all of its groups must be "sennit" groups')
+
+    get = wait = set
+
+
+def _bring_up_to_date(job: Job, state: State, has_state: bool, all_start_anew: bool) -> None:
+    steps = job.world.all_gather(np.int64(state.step if has_state else _NO_STEP))
+    leader = int(steps.argmax())
+    if steps[leader] == _NO_STEP:
+        raise Error("every rank that held the training state has been lost")
+    members = [rank for rank in range(job.size) if rank == leader or all_start_anew or steps[rank] < steps[leader]]
+    if len(members) == 1 or job.rank not in members:
+        return
+    group, root = job.world.subgroup(members, label=1 << 32), members.index(leader)
+    saved = state._save() if job.rank == leader else np.empty(0, np.uint8)
+    size = group.broadcast(saved.size, root)
+    saved = group.broadcast(saved if job.rank == leader else np.empty(size, np.uint8), root)
+    if job.rank != leader:
+        state._load(saved)
+
+
+def survive(train: Callable[[State], T], state: State, *, wait_for_replacements: float | None = None,
+            timeout: timedelta = dist.default_pg_timeout) -> T:
+    """Makes the default process group, and returns `train(state)` once every rank's call has returned.
+
+    If a rank fails, this waits so many seconds for its replacement, by default for ever, and then goes on without it. It
+    makes a new default group, gives every rank the latest state, and calls `train` again. So `train` must itself make
+    whatever depends on the ranks: DistributedDataParallel, other groups and the sampler.
+    Raises `sennit.WrittenOff` in a process that the job has gone on without.
+    """
+    joined = _joining.adopt(join(timeout.total_seconds(), survive=True), from_launcher=True)
+    job, store = joined.job, _NoStore(joined.job)
+    has_state = job.epoch == 0
+    agreed = False  # Whether this rank's state is known to be the job's. Until then, equal steps prove nothing.
+    while True:
+        try:
+            _bring_up_to_date(job, state, has_state, not job.world.all_reduce(agreed or not has_state, "logical_and"))
+            has_state = True
+            job.world.barrier()
+            agreed = True
+            dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
+            result = train(state)
+            job.finish()
+            return result
+        except Exception as error:
+            # An error that has passed through a future or through autograd has lost its type.
+            if not (isinstance(error, PeerFailed) or joined.has_lost_a_rank()):
+                raise
+        job.revoke()
+        joined.close_groups()
+        if dist.is_initialized():
+            dist.destroy_process_group()
+        gc.collect()  # The old DistributedDataParallel must take its hooks off the parameters.
+        job.recover(wait_for_replacements)

@@ -1,0 +1,186 @@
+"""Every rank of a job of three runs these tests, in step."""
+
+import faulthandler
+import gc
+import time
+import unittest
+import weakref
+from datetime import timedelta
+
+import torch
+import torch.distributed as dist
+from torch.testing import assert_close
+
+import sennit.torch
+
+faulthandler.dump_traceback_later(240, exit=True)
+torch.set_num_threads(1)
+dist.init_process_group("sennit")
+rank, size = dist.get_rank(), dist.get_world_size()
+Op = dist.ReduceOp
+
+
+def of(member, rows=2 * size, dtype=torch.float32):
+    return torch.randint(1, 6, (rows, 3), generator=torch.Generator().manual_seed(member)).to(dtype)
+
+
+def strided(tensor):
+    """The same values, in a tensor that is not contiguous."""
+    return tensor.T.contiguous().T
+
+
+def equal(got, expected):
+    assert_close(got, expected, rtol=0, atol=0, check_stride=False)
+
+
+class Results(unittest.TestCase):
+    def test_every_collective_with_every_dtype_and_layout(self):
+        for dtype in (torch.uint8, torch.int64, torch.float16, torch.bfloat16, torch.float32, torch.float64):
+            for lay_out in (torch.clone, strided):
+                self.check_collectives([of(member, dtype=dtype) for member in range(size)], lay_out)
+
+    def check_collectives(self, everyone, lay_out):
+        def blank(rows):
+            return lay_out(torch.zeros(rows, 3, dtype=mine.dtype))
+
+        mine, total, own = everyone[rank], sum(everyone), slice(2 * rank, 2 * rank + 2)
+        dist.all_reduce(tensor := lay_out(mine))
+        equal(tensor, total)
+        dist.reduce(tensor := lay_out(mine), 1)
+        equal(tensor, total if rank == 1 else mine)
+        dist.broadcast(tensor := lay_out(mine), 2)
+        equal(tensor, everyone[2])
+        dist.all_gather(tensors := [blank(6) for _ in everyone], lay_out(mine))
+        equal(tensors, everyone)
+        dist.all_gather_into_tensor(tensor := blank(18), lay_out(mine))
+        equal(tensor, torch.cat(everyone))
+        dist.gather(lay_out(mine), tensors := [blank(6) for _ in everyone if rank == 1], 1)
+        equal(tensors, everyone if rank == 1 else [])
+        dist.scatter(tensor := blank(6), [lay_out(each) for each in everyone if rank == 2], 2)
+        equal(tensor, mine)
+        dist.reduce_scatter(tensor := blank(2), list(lay_out(mine).split(2)))
+        equal(tensor, total[own])
+        dist.reduce_scatter_tensor(tensor := blank(2), lay_out(mine))
+        equal(tensor, total[own])
+        dist.all_to_all_single(tensor := blank(6), lay_out(mine))
+        equal(tensor, torch.cat([each[own] for each in everyone]))
+        dist.all_to_all(tensors := [blank(2) for _ in everyone], list(lay_out(mine).split(2)))
+        equal(tensors, [each[own] for each in everyone])
+        dist.all_reduce_coalesced(tensors := [lay_out(mine), lay_out(mine[:0])])
+        equal(tensors[0], total)
+        dist.all_gather_coalesced(lists := [[blank(6), blank(1)] for _ in everyone], [lay_out(mine), mine[:1]])
+        equal(lists, [[each, each[:1]] for each in everyone])
+
+    def test_operations(self):
+        everyone = torch.stack([of(member, 30_000, torch.int32) for member in range(size)])
+        a, b, c = everyone
+        for op, expected in ((Op.PRODUCT, a * b * c), (Op.MIN, everyone.amin(0)), (Op.MAX, everyone.amax(0)),
+                             (Op.BAND, a & b & c), (Op.BOR, a | b | c), (Op.BXOR, a ^ b ^ c)):
+            dist.all_reduce(tensor := everyone[rank].clone(), op)
+            equal(tensor, expected)
+        for dtype in (torch.float16, torch.bfloat16, torch.float32):
+            dist.all_reduce(tensor := everyone[rank].to(dtype), Op.AVG)
+            equal(tensor, ((a + b + c) / 3).to(dtype))
+
+    def test_uneven_blocks_and_outputs_that_overlap_their_inputs(self):
+        dist.all_gather(tensors := [torch.empty(member, 3) for member in range(size)], of(rank, rank))
+        equal(tensors, [of(member, member) for member in range(size)])
+        dist.all_to_all_single(tensor := torch.empty(rank * size), torch.full((3,), 1.0 * rank), [rank] * size, [0, 1, 2])
+        equal(tensor, torch.arange(3.0).repeat_interleave(rank))
+        whole = of(rank)
+        dist.reduce_scatter_tensor(whole[:2], whole)
+        equal(whole[:2], sum(map(of, range(size)))[2 * rank:][:2])
+
+    def test_objects_parameters_and_resizable_tensors(self):
+        dist.all_gather_object(objects := [None] * size, {"rank": "x" * rank})
+        self.assertEqual(objects, [{"rank": "x" * member} for member in range(size)])
+        dist.broadcast(parameter := torch.nn.Parameter(strided(of(rank))), 0)
+        equal(parameter.data, of(0))
+        dist.all_reduce(tensor := torch.ones(1))
+        tensor.resize_(1000)
+
+    def test_messages_match_by_group_and_tag(self):
+        other, after, before = dist.new_group(), (rank + 1) % size, (rank - 1) % size
+        routes = [(None, 1), (None, 2), (other, 1)]
+        sends = [dist.isend(strided(of(10 * rank + i)), after, *route) for i, route in enumerate(routes)]
+        for i, route in reversed(list(enumerate(routes))):
+            self.assertEqual(dist.recv(tensor := strided(torch.empty(6, 3)), before if i else None, *route), before)
+            equal(tensor, of(10 * before + i))
+        for send in sends:
+            send.wait()
+
+    def test_subgroups_of_ours_and_of_gloos(self):
+        for backend in ("sennit", "gloo"):
+            pair = dist.new_group([0, 2], backend=backend)
+            if rank != 1:
+                dist.all_reduce(tensor := torch.tensor(rank + 1), group=pair)
+                self.assertEqual(tensor.item(), 4)
+
+
+class Futures(unittest.TestCase):
+    def test_a_future_ends_by_itself_and_its_callback_may_communicate(self):
+        def again(future):
+            return dist.all_reduce(future.value()[0], async_op=True).get_future().wait()[0]
+
+        future = dist.all_reduce(strided(torch.ones(2, 2)), async_op=True).get_future().then(again)
+        while not future.done():
+            time.sleep(0.001)
+        equal(future.value(), torch.full((2, 2), 9.0))
+
+    def test_a_dropped_work_still_writes_its_output_and_then_lets_go_of_it(self):
+        dist.all_gather(tensors := [torch.zeros(1) for _ in range(size)], torch.ones(1), async_op=True)
+        while sum(tensors) != size:
+            time.sleep(0.001)
+        alive = weakref.ref(tensors.pop())
+        while alive() is not None:
+            gc.collect()
+
+    def test_a_wait_that_times_out_can_be_repeated(self):
+        signal = dist.new_group()
+        if rank == 0:
+            work = dist.barrier(async_op=True)
+            self.assertRaisesRegex(RuntimeError, "timed out", work.wait, timedelta(milliseconds=10))
+            self.assertFalse(work.is_completed())
+        dist.barrier(signal)
+        work.wait() if rank == 0 else dist.barrier()
+
+
+class Errors(unittest.TestCase):
+    def test_a_tensor_that_one_rank_cannot_send_fails_all(self):
+        for wrong, text in ((torch.eye(2).to_sparse(), "is sparse"), (torch.empty(4, device="meta"), "is on meta")):
+            group = dist.new_group()
+            with self.assertRaisesRegex(RuntimeError, text if rank == 1 else "rank 1 aborted"):
+                dist.all_reduce(wrong if rank == 1 else torch.ones(4), group=group)
+
+    def test_ranks_that_disagree_are_named(self):
+        for call, text in ((lambda g: dist.all_reduce(torch.ones(2 if rank == 2 else 1), group=g), "numbers of bytes"),
+                           (lambda g: dist.barrier(g) if rank == 2 else dist.broadcast(torch.ones(1), 0, g), "collectives"),
+                           (lambda g: dist.all_reduce(torch.ones(1), Op.MAX if rank == 2 else Op.SUM, g, True).get_future().wait(),
+                            "operations")):
+            self.assertRaisesRegex(RuntimeError, rf"ranks (2 and \d|\d and 2) \w+ different {text}", call, dist.new_group())
+
+    def test_a_message_of_another_size_is_an_error(self):
+        if rank == 0:
+            dist.send(torch.ones(1), 1)
+            self.assertRaises(sennit.Truncated, dist.send, torch.ones(3), 1)
+        if rank == 1:
+            self.assertRaisesRegex(RuntimeError, "rank 0 sent 4 bytes", dist.recv, torch.ones(2), 0)
+            self.assertRaisesRegex(RuntimeError, "recv from rank 0", dist.recv, torch.ones(2), 0)
+
+    def test_a_timeout_names_the_rank_that_is_late(self):
+        patience, options = timedelta(seconds=0.5), dist.BarrierOptions()
+        options.timeout = patience
+        for call in (lambda g: g.barrier(options).get_future().wait(), lambda g: dist.monitored_barrier(g, patience)):
+            group = dist.new_group()
+            if rank != 1:
+                self.assertRaisesRegex(RuntimeError, r"ranks? (\d, )?1(, \d)? ha\w+ not made this call", call, group)
+            dist.barrier()
+            self.assertRaises(RuntimeError, dist.barrier, group)
+
+    def test_a_receive_has_its_groups_timeout(self):
+        group = dist.new_group()
+        group._channel.timeout = 0.1  # Given to `new_group`, it would also limit the wait for a slow rank there.
+        self.assertRaisesRegex(sennit.TimedOut, "after 0.1 s", dist.recv, torch.ones(1), None, group)
+
+
+unittest.main(failfast=True)

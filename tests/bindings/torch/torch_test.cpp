@@ -1,0 +1,65 @@
+// The back end of torch.distributed, with the real torch.
+#include "support/jobs.hpp"
+
+namespace sennit::test {
+namespace {
+
+using testing::ContainsRegex;
+
+/// `$python` runs the scripts of this folder, which are in `$here`.
+ShellResult script(const std::string& commands) {
+  return job_script(fmt::format(
+      "export PYTHONPATH={}/python OMP_NUM_THREADS=1; python=/usr/bin/python3 here={}/tests/bindings/torch\n{}",
+      SENNIT_BUILD_DIR, SENNIT_SOURCE_DIR, commands));
+}
+
+TEST(Torch, EveryCallIsRightAndEveryMistakeIsReported) {
+  for (const std::string providers : {"shm", "udp"}) {
+    const ShellResult result =
+        script("SENNIT_INJECT_LOSS=1 sennit run -n 3 --providers " + providers + " -- $python $here/calls.py");
+    EXPECT_EQ(result.status, 0) << result;
+  }
+}
+
+TEST(Torch, DistributedDataParallelGivesGloosWeights) {
+  const ShellResult result = script("sennit run -n 2 -- $python $here/ddp.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST(Torch, StartsUnderSennitRun) { expect_all_ok(script("sennit run -n 2 -- $python $here/starting.py 2"), 2); }
+
+TEST(Torch, StartsUnderTorchrun) {
+  expect_all_ok(script(R"(unset SENNIT_KEY
+      $python -m torch.distributed.run --nproc_per_node 2 --rdzv_backend c10d --rdzv_endpoint localhost:0 \
+          --log_dir $dir --redirects 1 --tee 1 $here/starting.py 1)"),
+                2);
+}
+
+TEST(Torch, StartsFromTorchsVariablesWithoutASharedKey) {
+  expect_all_ok(script(R"(unset SENNIT_KEY
+      port=$($python -c 'import socket; s = socket.socket(); s.bind(("", 0)); print(s.getsockname()[1])')
+      for rank in 0 1; do
+        HOME=$dir/$rank RANK=$rank WORLD_SIZE=2 MASTER_ADDR=localhost MASTER_PORT=$port $python $here/starting.py 1 & started
+      done; wait_all)"),
+                2);
+}
+
+TEST(Torch, StartsInForkedProcessesWhoseLastMessagesOutliveThem) {
+  expect_all_ok(script("SENNIT_PROVIDERS=udp SENNIT_INJECT_LOSS=10 $python $here/starting.py 2 file://$dir/store"), 2);
+}
+
+TEST(Torch, EveryWaitNamesARankThatWasKilled) {
+  const ShellResult result = script("sennit run -n 4 --keep-going -- $python $here/dying.py");
+  EXPECT_THAT(result.output, ContainsRegex("(was told: [^\n]*(rank|peer) 3.*){3}"));
+}
+
+TEST(Torch, WithReplacementsTrainingEndsWithTheWeightsOfAFaultlessRun) {
+  expect_all_ok(script("sennit run -n 3 --restart 1 -- $python $here/surviving.py"), 3);
+}
+
+TEST(Torch, TrainingGoesOnWithFewerRanks) {
+  expect_all_ok(script("sennit run -n 3 --keep-going -- $python $here/surviving.py shrink || true"), 2);
+}
+
+}  // namespace
+}  // namespace sennit::test
