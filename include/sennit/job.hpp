@@ -12,7 +12,7 @@ namespace sennit {
 
 /// A process's place in a job that no launcher of ours describes. The program passes one address from rank 0 to the
 /// others by its own means, and gives all ranks the same `Settings::key`.
-struct Placement {
+struct ManualLaunch {
   int rank = 0, size = 1;
   /// For rank 0: called with the address of the bootstrap server, once that listens.
   std::function<void(const Address& root)> announce{};
@@ -26,7 +26,7 @@ struct JoinOptions {
   OnWait on_wait{};
   /// Makes a job that goes on when ranks fail: see `Job::recover`. Every rank gives the same.
   bool survive = false;
-  std::optional<Placement> placement{};  ///< If set, the launcher's variables are not read.
+  std::optional<ManualLaunch> manual{};  ///< If set, the launcher's variables are not read.
 };
 
 struct RecoveryOptions {

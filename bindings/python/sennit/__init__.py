@@ -18,7 +18,7 @@ from .endpoint import Endpoint
 from .errors import (Canceled, Closed, DataLost, Error, InvalidArgument, PeerFailed, RemoteAccessError, TimedOut,
                      Truncated, TryAgain, WrittenOff)
 from .group import Group
-from .job import Job, Placement, Recovery, join
+from .job import Job, ManualLaunch, Recovery, join
 from .memory import Region, RemoteAddress
 from .peers import Peers
 from .request import Request
@@ -26,4 +26,4 @@ from .request import Request
 __all__ = ["ANY_PEER", "Canceled", "Closed", "Completion", "Counter", "Endpoint", "Error", "Group", "InvalidArgument", "Job",
            "Op", "PeerEvent", "PeerFailed", "Peers", "Region", "RemoteAccessError", "RemoteAddress", "Request", "TimedOut",
            "Truncated", "TryAgain", "WrittenOff", "Recovery", "Checkpoint", "DataLost", "Protection", "Restored",
-           "Placement", "bfloat16", "join", "__version__"]
+           "ManualLaunch", "bfloat16", "join", "__version__"]

@@ -18,8 +18,8 @@ from .group import Group
 T = TypeVar("T")
 
 
-class Placement(NamedTuple):
-    """A process's place in a job that no launcher describes: see `Placement` in sennit/job.hpp."""
+class ManualLaunch(NamedTuple):
+    """A process's place in a job that no launcher describes: see `ManualLaunch` in sennit/job.hpp."""
 
     rank: int
     size: int
@@ -29,11 +29,11 @@ class Placement(NamedTuple):
     """For rank 0: passes an address to the other ranks."""
 
 
-def join(timeout: float | None = 120.0, *, survive: bool = False, placement: Placement | None = None,
+def join(timeout: float | None = 120.0, *, survive: bool = False, manual: ManualLaunch | None = None,
          **settings: object) -> Job:
     """Joins the job that a launcher started, or makes a job of one. `providers="udp"` is as SENNIT_PROVIDERS=udp.
     With `survive`, the job can go on when ranks fail: see `Job.recover`. End such a job with `finish`, or use `with`."""
-    return Job(_core.Endpoint.join(setting_texts(settings), seconds(timeout), survive, placement), survive)
+    return Job(_core.Endpoint.join(setting_texts(settings), seconds(timeout), survive, manual), survive)
 
 
 class Recovery(NamedTuple):

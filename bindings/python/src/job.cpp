@@ -4,26 +4,26 @@
 namespace sennit::python {
 namespace {
 
-using PlacementTuple = std::tuple<int, int, std::string, py::object>;
+using LaunchTuple = std::tuple<int, int, std::string, py::object>;
 
 std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeout, bool survive,
-                                     const std::optional<PlacementTuple>& place) {
-  std::optional<Placement> placement;
+                                     const std::optional<LaunchTuple>& place) {
+  std::optional<ManualLaunch> manual;
   if (place) {
     const auto announce = [&](const Address& root) {
       const py::gil_scoped_acquire gil;
       std::get<3> (*place)(root.to_string());
     };
-    placement = {
+    manual = {
         .rank = std::get<0>(*place), .size = std::get<1>(*place), .announce = announce, .root = std::get<2>(*place)};
-    if (std::get<3>(*place).is_none()) placement->announce = nullptr;
+    if (std::get<3>(*place).is_none()) manual->announce = nullptr;
   }
   GilReleased released;
   return std::make_unique<EndpointHandle>(Job::join({.settings = settings_from(settings),
                                                      .timeout = timeout_from_seconds(timeout),
                                                      .on_wait = [&] { released.check_signals(); },
                                                      .survive = survive,
-                                                     .placement = placement}),
+                                                     .manual = manual}),
                                           survive);
 }
 

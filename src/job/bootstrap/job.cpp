@@ -35,18 +35,17 @@ Pmix* ask_pmix(Launch& launch) {
   return pmix;
 }
 
-Launch launch_of(const Placement& placement) {
-  const bool is_root = placement.rank == 0;
-  if (placement.rank < 0 || placement.rank >= placement.size || std::cmp_greater(placement.size, Limits::peers) ||
-      (placement.size > 1 && (is_root ? !placement.announce : placement.root.empty()))) {
+Launch launch_of(const ManualLaunch& manual) {
+  const bool is_root = manual.rank == 0;
+  if (manual.rank < 0 || manual.rank >= manual.size || std::cmp_greater(manual.size, Limits::peers) ||
+      (manual.size > 1 && (is_root ? !manual.announce : manual.root.empty()))) {
     throw Error(Errc::invalid_argument,
-                "a placement needs a rank below its size, and `announce` on rank 0 or else `root`");
+                "a manual launch needs a rank below its size, and `announce` on rank 0 or else `root`");
   }
-  Launch launch{.rank = static_cast<Rank>(placement.rank),
-                .size = static_cast<std::uint32_t>(placement.size),
-                .hosts_root = is_root};
-  if (!is_root) launch.root = placement.root;
-  if (is_root && !placement.root.empty()) launch.hosts = {placement.root};
+  Launch launch{
+      .rank = static_cast<Rank>(manual.rank), .size = static_cast<std::uint32_t>(manual.size), .hosts_root = is_root};
+  if (!is_root) launch.root = manual.root;
+  if (is_root && !manual.root.empty()) launch.hosts = {manual.root};
   return launch;
 }
 
@@ -104,7 +103,7 @@ void Job::State::find_root(const Launch& launch, Pmix* pmix, const JoinOptions& 
     }
   } else if (launch.hosts_root) {
     root = server.emplace(fabric, Address{address.ip}, size).address();
-    options.placement ? options.placement->announce(root) : pmix->publish_root(root);
+    options.manual ? options.manual->announce(root) : pmix->publish_root(root);
   } else {
     root = pmix->await_root(wait);
   }
@@ -161,7 +160,7 @@ void Job::State::take_back(const Address& old_address) {
 
 Job Job::join(const JoinOptions& options) {
   const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
-  Launch launch = options.placement ? launch_of(*options.placement) : read_launch(process_environment);
+  Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
   auto state = make_process_bound<State>(completed(options.settings, launch, wait), launch);
   state->control = std::make_unique<Mailbox>(state->domain, Address{state->address.ip}, state->incarnation);

@@ -18,7 +18,7 @@ from typing import Any
 import torch.distributed as dist
 
 from ..errors import Error
-from ..job import Job, Placement, join
+from ..job import Job, ManualLaunch, join
 from ._errors import for_torch
 from ._group import ProcessGroup
 
@@ -94,12 +94,12 @@ def _join_through(store: dist.Store, rank: int, size: int, timeout: timedelta) -
         # The store is not secret, so it carries no key that the user has chosen or that would encrypt.
         own_key = "SENNIT_KEY" in os.environ or os.environ.get("SENNIT_ENCRYPT", "0") != "0"
         key = "" if own_key else secrets.token_hex(16)
-        placement = Placement(0, size, _host_of(store), lambda root: store.set(entry, f"{root} {key}"))
+        manual = ManualLaunch(0, size, _host_of(store), lambda root: store.set(entry, f"{root} {key}"))
     else:
         root, key = store.get(entry).decode().split(" ")
-        placement = Placement(rank, size, root)
+        manual = ManualLaunch(rank, size, root)
     settings: dict[str, Any] = {"key": key} if key and "SENNIT_KEY" not in os.environ else {}
-    return join(timeout.total_seconds(), placement=placement, **settings)
+    return join(timeout.total_seconds(), manual=manual, **settings)
 
 
 def create_group(options: Any, _: object) -> ProcessGroup:
