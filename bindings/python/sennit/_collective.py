@@ -63,7 +63,7 @@ class CollectiveRequest(Request[T]):
         dtype = next((array.dtype for array in (data, out) if array is not None), np.dtype("u1"))
         if out is not None and out.dtype != dtype:
             raise TypeError(f"the input is {dtype}, and the output {out.dtype}")
-        core_op = _number_of(op) if isinstance(op, (str, Op)) else self._on_memory(op, dtype, self._raised)
+        core_op: Any = _number_of(op) if isinstance(op, (str, Op)) else self._on_memory(op, dtype, self._raised)
         self._call = group.start(_KINDS.index(kind), _bytes_of(data), _bytes_of(out),
                                  (_TYPES.get(dtype, _OPAQUE), dtype.itemsize), core_op, commutative, root, counts,
                                  receive_counts)

@@ -7,6 +7,7 @@ ANY_PEER: int
 def start_of(memory: Any, /) -> int: ...
 
 class Op:
+    name: str
     sum: ClassVar[Op]
     product: ClassVar[Op]
     min: ClassVar[Op]

@@ -8,7 +8,7 @@ from ..errors import Error
 
 
 @functools.cache
-def _also_runtime_error(kind: type[Error]) -> type[Error]:
+def _also_runtime_error(kind: type) -> type[Error]:
     if issubclass(kind, RuntimeError):
         return kind
     return type(kind.__name__, (kind, RuntimeError), {"__module__": "sennit"})
@@ -16,7 +16,7 @@ def _also_runtime_error(kind: type[Error]) -> type[Error]:
 
 def for_torch(error: Error, call: str = "", remark: str = "") -> Error:
     """A copy without a traceback, which would keep the caller's frames alive."""
-    kind: type[Error] = type(error)
+    kind: type = type(error)
     copy = _also_runtime_error(kind)(f"{call and f'sennit: {call} failed: '}{error}{remark}")
     vars(copy).update(vars(error))
     return copy

@@ -79,7 +79,7 @@ _collective, _message = _starting(aborts=True), _starting(aborts=False)
 
 class ProcessGroup(dist.ProcessGroup):
     def __init__(self, job: Job, ranks: list[int], label: int, timeout: float):
-        super().__init__(ranks.index(job.rank), len(ranks))
+        super().__init__(ranks.index(job.rank), len(ranks))  # type: ignore[call-arg]
         self._channel = Channel(job, ranks, label, timeout)
         self._completer = Completer()
         weakref.finalize(self, self._completer.stop_when_idle).atexit = False

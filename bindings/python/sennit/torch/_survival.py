@@ -70,7 +70,7 @@ class _NoStore(dist.Store):
     def set(self, *_: Any) -> Any:
         raise RuntimeError('a job that survives failures has no store, so all of its groups must be "sennit" groups')
 
-    get = wait = set
+    get = wait = set  # type: ignore[assignment]
 
 
 def _bring_up_to_date(job: Job, state: State, has_state: bool, all_start_anew: bool) -> None:

@@ -37,7 +37,7 @@ def _check(tensors: Sequence[torch.Tensor]) -> None:
         if tensor.layout is not torch.strided:
             raise error_for("unsupported", "the tensor is sparse, and Sennit takes only dense ones: use `to_dense`, or "
                                            "make the embedding with `sparse=False`")
-        if not tensor.is_cpu:
+        if not tensor.is_cpu:  # type: ignore[attr-defined]
             raise error_for("unsupported", f"the tensor is on {tensor.device}, and Sennit takes only those on the CPU")
         if tensor.dtype not in _DTYPES:
             raise error_for("unsupported", f"Sennit takes no tensors of {tensor.dtype}")
