@@ -24,7 +24,8 @@ class BootstrapServer {
   void serve();
   void send(const std::vector<Registry::Reply>& replies);
 
-  Domain domain_;  ///< Its own: in the application's, our sleeping thread would slow every message down.
+  /// The server's own domain. In the application's, its sleeping thread would slow every message down.
+  Domain domain_;
   Mailbox mailbox_;
   Registry registry_;
   const Log log_;

@@ -17,19 +17,21 @@ namespace sennit::bootstrap {
 
 membership::Member to_member(Rank slot, const RankAddress& rank_address);
 
-/// Runs on the monitor's thread, and shares its mailbox.
+/// Keeps this machine's contact point open and informed, or inquires at one for a replacement. It runs on the monitor's
+/// thread, and shares its mailbox.
 class ContactPoints {
  public:
   ContactPoints(Fabric& fabric, Mailbox& mailbox, membership::Membership& membership, const Address& root,
                 std::uint32_t slots);
 
-  /// Until this is called only our own machine is asked, since thousands of ranks may merely be starting the job.
+  /// Makes a replacement ask the job's first machine too. Until then it asks only its own, since thousands of ranks may
+  /// merely be starting the job.
   void inquire_at_root() {
     inquires_at_root_ = true;
     last_inquiry_ = {};
   }
   void take(const TransferResult& transfer);
-  /// Returns when to call it again.
+  /// Sends the inquiries or announcements that are due. Returns when to call it again.
   Time run(Time now);
   bool sending() const { return !busy_.empty(); }
   /// Why a contact point has turned this replacement away, if one has.
@@ -47,7 +49,7 @@ class ContactPoints {
   const Address root_, local_;
   const std::uint32_t slots_;
   std::optional<BootstrapServer> server_;
-  std::multiset<Address> busy_;  ///< Those that a request is on its way to.
+  std::multiset<Address> busy_;  ///< The contact points to which a request of ours is on its way.
   std::optional<std::uint32_t> announced_view_;
   std::optional<Refusal> refusal_;
   bool inquires_at_root_ = false, referred_ = false;

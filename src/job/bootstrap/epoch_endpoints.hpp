@@ -17,17 +17,22 @@ class EpochEndpoints {
   /// Ends all earlier epochs here for `reason`, and opens the endpoints of this one. Any thread may call it. If it
   /// throws `Error`, the earlier epochs have ended all the same, and it may be called again.
   void prepare(std::uint32_t epoch, Status reason);
-  /// Makes this epoch's endpoints the job's, with no peers yet. If the epoch is over already, the job keeps those that
-  /// it has, and the application finds that out from them.
+  /// Makes this epoch's endpoints the job's, with no peers yet. If the epoch is over already, the job keeps its present
+  /// endpoints, whose errors then tell the application so.
   void enter(std::uint32_t epoch);
 
  private:
   JobState& job_;
-  std::mutex mutex_;                                      ///< Over the job's two endpoint handles and all below.
-  std::uint32_t endpoint_epoch_ = 0, control_epoch_ = 0;  ///< The latest that each was opened for.
-  std::optional<AddressVector> peers_;                    ///< Of `endpoint_`.
-  std::optional<Endpoint> endpoint_;                      ///< If not empty, it has the sockets of the job's.
-  std::unique_ptr<Mailbox> control_;                      ///< If not null, it has the sockets of the job's.
+  std::mutex mutex_;  ///< Guards the job's two endpoint handles and all the members below.
+  /// The latest epoch for which the application's endpoint, and the control endpoint, were opened.
+  std::uint32_t endpoint_epoch_ = 0, control_epoch_ = 0;
+  std::optional<AddressVector> peers_;  ///< The address vector of `endpoint_`.
+  /// The application's endpoint for the next epoch, between `prepare` and `enter`. It has taken over the sockets of the
+  /// job's.
+  std::optional<Endpoint> endpoint_;
+  /// The control endpoint for the next epoch, between `prepare` and `enter`. It has taken over the sockets of the
+  /// job's.
+  std::unique_ptr<Mailbox> control_;
 };
 
 }  // namespace sennit::bootstrap

@@ -22,7 +22,7 @@ bool is_loopback(const Address& address) {
   return address.is_ipv4() ? address.ip[12] == 127 : address.ip == Address::parse("[::1]:0")->ip;
 }
 
-/// An address of the same IP version as `own`.
+/// Resolves a host name to an address of the same IP version as `own`, if it has one.
 std::optional<Address> look_up(const std::string& host, const Address& own) {
   const addrinfo hints{.ai_family = own.is_ipv4() ? AF_INET : AF_INET6, .ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
@@ -48,7 +48,7 @@ Address await_address(const std::string& host_and_port, const Address& own, cons
   }
 }
 
-/// The address from which the kernel would send there. Empty if there is no route, or it is loopback.
+/// The IP address from which the kernel would send to `other`. Empty if there is no route, or it is loopback.
 std::string source_towards(const Address& other) {
   const FileDescriptor probe(::socket(other.is_ipv4() ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   SocketAddress end = SocketAddress::from(other);

@@ -12,9 +12,9 @@ namespace sennit::bootstrap {
 /// Kubernetes pod's name appears only some time after the pod. Throws `Error`.
 Address resolve_root(const std::string& host_and_port, const Address& own, const JoinWait& wait);
 
-/// The value for `Settings::interface` that faces other machines, which need not be the way of the default route: the
-/// one at `host_and_port`, unless that is empty or loopback, or else the first such of `hosts`. Empty if they give no
-/// clue. It waits for the first name as `resolve_root` does.
+/// Chooses the value for `Settings::interface` that faces the job's other machines, which need not be that of the
+/// default route. It looks towards `host_and_port` or, if that is empty or loopback, towards the first such of `hosts`.
+/// Empty if they give no clue. It waits for the first name as `resolve_root` does.
 std::string interface_towards(const std::string& host_and_port, std::span<const std::string> hosts,
                               const JoinWait& wait);
 

@@ -20,7 +20,8 @@ namespace {
 // A rank that rejoins tells the ranks that may still wait in so many earlier epochs.
 constexpr std::uint32_t kEpochsToAbort = 4;
 
-/// Replaces what the variables said by what PMIx says. Null if there is no libpmix, and the variables will do.
+/// Overwrites the launch's rank and size, which came from the environment, with what PMIx says. Returns null if there
+/// is no libpmix.
 Pmix* ask_pmix(Launch& launch) {
   Pmix* const pmix = Pmix::connect();
   if (pmix != nullptr) {
@@ -83,7 +84,8 @@ struct Job::State : JobState {
 
   // For a job without it.
   AddressTable address_table{.rank_addresses = {RankAddress{address}}};
-  std::optional<Mailbox> inquiries;  ///< For `refresh`, if that is ever called.
+  /// The endpoint through which `refresh` asks the bootstrap server. It is opened by the first call.
+  std::optional<Mailbox> inquiries;
   bool rejoined = false;
 };
 
@@ -133,20 +135,22 @@ void Job::State::adopt_address_table() {
   }
 }
 
-/// Each epoch has a context of its own, so that nothing sent before a restart matches anything sent after it.
+/// Makes the group of all ranks for an epoch. Each epoch's has its own context, so that nothing sent before a restart
+/// matches anything sent after it.
 Group Job::State::world_of(std::uint32_t epoch) const {
   std::vector<Address> members;
   for (const RankAddress& member : address_table.rank_addresses) members.push_back(member.control());
   return collectives->make_group(collectives::derive_context({}, epoch), std::move(members), rank);
 }
 
-/// Ranks that are still in the old epoch would otherwise wait for those that have left it.
+/// Fails the old epoch's group of all ranks. Ranks that are still in it would otherwise wait for those that have left.
 void Job::State::abort_world(Group& old_world, Rank restarted) const {
   collectives->fail(old_world.state_->communicator,
                     {.culprit = restarted, .code = Errc::peer_restarted, .cause = collectives::Failure::Cause::peer});
 }
 
-/// At its old address a restarted rank is reachable at once, and nobody needs to be told.
+/// Tries to reopen a restarted rank's endpoint at its old address, where it is reachable at once and nobody needs to be
+/// told.
 void Job::State::take_back(const Address& old_address) {
   if (old_address == address || old_address.ip != address.ip) return;
   try {

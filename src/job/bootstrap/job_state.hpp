@@ -17,7 +17,8 @@ struct JobState {
   RankAddress rank_address() const {
     return {.address = address, .control_port = control->address().port, .incarnation = incarnation};
   }
-  /// Gives the next rank its number, and lets both endpoints reach it without a challenge.
+  /// Inserts the next rank in both address vectors, with its incarnation, so that its first session needs no round
+  /// trip.
   void list_rank(const Address& application, const Address& collectives_address, std::uint64_t its_incarnation) {
     peers.insert(application, its_incarnation);
     control->peers().insert(collectives_address, its_incarnation);
@@ -37,12 +38,12 @@ struct JobState {
   std::optional<BootstrapServer> server;
   AddressVector peers{domain};
   CompletionQueue queue{domain};
-  /// For joining, and then for the collectives.
+  /// The control endpoint, which serves for joining and then for the collectives.
   std::unique_ptr<Mailbox> control;
   std::shared_ptr<collectives::Runtime> collectives;
   std::optional<Group> world;
-  /// Enabled before its address is given out: a faster rank may post to it while this one still awaits the address
-  /// table.
+  /// The application's endpoint. It is enabled before its address is given out, since a faster rank may post to it
+  /// while this one still awaits the address table.
   Endpoint endpoint{domain, peers, queue, {.peers_have_started = true}};
   Address address = endpoint.address();
   const std::uint64_t incarnation = endpoint.incarnation();

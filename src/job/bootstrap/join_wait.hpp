@@ -30,7 +30,7 @@ class Reminder {
 
 class JoinWait {
  public:
-  /// A wait that is silent and cannot be interrupted.
+  /// Makes a wait that writes no log and cannot be interrupted.
   JoinWait(Time deadline) : deadline_(deadline) {}
   JoinWait(Time deadline, const Settings& settings, std::function<void()> on_wait)
       : deadline_(deadline), log_(std::in_place, settings), on_wait_(std::move(on_wait)) {}
@@ -42,11 +42,11 @@ class JoinWait {
     return on_wait_ ? now() + kInterruptPeriod : log_ ? reminder_.due() : kNever;
   }
 
-  /// Throws whatever the application's `on_wait` throws.
+  /// Calls the application's `on_wait`, if there is one, and lets whatever it throws pass.
   void interrupt() const {
     if (on_wait_) on_wait_();
   }
-  /// The same, and writes to the log if that is due. `what` completes "has waited 5 s for".
+  /// Calls `interrupt`, and logs a reminder if one is due. `what` completes "has waited 5 s for".
   void still_waiting(std::string_view what, LogLevel level = LogLevel::warn) const {
     interrupt();
     if (const auto seconds = log_ ? reminder_.take() : std::nullopt) {

@@ -19,17 +19,19 @@ struct Launch {
   Rank rank = 0;
   std::uint32_t size = 1;
   std::string root;         ///< HOST:PORT of the bootstrap server. Empty if there is none, or PMIx carries it.
-  bool hosts_root = false;  ///< This process runs the bootstrap server.
-  bool pmix = false;        ///< Ask PMIx, if its library is here. The fields above are then the fall-back.
-  std::string key;          ///< From `sennit run`, if it has one.
-  /// The names of a few of the job's machines, if the launcher tells any. The network of those joins them.
+  bool hosts_root = false;  ///< Whether this process runs the bootstrap server.
+  /// Whether to ask PMIx for the rank, size and root. The fields above then serve only if its library is missing.
+  bool pmix = false;
+  std::string key;  ///< The job's key as `sennit run` gave it, or empty.
+  /// The names of a few of the job's machines, if the launcher tells any. They show which interface faces the job.
   std::vector<std::string> hosts;
 };
 
-/// A variable's value; empty if it is not set.
+/// A function that returns an environment variable's value, or an empty string if it is not set.
 using Environment = std::function<std::string(const char* name)>;
 
-/// Throws `Error` if the variables contradict each other. With none, the job is of one rank.
+/// Reads the rank, size and root from a launcher's variables, or gives a job of one if there are none. Throws `Error`
+/// if they contradict each other.
 Launch read_launch(const Environment& environment);
 std::string process_environment(const char* name);
 

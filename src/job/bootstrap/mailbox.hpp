@@ -18,7 +18,7 @@ inline constexpr Tag kConfirmationTag = 2;
 struct TransferResult {
   Operation operation = Operation::send;
   Tag tag = 0;
-  std::optional<Address> peer;  ///< As it was posted.
+  std::optional<Address> peer;  ///< The peer that the transfer was posted for. Empty for a receive from anyone.
   Status status;
   std::shared_ptr<Message> message;
 
@@ -31,7 +31,7 @@ struct TransferResult {
 class Mailbox {
  public:
   Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation = 0);
-  /// Takes the other's sockets over, as `Endpoint::successor` does.
+  /// Makes the mailbox of a new epoch, which takes over the predecessor's sockets as `Endpoint::successor` does.
   Mailbox(Domain& domain, Mailbox& predecessor, std::uint32_t epoch);
   ~Mailbox();
 
@@ -40,21 +40,22 @@ class Mailbox {
   void send(const Address& to, Tag tag, Message message) {
     send(to, tag, std::make_shared<Message>(std::move(message)));
   }
-  /// Posts a receive. If it names a sender, it fails when that one does.
+  /// Posts a receive. If it names a sender, it fails when that sender does.
   void expect(std::optional<Address> from, Tag tag, std::size_t max_bytes);
-  /// Nothing at the deadline, or after `interrupt`.
+  /// Waits for the next send or receive to end. Returns nothing at the deadline, or after `interrupt`.
   std::optional<TransferResult> next(Time deadline);
-  /// Drops results until every send has ended.
+  /// Waits until every send has ended or the deadline has passed, and discards the results meanwhile.
   void finish_sending(Time deadline);
-  /// May be called from any thread.
+  /// Makes a waiting `next` return. It may be called from any thread.
   void interrupt() { queue_.interrupt(); }
 
-  /// For another user of the endpoint, who then reads the queue and hands the mailbox's completions to `complete`.
+  /// Lends the endpoint to another user, who must then read the queue and pass the mailbox's completions to `complete`.
   Endpoint& endpoint() { return endpoint_; }
   AddressVector& peers() { return peers_; }
   CompletionQueue& queue() { return queue_; }
   void complete(const Completion& completion);
-  /// As `next`, but only from what has been handed over.
+  /// The next result among the completions that were passed to `complete`, if any. It neither waits nor reads the
+  /// queue.
   std::optional<TransferResult> next_ended();
 
  private:
@@ -62,7 +63,8 @@ class Mailbox {
   Status post(TransferResult& transfer, std::uint32_t label);
   bool sending() const;
 
-  std::deque<TransferResult> waiting_;  ///< For room in the endpoint's queue.
+  /// The transfers that have yet to be posted, because the endpoint's queue was full.
+  std::deque<TransferResult> waiting_;
   std::map<std::uint32_t, TransferResult> posted_;
   std::deque<TransferResult> ended_;
   std::uint32_t next_label_ = 0;

@@ -22,7 +22,7 @@ void put(Message& out, const Fields&... fields) {
   ((store(&out[at], fields), at += sizeof fields), ...);
 }
 
-/// Moves fields off the front of `in`, unless it is too short.
+/// Reads the fields from the front of `in`, and advances it. Fails if it is too short.
 template <class... Fields>
 bool take(ConstBytes& in, Fields&... fields) {
   if (in.size() < (sizeof fields + ...)) return false;

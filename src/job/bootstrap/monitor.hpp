@@ -19,8 +19,8 @@ class Monitor {
   struct Options {
     Rank slot = 0;
     std::uint32_t slots = 1;
-    RankAddress rank_address;     ///< Of the other two endpoints.
-    std::optional<Address> root;  ///< Of the bootstrap server. A job of one has none.
+    RankAddress rank_address;     ///< The addresses of this rank's application and control endpoints.
+    std::optional<Address> root;  ///< The address of the bootstrap server. A job of one has none.
     /// Called on the monitor's thread, perhaps repeatedly, once an epoch is over for this rank.
     std::function<void(std::uint32_t epoch)> on_revoked;
   };
@@ -31,20 +31,20 @@ class Monitor {
   using Condition = std::function<bool(const membership::Membership&)>;
 
   Monitor(Fabric& fabric, Options options);
-  /// Once the job has finished, this first lets the neighbours hear of that.
+  /// Stops the thread. If the job has finished, it first lets the neighbours hear of that.
   ~Monitor();
 
-  /// With the monitor's port filled in.
+  /// This rank's addresses, with the monitor's own port filled in.
   const RankAddress& rank_address() const { return options_.rank_address; }
 
-  /// Returns `action(membership)`, and has the thread act on whatever that has changed.
+  /// Runs `action(membership)` under the lock and returns its result. The thread then acts on whatever it has changed.
   template <class Action>
   auto with_membership(Action action) {
     const std::scoped_lock lock(mutex_);
     wake_.add(1);
     return action(membership_);
   }
-  /// Returns whether the condition held in time.
+  /// Waits until the condition holds for the membership. Returns false if the deadline comes first.
   bool wait_until(const Condition& condition, Time deadline);
   /// Whether each neighbour has heard that the job has finished, or has been given up. Only for use in a `Condition`.
   bool neighbours_know() const { return contacts_.all_told(); }
@@ -56,7 +56,7 @@ class Monitor {
  private:
   void run();
   void sleep_until(Time deadline);
-  /// Returns when to take the next turn.
+  /// Acts on these completions and on the time, and sends what is due. Returns when it must next run.
   Time take_turn(std::span<const Completion> completions);
   /// Logs whom this rank has accused, and notes the milestones.
   void keep_record();

@@ -51,7 +51,7 @@ struct Pmix::Client {
     throw Error(Errc::system, fmt::format("cannot {} through PMIx: {}", what, Error_string(status)));
   }
 
-  /// Null unless the rank has such a value.
+  /// Asks PMIx for a rank's value of this key. Null unless there is one of this type.
   std::unique_ptr<pmix_value_t, FreeValue> get(pmix_rank_t rank, const pmix_key_t key, pmix_data_type_t type) const {
     pmix_proc_t owner = self;
     owner.rank = rank;

@@ -13,8 +13,9 @@ namespace sennit::bootstrap {
 /// trade all addresses, but it cannot say who is missing, and knows nothing of restarts.
 class Pmix {
  public:
-  /// Null if this machine has no libpmix, which is loaded only now. Throws `Error` if the server does not answer.
-  /// It lasts until the process exits, because `MPI_Init` fails after a PMIx connection has been closed.
+  /// Loads libpmix and connects to its server. Returns null if there is no such library, and throws `Error` if the
+  /// server does not answer. The connection lasts until the process exits, because `MPI_Init` fails after one has been
+  /// closed.
   static Pmix* connect();
   ~Pmix();
 
@@ -22,9 +23,9 @@ class Pmix {
   std::uint32_t size() const;
   /// The names of the job's machines, between commas. Empty if the server does not say.
   std::string host_list() const;
-  /// By rank 0.
+  /// Tells the other ranks the bootstrap server's address. Only rank 0 calls it.
   void publish_root(const Address& root);
-  /// By the others.
+  /// Waits for the bootstrap server's address that rank 0 publishes. The other ranks call it.
   Address await_root(const JoinWait& wait) const;
 
  private:

@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kLinger = std::chrono::seconds(1), kInterruptPeriod = std::chrono::milliseconds(100);
 
-/// Any live endpoint refuses a read with a key that opens nothing, without its application's help.
+/// Whether a live endpoint is at `other`. It is sent a read with a key that opens nothing, which it refuses without its
+/// application's help.
 bool answers(Domain& domain, const Address& own, const Address& other, const JoinWait& wait) {
   AddressVector peers(domain);
   CompletionQueue queue(domain);

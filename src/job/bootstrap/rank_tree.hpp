@@ -11,13 +11,14 @@ namespace sennit::bootstrap {
 /// placed.
 class RankTree {
  public:
-  /// Wide, because each level may cost a first packet between two machines. See journal/joining.md.
+  /// The most children of a node. It is wide, because each level may cost a first packet between two machines. See
+  /// journal/joining.md.
   static constexpr std::size_t kFanOut = 8;
 
   explicit RankTree(std::span<const RankAddress> rank_addresses);
 
   std::optional<Rank> parent(Rank rank) const { return rank == 0 ? std::nullopt : std::optional(parents_[rank]); }
-  /// Those on other machines first, for they have the longer way to go.
+  /// The rank's children in the tree. Those on other machines come first, since they have the longer way to go.
   std::vector<Rank> children(Rank rank) const;
 
  private:

@@ -33,7 +33,8 @@ class Registration {
   Request::Kind kind_;
   std::unique_ptr<Relay> relay_;
   std::vector<Member> unreported_;
-  std::size_t in_flight_ = 0;  ///< How many of the first of those are on their way.
+  /// How many members at the front of `unreported_` are in the request that is on its way.
+  std::size_t in_flight_ = 0;
   Time retry_at_{};
 };
 

@@ -22,7 +22,7 @@ class Registry {
   std::vector<Reply> abandon();
   /// Whether some ranks have arrived and others have not.
   bool waiting() const { return arrived_ != 0 && !started(); }
-  /// Such as "ranks 1, 3-5".
+  /// The ranks that have not arrived, as text such as "ranks 1, 3-5".
   std::string missing_ranks() const;
 
  private:
@@ -36,8 +36,10 @@ class Registry {
   std::vector<RankAddress> rank_addresses_;
   std::size_t arrived_ = 0;
   std::uint32_t epoch_ = 0;
-  std::map<Rank, std::uint32_t> rejoined_in_;  ///< The epoch that each rank's latest incarnation began.
-  std::optional<Rejoined> announced_;  ///< Members of a job that survives failures, for replacements to turn to.
+  /// For each rank that has restarted, the epoch that began when it last rejoined.
+  std::map<Rank, std::uint32_t> rejoined_in_;
+  /// The members that a job which survives failures last announced here, for replacements to turn to.
+  std::optional<Rejoined> announced_;
 };
 
 }  // namespace sennit::bootstrap

@@ -11,7 +11,7 @@ class Relay {
  public:
   /// Where this machine's relay for the bootstrap server at `root` listens.
   static Address address_for(const Address& root);
-  /// Null if another process is the relay already.
+  /// Makes this process the machine's relay. Returns null if another process is that already.
   static std::unique_ptr<Relay> try_open(Domain& domain, const Address& root);
 
   Relay(Domain& domain, const Address& address);

@@ -27,7 +27,7 @@ View first_view(const std::vector<RankAddress>& rank_addresses) {
   return View::found(std::move(members));
 }
 
-/// The ranks in `view` of the members that `other` lacks.
+/// The ranks, in `view`, of its members that are not in `other`.
 std::vector<int> ranks_not_in(const View& other, const View& view) {
   std::vector<int> ranks;
   auto next = other.members.begin();

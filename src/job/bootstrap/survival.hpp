@@ -18,7 +18,7 @@ namespace sennit::bootstrap {
 
 class Survival {
  public:
-  /// The job's endpoints are open, and its root is known unless it is a job of one.
+  /// The job's endpoints must be open, and its root known unless it is a job of one.
   explicit Survival(JobState& job);
   ~Survival() { all_entered_.detach(); }
 
@@ -27,26 +27,30 @@ class Survival {
   void revoke();
   Recovery recover(const RecoveryOptions& options);
   void finish(const std::function<void()>& on_wait);
-  /// What the job's destructor does if no exception is in flight.
+  /// Leaves the job in good order. The job's destructor calls it, unless an exception is in flight.
   void leave() noexcept;
   std::uint32_t epoch() const { return view_->epoch; }
 
  private:
-  /// Returns whether this process is among those that the job starts with.
+  /// Registers with the bootstrap server. Returns whether this process is among those that the job starts with, and not
+  /// a replacement.
   bool register_rank(const JoinWait& wait);
   void await_admission(const JoinWait& wait);
   /// Ends all epochs before this one here, and opens its endpoints. Any thread may call it.
   void prepare(std::uint32_t epoch);
-  /// `Errc::revoked`, with the rank that the monitor knows to have failed.
+  /// The status with which operations fail when the epoch ends: `revoked`, with the rank that the monitor knows to have
+  /// failed.
   Status revocation();
-  /// The member with which a session of this epoch has failed last. It uses up the endpoints' events.
+  /// The slot of the member whose session failed last in this epoch. Finding it consumes the endpoints' events.
   membership::Slot last_failed_peer();
   void discard_completions();
   /// Makes the latest running view the application's.
   void enter_epoch();
-  /// This needs descriptors and a thread. If it throws, the next `recover` tries again, and still reports the recovery.
+  /// Makes the new epoch's group of all ranks, which needs descriptors and a thread. If it throws, the next `recover`
+  /// tries again, and still reports the recovery.
   void open_world();
-  /// These two return false if the deadline comes first.
+  /// Waits until the members have agreed on the next epoch. Returns false if the deadline comes first, as
+  /// `await_the_others` does.
   bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
   bool await_the_others(Time deadline, const std::function<void()>& on_wait);
   void log_recovery();
@@ -54,15 +58,19 @@ class Survival {
   void throw_unless_member();
 
   JobState& job_;
-  std::shared_ptr<const membership::View> view_;  ///< As the application knows it. Null until it has joined.
-  std::atomic<bool> joined_ = false;              ///< Until then, the control endpoint is needed for registering.
+  /// The view of the epoch that the application is in. Null until it has joined.
+  std::shared_ptr<const membership::View> view_;
+  /// Whether this process has joined the job. Until it has, the control endpoint is needed for registering.
+  std::atomic<bool> joined_ = false;
   EpochEndpoints endpoints_{job_};
-  sennit::Request all_entered_;         ///< The barrier with which a later epoch begins.
-  std::optional<Recovery> unreported_;  ///< Set from entering an epoch until `recover` returns.
-  std::optional<Time> called_;          ///< When `recover` was first called for the recovery that is under way.
-  std::optional<Time> entered_;         ///< When the present epoch's world was opened.
+  sennit::Request all_entered_;  ///< The barrier with which each epoch after the first begins.
+  /// What `recover` will return. It is set from entering an epoch until `recover` has returned.
+  std::optional<Recovery> unreported_;
+  std::optional<Time> called_;   ///< When `recover` was first called for the recovery that is under way.
+  std::optional<Time> entered_;  ///< When the group of all ranks was opened for the present epoch.
 
-  Monitor monitor_;  ///< Last, because its thread uses the rest.
+  /// The thread that runs the membership protocol. It is the last member, because it uses the others.
+  Monitor monitor_;
 };
 
 }  // namespace sennit::bootstrap

@@ -55,7 +55,7 @@ class Epoch {
   }
 
   const Seat seat;
-  std::unique_ptr<Save> save;  ///< From `begin_save` until `end_save`.
+  std::unique_ptr<Save> save;  ///< The save that is under way, from `begin_save` until `end_save`.
   bool has_saved = false;
 
  private:
@@ -69,7 +69,7 @@ class Epoch {
     requests_.clear();
   }
 
-  /// The other ranks would otherwise wait for this one's next step.
+  /// Aborts the checkpoint's group, since the other ranks would otherwise wait for this one's next step.
   void give_up() {
     group_.abort();
     requests_.clear();
@@ -88,7 +88,7 @@ void throw_if_refused(const Procedure& procedure) {
 struct Checkpoint::State {
   State(Job& its_job, int its_copies) : job(its_job), copies(its_copies), store(its_job.epoch()) {}
 
-  /// Ends any save that this epoch has begun.
+  /// Returns the state for the job's present epoch, after ending any save that has been begun in it.
   Epoch& enter(const OnWait& on_wait) {
     end_save(on_wait);
     readable.clear();
@@ -134,8 +134,10 @@ struct Checkpoint::State {
   Job& job;
   const int copies;
   Store store;
-  std::optional<Epoch> epoch;  ///< After the store, since its collectives may be writing there.
-  std::vector<int> readable;   ///< The parts that the last call gave this rank, if that was a `restore`.
+  /// The state for the present epoch. It is destroyed before the store, into which its collectives may be writing.
+  std::optional<Epoch> epoch;
+  /// The parts that this rank may read: those that the last call gave it, if that was a `restore`.
+  std::vector<int> readable;
 };
 
 Checkpoint::Checkpoint(Job& job, const CheckpointOptions& options)

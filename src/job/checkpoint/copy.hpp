@@ -12,7 +12,7 @@
 
 namespace sennit::checkpoint {
 
-/// A member's number in the job as it is now, and the number that it had when it saved.
+/// A `Rank` is a member's number in the job as it is now. A `Part` is the number that a member had when it saved.
 using Rank = std::uint32_t;
 using Part = std::uint32_t;
 
@@ -24,12 +24,12 @@ struct SavedBuffer {
 class Copy {
  public:
   Copy() = default;
-  /// The bytes are uninitialised.
+  /// Allocates a copy of this size, whose bytes are uninitialised.
   explicit Copy(std::size_t size_bytes);
 
   Bytes bytes() const { return {memory_.get(), size_bytes_}; }
-  /// Keeps the memory if it is about the right size, since touching new pages costs more than copying to them. The
-  /// bytes are then uninitialised.
+  /// Changes the size, and leaves the bytes uninitialised. It keeps the memory if that is about the right size, since
+  /// touching new pages costs more than copying to them.
   void resize(std::size_t size_bytes);
 
  private:
@@ -43,7 +43,7 @@ class Copy {
 
 /// Whether the bytes are a well-formed copy of this part of this version, with the right checksum.
 bool is_intact(ConstBytes copy, std::uint64_t version, Part part);
-/// Nothing if the bytes are malformed. The checksum is not looked at.
+/// The named buffers in a copy, or nothing if it is malformed. The checksum is not looked at.
 std::optional<std::vector<SavedBuffer>> buffers_in(ConstBytes copy);
 std::optional<ConstBytes> find_buffer(std::span<const SavedBuffer> buffers, std::string_view name);
 
@@ -54,17 +54,19 @@ class CopyWriter {
   explicit CopyWriter(const NamedBuffers& buffers);
 
   std::size_t size_bytes() const { return size_bytes_; }
-  /// Comes before any writing.
+  /// Sets the version and the part in the copy's header. Call it before `write_until`.
   void label(std::uint64_t version, Part part);
-  /// Goes on until at least the first `end` bytes of the copy are written. It is the same copy in every call.
+  /// Writes on until at least the first `end` bytes of the copy are done. Pass the same `copy` in every call.
   void write_until(Bytes copy, std::size_t end);
 
  private:
-  std::vector<std::byte> table_;     ///< All that comes before the data.
-  std::vector<ConstBytes> sources_;  ///< What is still to be written, apart from the checksum, from `next_source_` on.
+  std::vector<std::byte> table_;  ///< The start of the copy: its header, and the sizes and names of the buffers.
+  /// The stretches of bytes that make up the copy, without its checksum. Those from `next_source_` on are still to be
+  /// written.
+  std::vector<ConstBytes> sources_;
   std::size_t next_source_ = 0;
   std::size_t size_bytes_ = 0, written_bytes_ = 0;
-  std::uint64_t checksum_ = 0;  ///< Of the bytes written so far.
+  std::uint64_t checksum_ = 0;  ///< The CRC-64 of the bytes that have been written so far.
 };
 
 }  // namespace sennit::checkpoint

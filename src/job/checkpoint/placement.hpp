@@ -15,7 +15,7 @@ using Holders = std::vector<std::vector<Rank>>;
 
 class Placement {
  public:
-  /// Ranks with one IP address are on one machine.
+  /// Places `copies` copies of each part among these ranks. Those with one IP address count as one machine.
   Placement(std::span<const Address> ranks, int copies);
 
   std::uint32_t size() const { return static_cast<std::uint32_t>(machine_of_.size()); }
@@ -23,7 +23,7 @@ class Placement {
   bool share_machine(Rank one, Rank other) const { return machine_of_[one] == machine_of_[other]; }
   Protection protection() const;
 
-  /// For a new version. Each list starts with the part's own rank.
+  /// For each part of a new version, the ranks that are to keep a copy, starting with the part's own rank.
   Holders holders() const;
   /// Appends ranks to the lists until every part has the `protection`.
   void replenish(Holders& holders) const;
@@ -33,7 +33,8 @@ class Placement {
   /// Whether one more copy, at this rank, would bring the part closer to the `protection`.
   bool helps(std::span<const Rank> holders, bool needs_machine, Rank rank) const;
 
-  std::vector<std::uint32_t> machine_of_;  ///< Machines are numbered in the order of their lowest ranks.
+  /// For each rank, the number of its machine. Machines are numbered in the order of their lowest ranks.
+  std::vector<std::uint32_t> machine_of_;
   int machines_ = 0;
   int copies_;
 };

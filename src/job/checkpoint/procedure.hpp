@@ -31,24 +31,27 @@ class Procedure {
   /// `done`. If one fails or a step throws, the procedure is over, but it must last until the others have ended.
   virtual void advance() = 0;
   bool done() const { return done_; }
-  /// Once it is done: the error that every rank has agreed on, if any. The group is still good.
+  /// Once it is done, the error that every rank has agreed on, if any. The group can still be used after it.
   const std::optional<Error>& refusal() const { return refusal_; }
 
  protected:
   Procedure(Store& store, const Seat& seat, StartCollective start)
       : store_(store), seat_(seat), start_(std::move(start)) {}
 
-  /// All that is said in the first collective of either procedure. The result has the largest of each field.
+  /// What each rank contributes to the first collective of a save or a restore. The result has the largest of each
+  /// field.
   struct Opening {
     Vote vote{};
     std::uint64_t saves = 0, restores = 0;
     std::uint64_t copies = 0, inverted_copies = 0;
-    std::uint64_t size_bytes = 0;      ///< Of the part that is to be saved.
-    std::uint64_t repeats_a_name = 0;  ///< The rank's number plus one, if it does.
+    std::uint64_t size_bytes = 0;  ///< The size in bytes of the copy that this rank is about to save.
+    /// This rank's number plus one if two of its buffers have the same name, and otherwise 0.
+    std::uint64_t repeats_a_name = 0;
   };
 
   void start_opening(Opening own, const NamedBuffers& buffers);
-  /// Follows the vote. Returns false if it has refused, because the ranks' calls do not fit.
+  /// Acts on the result of the opening vote. Returns false if it has refused the procedure, because the ranks' calls do
+  /// not fit.
   bool end_opening();
   void finish() { done_ = true; }
   void refuse(Errc code, const std::string& message);

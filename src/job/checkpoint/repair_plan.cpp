@@ -12,7 +12,8 @@ void require(bool holds) {
     throw Error(Errc::protocol_error, "the ranks' lists of their copies of the checkpoint do not fit together");
 }
 
-/// A replacement takes the part after that of the rank before it. Unless the job has shrunk, that is its predecessor's.
+/// For each rank, the part that is its own. A replacement takes the part after that of the rank before it, which is its
+/// predecessor's unless the job has shrunk.
 std::vector<Part> own_parts(std::uint32_t ranks, std::uint32_t parts, std::span<const Holding> holdings) {
   std::vector<std::optional<Part>> claims(ranks);
   for (const Holding& holding : holdings) {
@@ -27,7 +28,7 @@ std::vector<Part> own_parts(std::uint32_t ranks, std::uint32_t parts, std::span<
   return own;
 }
 
-/// A part with no rank of its own goes to whichever of its holders has inherited least.
+/// For each part, the rank that will read it: its own rank, or else whichever of its holders has inherited least.
 std::vector<Rank> readers(std::span<const Part> own_part, const Holders& holders) {
   std::vector<Rank> reader(holders.size(), kNobody);
   for (Rank rank = 0; rank < own_part.size(); ++rank) reader[own_part[rank]] = rank;

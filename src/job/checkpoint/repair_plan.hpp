@@ -5,12 +5,13 @@
 
 namespace sennit::checkpoint {
 
-/// One rank's word about one part.
+/// What one rank reports about its copy of one part.
 struct Holding {
   Rank rank = 0;
   Part part = 0;
-  std::uint64_t size_bytes : 63 = 0;  ///< Of the rank's intact copy, or 0 if it has none.
-  std::uint64_t is_own : 1 = 0;       ///< The rank saved this part, or was given it by an earlier restore.
+  std::uint64_t size_bytes : 63 = 0;  ///< The size in bytes of the rank's intact copy, or 0 if it has none.
+  /// Whether the rank saved this part, or was given it as its own by an earlier restore.
+  std::uint64_t is_own : 1 = 0;
 };
 
 struct RepairPlan {
@@ -23,10 +24,12 @@ struct RepairPlan {
   /// `holdings` are in the order of their ranks. Throws `Error` with `protocol_error` if they make no sense.
   RepairPlan(const Placement& placement, std::uint32_t parts, std::span<const Holding> holdings);
 
-  std::vector<Part> lost;      ///< The parts with no intact copy. If there is one, the rest of the plan is empty.
-  std::vector<Part> own_part;  ///< For each rank. They ascend, since ranks close up in order when the job shrinks.
-  std::vector<Rank> reader;    ///< For each part, the rank whose own it is, or else the one that inherits it.
-  std::vector<Move> moves;     ///< After these every reader has a copy, and every part has the full protection.
+  std::vector<Part> lost;  ///< The parts with no intact copy. If there is one, the rest of the plan is empty.
+  /// For each rank, the part that fills its buffers. They ascend, since ranks close up in order when the job shrinks.
+  std::vector<Part> own_part;
+  std::vector<Rank> reader;  ///< For each part, the rank whose own it is, or else the one that inherits it.
+  /// The copies to send. After these every reader has a copy, and every part has the full protection.
+  std::vector<Move> moves;
 };
 
 }  // namespace sennit::checkpoint

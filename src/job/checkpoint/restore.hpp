@@ -18,7 +18,7 @@ class Restore final : public Procedure {
       : Procedure(store, seat, std::move(start)), buffers_(std::move(buffers)) {}
 
   void advance() override { (this->*next_step_)(); }
-  /// Once it is done, with no refusal.
+  /// What was restored. Valid once the procedure is done, with no refusal.
   const Restored& restored() const { return restored_; }
   /// How many of this rank's copies were found to be corrupt.
   std::size_t corrupt_copies() const { return corrupt_copies_; }
@@ -39,8 +39,9 @@ class Restore final : public Procedure {
   void (Restore::*next_step_)() = &Restore::open;
   const NamedBuffers buffers_;
   std::vector<Holding> own_holdings_, all_holdings_;
-  std::vector<std::size_t> counts_;  ///< Of each rank's holdings.
-  std::map<Part, Copy> arriving_;    ///< These join the store once they are whole.
+  std::vector<std::size_t> counts_;  ///< For each rank, how many holdings it reports.
+  /// The copies that other ranks are sending to this one. They join the store once they are whole.
+  std::map<Part, Copy> arriving_;
   /// For the last vote: the numbers, plus one, of a rank that got a corrupt copy and of one whose buffers do not fit.
   std::array<Rank, 2> complaints_{};
   std::size_t corrupt_copies_ = 0;

@@ -12,7 +12,8 @@ namespace sennit::checkpoint {
 
 class Save final : public Procedure {
  public:
-  /// The buffers must stay as they are until `has_snapshot`. `least_slice_bytes` is for the simulator's small parts.
+  /// The buffers must stay as they are until `has_snapshot`. Only the simulator, whose parts are small, sets
+  /// `least_slice_bytes`.
   Save(Store& store, const Seat& seat, StartCollective start, NamedBuffers buffers,
        std::size_t least_slice_bytes = kLeastSliceBytes);
 
@@ -35,7 +36,8 @@ class Save final : public Procedure {
   CopyWriter writer_;
   const std::size_t least_slice_bytes_;
   const std::uint64_t size_bytes_ = writer_.size_bytes();
-  std::vector<std::uint64_t> owners_sizes_;  ///< In bytes, in the order of `Seat::owners`.
+  /// The size in bytes of each copy that this rank will be sent, in the order of `Seat::owners`.
+  std::vector<std::uint64_t> owners_sizes_;
   bool has_snapshot_ = false;
 };
 

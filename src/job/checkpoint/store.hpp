@@ -12,29 +12,33 @@
 namespace sennit::checkpoint {
 
 struct Version {
-  std::uint64_t number = 0;  ///< 0 until something has been saved.
+  std::uint64_t number = 0;  ///< The version's number, counting saves from 1. It is 0 until something has been saved.
   std::uint32_t parts = 0;
   std::optional<Part> own{};  ///< The part that is this rank's. A replacement has none until it has restored.
   std::map<Part, Copy> copies{};
 };
 
-/// The ranks' votes are combined by taking the largest of each field.
+/// What a rank says at the start of a save or restore. The ranks' votes are combined by taking the largest of each
+/// field.
 struct Vote {
-  std::uint64_t latest = 0;  ///< The number of the committed version, and in the low 24 bits that of its parts.
-  /// The rank has been there since the job's start, or has taken part in a vote with one that had this set.
+  /// The number of the rank's committed version, shifted left by 24 bits; the low bits hold how many parts that has.
+  std::uint64_t latest = 0;
+  /// 1 if the rank would know of any save: it has been there since the job's start, or has voted with a rank that had
+  /// this set.
   std::uint64_t knows_history = 0;
-  /// The rank has lived through a recovery without learning the history.
+  /// 1 if the rank has lived through a recovery without learning whether anything was ever saved.
   std::uint64_t has_missed_history = 0;
 };
 
 class Store {
  public:
-  /// `epoch` is the job's, as the store is made.
+  /// `epoch` is the job's epoch at the time when the store is made.
   explicit Store(std::uint32_t epoch) : first_epoch_(epoch), knows_history_(epoch == 0) {}
 
   Vote vote(std::uint32_t epoch) const;
   void follow(const Vote& result);
-  /// After `follow`: whether version 0 means that nothing was saved. Otherwise all ranks that would know are gone.
+  /// Whether version 0 really means that nothing was saved, and not that all ranks which would know are gone. Valid
+  /// after `follow`.
   bool knows_history() const { return knows_history_; }
 
   Version& committed() { return committed_; }

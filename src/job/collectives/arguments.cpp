@@ -23,7 +23,7 @@ class Checker {
                 fmt::format("{}: {}", name_of(call_.kind), fmt::format(fault, std::forward<Values>(values)...)));
   }
 
-  /// The array has the call's type and so many bytes. An empty one may be of any type.
+  /// Throws unless the array has the call's type and so many bytes. An empty one may be of any type.
   void require_array(const char* which, ConstValues array, ElementType element, std::size_t bytes) const {
     require(array.count == 0 || array.element == element, "the input and the output have different types");
     require(array.size_bytes() == bytes, "the {} has {} elements, and should have {}", which, array.count,
@@ -39,7 +39,7 @@ class Checker {
     return Blocks::uneven(group_size_, [&](std::size_t rank) { return counts[rank] * element.size_bytes; });
   }
 
-  /// Those that are not empty.
+  /// Checks the messages of an exchange, and returns those that are not empty.
   template <class Message>
   std::vector<Message> messages(std::span<const Message> listed, int Message::* peer, Rank self) const {
     std::vector<Message> kept;
@@ -51,7 +51,7 @@ class Checker {
     return kept;
   }
 
-  /// The arrays are apart, or `part` is just where it would be copied to or from in `whole`.
+  /// Throws unless the arrays are apart, or `part` is just where it would be copied to or from in `whole`.
   void require_no_overlap(ConstBytes part, ConstBytes whole, std::optional<std::size_t> in_place_at) const {
     const auto at = [](ConstBytes bytes) { return reinterpret_cast<std::uintptr_t>(bytes.data()); };
     const bool apart =

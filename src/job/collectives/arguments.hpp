@@ -9,7 +9,8 @@ namespace sennit::collectives {
 /// One rank's arguments to a collective, checked and measured in bytes. It keeps nothing of the caller's but the data.
 struct Arguments {
   Arguments() = default;
-  /// Throws `Error` with `invalid_argument` or `unsupported`, and a text that says what is wrong.
+  /// Checks the call's arguments. Throws `Error` with `invalid_argument` or `unsupported`, and a text that says what is
+  /// wrong.
   Arguments(const Collective& call, Rank rank, std::uint32_t group_size);
 
   Collective::Kind kind = Collective::Kind::barrier;
@@ -18,10 +19,11 @@ struct Arguments {
   ElementType element;
   Reduction reduction;
   Rank root = 0;
-  /// The blocks of whichever array has one for each rank. For an all-to-all, those of `in`.
+  /// How the array that has a block for each rank is divided. For an all-to-all, that is `in`.
   Blocks blocks;
-  Blocks receive_blocks;        ///< For an all-to-all, those of `out`.
-  std::vector<Outgoing> sends;  ///< For an exchange. Empty messages are left out of both lists.
+  Blocks receive_blocks;  ///< For an all-to-all, how `out` is divided into a block from each rank.
+  /// For an exchange, the messages to send. Empty messages are left out of this list and of `receives`.
+  std::vector<Outgoing> sends;
   std::vector<Incoming> receives;
   Signature signature;
 };

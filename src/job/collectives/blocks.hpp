@@ -12,9 +12,9 @@ class Blocks {
   Blocks() = default;
 
   static Blocks even(std::size_t count, std::size_t block_bytes) { return {0, count, block_bytes}; }
-  /// All blocks but one are empty.
+  /// Makes blocks that are all empty, except the one at `index`.
   static Blocks only(std::size_t index, std::size_t bytes) { return {index, 1, bytes}; }
-  /// `size_of(i)` gives each block's size.
+  /// Makes `count` blocks, of which block i has `size_of(i)` bytes.
   template <class Function>
   static Blocks uneven(std::size_t count, Function size_of) {
     Blocks blocks;
@@ -29,12 +29,12 @@ class Blocks {
     return is_even() ? (std::clamp(index, first_, first_ + count_) - first_) * each_ : offsets_[index];
   }
   std::size_t size(std::size_t index) const { return offset(index + 1) - offset(index); }
-  /// The block that holds this byte.
+  /// The index of the block that holds the byte at this offset.
   std::size_t index_at(std::size_t byte) const {
     return is_even() ? first_ + byte / each_ : std::ranges::upper_bound(offsets_, byte) - offsets_.begin() - 1;
   }
 
-  /// The blocks from `begin` up to `end`, of an array that starts with block `base`.
+  /// The bytes of the blocks from `begin` up to `end`, in an array that starts with block `base`.
   template <class Byte>
   std::span<Byte> range(std::span<Byte> array, std::size_t begin, std::size_t end, std::size_t base = 0) const {
     return array.subspan(offset(begin) - offset(base), offset(end) - offset(begin));
@@ -47,7 +47,8 @@ class Blocks {
  private:
   Blocks(std::size_t first, std::size_t count, std::size_t each) : first_(first), count_(count), each_(each) {}
 
-  std::size_t first_ = 0, count_ = 0, each_ = 0;  ///< While `offsets_` is empty: the blocks that are not empty.
+  /// If `offsets_` is empty, the `count_` blocks from index `first_` on have `each_` bytes, and all others none.
+  std::size_t first_ = 0, count_ = 0, each_ = 0;
   std::vector<std::size_t> offsets_;
 };
 

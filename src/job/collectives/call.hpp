@@ -31,12 +31,14 @@ struct Computation {
 using Computations = std::deque<Computation>;
 
 struct CallOptions {
-  bool background = false;  ///< The caller does not wait for it at once.
-  /// All messages are known to be delivered before the call ends, so the process may then exit in any way.
+  /// Whether the caller goes on without waiting for the call, so that its completions must wake the driver.
+  bool background = false;
+  /// Whether the call ends only once all of its messages are known to be delivered, so that the process may then exit
+  /// in any way.
   bool confirmed = false;
-  /// If given, an operation of the application's own is not run at once but added here, for the driver to run.
+  /// If not null, a reduction's custom operation is not run at once but is added to this queue, for the driver to run.
   Computations* deferred = nullptr;
-  std::function<void(const Call&)> on_done{};  ///< It must not call the engine.
+  std::function<void(const Call&)> on_done{};  ///< Called when the call is done. It must not call the engine.
 };
 
 /// A coroutine of an algorithm. Its first parameter is the call. It starts at once and runs beside its caller, who must
@@ -46,7 +48,7 @@ class [[nodiscard]] Task {
   struct promise_type;
   using Handle = std::coroutine_handle<promise_type>;
 
-  Task() = default;  ///< Nothing to do: awaiting it returns at once.
+  Task() = default;  ///< Makes a task that has nothing to do: awaiting it returns at once.
   explicit Task(Handle handle) : handle_(handle) {}
   Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
   Task& operator=(Task&& other) noexcept {
@@ -59,7 +61,7 @@ class [[nodiscard]] Task {
 
   bool done() const { return handle_ && handle_.done(); }
 
-  /// A plain handle, because g++ 12 copies whatever is awaited.
+  /// What `co_await` uses for a task. It holds a plain handle, because g++ 12 copies whatever is awaited.
   struct Awaiter {
     Handle task;
 
@@ -80,9 +82,9 @@ class Call final : public Listener {
   // For the caller.
 
   bool done() const { return done_; }
-  /// Once it is done: why it failed, if it did.
+  /// Why the call failed, if it did. Final once it is done.
   const std::optional<Failure>& failure() const { return failure_; }
-  /// What this rank's own arguments, operation or allocator threw, if that is the cause.
+  /// What this rank's own arguments, operation or allocator threw, if that is why the call failed.
   const std::exception_ptr& exception() const { return exception_; }
 
   // For the communicator.
@@ -91,9 +93,9 @@ class Call final : public Listener {
   Sequence sequence() const { return sequence_; }
   bool begun() const { return begun_; }
   void begin();
-  /// Cancels what can be canceled. The other transfers end when their peers learn of the failure.
+  /// Stops the call, and cancels its unmatched receives. Its other transfers end when their peers learn of the failure.
   void abort(const Failure& failure);
-  /// Becomes done, if it has finished or failed and has no transfer left.
+  /// Marks the call as done, if its algorithm has finished or failed and no transfer is left.
   void finish_if_idle();
   /// Destroys the coroutines of a call that will never end, because its engine is going.
   void abandon() { task_ = {}; }
@@ -111,7 +113,8 @@ class Call final : public Listener {
 
   // For the engine.
 
-  /// One of its computations has run, and perhaps thrown. This may destroy the call.
+  /// Call when one of the call's deferred computations has run, with what it threw, if anything. This may destroy the
+  /// call.
   void computed(std::uint32_t batch, std::exception_ptr exception);
 
  private:
@@ -140,8 +143,10 @@ class Call final : public Listener {
   std::exception_ptr exception_;
   std::vector<BatchState> batches_;
   std::uint32_t first_free_batch_ = 0;
-  std::vector<ScratchPool::Block> abandoned_;  ///< Scratch of coroutines that an exception has unwound.
-  std::size_t scratch_blocks_ = 0;             ///< How many are in use. `abandoned_` always has room for them.
+  /// The scratch blocks of coroutines that an exception has unwound, kept until the call's last transfer has ended.
+  std::vector<ScratchPool::Block> abandoned_;
+  /// How many scratch blocks the call has in use. `abandoned_` always has capacity for them.
+  std::size_t scratch_blocks_ = 0;
   Task task_;
 };
 
@@ -152,10 +157,10 @@ class Batch {
   Batch(const Batch&) = delete;
   ~Batch();
 
-  /// Both ends know every size, so on a data lane an empty message is left out.
+  /// Posts a send on the batch's lane. Both ends know every size, so on a data lane an empty message is left out.
   void send(Rank to, ConstBytes bytes) { send(to, bytes, lane_); }
   void receive(Rank from, Bytes bytes) { receive(from, bytes, lane_); }
-  /// On another lane than the batch's own.
+  /// Posts a send on another lane than the batch's own.
   void send(Rank to, ConstBytes bytes, Lane lane);
   void receive(Rank from, Bytes bytes, Lane lane);
 
@@ -168,7 +173,7 @@ class Batch {
     ++state().pending;
   }
 
-  /// A reference to the batch, because g++ 12 copies whatever is awaited.
+  /// What `co_await` uses for a batch. It holds a reference, because g++ 12 copies whatever is awaited.
   struct Awaiter {
     Batch& batch;
 

@@ -29,17 +29,18 @@ struct Transfer {
   };
 
   Kind kind = Kind::send;
-  const Address* peer = nullptr;  ///< Null receives from anyone.
+  const Address* peer = nullptr;  ///< The peer to send to or receive from. Null for a receive from anyone.
   Tag tag = 0;
   Tag ignore = 0;
-  Bytes bytes{};           ///< A send only reads them.
+  Bytes bytes{};           ///< The bytes to send, which are only read, or the buffer to receive into.
   std::uint64_t data = 0;  ///< A send's immediate data.
   Listener* listener = nullptr;
   std::uint32_t label = 0;
-  bool background = false;  ///< No caller is waiting for the completion, so it must wake the driver.
+  bool background = false;  ///< Whether no caller is waiting for the completion, so that it must wake the driver.
 };
 
-/// The calls mean what they mean on `Endpoint`. None delivers a completion before it returns.
+/// Sends and receives messages for the collectives. Its calls mean what they mean on `Endpoint`, and none delivers a
+/// completion before it returns.
 class Channel {
  public:
   virtual Status post(const Transfer& transfer) = 0;
@@ -51,7 +52,7 @@ class Channel {
   ~Channel() = default;
 };
 
-/// For `Transfer::bytes`.
+/// Casts const away, so that bytes to send fit in `Transfer::bytes`.
 inline Bytes to_send(ConstBytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
 }  // namespace sennit::collectives

@@ -16,7 +16,7 @@
 namespace sennit::collectives {
 namespace {
 
-/// In the order of `DataType`.
+/// The C++ type of each `DataType`, in the same order.
 using Numbers =
     std::tuple<std::int8_t, std::uint8_t, std::int16_t, std::uint16_t, std::int32_t, std::uint32_t, std::int64_t,
                std::uint64_t, float, double, std::complex<float>, std::complex<double>, bool, Float16, BFloat16>;
@@ -35,7 +35,8 @@ Kernel kernel(Operation /*operation*/) {
   return elementwise<T, Operation>;
 }
 
-/// Integers are added and multiplied as unsigned, for which overflow is defined.
+/// The type in which values of `T` are added and multiplied. For integers it is unsigned, for which overflow is
+/// defined.
 template <class T>
 auto wrapping(T value) {
   if constexpr (std::is_integral_v<T>) {

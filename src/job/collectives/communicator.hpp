@@ -31,18 +31,19 @@ class Communicator {
   PostQueue& posts();
   ScratchPool& scratch();
 
-  /// The first call that this rank has not finished, which it may not have made yet.
+  /// The sequence number of the first call that this rank has not finished, which it may not have made yet.
   Sequence oldest_sequence() const { return calls_.empty() ? next_sequence_ : calls_.front()->sequence(); }
   const std::optional<Failure>& failure() const { return failure_; }
   /// What a call of this rank threw, if that is why the group failed.
   const std::exception_ptr& exception() const { return exception_; }
   bool idle() const { return calls_.empty(); }
 
-  /// Wrong arguments fail the group too, or the other members would wait for this rank for ever.
+  /// Makes the group's next call. If its arguments are wrong the group fails too, or the other members would wait for
+  /// this rank for ever.
   std::shared_ptr<Call> start(const Collective& collective, CallOptions options);
   /// Fails the calls from `failure.sequence` on, and tells the other members, unless an earlier call has failed.
   void fail(const Failure& failure);
-  /// A buffered send has failed after its call took it for sent.
+  /// Call when a buffered send fails after its call has counted it as sent. That fails the group.
   void send_was_lost(const Completion& completion);
   /// Acts on whatever has become of the calls: spreads a failure, retires calls, and begins those that waited.
   void settle();
@@ -56,7 +57,8 @@ class Communicator {
   Rank rank_;
   ExchangeRole exchange_role_;
   Sequence next_sequence_ = 0;
-  std::vector<std::shared_ptr<Call>> calls_;  ///< From the oldest that is not done.
+  /// The calls in order of their sequence numbers, from the oldest that is not done.
+  std::vector<std::shared_ptr<Call>> calls_;
   std::optional<Failure> failure_;
   std::exception_ptr exception_;
 };

@@ -21,7 +21,7 @@ class EndpointChannel final : public Channel {
   /// Whether a buffered send may still fail. No counter sees that, so the driver has to look now and then.
   bool has_buffered() const { return has_buffered_; }
   bool recheck_buffered();
-  /// From here on the endpoint is never touched, and posts get `closed`.
+  /// Lets go of the endpoint, which is never touched again. Later posts get `closed`.
   void detach() { endpoint_ = nullptr; }
 
  private:

@@ -15,17 +15,18 @@ class Engine {
   /// How often the driver should call `retry_notices` while `has_undelivered_notices`.
   static constexpr Duration kNoticeRetryPeriod = std::chrono::seconds(1);
 
-  /// Posts a few receives. The channel must have ended all transfers, or never run again, when the engine is destroyed.
+  /// Posts a few receives for notices of failure. When the engine is destroyed, the channel must have ended all
+  /// transfers, or never run again.
   explicit Engine(Channel& channel) : posts_(channel), notices_(*this, posts_) {}
 
-  /// Every member gives the same context and layout, and its own rank. Nothing is sent. Throws `Error` if the context
-  /// is in use.
+  /// Makes this rank's state for a group, without sending anything. Every member gives the same context and layout, and
+  /// its own rank. Throws `Error` if the context is in use.
   Communicator& add_group(Context context, std::shared_ptr<const Layout> layout, Rank rank);
-  /// Calls that are under way go on.
+  /// Removes the group, once the calls that are under way have ended.
   void remove_group(Communicator& group);
   Communicator* find(Context context);
 
-  /// The call may be done already. Its buffers are the engine's until it is.
+  /// Starts a collective, which may be done already on return. Its buffers are the engine's until it is.
   std::shared_ptr<Call> start(Communicator& group, const Collective& collective, CallOptions options = {});
   /// Fails, on every member, the calls that this rank has not finished and all later ones.
   void abort(Communicator& group);
@@ -51,7 +52,7 @@ class Engine {
   FailureNotices notices_;
   std::map<Context, Communicator> groups_;
   std::vector<Context> recently_removed_;
-  std::vector<Context> removed_;  ///< Groups that go once they are idle.
+  std::vector<Context> removed_;  ///< The groups that have been removed, and are destroyed once their calls have ended.
 };
 
 }  // namespace sennit::collectives

@@ -15,7 +15,8 @@ struct ExchangeRole {
   struct Edge {
     NodeId node;
     Rank rank;
-    Lane lane = kExchangeLane;  ///< `kGatewayLane` if the rank is a gateway on this machine.
+    /// The lane of the messages on this edge: `kGatewayLane` if the rank is a gateway on this machine.
+    Lane lane = kExchangeLane;
   };
 
   ExchangeRole(const Hierarchy& tree, Rank rank);
@@ -23,10 +24,12 @@ struct ExchangeRole {
   /// All ranks that this one talks to.
   std::vector<Rank> neighbours() const;
 
-  NodeId top;                  ///< The highest node for which the rank collects.
-  std::optional<Rank> parent;  ///< For a gateway, the representative that it serves.
-  std::vector<Edge> children;  ///< The highest first.
-  /// If `top` exchanges directly: the root's other children, in order. `top` itself would come at `own_index`.
+  NodeId top;  ///< The highest node of the tree for which this rank collects.
+  /// The rank that this one reports to, if any. For a gateway, that is the representative which it serves.
+  std::optional<Rank> parent;
+  std::vector<Edge> children;  ///< The subtrees that report to this rank, the highest first.
+  /// If `top` is a child of the root and exchanges directly with the others, those others in order. `top` itself would
+  /// come at `own_index`.
   std::vector<Edge> siblings;
   std::size_t own_index = 0;
   /// Those of `siblings` that are sent this rank's share. A gateway to several needs it only once.

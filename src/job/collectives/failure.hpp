@@ -9,7 +9,7 @@
 
 namespace sennit::collectives {
 
-/// Why a group's calls fail. It is plain bytes, and travels to every member.
+/// Why a group's calls fail. It is plain bytes, and is sent to every member.
 struct Failure {
   enum class Cause : std::uint8_t {
     peer,           ///< A transfer with `culprit` failed.
@@ -19,22 +19,23 @@ struct Failure {
     aborted,        ///< `culprit` aborted the group, or closed its endpoint.
   };
 
-  Sequence sequence = 0;  ///< The first call that fails. Earlier ones may still succeed.
+  Sequence sequence = 0;  ///< The sequence number of the first call that fails. Earlier ones may still succeed.
   Signature culprit_call{}, reporter_call{};
   Rank culprit = 0, reporter = 0;
   Errc code = Errc::canceled;
   Cause cause = Cause::aborted;
   std::array<std::uint8_t, 2> padding{};
-  Status revocation{};  ///< If the code is `revoked`. It names a rank of the job, who need not be a member.
+  /// If the code is `revoked`, the status of the revocation. It names a rank of the job, who need not be a member.
+  Status revocation{};
 
-  /// `number_of` gives the number by which people know a member.
+  /// Explains the failure for people. `number_of` gives the number by which they know a member.
   std::string describe(const std::function<int(Rank)>& number_of) const;
   std::optional<int> failed_rank(const std::function<int(Rank)>& number_of) const {
     return cause == Cause::peer ? number_of(culprit) : revocation.failed_rank();
   }
 };
 
-/// Whether a peer with which a transfer ended so may be alive, and waiting.
+/// Whether a peer whose transfer failed with this code may still be alive, and waiting for us.
 constexpr bool may_come_back(Errc code) {
   return code == Errc::peer_unreachable || code == Errc::session_reset || code == Errc::path_drops_data;
 }

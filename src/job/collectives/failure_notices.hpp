@@ -28,7 +28,7 @@ class FailureNotices {
 
   void spread(const Communicator& group, const Failure& failure);
   void refuse_messages(Context context);
-  /// What was heard about a group before this rank made it.
+  /// The failure of a group, if a notice of it came before this rank made the group.
   std::optional<Failure> heard_about(Context context);
 
   bool in_flight() const;
@@ -36,7 +36,8 @@ class FailureNotices {
   bool sending() const;
   /// Whether a notice could not be delivered to a member that may only be paused or cut off.
   bool undelivered() const;
-  /// Sends those again, as long as their group exists. Otherwise such a member might come back and wait for ever.
+  /// Sends the undelivered notices again, as long as their group exists. Otherwise their members might come back and
+  /// wait for ever.
   void retry();
 
  private:
@@ -45,7 +46,7 @@ class FailureNotices {
     Failure failure;
     Rank to = 0;
     Address from;
-    std::uint16_t bounced = 0;  ///< The addressee has no such group, and sends the notice back.
+    std::uint16_t bounced = 0;  ///< Not 0 if the addressee has no such group, and is sending the notice back.
   };
 
   /// A receive that is posted again whenever it ends, until the endpoint closes.
@@ -65,7 +66,8 @@ class FailureNotices {
     FailureNotices& owner;
     Context context;
     Failure failure;
-    std::shared_ptr<const Layout> layout;  ///< Null if this rank did not have the group when it heard.
+    /// The group's members, or null if this rank did not have the group when it heard of the failure.
+    std::shared_ptr<const Layout> layout;
     Rank rank = 0;
     std::set<Rank> told, bypassed;
     bool refusing = false, refusal_posted = false, forgotten = false;
@@ -91,7 +93,7 @@ class FailureNotices {
   Engine& engine_;
   PostQueue& posts_;
   std::array<NoticeReceive, 4> receives_;
-  std::list<FailedGroup> groups_;  ///< The oldest first.
+  std::list<FailedGroup> groups_;  ///< The groups that are known to have failed, the oldest first.
   std::list<Outgoing> outgoing_;
 };
 

@@ -32,7 +32,7 @@ class Hierarchy {
   struct Node {
     Position begin = 0, end = 0;
     NodeId parent = kNoNode;
-    std::uint32_t first_child = 0;  ///< An index into `children_`.
+    std::uint32_t first_child = 0;  ///< The index in `children_` at which this node's children begin.
     std::uint8_t child_count = 0, level = 0;
 
     bool contains(Position position) const { return begin <= position && position < end; }
@@ -41,12 +41,12 @@ class Hierarchy {
   /// Decides the representatives for one piece of data. The default picks the first child of every node.
   struct Choice {
     std::array<std::uint8_t, kMostLevels> child_at_level{};
-    /// From `pinned_level` upwards, a node that contains this position picks the child that does.
+    /// A position that is to represent every node which contains it, from `pinned_level` upwards; if there is one.
     std::optional<Position> pinned{};
     std::uint8_t pinned_level = 0;
   };
 
-  /// `ranks` are in the order of their positions, and `machine_sizes` cuts them into machines.
+  /// Builds the tree. `ranks` are in the order of their positions, and `machine_sizes` cuts them into machines.
   Hierarchy(std::vector<Rank> ranks, std::span<const std::uint32_t> machine_sizes);
 
   std::uint32_t size() const { return static_cast<std::uint32_t>(ranks_.size()); }
@@ -65,12 +65,13 @@ class Hierarchy {
 
   /// The node of each machine, from left to right.
   std::span<const NodeId> machines() const { return machines_; }
-  /// An index into `machines`.
+  /// The index, in `machines`, of the machine that has this position.
   std::size_t machine_of(Position position) const;
-  /// Nodes of this level and above join machines.
+  /// The lowest level of the tree whose nodes join several machines.
   std::uint8_t first_network_level() const { return first_network_level_; }
 
-  /// Consecutive segments get different representatives at every level, and in the long run each rank gets its share.
+  /// The representatives for a segment. Consecutive segments get different ones at every level, and in the long run
+  /// each rank gets its share.
   Choice choice_for(std::uint64_t segment) const;
   Position representative(NodeId node, const Choice& choice) const;
   Rank representative_rank(NodeId node, const Choice& choice) const { return rank_at(representative(node, choice)); }

@@ -13,7 +13,7 @@ std::vector<Rank> in_rank_order(std::size_t size) {
   return ranks;
 }
 
-/// Machines are in the order of their lowest ranks.
+/// The ranks, grouped by machine. Machines are in the order of their lowest ranks.
 std::vector<Rank> in_machine_order(std::span<const Address> members) {
   std::map<decltype(Address::ip), Rank> lowest_ranks;
   std::vector<Rank> lowest_beside(members.size());

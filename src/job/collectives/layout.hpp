@@ -16,10 +16,10 @@ class Layout {
   std::uint32_t size() const { return static_cast<std::uint32_t>(members_.size()); }
   const Address& address_of(Rank rank) const { return members_[rank]; }
 
-  /// Each machine's ranks lie together, however they are numbered.
+  /// The hierarchy in which each machine's ranks lie together, however they are numbered.
   const Hierarchy& by_machine() const { return by_machine_; }
-  /// Positions are ranks, and each run of consecutive ranks on one machine counts as a machine. It is the same tree as
-  /// `by_machine` when ranks are placed in blocks, as they usually are.
+  /// The hierarchy whose positions are ranks, in which each run of consecutive ranks on one machine counts as a
+  /// machine. It is the same as `by_machine` when ranks are placed in blocks, as they usually are.
   const Hierarchy& by_rank() const { return by_rank_ ? *by_rank_ : by_machine_; }
   bool placed_in_blocks() const { return !by_rank_; }
 

@@ -12,7 +12,8 @@ class PostQueue {
  public:
   explicit PostQueue(Channel& channel) : channel_(channel) {}
 
-  /// Returns whether a completion will follow. That is so for an inject only if it could not be posted at once.
+  /// Posts or queues a transfer, and returns whether a completion will follow. For an inject one does only if it could
+  /// not be posted at once.
   bool post(Transfer transfer);
   /// Cancels the listener's unmatched receives, and all that it has waiting here.
   void cancel(Listener& listener);

@@ -23,7 +23,8 @@ namespace sennit::collectives {
 
 class Runtime : public std::enable_shared_from_this<Runtime> {
  public:
-  /// The endpoint reports to the queue, and the runtime is the queue's only reader. All must last until `close`.
+  /// What the runtime works with, all of which must last until `close`. The endpoint reports to the queue, and the
+  /// runtime is the queue's only reader.
   struct Resources {
     Domain& domain;
     Endpoint& endpoint;
@@ -36,15 +37,15 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   explicit Runtime(Resources resources);
   ~Runtime();
 
-  /// `members` are the addresses of the members' endpoints, and `job_ranks` their ranks in the job, if those differ
-  /// from their indices. Every member gives the same. Nothing is sent.
+  /// Makes a group, without sending anything. `members` are the addresses of the members' endpoints, and `job_ranks`
+  /// their ranks in the job, if those differ from their indices. Every member gives the same.
   Group make_group(Context context, std::vector<Address> members, Rank rank, std::vector<int> job_ranks = {});
   /// Closes the endpoint, once its last messages are delivered. All pending and later calls fail. Calls fail likewise
   /// if somebody else closes the endpoint, which any thread may do at any time.
   void close();
 
-  /// Returns once the call is done. If `on_wait` throws, the group is aborted, and that is thrown once the call is
-  /// done.
+  /// Runs a collective, and returns once it is done. If `on_wait` throws, the group is aborted, and the exception is
+  /// passed on once the call is done.
   std::shared_ptr<Call> run(Communicator& group, const Collective& collective, CallOptions options,
                             const OnWait& on_wait);
   Request start(Communicator& group, const Collective& collective);
@@ -78,13 +79,16 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
   std::mutex mutex_;
   std::condition_variable driver_left_;
-  bool driving_ = false;  ///< A thread is waiting on the queue, without the mutex.
+  bool driving_ = false;  ///< Whether a thread is waiting on the completion queue, without the mutex.
   std::size_t followers_ = 0;
   Computations computations_;
-  std::list<Reduction::Combine> operations_, ended_operations_;  ///< Our copies, for calls that do not block.
-  bool computing_ = false;  ///< A thread is running those, one after another, without the mutex.
+  /// Our copies of the custom operations of nonblocking calls: those in use, and those to be destroyed outside the
+  /// mutex.
+  std::list<Reduction::Combine> operations_, ended_operations_;
+  bool computing_ = false;  ///< Whether a thread is running the queued computations, without the mutex.
   bool closed_ = false;
-  bool looking_regularly_ = false;  ///< The background thread looks each second for buffered sends that have failed.
+  /// Whether the background thread is looking each second for buffered sends that have failed.
+  bool looking_regularly_ = false;
   std::array<Completion, 32> completions_;
 
   Counter stop_;
@@ -98,7 +102,7 @@ struct GroupState {
   ~GroupState() { runtime->remove(communicator); }
 
   int job_rank(Rank member) const { return job_ranks.empty() ? static_cast<int>(member) : job_ranks.at(member); }
-  /// Returns the call's sequence number, or throws why it failed.
+  /// Runs a collective and returns its sequence number, or throws why it failed.
   Sequence run(const Collective& collective, CallOptions options = {}, const OnWait& on_wait = {}) const;
   /// A group of some members, this rank among them. The two numbers tell it from every other part.
   Group part(const std::vector<Rank>& members, Sequence sequence, std::uint64_t label) const;

@@ -12,7 +12,7 @@ namespace sennit::collectives {
 
 class ScratchPool {
  public:
-  /// Enough for any element type that a vector instruction loads.
+  /// The alignment of every block: enough for any element type that a vector instruction loads.
   static constexpr std::align_val_t kAlignment{64};
 
   struct Release {
@@ -30,7 +30,7 @@ class ScratchPool {
  private:
   static constexpr std::size_t kLeastBlockBytes = 256, kLargestKeptBytes = 16 << 20, kMostKeptBytes = 32 << 20;
 
-  std::array<std::vector<Block>, 25> kept_;  ///< By the logarithm of their capacity.
+  std::array<std::vector<Block>, 25> kept_;  ///< The free blocks, indexed by the base-2 logarithm of their capacity.
   std::size_t kept_bytes_ = 0;
 };
 

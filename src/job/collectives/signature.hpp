@@ -22,9 +22,9 @@ class Signature {
   std::uint64_t bits() const { return bits_; }
   bool operator==(const Signature&) const = default;
 
-  /// Such as "reduce of 32 bytes of f64 by sum with root 0".
+  /// The call in words, such as "reduce of 32 bytes of f64 by sum with root 0".
   std::string describe() const;
-  /// Completes the sentence "The two ranks ...".
+  /// How two calls differ, in words that complete the sentence "The two ranks ...".
   std::string_view difference_from(Signature other) const;
 
  private:

@@ -29,8 +29,8 @@ constexpr Context derive_context(Context parent, std::uint64_t first, std::uint6
 inline constexpr Lane kExchangeLane = 0, kGatewayLane = 1;
 inline constexpr Lane kFirstDataLane = 2;
 
-/// Calls of one group that may run at once. No call ends before every member has begun it, so two members are never
-/// more than twice this many calls apart, and eight bits of the sequence number are enough.
+/// The most calls of one group that may run at once. No call ends before every member has begun it, so two members are
+/// never more than twice this many calls apart, and eight bits of the sequence number are enough.
 inline constexpr Sequence kCallWindow = 64;
 
 constexpr Tag tag_of(Context context, Sequence sequence, Lane lane) {
@@ -41,7 +41,8 @@ constexpr Context context_of(Tag tag) { return Context(tag << 1 >> 17); }
 constexpr Sequence sequence_of(Tag tag, Sequence next) { return next - 1 - ((next - 1 - (tag >> 8)) & 0xff); }
 constexpr Lane lane_of(Tag tag) { return static_cast<Lane>(tag); }
 
-/// Ignoring these bits matches every message of a group.
+/// The bits of a tag that hold the sequence number and the lane. A receive that ignores them matches every message of a
+/// group.
 inline constexpr Tag kCallBits = 0xffff;
 inline constexpr Tag kFailureNoticeTag = Tag{1} << 62;
 

@@ -21,18 +21,18 @@ namespace sennit::membership {
 
 /// What a process's application is waiting for.
 enum class Wish : std::uint8_t {
-  none,    ///< It is working.
-  finish,  ///< For all to have finished.
+  none,    ///< The application is working, and waits for nothing.
+  finish,  ///< It waits for all members to have finished.
   // In these it has given up the last epoch, and its endpoints for the next one are open.
-  replace_all,   ///< To go on once every vacancy is filled.
-  replace_some,  ///< To go on with the replacements that have come.
-  shrink,        ///< To go on without replacements.
+  replace_all,   ///< It wants to go on once every vacancy is filled.
+  replace_some,  ///< It wants to go on with the replacements that have come.
+  shrink,        ///< It wants to go on without replacements.
 };
 
 inline bool is_ready(Wish wish) { return wish >= Wish::replace_all; }
 
 struct Ballot {
-  std::uint32_t round = 0;  ///< 0: none.
+  std::uint32_t round = 0;  ///< The ballot's round, counting from 1. It is 0 if there is no ballot.
   Slot leader = 0;
 
   auto operator<=>(const Ballot&) const = default;
@@ -44,25 +44,28 @@ struct Situation {
   const SlotSet& present;  ///< The members that are not suspected.
   const Minority& minority;
   bool revoked;
-  std::vector<Member> candidates;  ///< Those that are ready: at most one for a slot, and in the order of slots.
+  /// The replacements that are ready to be admitted: at most one for a slot, and in the order of slots.
+  std::vector<Member> candidates;
 };
 
 struct Tally {
   void merge(const Tally& other);
-  /// Promises and accepts what this member may, and adds its wish.
+  /// Adds this member's own vote: it promises and accepts what it may, and states its wish.
   void vote(Slot self, Wish wish, Phase phase);
-  /// Does what the leader can do now. Returns the change once it is decided.
+  /// Takes the leader's next step: opens a ballot, proposes or decides. Returns the change once it is decided.
   std::optional<Change> lead(Slot self, const Situation& situation);
   /// For the leader: whether there will never be a quorum, and the rest may not go on without one.
   bool hopeless(const Situation& situation) const;
   const Change* latest_proposal() const { return proposed.round != 0 ? &proposal : nullptr; }
   bool operator==(const Tally&) const = default;
 
-  Ballot promised, proposed;  ///< The highest that was opened, and the highest in which something was proposed.
+  /// The highest ballot that has been opened, and the highest in which something has been proposed.
+  Ballot promised, proposed;
   Change proposal;
-  SlotSet promisers, acceptors;  ///< In `promised` and in `proposed`.
-  SlotSet waiting;               ///< Those that wish to finish, in a running view, or to go on, in a halted one.
-  SlotSet may_shrink;            ///< Those of them that would go on with vacancies.
+  /// The members that have promised in the ballot `promised`, and those that have accepted in `proposed`.
+  SlotSet promisers, acceptors;
+  SlotSet waiting;     ///< The members that wish to finish, in a running view, or to go on, in a halted one.
+  SlotSet may_shrink;  ///< The members in `waiting` that would go on with slots left vacant.
   bool wants_replacements = false;
 };
 

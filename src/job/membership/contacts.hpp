@@ -12,11 +12,11 @@
 
 namespace sennit::membership {
 
-/// Does no I/O, reads no clock and takes no lock. The channel must have ended all transfers, or never run again, when
-/// this is destroyed.
+/// The members that this one exchanges reports with. It does no I/O, reads no clock and takes no lock. The channel must
+/// have ended all transfers, or never run again, when this is destroyed.
 class Contacts {
  public:
-  /// The tags that it uses on the channel begin here.
+  /// The lowest of the tags that this class uses on the channel.
   static constexpr Tag kFirstTag = 1 << 16;
 
   /// `slots` is the size that the job began with.
@@ -45,17 +45,19 @@ class Contacts {
 
     Contacts& owner;
     const Member member;
-    std::uint64_t news = 0, votes = 0;  ///< The digests of the report that it has, or that is under way.
-    std::optional<bool> reply;          ///< Set while it is owed one: whether that needs the whole view.
-    bool watching = false;              ///< The receive is posted.
-    bool met = false;                   ///< A report has passed, one way or the other.
-    bool knows_end = false;             ///< It has told us that the job has finished.
+    /// The digests of the news and of the votes in the last report that was sent to the contact.
+    std::uint64_t news = 0, votes = 0;
+    /// Set while the contact is owed a reply. The value says whether that must include the whole view.
+    std::optional<bool> reply;
+    bool watching = false;   ///< Whether the receive is posted that fails when the contact does.
+    bool met = false;        ///< Whether a report has passed between us, in either direction.
+    bool knows_end = false;  ///< Whether the contact has told us that the job has finished.
     std::vector<std::byte> sending;
-    Time resting_until{};  ///< After a failure.
+    Time resting_until{};  ///< Until when the contact is left alone, after a transfer with it has failed.
   };
 
   Contact& contact_for(const Member& member) { return contacts_.try_emplace(member, *this, member).first->second; }
-  /// Returns when to call it again if nothing completes.
+  /// Watches one contact, and sends it a report if it lacks one. Returns when to call it again if nothing completes.
   Time serve(Contact& contact, const Membership::Link& link);
   void listen();
   void leave_last_words();
@@ -65,7 +67,8 @@ class Contacts {
   const std::size_t report_bytes_;
   std::array<ReportReceive, 8> receives_;
   std::map<Member, Contact> contacts_;
-  std::uint64_t last_words_ = 0, flooded_ = 0;  ///< As left with the machine; the digest of the latest news sent.
+  /// The last words as we last left them with the machine, and the digest of the latest news that we flooded.
+  std::uint64_t last_words_ = 0, flooded_ = 0;
   Time now_{}, next_flood_{};
   bool all_told_ = false;
 };

@@ -34,8 +34,9 @@ class Membership {
   /// What a contact is owed.
   struct Link {
     bool watched = false;
-    bool gets_news = false;   ///< It is sent a report whenever `news_for` it changes,
-    std::uint64_t votes = 0;  ///< and whenever this digest does, unless it is 0.
+    bool gets_news = false;  ///< Whether the contact is sent a report whenever its digest from `news_for` changes.
+    /// A digest of the votes that the contact needs, or 0 if none. It is sent a report whenever this changes.
+    std::uint64_t votes = 0;
   };
   using Links = std::map<Member, Link>;
 
@@ -43,30 +44,32 @@ class Membership {
   struct Accusation {
     Member member;
     Errc reason;
-    bool whole_machine;  ///< The member is its machine's second to fall silent, so the others are accused with it.
-    bool first;          ///< Nobody was suspected here before.
+    /// Whether the member is the second of its machine to fall silent, so that the others there are accused with it.
+    bool whole_machine;
+    bool first;  ///< Whether this process suspected nobody before.
   };
 
   Membership(const Member& self, Duration peer_timeout, std::uint32_t radix = Overlay::kRadix)
       : self_(self), peer_timeout_(peer_timeout), radix_(radix) {}
 
-  /// For a process that the job starts with.
+  /// Makes this process a member of the job's first view. A process that the job starts with calls it.
   void found(View view);
-  /// For a replacement: some processes that were members lately.
+  /// Tells a replacement of some processes that were members lately, which it then asks to admit it.
   void introduce_to(std::vector<Member> members);
-  /// `failed` is the member whose failure the caller has seen, if any.
+  /// Ends the present epoch for everybody. `failed` is the member whose failure the caller has seen, if any.
   void revoke(Slot failed = kNoSlot);
-  /// Ignored unless the view is of this epoch.
+  /// Says what the application is waiting for. It is ignored unless the present view is of this epoch.
   void set_wish(Wish wish, std::uint32_t epoch);
 
   void take(const Report& report);
   void contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words = {});
-  /// Acts on all that has come in. Call it after each batch of the above. Returns when to call it again at the latest.
+  /// Acts on all reports, failures and wishes that have come in. Call it after each batch. Returns when to call it
+  /// again at the latest.
   Time run(Time now);
 
   const Member& self() const { return self_; }
   Standing standing() const { return standing_; }
-  /// Null until there is one.
+  /// The latest view that this process has entered, or null before the first.
   const std::shared_ptr<const View>& view() const { return view_; }
   /// The latest view in which the job ran with this process, or null.
   const std::shared_ptr<const View>& last_running_view() const { return last_running_view_; }
@@ -77,15 +80,18 @@ class Membership {
   Slot failed_slot() const;
   const News& news() const { return news_; }
   const Tally& tally() const { return tally_; }
-  /// To be left with this machine before anybody is told of the present view.
+  /// A number that names the present view. It must be left with this machine as our last words before anybody is told
+  /// of that view.
   std::uint64_t last_words() const { return Minority::last_words(self_, view_.get(), last_change_); }
 
-  /// These two are good from `run` until the next input.
+  /// The members to keep in contact with, and what each is owed. Like `report_for`, it is valid from `run` until the
+  /// next input.
   Links links() const;
   Report report_for(const Member& receiver, bool with_view) const;
   /// The digest of as much of the news as this contact needs.
   std::uint64_t news_for(const Member& contact) const;
-  /// Those that should have one report now, whether they are linked or not, and whether it needs the whole view.
+  /// Returns, and forgets, the processes that should be sent one report now even if they are not linked. The flag says
+  /// whether it must include the whole view.
   std::map<Member, bool> take_replies() { return std::exchange(replies_, {}); }
   std::vector<Accusation> take_accusations() { return std::exchange(accusations_, {}); }
 
@@ -118,7 +124,8 @@ class Membership {
   std::shared_ptr<const View> view_, last_running_view_;
   Change last_change_;
   Wish wish_ = Wish::none;
-  Slot reported_failure_ = kNoSlot;  ///< As given to `revoke`, here or elsewhere, in this epoch.
+  /// The member whose failure was given to `revoke` in this epoch, by this process or another.
+  Slot reported_failure_ = kNoSlot;
   News news_;
   Tally tally_;
   Minority minority_;
@@ -131,13 +138,16 @@ class Membership {
   Time grace_ends_{}, next_repeat_{};
 
   std::map<Member, std::vector<Member>>
-      ready_below_;             ///< What each child and candidate has last reported in this view.
+      ready_below_;  ///< For each child and candidate, the ready replacements that it last reported in this view.
   std::set<Member> sponsored_;  ///< The candidates whose parent this member is.
-  std::map<decltype(Address::ip), Member> view_holders_;  ///< By machine: the first of them, which got the view.
-  std::optional<Member> sponsor_;                         ///< This candidate's parent.
-  std::vector<Member> introducers_;                       ///< Whom it asks to be that, in turn.
+  /// For each machine, the first of our sponsored candidates there. It was sent the view, and the others get it from
+  /// that one.
+  std::map<decltype(Address::ip), Member> view_holders_;
+  std::optional<Member> sponsor_;    ///< While this process is a candidate, the member that it reports to.
+  std::vector<Member> introducers_;  ///< The members that this candidate asks, in turn, to be its sponsor.
   std::size_t attempts_ = 0;
-  std::map<Member, Report> early_;  ///< The latest from each sender, while there is no view to make sense of it.
+  /// The latest report from each sender that came before this process had a view, kept until it has.
+  std::map<Member, Report> early_;
 
   std::map<Member, bool> replies_;
   std::vector<Accusation> accusations_;

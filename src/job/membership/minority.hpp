@@ -18,14 +18,14 @@ namespace sennit::membership {
 
 class Minority {
  public:
-  /// What a process leaves while `view`, which `last_change` made, is the latest that it has entered.
+  /// The last words that a process leaves while `view`, which `last_change` made, is the latest that it has entered.
   static std::uint64_t last_words(const Member& self, const View* view, const Change& last_change);
 
-  /// Takes what `Endpoint::last_words_of` says of a member that has failed, where 0 means that none are to be expected.
-  /// Returns whether that is news.
+  /// Records the last words of a member that has failed, where 0 means that none are to be expected. Returns whether
+  /// that is news.
   bool note(const Member& member, std::uint64_t last_words);
-  /// A report has come from this process. So it is not gone after all, and any member that had its address before it
-  /// can no longer be asked for. Returns whether that is news.
+  /// Call when a report has come from `sender`. It is then not gone after all, and the last words of any member that
+  /// had its address before can no longer be asked for. Returns whether that is news.
   bool heard_from(const Member& sender, const View& view);
   bool knows(const Member& member) const { return last_words_.contains(member); }
   void forget_all_but(const View& view);

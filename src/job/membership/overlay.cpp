@@ -5,7 +5,8 @@
 namespace sennit::membership {
 namespace {
 
-/// From 1 to half of the ring, or further in a ring that is too small to have so many.
+/// The distances round a ring of this size at which neighbours are watched: from 1 to half of the ring, or further if
+/// it is too small to have so many.
 std::vector<std::size_t> ring_distances(std::size_t size) {
   std::vector<std::size_t> distances;
   for (std::size_t i = 0, distance = 0; i < Overlay::kRingDistances; ++i) {
@@ -22,7 +23,8 @@ Overlay::Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radi
     : view_(std::move(view)), radix_(radix) {
   const std::vector<Member>& members = view_->members;
   struct Run {
-    std::uint32_t begin, end, lowest;  ///< Consecutive ranks on one machine, and the lowest of all there.
+    /// A run of consecutive ranks on one machine, and the lowest of all ranks on that machine.
+    std::uint32_t begin, end, lowest;
   };
   std::vector<Run> runs;
   for (std::uint32_t rank = 0; rank < members.size(); ++rank) {

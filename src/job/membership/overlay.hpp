@@ -21,18 +21,20 @@ class Overlay {
   static constexpr std::uint32_t kRadix = 8, kRingDistances = 4;
 
   struct Neighbours {
-    const Member* parent = nullptr;  ///< Null at the leader.
+    const Member* parent = nullptr;  ///< The member that this one sends its votes to, or null if it is the leader.
     std::vector<const Member*> children, ahead, behind;
-    std::vector<const Member*> second_ahead;  ///< One more of each machine ahead, to tell its loss from its head's.
-    SlotSet subtree;                          ///< Those that are not suspected, this member included.
+    /// A second member of each machine in `ahead`, watched to tell the loss of the machine from that of its head.
+    std::vector<const Member*> second_ahead;
+    SlotSet subtree;  ///< The unsuspected members at and below this one in the tree.
   };
 
-  /// `self` is in the view, which is a running one.
+  /// The view must be a running one, and contain `self`.
   Overlay(std::shared_ptr<const View> view, Slot self, std::uint32_t radix);
 
-  /// Of the view's members, `possible` have neither exited nor been lost, and `present` are not suspected either.
+  /// This member's neighbours, given the members that have neither exited nor been lost (`possible`), and those of them
+  /// that are not suspected (`present`).
   Neighbours neighbours(const SlotSet& present, const SlotSet& possible) const;
-  /// The leader, if these are the members that are not suspected. There is at least one.
+  /// The leader: the first member of `present`, which must not be empty.
   const Member& first_of(const SlotSet& present) const { return *first_of(present, 0, order_.size()); }
   /// The members of this machine.
   const SlotSet& local() const { return local_; }
@@ -45,9 +47,10 @@ class Overlay {
   std::shared_ptr<const View> view_;
   std::uint32_t radix_;
   SlotSet local_;
-  std::vector<std::uint32_t> order_;        ///< By position: the rank. Machines are in the order of their lowest ranks.
-  std::vector<std::uint32_t> starts_;       ///< By machine: its first position. One more entry ends the last.
-  std::size_t machine_ = 0, position_ = 0;  ///< This member's.
+  /// The rank at each position, with each machine's ranks together. Machines are in the order of their lowest ranks.
+  std::vector<std::uint32_t> order_;
+  std::vector<std::uint32_t> starts_;  ///< The first position of each machine, and one more entry that ends the last.
+  std::size_t machine_ = 0, position_ = 0;  ///< The index of this member's machine, and this member's position.
 };
 
 }  // namespace sennit::membership

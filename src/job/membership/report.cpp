@@ -46,7 +46,7 @@ struct Stream {
     for (auto& [counter, slots] : entries) (*this)(counter, slots);
     if (kReads) suspicions.by_counter = {entries.begin(), entries.end()};
   }
-  /// One that follows `previous` on the same machine gives neither its slot nor its IP address.
+  /// Writes or reads a member. One that follows `previous` on the same machine leaves out its slot and its IP address.
   void transfer(Member& member, const Member* previous = nullptr) {
     bool follows = previous != nullptr && member.slot == previous->slot + 1 && member.shares_machine(*previous);
     (*this)(follows, member.monitor.port, member.application_port, member.collectives_port, member.incarnation);
@@ -76,7 +76,7 @@ struct Stream {
   }
 
   auto through(Plain auto value) { return transfer(value), value; }
-  /// The length of a list, whose elements take at least four bytes each.
+  /// Writes or reads the length of a list, whose elements take at least four bytes each.
   std::size_t count(std::size_t size) {
     size = through(static_cast<std::uint32_t>(size));
     sound = sound && (!kReads || size <= bytes.size() / sizeof(Slot));

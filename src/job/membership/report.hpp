@@ -10,38 +10,42 @@ namespace sennit::membership {
 
 /// What every member should hear at once, and so is flooded.
 struct News {
-  /// It covers the suspicions of `scope` only, and is never 0.
+  /// A hash of the news that covers only the suspicions of the slots in `scope`. It is never 0.
   std::uint64_t digest(const SlotSet& scope = {{0, kNoSlot}}) const;
   bool operator==(const News&) const = default;
 
-  std::uint64_t job = 0;  ///< 0 if there is no view yet.
+  std::uint64_t job = 0;  ///< The id of the job that the sender's view belongs to, or 0 if it has no view yet.
   std::uint32_t view_number = 0;
   bool revoked = false;
-  bool stranded = false;  ///< The leader has found that there will never be a quorum.
+  bool stranded = false;  ///< Whether the leader has found that there will never be a quorum.
   Suspicions suspicions;
 };
 
 struct Report {
   Member sender, receiver;
-  bool is_member = false;  ///< Otherwise it is a candidate, which wants to replace its slot's member, or is out.
-  bool to_parent = false;  ///< The receiver is the sender's parent, or is asked to be a candidate's.
-  Slot failed = kNoSlot;   ///< See `Membership::failed_slot`.
+  /// Whether the sender is a member. Otherwise it is a candidate to replace one, or has been left out.
+  bool is_member = false;
+  /// Whether the receiver is the sender's parent in the tree, or is being asked to sponsor it as a candidate.
+  bool to_parent = false;
+  Slot failed = kNoSlot;  ///< A member whose failure has ended the epoch, or `kNoSlot`. It serves only error messages.
   News news;
   Tally tally;
-  /// To a parent: those that are ready, at the sender and below it. To a candidate: one on its machine that has the
-  /// view.
+  /// In a report to a parent, the ready replacements at and below the sender. In one to a candidate, another candidate
+  /// on its machine that has the view.
   std::vector<Member> candidates;
-  Change last_change;        ///< The one that made the view. It brings a receiver up to date that is one behind.
-  std::optional<View> view;  ///< For a receiver that is further behind.
+  /// The change that made the sender's view. It brings a receiver up to date that is one view behind.
+  Change last_change;
+  std::optional<View> view;  ///< The sender's whole view, if the receiver is more than one view behind.
 
   bool operator==(const Report&) const = default;
 };
 
 std::vector<std::byte> encode(Report report);
-/// Trusts nothing, though only holders of the job's key can send one.
+/// Decodes a report, or returns nothing if it is malformed. It trusts nothing, though only holders of the job's key can
+/// send one.
 std::optional<Report> decode_report(ConstBytes bytes);
 
-/// Room for any report in a job that began with this many ranks.
+/// The most bytes that a report can have, in a job that began with this many ranks.
 constexpr std::size_t max_report_bytes(std::size_t slots) { return 512 + 6 * sizeof(Member) * slots; }
 
 }  // namespace sennit::membership

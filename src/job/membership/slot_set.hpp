@@ -21,7 +21,7 @@ struct SlotSet {
     for (std::size_t i = 0; i < bounds.size(); i += 2) count += bounds[i + 1] - bounds[i];
     return count;
   }
-  /// `slot` is beyond all that are in the set.
+  /// Adds a slot, which must be higher than all that are in the set.
   void append(Slot slot) {
     if (bounds.empty() || bounds.back() != slot) bounds.insert(bounds.end(), {slot, slot});
     ++bounds.back();
@@ -45,7 +45,8 @@ struct SlotSet {
     return result;
   }
 
-  std::vector<Slot> bounds;  ///< Ascending: the first slot of each run, and the one after its last.
+  /// The runs of slots, in ascending order: for each its first slot, and the one after its last.
+  std::vector<Slot> bounds;
 };
 
 }  // namespace sennit::membership

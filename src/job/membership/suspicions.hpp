@@ -20,7 +20,7 @@ struct Suspicions {
   }
   bool suspected(Slot slot) const { return counter(slot) % 2 == 1; }
   SlotSet exited() const { return by_counter.contains(kExited) ? by_counter.at(kExited) : SlotSet{}; }
-  /// Those that have exited included.
+  /// The slots of all members that are suspected or have exited.
   SlotSet suspected() const {
     SlotSet all;
     for (const auto& [value, slots] : by_counter) all |= value % 2 == 1 ? slots : SlotSet{};
@@ -40,7 +40,8 @@ struct Suspicions {
   }
   bool operator==(const Suspicions&) const = default;
 
-  std::map<std::uint32_t, SlotSet> by_counter;  ///< Each slot whose counter is not 0 is in one of them.
+  /// The slots, grouped by the value of their counter. Those whose counter is 0 are left out.
+  std::map<std::uint32_t, SlotSet> by_counter;
 };
 
 }  // namespace sennit::membership

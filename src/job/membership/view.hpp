@@ -21,10 +21,11 @@ inline constexpr Slot kNoSlot = UINT32_MAX;
 /// One process. Its replacement has the same slot, and differs in the rest.
 struct Member {
   Slot slot = 0;
-  Address monitor;  ///< Where it speaks the membership protocol. Its other endpoints have the same IP address.
+  /// The address at which it speaks the membership protocol. Its other endpoints have the same IP address.
+  Address monitor;
   std::uint16_t application_port = 0;
   std::uint16_t collectives_port = 0;
-  std::uint64_t incarnation = 0;  ///< Of all three endpoints, in every epoch.
+  std::uint64_t incarnation = 0;  ///< The incarnation that all three of its endpoints have, in every epoch.
 
   Address application() const { return {monitor.ip, application_port}; }
   Address collectives() const { return {monitor.ip, collectives_port}; }
@@ -36,8 +37,10 @@ enum class Phase : std::uint8_t { running, halted, finished };
 
 struct Change {
   Phase phase = Phase::halted;
-  std::vector<Slot> lost;        ///< Ascending.
-  std::vector<Member> admitted;  ///< Vacancies that are not filled are closed for good.
+  std::vector<Slot> lost;  ///< The slots of the members that the change removes, in ascending order.
+  /// The replacements that the change admits. When the job runs again, vacancies that are not filled are closed for
+  /// good.
+  std::vector<Member> admitted;
 
   bool operator==(const Change&) const = default;
 };
@@ -53,12 +56,13 @@ struct View {
   bool contains(const Member& member) const;
   bool is_vacant(Slot slot) const;
 
-  std::uint64_t job = 0;  ///< Tells this job from others that hold the same key. Never 0.
+  std::uint64_t job = 0;  ///< A number that tells this job from others that hold the same key. Never 0.
   std::uint32_t number = 0;
   std::uint32_t epoch = 0;  ///< How many recoveries there have been.
   Phase phase = Phase::running;
-  std::vector<Member> members;  ///< Ascending by slot. While the job runs, a member's position is its rank.
-  std::vector<Slot> vacant;     ///< Ascending. The slots whose members were lost since the job last ran.
+  /// The members, in ascending order of slot. While the job runs, a member's position is its rank.
+  std::vector<Member> members;
+  std::vector<Slot> vacant;  ///< The slots whose members have been lost since the job last ran, in ascending order.
 
   bool operator==(const View&) const = default;
 };

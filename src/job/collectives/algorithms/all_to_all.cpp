@@ -13,10 +13,11 @@ namespace {
 /// One stage of forwarding, in positions. The two lists are as long, and start with this rank itself.
 struct Stage {
   std::vector<Position> to, from;
-  std::function<std::size_t(Position destination)> partner_for;  ///< An index into `to`.
+  /// Returns the index, in `to`, of the partner that blocks for this destination are forwarded to.
+  std::function<std::size_t(Position destination)> partner_for;
 };
 
-/// Precedes each block in a bundle.
+/// The header that precedes each block in a bundle.
 struct BlockHeader {
   Rank source;
   Position destination;
@@ -30,7 +31,7 @@ bool gateways_suit(const Hierarchy& tree) {
   });
 }
 
-/// Of a machine's R ranks, number m mod R is its gateway to machine m.
+/// The stages of forwarding through gateways. Of a machine's R ranks, number m mod R is its gateway to machine m.
 std::vector<Stage> gateway_stages(const Hierarchy& tree, Position self) {
   const std::size_t home = tree.machine_of(self);
   const Position first = tree[tree.machines()[home]].begin, ranks = tree[tree.machines()[home]].end - first;
@@ -88,7 +89,8 @@ void for_each_block(const Call& call, const std::optional<Scratch>& bundles, Vis
   }
 }
 
-/// Replaces `held` by the bundles of the stage's partners. Each bundle is preceded by a message with its size.
+/// Runs one stage of forwarding, which replaces the blocks in `held` by those that its partners send. Each bundle is
+/// preceded by a message with its size.
 Task run_stage(Call& call, const Stage& stage, std::optional<Scratch>& held) {
   const Hierarchy& tree = call.layout().by_machine();
   const std::size_t partners = stage.to.size();

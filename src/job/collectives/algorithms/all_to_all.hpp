@@ -15,7 +15,8 @@ inline constexpr std::size_t kMostPartners = 256;
 
 Task all_to_all_direct(Call& call);
 Task all_to_all_forwarded(Call& call);
-/// The tree exchange for uneven blocks, which also fails the call unless every rank expects the sizes that it is sent.
+/// Runs the tree exchange for an all-to-all with uneven blocks, and fails the call unless every rank expects the sizes
+/// that it is sent.
 Task compare_all_to_all_counts(Call& call);
 /// Each rank adds this hash to its `balance` for every message that it sends, and subtracts it for every one that it
 /// expects. `require_balance` is a tree exchange that fails the call unless the balances add up to zero.

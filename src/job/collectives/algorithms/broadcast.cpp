@@ -6,11 +6,13 @@
 namespace sennit::collectives {
 namespace {
 
-/// The way of one segment, which spans the hierarchy from the source.
+/// The route by which one segment spreads through the hierarchy from the source.
 struct Route {
   TreeView view;
   Position source;
-  std::optional<std::uint64_t> relay_draw;  ///< Chooses the child that passes the segment on, if one does.
+  /// A number that chooses the child which passes the segment on to its siblings. Empty if the parent sends to them
+  /// all.
+  std::optional<std::uint64_t> relay_draw;
 
   /// The child of `parent` whose representative sends the segment to that of `child`.
   NodeId feeder_of(NodeId parent, NodeId child) const {

@@ -5,7 +5,7 @@
 namespace sennit::collectives {
 namespace {
 
-/// What one rank handles: the blocks of the highest node that it represents.
+/// The blocks that one rank handles: those of the highest node that it represents.
 struct Share {
   Share(const Call& call, Rank root, const Blocks& all_blocks)
       : view{call.layout().by_rank(), {.pinned = root}, call.rank()}, blocks(all_blocks), top(view.top()) {}

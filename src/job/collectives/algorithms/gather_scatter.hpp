@@ -7,7 +7,8 @@
 
 namespace sennit::collectives {
 
-/// In both, `all` matters only at the root.
+/// Gathers each rank's `own` block into `all` at the root. Here and in `scatter_blocks`, `all` matters only at the
+/// root.
 Task gather_blocks(Call& call, Rank root, const Blocks& blocks, ConstBytes own, Bytes all);
 Task scatter_blocks(Call& call, Rank root, const Blocks& blocks, ConstBytes all, Bytes own);
 

@@ -7,7 +7,8 @@
 namespace sennit::collectives {
 namespace {
 
-/// All messages between two ranks count as one, whose "size" is a hash of their sizes in order.
+/// This rank's hashes of the messages that it sends, less those that it expects. All messages between two ranks count
+/// as one, whose "size" is a hash of their sizes in order.
 std::uint64_t balance_of(const Arguments& arguments, Rank self) {
   std::map<Rank, std::uint64_t> sent, expected;
   for (const auto& [to, bytes] : arguments.sends) sent[to] = mix(sent[to] + bytes.size());

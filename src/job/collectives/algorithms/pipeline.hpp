@@ -9,9 +9,9 @@ namespace sennit::collectives {
 /// An array cut into segments of whole elements. All but the last are the same size.
 class Segments {
  public:
-  /// For an array that one rank sends.
+  /// Cuts an array that one rank sends.
   explicit Segments(std::size_t total_bytes);
-  /// For an array whose segments are to be shared out among the ranks of the tree.
+  /// Cuts an array whose segments are to be shared out among the ranks of the tree.
   Segments(std::size_t total_bytes, std::size_t element_bytes, const Hierarchy& tree,
            std::size_t most_bytes = ~std::size_t{0});
 

@@ -27,7 +27,8 @@ Task all_reduce_segment(Call& call, Lane lane, TreeView view, ConstBytes in, Byt
   co_await batch;
 }
 
-/// `in` is the segment, and starts at `offset` in the array that `owners` divides.
+/// Reduces one segment, `in`, which starts at `offset` in the array, and sends the result to the ranks that `owners`
+/// names.
 Task reduce_segment(Call& call, Lane lane, TreeView view, ConstBytes in, std::size_t offset, const Blocks& owners) {
   const auto part_of = [&](std::size_t owner) {
     const std::size_t begin = std::clamp(owners.offset(owner), offset, offset + in.size());

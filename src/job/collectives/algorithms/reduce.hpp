@@ -11,7 +11,7 @@ namespace sennit::collectives {
 const Hierarchy& reduction_tree(const Call& call);
 
 Task all_reduce_segments(Call& call);
-/// Each rank gets its block of the result. A plain reduce has one block, the root's.
+/// Reduces the array, and gives each rank its block of the result. A plain reduce has one block, the root's.
 Task reduce_segments(Call& call, Blocks owners);
 
 }  // namespace sennit::collectives

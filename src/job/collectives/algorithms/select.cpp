@@ -38,7 +38,7 @@ std::size_t exchanged_bytes(const Call& call) {
   }
 }
 
-/// In a group of one.
+/// Carries out any collective in a group of one, by copying the input to the output.
 Task copy_own_data(Call& call) {
   const Arguments& arguments = call.arguments();
   if (arguments.kind != Kind::broadcast) copy_bytes(arguments.in, arguments.out);
@@ -89,7 +89,7 @@ Task scatter_small(Call& call) {
   copy_bytes(arguments.blocks.block(all.bytes(), call.rank()), arguments.out);
 }
 
-/// Every rank gets the whole matrix, and keeps its column.
+/// An all-to-all of small blocks: every rank gets the whole matrix, and keeps its column.
 Task all_to_all_small(Call& call) {
   const Arguments& arguments = call.arguments();
   const Hierarchy& tree = call.layout().by_machine();

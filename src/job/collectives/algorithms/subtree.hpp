@@ -29,7 +29,7 @@ struct TreeView {
   }
 };
 
-/// The two are the same memory, or apart.
+/// Copies the bytes, unless source and destination are the same memory. They must not overlap otherwise.
 inline void copy_bytes(ConstBytes from, Bytes to) {
   if (!from.empty() && from.data() != to.data()) std::memcpy(to.data(), from.data(), from.size());
 }
@@ -39,8 +39,8 @@ class Operands {
  public:
   std::size_t size() const { return count_; }
   void add(ConstBytes operand) { operands_[count_++] = operand.data(); }
-  /// `running` holds the results on the way. It may be the first or second operand, or `result` if that is no later
-  /// one. The result is there once `batch` has been awaited.
+  /// Combines the operands from left to right into `result`, which is ready once `batch` has been awaited. `running`
+  /// holds the partial results. It may be the first or second operand, or `result` if that is no later operand.
   void combine(Batch& batch, const Reduction& reduction, Bytes running, Bytes result) const;
 
  private:

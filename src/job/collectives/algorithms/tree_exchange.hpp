@@ -13,13 +13,14 @@
 
 namespace sennit::collectives {
 
-/// The most that the exchange carries. journal/collectives.md has the measurements.
+/// The most bytes of data that travel inside the tree exchange. journal/collectives.md has the measurements.
 inline constexpr std::size_t kSmallBytes = Limits::inject_bytes;
 
 /// Combines every rank's `in`, and leaves the result in every rank's `out`, which may be the same memory.
 Task exchange_combined(Call& call, const Reduction& reduction, ConstBytes in, Bytes out);
 
-/// `all` has a block for each position of the hierarchy by machine. Each rank fills in its own, and gets the others.
+/// Gathers a block from every rank to every rank. `all` has one for each position of the hierarchy by machine, and each
+/// rank fills in its own beforehand.
 Task exchange_concatenated(Call& call, Blocks blocks, Bytes all);
 
 inline Task exchange_signatures(Call& call) { return exchange_concatenated(call, {}, {}); }
