@@ -14,12 +14,12 @@ namespace sennit {
 /// Where an endpoint is, on every provider. Plain bytes: copy it to a peer by any means.
 /// It names a place and not an incarnation, so a process that restarts on the same port has the same address.
 struct SENNIT_API Address {
-  std::array<std::uint8_t, 16> ip{};  ///< IPv6, or IPv4 mapped into it (::ffff:a.b.c.d).
+  std::array<std::uint8_t, 16> ip{};  ///< The IPv6 address, or the IPv4 address mapped into IPv6 (::ffff:a.b.c.d).
   std::uint16_t port = 0;
 
   /// Reads "192.0.2.7:4000" or "[2001:db8::7]:4000".
   static std::optional<Address> parse(std::string_view text);
-  /// `host_order` is the address as a number: 0x7f000001 for 127.0.0.1.
+  /// Makes an IPv4 address from a number in host order: 0x7f000001 for 127.0.0.1.
   static Address ipv4(std::uint32_t host_order, std::uint16_t port);
 
   bool is_ipv4() const;

@@ -24,9 +24,10 @@ class SENNIT_API AddressVector {
 
   /// Gives the address the lowest free number. An address that is listed already keeps the number it has.
   Peer insert(const Address& address);
-  /// The same, and names the incarnation that is there, from `Endpoint::incarnation` of an endpoint that is enabled.
-  /// The first operation then needs no round trip to open a session. It is meant for that incarnation: if the peer has
-  /// restarted since, and `restarted` was not called, it fails with `peer_restarted`, as it would in an open session.
+  /// Inserts the address, and names the incarnation that is there, from `Endpoint::incarnation` of an endpoint that is
+  /// enabled. The first operation then needs no round trip to open a session. It is meant for that incarnation: if the
+  /// peer has restarted since, and `restarted` was not called, it fails with `peer_restarted`, as it would in an open
+  /// session.
   Peer insert(const Address& address, std::uint64_t incarnation);
   /// Points a number at another address. What is pending stays with the old one.
   /// Refused if the address is listed under another number.
@@ -36,14 +37,14 @@ class SENNIT_API AddressVector {
   /// there is a session with the address, this waits until whoever is there answers: a round trip, or up to the peer
   /// timeout if nobody does. Nothing fails if the peer has not restarted after all.
   Status restarted(Peer peer, const Address& address);
-  /// Frees the number. What is pending goes on, and completes with `kUnlistedPeer`.
+  /// Frees the peer's number. Operations that are pending go on, and complete with `kUnlistedPeer` as their peer.
   Status remove(Peer peer);
   /// Replaces the list of endpoints that have no number here, but may relay for us, and we for them, as those with one
   /// may. It is for a member of a large job that inserts only the few peers that it talks to. See docs/paths.md.
   void set_relays(std::vector<Address> addresses);
 
   std::optional<Address> address_of(Peer peer) const;
-  /// What was named for the peer, or 0.
+  /// The incarnation that was given when the peer was inserted, or 0 if none was.
   std::uint64_t incarnation_of(Peer peer) const;
   std::optional<Peer> find(const Address& address) const;
   std::size_t size() const;

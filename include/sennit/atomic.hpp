@@ -23,11 +23,11 @@ enum class AtomicOp : std::uint8_t {
   bit_or,  ///< The bitwise operations and `masked_swap` are for integers only.
   bit_and,
   bit_xor,
-  read,             ///< Needs a result and no operand.
-  write,            ///< With a result, this is a swap.
+  read,             ///< Fetches the target without changing it. It needs a result and no operand.
+  write,            ///< Stores the operand in the target. With a result, this is a swap.
   compare_swap,     ///< if (compare == target) target = operand
-  compare_swap_ne,  ///< if (compare != target) ...
-  compare_swap_le,  ///< if (compare <= target) ...
+  compare_swap_ne,  ///< if (compare != target) target = operand
+  compare_swap_le,  ///< if (compare <= target) target = operand
   compare_swap_lt,
   compare_swap_ge,
   compare_swap_gt,
@@ -53,8 +53,9 @@ struct Atomic {
   AtomicType type = AtomicType::u64;
   std::size_t count = 1;
   const void* operand = nullptr;
-  const void* compare = nullptr;  ///< For the comparing operations and `masked_swap`.
-  void* result = nullptr;         ///< If set, receives the values from before the operation.
+  /// The values to compare the target with, for the comparing operations; or the mask, for `masked_swap`.
+  const void* compare = nullptr;
+  void* result = nullptr;  ///< If not null, receives the target's values from before the operation.
   /// In place of `result`: up to `Limits::pieces` ranges that receive those values in turn. The list is copied.
   std::span<const std::span<std::byte>> result_pieces{};
 };

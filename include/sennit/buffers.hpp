@@ -32,7 +32,7 @@ class BufferList {
   BufferList() = default;
   BufferList(Pointer data, std::size_t size_bytes) : only_(piece_of(data, size_bytes)) {}
 
-  /// From a vector, array, span or string: of plain values, or of `Piece`s.
+  /// Views a vector, array, span or string: of plain values, or of `Piece`s.
   template <PlainRange Range>
   BufferList(Range&& range) {
     using Value = std::ranges::range_value_t<Range>;
@@ -48,7 +48,7 @@ class BufferList {
   template <OwningTemporary Range>
   BufferList(Range&&) = delete;  // It would be gone before the operation ends: name it, or set `.copy = true`.
 
-  /// Never empty, though a piece may be.
+  /// The byte ranges, in order. There is always at least one, though it may be empty.
   std::span<const Piece> pieces() const { return list_.empty() ? std::span<const Piece>(&only_, 1) : list_; }
 
   std::size_t size_bytes() const {

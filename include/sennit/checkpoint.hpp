@@ -11,8 +11,8 @@ namespace sennit {
 /// Memory that is saved and restored under a name. It refers to the memory, and does not own it.
 class NamedBuffer {
  public:
-  /// A plain value, or a contiguous range of them. A vector or string is looked at anew in every call, and `restore`
-  /// resizes it. Anything else must have the size that was saved. What is const can only be saved.
+  /// Names a plain value, or a contiguous range of them. A vector or string is looked at anew in every call, and
+  /// `restore` resizes it. Anything else must have the size that was saved. What is const can only be saved.
   template <class T>
   NamedBuffer(std::string name, T& value) : name_(std::move(name)) {
     if constexpr (PlainRange<T>) {
@@ -41,7 +41,7 @@ class NamedBuffer {
   bool can_take(std::size_t size_bytes) const {
     return writable_ && (resize_ ? size_bytes % element_bytes_ == 0 : size_bytes == bytes().size());
   }
-  /// `can_take` must hold for their size.
+  /// Fills the memory with saved bytes, and resizes it if need be. `can_take` must hold for their size.
   void take(ConstBytes saved) const {
     if (resize_) resize_(saved.size() / element_bytes_);
     if (!saved.empty()) std::memcpy(const_cast<std::byte*>(bytes().data()), saved.data(), saved.size());
@@ -50,7 +50,8 @@ class NamedBuffer {
  private:
   std::string name_;
   std::function<ConstBytes()> bytes_;
-  std::function<void(std::size_t count)> resize_;  ///< Empty if the size is fixed.
+  /// Resizes the vector or string to so many elements. Empty if the memory's size is fixed.
+  std::function<void(std::size_t count)> resize_;
   std::size_t element_bytes_ = 1;
   bool writable_ = false;
 };
@@ -72,9 +73,11 @@ struct Protection {
 
 /// What `restore` found. A *part* is what one rank saved, and has the number that the rank had then.
 struct Restored {
-  std::uint64_t version = 0;  ///< As `save` returned it, or 0 if nothing was ever saved. The same on every rank.
-  int parts = 0;              ///< How many ranks the job had then.
-  int part = 0;               ///< The one that this rank got. It is `Job::rank` unless the job has shrunk since.
+  /// The version's number as `save` returned it, or 0 if nothing was ever saved. The same on every rank.
+  std::uint64_t version = 0;
+  int parts = 0;  ///< How many ranks the job had when the version was saved.
+  /// The part that filled this rank's buffers. It is `Job::rank` unless the job has shrunk since the save.
+  int part = 0;
   /// Parts whose ranks the job has lost for good. Each is listed by exactly one rank, which can `read` it.
   std::vector<int> inherited;
 
@@ -100,10 +103,11 @@ class SENNIT_API Checkpoint {
   /// Saves every rank's buffers as the next version, and returns its number, from 1. Names and sizes may differ between
   /// ranks and versions. Once it has returned on any rank, no `restore` gives an earlier version.
   std::uint64_t save(const NamedBuffers& buffers, const OnWait& on_wait = {});
-  /// The same in two halves. When `begin_save` returns the buffers may change, and copies of them travel while the
-  /// caller computes. The version counts only from `end_save`, which any other of these calls makes first if need be.
+  /// Does the first half of `save`. When it returns the buffers may change, and copies of them travel while the caller
+  /// computes. The version counts only from `end_save`, which any other of these calls makes first if need be.
   void begin_save(const NamedBuffers& buffers, const OnWait& on_wait = {});
-  /// Does nothing, and returns 0, if no save is under way. A recovery abandons the one that was.
+  /// Completes the save that `begin_save` began, and returns its version. Returns 0 if none is under way, as after a
+  /// recovery, which abandons it.
   std::uint64_t end_save(const OnWait& on_wait = {});
 
   /// Fills the buffers from the latest complete version, and makes new copies for those that were lost. If nothing was
@@ -122,10 +126,11 @@ class SENNIT_API Checkpoint {
     if (bytes.size() % sizeof(T) != 0) throw Error(Errc::invalid_argument, "the buffer was saved with another type");
     return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
   }
-  /// The names of such a part's buffers, in the order saved.
+  /// The names of the buffers in this rank's part or in one that it has inherited, in the order saved.
   std::vector<std::string> names(int part) const;
 
-  /// For the job as it is now. If it is less than was asked for, the first save of an epoch logs a warning.
+  /// How many failures the copies can survive in the job as it is now. If that is fewer than was asked for, the first
+  /// save of an epoch logs a warning.
   Protection protection() const;
 
  private:

@@ -39,12 +39,13 @@ struct Collective {
 
   Kind kind = Kind::barrier;
   ConstValues in{};
-  Values out{};  ///< A broadcast has only this.
+  Values out{};  ///< The array that receives the result. A broadcast has only this one, which the root sends from.
   Reduction reduction{};
   int root = 0;
-  Counts counts{};                    ///< For an all-to-all, those of `in`.
-  Counts receive_counts{};            ///< For an all-to-all, those of `out`.
-  std::span<const Outgoing> sends{};  ///< An exchange has only these two lists, which the call copies.
+  Counts counts{};  ///< The size of each rank's block in elements, if they differ. For an all-to-all, those of `in`.
+  Counts receive_counts{};  ///< For an all-to-all, the size in elements of each rank's block of `out`, if they differ.
+  /// The messages that an exchange sends. It has only this list and `receives`, which the call copies.
+  std::span<const Outgoing> sends{};
   std::span<const Incoming> receives{};
 };
 

@@ -21,18 +21,20 @@ enum class Operation : std::uint8_t {
   write,
   atomic,
   remote_write,  ///< A peer's write with immediate data has landed here. Nothing was posted for it.
-  collective,    ///< Only in the request of a `Group`.
+  collective,    ///< A collective. This appears only in the request of a `Group`.
 };
 
 /// The end of one operation. From here on the library never touches that operation's buffers.
 struct SENNIT_API Completion {
   void* context = nullptr;
   Tag tag = 0;
-  std::uint64_t data = 0;        ///< Immediate data, if `has_data`.
-  std::size_t size = 0;          ///< Bytes moved.
-  std::size_t message_size = 0;  ///< Receives, peeks and failed sends: the size of the whole message.
-  std::byte* buffer = nullptr;   ///< Receives: where the message starts.
-  Claim claim{};                 ///< Claiming peeks: the message. Receives: its place, for `Endpoint::put_back`.
+  std::uint64_t data = 0;  ///< The immediate data that the peer sent with its message or write, if `has_data`.
+  std::size_t size = 0;    ///< How many bytes were sent, received, read or written.
+  /// For a receive, a peek or a failed send: the size of the whole message, even if less of it was moved.
+  std::size_t message_size = 0;
+  std::byte* buffer = nullptr;  ///< For a receive: where in its buffer the message starts.
+  /// For a claiming peek, the message that it reserved. For a receive, what `Endpoint::put_back` knows the message by.
+  Claim claim{};
   std::uint32_t label = 0;
   Peer peer = kAnyPeer;
   Address address;  ///< The peer's address. Set only if the operation failed or `peer` is `kUnlistedPeer`.
@@ -40,8 +42,9 @@ struct SENNIT_API Completion {
   Operation operation = Operation::send;
   bool untagged = false;
   bool has_data = false;
-  bool buffer_released = false;  ///< Multi-receives: this is the buffer's last completion.
-  /// A send that was buffered: success says nothing of delivery, and a failure may follow the success.
+  bool buffer_released = false;  ///< For a multi-receive: whether this is its buffer's last completion.
+  /// Whether this is of a send that was buffered, whose success says nothing of delivery and may be followed by a
+  /// failure.
   bool buffered = false;
 
   /// One line for people: the operation, the peer, why it failed and whether it may have happened.
@@ -55,17 +58,17 @@ struct SENNIT_API Completion {
 /// A peer has failed, restarted or closed its endpoint.
 struct SENNIT_API PeerEvent {
   enum class Kind : std::uint8_t {
-    failed,     ///< Its session, or the attempt at one, ended for `reason`. New operations try a new session.
-    restarted,  ///< A new incarnation answered at its address.
-    closed,     ///< It closed its endpoint in good order.
-    rerouted,   ///< It is now reached by `path`, and nothing has failed. Only if `Settings::path_events` is on.
+    failed,     ///< The peer's session, or the attempt at one, ended for `reason`. New operations try a new session.
+    restarted,  ///< A new incarnation answered at the peer's address.
+    closed,     ///< The peer closed its endpoint in good order.
+    rerouted,   ///< The peer is now reached by `path`, and nothing has failed. Only if `Settings::path_events` is on.
   };
 
   Kind kind = Kind::failed;
   Errc reason = Errc::ok;
   Peer peer = kUnlistedPeer;
   Address address;
-  std::uint64_t lost_injects = 0;  ///< Injected operations to it that were not known to be delivered.
+  std::uint64_t lost_injects = 0;  ///< How many injected operations to the peer were not known to be delivered.
   PeerPath path{};
 
   std::string describe() const;

@@ -22,7 +22,7 @@ class SENNIT_API CompletionQueue {
   CompletionQueue& operator=(CompletionQueue&&) noexcept;
   ~CompletionQueue();
 
-  /// Makes progress, fills the first so many entries and returns that count. Never blocks.
+  /// Makes progress, moves completions to the front of `out`, and returns how many. Never blocks.
   std::size_t poll(std::span<Completion> out);
   /// As `poll`, but spins briefly and then sleeps until there is a completion. Returns 0 on timeout or `interrupt`.
   std::size_t wait(std::span<Completion> out, Duration timeout = kForever);
@@ -31,10 +31,10 @@ class SENNIT_API CompletionQueue {
   /// Ends the waits in progress, or else the next one.
   void interrupt();
 
-  /// For epoll: readable while the queue is not empty. Do not read it; `poll` until that returns 0.
+  /// A descriptor for epoll, readable while the queue is not empty. Do not read it; `poll` until that returns 0.
   int descriptor();
-  /// Optional, before sleeping on `descriptor`: hands progress to the progress thread now, not a millisecond later.
-  /// Returns false if the queue is not empty.
+  /// Hands progress to the progress thread now, and not a millisecond later. Calling it before sleeping on `descriptor`
+  /// is optional. Returns false if the queue is not empty.
   bool prepare_to_sleep();
 
  private:

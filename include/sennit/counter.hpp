@@ -21,7 +21,7 @@ class SENNIT_API Counter {
   Counter& operator=(Counter&&) noexcept;
   ~Counter();
 
-  /// Successes so far. Makes progress first, as `errors` does.
+  /// How many successes have been counted. It makes progress first, as `errors` does.
   std::uint64_t value();
   std::uint64_t errors();
   void add(std::uint64_t successes, std::uint64_t errors = 0);
@@ -31,7 +31,7 @@ class SENNIT_API Counter {
   /// Waits until `value() >= threshold`. Returns `timed_out`, or the failure of an operation that was counted
   /// meanwhile, or earlier and not yet seen by `errors` or `wait`. Errors added by hand show as `canceled`.
   Status wait(std::uint64_t threshold, Duration timeout = kForever);
-  /// For epoll: readable from a change until the next `value`, `errors` or `wait`.
+  /// A descriptor for epoll, readable from a change of the counts until the next `value`, `errors` or `wait`.
   int descriptor();
 
  private:

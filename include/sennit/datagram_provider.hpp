@@ -20,18 +20,19 @@
 namespace sennit {
 
 struct ProviderLimits {
-  /// Every provider must carry a packet this large.
+  /// The size in bytes of packet that every provider must be able to carry.
   static constexpr std::size_t least_packet_bytes = 512;
-  /// No `Burst` is larger, whatever the limits allow. It is one UDP datagram, which is what offload takes.
+  /// The most bytes in one `Burst`, whatever the limits allow. It is one UDP datagram, which is what offload takes.
   static constexpr std::size_t most_burst_bytes = 65507;
 
-  std::size_t packet_bytes = 1472;       ///< The largest packet.
+  std::size_t packet_bytes = 1472;       ///< The size in bytes of the largest packet.
   std::size_t burst_packets = 1;         ///< The most packets in one `Burst`.
   std::size_t burst_pieces = 1;          ///< The most pieces in one `Burst`.
   std::size_t send_depth = 64;           ///< The most bursts that may be accepted and not yet finished.
-  std::size_t receive_bytes = 64 << 10;  ///< How much can arrive between two calls of `receive` without a drop.
-  bool needs_registration = false;       ///< Every piece sent must lie in registered memory and carry its key.
-  std::size_t flows = 1;                 ///< How many values of `Burst::flow` the network can tell apart.
+  std::size_t receive_bytes = 64 << 10;  ///< How many bytes can arrive between two calls of `receive` without a drop.
+  /// Whether every piece that is sent must lie in registered memory and carry its key.
+  bool needs_registration = false;
+  std::size_t flows = 1;  ///< How many values of `Burst::flow` the network can tell apart.
 };
 
 /// Arriving packets that a provider has had no room for, since it was opened.
@@ -54,25 +55,27 @@ struct Burst {
   Address to;
   std::span<const BurstPiece> pieces;
   std::size_t packet_bytes = 0;
-  /// Flow 0 leaves from `address()`. Each other one leaves from a source port of its own, so that a network that
-  /// hashes flows onto links may take it another way. Nothing is ever sent to those ports.
+  /// The source port to send from. Flow 0 leaves from `address()`, and each other one from a port of its own, so that a
+  /// network that hashes flows onto links may take it another way. Nothing is ever sent to those ports.
   std::uint8_t flow = 0;
-  std::uint8_t adapter = 0;  ///< Which of `adapters()` it leaves by.
+  std::uint8_t adapter = 0;  ///< The index, in `adapters()`, of the adapter that the burst leaves by.
 };
 
-/// Packets from one source, back to back, segmented in the same way, as in GRO.
+/// Packets from one source, back to back, each of `packet_bytes` except perhaps the last, as in GRO.
 struct Arrival {
   Address from;
   Bytes bytes;
   std::size_t packet_bytes = 0;
-  /// When they reached this machine, on the monotonic clock, if known. It tells a slow network from a busy receiver.
+  /// When the packets reached this machine, on the monotonic clock, if known. It tells a slow network from a busy
+  /// receiver.
   std::optional<Time> at;
-  /// These bytes are the start of one of our own packets, which the machine of `from` has returned because no process
-  /// has that address. Optional, and only a hint.
+  /// Whether these bytes are the start of one of our own packets, which the machine of `from` has returned because no
+  /// process has that address. Reporting that is optional, and only a hint.
   bool bounced = false;
-  /// They bear ECN's "congestion experienced" (RFC 3168). A provider that reports this sends its packets as ECT(0).
+  /// Whether the packets bear ECN's "congestion experienced" (RFC 3168). A provider that reports this sends its packets
+  /// as ECT(0).
   bool ecn_marked = false;
-  std::uint8_t adapter = 0;  ///< Which of `adapters()` they came to.
+  std::uint8_t adapter = 0;  ///< The index, in `adapters()`, of the adapter that the packets came to.
 };
 
 class SENNIT_API DatagramProvider {
@@ -86,24 +89,27 @@ class SENNIT_API DatagramProvider {
   virtual ProviderLimits limits() const = 0;
   /// The largest packet that the path to `to` is known to carry, if anything is known. It may take some microseconds.
   virtual std::optional<std::size_t> path_packet_bytes(const Address& /*to*/) { return std::nullopt; }
-  /// For statistics. It may take some microseconds.
+  /// How many arriving packets have been dropped for lack of room, for statistics. It may take some microseconds.
   virtual ProviderDrops drops() const { return {}; }
 
-  /// Accepts the first so many bursts and returns that count; the rest are offered again later. A burst that can
+  /// Accepts bursts from the front of the list and returns how many; the rest are offered again later. A burst that can
   /// never be sent is accepted and dropped. The lists are read during the call, the bytes until the burst finishes.
   virtual std::size_t send(std::span<const Burst> bursts) = 0;
   /// How many accepted bursts are not finished. They finish in order. 0 for a provider that copies in `send`.
   virtual std::size_t unfinished_sends() { return 0; }
 
-  /// Fills the first so many arrivals and returns that count. Their bytes are the caller's until its next call.
+  /// Fills arrivals from the front of the list and returns how many. Their bytes are the caller's until its next call.
   virtual std::size_t receive(std::span<Arrival> arrivals) = 0;
 
-  /// Readable when `receive` has something, provided that `prepare_to_sleep` was called since the last `receive`.
+  /// A descriptor that is readable when `receive` has something, provided that `prepare_to_sleep` was called since the
+  /// last `receive`.
   virtual int wait_descriptor() const = 0;
-  /// Returns false if something has arrived already. The bytes of earlier arrivals go back to the provider.
+  /// Arms `wait_descriptor`, or returns false if something has arrived already. The bytes of earlier arrivals go back
+  /// to the provider.
   virtual bool prepare_to_sleep() { return true; }
 
-  /// Called only if `needs_registration`. Returns nothing when the provider's limit is reached.
+  /// Registers memory and returns its key, or nothing at the provider's limit. It is called only if
+  /// `needs_registration`.
   virtual std::optional<MemoryKey> register_memory(ConstBytes /*range*/) { return MemoryKey{}; }
   virtual void deregister_memory(MemoryKey /*key*/) {}
 };

@@ -22,11 +22,12 @@ class EndpointState;
 }
 
 struct EndpointOptions {
-  std::optional<Address> address{};  ///< Bind here, not where the settings say. Port 0 is any free one.
-  /// Every address that is used was bound before it was inserted. So once its machine proves that nothing listens
-  /// there, operations fail. Otherwise a peer that was never met has the peer timeout in which to start.
+  /// The address to bind, in place of the one in the settings. Port 0 is any free one.
+  std::optional<Address> address{};
+  /// Whether every peer's address was bound before it was inserted. If so, operations fail once its machine proves that
+  /// nothing listens there. Otherwise a peer that was never met has the peer timeout in which to start.
   bool peers_have_started = false;
-  /// Only endpoints of the same epoch talk to each other. To any other they are silent. See `successor`.
+  /// The endpoint's epoch. Endpoints of different epochs are silent to each other. See `successor`.
   std::uint32_t epoch = 0;
   /// If not 0, the endpoint takes this incarnation and draws none, so that all of a process's can share one. It must be
   /// random, and must never be given to two endpoints at one address: the second would accept replays of the first's
@@ -36,16 +37,17 @@ struct EndpointOptions {
 
 /// Where an endpoint reports. Completions for a null queue are dropped; counters still count them.
 struct Bindings {
-  CompletionQueue* send_queue = nullptr;     ///< Sends, reads, writes and atomics.
-  CompletionQueue* receive_queue = nullptr;  ///< Receives, peeks and remote writes with immediate data.
-  Counter* remote_reads = nullptr;           ///< Counts peers' reads and fetching atomics.
-  Counter* remote_writes = nullptr;          ///< Counts peers' writes and other atomics.
+  CompletionQueue* send_queue = nullptr;  ///< Gets the completions of sends, reads, writes and atomics.
+  /// Gets the completions of receives, peeks and peers' writes with immediate data.
+  CompletionQueue* receive_queue = nullptr;
+  Counter* remote_reads = nullptr;   ///< Counts peers' reads and fetching atomics.
+  Counter* remote_writes = nullptr;  ///< Counts peers' writes and other atomics.
 };
 
 struct CloseReport {
-  std::uint64_t undelivered_injects = 0;  ///< Injected and not known to be delivered, since the last `flush`.
-  std::uint64_t canceled = 0;             ///< Other operations that were still pending; each got its completion.
-  std::uint64_t unconfirmed_peers = 0;    ///< Peers that may lack our last acknowledgements.
+  std::uint64_t undelivered_injects = 0;  ///< How many injects since the last `flush` were not known to be delivered.
+  std::uint64_t canceled = 0;             ///< How many other operations were still pending. Each got its completion.
+  std::uint64_t unconfirmed_peers = 0;    ///< How many peers may lack our last acknowledgements.
 
   bool clean() const { return undelivered_injects == 0 && canceled == 0 && unconfirmed_peers == 0; }
 };
@@ -61,7 +63,7 @@ struct CloseReport {
 class SENNIT_API Endpoint {
  public:
   Endpoint(Domain& domain, AddressVector& peers, CompletionQueue& queue, const EndpointOptions& options = {});
-  /// In two steps: the endpoint has its address at once, and answers nobody until `enable`.
+  /// Makes an endpoint that has its address at once, but answers nobody until `enable`.
   explicit Endpoint(Domain& domain, const EndpointOptions& options = {});
   void enable(AddressVector& peers, const Bindings& bindings);
   Endpoint(Endpoint&&) noexcept;
@@ -82,8 +84,9 @@ class SENNIT_API Endpoint {
   Status send(Peer to, Tag tag, Range&& data, const CopyingOptions& options) {
     return send(to, tag, ConstIoVec(data), std::bit_cast<SendOptions>(options));
   }
-  /// Copies the data and reports no completion, so it claims nothing. Every failure shows in `flush`. One that
-  /// comes of the peer's failing or closing is also counted in that event; `truncated` is not, and raises none.
+  /// Sends a copy of the data, with no completion, so it says nothing about delivery. Every failure shows in `flush`.
+  /// One that comes of the peer's failing or closing is also counted in that event; `truncated` is not, and raises
+  /// none.
   Status inject(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options = {});
   template <OwningTemporary Range>
   Status inject(Peer to, Tag tag, Range&& data, const SendOptions& options = {}) {
@@ -147,7 +150,7 @@ class SENNIT_API Endpoint {
   /// The oldest unread failure, restart or closing of a peer. Makes progress, and waits for one up to `timeout`. The
   /// latest 131,072 are kept.
   std::optional<PeerEvent> next_event(Duration timeout = Duration::zero());
-  /// For epoll: readable while there is an unread event. Do not read it; call `next_event`.
+  /// A descriptor for epoll, readable while there is an unread event. Do not read it; call `next_event`.
   int event_descriptor();
   /// The name of the provider that reaches the peer, or nothing if no allowed one does.
   std::optional<std::string> route(Peer peer);
@@ -160,7 +163,8 @@ class SENNIT_API Endpoint {
   /// peer left none, and also if its machine turns our packets away with no proof, so that none is to be expected.
   std::optional<std::uint64_t> last_words_of(Peer peer);
   Statistics statistics() const;
-  /// What `sennit stat` shows. It holds the domain's lock for a time in proportion to the peers and the queues.
+  /// A snapshot of what `sennit stat` shows. Taking it holds the domain's lock for a time in proportion to the peers
+  /// and the queues.
   Inspection inspect() const;
 
   /// Cancels unmatched receives, lets everything else finish, and lingers until peers have our last

@@ -22,9 +22,9 @@ struct Access;
 
 struct ProviderInfo {
   std::string name;
-  bool selected = false;                 ///< Endpoints will use it.
-  std::string reason;                    ///< Why not, if not.
-  std::optional<ProviderLimits> limits;  ///< For datagram providers that work here.
+  bool selected = false;                 ///< Whether endpoints will use this provider.
+  std::string reason;                    ///< Why endpoints will not use it, if they will not.
+  std::optional<ProviderLimits> limits;  ///< Its limits, if it is a datagram provider that works on this machine.
 };
 
 class SENNIT_API Fabric {

@@ -43,10 +43,10 @@ class SENNIT_API Group {
   /// A member's rank in the job, which is also its `Peer`.
   int job_rank(int member) const;
 
-  /// A collective. Members that give the same colour form a new group, in the order of their keys and then their ranks.
-  /// If `on_wait` throws, the group is aborted.
+  /// Divides the group, as a collective. Members that give the same colour form a new group, in the order of their keys
+  /// and then their ranks. If `on_wait` throws, the group is aborted.
   Group split(int colour, int key = 0, const OnWait& on_wait = {});
-  /// A collective. The members on this machine.
+  /// Returns the group of the members on this machine. It is a collective.
   Group split_by_machine(const OnWait& on_wait = {});
   /// A new group of these members, in this order. Only they call it, and it sends nothing. All give the same `members`
   /// and the same `label`, which none of them has given to this group before.
@@ -83,7 +83,7 @@ class SENNIT_API Group {
     return start({Kind::gather, in, out, {}, root, counts});
   }
 
-  /// The reverse of `gather`. Only the root's `in` is looked at.
+  /// Gives each rank its block of the root's `in`, in rank order. Other ranks' `in` is not looked at.
   void scatter(ConstValues in, Values out, int root, Counts counts = {}) {
     run({Kind::scatter, in, out, {}, root, counts});
   }
@@ -146,8 +146,8 @@ class SENNIT_API Group {
   void run(const Collective& collective);
   Request start(const Collective& collective);
 
-  /// A call may end while this rank's last messages are still on their way. Destroying the job waits for them, and so
-  /// does this, for at most 10 s. A process that will exit without destroying its job calls it first.
+  /// Waits, for at most 10 s, until this rank's last messages are delivered, since a call may end while they are on
+  /// their way. Destroying the job does so too. A process that will exit without destroying its job calls this first.
   void flush(const OnWait& on_wait = {});
   /// Fails, on every member, the calls that this rank has not finished and all later ones. It is for a rank that cannot
   /// go on and does not exit.

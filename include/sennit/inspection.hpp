@@ -34,20 +34,20 @@ struct Gauges {
 struct InspectedPeer {
   Peer peer = kUnlistedPeer;
   Address address;
-  std::string trouble;  ///< What is wrong with it, in words. Empty if nothing is.
-  std::string path;     ///< How it is reached and why, in words. Empty if by the direct path alone.
+  std::string trouble;  ///< What is wrong with the peer, in words. Empty if nothing is.
+  std::string path;     ///< How the peer is reached and why, in words. Empty if by the direct path alone.
   std::uint64_t retransmissions = 0;
   std::uint64_t probes = 0;
   std::uint64_t sessions_failed = 0;
   std::uint64_t unacknowledged_bytes = 0;
-  std::uint64_t rtt_us = 0;  ///< Smoothed. 0 while no packets flow.
+  std::uint64_t rtt_us = 0;  ///< The smoothed round trip to the peer, in microseconds. 0 while no packets flow.
   std::uint64_t min_rtt_us = 0;
 };
 
 /// An operation that has not completed, or a message that no receive has taken.
 struct InspectedOperation {
-  std::string what;       ///< "send to peer 17 at 10.0.0.3:4000, tag 0x2a"
-  std::string waits_for;  ///< "no matching receive"
+  std::string what;       ///< The operation in words, such as "send to peer 17 at 10.0.0.3:4000, tag 0x2a".
+  std::string waits_for;  ///< What it is waiting for, such as "no matching receive".
   Peer peer = kAnyPeer;
   std::uint64_t size = 0;
   std::uint64_t age_ms = 0;
@@ -58,14 +58,15 @@ struct Inspection {
   std::string providers;
   Statistics statistics;
   Gauges gauges;
-  std::vector<InspectedPeer> worst_peers;  ///< At most 8, the worst first. Healthy `shm` peers are never listed.
+  /// The peers in most trouble: at most 8, the worst first. Healthy `shm` peers are never listed.
+  std::vector<InspectedPeer> worst_peers;
   /// The oldest 16 sends and accesses, then the oldest 16 receives, then the oldest 16 unexpected messages.
   std::vector<InspectedOperation> waiting;
 };
 
 SENNIT_API std::string to_text(std::span<const Inspection> endpoints);
 SENNIT_API std::string to_json(std::span<const Inspection> endpoints);
-/// Prometheus's text format. Each sample has the label `endpoint`.
+/// Writes the inspections in Prometheus's text format. Each sample has the label `endpoint`.
 SENNIT_API std::string to_prometheus(std::span<const Inspection> endpoints);
 
 }  // namespace sennit

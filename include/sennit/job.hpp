@@ -22,18 +22,20 @@ struct ManualLaunch {
 
 struct JoinOptions {
   Settings settings = Settings::from_environment();
-  Duration timeout = std::chrono::minutes(2);  ///< Then the ranks that never arrived are named in an `Error`.
+  /// How long to wait for all ranks. After that, `join` throws an `Error` that names those that never arrived.
+  Duration timeout = std::chrono::minutes(2);
   OnWait on_wait{};
-  /// Makes a job that goes on when ranks fail: see `Job::recover`. Every rank gives the same.
+  /// Whether the job goes on when ranks fail: see `Job::recover`. Every rank gives the same.
   bool survive = false;
   std::optional<ManualLaunch> manual{};  ///< If set, the launcher's variables are not read.
 };
 
 struct RecoveryOptions {
-  /// After this time the job shrinks, and goes on without the ranks that nobody has replaced. Zero takes no
+  /// How long to wait for lost ranks to be replaced, before the job shrinks and goes on without them. Zero takes no
   /// replacements. If ranks differ, the longest counts.
   Duration wait_for_replacements = kForever;
-  Duration timeout = kForever;  ///< Then `recover` throws `Errc::timed_out`, and must be called again.
+  /// How long `recover` may take before it throws `Errc::timed_out`, after which it must be called again.
+  Duration timeout = kForever;
   OnWait on_wait{};
 };
 
@@ -70,11 +72,11 @@ class SENNIT_API Job {
   /// All ranks of the job, for collectives. Once a rank has failed they throw, until `refresh` finds it back.
   Group& world();
 
-  /// These are collectives of `world` that also wait until this rank's last messages are delivered. That takes a
-  /// round trip longer, and then the process may exit in any way, even without destroying the job.
-  /// If `on_wait` throws, `world` is aborted.
+  /// A barrier of `world`. Like the `all_gather` calls below, it also waits until this rank's last messages are
+  /// delivered. That takes a round trip longer, and then the process may exit in any way, even without destroying the
+  /// job. If `on_wait` throws, `world` is aborted.
   void barrier(const OnWait& on_wait = {});
-  /// Every rank gives the same number of bytes, and gets them all in rank order.
+  /// Gathers bytes from every rank, and returns them all in rank order. Every rank gives the same number.
   std::vector<std::byte> all_gather_bytes(ConstBytes mine, const OnWait& on_wait = {});
 
   template <class T>

@@ -18,12 +18,12 @@ enum class Rights : std::uint8_t { none = 0, read = 1, write = 2, read_write = 3
 
 struct RegionOptions {
   Rights rights = Rights::read_write;
-  std::uint64_t base = 0;            ///< The offset by which peers name the first byte; say, its virtual address.
+  std::uint64_t base = 0;  ///< The offset by which peers name the region's first byte, such as its virtual address.
   std::optional<RegionKey> key{};    ///< A key of your choosing. By default it is random, and so unguessable.
-  Counter* write_counter = nullptr;  ///< Counts the remote writes and atomics that land in it.
-  /// The range, which must be one piece, need not be mapped: `{nullptr, SIZE_MAX}` is the whole address space. An
-  /// access to a page that is unmapped or protected fails with `out_of_bounds`. Each access costs a system call, and
-  /// reads a copy. A page must stay mapped while an access to it is pending at its initiator.
+  Counter* write_counter = nullptr;  ///< A counter of the remote writes and atomics that land in the region.
+  /// Whether the range, which must be one piece, may have unmapped pages: `{nullptr, SIZE_MAX}` is the whole address
+  /// space. An access to a page that is unmapped or protected fails with `out_of_bounds`. Each access costs a system
+  /// call, and reads a copy. A page must stay mapped while an access to it is pending at its initiator.
   bool sparse = false;
 };
 
@@ -34,7 +34,8 @@ class SENNIT_API MemoryRegion {
   [[nodiscard]] MemoryRegion(Domain& domain, IoVec memory, const RegionOptions& options = {});
   MemoryRegion(MemoryRegion&&) noexcept;
   MemoryRegion& operator=(MemoryRegion&&) noexcept;
-  /// A fence: once it returns, no remote operation touches the memory, and those under way fail with `bad_key`.
+  /// Closes the region. Once it returns, no remote operation touches the memory, and those under way fail with
+  /// `bad_key`.
   ~MemoryRegion();
 
   RegionKey key() const&;
@@ -42,7 +43,8 @@ class SENNIT_API MemoryRegion {
   RemoteAddress remote() const&;
   RegionKey key() const&& = delete;  // A temporary region is closed before any peer could use its key.
   RemoteAddress remote() const&& = delete;
-  /// As `RegionOptions::write_counter`. Throws `Error` if the counter is of another domain.
+  /// Sets the counter of the remote writes and atomics that land in the region. Throws `Error` if it is of another
+  /// domain.
   void set_write_counter(Counter* counter);
 
  private:

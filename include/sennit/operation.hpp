@@ -28,12 +28,12 @@ enum class Claim : std::uint64_t {};
 /// The options of sends, reads, writes and atomics. Write `SendOptions`, or just the fields: `{.context = &x}`.
 template <class CopyFlag>
 struct BasicSendOptions {
-  void* context = nullptr;              ///< Comes back in the completion.
+  void* context = nullptr;              ///< A pointer of yours, which comes back in the completion.
   std::optional<std::uint64_t> data{};  ///< Immediate data for the peer's completion (sends and writes).
   Counter* counter = nullptr;           ///< Counts the operation when it ends.
-  std::uint32_t label = 0;              ///< Comes back in the completion too.
-  bool untagged = false;                ///< A send for the peer's untagged receives; the tag is ignored.
-  bool quiet = false;                   ///< No entry in the queue on success. A failure always gets one.
+  std::uint32_t label = 0;              ///< A number of yours, which comes back in the completion.
+  bool untagged = false;                ///< Sends to the peer's untagged receives. The tag is ignored.
+  bool quiet = false;                   ///< Puts no completion in the queue on success. A failure always gets one.
   CopyFlag copy{};     ///< Copy the buffer now (at most `Limits::inject_bytes`), yet complete as usual.
   bool fence = false;  ///< This and later operations to the peer start once all earlier ones to it have completed.
   bool more = false;   ///< More posts follow at once: this one may wait for them, to share a packet.
@@ -62,7 +62,7 @@ struct ReceiveOptions {
   Tag ignore = 0;  ///< Tag bits that need not match.
   Counter* counter = nullptr;
   std::uint32_t label = 0;
-  bool untagged = false;  ///< Matches untagged sends only; tag and `ignore` are not looked at.
+  bool untagged = false;  ///< Matches untagged sends only. The tag and `ignore` are not looked at.
   bool quiet = false;
   /// Makes an untagged receive a multi-receive: its one buffer takes message after message, each with a completion,
   /// until fewer than this many bytes are left. The last completion has `buffer_released` set.
@@ -70,9 +70,9 @@ struct ReceiveOptions {
 };
 
 enum class PeekAction : std::uint8_t {
-  look,     ///< Leave the message where it is.
-  claim,    ///< Reserve it for `receive_claimed` or `discard`.
-  discard,  ///< Drop it. Its send succeeds.
+  look,     ///< Leave the message where it is, for a later receive.
+  claim,    ///< Reserve the message for `receive_claimed` or `discard`.
+  discard,  ///< Drop the message. Its send succeeds.
 };
 
 }  // namespace sennit

@@ -17,15 +17,15 @@ enum class Errc : std::uint8_t {
   try_again,         ///< The endpoint's queue is full. Poll for completions, then repeat the call.
   invalid_argument,  ///< The call makes no sense as given.
   unknown_peer,      ///< The peer is not in the address vector.
-  too_large,         ///< Beyond one of `Limits`.
+  too_large,         ///< The operation is larger than one of `Limits` allows.
   truncated,         ///< The receive buffer was smaller than the message. Both sides get this.
   no_message,        ///< A peek found nothing.
-  canceled,          ///< By `cancel`, or by closing the endpoint.
+  canceled,          ///< The operation was ended by `cancel`, or by closing the endpoint.
   bad_key,           ///< The target has no region with this key.
   out_of_bounds,     ///< The access does not lie within the region.
   access_denied,     ///< The region was registered without this right.
   misaligned,        ///< An atomic's target is not aligned to its type.
-  unsupported,       ///< For example, a bitwise atomic on floating point.
+  unsupported,       ///< The operation does not exist for this type, as with a bitwise atomic on floating point.
   // From here to `revoked`, `is_peer_failure` holds.
   no_route,          ///< No allowed provider reaches the peer.
   peer_unreachable,  ///< The peer stayed silent for the deadline: it is paused or cut off, or its machine is down.
@@ -54,7 +54,7 @@ enum class Outcome : std::uint8_t { happened, did_not_happen, may_have_happened 
 SENNIT_API std::string_view name(Errc code);
 /// The cause in a few words and, where there is one, the remedy.
 SENNIT_API std::string_view explain(Errc code);
-/// "happened", "did not happen" or "may have happened".
+/// The outcome in words: "happened", "did not happen" or "may have happened".
 SENNIT_API std::string_view explain(Outcome outcome);
 
 /// Whether the code blames a peer or the path to it, and not the caller. These are what `Job::recover` can mend.
@@ -88,7 +88,7 @@ class SENNIT_API PeerFailed : public Error {
 class [[nodiscard]] SENNIT_API Status {
  public:
   constexpr Status() = default;
-  /// A refusal: the operation did not happen.
+  /// Makes the status of a call that was refused, so that the operation did not happen; or, for `ok`, a success.
   constexpr Status(Errc code) : Status(code, code == Errc::ok ? Outcome::happened : Outcome::did_not_happen) {}
   constexpr Status(Errc code, Outcome outcome) : code_(code), outcome_(static_cast<unsigned>(outcome) & 3) {}
 
@@ -102,13 +102,13 @@ class [[nodiscard]] SENNIT_API Status {
   constexpr bool ok() const { return code_ == Errc::ok; }
   constexpr Errc code() const { return code_; }
   constexpr Outcome outcome() const { return static_cast<Outcome>(outcome_); }
-  /// Of `Errc::revoked`: the rank whose failure ended the epoch, if one is known.
+  /// For `Errc::revoked`, the rank whose failure ended the epoch, if one is known.
   constexpr std::optional<int> failed_rank() const {
     return failed_rank_plus_one_ == 0 ? std::nullopt : std::optional<int>(failed_rank_plus_one_ - 1);
   }
   constexpr bool operator==(Errc code) const { return code_ == code; }
 
-  /// As `explain(code())`, with the failed rank.
+  /// The cause and the remedy in words, as `explain(code())` gives them, with the failed rank.
   std::string describe() const;
   /// Throws `Error` unless ok.
   void check() const {
@@ -118,7 +118,8 @@ class [[nodiscard]] SENNIT_API Status {
  private:
   Errc code_ = Errc::ok;
   std::uint32_t outcome_ : 2 = 0;
-  std::uint32_t failed_rank_plus_one_ : 22 = 0;  ///< Packed, so that a `Completion` does not grow.
+  /// The failed rank plus one, or 0 if none is known. It is packed so that a `Completion` does not grow.
+  std::uint32_t failed_rank_plus_one_ : 22 = 0;
 };
 
 }  // namespace sennit

@@ -62,7 +62,8 @@ struct ValuesView {
     requires std::is_convertible_v<T*, Void*>
   ValuesView(T* first, std::size_t elements) : ValuesView(first, elements, element_type_of<std::remove_cv_t<T>>()) {}
 
-  /// A temporary that owns its values is refused, since it would be gone before a request ends.
+  /// Views a vector, array or span. A temporary that owns its values is refused, since it would be gone before a
+  /// request ends.
   template <std::ranges::contiguous_range Range>
     requires std::ranges::borrowed_range<Range>
   ValuesView(Range&& range) : ValuesView(std::ranges::data(range), std::ranges::size(range)) {}
@@ -98,7 +99,7 @@ enum class ReduceOp : std::uint8_t {
   bit_and,
   bit_xor,
   average,  ///< The sum, divided by the size of the group. For floating-point and complex numbers.
-  custom,   ///< See `Reduction::of`.
+  custom,   ///< An operation of your own: see `Reduction::of`.
 };
 
 enum class Commutative : bool { no, yes };
@@ -111,11 +112,12 @@ struct Reduction {
   using Combine = std::function<void(void* result, const void* left, const void* right, std::size_t count)>;
 
   Reduction(ReduceOp built_in = ReduceOp::sum) : op(built_in) {}
-  /// Unless it is commutative, the left operand always comes from lower ranks than the right one.
+  /// Makes a reduction from your own function. Unless it is commutative, the left operand always comes from lower ranks
+  /// than the right one.
   Reduction(Combine function, ElementType type, Commutative commutes = Commutative::no)
       : op(ReduceOp::custom), commutative(commutes), element(type), combine(std::move(function)) {}
 
-  /// From a function `T(const T& left, const T& right)`.
+  /// Makes a reduction from a function `T(const T& left, const T& right)`.
   template <class T, class Function>
   static Reduction of(Function function, Commutative commutes = Commutative::no) {
     const auto each = [function](void* result, const void* left, const void* right, std::size_t count) {
@@ -128,7 +130,7 @@ struct Reduction {
 
   ReduceOp op;
   Commutative commutative = Commutative::yes;
-  ElementType element;  ///< What `combine` works on.
+  ElementType element;  ///< The type of the elements that a custom `combine` works on.
   Combine combine;
 };
 

@@ -27,7 +27,7 @@ class Survival {
   void revoke();
   Recovery recover(const RecoveryOptions& options);
   void finish(const std::function<void()>& on_wait);
-  /// Leaves the job in good order. The job's destructor calls it, unless an exception is in flight.
+  /// Closes the endpoints and finishes the job. Its destructor calls this, unless an exception is in flight.
   void leave() noexcept;
   std::uint32_t epoch() const { return view_->epoch; }
 

@@ -43,7 +43,7 @@ class Communicator {
   std::shared_ptr<Call> start(const Collective& collective, CallOptions options);
   /// Fails the calls from `failure.sequence` on, and tells the other members, unless an earlier call has failed.
   void fail(const Failure& failure);
-  /// Call when a buffered send fails after its call has counted it as sent. That fails the group.
+  /// Call when a buffered send fails after its call has counted it as sent. If the peer may be alive, the group fails.
   void send_was_lost(const Completion& completion);
   /// Acts on whatever has become of the calls: spreads a failure, retires calls, and begins those that waited.
   void settle();
