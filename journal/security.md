@@ -158,6 +158,10 @@ each other, and the input is a script: post this, forge that record, alter this 
 That reaches messaging at once, and costs speed: a few thousand inputs a second, where the bare decoders take a quarter of
 a million. Most of the count in SECURITY.md is therefore the shallowest target's, and the table says which is which.
 
+On 0.3, coverage showed two blind spots. The harness gave arrivals no packet size, so the short path turned every one down. And libFuzzer's
+default growth of lengths kept scripts near twenty bytes for the whole of a short run. With `-len_control=0` the new `membership` target found
+a false report that made a member skip a view and trip an assertion. Such a report is now dropped.
+
 Finding nothing proves little, so eight bugs were planted by hand, one line each, and a target was given 25 s and its corpus:
 
 | bug | target | inputs until it failed |
