@@ -178,6 +178,8 @@ class ReliableTransport final : public Transport {
 
   [[gnu::noinline]] void run_timers(Time now) {
     liveness_.contract().set_conditions(network_.ack_allowance(), network_.lossy());
+    if (congestion_.take_overload()) liveness_.contract().note_overload(now);
+    grants_.set_overloaded(liveness_.contract().overloaded(now));
     liveness_.run(now, keepalive_);
     session_timers_.run(now);
     close_.run(now);

@@ -8,6 +8,9 @@
 // A hub is asked by machines, and not by their processes. Those take turns, and share what they learn through
 // `SharedLiveness`. The hub likewise asks one process of each machine, which answers for all in a roll call.
 //
+// The processes of a machine share its link. While that is overloaded, each advertises a gap for all of them, so that
+// the machine is asked no more often than one process would be.
+//
 // Silence from many peers at once may be our own machine's overload, which more probes would keep up. So beyond a
 // trickle, the probes and retries to all peers together must be paid for by answers (journal/collapse.md).
 //
@@ -59,7 +62,13 @@ class RateContract {
   /// Counts the peer among those that may probe us, which widens the gap that we advertise, until `forget`.
   void meet(PeerIndex peer);
   void forget(PeerIndex peer);
-  Duration advertised_gap() const { return kGapPerPeer * peers_met_; }
+  Duration advertised_gap() const {
+    const Duration own = kGapPerPeer * peers_met_;
+    return std::max(own, std::min(own * sharing_link_, deadline_));
+  }
+  /// Counts the machine's link as overloaded for the length of a deadline. Spending the budget of probes does so too.
+  void note_overload(Time now);
+  bool overloaded(Time now) const { return now < overloaded_until_; }
   /// How many copies to send of the answer to a retried keepalive. It is up to 3 where the peer may retry only seldom.
   int copies_of_answer(PeerIndex peer, Time now);
 
@@ -132,7 +141,11 @@ class RateContract {
 
   /// The silence, just short of the deadline, after which a peer is probed at the fastest pace.
   Duration last_resort() const { return deadline_ - deadline_ / 8; }
+  /// Takes one probe from the budget, if it has any left.
+  bool pay_for_probe(Time now);
   SharedLiveness* open_shared();
+  /// Marks this process awake, twice a second for so long.
+  void keep_marking(Duration span, Time now);
   Duration peers_gap(PeerIndex peer);
   Duration gap(PeerIndex peer) { return std::max(peers_gap(peer), advertised_gap()); }
   Time last_asked(PeerIndex peer, Time now);
@@ -145,6 +158,8 @@ class RateContract {
   /// When the peer was last probed and last answered: by this process and, if the peer is a hub, by any of this
   /// machine.
   Turns turns_with(PeerIndex peer, Time now);
+  /// Whether no later proof by another process would count.
+  bool on_its_own(PeerIndex peer, const Evidence& evidence, Time now);
   /// When the peer was last probed and last answered, counting every probe whose answer would prove it alive to us.
   Turns turns_with(PeerIndex peer, const Evidence& evidence, Time now);
   /// Until when to put off retries, now that a probe sent at `then` has been answered. `patient` is the previous such
@@ -157,6 +172,8 @@ class RateContract {
   PerPeer<Record> records_;
   std::map<decltype(Address::ip), Turns> machines_;
   std::uint32_t peers_met_ = setting_.phantom_peers;
+  Time overloaded_until_{};
+  std::uint32_t sharing_link_ = 1;  ///< How many local processes were awake at our last mark; 1 unless overloaded.
   Duration lag_{};
   bool lossy_ = false;
   /// Whether a retried keepalive has ever been answered promptly, which shows that keepalives get lost. Retries then

@@ -41,6 +41,23 @@ TEST_F(Contract, APeerThatHasNeverAnsweredIsRetriedAsUnderLossInTheSecondHalfOfT
   EXPECT_LT(we.keepalive_due(peer, {start, start, 5s, {}}, start + 5s), start + 5300ms);
 }
 
+TEST_F(Contract, AProcessThatItsNeighboursNoLongerCoverIsRetriedAsUnderLoss) {
+  we.take_advertised(peer, 5s);
+  const Time covered_until = we.vouching_ends(peer, start, start), now = covered_until + 2s;
+  we.sent_probe(peer, true, now);
+  EXPECT_LT(we.keepalive_due(peer, {start, covered_until, 2s, {}}, now), now + 300ms);
+}
+
+TEST_F(Contract, AnOverloadedMachineIsAskedAsOneProcessWouldBeUntilTheOverloadIsADeadlineOld) {
+  RateContract busy(kDeadline, setting(100));
+  const Duration own = busy.advertised_gap();
+  for (std::uint16_t port = 1; port < 8; ++port) shared.note_awake(port, 1, start);
+  busy.note_overload(start);
+  EXPECT_EQ(busy.advertised_gap(), 8 * own);
+  while (busy.next_mark() != kNever) busy.mark_awake(busy.next_mark());
+  EXPECT_EQ(busy.advertised_gap(), own);
+}
+
 TEST(ProbeBudget, AnEndpointThatHearsNothingProbesLittleHoweverManyPeersItHas) {
   RateContract contract(kDeadline, {});
   const Time start{100h};

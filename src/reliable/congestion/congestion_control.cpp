@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kQueueDelay = std::chrono::microseconds(50);
 constexpr Duration kDelayPerPacket = std::chrono::microseconds(5);
 constexpr int kQueuesInLag = 4;
+// Hundreds of times what a fast port's queue holds. See journal/collapse.md.
+constexpr Duration kLongQueue = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -29,6 +31,10 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   if (sample.queueing_delay || !incast) queue_stands_ = at_bottleneck;
   if (sample.new_bytes != 0) cwnd_.on_delivery(sample.new_bytes, queue_stands_, incast);
   cwnd_.on_loss(sample.missing);
+  const Duration waited = sample.queueing_delay.value_or(Duration::zero());
+  if (waited > kLongQueue) cwnd_.on_long_queue(sample.new_bytes);
+  // A queue that overflows cannot grow, so with loss a far shorter one shows overload.
+  saw_overload_ |= waited > kLongQueue / (sample.missing != 0 ? 10 : 1);
   const bool overflowed = sample.filled_gap && std::exchange(suspects_overflow, false);
   const bool may_have_met_queue = met_queue || (incast && !sample.queueing_delay);
   suspects_overflow |= classifier_.observe(sample.leading, sample.missing, sample.longest_gap, may_have_met_queue);

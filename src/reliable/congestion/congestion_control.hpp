@@ -3,14 +3,16 @@
 // One congestion window bounds the bytes on their way to this endpoint from all senders together, and
 // receiver_credit.hpp shares it out as grants. Two signals reduce it: an ECN mark (RFC 3168), and a loss that
 // `LossClassifier` attributes to a full queue and that a retransmission has confirmed. Random loss reduces nothing.
-// Unlike Swift, queueing delay alone reduces nothing either, since a delay target starves beside CUBIC; it only slows
-// the window's growth and says what a loss means. journal/congestion.md has the measurements.
+// Unlike in Swift there is no tight delay target, which would starve beside CUBIC. Queueing delay slows the window's
+// growth and says what a loss means, and only tens of milliseconds of it shrink the window, by what arrives that late.
+// journal/congestion.md has the measurements.
 //
-// Invariant: the window is reduced at most once for each window of data, whichever signals arrive.
+// Invariant: loss and marks reduce the window at most once for each window of data.
 #pragma once
 
 #include <cstddef>
 #include <optional>
+#include <utility>
 
 #include "reliable/congestion/congestion_window.hpp"
 #include "reliable/congestion/loss_classifier.hpp"
@@ -46,6 +48,8 @@ class CongestionControl {
   /// stream. It is set here when a gap looks like a full queue, and cleared when a retransmission confirms that loss.
   bool on_arrival(const CongestionSample& sample, bool incast, bool& suspects_overflow, Time now);
 
+  /// Whether a packet since the last call has shown that this machine is sent far more than it can take.
+  bool take_overload() { return std::exchange(saw_overload_, false); }
   CongestionWindow& cwnd() { return cwnd_; }
   double random_loss() const { return classifier_.random_loss(); }
 
@@ -57,6 +61,7 @@ class CongestionControl {
   Duration baseline_ = kForever;
   /// Whether the latest packets whose queueing delay was known had waited at a bottleneck.
   bool queue_stands_ = false;
+  bool saw_overload_ = false;  ///< What `take_overload` will return.
 };
 
 }  // namespace sennit::reliable

@@ -43,7 +43,11 @@ void CongestionWindow::on_delivery(std::size_t bytes, bool met_queue, bool incas
 }
 
 void CongestionWindow::on_stall(std::size_t bytes) {
-  if (recovery_left_ > 0) window_ = std::max(least_, window_ - static_cast<double>(bytes));
+  if (recovery_left_ > 0) on_long_queue(bytes);
+}
+
+void CongestionWindow::on_long_queue(std::size_t bytes) {
+  window_ = std::max(least_, window_ - static_cast<double>(bytes));
 }
 
 bool CongestionWindow::on_congestion() {

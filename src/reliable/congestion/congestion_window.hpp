@@ -31,6 +31,8 @@ class CongestionWindow {
   /// Reduces the window, unless the data granted before the last reduction has yet to arrive or be lost. Returns
   /// whether it did.
   bool on_congestion();
+  /// Shrinks the window by bytes that have come through a queue that is far too long, so that none replace them.
+  void on_long_queue(std::size_t bytes);
 
  private:
   double packet_bytes_;

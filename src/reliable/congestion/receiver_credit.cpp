@@ -51,14 +51,23 @@ std::uint64_t GrantScheduler::worth_granting(const Credit& credit) const {
   return room >= std::min(wanted, quantum()) ? std::min(wanted, room) : 0;
 }
 
+bool GrantScheduler::uncount(const Credit& credit) {
+  if (credit.write_offs != write_offs_) return credit.counted == 0;
+  SENNIT_ASSERT(credit.counted <= in_flight_);
+  in_flight_ -= credit.counted;
+  return true;
+}
+
 void GrantScheduler::update(Credit& credit) {
   if (!credit.active) ++senders_;
   credit.active = true;
-  SENNIT_ASSERT(credit.counted <= in_flight_);
   if (credit.stalled) cwnd_.on_stall(credit.counted);
-  in_flight_ -= credit.counted;
+  const bool counts = uncount(credit);
   credit.counted = credit.stalled ? 0 : credit.expected();
-  in_flight_ += credit.counted;
+  if (counts) {
+    credit.write_offs = write_offs_;
+    in_flight_ += credit.counted;
+  }
 
   if (credit.wants_more()) cwnd_.on_limited();
   if (credit.place != 0 || worth_granting(credit) == 0) return;
@@ -75,9 +84,11 @@ void GrantScheduler::leave_queue() {
 }
 
 std::uint64_t GrantScheduler::free_window(Time now) {
-  if (now >= write_off_at_) written_off_ = in_flight_;
-  written_off_ = std::min(written_off_, in_flight_);
-  return cwnd_.window() - std::min(cwnd_.window(), in_flight_ - written_off_);
+  if (now - kLongestStandstill * (overloaded_ ? 8 : 1) >= blocked_since_) {
+    in_flight_ = 0;
+    ++write_offs_;
+  }
+  return cwnd_.window() - std::min(cwnd_.window(), in_flight_);
 }
 
 Credit* GrantScheduler::grant_next(Time now) {
@@ -87,22 +98,23 @@ Credit* GrantScheduler::grant_next(Time now) {
     if (worth == 0) continue;
     const std::uint64_t free = free_window(now);
     if (free < std::min(worth, quantum())) {
-      write_off_at_ = std::min(write_off_at_, now + kLongestStandstill);
+      blocked_since_ = std::min(blocked_since_, now);
       return nullptr;
     }
-    write_off_at_ = kNever;
+    blocked_since_ = kNever;
 
     std::uint64_t bytes = std::min(worth, free);
     // The slack beyond the demand is not in flight, and without it the last few bytes would need a grant of their own.
     if (credit.limit + bytes >= credit.demand) bytes = worth;
     if (credit.limit + bytes < credit.demand && bytes > packet_) bytes -= bytes % packet_;
+    if (credit.write_offs != write_offs_) credit.counted = 0;  // With a new grant it counts again.
     credit.limit += bytes;
     granted_ += bytes;
     leave_queue();
     update(credit);
     return &credit;
   }
-  write_off_at_ = kNever;
+  blocked_since_ = kNever;
   return nullptr;
 }
 
@@ -116,11 +128,11 @@ wire::Offset GrantScheduler::announce(Credit& credit) const {
 }
 
 void GrantScheduler::forget(Credit& credit) {
-  SENNIT_ASSERT(credit.counted <= in_flight_ && (!credit.active || senders_ != 0));
-  in_flight_ -= credit.counted;
+  SENNIT_ASSERT(!credit.active || senders_ != 0);
+  uncount(credit);
   if (credit.active && --senders_ == 0) {
     queue_ = std::vector<Waiter>();
-    write_off_at_ = kNever;
+    blocked_since_ = kNever;
   }
   credit = {};
 }

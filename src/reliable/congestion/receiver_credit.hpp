@@ -8,7 +8,7 @@
 //
 // Invariant: no waiting sender is served while the bytes in flight fill the window. Bytes are in flight if they are
 // granted, within the reported backlog and not yet received. Two kinds do not count: those of a stalled sender, and
-// those that are written off because they have blocked every grant for a second.
+// those that are written off because they have blocked every grant for a second, or for eight under overload.
 #pragma once
 
 #include <cstdint>
@@ -35,6 +35,8 @@ struct Credit {
   std::uint64_t place = 0;
   /// The bytes of this sender's grant that are counted in the scheduler's total of bytes in flight.
   std::uint32_t counted = 0;
+  /// The scheduler's number of write-offs when `counted` was added to its total. A later write-off has removed it.
+  std::uint32_t write_offs = 0;
   PeerIndex peer{};
   bool active = false;  ///< Whether the sender has sent data or asked for a grant, and so gets a share of the window.
   /// Whether the sender has left its grant unused through several timeouts, so that it no longer counts as in flight.
@@ -57,6 +59,9 @@ class GrantScheduler {
   /// pre-granted part to its current share, which may lower the limit.
   wire::Offset announce(Credit& credit) const;
   void forget(Credit& credit);
+  /// Write-offs wait longer while the machine is overloaded: all senders are slow then, and more grants add to the
+  /// load.
+  void set_overloaded(bool overloaded) { overloaded_ = overloaded; }
 
   /// Whether so many senders are queued for a grant that this counts as an incast.
   bool incast() const { return queue_.size() >= kIncastSenders; }
@@ -76,9 +81,11 @@ class GrantScheduler {
   std::uint64_t contested_share() const;
   /// The smallest grant, in bytes, that is issued to a sender that needs at least as much.
   std::uint64_t quantum() const;
-  /// The bytes of the window that are not in flight. If `write_off_at_` has passed, first writes off all that is in
-  /// flight.
+  /// The bytes of the window that are not in flight. First writes off all that is, if it has blocked grants for too
+  /// long.
   std::uint64_t free_window(Time now);
+  /// Takes the credit's bytes out of the total in flight. Returns false if they had been written off.
+  bool uncount(const Credit& credit);
   void leave_queue();
 
   CongestionWindow& cwnd_;
@@ -88,10 +95,9 @@ class GrantScheduler {
   /// The total of all bytes ever granted. A sender's place in the queue starts from it, so earlier senders come first.
   std::uint64_t granted_ = 1;
   std::size_t in_flight_ = 0;
-  /// The bytes of `in_flight_` that are ignored, because they kept all other senders from a grant for a second.
-  std::size_t written_off_ = 0;
-  /// When the bytes in flight will be written off. Set while a sender is queued and the window is full, else `kNever`.
-  Time write_off_at_ = kNever;
+  std::uint32_t write_offs_ = 0;  ///< How often all bytes in flight have been written off.
+  Time blocked_since_ = kNever;   ///< Since when a sender has been queued while the window was full, else `kNever`.
+  bool overloaded_ = false;
   std::size_t senders_ = 0;  ///< How many senders have an active credit, and so share the window.
 };
 

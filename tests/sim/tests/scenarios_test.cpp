@@ -200,6 +200,17 @@ TEST(AllToAll, GivesNobodyUpThoughItOverloadsEveryHost) {
   EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 24, .message_bytes = 400 << 10}).all_right());
 }
 
+TEST(AllToAll, GivesNobodyUpWhereKeepalivesForEveryProcessWouldFillTheTunnel) {
+  const ScenarioOptions scenario{.topology = {.nodes_per_host = 16, .tunnel_time = std::chrono::microseconds(200)}};
+  EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 64, .message_bytes = 10 << 10}).all_right());
+}
+
+TEST(AllToAll, KeepsADeepQueueFromOverflowingUntilItsTunnelFallsSilent) {
+  ScenarioOptions scenario = kEightToAHost;
+  scenario.imitate_real_machines();
+  EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 32, .message_bytes = 200 << 10}).all_right());
+}
+
 TEST(AllToAll, RepeatsASendThatFindsTheQueueFull) {
   EXPECT_TRUE(run_all_to_all({.settings = {.send_queue = 2}}, {.ranks = 24}).all_right());
 }
