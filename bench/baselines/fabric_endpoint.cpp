@@ -56,8 +56,10 @@ FabricEndpoint::Name FabricEndpoint::name() const {
   return name;
 }
 
-void FabricEndpoint::insert(const void* name) {
-  if (fi_av_insert(peers_.get(), name, 1, nullptr, 0, nullptr) != 1) throw_fabric_error(-FI_EINVAL, "fi_av_insert");
+fi_addr_t FabricEndpoint::insert(const void* name) {
+  fi_addr_t number = FI_ADDR_NOTAVAIL;
+  if (fi_av_insert(peers_.get(), name, 1, &number, 0, nullptr) != 1) throw_fabric_error(-FI_EINVAL, "fi_av_insert");
+  return number;
 }
 
 std::uint64_t FabricEndpoint::expose(std::span<std::byte> memory, std::uint64_t key) {

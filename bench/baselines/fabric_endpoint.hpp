@@ -40,8 +40,8 @@ class FabricEndpoint {
   fid_cq* queue() const { return queue_.get(); }
 
   Name name() const;
-  /// Peers are numbered from 0.
-  void insert(const void* name);
+  /// Returns the peer's number. They count from 0.
+  fi_addr_t insert(const void* name);
   /// Opens one region to reads and writes, and returns its key, which the provider may have chosen instead.
   std::uint64_t expose(std::span<std::byte> memory, std::uint64_t key);
 

@@ -5,7 +5,6 @@
 namespace sennit::chaos {
 namespace {
 
-constexpr Instant kDeadline = 10 * kSecond;
 /// No document bounds one operation among many under load. This much untroubled time is a hang.
 constexpr Instant kHang = 30 * kSecond;
 /// The longest that a running worker takes to see a completion that is in its queue.
@@ -41,11 +40,15 @@ class PathChecker {
       check_deadline(wait);
       check_hang(wait);
     }
-    check_traffic(false);
+    if (digest_.totals.facts.workload != Workload::crowd) check_traffic(false);
     check_traffic(true);
     check_reclaimed();
     check_old_senders();
     check_old_receivers();
+    for (const Note& note : digest_.notes) {
+      if (note.topic == Note::Topic::told && note.rank == rank_) check_told(note);
+    }
+    if (digest_.totals.facts.notes_events) check_events();
   }
 
  private:
@@ -68,7 +71,7 @@ class PathChecker {
     figures_.half_received += wait.half_received;
     if (old_key || (blames_peer(wait.code) && path_.excused_by_death(pending))) {
       figures_.failed_by_death += wait.count;
-    } else if (blames_peer(wait.code) && path_.excuses(pending)) {
+    } else if (blames_peer(wait.code) && !says_gone(wait.code) && path_.excuses(pending)) {
       figures_.failed_by_silence += wait.count;
     } else {
       verdict_.violation(Check::no_needless_failure, "{}; the path was troubled for {:.3f} of the 10 s before",
@@ -110,7 +113,7 @@ class PathChecker {
   }
 
   void check_hang(const Wait& wait) {
-    if (is_receive(wait.kind)) return;
+    if (is_receive(wait.kind) || wait.kind == Kind::watch) return;
     const Span pending{wait.posted.begin, wait.ended.end};
     const Instant free = pending.length() - messages_blocked_.overlap(pending);
     if (free > kHang)
@@ -193,6 +196,49 @@ class PathChecker {
                            incarnation_text(id), incarnation_text(source.incarnation), time_text(posted),
                            seconds(in_call));
       }
+    }
+  }
+
+  // Once the library has been told of an incarnation, nothing comes from an older one, and their deaths fail nothing
+  // that is posted.
+  void check_told(const Note& told) {
+    for (const Source& source : digest_.sources) {
+      if (rank_of(source.incarnation) != rank_ || source.incarnation >= told.value || source.last_sought <= told.end)
+        continue;
+      verdict_.violation(Check::fresh, "incarnation {} was told of {} at {}, and then got a message of {}",
+                         incarnation_text(digest_.incarnation()), incarnation_text(told.value), time_text(told.end),
+                         incarnation_text(source.incarnation));
+    }
+    const Instant closing = digest_.totals.facts.closing != 0 ? digest_.totals.facts.closing : kEndOfTime;
+    const Instant both_well_until = std::min(closing, history_.incarnation(told.value).well_until);
+    for (const Wait& wait : digest_.waits) {
+      const bool is_of_its_peer = wait.rank == rank_ && wait.kind != Kind::inject && !wait.claimed;
+      if (!is_of_its_peer || !blames_peer(wait.code) || wait.posted.end <= told.end ||
+          wait.ended.end >= both_well_until)
+        continue;
+      if (path_.excused_by_silence({wait.posted.end, wait.ended.end})) continue;
+      verdict_.violation(Check::fresh, "{}; it had been told of {} at {}", describe(wait), incarnation_text(told.value),
+                         time_text(told.end));
+    }
+  }
+
+  // An event has a cause, and a peer's failure raises one.
+  void check_events() {
+    Instant last_event = 0;
+    for (const Note& event : digest_.notes) {
+      if (event.topic != Note::Topic::event || event.rank != rank_) continue;
+      last_event = event.end;
+      if (path_.explains_event({event.begin - kDeadline, event.end + 1}, event.code)) continue;
+      verdict_.violation(Check::true_events, "incarnation {}: {} of rank {} at {} has no cause",
+                         incarnation_text(digest_.incarnation()), name(event.code), rank_, time_text(event.end));
+    }
+    const IncarnationFacts& facts = digest_.totals.facts;
+    const Instant last_look = facts.closing != 0 ? facts.closing : facts.last_sign;
+    for (const Wait& wait : digest_.waits) {
+      if (wait.rank != rank_ || !name(wait.code).starts_with("peer_") || wait.kind == Kind::inject || wait.claimed)
+        continue;
+      if (last_event > wait.posted.end - kDeadline || path_.away.advance(wait.ended.end, kSecond) > last_look) continue;
+      verdict_.violation(Check::true_events, "{}; it raised no event", describe(wait));
     }
   }
 

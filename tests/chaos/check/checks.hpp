@@ -18,6 +18,7 @@ struct Figures {
 void check_messages(const History& history, Verdict& verdict, Figures& figures);
 void check_regions(const History& history, Verdict& verdict);
 void check_paths(const History& history, Verdict& verdict, Figures& figures);
+void check_job(const History& history, Verdict& verdict);
 /// Prints the figures of an incarnation that is long enough to judge.
 void check_footprint(const Digest& digest, Verdict& verdict);
 

@@ -4,13 +4,17 @@
 #include <fstream>
 #include <future>
 
+#include "chaos/check/history.hpp"
+
 namespace sennit::chaos {
 namespace {
 
 constexpr std::size_t kThreads = 6;
+/// For taking the last completions, and for the worker's own checks of them.
+constexpr Instant kAfterClose = 200 * kMillisecond;
 
 void report_flaw(const Entry& entry, Digest& digest) {
-  constexpr std::array<std::pair<Check, std::string_view>, 9> kMeanings = {{
+  constexpr std::array<std::pair<Check, std::string_view>, 11> kMeanings = {{
       {},
       {Check::delivered, "its buffer does not hold a whole message"},
       {Check::true_reports, "its completion's peer, tag, size or outcome is wrong"},
@@ -20,6 +24,8 @@ void report_flaw(const Entry& entry, Digest& digest) {
       {Check::true_reports, "the target should have refused it"},
       {Check::buffers_untouched, "memory was written while it was not the library's"},
       {Check::one_completion, "it completed twice"},
+      {Check::one_completion, "the counter disagrees with the completions"},
+      {Check::right_results, "its result is wrong, or of another step or epoch"},
   }};
   const auto& [check, meaning] = kMeanings[static_cast<std::size_t>(entry.flaw)];
   digest.verdict.violation(check, "{}: {}", describe(digest.incarnation(), entry), meaning);
@@ -58,6 +64,14 @@ Digest Digest::of(const Record& record, std::uint32_t sample) {
   if (const int signal = record.facts().crash_signal) {
     digest.verdict.violation(Check::no_crash, "incarnation {} died of signal {}",
                              incarnation_text(digest.incarnation()), signal);
+  }
+  for (const Note& note : digest.notes) {
+    if (note.topic != Note::Topic::computing || note.begin != record.facts().closing) continue;
+    if (note.end <=
+        digest.noted({Note::Topic::frozen, Note::Topic::starved}).advance(note.begin, kDeadline + kAfterClose))
+      continue;
+    digest.verdict.violation(Check::bounded, "incarnation {} took {:.3f} s to close",
+                             incarnation_text(digest.incarnation()), seconds(note.end - note.begin));
   }
   digest_messages(record, sample, digest);
   digest_sources(record, digest);

@@ -53,6 +53,7 @@ struct Wait {
   Rank rank = 0;
   Kind kind = Kind::send;
   Errc code = Errc::ok;
+  bool claimed = false;  ///< They were posted for a message that a peek had claimed.
 };
 
 /// What was delivered from one incarnation.

@@ -8,6 +8,8 @@ namespace sennit::chaos {
 namespace {
 
 using Fate = MessageRun::Fate;
+/// A message's sender and number. One rank's messages must match in this order.
+using Place = std::pair<IncarnationId, std::uint32_t>;
 
 class MessageDigester {
  public:
@@ -96,13 +98,16 @@ class MessageDigester {
     if (entry.sequence % sample_ == 0) {
       digest_.times.push_back({entry.incarnation, entry.posted, entry.sequence, own_rank(), true});
     }
-    std::array<std::uint32_t, kLanes>& floors = floors_[entry.incarnation];
-    if (entry.lane < kLanes && entry.sequence < floors[entry.lane]) {
-      digest_.verdict.violation(Check::ordered, "{}: an earlier receive that could have had it got number {}",
-                                describe(digest_.incarnation(), entry), floors[entry.lane]);
+    const Place place{entry.incarnation, entry.sequence};
+    std::array<Place, kLanes>& floors = floors_[rank_of(entry.incarnation)];
+    if (entry.lane < kLanes && place < floors[entry.lane]) {
+      const auto& [sender, number] = floors[entry.lane];
+      digest_.verdict.violation(sender == entry.incarnation ? Check::ordered : Check::fresh,
+                                "{}: an earlier receive that could have had it got number {} of {}",
+                                describe(digest_.incarnation(), entry), number, incarnation_text(sender));
     }
     for (std::uint8_t lane = 0; lane < kLanes; ++lane) {
-      if (kRoles[entry.slot].takes(lane)) floors[lane] = std::max(floors[lane], entry.sequence);
+      if (kRoles[entry.slot].takes(lane)) floors[lane] = std::max(floors[lane], place);
     }
   }
 
@@ -111,8 +116,8 @@ class MessageDigester {
   Digest& digest_;
   std::vector<Entry> unreleased_;
   std::map<std::tuple<IncarnationId, Rank, Fate>, Spans> runs_;
-  /// For each sender and lane, the latest message that went to a receive which could also match that lane.
-  std::map<IncarnationId, std::array<std::uint32_t, kLanes>> floors_;
+  /// For each rank and lane, the latest message that went to a receive which could also match that lane.
+  std::map<Rank, std::array<Place, kLanes>> floors_;
 };
 
 }  // namespace

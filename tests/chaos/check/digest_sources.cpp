@@ -41,7 +41,9 @@ void digest_sources(const Record& record, Digest& digest) {
       source.given_up = *std::prev(later);
     }
     for (const Source& older : digest.sources) {
-      if (rank_of(older.incarnation) != rank_of(incarnation) || older.delivered.end < source.delivered.begin) continue;
+      // Where completions come in no order, only a receive that was posted later is known to have matched later.
+      const Instant last_heard = digest.totals.facts.completions_in_order ? older.delivered.end : older.last_sought;
+      if (rank_of(older.incarnation) != rank_of(incarnation) || last_heard < source.delivered.begin) continue;
       digest.verdict.violation(Check::fresh, "incarnation {} heard from {} at {}, and from the older {} at {}",
                                incarnation_text(digest.incarnation()), incarnation_text(incarnation),
                                time_text(source.delivered.begin), incarnation_text(older.incarnation),

@@ -51,6 +51,7 @@ void digest_waits(const Record& record, Digest& digest) {
     Wait& wait = waits.try_emplace({entry.rank, entry.kind, code, target, ended / kTogether}, first).first->second;
     widen(wait.posted, entry.posted);
     widen(wait.ended, ended);
+    wait.claimed |= entry.lane == kPeeked && (entry.kind == Kind::receive || entry.kind == Kind::discard);
     ++wait.count;
     wait.half_received += is_receive(entry.kind) && blames_peer(code) && entry.size != 0;
   }

@@ -10,7 +10,7 @@ namespace sennit::chaos {
 
 /// One line of a file of faults: `KIND RANKS BEGIN END [SLACK]`, as docs/chaos.md describes.
 struct Fault {
-  /// The checker acts on kill, pause, cut, cut-in, cut-out, narrow and narrower. Others are counted, and excuse
+  /// The checker acts on kill, pause, and whatever begins with cut or narrow. Others are counted, and excuse
   /// nothing.
   std::string kind;
   Spans ranks;
@@ -18,6 +18,7 @@ struct Fault {
   Instant slack = 0;  ///< How far off each end of `time` may be.
 
   bool hits(Rank rank) const { return ranks.overlap({rank, rank + 1}) != 0; }
+  bool breaks_one_path() const { return kind == "blackhole" || kind == "apart" || kind == "one-way"; }
   Span surely() const { return {time.begin + slack, time.end - slack}; }
   Span possibly() const { return {time.begin - slack, time.end + slack}; }
 };

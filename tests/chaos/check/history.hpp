@@ -9,6 +9,14 @@
 namespace sennit::chaos {
 
 inline constexpr Instant kEndOfTime = Instant{1} << 62;
+/// P4: by then the operations with a dead peer have failed.
+inline constexpr Instant kDeadline = 10 * kSecond;
+/// P4: a pause or cut shorter than this fails nothing.
+inline constexpr Instant kHarmless = 5 * kSecond;
+/// Troubles with less than this between them add up to one.
+inline constexpr Instant kRespite = 1 * kSecond;
+/// After this much untroubled time, what is posted must no longer fail for what came before.
+inline constexpr Instant kSettling = 3 * kSecond;
 
 struct Incarnation {
   IncarnationId id = 0;

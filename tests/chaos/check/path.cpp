@@ -1,26 +1,19 @@
 #include "chaos/check/path.hpp"
 
 namespace sennit::chaos {
-namespace {
-
-/// P4: a pause or cut shorter than this fails nothing.
-constexpr Instant kHarmless = 5 * kSecond;
-/// Troubles with less than this between them add up to one.
-constexpr Instant kRespite = 1 * kSecond;
-/// After this much untroubled time, what is posted must no longer fail for what came before.
-constexpr Instant kSettling = 3 * kSecond;
-
-}  // namespace
 
 Path::Path(const History& history, const Digest& from, const Neighbour& to)
     : troubled(from.noted({Note::Topic::frozen, Note::Topic::starved})),
       away(from.noted({Note::Topic::frozen, Note::Topic::starved, Note::Topic::computing})) {
   add_incarnations(history, to.rank);
-  add_faults(history, rank_of(from.incarnation()), to);
+  add_faults(history, from, to);
   // What a closing endpoint leaves unfinished may fail for any reason.
   if (from.totals.facts.closing != 0) vacant_.add({from.totals.facts.closing, kEndOfTime});
   troubled.add(vacant_);
   for (const auto& [begin, end] : vacant_) after_deaths_.add({begin, troubled.advance(end, kSettling)});
+  for (const auto& [begin, end] : vacant_) {
+    if (begin > 0) after_exits_.add({begin, troubled.advance(end, kSettling)});
+  }
   find_long_silences(from.noted({Note::Topic::frozen}));
   find_long_silences(peer_frozen_);
 }
@@ -46,7 +39,8 @@ void Path::add_incarnations(const History& history, Rank rank) {
   outages.push_back({{before.gone_by, kEndOfTime}, "dead"});
 }
 
-void Path::add_faults(const History& history, Rank own, const Neighbour& to) {
+void Path::add_faults(const History& history, const Digest& from, const Neighbour& to) {
+  const Rank own = rank_of(from.incarnation());
   for (const Fault& fault : history.faults) {
     const bool ours = fault.hits(own), theirs = fault.hits(to.rank), narrow = fault.kind.starts_with("narrow");
     if (fault.kind == "pause" && (ours || theirs)) {
@@ -55,6 +49,9 @@ void Path::add_faults(const History& history, Rank own, const Neighbour& to) {
     } else if ((fault.kind.starts_with("cut") || narrow) && ours != theirs && !to.same_host) {
       troubled.add(fault.possibly());
       outages.push_back({fault.surely(), fault.kind, narrow});
+    } else if (fault.breaks_one_path() && from.totals.facts.workload == Workload::crowd && (ours || theirs) &&
+               !to.same_host) {
+      troubled.add(fault.possibly());  // An endpoint of a crowd knows no machine that could relay.
     }
   }
 }
@@ -71,8 +68,10 @@ void Path::find_long_silences(const Spans& observer_frozen) {
   }
 }
 
-bool Path::excuses(Span pending) const {
-  return excused_by_death(pending) || after_silences_.overlap({pending.begin, pending.end + 1}) != 0;
+bool Path::explains_event(Span raised, Errc reason) const {
+  return after_exits_.overlap(raised) != 0 || (!says_gone(reason) && after_silences_.overlap(raised) != 0);
 }
+
+bool Path::excuses(Span pending) const { return excused_by_death(pending) || excused_by_silence(pending); }
 
 }  // namespace sennit::chaos

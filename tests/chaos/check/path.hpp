@@ -20,6 +20,8 @@ class Path {
   /// Whether a death, or 5 s of pauses and cuts, had come by the span's end and was not long over at its beginning.
   bool excuses(Span pending) const;
   bool excused_by_death(Span pending) const { return after_deaths_.overlap({pending.begin, pending.end + 1}) != 0; }
+  bool excused_by_silence(Span pending) const { return after_silences_.overlap({pending.begin, pending.end + 1}) != 0; }
+  bool explains_event(Span raised, Errc reason) const;
 
   std::vector<Outage> outages;
   Spans troubled;        ///< When anything, however brief, may have been in the way.
@@ -28,10 +30,11 @@ class Path {
 
  private:
   void add_incarnations(const History& history, Rank rank);
-  void add_faults(const History& history, Rank own, const Neighbour& to);
+  void add_faults(const History& history, const Digest& from, const Neighbour& to);
   void find_long_silences(const Spans& observer_frozen);
 
   Spans vacant_, peer_frozen_, after_deaths_, after_silences_;
+  Spans after_exits_;  ///< As `after_deaths_`, without the time before the first incarnation.
 };
 
 }  // namespace sennit::chaos

@@ -7,6 +7,10 @@
 namespace sennit::chaos {
 namespace {
 
+Workload workload_of(const History& history) {
+  return history.digests.empty() ? Workload::operations : history.digests.front().totals.facts.workload;
+}
+
 void print_faults(const History& history) {
   std::map<std::string, int> kinds;
   for (const Fault& fault : history.faults) ++kinds[fault.kind];
@@ -36,6 +40,7 @@ void print_operations(const History& history, const Figures& figures, Verdict& v
   }
   fmt::print("{:<20} {:>12} {:>12}  longest to an error\n", "", "posted", "succeeded");
   for (std::size_t kind = 0; kind < kKinds; ++kind) {
+    if (sum.posted[kind] == 0) continue;
     const Instant longest = figures.longest_to_error[kind];
     fmt::print("{:<20} {:>12} {:>12}  {}\n", kKindNames[kind], sum.posted[kind], sum.succeeded[kind],
                longest != 0 ? fmt::format("{:.3f} s", seconds(longest)) : "");
@@ -52,7 +57,12 @@ void print_operations(const History& history, const Figures& figures, Verdict& v
              seconds(std::ranges::max(figures.longest_to_error)), seconds(figures.longest_undisturbed),
              seconds(figures.longest_half_received));
   fmt::print("longest interval on an untroubled path: {:.3f} s\n", seconds(figures.longest_interval));
-  for (const Kind kind : {Kind::send, Kind::write, Kind::read, Kind::fetch_add}) {
+  const Workload workload = workload_of(history);
+  const std::vector<Kind> needed = workload == Workload::job ? std::vector{Kind::step}
+                                   : workload == Workload::crowd
+                                       ? std::vector{Kind::add}
+                                       : std::vector{Kind::send, Kind::write, Kind::read, Kind::fetch_add};
+  for (const Kind kind : needed) {
     if (sum.succeeded[static_cast<std::size_t>(kind)] == 0)
       verdict.violation(Check::progress, "no {} succeeded", name(kind));
   }
@@ -87,6 +97,7 @@ bool check_and_report(const CheckOptions& options) {
   check_messages(history, verdict, figures);
   check_regions(history, verdict);
   check_paths(history, verdict, figures);
+  if (workload_of(history) == Workload::job) check_job(history, verdict);
   print_operations(history, figures, verdict);
   verdict.print();
   fmt::print("{}\n", verdict.clean() ? "no violation" : "PROMISES BROKEN");

@@ -50,9 +50,10 @@ void define(CLI::App& command) {
   command.add_option("--per-host", options->per_host, "Workers on each host")->check(CLI::Range(1, 32));
   command.add_option("--rails", options->rails, "Adapters of each host")->check(CLI::Range(1, 2));
   command.add_option("--faults", options->faults, "How many, shared among the workers");
-  command.add_option("--kinds", options->kinds,
-                     "Only these: kill close pause cut cut-in cut-out narrow narrower loss storm; "
-                     "or, which are never drawn by default: blackhole apart unplug unplug-second");
+  command.add_option(
+      "--kinds", options->kinds,
+      "Only these: kill close pause cut cut-in cut-out narrow narrower loss storm; "
+      "or, which are never drawn by default: cut-host cut-two-hosts one-way blackhole apart unplug unplug-second");
   command.add_option("--script", options->script, "These faults instead, each as WORKER:KIND:WAIT:LENGTH in seconds");
   command.add_option("--gap", options->gap_seconds, "Mean seconds between one worker's faults");
   command.add_option("--seconds", options->seconds, "Run for at least so long");
@@ -64,9 +65,18 @@ void define(CLI::App& command) {
                      "Further addresses that each worker inserts and never contacts, as in a large job");
   command.add_flag("--lose-host", options->lose_host, "Kill host 0 at the end, and compare the others' latency");
   command.add_option("--worker", options->worker, "Another program in place of `sennit chaos worker`");
+  command.add_option("--bindings", options->bindings, "The workers use these in turn, and talk to each other")
+      ->check(CLI::IsMember({"cpp", "c", "python", "libfabric"}));
+  command
+      .add_option("--workload", options->workload,
+                  "Operations between neighbours, a surviving job, or a crowd at one hub")
+      ->check(CLI::IsMember({"operations", "job", "crowd"}));
+  command.add_option("--largest", options->largest, "Bytes in one operation")
+      ->check(CLI::Range(chaos::kLargePayload, chaos::kHugePayload));
+  command.add_option("--network", options->profile, "A profile of bench/netlab");
+  command.add_option("--delay", options->delay_us, "Microseconds each way; it needs `delay-line` built");
   command.add_option("--folder", options->folder, "A new folder for the records; by default in /dev/shm");
   command.add_flag("--keep", options->keep, "Keep it even if every promise held");
-  command.add_option("--netlab", options->netlab, "bench/netlab, if the sources have moved");
   chaos::define_worker(*command.add_subcommand("worker", "Be one incarnation of one worker, on any machine"),
                        chaos::open_sennit);
   chaos::define_idle_trial(

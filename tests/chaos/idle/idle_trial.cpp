@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "chaos/idle/idle_worker.hpp"
-#include "chaos/lab/lab.hpp"
+#include "support/netlab.hpp"
 
 namespace sennit::chaos {
 namespace {
@@ -25,12 +25,12 @@ struct Options {
   std::uint64_t seed = 1;
   int restarts = 8;
   bool is_worker = false;
-  std::string worker, launcher = fs::read_symlink("/proc/self/exe"), netlab;
+  std::string worker, launcher = fs::read_symlink("/proc/self/exe");
 };
 
 class IdleTrial {
  public:
-  explicit IdleTrial(const Options& options) : lab_(options.netlab, 2, 1) {
+  explicit IdleTrial(const Options& options) : lab_(2, "wire") {
     fs::create_directories(folder_);
     const std::string key = fmt::format("SENNIT_KEY={:x}{:x}", std::random_device()(), std::random_device()());
     const std::string restarts = std::to_string(options.restarts);
@@ -47,7 +47,7 @@ class IdleTrial {
                                        "--node-rank",
                                        std::to_string(host),
                                        "--root",
-                                       Lab::ip_of(0) + ":7000",
+                                       test::Netlab::ip_of(0) + ":7000",
                                        "--restart",
                                        restarts,
                                        "--"};
@@ -107,7 +107,7 @@ class IdleTrial {
   }
 
   const fs::path folder_ = fs::temp_directory_path() / fmt::format("sennit-chaos-idle-{}", getpid());
-  Lab lab_;
+  test::Netlab lab_;
   std::vector<pid_t> launchers_;
 };
 
@@ -119,7 +119,6 @@ void define_idle_trial(CLI::App& command) {
   command.add_option("--restarts", options->restarts)->check(CLI::Range(0, 1000));
   command.add_option("--worker", options->worker, "Another program as each rank, such as one built on another version");
   command.add_option("--launcher", options->launcher, "The `sennit` of that version");
-  command.add_option("--netlab", options->netlab, "bench/netlab, if the sources have moved");
   command.add_flag("--as-worker", options->is_worker)->group("");
   command.callback([options] {
     if (options->is_worker) return run_idle_worker(options->seed, options->restarts);

@@ -77,14 +77,14 @@ std::string declare_sets() {
 std::string drop_between_partners(int hosts) {
   std::string rules;
   for (int host = 0; host < hosts / 2 * 2; ++host) {
-    rules += fmt::format("ip saddr {} ip daddr {} drop;", Lab::ip_of(host), Lab::ip_of(host ^ 1));
+    rules += fmt::format("ip saddr {} ip daddr {} drop;", test::Netlab::ip_of(host), test::Netlab::ip_of(host ^ 1));
   }
   return rules;
 }
 
 }  // namespace
 
-Filters::Filters(const Lab& lab, const LabOptions& options) : lab_(lab) {
+Filters::Filters(const test::Netlab& lab, const LabOptions& options) : lab_(lab) {
   lab.on_switch(fmt::format(
       kDrops, fmt::arg("sets", declare_sets()), fmt::arg("loss", static_cast<int>(options.loss_percent * 10'000)),
       fmt::arg("seed", options.seed % 65536), fmt::arg("partners", drop_between_partners(lab.hosts()))));
@@ -113,5 +113,21 @@ void Filters::put(Rank rank, const std::vector<std::string_view>& sets, bool in)
   }
   lab_.on_switch(fmt::format("nft '{}'", changes));
 }
+
+void Filters::cut_hosts(Rank rank, const std::vector<int>& from, const std::vector<int>& to, bool both_ways) const {
+  const auto ports = [](const std::vector<int>& hosts) {
+    std::string names;
+    for (const int host : hosts) names += fmt::format("p{0}, p{0}r1, ", host);
+    return "{ " + names + "none }";
+  };
+  const auto drop = [&](const auto& in, const auto& out) {
+    return fmt::format("iifname {} oifname {} drop;", ports(in), ports(out));
+  };
+  lab_.on_switch(
+      fmt::format("nft 'table bridge cut{} {{ chain cut {{ type filter hook forward priority 1; {} {} }}; }}'", rank,
+                  drop(from, to), both_ways ? drop(to, from) : ""));
+}
+
+void Filters::heal_hosts(Rank rank) const { lab_.on_switch(fmt::format("nft delete table bridge cut{}", rank)); }
 
 }  // namespace sennit::chaos

@@ -12,7 +12,7 @@ class Filters {
  public:
   static constexpr int kFirstPort = 7000;
 
-  Filters(const Lab& lab, const LabOptions& options);
+  Filters(const test::Netlab& lab, const LabOptions& options);
 
   /// Whether the switch knows all that the rank sends, from any port, if its process has its port number as its group.
   /// Any other rank must keep to one flow.
@@ -22,10 +22,13 @@ class Filters {
   /// way), lossy (30% either way), stormy (half its packets go through the fault injector), blackhole (30% of its
   /// flows), apart (all to and from one other host), and first_unplugged and second_unplugged (all on one rail).
   void put(Rank rank, const std::vector<std::string_view>& sets, bool in) const;
+  /// For as long as `rank` suffers it, drops what the hosts `from` send to the hosts `to`, and perhaps the other way.
+  void cut_hosts(Rank rank, const std::vector<int>& from, const std::vector<int>& to, bool both_ways) const;
+  void heal_hosts(Rank rank) const;
   std::string summary() const { return network_faults_ ? network_faults_->summary() : "none"; }
 
  private:
-  const Lab& lab_;
+  const test::Netlab& lab_;
   std::optional<NetworkFaults> network_faults_;
 };
 

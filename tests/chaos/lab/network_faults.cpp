@@ -33,7 +33,7 @@ int make_tap(int host) {
 
 }  // namespace
 
-NetworkFaults::NetworkFaults(const Lab& lab, std::uint64_t seed) : prng_(seed, 0) {
+NetworkFaults::NetworkFaults(const test::Netlab& lab, std::uint64_t seed) : prng_(seed, 0) {
   // In a thread of its own, since that stays in the switch's network.
   std::async(std::launch::async, [&] {
     lab.enter_switch();

@@ -6,9 +6,9 @@
 #include <thread>
 #include <vector>
 
-#include "chaos/lab/lab.hpp"
 #include "chaos/prng.hpp"
 #include "chaos/record/entry.hpp"
+#include "support/netlab.hpp"
 
 namespace sennit::chaos {
 
@@ -17,7 +17,7 @@ namespace sennit::chaos {
 class NetworkFaults {
  public:
   /// Makes the tap `wI` for each host I.
-  NetworkFaults(const Lab& lab, std::uint64_t seed);
+  NetworkFaults(const test::Netlab& lab, std::uint64_t seed);
   NetworkFaults(const NetworkFaults&) = delete;
   NetworkFaults& operator=(const NetworkFaults&) = delete;
   ~NetworkFaults();

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "chaos/record/layout.hpp"
+
 namespace sennit::chaos {
 
 struct LabOptions {
@@ -23,11 +25,14 @@ struct LabOptions {
   bool no_network_faults = false;
   bool lose_host = false;
   bool keep = false;
-  std::string folder, netlab, worker;
+  std::size_t largest = kDefaultHugePayload;  ///< Bytes in one operation.
+  int delay_us = 0;                           ///< Each way, for every packet.
+  std::vector<std::string> bindings;  ///< The workers take these in turn. Empty: C++ alone, with its untagged messages.
+  std::string folder, worker, profile = "wire", workload = "operations";
 
   int workers() const { return hosts * per_host; }
   /// With faults each worker has a second rank, on the next host, to restart at a new address.
-  int ranks_each() const { return faults > 0 ? 2 : 1; }
+  int ranks_each() const { return faults > 0 && workload == "operations" ? 2 : 1; }
   int host_of(int rank) const { return (rank / ranks_each() / per_host + rank % ranks_each()) % hosts; }
 };
 

@@ -24,8 +24,11 @@ const std::vector<std::pair<Blow, int>> kWeighted = {
     {{"storm", {"stormy"}}, 1},
 };
 
-// These must fail nothing, however long they last. They are drawn only if asked for.
-const std::vector<Blow> kOnePathBroken = {
+const std::vector<Blow> kOnlyIfAskedFor = {
+    {"cut-host"},
+    {"cut-two-hosts"},
+    // The rest break one path of several, so they must fail nothing, however long they last.
+    {"one-way"},
     {"blackhole", {"blackhole"}},
     {"apart", {"apart"}},
     {"unplug", {"first_unplugged"}},
@@ -39,7 +42,7 @@ std::vector<Blow> menu(const std::vector<std::string>& kinds, bool survivor) {
         kinds.empty() ? !(survivor && blow.ends_incarnation()) : std::ranges::count(kinds, blow.kind) != 0;
     if (wanted) blows.insert(blows.end(), weight, blow);
   }
-  std::ranges::copy_if(kOnePathBroken, std::back_inserter(blows),
+  std::ranges::copy_if(kOnlyIfAskedFor, std::back_inserter(blows),
                        [&](const Blow& blow) { return std::ranges::count(kinds, blow.kind) != 0; });
   if (blows.empty()) throw std::invalid_argument("there is no such kind of fault");
   return blows;
@@ -87,7 +90,8 @@ std::vector<Blow> schedule_for(const LabOptions& options, int worker) {
     const bool at_once = blows.size() > 1 && prng.one_in(8);
     blow.wait = at_once ? prng.between(0, 200 * kMillisecond) : prng.between(gap / 2, 3 * gap / 2);
     blow.length = draw_length(prng, blow.ends_incarnation());
-    blow.new_address = prng.one_in(4);
+    blow.new_address = prng.one_in(4) && options.ranks_each() == 2;
+    if (blow.kind == "close" && options.workload == "job") blow.kind = "kill";  // SIGTERM would end the whole job.
     blow.clock_set_back = prng.one_in(2);
   }
   return blows;

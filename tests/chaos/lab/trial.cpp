@@ -23,7 +23,7 @@ constexpr std::uint32_t kTimedOneIn = 16;
 void write_roster(const LabOptions& options) {
   std::ofstream roster(options.folder + "/roster");
   for (int rank = 0; rank < options.workers() * options.ranks_each(); ++rank) {
-    roster << Lab::ip_of(options.host_of(rank)) << ':' << Filters::kFirstPort + rank << '\n';
+    roster << test::Netlab::ip_of(options.host_of(rank)) << ':' << Filters::kFirstPort + rank << '\n';
   }
 }
 
@@ -38,13 +38,21 @@ void for_each_at_once(std::deque<Victim>& victims, Act act) {
 
 /// Returns when the faults were over, and host 0 was killed if that was asked for.
 Instant run_workers(const LabOptions& options) {
-  const Lab lab(options.netlab, options.hosts, options.rails);
+  const test::Netlab lab(options.hosts, options.profile, options.rails);
+  if (options.delay_us != 0) lab.run(fmt::format("delay {}", options.delay_us));
   const Filters filters(lab, options);
   std::deque<Victim> victims;
   for (int worker = 0; worker < options.workers(); ++worker) victims.emplace_back(options, lab, filters, worker);
   const auto earliest_end = std::chrono::steady_clock::now() + std::chrono::duration<double>(options.seconds);
+  std::mutex process_fault,
+      network_fault;  // A job goes on only with most of its ranks, so it gets one of each at a time.
   for_each_at_once(victims, [&](Victim& victim, int worker) {
-    for (const Blow& blow : schedule_for(options, worker)) victim.suffer(blow);
+    for (const Blow& blow : schedule_for(options, worker)) {
+      std::this_thread::sleep_for(std::chrono::nanoseconds(blow.wait));
+      std::unique_lock turn(blow.harms_process() ? process_fault : network_fault, std::defer_lock);
+      if (options.workload == "job") turn.lock();
+      victim.suffer(blow);
+    }
   });
   std::this_thread::sleep_until(earliest_end);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 
@@ -13,6 +14,8 @@ namespace {
 
 /// `close` never takes more than 10 s.
 constexpr Instant kLongestClose = 15 * kSecond;
+/// A binding may first wait for `restarted` to return, and a job finishes its step, after a recovery if need be.
+constexpr Instant kLongestOtherClose = 45 * kSecond;
 
 void rest(Instant time) { std::this_thread::sleep_for(std::chrono::nanoseconds(time)); }
 
@@ -34,7 +37,7 @@ Span timed(Act act) {
 
 }  // namespace
 
-Victim::Victim(const LabOptions& options, const Lab& lab, const Filters& filters, int worker)
+Victim::Victim(const LabOptions& options, const test::Netlab& lab, const Filters& filters, int worker)
     : options_(options),
       lab_(lab),
       filters_(filters),
@@ -46,6 +49,15 @@ Victim::Victim(const LabOptions& options, const Lab& lab, const Filters& filters
 
 Victim::~Victim() {
   if (process_ != 0) end_incarnation(SIGKILL);
+}
+
+std::vector<std::string> Victim::program() const {
+  if (!options_.worker.empty()) return {options_.worker};
+  const std::vector<std::string>& bindings = options_.bindings;
+  const std::string binding = bindings.empty() ? "cpp" : bindings[rank_ / options_.ranks_each() % bindings.size()];
+  if (binding == "cpp") return {std::filesystem::read_symlink("/proc/self/exe"), "chaos", "worker"};
+  return {"env", "FI_PROVIDER=sennit", "FI_PROVIDER_PATH=" SENNIT_BUILD_DIR "/lib",
+          SENNIT_BUILD_DIR "/bin/chaos-" + binding};
 }
 
 std::vector<std::string> Victim::command(bool clock_set_back) {
@@ -64,16 +76,14 @@ std::vector<std::string> Victim::command(bool clock_set_back) {
   const auto back = prng_.one_in(2) ? uptime : std::min(uptime, prng_.between(1, 60));
   const auto shift = clock_set_back ? -back : clock_dice_.one_in(2) ? draw_uptime_seconds(clock_dice_) - uptime : 0;
   if (shift != 0) words.insert(words.end(), {"unshare", "--time", fmt::format("--monotonic={}", shift)});
-  if (options_.worker.empty()) {
-    words.insert(words.end(), {std::filesystem::read_symlink("/proc/self/exe"), "chaos", "worker"});
-  } else {
-    words.push_back(options_.worker);
-  }
+  std::ranges::copy(program(), std::back_inserter(words));
   words.insert(words.end(),
-               {"--roster=roster", "--huge", fmt::format("--seat={}", rank_), fmt::format("--rate={}", options_.rate),
+               {"--roster=roster", fmt::format("--largest={}", options_.largest), "--workload=" + options_.workload,
+                fmt::format("--seat={}", rank_), fmt::format("--rate={}", options_.rate),
                 fmt::format("--reach={}", options_.lose_host ? options_.workers() / 2 : 4 * options_.ranks_each()),
                 fmt::format("--seed={}", prng_.below(1'000'000'000))});
   if (options_.bystanders != 0) words.push_back(fmt::format("--bystanders={}", options_.bystanders));
+  if (!options_.bindings.empty()) words.emplace_back("--among-bindings");
   if (options_.lose_host) words.emplace_back("--steady");
   if (rank_ == 0 && options_.late_start_seconds > 0)
     words.push_back(fmt::format("--late-start={}", options_.late_start_seconds));
@@ -94,9 +104,11 @@ Span Victim::end_incarnation(int signal) {
   const Instant sent = wall_clock();
   int status = 0;
   bool hung = false;
+  const bool is_plain = options_.bindings.empty() && options_.workload != "job";
   while (waitpid(process_, &status, WNOHANG) == 0) {
     rest(kMillisecond);
-    if (wall_clock() - before > kLongestClose && signal != SIGKILL) hung = ::kill(process_, SIGKILL) == 0;
+    if (wall_clock() - before > (is_plain ? kLongestClose : kLongestOtherClose) && signal != SIGKILL)
+      hung = ::kill(process_, SIGKILL) == 0;
   }
   process_ = 0;
   const Span took{before, signal == SIGKILL ? sent : wall_clock()};
@@ -117,7 +129,7 @@ void Victim::shrink_record() {
 }
 
 void Victim::suffer(const Blow& blow) {
-  rest(blow.wait);
+  if (!blow.harms_process() && blow.sets.empty()) return cut_hosts(blow);
   if (blow.ends_incarnation()) {
     const Span ended = end_incarnation(blow.kind == "kill" ? SIGKILL : SIGTERM);
     shrink_record();
@@ -141,6 +153,21 @@ void Victim::suffer(const Blow& blow) {
   write_down(blow.kind, began, apply(false));
 }
 
+// The worker's host is cut off from all others, alone or with the next host; or only what it sends to the next is
+// dropped.
+void Victim::cut_hosts(const Blow& blow) {
+  const int own = options_.host_of(rank_), next = (own + 1) % options_.hosts;
+  const bool one_way = blow.kind == "one-way";
+  const std::vector<int> side = blow.kind == "cut-two-hosts" ? std::vector{own, next} : std::vector{own};
+  std::vector<int> others;
+  for (int host = 0; host < options_.hosts; ++host) {
+    if (one_way ? host == next : std::ranges::count(side, host) == 0) others.push_back(host);
+  }
+  const Span began = timed([&] { filters_.cut_hosts(rank_, side, others, !one_way); });
+  rest(blow.length - 2 * began.length());
+  write_down(blow.kind, began, timed([&] { filters_.heal_hosts(rank_); }), side);
+}
+
 void Victim::kill() {
   const Span ended = end_incarnation(SIGKILL);
   write_down("kill", ended, ended);
@@ -150,10 +177,14 @@ void Victim::close() {
   if (process_ != 0) end_incarnation(SIGTERM);
 }
 
-void Victim::write_down(std::string_view kind, Span begin, Span end) const {
+void Victim::write_down(std::string_view kind, Span begin, Span end, const std::vector<int>& hosts) const {
+  std::string ranks = std::to_string(rank_);
+  for (int rank = 0; rank < options_.workers() * options_.ranks_each(); ++rank) {
+    if (std::ranges::count(hosts, options_.host_of(rank)) != 0) ranks += fmt::format(",{}", rank);
+  }
   const auto middle = [](Span span) { return seconds(span.begin + span.length() / 2); };
   std::ofstream(options_.folder + "/faults", std::ios::app)
-      << fmt::format("{} {} {:.6f} {:.6f} {:.6f}\n", kind, rank_, middle(begin), middle(end),
+      << fmt::format("{} {} {:.6f} {:.6f} {:.6f}\n", kind, ranks, middle(begin), middle(end),
                      seconds(std::max(begin.length(), end.length()) / 2));
 }
 

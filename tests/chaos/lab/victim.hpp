@@ -11,26 +11,30 @@ namespace sennit::chaos {
 /// One worker through all its incarnations. It writes down each fault as it really happened, in `faults` in the folder.
 class Victim {
  public:
-  Victim(const LabOptions& options, const Lab& lab, const Filters& filters, int worker);
+  Victim(const LabOptions& options, const test::Netlab& lab, const Filters& filters, int worker);
   Victim(const Victim&) = delete;
   Victim& operator=(const Victim&) = delete;
   ~Victim();
 
+  /// At once: the wait before it is the caller's.
   void suffer(const Blow& blow);
   /// For good.
   void kill();
   void close();
 
  private:
+  std::vector<std::string> program() const;
   void start(bool clock_set_back);
   std::vector<std::string> command(bool clock_set_back);
   /// Returns from when to when it took.
   Span end_incarnation(int signal);
   void shrink_record();
-  void write_down(std::string_view kind, Span begin, Span end) const;
+  void cut_hosts(const Blow& blow);
+  /// It is of this worker's rank, or else of all ranks on these hosts.
+  void write_down(std::string_view kind, Span begin, Span end, const std::vector<int>& hosts = {}) const;
 
   const LabOptions& options_;
-  const Lab& lab_;
+  const test::Netlab& lab_;
   const Filters& filters_;
   Rank rank_;
   pid_t process_ = 0;

@@ -57,12 +57,14 @@ enum class Kind : std::uint8_t {
   annex_read,
   trespass,  ///< An access that the target must refuse.
   landing,   ///< A peer's write with immediate data.
+  watch,     ///< A receive that nothing matches, so that only its peer's failure ends it.
+  step,      ///< A collective of a job, and the message beside it.
 };
-inline constexpr std::array<std::string_view, 22> kKindNames = {
+inline constexpr std::array<std::string_view, 24> kKindNames = {
     "send",          "introduction", "oversized send", "inject",      "named receive", "any-source receive",
     "multi-receive", "peek",         "discard",        "write",       "read",          "swap",
     "fetch-add",     "add",          "vector add",     "slate write", "slate read",    "slate atomic",
-    "annex write",   "annex read",   "trespass",       "landing"};
+    "annex write",   "annex read",   "trespass",       "landing",     "watch",         "step"};
 inline constexpr std::size_t kKinds = kKindNames.size();
 
 inline std::string_view name(Kind kind) { return kKindNames[static_cast<std::size_t>(kind)]; }
@@ -74,18 +76,22 @@ inline bool is_access(Kind kind) { return kind >= Kind::write && kind <= Kind::t
 
 /// Whether the code blames the peer or the path to it.
 inline bool blames_peer(Errc code) { return code >= Errc::no_route && code <= Errc::path_drops_data; }
+/// Whether the code says that the peer is gone, which no silence can prove.
+inline bool says_gone(Errc code) { return code == Errc::peer_exited || code == Errc::peer_closed; }
 
 /// What a worker saw to be wrong when it held a completion against its memory.
 enum class Flaw : std::uint8_t {
   none,
-  wrong_bytes,     ///< A receive's buffer does not hold a whole message.
-  wrong_report,    ///< The completion's peer, tag, size or outcome is not that of the operation.
-  not_truncated,   ///< A message that cannot fit was said to.
-  write_unseen,    ///< A completed write is not what a read, or the target itself, finds.
-  wrong_fetch,     ///< A swap returned what was not there, or an update of a shared counter was lost.
-  not_refused,     ///< A trespass succeeded, or a read of a closed region.
-  touched_late,    ///< A buffer changed after its completion or beyond its message, or a region once closed.
-  completed_again  ///< A second completion came.
+  wrong_bytes,      ///< A receive's buffer does not hold a whole message.
+  wrong_report,     ///< The completion's peer, tag, size or outcome is not that of the operation.
+  not_truncated,    ///< A message that cannot fit was said to.
+  write_unseen,     ///< A completed write is not what a read, or the target itself, finds.
+  wrong_fetch,      ///< A swap returned what was not there, or an update of a shared counter was lost.
+  not_refused,      ///< A trespass succeeded, or a read of a closed region.
+  touched_late,     ///< A buffer changed after its completion or beyond its message, or a region once closed.
+  completed_again,  ///< A second completion came.
+  miscounted,       ///< The counter disagrees with the completions.
+  wrong_result,     ///< A step of a job got a wrong result, or a message of another step.
 };
 
 struct Entry {
@@ -118,7 +124,13 @@ struct Note {
     starved,    ///< The main thread was runnable and got no processor.
     computing,  ///< It stayed out of the library on purpose, or was closing.
     footprint,
-    in_send,  ///< A call that posts a send took this long to return.
+    in_send,        ///< A call that posts a send took this long to return.
+    told,           ///< The library has been told, by `end`, that the incarnation `value` has taken its rank.
+    event,          ///< Between `begin` and `end` the library raised an event about `rank`, for the reason `code`.
+    entered_epoch,  ///< From here on they are about a job. `value` is a hash of the epoch's incarnations.
+    left_epoch,
+    recovered,  ///< `value` is how many ranks were lost.
+    gave_up,    ///< With the error `code`.
   };
 
   Instant begin = 0;
@@ -126,6 +138,10 @@ struct Note {
   Topic topic = Topic::frozen;
   std::uint32_t descriptors = 0;
   std::uint64_t resident_bytes = 0;  ///< Not counting the record and the worker's buffers.
+  Rank rank = 0;
+  Errc code = Errc::ok;
+  std::uint32_t epoch = 0;
+  std::uint64_t value = 0;
 };
 
 }  // namespace sennit::chaos

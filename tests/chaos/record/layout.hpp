@@ -11,7 +11,9 @@
 namespace sennit::chaos {
 
 /// More than any of the library's pools and buffers holds by default.
-inline constexpr std::size_t kHugePayload = 8 << 20;
+inline constexpr std::size_t kDefaultHugePayload = 8 << 20;
+/// The size of each buffer.
+inline constexpr std::size_t kHugePayload = 24 << 20;
 /// Twice what travels before a match by default, so that both protocols carry parts of one message.
 inline constexpr std::size_t kLargePayload = 512 << 10;
 inline constexpr std::size_t kMediumPayload = 8 << 10;
@@ -44,6 +46,9 @@ inline constexpr std::array<Role, 11> kRoles = {{{kLeft},
                                                  {kPeeked},
                                                  {kOversized, false, false, kTooSmallReceive},
                                                  {kIntroduction, false, true, kMediumPayload}}};
+/// The one receive that a worker needs for `kLeft` and `kRight`.
+inline constexpr std::uint8_t kEitherSideSlot = 2;
+static_assert(kRoles[kEitherSideSlot].either_side && !kRoles[kEitherSideSlot].any_source);
 inline constexpr std::uint8_t kUntaggedSlot = 7;
 static_assert(kRoles[kUntaggedSlot].lane == kUntagged);
 /// For half of the neighbours that slot is a multi-receive.

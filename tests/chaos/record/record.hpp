@@ -14,6 +14,12 @@ struct Neighbour {
   bool same_host = false;
 };
 
+enum class Workload : std::uint8_t {
+  operations,  ///< Every kind of operation, between neighbours.
+  job,
+  crowd,
+};
+
 struct IncarnationFacts {
   IncarnationId incarnation = 0;
   Instant ready = 0;      ///< When its endpoint was open.
@@ -22,6 +28,9 @@ struct IncarnationFacts {
   std::int32_t crash_signal = 0;
   bool closed = false;
   std::uint8_t neighbour_count = 0;
+  Workload workload = Workload::operations;
+  bool notes_events = false;
+  bool completions_in_order = true;  ///< As from a queue. Requests are found ended in any order.
 };
 
 /// As in the name of its record.

@@ -36,7 +36,7 @@ TEST_F(Trial, EveryPromiseHoldsInALargeJob) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
-#ifdef SENNIT_WITH_PLUGIN
+#ifdef SENNIT_WITH_LIBFABRIC
 TEST_F(Trial, EveryPromiseHoldsThroughThePlugIn) {
   const ShellResult result =
       trial("FI_PROVIDER=sennit FI_PROVIDER_PATH=" SENNIT_BUILD_DIR "/lib",
@@ -44,6 +44,46 @@ TEST_F(Trial, EveryPromiseHoldsThroughThePlugIn) {
   EXPECT_EQ(result.status, 0) << result;
 }
 #endif
+
+/// Those that this build has.
+const std::vector<std::string> kBindings = {
+    "cpp",
+    "c",
+#ifdef SENNIT_WITH_LIBFABRIC
+    "libfabric",
+#endif
+#ifdef SENNIT_WITH_PYTHON
+    "python",
+#endif
+};
+const std::string kAmongBindings =
+    "--network clean --calm --rate 1000 --gap 3 --largest 25165824 "
+    "--kinds kill close pause cut-in cut-host cut-two-hosts one-way apart blackhole loss ";
+
+TEST_F(Trial, EveryPromiseHoldsBetweenAllBindings) {
+  std::string bindings = "cpp";
+  for (const std::string& binding : kBindings) bindings += " " + binding;
+  const ShellResult result = trial("", kAmongBindings + "--seed 1 --hosts 3 --faults 12 --bindings " + bindings);
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST_F(Trial, EveryPromiseHoldsBetweenBindingsWithEncryption) {
+  const ShellResult result =
+      trial("SENNIT_ENCRYPT=1", kAmongBindings + "--seed 2 --hosts 4 --per-host 1 --faults 8 --bindings cpp cpp c");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST_F(Trial, ASurvivingJobGetsEveryCollectiveRight) {
+  const ShellResult result = trial("",
+                                   "--workload job --network clean --calm --seed 1 --hosts 3 --largest 2000000 "
+                                   "--faults 6 --gap 3 --kinds kill cut-host loss");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
+TEST_F(Trial, AHubOfACrowdFailsOnlyItsDeadPeers) {
+  const ShellResult result = trial("", "--workload crowd --calm --hosts 2 --script 1:pause:4:4 3:kill:5:11");
+  EXPECT_EQ(result.status, 0) << result;
+}
 
 // Found by `--seed 1 --hosts 12 --per-host 3 --faults 250`: the new incarnation's session inherited the old one's
 // deadline.
@@ -63,7 +103,7 @@ TEST_F(Trial, ANewIncarnationDoesNotInheritAHandshakesDeadline) {
 // though the library got it only afterwards, when it rightly went to the new incarnation.
 TEST_F(Trial, APauseWhileAPayloadIsFilledRaisesNoAlarm) {
   const ShellResult result = trial("CHAOS_BUG=is-paused-while-filling",
-                                   "--worker $(which chaos_mutant) --hosts 2 --per-host 1 --calm --loss 0 --rate 2000 "
+                                   "--hosts 2 --per-host 1 --calm --loss 0 --rate 2000 "
                                    "--seconds 20 --script 1:kill:11:1");
   EXPECT_EQ(result.status, 0) << result;
 }
@@ -102,7 +142,7 @@ TEST_F(Trial, IdleSessionsOutliveRestartsAndAPartition) {
 }
 
 struct Mutant {
-  std::string bug, check, arguments, variables;
+  std::string bug, check, arguments, variables, worker;
 
   friend std::ostream& operator<<(std::ostream& out, const Mutant& mutant) { return out << mutant.bug; }
 };
@@ -111,10 +151,16 @@ class Mutation : public Trial, public testing::WithParamInterface<Mutant> {};
 
 TEST_P(Mutation, IsCaught) {
   const Mutant& mutant = GetParam();
-  const ShellResult result = trial(mutant.variables + " CHAOS_BUG=" + mutant.bug,
-                                   "--worker $(which chaos_mutant) --hosts 2 --per-host 1 --calm " + mutant.arguments);
+  const ShellResult result =
+      trial(mutant.variables + " CHAOS_BUG=" + mutant.bug, "--hosts 2 --per-host 1 --calm " + mutant.arguments);
   EXPECT_EQ(result.status, 1) << result;
   EXPECT_THAT(result.output, ContainsRegex(mutant.check + " +VIOLATED"));
+}
+
+std::string name_of(const testing::TestParamInfo<Mutant>& info) {
+  std::string name = info.param.bug + (info.param.worker.empty() ? "" : "-in-" + info.param.worker);
+  std::ranges::replace(name, '-', '_');
+  return name;
 }
 
 const std::string kNoFaults = "--faults 0 --seconds 3 --rate 5000";
@@ -146,11 +192,34 @@ INSTANTIATE_TEST_SUITE_P(
         Mutant{"cuts-huge-writes", "P3-visible", kFullLoad}, Mutant{"loses-a-tiny-write", "P3-visible", kFullLoad},
         Mutant{"compares-unsigned", "P3-once", kFullLoad},
         Mutant{"leaves-a-region-open", "buffers-untouched +VIOLATED.*true-reports", kNoFaults}),
-    [](const testing::TestParamInfo<Mutant>& info) {
-      std::string name = info.param.bug;
-      std::ranges::replace(name, '-', '_');
-      return name;
-    });
+    name_of);
+
+/// The same bugs behind each binding, and then those that only the further workloads and checks can see.
+std::vector<Mutant> further_mutants() {
+  std::vector<Mutant> mutants;
+  for (const std::string& binding : kBindings) {
+    const std::string through = " --bindings " + binding;
+    mutants.push_back({"loses-a-message", "P1-delivered", kNoFaults + through, "", binding});
+    mutants.push_back({"adds-twice", "P3-once", kNoFaults + through, "", binding});
+  }
+  const std::string job = "--workload job ", crowd = "--workload crowd ", kill = "--script 1:kill:3:11";
+  const std::vector<Mutant> others = {{"miscounts", "one-completion", kNoFaults + " --bindings c"},
+                                      {"invents-events", "true-events", kNoFaults + " --bindings cpp"},
+                                      {"hides-events", "true-events", kOneRestart + " --bindings cpp"},
+                                      {"closes-slowly", "P4-bounded", kNoFaults + " --bindings cpp"},
+                                      {"blames-the-old-incarnation", "P5-fresh", kOneRestart + " --bindings cpp"},
+                                      {"calls-silence-death", "no-needless-failure", "--script 0:cut:4:11 --rate 2000"},
+                                      {"corrupts", "right-results", job + kNoFaults, "", "job"},
+                                      {"disagrees", "survivors-agree", job + kNoFaults, "", "job"},
+                                      {"revokes", "no-needless-failure", job + kNoFaults, "", "job"},
+                                      {"reports-death-late", "P4-bounded", job + kill, "", "job"},
+                                      {"adds-twice", "P3-once", crowd + kNoFaults, "", "crowd"},
+                                      {"hides-a-death", "P4-bounded", crowd + kill, "", "crowd"}};
+  mutants.insert(mutants.end(), others.begin(), others.end());
+  return mutants;
+}
+
+INSTANTIATE_TEST_SUITE_P(Further, Mutation, testing::ValuesIn(further_mutants()), name_of);
 
 }  // namespace
 }  // namespace sennit::test

@@ -19,7 +19,7 @@ Doorkeeper::Doorkeeper(Workshop& shop) : shop_(shop), annex_(shop.record.memory(
 }
 
 void Doorkeeper::turn_if_due(Instant now) {
-  if (now < due_ || !shop_.library.has_annex()) return;
+  if (now < due_ || !shop_.features.annex) return;
   if (open_) {
     shop_.library.close_annex();
     std::ranges::fill(annex_, kClosed);
@@ -33,7 +33,7 @@ void Doorkeeper::turn_if_due(Instant now) {
 }
 
 bool AnnexClient::visit() {
-  if (pending_ || !shop_.library.has_annex()) return false;
+  if (pending_ || !shop_.features.annex) return false;
   // Only one that takes many packets can be caught half way.
   const auto size =
       static_cast<std::uint32_t>(shop_.prng.one_in(16) ? shop_.prng.below(kAnnexBytes) : shop_.draw_size(kAnnexBytes));

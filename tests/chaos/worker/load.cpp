@@ -27,7 +27,8 @@ void Load::post(Instant now) {
   if (shop_.prng.one_in(200)) any_partner().receiver.cancel_one();
   add_locally();
   doorkeeper_.turn_if_due(now);
-  inject_and_flush();
+  if (shop_.features.inject) inject_and_flush();
+  if (shop_.features.events) note_events(now);
   const std::size_t first = shop_.prng.below(partners_.size());
   for (std::size_t offset = 0; offset < partners_.size(); ++offset) {
     Partner& partner = partners_[(first + offset) % partners_.size()];
@@ -70,10 +71,32 @@ void Load::add_locally() {
   added_locally_ = before + kOwnersAddend;
 }
 
+void Load::note_events(Instant now) {
+  while (const std::optional<PeerEvent> event = shop_.library.next_event()) {
+    shop_.record.add(Note{last_look_for_events_, wall_clock(), Note::Topic::event, 0, 0, static_cast<Rank>(event->peer),
+                          event->reason});
+  }
+  last_look_for_events_ = now;
+}
+
+void Load::close() {
+  const bool delivered = shop_.library.close();
+  while (take_completions(Duration::zero()) > 0) continue;
+  for (Entry* entry : injected_) {
+    if (delivered && entry->ended == 0) shop_.end(*entry, Errc::ok);
+  }
+  const Counts counted = shop_.library.counts().value_or(taken_);
+  if (counted.successes != taken_.successes || counted.errors != taken_.errors) shop_.report(Flaw::miscounted);
+}
+
 std::size_t Load::take_completions(Duration timeout) {
   for (const Completion& refusal : std::exchange(shop_.refused, {})) complete(refusal);
   const std::size_t count = shop_.library.wait(completions_, timeout);
-  for (const Completion& done : std::span(completions_).first(count)) complete(done);
+  for (const Completion& done : std::span(completions_).first(count)) {
+    if (done.operation != Operation::remote_write) ++(done.status.ok() ? taken_.successes : taken_.errors);
+    complete(done);
+  }
+  if (shop_.library.counts().value_or(taken_).successes < taken_.successes) shop_.report(Flaw::miscounted);
   return count;
 }
 

@@ -22,6 +22,8 @@ class Load {
   void post(Instant now);
   /// Returns how many there were.
   std::size_t take_completions(Duration timeout);
+  /// Closes the library, and takes what it completes.
+  void close();
 
  private:
   struct Partner {
@@ -46,6 +48,7 @@ class Load {
   bool start_one(Partner& partner);
   void inject_and_flush();
   void add_locally();
+  void note_events(Instant now);
   void complete(const Completion& done);
   void meet(IncarnationId incarnation, RegionKey key);
   Partner& any_partner() { return partners_[shop_.prng.below(partners_.size())]; }
@@ -60,6 +63,8 @@ class Load {
   std::vector<Entry*> injected_;
   bool flushing_ = false;
   std::uint64_t added_locally_ = 0;
+  Counts taken_;  ///< Of the completions that the library has given.
+  Instant last_look_for_events_ = wall_clock();
   std::array<Completion, 256> completions_;
 };
 

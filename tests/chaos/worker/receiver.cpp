@@ -14,7 +14,7 @@ constexpr std::size_t kMargin = 64;
 }  // namespace
 
 Receiver::Receiver(Workshop& shop, const Contact& contact, Desk& desk) : shop_(shop), contact_(contact), desk_(desk) {
-  if (shop.library.has_multi_receive() && shop.prng.one_in(2)) multi_.emplace(shop, contact, desk);
+  if (shop.features.multi_receive && shop.prng.one_in(2)) multi_.emplace(shop, contact, desk);
 }
 
 Bytes Receiver::buffer(std::uint8_t index, bool turn) const {
@@ -24,6 +24,7 @@ Bytes Receiver::buffer(std::uint8_t index, bool turn) const {
 void Receiver::post_what_is_due(Instant now) {
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
+    if (!shop_.features.overlapping_receives && index < kUntaggedSlot && index != kEitherSideSlot) continue;
     if (index == kUntaggedSlot && multi_) {
       multi_->post_if_due(now);
     } else if (slot.pending == nullptr && slot.due <= now) {
@@ -52,9 +53,10 @@ Entry* Receiver::post(std::uint8_t index) {
     if (role.lane == kPeeked) {
       return shop_.library.peek(from, tag_of(kPeeked), {.context = &entry, .ignore = kSequenceBits});
     }
-    return shop_.library.receive(
-        from, tag_of(role.lane), Pieces(bytes.data(), bytes.size(), shop_.prng),
-        {.context = &entry, .ignore = role.either_side ? tag_of(kRight) : 0, .untagged = role.lane == kUntagged});
+    return shop_.library.receive(from, tag_of(role.lane), Pieces(bytes.data(), bytes.size(), shop_.prng),
+                                 {.context = &entry,
+                                  .ignore = role.either_side ? tag_of(kRight) : 0,
+                                  .untagged = role.lane == kUntagged && shop_.has_untagged_lane});
   });
 }
 

@@ -94,7 +94,7 @@ bool Scribe::post(Kind kind, Bytes place, Call call) {
 }
 
 bool Scribe::step() {
-  if (pending_ || !shop_.library.has_every_atomic()) return false;
+  if (pending_ || !shop_.features.every_atomic) return false;
   const std::uint64_t draw = shop_.prng.below(64);
   expected_.clear();
   if (copy_of_ != contact_.incarnation) {

@@ -82,7 +82,7 @@ Status Sender::call(Entry& entry) {
   const Tag tag = tag_of(entry.lane) | (entry.lane == kPeeked ? entry.sequence : 0);
 
   SendOptions options = entry.kind == Kind::introduction ? SendOptions{.context = &entry} : shop_.draw_options(entry);
-  options.untagged = entry.lane == kUntagged;
+  options.untagged = entry.lane == kUntagged && shop_.has_untagged_lane;
   options.copy = entry.kind == Kind::inject || (entry.size <= Limits::inject_bytes && shop_.prng.one_in(16));
   options.data = fill(buffer, entry);
 

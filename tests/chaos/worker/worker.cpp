@@ -1,26 +1,31 @@
 #include "chaos/worker/worker.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 #include <fstream>
+#include <future>
 #include <set>
 
+#include "chaos/worker/life.hpp"
 #include "chaos/worker/load.hpp"
-#include "chaos/worker/vital_signs.hpp"
+#include "chaos/worker/planted_bugs.hpp"
 
 namespace sennit::chaos {
 namespace {
 
 constexpr auto kLongestWait = std::chrono::milliseconds(5);
-constexpr auto kLinger = std::chrono::seconds(1);
+constexpr auto kLookForRestarts = std::chrono::milliseconds(50);
 
 struct Options {
-  std::string roster, folder = ".";
+  std::string roster, folder = ".", workload = "operations";
   Rank rank = 0;
-  std::size_t reach = 4, stride = 1, bystanders = 0;
+  std::size_t reach = 4, stride = 1, bystanders = 0, largest = kLargePayload;
   std::uint64_t seed = 1;
   double rate = 0, seconds = 0, late_start = 0;
-  bool steady = false, huge = false;
+  bool steady = false, among_bindings = false;
 };
 
 std::atomic<bool> asked_to_close = false;
@@ -78,47 +83,86 @@ class Computations {
   Instant next_ = 0;
 };
 
-void close_in_good_order(Workshop& shop, Load& load) {
-  IncarnationFacts& facts = shop.record.facts();
+/// Tells the library of each incarnation that announces itself, the first of each rank too.
+void tell_of_restarts(const Life& life, Library& library) {
+  for (std::map<Rank, IncarnationId> known; !asked_to_close; std::this_thread::sleep_for(kLookForRestarts)) {
+    for (const Neighbour& neighbour : life.record.neighbours()) {
+      const IncarnationId latest = life.announced_at(neighbour.rank);
+      if (asked_to_close || std::exchange(known[neighbour.rank], latest) == latest) continue;
+      if (!library.restarted(Peer(neighbour.rank))) continue;
+      life.record.add(Note{.end = wall_clock(), .topic = Note::Topic::told, .rank = neighbour.rank, .value = latest});
+    }
+  }
+}
+
+void live_under_load(const Life& life, const Options& options, const OpenLibrary& open) {
+  Record& record = life.record;
+  IncarnationFacts& facts = record.facts();
+  const std::vector<Rank> neighbours = neighbours_of(life.rank, life.roster.size(), options);
+  for (const Rank rank : neighbours) life.add_neighbour(rank);
+  const std::unique_ptr<Library> library =
+      with_planted_bug(open({with_bystanders(life.roster, options.bystanders), life.rank,
+                             bytes_of(record.memory().region), options.among_bindings}));
+  Workshop shop(record, *library, Prng(options.seed, life.rank), options.largest, !options.among_bindings);
+  facts.notes_events = shop.features.events;
+  facts.completions_in_order = shop.features.completions_in_order;
+  Load load(shop, options.rate);
+  for (const Rank rank : neighbours) {
+    const std::vector<Rank> theirs = neighbours_of(rank, life.roster.size(), options);
+    load.add_neighbour(rank, std::ranges::find(theirs, life.rank) - theirs.begin());
+  }
+  Prng habits(options.seed + 1, life.rank);
+  Computations computations(record, habits);
+  life.announce();
+  std::future<void> teller;
+  if (shop.features.hears_of_restarts)
+    teller = std::async(std::launch::async, [&] { tell_of_restarts(life, *library); });
+  if (options.late_start > 0)
+    computations.run_until(facts.ready, facts.ready + static_cast<Instant>(options.late_start * kSecond));
+
+  while (!asked_to_close || (teller.valid() && teller.wait_for(Duration::zero()) != std::future_status::ready)) {
+    const Instant now = wall_clock();
+    if (options.seconds > 0 && seconds(now - birth_of(facts.incarnation)) > options.seconds) asked_to_close = true;
+    life.signs.turn(now);
+    load.post(now);
+    load.take_completions(kLongestWait);
+    if (!options.steady) computations.run_if_due(wall_clock());
+  }
+  if (teller.valid()) teller.get();
   facts.closing = wall_clock();
-  shop.library.close(kLinger);
-  while (load.take_completions(Duration::zero()) > 0) continue;
-  shop.record.add(Note{facts.closing, wall_clock(), Note::Topic::computing});
+  load.close();
+  record.add(Note{facts.closing, wall_clock(), Note::Topic::computing});
   facts.closed = true;
+}
+
+/// Stands in for a launcher, which would replace the rank.
+void start_again() {
+  std::ifstream command_line("/proc/self/cmdline");
+  std::vector<char*> words;
+  for (std::string word; std::getline(command_line, word, '\0');) words.push_back(strdup(word.c_str()));
+  words.push_back(nullptr);
+  std::fflush(stdout);
+  execv("/proc/self/exe", words.data());
+  std::abort();
 }
 
 void live(const Options& options, const OpenLibrary& open) {
   std::signal(SIGTERM, [](int) { asked_to_close = true; });
   const std::vector<Address> roster = read_roster(options.roster);
   if (options.rank >= roster.size() || roster.size() < 2) throw std::invalid_argument("the roster is too short");
-  const Instant birth = wall_clock();
-  Record record(options.folder, incarnation_id(options.rank, birth));
-  const std::vector<Rank> neighbours = neighbours_of(options.rank, roster.size(), options);
-  for (const Rank rank : neighbours) record.add(Neighbour{rank, roster[rank].ip == roster[options.rank].ip});
-
+  Record record(options.folder, incarnation_id(options.rank, wall_clock()));
   VitalSigns signs(record);
-  const std::unique_ptr<Library> library =
-      open(with_bystanders(roster, options.bystanders), options.rank, bytes_of(record.memory().region));
-  Workshop shop(record, *library, Prng(options.seed, options.rank), options.huge);
-  Load load(shop, options.rate);
-  for (const Rank rank : neighbours) {
-    const std::vector<Rank> theirs = neighbours_of(rank, roster.size(), options);
-    load.add_neighbour(rank, std::ranges::find(theirs, options.rank) - theirs.begin());
+  const Life life{roster, options.rank, options.folder, options.largest, record, signs, asked_to_close};
+  const Prng prng(options.seed, record.facts().incarnation);
+  if (options.workload == "job") {
+    record.facts().workload = Workload::job;
+    if (!live_in_job(life, prng) && !asked_to_close) start_again();
+  } else if (options.workload == "crowd") {
+    record.facts().workload = Workload::crowd;
+    live_in_crowd(life, prng);
+  } else {
+    live_under_load(life, options, open);
   }
-  Prng habits(options.seed + 1, options.rank);
-  Computations computations(record, habits);
-  const Instant ready = record.facts().ready = wall_clock();
-  if (options.late_start > 0) computations.run_until(ready, ready + static_cast<Instant>(options.late_start * kSecond));
-
-  while (!asked_to_close) {
-    const Instant now = wall_clock();
-    if (options.seconds > 0 && seconds(now - birth) > options.seconds) break;
-    signs.turn(now);
-    load.post(now);
-    load.take_completions(kLongestWait);
-    if (!options.steady) computations.run_if_due(wall_clock());
-  }
-  close_in_good_order(shop, load);
 }
 
 }  // namespace
@@ -139,7 +183,10 @@ void define_worker(CLI::App& command, const OpenLibrary& open) {
   command.add_option("--seconds", options->seconds, "Close after so long; 0 waits for SIGTERM");
   command.add_option("--late-start", options->late_start, "Compute for so many seconds before posting anything");
   command.add_flag("--steady", options->steady, "Never leave the library to compute");
-  command.add_flag("--huge", options->huge, "Now and then send, write and read up to 8 MiB, not just 512 KiB");
+  command.add_option("--largest", options->largest, "Now and then send, write and read up to so many bytes")
+      ->check(CLI::Range(kLargePayload, kHugePayload));
+  command.add_flag("--among-bindings", options->among_bindings, "As `sennit chaos --bindings` starts it");
+  command.add_option("--workload", options->workload)->check(CLI::IsMember({"operations", "job", "crowd"}));
   command.callback([options, open] { live(*options, open); });
 }
 

@@ -10,4 +10,13 @@ namespace sennit::chaos {
 /// SIGTERM.
 void define_worker(CLI::App& command, const OpenLibrary& open);
 
+/// The whole of a program for `sennit chaos --worker` or `--bindings`.
+template <class OnTrial>
+int worker_main(int argc, char** argv) {
+  CLI::App program("A worker of `sennit chaos`");
+  define_worker(program, [](const Seat& seat) { return std::make_unique<OnTrial>(seat); });
+  CLI11_PARSE(program, argc, argv);
+  return 0;
+}
+
 }  // namespace sennit::chaos

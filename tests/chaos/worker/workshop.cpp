@@ -26,11 +26,12 @@ std::uint32_t Workshop::draw_size(std::size_t largest) {
 }
 
 std::uint32_t Workshop::draw_any_size(std::uint64_t odds) {
-  return huge_payloads_ && prng.one_in(odds) ? prng.between(kLargePayload, kHugePayload) : draw_size(kLargePayload);
+  return largest_payload_ > kLargePayload && prng.one_in(odds) ? prng.between(kLargePayload, largest_payload_)
+                                                               : draw_size(kLargePayload);
 }
 
 SendOptions Workshop::draw_options(Entry& entry) {
-  entry.fenced = prng.one_in(250) && uses_fences(incarnation()) && entry.kind != Kind::inject && library.has_fences();
+  entry.fenced = prng.one_in(250) && uses_fences(incarnation()) && entry.kind != Kind::inject && features.fences;
   return {.context = &entry, .fence = entry.fenced, .more = prng.one_in(2)};
 }
 

@@ -26,8 +26,13 @@ struct Contact {
 /// What all parts of a worker share. Every operation goes through here, so none goes unrecorded.
 class Workshop {
  public:
-  Workshop(Record& own_record, Library& on_trial, Prng seeded, bool huge_payloads)
-      : record(own_record), library(on_trial), prng(seeded), huge_payloads_(huge_payloads) {}
+  Workshop(Record& own_record, Library& on_trial, Prng seeded, std::size_t largest_payload, bool untagged_lane)
+      : record(own_record),
+        library(on_trial),
+        features(on_trial.features()),
+        has_untagged_lane(untagged_lane),
+        prng(seeded),
+        largest_payload_(largest_payload) {}
 
   IncarnationId incarnation() const { return record.facts().incarnation; }
   std::uint64_t offset_of(Bytes buffer) const { return buffer.data() - reinterpret_cast<std::byte*>(&record.memory()); }
@@ -61,11 +66,13 @@ class Workshop {
 
   Record& record;
   Library& library;
+  const Features features;
+  const bool has_untagged_lane;  ///< If not, `kUntagged` is a tag like any other.
   Prng prng;
   std::vector<Completion> refused;
 
  private:
-  bool huge_payloads_;
+  std::size_t largest_payload_;
   Instant last_end_ = 0;
 };
 

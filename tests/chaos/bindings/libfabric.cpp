@@ -1,5 +1,7 @@
 // A worker for `sennit chaos --worker` over the libfabric provider that FI_PROVIDER names, such as "tcp;ofi_rxm".
-// It asks for the strongest that libfabric offers: delivery-complete, automatic progress and ordering.
+// It asks for the strongest that libfabric offers: delivery-complete, automatic progress and ordering. Among
+// bindings it is the plug-in's worker: it leaves the completion level alone, uses fences, and inserts a peer again when
+// that has restarted.
 #include <netinet/in.h>
 #include <rdma/fabric.h>
 #include <rdma/fi_atomic.h>
@@ -34,22 +36,20 @@ Status status_of(int error) {
 
 class Libfabric final : public Library {
  public:
-  Libfabric(std::span<const Address> roster, std::size_t self, Bytes region)
-      : region_bytes_(region.size()),
-        endpoint_(*hints(socket_address(roster[self])), {.size = 16384, .format = FI_CQ_FORMAT_TAGGED}, roster.size()),
-        key_(RegionKey(endpoint_.expose(region, std::random_device()()))) {
-    for (const Address& address : roster) {
-      const sockaddr_in name = socket_address(address);
-      endpoint_.insert(&name);
-    }
+  explicit Libfabric(const Seat& seat)
+      : among_bindings_(seat.among_bindings),
+        endpoint_(*hints(seat), {.size = 16384, .format = FI_CQ_FORMAT_TAGGED}, seat.roster.size()),
+        key_(RegionKey(endpoint_.expose(seat.region, std::random_device()()))) {
+    for (const Address& address : seat.roster) endpoint_.insert(&roster_.emplace_back(socket_address(address)));
   }
 
-  bool has_multi_receive() const override { return false; }
-  bool has_fences() const override { return false; }
-  bool has_every_atomic() const override { return false; }
-  bool has_annex() const override { return false; }
-  void open_annex(Bytes, RegionKey) override {}
-  void close_annex() override {}
+  Features features() const override {
+    return {.fences = among_bindings_,
+            .inject = true,
+            .completions_in_order = true,
+            .overlapping_receives = true,
+            .hears_of_restarts = among_bindings_};
+  }
   RegionKey key() const override { return key_; }
 
   Status send(Peer to, Tag tag, ConstIoVec data, const SendOptions& options) override {
@@ -64,7 +64,7 @@ class Libfabric final : public Library {
     }
     const fi_msg_tagged message{&posted.bytes, nullptr, 1, fi_addr_t(to), tag, 0, &posted, options.data.value_or(0)};
     return accepted(posted,
-                    fi_tsendmsg(endpoint_.get(), &message, kDelivered | (options.data ? FI_REMOTE_CQ_DATA : 0)));
+                    fi_tsendmsg(endpoint_.get(), &message, flags(options) | (options.data ? FI_REMOTE_CQ_DATA : 0)));
   }
 
   Status inject(Peer to, Tag tag, ConstIoVec data, std::optional<std::uint64_t> immediate) override {
@@ -88,18 +88,17 @@ class Libfabric final : public Library {
   Status discard(Claim claim, const ReceiveOptions& options) override {
     return take(claim, {}, options, FI_CLAIM | FI_DISCARD);
   }
-  void cancel(void*) override {}
 
   Status read(Peer from, RemoteAddress source, IoVec buffer, const SendOptions& options) override {
-    return transfer(prepare(options.context, from, buffer), source, fi_readmsg);
+    return transfer(prepare(options.context, from, buffer), source, options, fi_readmsg);
   }
   Status write(Peer to, RemoteAddress target, ConstIoVec data, const SendOptions& options) override {
-    return transfer(prepare(options.context, to, data), target, fi_writemsg);
+    return transfer(prepare(options.context, to, data), target, options, fi_writemsg);
   }
 
   Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) override {
     // A provider may drop the connection at a trespass, which is within its rights. So none is let through.
-    if (target.offset >= region_bytes_ || std::uint64_t(target.key) >> 32 != 0) return Errc::bad_key;
+    if (static_cast<Entry*>(options.context)->kind == Kind::trespass) return Errc::bad_key;
     Posted& posted = prepare(options.context, to, ConstIoVec());
     const auto* operand = static_cast<const std::byte*>(atomic.operand);
     posted.copy.assign(operand, operand + atomic.count * sizeof(std::uint64_t));
@@ -109,8 +108,8 @@ class Libfabric final : public Library {
     const fi_msg_atomic message{&operands, nullptr, 1, fi_addr_t(to), &remote, 1, FI_UINT64, op, &posted, 0};
     fi_ioc result{atomic.result, atomic.count};
     return accepted(posted, atomic.result != nullptr
-                                ? fi_fetch_atomicmsg(endpoint_.get(), &message, &result, nullptr, 1, kDelivered)
-                                : fi_atomicmsg(endpoint_.get(), &message, kDelivered));
+                                ? fi_fetch_atomicmsg(endpoint_.get(), &message, &result, nullptr, 1, flags(options))
+                                : fi_atomicmsg(endpoint_.get(), &message, flags(options)));
   }
 
   std::size_t wait(std::span<Completion> out, Duration) override {
@@ -125,13 +124,16 @@ class Libfabric final : public Library {
     return count;
   }
 
+  bool restarted(Peer peer) override {
+    if (endpoint_.insert(&roster_[static_cast<std::size_t>(peer)]) == fi_addr_t(peer)) return true;
+    throw std::logic_error("fi_av_insert has renumbered a peer");
+  }
+
   // libfabric drops what is pending when an endpoint closes, as its manual says. So an incarnation here ends as if
   // killed.
-  void close(Duration) override { std::_Exit(0); }
+  bool close() override { std::_Exit(among_bindings_ ? fi_close(&endpoint_.get()->fid) : 0); }
 
  private:
-  static constexpr std::uint64_t kDelivered = FI_COMPLETION | FI_DELIVERY_COMPLETE;
-
   struct Posted {
     fi_context2 for_provider;
     void* context;
@@ -141,11 +143,17 @@ class Libfabric final : public Library {
     bool claims;
   };
 
-  static bench::Owned<fi_info> hints(const sockaddr_in& own) {
+  std::uint64_t flags(const SendOptions& options) const {
+    return FI_COMPLETION | (among_bindings_ ? 0 : FI_DELIVERY_COMPLETE) | (options.fence ? FI_FENCE : 0);
+  }
+
+  static bench::Owned<fi_info> hints(const Seat& seat) {
+    const sockaddr_in own = socket_address(seat.roster[seat.self]);
     auto hints = bench::hints_for(FI_TAGGED | FI_RMA | FI_ATOMIC | FI_DIRECTED_RECV | FI_SOURCE);
     hints->mode = FI_CONTEXT | FI_CONTEXT2;
     hints->tx_attr->msg_order = hints->rx_attr->msg_order = FI_ORDER_SAS;
-    hints->tx_attr->op_flags = FI_DELIVERY_COMPLETE;
+    hints->tx_attr->op_flags = seat.among_bindings ? 0 : FI_DELIVERY_COMPLETE;
+    hints->caps |= seat.among_bindings ? FI_FENCE : 0;
     hints->domain_attr->data_progress = FI_PROGRESS_AUTO;
     hints->addr_format = FI_SOCKADDR_IN;
     hints->src_addr = std::memcpy(std::malloc(sizeof own), &own, sizeof own);  // freed with the hints
@@ -153,10 +161,9 @@ class Libfabric final : public Library {
     return hints;
   }
 
-  /// The worker's pieces lie end to end, so they are passed as one.
   template <class Byte>
   Posted& prepare(void* context, Peer peer, const BufferList<Byte>& buffer) {
-    const iovec bytes{const_cast<std::byte*>(buffer.pieces()[0].data()), buffer.size_bytes()};
+    const iovec bytes{start_of(buffer), buffer.size_bytes()};
     auto posted = std::make_unique<Posted>(Posted{{}, context, peer, bytes});
     Posted& made = *posted;
     pending_[&made] = std::move(posted);
@@ -184,10 +191,10 @@ class Libfabric final : public Library {
   }
 
   template <class Call>
-  Status transfer(Posted& posted, RemoteAddress place, Call call) {
+  Status transfer(Posted& posted, RemoteAddress place, const SendOptions& options, Call call) {
     const fi_rma_iov remote{place.offset, posted.bytes.iov_len, std::uint64_t(place.key)};
     const fi_msg_rma message{&posted.bytes, nullptr, 1, fi_addr_t(posted.peer), &remote, 1, &posted, 0};
-    return accepted(posted, call(endpoint_.get(), &message, kDelivered));
+    return accepted(posted, call(endpoint_.get(), &message, flags(options)));
   }
 
   std::optional<Completion> translate(const fi_cq_err_entry& entry, fi_addr_t source) {
@@ -202,6 +209,10 @@ class Libfabric final : public Library {
     if (posted.peer == kAnyPeer && entry.err != 0)
       done.peer = Peer(rank_of(static_cast<Stamp*>(posted.bytes.iov_base)->incarnation));
     if (entry.err != 0) done.status = status_of(entry.err);
+    if (entry.err != 0 && among_bindings_) {
+      const char* text = fi_cq_strerror(endpoint_.queue(), entry.prov_errno, entry.err_data, nullptr, 0);
+      if (std::strstr(text, "did not happen") != nullptr) done.status = {done.status.code(), Outcome::did_not_happen};
+    }
     if (!posted.claims || entry.err != 0) pending_.erase(found);
     if (done.context != nullptr) return done;
     --injecting_;
@@ -209,7 +220,8 @@ class Libfabric final : public Library {
     return std::nullopt;
   }
 
-  std::size_t region_bytes_;
+  bool among_bindings_;
+  std::vector<sockaddr_in> roster_;
   bench::FabricEndpoint endpoint_;
   RegionKey key_;
   std::unordered_map<void*, std::unique_ptr<Posted>> pending_;
@@ -220,11 +232,4 @@ class Libfabric final : public Library {
 }  // namespace
 }  // namespace sennit::chaos
 
-int main(int argc, char** argv) {
-  using namespace sennit::chaos;
-  CLI::App program("A chaos worker over the libfabric provider that FI_PROVIDER names");
-  define_worker(program, [](auto roster, std::size_t self, sennit::Bytes region) {
-    return std::make_unique<Libfabric>(roster, self, region);
-  });
-  CLI11_PARSE(program, argc, argv);
-}
+int main(int argc, char** argv) { return sennit::chaos::worker_main<sennit::chaos::Libfabric>(argc, argv); }

@@ -1,15 +1,17 @@
-// A worker for `sennit chaos --worker`, with the bug that CHAOS_BUG names put between it and the library.
+#include "chaos/worker/planted_bugs.hpp"
+
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
 #include <deque>
 #include <map>
+#include <utility>
 
 #include "chaos/record/layout.hpp"
 #include "chaos/record/stamp.hpp"
-#include "chaos/worker/worker.hpp"
 
 namespace sennit::chaos {
 namespace {
@@ -41,6 +43,7 @@ class Mutation final : public Library {
     if (bug_ == "tries-for-ever" && entry_of(options.context).kind == Kind::send) return Status(Errc::try_again);
     if (data.size_bytes() == 0 && bug_ == "loses-empty-messages") return pretend(to, options, Errc::ok);
     if (options.data || entry_of(options.context).kind != Kind::send) return real_->send(to, tag, data, options);
+    if (told_ && strikes("blames-the-old-incarnation")) return Status(Errc::peer_restarted);
     if (strikes("crashes")) std::abort();
     if (strikes("exits")) std::_Exit(0);
     if (strikes("loses-its-record")) std::ignore = std::system("rm -f 0-*.record");
@@ -108,7 +111,11 @@ class Mutation final : public Library {
     if (bug_ != "leaves-a-region-open") real_->close_annex();
   }
 
-  bool has_multi_receive() const override { return false; }
+  Features features() const override {
+    Features features = real_->features();
+    features.multi_receive = false;
+    return features;
+  }
   RegionKey key() const override { return real_->key(); }
   Status inject(Peer to, Tag tag, ConstIoVec data, std::optional<std::uint64_t> immediate) override {
     // With two workers, their ranks are 0 and 2.
@@ -129,7 +136,20 @@ class Mutation final : public Library {
   Status read(Peer from, RemoteAddress source, IoVec buffer, const SendOptions& options) override {
     return real_->read(from, source, buffer, options);
   }
-  void close(Duration linger) override { real_->close(linger); }
+  bool restarted(Peer peer) override { return told_ = real_->restarted(peer); }
+  std::optional<PeerEvent> next_event() override {
+    if (strikes("invents-events")) return PeerEvent{.reason = Errc::peer_exited, .peer = Peer(0)};
+    return bug_ == "hides-events" ? std::nullopt : real_->next_event();
+  }
+  std::optional<Counts> counts() override {
+    std::optional<Counts> counts = real_->counts();
+    if (counts && bug_ == "miscounts") ++counts->errors;
+    return counts;
+  }
+  bool close() override {
+    if (bug_ == "closes-slowly") sleep(11);
+    return real_->close();
+  }
 
  private:
   struct Send {
@@ -167,6 +187,8 @@ class Mutation final : public Library {
     // No send need be pending at the moment of the kill, so the last one before it goes to the new incarnation too.
     failed_ |= blames_peer(done.status.code());
     if (failed_ && last_sent_ && done.status.ok()) unreported(*std::exchange(last_sent_, std::nullopt));
+    if (bug_ == "calls-silence-death" && blames_peer(done.status.code()))
+      done.status = {Errc::peer_exited, done.status.outcome()};
     if (bug_ == "hides-a-restart" && blames_peer(done.status.code())) return false;
     if (bug_ == "reports-death-late" && blames_peer(done.status.code())) {
       const Instant delay = (done.status == Errc::peer_exited ? 11 : 5) * kSecond;
@@ -179,7 +201,8 @@ class Mutation final : public Library {
   }
 
   bool tamper_with_receive(const Completion& done) {
-    const bool tiny = done.size<kSmallestPayload, huge = done.size> kLargePayload;
+    const bool tiny = done.size < kSmallestPayload;
+    const bool huge = done.size > kLargePayload;
     if (done.size > 0 && (strikes(tiny ? "corrupts-tiny" : "corrupts") || (huge && bug_ == "corrupts-huge"))) {
       done.buffer[done.size - 1] ^= std::byte{1};
     }
@@ -197,10 +220,6 @@ class Mutation final : public Library {
     return true;
   }
 
-  /// The worker can do without this one of its receives.
-  static constexpr std::uint8_t kEitherSideSlot = 2;
-  static_assert(kRoles[kEitherSideSlot].either_side && !kRoles[kEitherSideSlot].any_source);
-
   std::unique_ptr<Library> real_;
   std::string bug_;
   std::uint64_t chances_ = 0;
@@ -208,6 +227,7 @@ class Mutation final : public Library {
   std::deque<std::pair<Instant, Completion>> delayed_;
   std::optional<Send> held_, last_sent_;
   bool failed_ = false;
+  std::atomic<bool> told_ = false;
   std::map<void*, Send> kept_;
   std::map<Peer, Completion> old_;
   std::byte* last_buffer_ = nullptr;
@@ -216,14 +236,16 @@ class Mutation final : public Library {
 };
 
 }  // namespace
-}  // namespace sennit::chaos
 
-int main(int argc, char** argv) {
-  using namespace sennit::chaos;
-  CLI::App program("A chaos worker with the bug that CHAOS_BUG names");
-  define_worker(program, [](auto roster, std::size_t self, sennit::Bytes region) {
-    const char* bug = std::getenv("CHAOS_BUG");
-    return std::make_unique<Mutation>(open_sennit(roster, self, region), bug != nullptr ? bug : "");
-  });
-  CLI11_PARSE(program, argc, argv);
+bool is_planted(std::string_view bug) {
+  const char* planted = std::getenv("CHAOS_BUG");
+  return planted != nullptr && planted == bug;
 }
+
+std::unique_ptr<Library> with_planted_bug(std::unique_ptr<Library> real) {
+  const char* bug = std::getenv("CHAOS_BUG");
+  if (bug == nullptr) return real;
+  return std::make_unique<Mutation>(std::move(real), bug);
+}
+
+}  // namespace sennit::chaos

@@ -1,0 +1,117 @@
+"""The calls of a chaos worker (python.cpp), as asyncio tasks over the Python package."""
+
+import asyncio
+import random
+import time
+
+import numpy as np
+import sennit
+
+OUTCOMES = ["happened", "did not happen", "may have happened"]
+EITHER_SIDE = 1 << 56  # What the receives ignore that take most of the worker's messages.
+IMPATIENT_S = 0.1
+
+
+class Library:
+    def __init__(self, roster, own, region):
+        self.loop, self.endpoint = asyncio.new_event_loop(), sennit.Endpoint(roster[own])
+        self.region = self.endpoint.register(region)
+        self.key = self.region.remote.key
+        for address in roster:
+            self.endpoint.peers.insert(address)
+        self.tasks, self.ended, self.news, self.claims, self.events = set(), [], asyncio.Event(), {}, []
+        self.watchers = [self.loop.create_task(watcher) for watcher in (self.watch_events(), self.drop_landings())]
+
+    def post(self, call, context, *arguments):
+        try:
+            task = self.loop.create_task(self.finish(context, call, getattr(self, call)(*arguments)))
+        except sennit.Error as refusal:
+            return refusal.code
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard)
+        return "ok"
+
+    async def finish(self, context, call, request):
+        try:
+            done = await request
+            code = "no_message" if call == "peek" and done is None else "ok"
+        except sennit.Error as error:
+            done, code = error.completion, "canceled" if error.code == "closed" else error.code
+        if call == "peek" and code == "ok":
+            self.claims[context] = done
+        if done is None:
+            self.ended.append((context, code, int(code != "ok"), None, 0, 0, None))
+        else:
+            peer = None if done.peer == sennit.ANY_PEER else done.peer
+            self.ended.append((context, code, OUTCOMES.index(done.outcome), peer, done.tag, done.size, done.immediate))
+        self.news.set()
+
+    def wait(self, most, seconds):
+        timer = self.loop.call_later(0 if self.ended else seconds, self.news.set)
+        self.news.clear()
+        self.loop.run_until_complete(self.news.wait())
+        timer.cancel()
+        taken, self.ended = self.ended[:most], self.ended[most:]
+        return taken
+
+    def send(self, to, tag, data, immediate, copy):
+        return self.endpoint.send(to, tag, bytes(data) if copy else data, immediate=immediate)
+
+    def receive(self, source, tag, buffer, ignore):
+        def post():
+            return self.endpoint.receive(sennit.ANY_PEER if source is None else source, tag, buffer, ignore)
+
+        return self.receive_impatiently(post) if ignore == EITHER_SIDE else post()
+
+    async def receive_impatiently(self, post):
+        """Awaits the receive under timeouts so short that most attempts are cancelled, some while a message lands."""
+        patient_from = time.monotonic() + IMPATIENT_S
+        while True:
+            timeout = random.choice([0, 1e-4, 1e-3, 0.02]) if time.monotonic() < patient_from else None
+            try:
+                return await asyncio.wait_for(post(), timeout)
+            except asyncio.TimeoutError:
+                continue
+
+    def peek(self, source, tag, ignore):
+        return self.endpoint.peek(source, tag, ignore, claim=True)
+
+    def receive_claimed(self, claim, buffer):
+        return self.endpoint.receive_claimed(self.claims.pop(claim), buffer)
+
+    def discard(self, claim):
+        return self.endpoint.discard(self.claims.pop(claim))
+
+    def read(self, source, key, offset, buffer):
+        return self.endpoint.read(source, sennit.RemoteAddress(key, offset), buffer)
+
+    def write(self, to, key, offset, data):
+        return self.endpoint.write(to, sennit.RemoteAddress(key, offset), data)
+
+    def atomic(self, to, key, offset, op, operand, compare, result):
+        async def store(request):
+            fetched = await request
+            if result:
+                result[:] = fetched.tobytes()
+
+        return store(self.endpoint.atomic(to, sennit.RemoteAddress(key, offset), sennit.Op(op), np.frombuffer(operand, np.uint64),
+                                          np.frombuffer(compare, np.uint64) if compare else None, fetch=bool(result)))
+
+    async def watch_events(self):
+        async for event in self.endpoint.events():
+            self.events.append((event.peer, event.reason))
+
+    async def drop_landings(self):
+        while True:
+            await self.endpoint.next_write()
+
+    def next_event(self):
+        return self.events.pop(0) if self.events else None
+
+    def close(self):
+        for watcher in self.watchers:
+            watcher.cancel()
+        self.loop.run_until_complete(asyncio.wait(self.watchers))
+        self.endpoint.close()
+        if self.tasks:
+            self.loop.run_until_complete(asyncio.wait(self.tasks, timeout=1))

@@ -1,0 +1,98 @@
+#include <deque>
+#include <map>
+#include <sennit/sennit.hpp>
+
+#include "chaos/worker/life.hpp"
+#include "chaos/worker/planted_bugs.hpp"
+
+namespace sennit::chaos {
+namespace {
+
+constexpr int kEndpoints = 128;
+/// Between the ports of one rank's endpoints, and so the most ranks that there can be.
+constexpr int kPortStride = 100;
+constexpr Instant kRound = 400 * kMillisecond;
+
+/// An endpoint of ours and one of another rank's.
+struct Pair {
+  Endpoint& endpoint;
+  Peer peer;
+  const Entry* watch = nullptr;
+};
+
+struct Partner {
+  std::vector<Pair> pairs;
+  const Entry* addition = nullptr;
+  std::uint64_t fetched = 0;
+};
+
+bool is_pending(const Entry* entry) { return entry != nullptr && entry->ended == 0; }
+
+Address address_of(const Life& life, Rank rank, int index) {
+  Address address = life.roster[rank];
+  address.port += kPortStride * index;
+  return address;
+}
+
+void post_round(const Life& life, Rank rank, Partner& partner, Prng& prng) {
+  for (Pair& pair : partner.pairs) {
+    if (is_pending(pair.watch)) continue;
+    Entry& entry = life.record.add(Entry{.posted = wall_clock(), .rank = rank, .kind = Kind::watch});
+    pair.endpoint.receive(pair.peer, 0, {}, {.context = &entry}).check();
+    pair.watch = &entry;
+  }
+  const IncarnationId target = life.announced_at(rank);
+  if (is_pending(partner.addition) || target == 0) return;
+  const std::size_t plot = rank == 0 ? life.rank - 1 : 0;
+  const RemoteAddress counter{RegionKey(target),
+                              offsetof(Region, plots) + plot * sizeof(Plot) + offsetof(Plot, counter)};
+  Pair& pair = partner.pairs[prng.below(kEndpoints)];
+  Entry& entry = life.record.add(Entry{.posted = wall_clock(), .incarnation = target, .rank = rank, .kind = Kind::add});
+  const std::uint64_t addend = is_planted("adds-twice") ? 2 : 1;
+  pair.endpoint.fetch_add<std::uint64_t>(pair.peer, counter, addend, partner.fetched, {.context = &entry}).check();
+  partner.addition = &entry;
+}
+
+void complete(const Completion& done) {
+  Entry& entry = *static_cast<Entry*>(done.context);
+  if (entry.kind == Kind::watch && is_planted("hides-a-death")) return;
+  if (entry.ended != 0) entry.flaw = Flaw::completed_again;
+  entry.code = done.status.code();
+  entry.outcome = done.status.outcome();
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  entry.ended = wall_clock();
+}
+
+}  // namespace
+
+void live_in_crowd(const Life& life, Prng prng) {
+  Fabric fabric;
+  Domain domain(fabric);
+  AddressVector peers(domain);
+  CompletionQueue queue(domain);
+  const MemoryRegion region(domain, bytes_of(life.record.memory().region),
+                            {.key = RegionKey(life.record.facts().incarnation)});
+  const bool is_hub = life.rank == 0;
+  std::deque<Endpoint> endpoints;
+  for (int index = 0; index < (is_hub ? 1 : kEndpoints); ++index) {
+    endpoints.emplace_back(domain, peers, queue, EndpointOptions{.address = address_of(life, life.rank, index)});
+  }
+  std::map<Rank, Partner> partners;
+  for (Rank rank = is_hub ? 1 : 0; rank < (is_hub ? life.roster.size() : 1); ++rank) {
+    life.add_neighbour(rank);
+    for (int index = 0; index < kEndpoints; ++index) {
+      partners[rank].pairs.push_back(
+          {endpoints[is_hub ? 0 : index], peers.insert(address_of(life, rank, is_hub ? index : 0))});
+    }
+  }
+  life.announce();
+  while (!life.asked_to_close) {
+    for (auto& [rank, partner] : partners) post_round(life, rank, partner, prng);
+    for (const Instant end = wall_clock() + kRound; wall_clock() < end; life.signs.turn(wall_clock())) {
+      if (const std::optional<Completion> done = queue.next(std::chrono::milliseconds(20))) complete(*done);
+    }
+  }
+  std::_Exit(0);  // To close so many endpoints one after another could take minutes.
+}
+
+}  // namespace sennit::chaos
