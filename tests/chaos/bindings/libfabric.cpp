@@ -34,6 +34,10 @@ Status status_of(int error) {
   return {error == FI_ECANCELED ? Errc::canceled : Errc::peer_unreachable, Outcome::may_have_happened};
 }
 
+bool is_of_kind(const SendOptions& options, Kind kind) {
+  return options.context != nullptr && static_cast<Entry*>(options.context)->kind == kind;
+}
+
 class Libfabric final : public Library {
  public:
   explicit Libfabric(const Seat& seat)
@@ -54,9 +58,7 @@ class Libfabric final : public Library {
 
   Status send(Peer to, Tag tag, ConstIoVec data, const SendOptions& options) override {
     // libfabric does not tell a sender of truncation, and never said that it would.
-    if (options.context != nullptr && static_cast<Entry*>(options.context)->kind == Kind::oversized) {
-      return Errc::truncated;
-    }
+    if (is_of_kind(options, Kind::oversized)) return Errc::truncated;
     Posted& posted = prepare(options.context, to, data);
     if (options.copy) {
       posted.copy.assign(data.pieces()[0].data(), data.pieces()[0].data() + data.size_bytes());
@@ -98,7 +100,7 @@ class Libfabric final : public Library {
 
   Status atomic(Peer to, RemoteAddress target, const Atomic& atomic, const SendOptions& options) override {
     // A provider may drop the connection at a trespass, which is within its rights. So none is let through.
-    if (static_cast<Entry*>(options.context)->kind == Kind::trespass) return Errc::bad_key;
+    if (is_of_kind(options, Kind::trespass)) return Errc::bad_key;
     Posted& posted = prepare(options.context, to, ConstIoVec());
     const auto* operand = static_cast<const std::byte*>(atomic.operand);
     posted.copy.assign(operand, operand + atomic.count * sizeof(std::uint64_t));

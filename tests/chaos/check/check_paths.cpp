@@ -237,7 +237,7 @@ class PathChecker {
     for (const Wait& wait : digest_.waits) {
       if (wait.rank != rank_ || !name(wait.code).starts_with("peer_") || wait.kind == Kind::inject || wait.claimed)
         continue;
-      if (last_event > wait.posted.end - kDeadline || path_.away.advance(wait.ended.end, kSecond) > last_look) continue;
+      if (last_event > wait.posted.end - kDeadline || wait.ended.end + kDeadline > last_look) continue;
       verdict_.violation(Check::true_events, "{}; it raised no event", describe(wait));
     }
   }

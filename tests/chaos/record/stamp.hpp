@@ -14,8 +14,8 @@ struct Stamp {
   IncarnationId incarnation = 0;
   Instant posted = 0;
   std::uint32_t sequence = 0;
-  std::uint32_t size : 24 = 0;
-  std::uint32_t lane : 8 = 0;
+  std::uint32_t size : 28 = 0;
+  std::uint32_t lane : 4 = 0;
 
   bool operator==(const Stamp&) const = default;
   /// Names a write or a message in 64 bits.

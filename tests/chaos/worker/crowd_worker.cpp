@@ -28,6 +28,10 @@ struct Partner {
 
 bool is_pending(const Entry* entry) { return entry != nullptr && entry->ended == 0; }
 
+std::size_t counter_of(std::size_t plot) {
+  return offsetof(Region, plots) + plot * sizeof(Plot) + offsetof(Plot, counter);
+}
+
 Address address_of(const Life& life, Rank rank, int index) {
   Address address = life.roster[rank];
   address.port += kPortStride * index;
@@ -43,9 +47,7 @@ void post_round(const Life& life, Rank rank, Partner& partner, Prng& prng) {
   }
   const IncarnationId target = life.announced_at(rank);
   if (is_pending(partner.addition) || target == 0) return;
-  const std::size_t plot = rank == 0 ? life.rank - 1 : 0;
-  const RemoteAddress counter{RegionKey(target),
-                              offsetof(Region, plots) + plot * sizeof(Plot) + offsetof(Plot, counter)};
+  const RemoteAddress counter{RegionKey(target), counter_of(rank == 0 ? life.rank - 1 : 0)};
   Pair& pair = partner.pairs[prng.below(kEndpoints)];
   Entry& entry = life.record.add(Entry{.posted = wall_clock(), .incarnation = target, .rank = rank, .kind = Kind::add});
   const std::uint64_t addend = is_planted("adds-twice") ? 2 : 1;
@@ -70,9 +72,11 @@ void live_in_crowd(const Life& life, Prng prng) {
   Domain domain(fabric);
   AddressVector peers(domain);
   CompletionQueue queue(domain);
-  const MemoryRegion region(domain, bytes_of(life.record.memory().region),
-                            {.key = RegionKey(life.record.facts().incarnation)});
   const bool is_hub = life.rank == 0;
+  // The direct adapter registers it for each endpoint, so it ends with the last counter that is used.
+  const Bytes counters =
+      bytes_of(life.record.memory().region).first(counter_of(is_hub ? life.roster.size() - 2 : 0) + 8);
+  const MemoryRegion region(domain, counters, {.key = RegionKey(life.record.facts().incarnation)});
   std::deque<Endpoint> endpoints;
   for (int index = 0; index < (is_hub ? 1 : kEndpoints); ++index) {
     endpoints.emplace_back(domain, peers, queue, EndpointOptions{.address = address_of(life, life.rank, index)});
