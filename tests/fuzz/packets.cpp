@@ -109,7 +109,7 @@ void deny_peer(Conversation& talk, unsigned side, Input& input) {
   if (talk[side].sent.empty()) return;
   const Data& packet = talk[side].sent.back();
   const Address peer = address_of(1 - side);
-  if (input.flag()) return talk[side].slot.bounce(peer, packet);
+  if (input.flag()) return talk[side].slot.deliver(peer, packet, /*bounced=*/true);
   const wire::ExitNotice notice{.address = peer, .incarnation = input.below(6), .last_words = input.get()};
   if (const auto reply = wire::answer_for(notice, address_of(side), packet, Conversation::key())) {
     require(reply->packet.size() <= packet.size(), "a witness amplifies nothing");

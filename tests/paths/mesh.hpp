@@ -22,12 +22,17 @@ struct Datagram {
 
 inline Address address_of(std::size_t machine) { return Address::ipv4(0x0a000001 + machine, 7000); }
 
-class Mesh final : Directory {
+class Mesh final : public test::VirtualNetwork<Datagram>, Directory {
  public:
   /// A transport whose client is that of the tests of reliability, and whose provider is the mesh.
-  class Machine final : public DatagramProvider {
+  class Machine final : public test::Mailbox {
    public:
-    Machine(Mesh& mesh, std::size_t number, const Settings& settings) : mesh_(mesh), number_(number) {
+    Machine(Mesh& mesh, std::size_t number, const Settings& settings)
+        : Mailbox({address_of(number)}, {.burst_packets = 44, .receive_bytes = 1 << 20, .flows = 8},
+                  [&mesh, number](const Burst& burst, Packet packet) {
+                    mesh.carry({number, burst.to.ip[15] - 1U, burst.flow, std::move(packet)});
+                  }),
+          mesh_(mesh) {
       client.transport = reliable::make_transport(
           *this, client, client.peers, client.statistics,
           {.settings = settings,
@@ -46,27 +51,13 @@ class Mesh final : Directory {
       return client.transport->path_to(client.peers.intern(address_of(other)), mesh_.now).path;
     }
 
-    Address address() const override { return address_of(number_); }
-    ProviderLimits limits() const override { return {.burst_packets = 44, .receive_bytes = 1 << 20, .flows = 8}; }
-    int wait_descriptor() const override { return -1; }
-    std::size_t send(std::span<const Burst> bursts) override {
-      for (const Burst& burst : bursts) {
-        for (ConstBytes rest = burst.pieces[0].bytes; !rest.empty();) {
-          const ConstBytes packet = rest.first(std::min(rest.size(), burst.packet_bytes));
-          rest = rest.subspan(packet.size());
-          mesh_.carry({number_, burst.to.ip[15] - 1U, burst.flow, {packet.begin(), packet.end()}});
-        }
-      }
-      return bursts.size();
-    }
     std::size_t receive(std::span<Arrival> arrivals) override {
       if (incoming.empty()) return 0;
-      current_ = std::move(incoming.front());
+      Address from = address_of(incoming.front().from);
+      from.port += incoming.front().flow;
+      deliver(from, std::move(incoming.front().bytes));
       incoming.pop_front();
-      Address from = address_of(current_.from);
-      from.port += current_.flow;
-      arrivals[0] = {from, current_.bytes, current_.bytes.size()};
-      return 1;
+      return Mailbox::receive(arrivals);
     }
 
     reliable::testing::Side client{1, "unused"};
@@ -76,8 +67,6 @@ class Mesh final : Directory {
 
    private:
     Mesh& mesh_;
-    std::size_t number_;
-    Datagram current_;
   };
 
   explicit Mesh(std::size_t machines, const Settings& settings = {}) {
@@ -85,12 +74,12 @@ class Mesh final : Directory {
   }
 
   Machine& operator[](std::size_t number) { return machines_[number]; }
-  void inject(const Datagram& datagram) { flying_.emplace(now + kDelay, datagram); }
+  void inject(const Datagram& datagram) { launch(kDelay, datagram); }
 
   /// Runs until the condition holds or the time is up. Returns the condition.
   bool run(Duration most, const std::function<bool()>& done = [] { return false; }) {
-    for (const Time end = now + most; now < end && !done();) {
-      Time next = end;
+    const auto work = [this] {
+      Time next = kNever;
       for (Machine& machine : machines_) {
         if (machine.paused) continue;
         Transport& transport = *machine.client.transport;
@@ -98,14 +87,11 @@ class Mesh final : Directory {
         while (transport.transmit(now, Moment::waiting)) continue;
         next = std::min(next, transport.next_deadline());
       }
-      if (done()) break;
-      now = std::max(std::min(next, flying_.empty() ? kNever : flying_.begin()->first), now + 1us);
-      for (; !flying_.empty() && flying_.begin()->first <= now; flying_.erase(flying_.begin())) {
-        const Datagram& datagram = flying_.begin()->second;
-        if (datagram.to < machines_.size()) machines_[datagram.to].incoming.push_back(datagram);
-      }
-    }
-    return done();
+      return next;
+    };
+    return run_until(done, most, work, [this](const Datagram& datagram) {
+      if (datagram.to < machines_.size()) machines_[datagram.to].incoming.push_back(datagram);
+    });
   }
 
   /// Sends from machine 0 to machine 1, and returns whether all of it has arrived and been acknowledged in time.
@@ -117,7 +103,6 @@ class Mesh final : Directory {
 
   /// Says whether a packet gets through, and may alter it.
   std::function<bool(Datagram&)> passes = [](Datagram&) { return true; };
-  Time now{1h};
 
  private:
   static constexpr Duration kDelay = 20us;
@@ -134,7 +119,6 @@ class Mesh final : Directory {
   }
 
   std::deque<Machine> machines_;
-  std::multimap<Time, Datagram> flying_;
 };
 
 }  // namespace sennit::paths::testing

@@ -6,11 +6,11 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 
 #include "base/random.hpp"
 #include "reliable/reliable_transport.hpp"
 #include "support/memory.hpp"
+#include "support/virtual_network.hpp"
 
 namespace sennit::reliable::testing {
 
@@ -18,13 +18,14 @@ using namespace std::chrono_literals;
 using Packet = std::vector<std::byte>;
 
 /// One end: the provider below a transport, and a client above it that sends numbered bytes and checks what comes.
-class Side final : public DatagramProvider, public TransportClient {
+class Side final : public test::Mailbox, public TransportClient {
  public:
   Side(std::uint16_t port, std::string_view incarnation, std::string_view key = "key", bool encrypt = false,
        std::size_t packet_bytes = ProviderLimits{}.packet_bytes)
-      : incarnation(Secret::from_text(incarnation).derive("")),
-        address_(Address::ipv4(0x7f000001, port)),
-        packet_bytes_(packet_bytes) {
+      : Mailbox({Address::ipv4(0x7f000001, port)},
+                {.packet_bytes = packet_bytes, .burst_packets = 44, .receive_bytes = 1 << 20},
+                [this](const Burst&, Packet packet) { outgoing.push_back(std::move(packet)); }),
+        incarnation(Secret::from_text(incarnation).derive("")) {
     transport = make_transport(*this, *this, peers, statistics,
                                {.settings = {.encrypt = encrypt},
                                 .job_key = Secret::from_text(key),
@@ -38,29 +39,12 @@ class Side final : public DatagramProvider, public TransportClient {
     transport->request_send(peers.intern(other.address()));
   }
 
-  Address address() const override { return address_; }
-  ProviderLimits limits() const override {
-    return {.packet_bytes = packet_bytes_, .burst_packets = 44, .receive_bytes = 1 << 20};
-  }
-  int wait_descriptor() const override { return -1; }
-  std::size_t send(std::span<const Burst> bursts) override {
-    for (const Burst& burst : bursts) {
-      for (ConstBytes rest = burst.pieces[0].bytes; !rest.empty(); rest = rest.subspan(outgoing.back().size())) {
-        outgoing.emplace_back(rest.begin(), rest.begin() + std::min<long>(rest.size(), burst.packet_bytes));
-      }
-    }
-    return bursts.size();
-  }
   std::size_t unfinished_sends() override { return device_stalled ? ~std::size_t{0} : 0; }
   std::size_t receive(std::span<Arrival> arrivals) override {
     if (incoming.empty()) return 0;
-    current_ = std::move(incoming.front());
+    deliver(source, std::move(incoming.front()), std::exchange(next_bounced, false));
     incoming.pop_front();
-    arrivals[0] = {.from = source,
-                   .bytes = current_,
-                   .packet_bytes = current_.size(),
-                   .bounced = std::exchange(next_bounced, false)};
-    return 1;
+    return Mailbox::receive(arrivals);
   }
 
   Backlog backlog(PeerIndex /*peer*/) const override { return {unsent, false, reply_bytes}; }
@@ -112,36 +96,27 @@ class Side final : public DatagramProvider, public TransportClient {
     received += bytes.size();
   }
 
-  Address address_;
-  std::size_t packet_bytes_;
-  Packet current_;
   std::array<std::byte, 3000> landing_{};
   std::uint64_t sent_ = 0;
 };
 
-class Wire {
+class Wire : public test::VirtualNetwork<std::pair<Address, Packet>> {
  public:
   /// Returns the packet's delay, or nothing to drop it.
   std::function<std::optional<Duration>(const Side& from, Packet&)> state = [](const Side&, Packet&) { return 20us; };
   /// How often the next packet arrives, if it does.
   std::function<int()> copies = [] { return 1; };
-  Time now{1h};
 
   /// Runs both sides until the condition holds or the time is up. Returns the condition.
   bool run(Side& a, Side& b, Duration most, const std::function<bool()>& done = [] { return false; }) {
-    for (const Time end = now + most; now < end && !done();) {
+    const auto work = [&] {
       step(a, b);
       step(b, a);
-      if (done()) break;
-      const Time next = std::min({a.transport->next_deadline(), b.transport->next_deadline(),
-                                  flying_.empty() ? kNever : flying_.begin()->first, end});
-      now = std::max(next, now + 1us);
-      for (; !flying_.empty() && flying_.begin()->first <= now; flying_.erase(flying_.begin())) {
-        auto& [to, packet] = flying_.begin()->second;
-        (to == a.address() ? a : b).incoming.push_back(std::move(packet));
-      }
-    }
-    return done();
+      return std::min(a.transport->next_deadline(), b.transport->next_deadline());
+    };
+    return run_until(done, most, work, [&](auto& flight) {
+      (flight.first == a.address() ? a : b).incoming.push_back(std::move(flight.second));
+    });
   }
 
  private:
@@ -153,11 +128,9 @@ class Wire {
     }
     for (Packet& packet : std::exchange(side.outgoing, {})) {
       const auto delay = state(side, packet);
-      for (int left = delay ? copies() : 0; left > 0; --left) flying_.insert({now + *delay, {other.address(), packet}});
+      for (int left = delay ? copies() : 0; left > 0; --left) launch(*delay, {other.address(), packet});
     }
   }
-
-  std::multimap<Time, std::pair<Address, Packet>> flying_;
 };
 
 }  // namespace sennit::reliable::testing
