@@ -316,7 +316,7 @@ over, or nearly, when the new probes begin. `Crowd.DISABLED_NorWhereTheyLagMost`
 ## A seventh reading, with clients of its own
 
 Six readings stayed within `sennit chaos`, and missed defects that any new program would have met. So this one wrote
-[new clients and a second judge](../docs/chaos.md#recording-clients), from the documents and the public headers alone. To see that the
+new clients and a second judge ([since merged into `sennit chaos`](one-of-each.md)), from the documents and the public headers alone. To see that the
 judge can fail, a real record was altered by hand: a swap, a repeat, a loss and a repeated atomic were each caught.
 
 ### What it found

@@ -102,7 +102,7 @@ bool run_trial(LabOptions options) {
   fmt::print("seed {}: {} workers on {} hosts for {:.0f} s\n", options.seed, options.workers(), options.hosts,
              seconds(wall_clock() - began));
   if (options.lose_host) print_latency_of_survivors(options, over);
-  digest_all({&options.folder, 1}, options.folder, kTimedOneIn);
+  digest_all({&options.folder, 1}, options.folder, options.bindings.empty() ? kTimedOneIn : 1);
   const bool held = check_and_report({.folders = {options.folder}, .faults = faults, .records_can_be_lost = false});
   if (held && !options.keep) {
     std::filesystem::remove_all(options.folder);

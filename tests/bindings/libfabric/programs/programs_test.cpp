@@ -211,5 +211,13 @@ TEST(SennitMpirun, DoesNotBlameAnotherTransportIfMpirunRefusesToStart) {
   EXPECT_THAT(result.output, Not(HasSubstr("DID NOT RUN")));
 }
 
+TEST(SennitMpirun, DoesNotBlameAnotherTransportIfMpirunRefusesToRunAsRoot) {
+  if (shell("[ $EUID = 0 ]").status != 0) GTEST_SKIP() << "needs root";
+  const ShellResult result = shell("env -u OMPI_ALLOW_RUN_AS_ROOT sennit mpirun -np 1 true");
+  EXPECT_NE(result.status, 0);
+  EXPECT_THAT(result.output, HasSubstr("--allow-run-as-root"));
+  EXPECT_THAT(result.output, Not(HasSubstr("DID NOT RUN")));
+}
+
 }  // namespace
 }  // namespace sennit::test
