@@ -426,7 +426,7 @@ itself for 11.5 s in the handler of the fault, while its neighbour is killed and
 raised the same alarm in 4 runs of 4. So the record was at fault.
 
 A send is now dated after its payload is filled, and only the payload's first 32 bytes depend on that time. The check's rule is unchanged, the same trial is
-clean (`Trial.APauseWhileAPayloadIsFilledRaisesNoAlarm`), and the three planted bugs of P5 are still caught. Judging by the time at which the call *returned* would
+clean (`Trial.TheCheckerAcceptsAWorkerThatIsPausedWhileItFillsAPayload`), and the three planted bugs of P5 are still caught. Judging by the time at which the call *returned* would
 have excused a message that the library took before a pause and gave to the new incarnation. So the check does not, and a pause in the few instructions
 before the library takes a send could still raise a false alarm. Slow calls are therefore noted, and the alarm says how long the sender was in one.
 

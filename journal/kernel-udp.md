@@ -74,7 +74,7 @@ a sender can change is how often it pays the fixed costs: the system call, and a
 
 The kernel charges a socket for the block that holds a packet (2,304 bytes for 1,472), and returns up to a quarter of
 the buffer late. So the provider declares 48% of what `SO_RCVBUF` reports: 198 KiB with stock limits, 3.8 MiB with
-`rmem_max` at 4 MiB. `Contract.WhatTheLimitsPromiseFitsBetweenTwoReceives` fills it with unmerged packets and loses none.
+`rmem_max` at 4 MiB. `Contract.BuffersAsManyBytesAsItsLimitsDeclare` fills it with unmerged packets and loses none.
 A driver that spends a whole page on each packet would hold about half of that, and so would a flood of tiny packets,
 each of which is charged nearly 1 KiB.
 

@@ -14,22 +14,22 @@ next works. A fork must end nothing, so that column checks that the state is sti
 
 | | failure | restart | new epoch | fork | close | suspend |
 |---|---|---|---|---|---|---|
-| paths | `Lifetimes.Paths/Failure` | `Lifetimes.Paths/Restart` | `Lifetimes.Paths/Epoch` | `Lifetimes.Paths/Fork` | `Lifetimes.Paths/Close` | `Lifetimes.Paths/Suspend` |
-| stripes | `Lifetimes.Stripes/Failure` | `Lifetimes.Stripes/Restart` | `Lifetimes.Stripes/Epoch` | `Lifetimes.Stripes/Fork` | `Lifetimes.Stripes/Close` | `Lifetimes.Stripes/Suspend` |
-| relays | `Lifetimes.Relays/Failure` | `Lifetimes.Relays/Restart` | `Lifetimes.Relays/Epoch` | `Lifetimes.Relays/Fork` | `Lifetimes.Relays/Close` | `Lifetimes.Relays/Suspend` |
-| grants | `Lifetimes.Grants/Failure` | `Lifetimes.Grants/Restart` | `Lifetimes.Grants/Epoch` | `Lifetimes.Grants/Fork` | `Lifetimes.Grants/Close` | `Lifetimes.Grants/Suspend` |
-| unexpected messages | `Lifetimes.UnexpectedMessages/Failure` | `Lifetimes.UnexpectedMessages/Restart` | `Lifetimes.UnexpectedMessages/Epoch` | `Lifetimes.UnexpectedMessages/Fork` | `Lifetimes.UnexpectedMessages/Close` | `Lifetimes.UnexpectedMessages/Suspend` |
-| collectives | `Lifetimes.Collectives/Failure` | `Lifetimes.Collectives/Restart` | `Lifetimes.Collectives/Epoch` | `Lifetimes.Collectives/Fork` | `Lifetimes.Collectives/Close` | `Lifetimes.Collectives/Suspend` |
-| requests | `Lifetimes.Requests/Failure` | `Lifetimes.Requests/Restart` | `Lifetimes.Requests/Epoch` | `Lifetimes.Requests/Fork` | `Lifetimes.Requests/Close` | `Lifetimes.Requests/Suspend` |
-| checkpoints | `CheckpointLifetimes.Failure` | `CheckpointLifetimes.Restart` | `CheckpointLifetimes.Epoch` | `CheckpointLifetimes.Fork` | `CheckpointLifetimes.Close` | `CheckpointLifetimes.Suspend` |
-| C | `BindingLifetimes.C/Failure_udp` | `BindingLifetimes.C/Restart_udp` | `BindingsAcrossAnEpoch.C` | `BindingLifetimes.C/Fork_udp` | `BindingLifetimes.C/Close_udp` | `BindingLifetimes.C/Suspend_udp` |
-| Python | `BindingLifetimes.Python/Failure_udp` | `BindingLifetimes.Python/Restart_udp` | `BindingsAcrossAnEpoch.Python` | `BindingLifetimes.Python/Fork_udp` | `BindingLifetimes.Python/Close_udp` | `BindingLifetimes.Python/Suspend_udp` |
-| libfabric | `BindingLifetimes.Libfabric/Failure_udp` | `BindingLifetimes.Libfabric/Restart_udp` | `BindingsAcrossAnEpoch.Libfabric` | `BindingLifetimes.Libfabric/Fork_udp` | `BindingLifetimes.Libfabric/Close_udp` | `BindingLifetimes.Libfabric/Suspend_udp` |
+| paths | `Lifetimes.AChosenPathEndsWithItsSession/Failure` | `Lifetimes.AChosenPathEndsWithItsSession/Restart` | `Lifetimes.AChosenPathEndsWithItsSession/Epoch` | `Lifetimes.AChosenPathEndsWithItsSession/Fork` | `Lifetimes.AChosenPathEndsWithItsSession/Close` | `Lifetimes.AChosenPathEndsWithItsSession/Suspend` |
+| stripes | `Lifetimes.StripingEndsWithItsSession/Failure` | `Lifetimes.StripingEndsWithItsSession/Restart` | `Lifetimes.StripingEndsWithItsSession/Epoch` | `Lifetimes.StripingEndsWithItsSession/Fork` | `Lifetimes.StripingEndsWithItsSession/Close` | `Lifetimes.StripingEndsWithItsSession/Suspend` |
+| relays | `Lifetimes.ADetourEndsWithItsSession/Failure` | `Lifetimes.ADetourEndsWithItsSession/Restart` | `Lifetimes.ADetourEndsWithItsSession/Epoch` | `Lifetimes.ADetourEndsWithItsSession/Fork` | `Lifetimes.ADetourEndsWithItsSession/Close` | `Lifetimes.ADetourEndsWithItsSession/Suspend` |
+| grants | `Lifetimes.AGrantEndsWithItsSession/Failure` | `Lifetimes.AGrantEndsWithItsSession/Restart` | `Lifetimes.AGrantEndsWithItsSession/Epoch` | `Lifetimes.AGrantEndsWithItsSession/Fork` | `Lifetimes.AGrantEndsWithItsSession/Close` | `Lifetimes.AGrantEndsWithItsSession/Suspend` |
+| unexpected messages | `Lifetimes.UnexpectedMessagesEndWithTheirSession/Failure` | `Lifetimes.UnexpectedMessagesEndWithTheirSession/Restart` | `Lifetimes.UnexpectedMessagesEndWithTheirSession/Epoch` | `Lifetimes.UnexpectedMessagesEndWithTheirSession/Fork` | `Lifetimes.UnexpectedMessagesEndWithTheirSession/Close` | `Lifetimes.UnexpectedMessagesEndWithTheirSession/Suspend` |
+| collectives | `Lifetimes.APendingCollectiveEndsWithItsSession/Failure` | `Lifetimes.APendingCollectiveEndsWithItsSession/Restart` | `Lifetimes.APendingCollectiveEndsWithItsSession/Epoch` | `Lifetimes.APendingCollectiveEndsWithItsSession/Fork` | `Lifetimes.APendingCollectiveEndsWithItsSession/Close` | `Lifetimes.APendingCollectiveEndsWithItsSession/Suspend` |
+| requests | `Lifetimes.RequestsEndWithTheirSession/Failure` | `Lifetimes.RequestsEndWithTheirSession/Restart` | `Lifetimes.RequestsEndWithTheirSession/Epoch` | `Lifetimes.RequestsEndWithTheirSession/Fork` | `Lifetimes.RequestsEndWithTheirSession/Close` | `Lifetimes.RequestsEndWithTheirSession/Suspend` |
+| checkpoints | `CheckpointLifetimes.AFailureAbandonsTheSaveUnderWay` | `CheckpointLifetimes.ARestartAbandonsTheSaveUnderWay` | `CheckpointLifetimes.ANewEpochAbandonsTheSaveUnderWay` | `CheckpointLifetimes.AForkDoesNotDisturbTheSaveUnderWay` | `CheckpointLifetimes.ClosingOnOneRankLeavesTheLastVersionRestorable` | `CheckpointLifetimes.ASuspendedRankCannotRestoreAStaleVersion` |
+| C | `BindingLifetimes.NothingInCOutlivesItsSession/Failure_udp` | `BindingLifetimes.NothingInCOutlivesItsSession/Restart_udp` | `BindingsAcrossAnEpoch.NothingInCOutlivesItsEpoch` | `BindingLifetimes.NothingInCOutlivesItsSession/Fork_udp` | `BindingLifetimes.NothingInCOutlivesItsSession/Close_udp` | `BindingLifetimes.NothingInCOutlivesItsSession/Suspend_udp` |
+| Python | `BindingLifetimes.NothingInPythonOutlivesItsSession/Failure_udp` | `BindingLifetimes.NothingInPythonOutlivesItsSession/Restart_udp` | `BindingsAcrossAnEpoch.NothingInPythonOutlivesItsEpoch` | `BindingLifetimes.NothingInPythonOutlivesItsSession/Fork_udp` | `BindingLifetimes.NothingInPythonOutlivesItsSession/Close_udp` | `BindingLifetimes.NothingInPythonOutlivesItsSession/Suspend_udp` |
+| libfabric | `BindingLifetimes.NothingInLibfabricOutlivesItsSession/Failure_udp` | `BindingLifetimes.NothingInLibfabricOutlivesItsSession/Restart_udp` | `BindingsAcrossAnEpoch.NothingInLibfabricOutlivesItsEndpoint` | `BindingLifetimes.NothingInLibfabricOutlivesItsSession/Fork_udp` | `BindingLifetimes.NothingInLibfabricOutlivesItsSession/Close_udp` | `BindingLifetimes.NothingInLibfabricOutlivesItsSession/Suspend_udp` |
 
 In a *failure* the peer is silent until it is given up, and comes back as the same incarnation. In a *suspend* it is the holder that
 stands still, so that it wakes believing in a session which its peer has given up. In a *close* the peer closes. The bindings' tests also
 run over shared memory, as `_shm`. The first seven rows run over datagrams only, since they need a network that drops chosen packets.
-libfabric has no epochs, so its cell reopens both endpoints at their addresses. `Table.NamesATestInEveryCell` keeps this page true.
+libfabric has no epochs, so its cell reopens both endpoints at their addresses. `Table.EveryCellOfTheJournalsLifetimeTableNamesATest` keeps this page true.
 
 Two planted bugs show that the cells can fail. With paths that ignore a session's end, all 12 cells of the first three rows under failure,
 restart, close and suspend failed. With unexpected messages that are not purged, those four columns failed in their row and in each binding's.

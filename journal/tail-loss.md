@@ -42,7 +42,7 @@ echoes only the probe, so such an answer is timed from the first packet. A timer
 
 **The start.** Most repeated hellos were in the first step, when a rank's 35 timers all fired before any answer could teach it anything. So, until a loss is seen,
 two things count as evidence: how long packets waited for this endpoint itself, and a first packet that is still unanswered. The second took the path
-trials of `OverloadedNetwork.IsSentHardlyAnyTrials` from 175 to about 4. A large first timeout, as QUIC has, was not built: on a lossy network every job would pay it.
+trials of `OverloadedNetwork.CausesHardlyAnyPathProbes` from 175 to about 4. A large first timeout, as QUIC has, was not built: on a lossy network every job would pay it.
 
 **Real processes.** 8 netlab hosts on `wire`, each pinned to one core with 32 ranks, `bench/machine ... sennit night --steps 12`, three runs each in turns.
 The last row also has [introductions](first-contact.md); the two were not measured apart. Each run sends 1.6 million packets.

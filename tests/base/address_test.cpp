@@ -12,7 +12,7 @@ TEST(Address, SurvivesTheTripThroughText) {
   EXPECT_EQ(Address::parse("127.0.0.1:9"), Address::ipv4(0x7f000001, 9));
 }
 
-TEST(Address, RefusesWhatIsNotOne) {
+TEST(Address, RefusesTextThatIsNoAddress) {
   for (const char* text : {"", "192.0.2.7", "192.0.2.7:", "192.0.2.7:65536", "host:1", "::1:5", "1.2.3.4:5x"}) {
     EXPECT_FALSE(Address::parse(text)) << text;
   }

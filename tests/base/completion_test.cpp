@@ -32,7 +32,7 @@ TEST(Completion, ATruncationGivesBothSizes) {
   EXPECT_THAT(failed.describe(), HasSubstr("of 100 bytes into a buffer of 8"));
 }
 
-TEST(PeerEvent, SaysWhatWasLost) {
+TEST(PeerEvent, ItsDescriptionSaysWhatWasLost) {
   const PeerEvent event{.kind = PeerEvent::Kind::restarted, .peer = Peer{3}, .lost_injects = 2};
   EXPECT_EQ(event.describe(), "peer 3 restarted; 2 injected operations may be lost");
 }

@@ -48,7 +48,9 @@ TEST_F(KeyFile, IsRefusedIfTheGroupCanWriteToItsFolder) {
   EXPECT_THAT([&] { read_or_make_key_file(path); }, testing::ThrowsMessage<Error>(testing::HasSubstr("folder")));
 }
 
-TEST(JobKey, TheSettingComesFirst) { EXPECT_EQ(job_key({.key = "abc"}).bytes(), Secret::from_text("abc").bytes()); }
+TEST(JobKey, TheSettingTakesPrecedenceOverTheKeyFile) {
+  EXPECT_EQ(job_key({.key = "abc"}).bytes(), Secret::from_text("abc").bytes());
+}
 
 }  // namespace
 }  // namespace sennit

@@ -64,7 +64,7 @@ TEST(Settings, AMistypedNameGetsASuggestion) {
   EXPECT_THAT(setting("colour", "red"), ThrowsMessage<Error>(HasSubstr("`sennit info` lists them")));
 }
 
-TEST(Settings, TheEnvironmentIsReadExceptForTheLaunchersAndTheTests) {
+TEST(Settings, AreReadFromTheEnvironmentExceptForVariablesOfTheLauncherAndTests) {
   test::Process([](const test::Channel&) {
     clearenv();
     setenv("SENNIT_MTU", "9000", 1);
@@ -76,7 +76,7 @@ TEST(Settings, TheEnvironmentIsReadExceptForTheLaunchersAndTheTests) {
   }).join();
 }
 
-TEST(Settings, OnlyANearMissInTheEnvironmentStopsAProgram) {
+TEST(Settings, AnUnknownVariableIsAnErrorOnlyIfItResemblesASetting) {
   test::Process([](const test::Channel&) {
     clearenv();
     for (const char* foreign : {"SENNIT_ROOT", "SENNIT_HOME", "SENNIT_HOST", "SENNIT_VERSION", "SENNIT_SERVICE_PORT",

@@ -29,21 +29,21 @@ class Compare : public testing::Test {
   }
 };
 
-TEST_F(Compare, EveryBackEndRunsARightNight) {
+TEST_F(Compare, EveryBackEndRunsTheNightWithCorrectResults) {
   const std::string output = table("--networks clean --contenders sennit sennit-plugin baselines");
   for (const std::string name : {"sennit", "sennit-plugin", "mpi-tcp", "mpi-ucx", "ofi-rxm"}) {
     EXPECT_THAT(output, ContainsRegex("\\| " + name + " [^\n]*\\| 1 of 1"));
   }
 }
 
-TEST_F(Compare, AWrongAnswerOrACrashIsAResult) {
+TEST_F(Compare, ReportsAWrongAnswerOrACrashInItsTable) {
   const std::string output = table("--networks wire --contenders sennit:--flip-bit sennit:--no-such-flag sennit");
   EXPECT_THAT(output, ContainsRegex("\\| sennit:--flip-bit [^\n]*\\| 0 of 1; 1 wrong"));
   EXPECT_THAT(output, ContainsRegex("\\| sennit:--no-such-flag [^\n]*\\| 0 of 1; 1 crash"));
   EXPECT_THAT(output, ContainsRegex("\\| sennit [^\n]*\\| 1 of 1"));
 }
 
-TEST_F(Compare, AHangIsAResult) {
+TEST_F(Compare, ReportsATimeoutInItsTable) {
   EXPECT_THAT(table("--networks loss-100 --contenders sennit --timeout 1"), testing::HasSubstr("0 of 1; 1 over 1 s"));
 }
 

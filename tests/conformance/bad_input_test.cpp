@@ -106,7 +106,7 @@ TEST_P(Conformance, AForbiddenAccessFailsAndTouchesNothing) {
   });
 }
 
-TEST_P(Conformance, AnAddressWhereNobodyLivesGivesAnError) {
+TEST_P(Conformance, AnOperationToAnAddressWithNoEndpointFails) {
   settings.peer_timeout = 300ms;
   run(1, [](Rank& rank) {
     const Address vacated = Endpoint(rank.domain).address();
@@ -116,7 +116,7 @@ TEST_P(Conformance, AnAddressWhereNobodyLivesGivesAnError) {
   });
 }
 
-TEST_P(Conformance, AnotherJobsEndpointIsRefusedAndHearsNothing) {
+TEST_P(Conformance, AnEndpointWithAnotherJobKeyIsRefusedAndReceivesNothing) {
   run(1, [](Rank& rank) {
     Settings other_job = rank.fabric.settings();
     other_job.key += " and more";

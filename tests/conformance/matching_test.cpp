@@ -111,7 +111,7 @@ TEST_P(Conformance, PeekLooksWithoutTaking) {
       });
 }
 
-TEST_P(Conformance, AClaimedMessageIsOnlyTheClaimants) {
+TEST_P(Conformance, AClaimedMessageMatchesNoOtherReceive) {
   run(sends_tags({1, 1}), [](Rank& rank) {
     const Claim claim = rank.await_message(rank.other(), 1, PeekAction::claim).claim;
     EXPECT_EQ(place_received(rank, rank.other(), 1), 1U);
@@ -198,7 +198,7 @@ TEST_P(Conformance, AMultiReceiveTakesMessagesUntilItsBufferRunsLow) {
       });
 }
 
-TEST_P(Conformance, PushBackNeverHidesTheMessageThatIsWanted) {
+TEST_P(Conformance, BackpressureNeverHoldsBackAMessageThatAPostedReceiveMatches) {
   static constexpr Tag kQueue = 100;
   settings.unexpected_bytes = 16 << 10;
   settings.unexpected_messages = 8;

@@ -45,7 +45,7 @@ TEST_P(Conformance, ExpectedMessagesOfEverySizeArriveIntact) {
       [](Rank& rank) { receive_every_size(rank, [&] { rank.barrier(); }); });
 }
 
-TEST_P(Conformance, EarlyMessagesOfEverySizeArriveIntact) {
+TEST_P(Conformance, UnexpectedMessagesOfEverySizeArriveIntact) {
   run(send_every_size, [](Rank& rank) {
     rank.await_message(rank.other(), awkward_sizes().back());
     receive_every_size(rank, [] {});
@@ -115,7 +115,7 @@ TEST_P(Conformance, ACompletionCarriesWhatWasPosted) {
   });
 }
 
-TEST_P(Conformance, GatherAndScatterNeedNotAgreeOnTheCuts) {
+TEST_P(Conformance, SenderAndReceiverMaySplitAMessageIntoDifferentPieces) {
   run(2, [](Rank& rank) {
     for (const std::size_t size : {300, 9'000, 600'000}) {
       const Buffer message = pattern(size, 4);
@@ -196,7 +196,7 @@ TEST_P(Conformance, ACopiedSendLeavesItsBufferFreeAtOnce) {
       });
 }
 
-TEST_P(Conformance, ASendThatPromisedMoreGoesOutEvenIfNoneFollows) {
+TEST_P(Conformance, ASendWithTheMoreFlagLeavesEvenIfNoOtherFollows) {
   run(2, [](Rank& rank) {
     if (rank.id == 0) rank.endpoint.send(rank.other(), 1, {}, {.more = true}).check();
     if (rank.id == 1) rank.finish(rank.endpoint.receive(kAnyPeer, 1, {}));

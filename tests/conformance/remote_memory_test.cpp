@@ -149,7 +149,7 @@ TEST_P(Conformance, RemoteAccessesAreCountedAtTheTarget) {
   });
 }
 
-TEST_P(Conformance, ClosingARegionFencesIt) {
+TEST_P(Conformance, NoPeerTouchesARegionOnceItIsClosed) {
   constexpr std::size_t kSize = 1 << 20;
   run(
       [](Rank& rank) {

@@ -89,9 +89,9 @@ void run_snippets(const std::string& document) {
   EXPECT_NE(last.status, -1) << document << " has no snippets";
 }
 
-TEST(Snippets, OfTheTutorial) { run_snippets("docs/tutorial.md"); }
+TEST(Snippets, ThoseInTheTutorialCompileAndRun) { run_snippets("docs/tutorial.md"); }
 
-TEST(Snippets, OfTheReadme) {
+TEST(Snippets, ThoseInTheReadmeCompileAndRun) {
   run_snippets("README.md");
   const std::string hello = shell("cat " SENNIT_SOURCE_DIR "/examples/hello.cpp").output;
   EXPECT_THAT(snippets_of("README.md"), testing::Contains(testing::Field(&Snippet::text, hello)));

@@ -35,7 +35,7 @@ TEST(BiasedLock, ExcludesWhileTheBiasIsGrantedAndRevoked) {
   EXPECT_EQ(count, own_turns + 3'000);
 }
 
-TEST(BiasedLock, AHolderThatStaysLetsOthersIn) {
+TEST(BiasedLock, AHolderCanLetAWaitingThreadInWithoutUnlocking) {
   for (const int streak : {0, 10'000}) {
     BiasedLock lock;
     for (int i = 0; i < streak; ++i) const std::scoped_lock locked(lock);

@@ -43,7 +43,7 @@ TEST_P(Epochs, WhatWasPendingIsRevokedAndWhatWasUnexpectedIsGone) {
   expect_exchange(2);
 }
 
-TEST_P(Epochs, ASendToAPeerThatIsBehindWaitsForItQuietly) {
+TEST_P(Epochs, ASendToAPeerInAnEarlierEpochWaitsQuietlyUntilItCatchesUp) {
   expect_exchange(1);
   begin_epoch(a, 2);
   const int value = 2;
@@ -59,7 +59,7 @@ TEST_P(Epochs, ASendToAPeerThatIsBehindWaitsForItQuietly) {
   EXPECT_EQ(got, value);
 }
 
-TEST_P(Epochs, ASendToAPeerThatIsAheadWaitsToBeRevoked) {
+TEST_P(Epochs, ASendToAPeerInALaterEpochStaysPendingUntilItIsRevoked) {
   begin_epoch(b, 1);
   int got = 0;
   b.endpoint.receive(kAnyPeer, 1, bytes_of(got)).check();
@@ -70,7 +70,7 @@ TEST_P(Epochs, ASendToAPeerThatIsAheadWaitsToBeRevoked) {
   EXPECT_FALSE(b.queue.next(0s));
 }
 
-TEST_P(Epochs, APeerThatEndsItsEpochFirstIsNotBlamed) {
+TEST_P(Epochs, APeerThatEndsItsEpochFirstIsNotReportedAsFailed) {
   expect_exchange(1);
   const std::vector<std::byte> large(8 << 20);
   std::vector<std::byte> buffer(large.size());
@@ -167,7 +167,7 @@ Node slow_node(Settings settings, Ledger& ledger) {
   });
 }
 
-TEST(EpochsOnAUsersProvider, ItIsOpenedOnceAndGetsEverythingBack) {
+TEST(EpochsOnAUsersProvider, TheProviderIsOpenedOnceAndGetsItsResourcesBack) {
   const Settings settings = private_settings("udp");
   std::vector<std::byte> sent(32 << 20), got(sent.size());
   Ledger ledger;
@@ -183,7 +183,7 @@ TEST(EpochsOnAUsersProvider, ItIsOpenedOnceAndGetsEverythingBack) {
   b.endpoint.abort();
 }
 
-TEST(EpochsOnAUsersProvider, OneWhoseDeviceNeverFinishesIsOpenedAgain) {
+TEST(EpochsOnAUsersProvider, AProviderWhoseSendsNeverFinishIsOpenedAgain) {
   Settings settings = private_settings("udp");
   settings.peer_timeout = 1s;
   Ledger ledger{.stuck = true};

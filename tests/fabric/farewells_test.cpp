@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(Farewells, ACloseThatRunsOutOfTimeStillSaysSo) {
+TEST(Farewells, ACloseThatTimesOutStillTellsThePeerThatItClosed) {
   Settings settings = private_settings("udp");
   Node staying(settings);
   settings.providers = "tap";
@@ -52,7 +52,7 @@ TEST_F(PutBackUnderANumber, AnOldIncarnationsMessageIsRefusedThoughTheNewOneHasC
   EXPECT_TRUE(receiver.endpoint.put_back(new_message, {}).ok());
 }
 
-TEST_F(PutBackUnderANumber, AMessageIsNotAscribedToTheNextHolderOfTheNumber) {
+TEST_F(PutBackUnderANumber, AMessageIsNotAscribedToTheNextPeerThatGetsItsSendersNumber) {
   const Completion message = message_from(first);
   receiver.peers.remove(peer).check();
   ASSERT_EQ(receiver.peers.insert(second.endpoint.address()), peer);

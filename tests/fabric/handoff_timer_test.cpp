@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(HandoffTimer, LooksGrowRareWhileTheCallerWaitsForACoreAndComeBackAfterwards) {
+TEST(HandoffTimer, ProgressThreadChecksLessOftenWhileTheCallerIsPreempted) {
   HandoffTimer timer;
   Time now{1s};
   timer.served(now);

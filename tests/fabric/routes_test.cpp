@@ -19,7 +19,7 @@ Settings with_providers(Settings settings, const char* providers) {
   return settings;
 }
 
-TEST(Routes, EachPeerGetsTheBestThatBothAllow) {
+TEST(Routes, EachPeerIsReachedByTheBestProviderThatBothAllow) {
   const Settings settings = private_settings("shm,udp");
   Node both(settings), local(with_providers(settings, "shm")), remote(with_providers(settings, "direct"));
   EXPECT_EQ(both.endpoint.route(both.peers.insert(local.endpoint.address())), "shm");
@@ -65,7 +65,7 @@ std::uint64_t add_locally(Node& node, std::uint64_t& counter, int others, std::v
   return fetched.size();
 }
 
-TEST(Routes, OneCounterHitByTheCpuAndOverEveryRouteEndsExact) {
+TEST(Routes, LocalAndRemoteAtomicsOnOneWordLoseNoUpdate) {
   static constexpr std::array kProviders{"shm,udp", "shm", "udp", "direct"};
   static constexpr std::size_t kEach = 20'000, kWindow = 8;
   const Settings settings = private_settings("");

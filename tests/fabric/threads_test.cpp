@@ -12,7 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(Threads, OneThatWaitsLongIsLeftAsleepByABusyOneAndStillGetsItsEvent) {
+TEST(Threads, ABusyThreadDoesNotWakeASleepingOneWhichStillGetsItsEvent) {
   const Settings settings = private_settings("shm,udp");
   Node node(settings), peer(settings);
   const Peer self = node.peers.insert(node.endpoint.address());

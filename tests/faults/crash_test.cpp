@@ -50,7 +50,7 @@ TEST_P(Crash, AKilledPeerFailsPendingAndLaterOperationsAsExited) {
   survivor.join();
 }
 
-TEST(CrashSeenFromAnotherMachine, ReachesAllOfItsProcessesThoughTheKernelAnswersOnlyAFew) {
+TEST(CrashSeenFromAnotherMachine, IsReportedToEveryProcessThoughIcmpIsRateLimited) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   constexpr int kWaiters = 24;  // At one answer a second, most would wait for the timeout.
   const Netlab lab(2);
@@ -100,7 +100,7 @@ class DatagramCrash : public Crash {};
 INSTANTIATE_TEST_SUITE_P(Over, DatagramCrash, testing::Values("udp", "direct"),
                          [](const auto& info) { return std::string(info.param); });
 
-TEST_P(DatagramCrash, APeerThatWasNeverMetMayStillStartUnlessAllAreKnownToHave) {
+TEST_P(DatagramCrash, AVacantPortMeansAnExitOnlyIfAllPeersAreKnownToHaveStarted) {
   const Address absent = Node(settings_).endpoint.address();
   Node in_job(settings_, {.peers_have_started = true}), patient(settings_);
   EXPECT_EQ(in_job.outcome(in_job.endpoint.send(in_job.peers.insert(absent), 1, {})), Errc::peer_exited);
@@ -112,7 +112,7 @@ TEST_P(DatagramCrash, APeerThatWasNeverMetMayStillStartUnlessAllAreKnownToHave) 
   patient.finish(1);
 }
 
-TEST_P(DatagramCrash, BouncesFromOnePeerCostOthersNothing) {
+TEST_P(DatagramCrash, IcmpErrorsFromOnePeerDoNotDisturbOthers) {
   const Address absent = Node(settings_).endpoint.address();
   Node node(settings_, {.peers_have_started = true}), other(settings_);
   const Peer live = node.peers.insert(other.endpoint.address()), dead = node.peers.insert(absent);

@@ -124,7 +124,7 @@ TEST_P(Restart, OnceTheApplicationIsToldNothingOfTheOldIsDeliveredAndTheFirstSen
   new_incarnation.join();
 }
 
-TEST(Told, OfARestartThatNeverHappenedNothingFails) {
+TEST(Told, ReportingARestartThatNeverHappenedFailsNothing) {
   for (const char* providers : {"shm", "udp"}) {
     const Settings settings = private_settings(providers);
     Node a(settings), b(settings);
@@ -143,7 +143,7 @@ TEST(Told, OfARestartThatNeverHappenedNothingFails) {
   }
 }
 
-TEST(Told, OfARestartElsewhereTheOldAddressDeliversNothing) {
+TEST(Told, AfterARestartAtANewAddressIsReportedTheOldOneDeliversNothing) {
   const Settings settings = private_settings("udp");
   Node survivor(settings), old_incarnation(settings), new_incarnation(settings);
   survivor.peers.insert(old_incarnation.endpoint.address());

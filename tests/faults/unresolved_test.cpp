@@ -36,7 +36,7 @@ void follow(Node& node) {
   }
 }
 
-TEST_P(UnresolvedPeers, DoNotCutOffAHealthyOneWithStockBuffers) {
+TEST_P(UnresolvedPeers, DoNotBlockSendsToAHealthyPeerWithStockSocketBuffers) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   const Netlab lab(2);
   // Beyond the peer timeout rather than 3 s, so that a stall shows as a failure and no time need be measured.

@@ -100,16 +100,16 @@ class BindingLifetimes : public testing::TestWithParam<std::tuple<Ending, std::s
   std::optional<Process> peer_;
 };
 
-TEST_P(BindingLifetimes, C) { expect_nothing_to_outlive_its_session(keep_in_c); }
+TEST_P(BindingLifetimes, NothingInCOutlivesItsSession) { expect_nothing_to_outlive_its_session(keep_in_c); }
 
-TEST_P(BindingLifetimes, Python) {
+TEST_P(BindingLifetimes, NothingInPythonOutlivesItsSession) {
 #ifndef SENNIT_WITH_PYTHON
   GTEST_SKIP() << "this build has no Python module that an interpreter can load";
 #endif
   expect_nothing_to_outlive_its_session(keep_in_python);
 }
 
-TEST_P(BindingLifetimes, Libfabric) {
+TEST_P(BindingLifetimes, NothingInLibfabricOutlivesItsSession) {
 #ifdef SENNIT_WITH_PLUGIN
   expect_nothing_to_outlive_its_session(keep_in_libfabric);
 #else
@@ -124,7 +124,7 @@ INSTANTIATE_TEST_SUITE_P(
     [](const auto& info) { return name_of(std::get<0>(info.param)) + "_" + std::get<1>(info.param); });
 
 // Only a job has epochs. Each rank holds a receive, a send and an unexpected message.
-TEST(BindingsAcrossAnEpoch, C) {
+TEST(BindingsAcrossAnEpoch, NothingInCOutlivesItsEpoch) {
   const Settings settings = private_settings("udp");
   const auto act_as = [&](int rank, const Channel& test) {
     setenv("RANK", std::to_string(rank).c_str(), 1);
@@ -166,7 +166,7 @@ TEST(BindingsAcrossAnEpoch, C) {
   second.join();
 }
 
-TEST(BindingsAcrossAnEpoch, Python) {
+TEST(BindingsAcrossAnEpoch, NothingInPythonOutlivesItsEpoch) {
 #ifndef SENNIT_WITH_PYTHON
   GTEST_SKIP() << "this build has no Python module that an interpreter can load";
 #endif
@@ -177,7 +177,7 @@ TEST(BindingsAcrossAnEpoch, Python) {
 }
 
 // libfabric has no epochs. Its clients begin again with new endpoints, at the same addresses and on the same queues.
-TEST(BindingsAcrossAnEpoch, Libfabric) {
+TEST(BindingsAcrossAnEpoch, NothingInLibfabricOutlivesItsEndpoint) {
 #ifdef SENNIT_WITH_PLUGIN
   Pair pair;
   must(fi_trecv(pair.a.ep(), nullptr, 0, nullptr, 0, kAwaited, 0, nullptr));

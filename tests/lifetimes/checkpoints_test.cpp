@@ -14,21 +14,27 @@ ShellResult expect_version(int version, const std::string& scripts) {
   return result;
 }
 
-TEST(CheckpointLifetimes, Failure) { expect_version(1, "save,begin,pause=1,end abandoned,restore,save"); }
+TEST(CheckpointLifetimes, AFailureAbandonsTheSaveUnderWay) {
+  expect_version(1, "save,begin,pause=1,end abandoned,restore,save");
+}
 
-TEST(CheckpointLifetimes, Restart) { expect_version(1, "save,begin,kill=1,end abandoned,restore,save"); }
+TEST(CheckpointLifetimes, ARestartAbandonsTheSaveUnderWay) {
+  expect_version(1, "save,begin,kill=1,end abandoned,restore,save");
+}
 
-TEST(CheckpointLifetimes, Epoch) { expect_version(1, "save,begin,revoke=1,barrier abandoned,restore,save"); }
+TEST(CheckpointLifetimes, ANewEpochAbandonsTheSaveUnderWay) {
+  expect_version(1, "save,begin,revoke=1,barrier abandoned,restore,save");
+}
 
-TEST(CheckpointLifetimes, Fork) { expect_version(2, "save,begin,fork,end,restore"); }
+TEST(CheckpointLifetimes, AForkDoesNotDisturbTheSaveUnderWay) { expect_version(2, "save,begin,fork,end,restore"); }
 
 // Rank 1 destroys its checkpoint, and with it the copies that it kept for others.
-TEST(CheckpointLifetimes, Close) {
+TEST(CheckpointLifetimes, ClosingOnOneRankLeavesTheLastVersionRestorable) {
   expect_version(1, "save,begin,barrier,close=1,refused=02,barrier,kill=1,barrier restore,save");
 }
 
 // The rank wakes with a version that the job has left behind, and tries to restore it.
-TEST(CheckpointLifetimes, Suspend) {
+TEST(CheckpointLifetimes, ASuspendedRankCannotRestoreAStaleVersion) {
   const ShellResult result = expect_version(1, "save,begin,pause=1,restore=1,end restore,save");
   EXPECT_THAT(result.output, testing::HasSubstr("rank 1 was written off"));
   EXPECT_EQ(occurrences(result, "in epoch 0"), 0) << result;

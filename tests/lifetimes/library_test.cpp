@@ -55,7 +55,7 @@ class Lifetimes : public testing::TestWithParam<Ending> {
   std::atomic<int> strays_ = 0;
 };
 
-TEST_P(Lifetimes, Paths) {
+TEST_P(Lifetimes, AChosenPathEndsWithItsSession) {
   Scene scene(GetParam(), 1);
   scene.network.pass_only(
       [](const Packet& packet) { return Scene::is_between_keeper_and_peer(packet) && packet.flow != 0; });
@@ -63,7 +63,7 @@ TEST_P(Lifetimes, Paths) {
                                  [&] { return scene.keeper->endpoint.path(kPeer).kind == PeerPath::Kind::other_flow; });
 }
 
-TEST_P(Lifetimes, Stripes) {
+TEST_P(Lifetimes, StripingEndsWithItsSession) {
   Scene scene(GetParam(), 2);
   std::uint64_t striped = 0;
   expect_way_to_end_with_session(scene, [&] {
@@ -72,7 +72,7 @@ TEST_P(Lifetimes, Stripes) {
   });
 }
 
-TEST_P(Lifetimes, Relays) {
+TEST_P(Lifetimes, ADetourEndsWithItsSession) {
   Scene scene(GetParam(), 1);
   scene.network.pass_only([](const Packet& packet) { return !Scene::is_between_keeper_and_peer(packet); });
   expect_way_to_end_with_session(scene,
@@ -80,7 +80,7 @@ TEST_P(Lifetimes, Relays) {
 }
 
 // The peer's bulk trickles in until the session ends, so that the keeper always has a grant out to it.
-TEST_P(Lifetimes, Grants) {
+TEST_P(Lifetimes, AGrantEndsWithItsSession) {
   const std::vector<std::byte> message = pattern(64 << 20, 2);
   std::vector<std::byte> inbox(message.size());
   Scene scene(GetParam(), 1);
@@ -108,7 +108,7 @@ TEST_P(Lifetimes, Grants) {
 }
 
 // One has its payload here, one only its header, and one has been claimed.
-TEST_P(Lifetimes, UnexpectedMessages) {
+TEST_P(Lifetimes, UnexpectedMessagesEndWithTheirSession) {
   const std::vector<std::byte> old(1 << 20, std::byte{1}), fresh(8, std::byte{2});
   std::vector<std::byte> inbox(old.size());
   Scene scene(GetParam(), 1);
@@ -131,7 +131,7 @@ TEST_P(Lifetimes, UnexpectedMessages) {
 }
 
 // The keeper has entered a barrier, and the peer has not.
-TEST_P(Lifetimes, Collectives) {
+TEST_P(Lifetimes, APendingCollectiveEndsWithItsSession) {
   Scene scene(GetParam(), 1);
   const auto group_at = [&](Node& node, collectives::Rank rank) {
     const auto runtime = std::make_shared<collectives::Runtime>(
@@ -151,7 +151,7 @@ TEST_P(Lifetimes, Collectives) {
 }
 
 // The send has reached the peer, and the atomic waits behind a fence.
-TEST_P(Lifetimes, Requests) {
+TEST_P(Lifetimes, RequestsEndWithTheirSession) {
   const std::uint64_t old = 1, fresh = 2;
   std::uint64_t got = 0, peer_got = 0, before = 0, counter = 0;
   Scene scene(GetParam(), 1);

@@ -20,7 +20,7 @@ std::set<std::string> tests_of_this_program() {
   return names;
 }
 
-TEST(Table, NamesATestInEveryCell) {
+TEST(Table, EveryCellOfTheJournalsLifetimeTableNamesATest) {
   constexpr std::size_t kHolders = 11, kEndings = 6;
   std::set<std::string> unnamed = tests_of_this_program();
   std::ifstream page(SENNIT_SOURCE_DIR "/journal/lifetimes.md");

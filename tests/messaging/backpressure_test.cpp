@@ -32,7 +32,7 @@ TEST_F(Backpressure, AFloodCostsBoundedMemoryAndLittleTraffic) {
   EXPECT_LT(world().wire_bytes, 16U << 20) << "of 256 MiB that were offered";
 }
 
-TEST_F(Backpressure, TheLastMessageCanBePeekedAndReceived) {
+TEST_F(Backpressure, TheLastOfManyHeldMessagesCanBePeekedAndReceived) {
   const Tag count = flood(b());
   EXPECT_EQ(flood(c()), 32768U);
   world().settle();
@@ -47,7 +47,7 @@ TEST_F(Backpressure, TheLastMessageCanBePeekedAndReceived) {
   EXPECT_EQ(got, payload);
 }
 
-TEST_F(Backpressure, ReceivingInReverseCostsEachMessageAFewRecords) {
+TEST_F(Backpressure, ReceivingHeldMessagesInReverseOrderCostsAFewRecordsEach) {
   settings.unexpected_messages = 16;
   settings.send_queue = 4000;
   const Tag count = flood(b());

@@ -52,7 +52,7 @@ TEST(BufferPool, ReusesBlocksUntilAnotherSizeNeedsTheRoom) {
   EXPECT_TRUE(allocates(2000) && allocates(4000));
 }
 
-TEST(FairBudget, LeavesSomeForNewcomersAndAllowsTheLastOne) {
+TEST(FairBudget, OnePeerCannotTakeItAllUnlessOnlyOneUnitIsLeft) {
   FairBudget budget(800);
   EXPECT_EQ(budget.allowance(0), 700U);
   budget.take(700);

@@ -10,7 +10,7 @@ class Incarnations : public Fixture {
   Data got = Data(5000);
 };
 
-TEST_F(Incarnations, TheOutcomeSaysWhetherAnythingHadLeft) {
+TEST_F(Incarnations, AFailedOperationMayHaveHappenedOnlyIfPartOfItWasSent) {
   ASSERT_OK(a()->send(kB, 1, payload, {.context = context(1)}));
   ASSERT_OK(a()->send(kB, 1, payload, {.context = context(2)}));
   ASSERT_OK(a()->read(kB, {}, got, {.context = context(3), .fence = true}));

@@ -39,7 +39,7 @@ TEST_F(Messages, AnEightByteMessageAndItsDeliveryAckAreSmall) {
   EXPECT_EQ(world().wire_bytes, 21U + 6U);
 }
 
-TEST_F(Messages, ClearToSendLeavesBeforeTheEagerPartIsIn) {
+TEST_F(Messages, ClearToSendIsSentBeforeTheEagerPartHasAllArrived) {
   const Data sent = pattern(1 << 20, 1);
   Data got(sent.size());
   ASSERT_OK(b()->receive(kA, 1, got, {}));
@@ -65,7 +65,7 @@ TEST_F(Messages, AShortReceiveFailsOnBothSides) {
   }
 }
 
-TEST_F(Messages, SizesPassFourGibibytes) {
+TEST_F(Messages, MayBeLargerThanFourGibibytes) {
   // Never read beyond what the receive takes.
   const Data start = pattern(1 << 20, 1);
   Data got(start.size());
@@ -128,7 +128,7 @@ TEST_F(Messages, CancelTakesTheEarliestUnmatchedReceive) {
   EXPECT_FALSE(b()->cancel(context(1)));
 }
 
-TEST_F(Messages, AClaimWorksOnce) {
+TEST_F(Messages, AClaimCanBeUsedOnlyOnce) {
   ASSERT_OK(a()->send(kB, 1, {}, {.context = context(1)}));
   world().settle();
   ASSERT_OK(b()->peek(kA, 1, PeekAction::claim, {.context = context(2)}));
@@ -149,7 +149,7 @@ TEST_F(Messages, BadCallsAreRefused) {
   EXPECT_TRUE(a()->settled());
 }
 
-TEST_F(Messages, SmallMessagesPassAHugeOne) {
+TEST_F(Messages, SmallMessagesAreNotHeldUpByAHugeOne) {
   const Data huge(32 << 20), small = pattern(2000, 1);
   Data got_huge(huge.size()), got_small(small.size());
   ASSERT_OK(b()->receive(kA, 1, got_huge, {}));
@@ -166,7 +166,7 @@ TEST_F(Messages, SmallMessagesPassAHugeOne) {
   EXPECT_LT(world().wire_bytes - before, 2 * kChunkBytes);
 }
 
-TEST_F(Messages, PendingSaysWhatEachWaitsFor) {
+TEST_F(Messages, TheListOfPendingOperationsSaysWhatEachWaitsFor) {
   static Time clock;
   a()->observe(clock, nullptr);
   ASSERT_OK(a()->send(kB, 0x2a, {}, {}));

@@ -21,7 +21,7 @@ class UnawaitedSends : public Fixture {
   Data got = Data(sent.size());
 };
 
-TEST_F(UnawaitedSends, OnlyTheAcksOfSendsThatCompleteUnseenMayBeDeferred) {
+TEST_F(UnawaitedSends, OnlyDeliveryAcksThatNobodyWaitsForMayBeDeferred) {
   const auto deferrable = [&](const SendOptions& options, Posting posting) {
     world().settle();
     receive(1);
@@ -36,7 +36,7 @@ TEST_F(UnawaitedSends, OnlyTheAcksOfSendsThatCompleteUnseenMayBeDeferred) {
   EXPECT_FALSE(deferrable({.counter = some_counter(), .quiet = true}, Posting::normal));
 }
 
-TEST_F(UnawaitedSends, AnAwaitedAckBehindDeferredOnesCallsTheTransportAgain) {
+TEST_F(UnawaitedSends, AnAwaitedAckQueuedBehindDeferredOnesTriggersATransmit) {
   receive(1);
   receive(2);
   inject(1);

@@ -47,7 +47,7 @@ class Explain : public testing::Test {
   int rank_ = 0;
 };
 
-TEST_F(Explain, PutsEachWaitDownToItsCauseAndRankWhateverTheClocksSay) {
+TEST_F(Explain, AttributesEachWaitToItsCauseAndRankDespiteClockOffsets) {
   begin_rank(0);
   operation("send", 1, 3, 1);
   operation("receive", 3, 1000, 2);

@@ -75,7 +75,7 @@ TEST(Stat, SpeaksJsonAndPrometheus) {
   }
 }
 
-TEST(Stat, SaysWhyItCannotLook) {
+TEST(Stat, SaysWhyItCannotInspectAProcess) {
   EXPECT_THAT(stat(getpid()).output, HasSubstr("has no Sennit domain open"));
   Deadlock both("udp");
   both.waiter.pause();

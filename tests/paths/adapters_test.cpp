@@ -19,7 +19,7 @@ std::vector<Path> paths_between(const std::vector<Address>& ours, const std::vec
   return AdapterPairs(ours).paths_to(theirs.front(), exchange.theirs());
 }
 
-TEST(AdapterPairs, RailsFindEachOtherInAnyOrder) {
+TEST(AdapterPairs, AdaptersOnTheSameSubnetArePairedWhateverTheirOrder) {
   const std::vector<Path> expected{{on_rail(1, 2), 0}, {on_rail(2, 2), 1}, {on_rail(4, 2), 2}};
   EXPECT_EQ(paths_between({on_rail(1, 1), on_rail(2, 1), on_rail(4, 1)}, {on_rail(1, 2), on_rail(4, 2), on_rail(2, 2)}),
             expected);
@@ -65,7 +65,7 @@ class TwoLinks : public testing::Test {
   std::multimap<Time, std::pair<Path, Time>> pongs_;
 };
 
-TEST_F(TwoLinks, EachIsGivenWhatItCarries) {
+TEST_F(TwoLinks, EachGetsTrafficInProportionToItsCapacity) {
   EXPECT_NEAR(run(1s), 0.5, 0.03);
   gbit_ = {1, 4};
   run(1s);

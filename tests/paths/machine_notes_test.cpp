@@ -15,7 +15,7 @@ class Neighbours : public testing::Test {
   Time now{1000h};
 };
 
-TEST_F(Neighbours, LearnTheWayByWhichAMachineLastAnswered) {
+TEST_F(Neighbours, LocalProcessesShareThePathOnWhichARemoteMachineLastAnswered) {
   const Machine machine = machine_of(Address::ipv4(0x0a000001, 7000));
   EXPECT_FALSE(second.last_answer(machine, now));
   first.note_answer(machine, {now, 77});
@@ -25,7 +25,7 @@ TEST_F(Neighbours, LearnTheWayByWhichAMachineLastAnswered) {
   EXPECT_EQ(answer->relay, 77);
 }
 
-TEST_F(Neighbours, ShareOneBudgetOfTurns) {
+TEST_F(Neighbours, LocalProcessesShareOneRateLimitForPathProbes) {
   int turns = 0;
   for (const Time end = now + 1s; now < end; now += 1ms) {
     for (MachineNotes* notes : {&first, &second})
@@ -37,7 +37,7 @@ TEST_F(Neighbours, ShareOneBudgetOfTurns) {
   EXPECT_TRUE(first.take_turn(Turn::detour_trial, 1, 100ms, now));
 }
 
-TEST_F(Neighbours, SharePatienceThatFades) {
+TEST_F(Neighbours, LocalProcessesShareAWaitBeforePathProbesThatDecaysWithTime) {
   first.set_patience(100ms, now);
   EXPECT_EQ(second.patience(now), 100ms);
   EXPECT_EQ(second.patience(now + 800ms), 50ms);

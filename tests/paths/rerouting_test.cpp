@@ -29,7 +29,7 @@ class CutPair : public ::testing::Test {
   std::function<bool(Datagram&)> passes_relay = [](Datagram&) { return true; };
 };
 
-TEST(HealthyNetwork, CarriesNoEnvelopeAndNoOtherFlow) {
+TEST(HealthyNetwork, SeesNoPathProbesRelaysOrChangesOfSourcePort) {
   Mesh mesh(4);
   mesh.passes = [](Datagram& packet) {
     EXPECT_TRUE(packet.between(0, 1) && packet.flow == 0 && !packet.in_envelope());
@@ -59,7 +59,7 @@ TEST(PausedPeer, IsSentNoMorePacketsThanWithoutPathsAndKeepsItsPath) {
   EXPECT_LE(packets_while_paused({}), packets_while_paused({.flows = 1, .detours = false}));
 }
 
-TEST(BrokenFlow, IsLeftForAnotherInEitherDirection) {
+TEST(BrokenFlow, ASessionMovesToAnotherFlowWhicheverDirectionIsBroken) {
   for (const std::size_t sender_of_broken_flow : {0, 1}) {
     Mesh mesh(2);
     ASSERT_TRUE(mesh.transfer(100'000, 1s));
@@ -138,7 +138,7 @@ TEST_F(CutPair, GoesBackToTheDirectPathWhenItHeals) {
   }
 }
 
-TEST_F(CutPair, LeavesEachRelayThatStops) {
+TEST_F(CutPair, SwitchesToAnotherRelayWheneverOneStops) {
   for (int stopped = 0; stopped < 2; ++stopped) {
     mesh[relay_of(mesh)].paused = true;
     EXPECT_TRUE(mesh.transfer(1 << 20, 1s));
@@ -167,7 +167,7 @@ TEST_F(CutPair, GetsNoWrongByteFromARelayThatDamagesRepeatsAndMisdirects) {
   EXPECT_TRUE(mesh.transfer(2 << 20, 8s));
 }
 
-TEST_F(CutPair, ARelayStaysForAMomentWhenItCloses) {
+TEST_F(CutPair, AClosingRelayKeepsForwardingBriefly) {
   Transport& transport = *mesh[relay].client.transport;
   transport.begin_close();
   EXPECT_TRUE(mesh.transfer(1000, 1s));
@@ -175,7 +175,7 @@ TEST_F(CutPair, ARelayStaysForAMomentWhenItCloses) {
   EXPECT_TRUE(mesh.run(1s, [&] { return transport.lingering_peers() == 0; }));
 }
 
-TEST_F(CutPair, EverybodySleepsOnceTrafficHasLongStopped) {
+TEST_F(CutPair, NoTimerIsLeftOnceTrafficHasLongStopped) {
   mesh.run(60s);
   for (std::size_t machine = 0; machine < 5; ++machine)
     EXPECT_EQ(mesh[machine].client.transport->next_deadline(), kNever);

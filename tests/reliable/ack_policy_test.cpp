@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 using wire::AckRequest;
 
-TEST(AckPolicy, UnderLossEachSmallPacketAsksForNoMoreThanItNeeds) {
+TEST(AckPolicy, UnderLossASmallPacketRequestsTheLeastUrgentAckThatSuffices) {
   Statistics statistics;
   NetworkEstimates network{PacketClock(statistics)};
   const auto lone = [&](TurnEnd turn) {
@@ -25,7 +25,7 @@ TEST(AckPolicy, UnderLossEachSmallPacketAsksForNoMoreThanItNeeds) {
   EXPECT_EQ(lone({.peer_times_it = true}), AckRequest::ack_soon);
 }
 
-TEST(AckPolicy, TheEarliestDeadlineHolds) {
+TEST(AckPolicy, SchedulingAnotherAckNeverPostponesTheDeadline) {
   const Time start{1s};
   AckSchedule acks;
   acks.schedule(AckUrgency::delayed, start);
@@ -36,7 +36,7 @@ TEST(AckPolicy, TheEarliestDeadlineHolds) {
   EXPECT_EQ(acks.urgency(), AckUrgency::soon);
 }
 
-TEST(AckPolicy, OnlyTheFirstPromptAnswerIsCoveredByThePeersTimer) {
+TEST(AckPolicy, ThePeersProbeTimerCoversOnlyOurFirstPromptReply) {
   const Time start{1s};
   AckSchedule acks;
   acks.peer_started_timer(start);

@@ -46,12 +46,12 @@ class CoalescingOfCalls : public testing::Test {
   Time now{1s};
 };
 
-TEST_F(CoalescingOfCalls, NothingIsHeldAtAPlaceThatHasNotBeenSeen) {
+TEST_F(CoalescingOfCalls, NothingIsHeldUntilThePatternOfCallsHasBeenLearned) {
   EXPECT_EQ(post(1us), Plan::send_all);
   EXPECT_EQ(complete(1us), Plan::send_all);
 }
 
-TEST_F(CoalescingOfCalls, InPingPongTheAckWaitsForTheReplyAndTheReplyForNothing) {
+TEST_F(CoalescingOfCalls, InPingPongTheAckIsHeldForTheReplyWhichLeavesAtOnce) {
   const Plans plans = settled([&] { return Plans{complete(1us), post(1us)}; });
   EXPECT_EQ(plans, (Plans{Plan::hold_acks, Plan::hold_acks}));
 }
@@ -81,7 +81,7 @@ TEST_F(CoalescingOfCalls, AcksAreHeldWithinAWaitButNotAtItsEnd) {
   EXPECT_EQ(plans, (Plans{Plan::hold_acks, Plan::hold_acks, Plan::send_all}));
 }
 
-TEST_F(CoalescingOfCalls, OneLongAbsenceInTenStopsTheHolding) {
+TEST_F(CoalescingOfCalls, NothingIsHeldIfTheCallerStaysAwayLongOneTimeInTen) {
   const Plans plans = settled([&] {
     for (int i = 0; i < 9; ++i) complete(1us);
     return Plans{complete(200us)};

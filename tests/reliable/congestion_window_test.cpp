@@ -17,7 +17,7 @@ TEST(CongestionWindow, IsReducedAgainOnceAWindowHasBeenLost) {
   EXPECT_TRUE(cwnd.on_congestion());
 }
 
-TEST(CongestionWindow, LosesAGrantThatIsTakenBackOnlyDuringARecovery) {
+TEST(CongestionWindow, ARevokedGrantShrinksTheWindowOnlyDuringRecovery) {
   CongestionWindow cwnd(kPacket, 1 << 20);
   const std::size_t initial = cwnd.window();
   cwnd.on_stall(8 * kPacket);

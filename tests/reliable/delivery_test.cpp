@@ -22,7 +22,7 @@ struct Delivery : ::testing::Test {
   Random random{7};
 };
 
-TEST_F(Delivery, RepeatsNothingOnACleanPathAndCrossesTheOffsetWrap) {
+TEST_F(Delivery, RetransmitsNothingOnACleanPathAndCrossesTheOffsetWrap) {
   exchange(a, b);
   EXPECT_EQ(a.statistics.retransmissions, 0U);
   EXPECT_EQ(a.statistics.sessions_opened, 1U);
@@ -53,7 +53,7 @@ TEST_F(Delivery, TimestampsKeepToTheClockWhileTheDeviceIsStalled) {
   EXPECT_LT(sennit::wire::time_of(last.header.timestamp) - wire.now, 1ms);
 }
 
-TEST_F(Delivery, RepeatsLittleMoreThanWasLost) {
+TEST_F(Delivery, RetransmitsLittleMoreThanWasLost) {
   std::uint64_t lost = 0;
   wire.state = [&](const Side&, Packet&) { return random.chance(0.3) ? ++lost, std::nullopt : std::optional(20us); };
   exchange(a, b);
@@ -79,7 +79,7 @@ TEST_F(Delivery, AReplyThatWasAskedForNeedsNoRoundTripForItsGrant) {
   EXPECT_TRUE(wire.run(a, b, 30us, [&] { return a.received == a.reply_bytes; }));
 }
 
-TEST_F(Delivery, PacketsThatAreMerelyLateAreSeldomRepeated) {
+TEST_F(Delivery, PacketsThatAreMerelyLateAreSeldomRetransmitted) {
   wire.state = [&](const Side&, Packet&) { return random.chance(0.05) ? 220us : 20us; };
   // In steps, as one burst would be over before anyone knew of the reordering.
   for (int step = 0; step < 100; ++step) {
@@ -123,7 +123,7 @@ TEST_F(Delivery, AReceiverKeepsTheDeadlineOfMissingDataThoughTheSenderFallsSilen
   EXPECT_TRUE(wire.run(a, b, 3s, [&] { return !b.endings.empty(); }));
 }
 
-TEST_F(Delivery, FallsSilentWhenIdle) {
+TEST_F(Delivery, SendsNothingWhenIdle) {
   exchange(a, b);
   wire.run(a, b, 5s);
   EXPECT_EQ(a.transport->next_deadline(), kNever);

@@ -76,7 +76,7 @@ TEST_P(ExitProofs, ARecordedNoticeEndsNeitherALaterAttemptNorALaterIncarnationsS
   EXPECT_EQ(last_words(), std::nullopt);
 }
 
-TEST_P(ExitProofs, BouncesEndNothingBeforeTheDeadlineAndAreNeverCalledProof) {
+TEST_P(ExitProofs, IcmpErrorsFailNoSessionEarlyAndNeverProveAnExit) {
   cut_ = true;
   a_.send_to(*b_, 100);
   const Time began = wire_.now;
@@ -90,7 +90,7 @@ TEST_P(ExitProofs, BouncesEndNothingBeforeTheDeadlineAndAreNeverCalledProof) {
   EXPECT_EQ(last_words(), 0U);
 }
 
-TEST_P(ExitProofs, BouncesInAShortOutageAreForgotten) {
+TEST_P(ExitProofs, IcmpErrorsDuringAShortOutageAreForgotten) {
   a_.incoming.push_back(sent_.back());
   a_.next_bounced = true;
   run(1ms);

@@ -33,7 +33,7 @@ TEST(Hostile, AcknowledgingEveryOtherByteKeepsLittleState) {
   EXPECT_LT(runs, 10'000U);
 }
 
-TEST(Hostile, AClaimToTheWholeBudgetHoldsOthersUpForOnlyASecond) {
+TEST(Hostile, APeerThatHoardsAllCreditDelaysOthersForOnlyASecond) {
   CongestionWindow cwnd(1472, 1 << 20);
   GrantScheduler grants(cwnd, 1448);
   Credit hog{.limit = kMaxWindow, .demand = kMaxWindow, .ceiling = kMaxWindow};
@@ -51,7 +51,7 @@ TEST(Hostile, AClaimToTheWholeBudgetHoldsOthersUpForOnlyASecond) {
 }
 
 // Timestamps are short, so a recording that is two days old seems to come from the future.
-TEST(Hostile, AVeryOldRecordingKeepsNoDeadPeerAlive) {
+TEST(Hostile, ReplayingVeryOldPacketsKeepsNoDeadPeerAlive) {
   Side a{1, "a", "key", true}, b{2, "b", "key", true};
   Wire wire;
   Packet recorded;

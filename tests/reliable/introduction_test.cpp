@@ -52,7 +52,7 @@ TEST_P(Introduction, DataArrivesAfterHalfARoundTripAndCostsNoPacketMore) {
   EXPECT_EQ(b.statistics.packets_sent, 1U);
 }
 
-TEST_P(Introduction, TwoThatCrossOpenOneSessionWhateverIsLost) {
+TEST_P(Introduction, SimultaneousZeroRttOpensGiveOneSessionWhateverIsLost) {
   for (unsigned lost = 0; lost < 256; ++lost) {
     Side c = side(1, "c"), d = side(2, "d");
     c.named = d.incarnation;
@@ -90,7 +90,7 @@ TEST_P(Introduction, WhatWasMeantForOneIncarnationNeverReachesTheNext) {
   EXPECT_TRUE(deliver(a, reborn, 50));
 }
 
-TEST_P(Introduction, ALateOneOfAnOldIncarnationEvictsNobody) {
+TEST_P(Introduction, ADelayedFirstPacketOfAnOldIncarnationEndsNoSession) {
   const auto flight = intercept_first_flight();
   heal();
   Side reborn = side(1, "a again");
@@ -103,26 +103,26 @@ TEST_P(Introduction, ALateOneOfAnOldIncarnationEvictsNobody) {
   EXPECT_EQ(b.received, 75U);
 }
 
-TEST_P(Introduction, ALateOneIsRefusedOnceAnotherIncarnationHasBeenNamed) {
+TEST_P(Introduction, ADelayedFirstPacketIsRefusedOnceAnotherIncarnationHasBeenNamed) {
   b.named = a.incarnation + 1;
   play(intercept_first_flight(), b);
   EXPECT_EQ(b.statistics.sessions_opened, 0U);
 }
 
-TEST_P(Introduction, ALateOneIsRefusedOnceARestartHasBeenReported) {
+TEST_P(Introduction, ADelayedFirstPacketIsRefusedOnceARestartHasBeenReported) {
   const auto flight = intercept_first_flight();
   b.transport->void_handshakes(b.peers.intern(a.address()), wire.now);
   play(flight, b);
   EXPECT_EQ(b.statistics.sessions_opened, 0U);
 }
 
-TEST_P(Introduction, OneThatIsTurnedDownFallsBackToTheChallengeAndFailsNothing) {
+TEST_P(Introduction, ARefusedZeroRttOpenFallsBackToTheHandshakeAndFailsNothing) {
   b.named = a.incarnation + 1;
   EXPECT_TRUE(deliver(a, b, 100));
   EXPECT_TRUE(a.endings.empty() && b.endings.empty());
 }
 
-TEST_P(Introduction, APeerWhoseOwnWasLostInAPartitionIsReachedAtTheFirstTry) {
+TEST_P(Introduction, APeerWhoseZeroRttOpenWasLostInAPartitionIsReachedAtTheFirstTry) {
   b.named = a.incarnation;
   intercept_first_flight();
   ASSERT_TRUE(wire.run(a, b, 10s, [&] { return !a.endings.empty(); }));

@@ -40,23 +40,23 @@ TEST(LargeJob, AShortCutFailsNothing) {
   EXPECT_EQ(failures(kLagging, {10s}), 0);
 }
 
-TEST(LargeJob, NorDoTwoWithAIntervalBetween) {
+TEST(LargeJob, TwoShortCutsFailNothingAt1msRtt) {
   for (const Duration interval : {1100ms, 2000ms, 3000ms})
     EXPECT_EQ(failures(kPrompt, {interval, 10s}), 0) << interval / 1ms;
 }
 
-TEST(LargeJob, NorWhereAnswersLag) {
+TEST(LargeJob, TwoShortCutsFailNothingAt20msRtt) {
   for (const Duration interval : {1100ms, 2000ms, 3000ms})
     EXPECT_EQ(failures(kLagging, {interval, 10s}), 0) << interval / 1ms;
 }
 
 // Once a probe fell in the interval, and yet the data stayed unacknowledged until the deadline.
-TEST(LargeJob, NorWhereTheyLagMore) {
+TEST(LargeJob, TwoShortCutsFailNothingAt100msRtt) {
   for (const Duration interval : {1000ms, 1100ms, 1500ms})
     EXPECT_EQ(failures(100ms, {interval, 10s}), 0) << interval / 1ms;
 }
 
-TEST(LargeJob, NorWhereTheyLagMost) { EXPECT_EQ(failures(300ms, {1s, 10s}), 0); }
+TEST(LargeJob, TwoShortCutsFailNothingAt300msRtt) { EXPECT_EQ(failures(300ms, {1s, 10s}), 0); }
 
 }  // namespace
 }  // namespace sennit::reliable::testing

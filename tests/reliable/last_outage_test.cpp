@@ -25,9 +25,9 @@ bool fails_in_time(Duration first, Duration second) {
   return wire.run(a, b, 10s, [&] { return !a.endings.empty(); });
 }
 
-TEST(Silences, DataThatVanishesFromASilenceOnCountsFromItsBeginning) { EXPECT_TRUE(fails_in_time(2500ms, 0s)); }
+TEST(Silences, DeadlineStartsAtTheFirstUnacknowledgedLargePacket) { EXPECT_TRUE(fails_in_time(2500ms, 0s)); }
 
-TEST(Silences, ASecondDoesNotHideTheFirst) {
+TEST(Silences, ASecondPauseOfThePeerDoesNotRestartTheDeadline) {
   EXPECT_TRUE(fails_in_time(2500ms, 1500ms));
   EXPECT_TRUE(fails_in_time(4500ms, 2500ms));
 }

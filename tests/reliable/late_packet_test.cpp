@@ -31,27 +31,27 @@ struct LatePacket : ::testing::Test {
   Wire wire;
 };
 
-TEST_F(LatePacket, WithoutOneThePathFailsInTime) {
+TEST_F(LatePacket, APathThatDropsAllLargePacketsFailsWithinTenSeconds) {
   narrow([](int) { return std::nullopt; });
   expect_failure_in_time();
 }
 
-TEST_F(LatePacket, OneDoesNotPutOffTheVerdict) {
+TEST_F(LatePacket, OneDelayedLargePacketDoesNotRestartTheDeadline) {
   narrow([](int n) { return n == 0 ? std::optional(8s) : std::nullopt; });
   expect_failure_in_time();
 }
 
-TEST_F(LatePacket, NorDoSeveralThatComeOneByOne) {
+TEST_F(LatePacket, SeveralDelayedLargePacketsDoNotRestartTheDeadline) {
   narrow([](int n) { return n < 3 ? std::optional((n + 1) * 2s) : std::nullopt; });
   expect_failure_in_time();
 }
 
-TEST_F(LatePacket, NorDoesAllThatWasInFlight) {
+TEST_F(LatePacket, AWholeDelayedWindowDoesNotRestartTheDeadline) {
   narrow([this, until = wire.now + 10ms](int) { return wire.now < until ? std::optional(6s) : std::nullopt; });
   expect_failure_in_time();
 }
 
-TEST_F(LatePacket, APathThatHasHealedStartsAfresh) {
+TEST_F(LatePacket, TheDeadlineRestartsOnceThePathHasHealed) {
   for (std::uint64_t round = 1; round <= 3; ++round) {
     narrow([](int n) { return n == 0 ? std::optional(3s) : std::nullopt; });
     a.send_to(b, kMuch);

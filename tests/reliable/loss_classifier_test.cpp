@@ -22,7 +22,7 @@ int alarms(LossClassifier& detector, double loss, bool met_queue) {
   return count;
 }
 
-TEST(LossClassifier, OnACleanPathOneLossInAQueueIsEnough) {
+TEST(LossClassifier, OnACleanPathOneLossWithQueueingDelayMeansCongestion) {
   LossClassifier detector;
   EXPECT_EQ(alarms(detector, 0, false), 0);
   EXPECT_TRUE(detector.observe(1, 1, 1, true));
@@ -30,7 +30,7 @@ TEST(LossClassifier, OnACleanPathOneLossInAQueueIsEnough) {
   EXPECT_TRUE(detector.observe(1, 10, 10, false));
 }
 
-TEST(LossClassifier, InLightLossFourCloseLossesAreChanceAndSevenAreNot) {
+TEST(LossClassifier, UnderLightLossFourCloseLossesAreRandomAndSevenMeanCongestion) {
   LossClassifier detector;
   for (int i = 0; i < 100; ++i) detector.observe(149, 1, 1, false);
   for (int i = 0; i < 4; ++i) EXPECT_FALSE(detector.observe(4, 1, 1, true));
@@ -39,7 +39,7 @@ TEST(LossClassifier, InLightLossFourCloseLossesAreChanceAndSevenAreNot) {
   EXPECT_TRUE(fired);
 }
 
-TEST(LossClassifier, OneLossInAThousandIsKnownForChance) {
+TEST(LossClassifier, OneLossInAThousandIsLearnedToBeRandom) {
   LossClassifier detector;
   for (int i = 0; i < 10; ++i) {
     detector.observe(1, 1, 1, false);
@@ -49,7 +49,7 @@ TEST(LossClassifier, OneLossInAThousandIsKnownForChance) {
   EXPECT_GE(alarms(detector, 0.1, true), 100);
 }
 
-TEST(LossClassifier, OnALossyPathOnlyMoreLossIs) {
+TEST(LossClassifier, OnALossyPathOnlyARiseInLossMeansCongestion) {
   LossClassifier detector;
   alarms(detector, 0.3, false);
   EXPECT_LE(alarms(detector, 0.3, true), 10);

@@ -29,7 +29,7 @@ TEST_F(QueueGaugeTest, SeesAStandingQueueAfterAQuietTimeWhicheverWayTheClocksDri
   EXPECT_NEAR(measure_us(5h - 500us, 0us), 0, 3);
 }
 
-TEST_F(QueueGaugeTest, DoesNotBlameTheWayInForTheWayOut) {
+TEST_F(QueueGaugeTest, DelayOnTheOutboundPathDoesNotCountAsInboundQueueing) {
   measure_us(5h, 0us);
   now_ += 1ms;
   EXPECT_NEAR(measure_us(5h, 0us, 800us), 0, 3);

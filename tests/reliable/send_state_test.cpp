@@ -32,7 +32,7 @@ TEST(SendState, StopsProbingOnceAnyCopyOfItsRequestIsAnswered) {
   EXPECT_EQ(out.next_deadline(), kNever);
 }
 
-TEST(SendState, WithASpentBudgetEachAnswerIsWorthOneRetransmission) {
+TEST(SendState, OnceTheRetransmissionBudgetIsSpentEachAckAllowsOneRetransmission) {
   Statistics statistics;
   NetworkEstimates network{PacketClock(statistics)};
   Random jitter(1);
@@ -49,7 +49,7 @@ TEST(SendState, WithASpentBudgetEachAnswerIsWorthOneRetransmission) {
 }
 
 // In a lock-step job both sides speak at once, so each echoes a timestamp from the step before.
-TEST(SendState, TheQuietBetweenStepsIsNoLag) {
+TEST(SendState, IdleTimeBetweenStepsIsNotMeasuredAsDelay) {
   Statistics statistics;
   NetworkEstimates network{PacketClock(statistics)};
   Random jitter(1);

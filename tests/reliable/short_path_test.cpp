@@ -49,7 +49,7 @@ TEST_F(ShortPath, TheLastPacketIsAcknowledgedWithoutAProbe) {
   EXPECT_TRUE(wire.run(a, b, 3ms, [&] { return a.loans_out + b.loans_out == 0; }));
 }
 
-TEST_F(ShortPath, ALostLastPacketIsRepeated) {
+TEST_F(ShortPath, ALostLastPacketIsRetransmitted) {
   warm_up();
   strike_once([](Packet&) { return std::nullopt; });
   EXPECT_LT(exchange(), 20ms);
@@ -75,7 +75,7 @@ TEST_F(ShortPath, ACorruptPacketIsNotDelivered) {
   EXPECT_EQ(b.statistics.dropped_corrupt, 1U);
 }
 
-TEST_F(ShortPath, ACopyIsNotDelivered) {
+TEST_F(ShortPath, ADuplicatePacketIsNotDelivered) {
   warm_up();
   wire.copies = [] { return 2; };
   for (int i = 0; i < 100; ++i) exchange();
@@ -133,7 +133,7 @@ TEST(ShortPathUnderFaults, EveryByteArrivesOnceAndInOrder) {
 }
 
 // The side's client checks no headers, so a pushed record shows only in the bytes that the stream has carried.
-TEST_F(ShortPath, PushedRecordsLeaveWithTheNextTurnEvenIfThePredictionHasRunOut) {
+TEST_F(ShortPath, PushedRecordsLeaveWithTheNextTransmitEvenAfterAnIdleTime) {
   warm_up();
   // A push never allocates, so several records must have been in flight before.
   for (int i = 0; i < 4; ++i) {

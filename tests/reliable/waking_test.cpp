@@ -44,21 +44,21 @@ struct Waking : ::testing::Test {
   Wire wire;
 };
 
-TEST_F(Waking, ForAMomentDoesNotPutOffTheVerdict) {
+TEST_F(Waking, APeerThatWakesBrieflyDoesNotRestartTheDeadlineOfDroppedData) {
   open_session();
   schedule(4500ms, 40ms, 1h, kLargestThatPasses);
   a.send_to(b, kMuch);
   EXPECT_TRUE(fails_within(10s));
 }
 
-TEST_F(Waking, ForLessThanARoundTripDoesNotPutOffTheVerdict) {
+TEST_F(Waking, APeerThatWakesForLessThanAnRttDoesNotRestartTheDeadline) {
   open_session();
   schedule(4500ms, 30us, 1h, kLargestThatPasses);
   a.send_to(b, kMuch);
   EXPECT_TRUE(fails_within(10s));
 }
 
-TEST_F(Waking, ForAMomentOnAGoodPathFailsNothing) {
+TEST_F(Waking, TwoShortPausesWithABriefWakingBetweenFailNothingOnAGoodPath) {
   open_session();
   schedule(4900ms, 40ms, 4900ms, kAnySize);
   a.send_to(b, 100);
@@ -67,16 +67,18 @@ TEST_F(Waking, ForAMomentOnAGoodPathFailsNothing) {
   EXPECT_FALSE(fails_within(15s));
 }
 
-TEST_F(Waking, WithAnAnswerThatIsStuckDoesNotPutOffTheVerdict) {
+TEST_F(Waking, APeerThatWakesAndWhoseLargePacketsAreDroppedFailsInTime) {
   open_session();
   expect_failure_for_stuck_answer();
 }
 
-TEST_F(Waking, NorInASessionThatOpensThen) { expect_failure_for_stuck_answer(); }
+TEST_F(Waking, APeerThatWakesDuringTheHandshakeAndWhoseLargePacketsAreDroppedFailsInTime) {
+  expect_failure_for_stuck_answer();
+}
 
 // Found by `sennit sim faults --seed 9376719`: a first hello counted only from the birth of the incarnation that
 // answered it.
-TEST_F(Waking, NorDoesAnIncarnationThatStartsLate) {
+TEST_F(Waking, APeerThatStartsLateDoesNotRestartTheDeadlineOfDroppedData) {
   Side late{2, "late"};
   wire.state = [this, born = wire.now + 7s](const Side&, Packet& packet) -> std::optional<Duration> {
     return wire.now < born || packet.size() > kLargestThatPasses ? std::nullopt : std::optional<Duration>(20us);

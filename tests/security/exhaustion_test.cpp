@@ -102,17 +102,17 @@ INSTANTIATE_TEST_SUITE_P(Over, Exhaustion,
                          testing::Values(std::tuple("shm", false), std::tuple("shm,udp", false),
                                          std::tuple("udp", true), std::tuple("direct", false)));
 
-TEST_P(Exhaustion, OfDescriptorsIsAnError) { raise_limit(RLIMIT_NOFILE, 1); }
+TEST_P(Exhaustion, RunningOutOfDescriptorsIsAnError) { raise_limit(RLIMIT_NOFILE, 1); }
 
-TEST_P(Exhaustion, OfAddressSpaceIsAnError) {
+TEST_P(Exhaustion, RunningOutOfAddressSpaceIsAnError) {
   if (mapped_bytes() > std::size_t{1} << 40) GTEST_SKIP() << "a sanitizer dies when it cannot map its own memory";
   raise_limit(RLIMIT_AS, 64 << 10, mapped_bytes);
 }
 
 // Shared memory counts as a file, and the kernel answers one that is too large with a signal.
-TEST_P(Exhaustion, OfFileSizeIsAnError) { raise_limit(RLIMIT_FSIZE, 256 << 10); }
+TEST_P(Exhaustion, ReachingTheFileSizeLimitIsAnError) { raise_limit(RLIMIT_FSIZE, 256 << 10); }
 
-TEST_P(Exhaustion, OfDevShmDoesNotMatter) {
+TEST_P(Exhaustion, AFullDevShmDoesNotMatter) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   EXPECT_TRUE(works_after([this] {
     settings.peer_timeout = Settings().peer_timeout;

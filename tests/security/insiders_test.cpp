@@ -47,7 +47,7 @@ TEST(Insider, NonsenseWithValidChecksumsReachesOnlyWhatItHasRightsTo) {
   EXPECT_GT(harm.statistics.rma_refused, 0U);
 }
 
-TEST(Insider, CannotMakeUpPeersWithoutEnd) {
+TEST(Insider, CannotCreateUnboundedStateByInventingPeers) {
   Settings settings = private_settings("udp");
   settings.unlisted_peers = 100;
   Victim victim(settings);
@@ -63,7 +63,7 @@ TEST(Insider, CannotMakeUpPeersWithoutEnd) {
   EXPECT_GT(victim.expect_unharmed().unlisted_turned_away, 0U);
 }
 
-TEST(Insider, CannotMakeUpLocalPeersWithoutEnd) {
+TEST(Insider, CannotCreateUnboundedStateByInventingLocalPeers) {
   Settings settings = private_settings("shm");
   settings.unlisted_peers = 1;
   Victim victim(settings);

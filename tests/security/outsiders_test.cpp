@@ -28,7 +28,7 @@ class Outsider : public testing::TestWithParam<std::tuple<const char*, bool>> {
 INSTANTIATE_TEST_SUITE_P(Over, Outsider,
                          testing::Combine(testing::Values("udp", "direct", "shm", "shm,udp"), testing::Bool()));
 
-TEST_P(Outsider, AnAttackersFloodDoesNoHarmAndDrawsLittle) {
+TEST_P(Outsider, AFloodWithoutTheKeyDoesNoHarmAndIsNotAmplified) {
   Victim victim(settings);
   Process([&](const Channel&) {
     Attacker attacker(victim.address());

@@ -25,7 +25,7 @@ std::vector<Datagram> overhear_detour(Mesh& mesh) {
   return heard;
 }
 
-TEST(RelayPort, ItsHolderCannotSpeakInTheSessionsThatPassThroughIt) {
+TEST(RelayPort, WhoeverSeesRelayedPacketsCannotForgePacketsOfTheirSession) {
   Mesh mesh(3);
   const std::vector<Datagram> heard = overhear_detour(mesh);
   ASSERT_FALSE(heard.empty());
@@ -43,7 +43,7 @@ TEST(RelayPort, ItsHolderCannotSpeakInTheSessionsThatPassThroughIt) {
 }
 
 // A checksum is linear, so a visible one would give away 32 bits of the id.
-TEST(RelayPort, ItsHolderCannotTestAGuessAtTheIdAgainstTheChecksum) {
+TEST(RelayPort, TheChecksumOfARelayedPacketRevealsNothingOfTheSessionId) {
   Mesh mesh(3);
   const std::vector<Datagram> heard = overhear_detour(mesh);
   std::uint64_t id = 0;

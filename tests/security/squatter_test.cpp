@@ -41,7 +41,7 @@ void speak_for_the_dead(const Address& dead, const Address& mourner, const Chann
   test.get();  // Once it leaves the port, the machine truthfully reports that nobody is there.
 }
 
-TEST(Squatter, CannotTakeOverTheSessionOfTheDead) {
+TEST(Squatter, CannotTakeOverADeadPeersSessionByBindingItsPort) {
   Settings settings = private_settings("udp");
   settings.peer_timeout = 3s;
   Process to_be_killed([&](const Channel& test) {
@@ -97,7 +97,7 @@ std::size_t relay_a_call(const Address& address, const Channel& test) {
   return files.size();
 }
 
-TEST(Squatter, CannotRelayALocalCallAndKeepTheMemory) {
+TEST(Squatter, CannotObtainSharedMemoryByRelayingALocalHandshake) {
   if (geteuid() != 0) GTEST_SKIP() << "needs root, to become another user";
   const Settings settings = private_settings("shm");
   const Address address = Address::parse(settings.interface + ":4000").value();

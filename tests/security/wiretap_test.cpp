@@ -97,7 +97,7 @@ TEST(Wiretap, ReadsNothingAndSeesNoNonceTwice) {
   EXPECT_GT(victim.examine().statistics.dropped_corrupt, 0U);
 }
 
-TEST(Wiretap, CannotPlayARecordingToTheNextJobAtThatAddress) {
+TEST(Wiretap, CannotReplayPacketsToTheNextJobAtTheSameAddress) {
   const Settings settings = encrypting();
   std::optional<Victim> victim(settings);
   const std::vector<Packet> recorded = record_business(settings, victim->address());
@@ -108,7 +108,7 @@ TEST(Wiretap, CannotPlayARecordingToTheNextJobAtThatAddress) {
   EXPECT_GT(victim->expect_unharmed().dropped_no_session, 0U);
 }
 
-TEST(Wiretap, CannotTalkAnEndpointOutOfEncrypting) {
+TEST(Wiretap, CannotDowngradeAnEndpointToPlainText) {
   Settings settings = encrypting();
   Victim victim(settings);
   Process([&](const Channel&) {

@@ -102,7 +102,7 @@ TEST_F(Watch, APeerWhoseAnswersComeSecondsLateIsNeitherGivenUpNorProbedHarder) {
   EXPECT_LT(probes, 110);
 }
 
-TEST_F(Watch, TimeWhoseArrivalsAreUnreadDoesNotCountAgainstAPeer) {
+TEST_F(Watch, TimeWithUnreadPacketsInOurQueueDoesNotCountAgainstAPeer) {
   liveness.set_unread(3s);
   run_for(11s);
   EXPECT_FALSE(given_up);
@@ -111,7 +111,7 @@ TEST_F(Watch, TimeWhoseArrivalsAreUnreadDoesNotCountAgainstAPeer) {
   EXPECT_TRUE(given_up);
 }
 
-TEST_F(Watch, AnOldProofTakesNothingFromANewerOne) {
+TEST_F(Watch, AnOlderProofOfLifeDoesNotShortenTheDeadline) {
   liveness.alive_at(kPeer, start + 2s);
   liveness.alive_at(kPeer, start + 1s);
   EXPECT_EQ(liveness.silence(kPeer, start + 3s), 1s);
@@ -140,7 +140,7 @@ TEST_F(Watch, AProcessThatIsBehindWithItsChecksStillGivesUpInTime) {
   EXPECT_TRUE(given_up);
 }
 
-TEST_F(Watch, RepeatedPausesDoNotPutOffTheVerdict) {
+TEST_F(Watch, RepeatedPausesOfOursDoNotPostponeTheFailureOfADeadPeer) {
   for (Duration awake{}; awake < 10s; awake += 1s, now += 2s) run_for(1s);
   EXPECT_TRUE(given_up);
 }

@@ -29,7 +29,7 @@ struct Contract : testing::Test {
   const RateContract::Evidence silent{start, start, 2s, {}};
 };
 
-TEST_F(Contract, OnlyAProbeWhoseAnswerWouldBeAProofTakesTheMachinesTurn) {
+TEST_F(Contract, OnlyAProbeThatCanProveLifePostponesOtherLocalProcessesKeepalives) {
   neighbour.sent_probe(peer, false, start + 2s);
   EXPECT_LE(we.keepalive_due(peer, silent, start + 2s), start + 2s);
   neighbour.sent_probe(peer, true, start + 2s);
@@ -74,7 +74,7 @@ TEST(ProbeBudget, AnEndpointThatHearsNothingProbesLittleHoweverManyPeersItHas) {
   EXPECT_GT(probes_in_a_second(start + 2s, true), 4000);
 }
 
-TEST_F(Contract, ASmallAnswerToANeighbourVouchesForNoAttemptAtASession) {
+TEST_F(Contract, AnAnswerToAnotherLocalProcessDoesNotProlongOurHandshake) {
   neighbour.answered(peer, start, false, start + 1ms);
   EXPECT_EQ(shared.last_proof(peers.address_of(peer), SharedLiveness::kAnyIncarnation, start + 1s),
             SharedLiveness::kUnknown);
@@ -87,7 +87,7 @@ TEST_F(Contract, APeerThatTheRollCallLeavesOutDoesNotTakeItsMachinesTurn) {
   EXPECT_LE(hub.keepalive_due(peer, silent, start + 2s), start + 2s);
 }
 
-TEST_F(Contract, ADeadPeerCannotKeepItsMachinesTurn) {
+TEST_F(Contract, ProbesToADeadPeerDoNotStarveOtherPeersOnItsMachine) {
   RateContract hub(kDeadline, setting(8000));
   const Time now = start + 2s;
   hub.admit_keepalive(other, silent, now);

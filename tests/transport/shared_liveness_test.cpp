@@ -35,7 +35,7 @@ TEST_F(SharedNotes, AProofWhoseTimeHasWrappedIsIgnoredAndReplaced) {
   EXPECT_EQ(reader.last_proof(peer, 5, later), later);
 }
 
-TEST_F(SharedNotes, AProcessThatStopsMarkingItselfDropsOutOfTheRollCall) {
+TEST_F(SharedNotes, AProcessThatStopsRefreshingItsMarkIsNoLongerListedAsAlive) {
   writer.note_awake(7000, 1, now - 5s);
   writer.note_awake(7001, 2, now - 500ms);
   writer.note_awake(7001 + 512, 3, now);

@@ -10,13 +10,13 @@ ShellResult python(const std::string& launch_options, const std::string& file_an
                            SENNIT_BUILD_DIR, launch_options, SENNIT_SOURCE_DIR, file_and_arguments));
 }
 
-TEST(Python, TheBlockingExample) {
+TEST(Python, TheBlockingExampleRuns) {
   const ShellResult result = python("-n 3", "examples/python/blocking.py");
   EXPECT_EQ(occurrences(result, "the table sums to 2025"), 3) << result;
   EXPECT_EQ(result.status, 0);
 }
 
-TEST(Python, TheAsyncioExample) {
+TEST(Python, TheAsyncioExampleRuns) {
   const ShellResult result = python("-n 4", "examples/python/with_asyncio.py");
   EXPECT_THAT(result.output, HasSubstr("rank 3 was answered 3"));
   EXPECT_EQ(result.status, 0) << result;
@@ -41,7 +41,7 @@ TEST(Python, ARecoverThatRunsOutOfDescriptorsStillReportsTheLoss) {
   expect_all_ok(python("-n 3 --keep-going", "tests/bindings/python/recovering_without_descriptors.py || true"), 2);
 }
 
-TEST(Python, TwoRanksOverSharedMemory) {
+TEST(Python, TwoRanksCommunicateOverSharedMemory) {
   const ShellResult result = python("-n 2 --providers shm", "tests/bindings/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;
 }
@@ -57,12 +57,12 @@ TEST(Python, AJobWithForkedWorkersSurvivesACrash) {
   expect_all_ok(python("-n 3 --restart 1", "tests/bindings/python/workers.py"), 3);
 }
 
-TEST(Python, CollectivesOnArrays) {
+TEST(Python, CollectivesWorkOnArrays) {
   const ShellResult result = python("-n 5", "tests/bindings/python/collectives.py");
   EXPECT_EQ(result.status, 0) << result;
 }
 
-TEST(Python, EndpointsWithoutAJob) {
+TEST(Python, EndpointsWorkWithoutAJob) {
   for (const std::string providers : {"shm", "udp"}) {
     const ShellResult result = python("-n 1 --providers " + providers, "tests/bindings/python/endpoints.py");
     EXPECT_EQ(result.status, 0) << result;
@@ -129,7 +129,7 @@ TEST(Python, CtrlCEndsAClose) { expect_all_ok(python("-n 2", "tests/bindings/pyt
 
 TEST(Python, CtrlCEndsARefresh) { expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py refresh"), 2); }
 
-TEST(Python, TwoRanksOverUdp) {
+TEST(Python, TwoRanksCommunicateOverUdp) {
   const ShellResult result = python("-n 2 --providers udp", "tests/bindings/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;
 }

@@ -19,7 +19,7 @@ bool leak_is_caught(std::uint64_t bytes_a_minute, std::uint32_t descriptors_a_mi
   return !verdict.clean();
 }
 
-TEST(Footprint, LeaksAreCaughtAndFillingPoolsAreNot) {
+TEST(Footprint, TheMemoryCheckReportsLeaksButNotPoolsThatFillUp) {
   EXPECT_FALSE(leak_is_caught(0, 0));
   EXPECT_TRUE(leak_is_caught(1 << 20, 0));
   EXPECT_TRUE(leak_is_caught(0, 2));

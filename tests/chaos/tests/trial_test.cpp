@@ -80,7 +80,7 @@ TEST_F(Trial, ASurvivingJobGetsEveryCollectiveRight) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
-TEST_F(Trial, AHubOfACrowdFailsOnlyItsDeadPeers) {
+TEST_F(Trial, AHubOfHundredsOfEndpointsFailsOnlyThoseThatDie) {
   const ShellResult result = trial("", "--workload crowd --calm --hosts 2 --script 1:pause:4:4 3:kill:5:11");
   EXPECT_EQ(result.status, 0) << result;
 }
@@ -101,7 +101,7 @@ TEST_F(Trial, ANewIncarnationDoesNotInheritAHandshakesDeadline) {
 
 // Found by `--seed 131387 --hosts 12 --per-host 3 --faults 1000 --rate 1000`: the record dated a send before the pause,
 // though the library got it only afterwards, when it rightly went to the new incarnation.
-TEST_F(Trial, APauseWhileAPayloadIsFilledRaisesNoAlarm) {
+TEST_F(Trial, TheCheckerAcceptsAWorkerThatIsPausedWhileItFillsAPayload) {
   const ShellResult result = trial("CHAOS_BUG=is-paused-while-filling",
                                    "--hosts 2 --per-host 1 --calm --loss 0 --rate 2000 "
                                    "--seconds 20 --script 1:kill:11:1");
@@ -109,7 +109,7 @@ TEST_F(Trial, APauseWhileAPayloadIsFilledRaisesNoAlarm) {
 }
 
 // Found by `--seed 2 --hosts 12 --per-host 3 --faults 1000`: the 10 s began again at the pause. It takes full load.
-TEST_F(Trial, LargePacketsDroppedAndThenThePeerPauses) {
+TEST_F(Trial, APauseAmidTheLossOfLargePacketsDoesNotRestartTheDeadline) {
   const ShellResult result = trial("",
                                    "--hosts 8 --per-host 1 --script 0:narrower:5:15 1:pause:8:12 2:narrower:5:15 "
                                    "3:pause:9:12 4:narrower:5:15 5:pause:10:12 6:narrower:5:15 7:pause:11:12");
@@ -117,7 +117,7 @@ TEST_F(Trial, LargePacketsDroppedAndThenThePeerPauses) {
 }
 
 // Found by `--seed 3 --faults 880 --gap 11 --seconds 1800 --rate 5000`: each wake-up began a new time of grace.
-TEST_F(Trial, RepeatedPausesDoNotPutOffTheVerdict) {
+TEST_F(Trial, RepeatedPausesOfOursDoNotPostponeTheFailureOfADeadPeer) {
   const ShellResult result = trial("",
                                    "--hosts 2 --per-host 1 --calm --rate 2000 --script 0:kill:3:22 1:pause:8:2 "
                                    "1:pause:1.1:2 1:pause:1.1:2 1:pause:1.1:2 1:pause:1.1:2");
@@ -130,7 +130,7 @@ TEST_F(Trial, TwoPeersThatPauseInTurnFailNothing) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
-TEST_F(Trial, TheMessagesOfADeadPeerGoThoughNobodyWaitsForIt) {
+TEST_F(Trial, UnexpectedMessagesOfADeadPeerArePurgedThoughNothingWaitsForIt) {
   const ShellResult result =
       trial("", "--hosts 2 --per-host 1 --calm --rate 2000 --late-start 14 --script 1:kill:2:14");
   EXPECT_EQ(result.status, 0) << result;

@@ -24,7 +24,7 @@ TEST(Launch, WithoutALauncherOrOutsideSrunIsAJobOfOne) {
   EXPECT_EQ(read({{"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "8"}}).size, 1U);
 }
 
-TEST(Launch, SlurmMeetsAtItsFirstHostOnAPortOfTheStep) {
+TEST(Launch, UnderSlurmRanksMeetAtTheFirstHostOnAPortDerivedFromTheStep) {
   EXPECT_EQ(read(kSlurm).rank, 5U);
   EXPECT_EQ(read(kSlurm).root, "n08:20203");
   EXPECT_FALSE(read(kSlurm).hosts_root);
@@ -32,14 +32,14 @@ TEST(Launch, SlurmMeetsAtItsFirstHostOnAPortOfTheStep) {
   EXPECT_EQ(read({{kRootVariable, "ib-n08:7"}}, kSlurm).root, "ib-n08:7");
 }
 
-TEST(Launch, TheInnerLauncherCounts) {
+TEST(Launch, UnderNestedLaunchersTheInnermostOnesVariablesAreUsed) {
   EXPECT_EQ(read(kTorch, kSlurm).root, "pod-0:29500");
   EXPECT_EQ(read({{kRankVariable, "1"}, {kSizeVariable, "2"}, {kRootVariable, "a:1"}}, kTorch).size, 2U);
   const Launch mpirun = read({{"PMIX_NAMESPACE", "1"}, {"OMPI_COMM_WORLD_SIZE", "2"}}, kSlurm);
   EXPECT_TRUE(mpirun.pmix && mpirun.root.empty());
 }
 
-TEST(Launch, NonsenseIsAnError) {
+TEST(Launch, MalformedLauncherVariablesAreAnError) {
   EXPECT_THROW(read({{"RANK", "4"}}, kTorch), Error);
   EXPECT_THROW(read({{"RANK", "-1"}}, kTorch), Error);
   EXPECT_THROW(read({{"MASTER_ADDR", ""}}, kTorch), Error);

@@ -19,7 +19,7 @@ void expect_right_nights(const ShellResult& result, int nights) {
 
 TEST(Launchers, SennitRunRunsANight) { expect_right_nights(shell("sennit run -n 4 -- " + kNight), 1); }
 
-TEST(Launchers, Mpirun) {
+TEST(Launchers, MpirunStartsAJob) {
   expect_all_ok(shell(kMpirun + "-n 5 job_rank ring"), 5);
   expect_right_nights(shell(kMpirun + "-n 4 " + kNight), 1);
 }
@@ -37,7 +37,7 @@ TEST(Launchers, MpirunNamesARankThatNeverArrives) {
   EXPECT_THAT(result.output, testing::HasSubstr("rank 1 never arrived"));
 }
 
-TEST(Launchers, TorchrunVariables) {
+TEST(Launchers, AJobStartsFromTorchrunVariables) {
   const auto run = [](const std::string& program) {
     return job_script(fmt::format(
         "for rank in 3 2 1 0; do RANK=$rank WORLD_SIZE=4 MASTER_ADDR=$host {} & started; done; wait_all", program));
@@ -46,7 +46,7 @@ TEST(Launchers, TorchrunVariables) {
   expect_right_nights(run(kNight), 1);
 }
 
-TEST(Launchers, SlurmWithAndWithoutPmix) {
+TEST(Launchers, SlurmStartsAJobWithAndWithoutPmix) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   expect_right_nights(job_script(fmt::format(R"({}/tests/job/bootstrap/slurm-cluster '
       for mpi in none pmix; do srun --mpi=$mpi -N 2 -n 6 {}; done

@@ -26,7 +26,7 @@ TEST(Messages, TheAddressTableOfTheLargeJobIsSmall) {
   EXPECT_LE(encode(Rejoined{1, std::vector(8000, kMember)}).size(), max_answer_bytes(8000));
 }
 
-TEST(Messages, DamagedOnesAreSafeToDecodeAndToActOn) {
+TEST(Messages, AreSafeToDecodeAndToActOnWhenDamaged) {
   Random random(1);
   Registry registry(3);
   for (int i = 0; i < 100'000; ++i) {

@@ -27,7 +27,7 @@ class Minority : public testing::Test {
   }
 };
 
-TEST_F(Minority, AJobOfTwoOnTwoMachinesSurvivesEitherCrashByTheLaunchersWordAlone) {
+TEST_F(Minority, AJobOfTwoMachinesSurvivesEitherCrashOnTheLaunchersExitNoticeAlone) {
   for (const char* victim : {"0", "1"}) {
     const Netlab lab(2);
     expect_all_ok(job_script(lab.preamble() + kLab + "export VICTIMS=" + victim + R"(

@@ -46,7 +46,7 @@ TEST_F(RegistryTest, SendsNoTableToTheReplacementsOfASurvivingJob) {
   EXPECT_EQ(std::get<Refusal>(replies[0].answer).code, Refusal::kAlreadyRunning);
 }
 
-TEST_F(RegistryTest, NamesTheMissingToAllWhoWait) {
+TEST_F(RegistryTest, TellsEveryWaitingRankWhichRanksAreMissing) {
   for (const Rank rank : {0, 2, 6}) ask(arrive, rank);
   const auto replies = ask(give_up, 2);
   ASSERT_EQ(replies.size(), 3U);
@@ -65,7 +65,7 @@ TEST_F(RegistryTest, ARankThatTheTreeMissedGetsTheAddressTableOnAsking) {
   EXPECT_EQ(ask(give_up, 5).at(0).answer, Answer(AddressTable{0, false, rank_addresses}));
 }
 
-TEST_F(RegistryTest, ARestartedRankSeesItsOldRankAddressAndThenTakesANewOne) {
+TEST_F(RegistryTest, ARestartedRankIsShownItsOldAddressAndItsNewOneCountsOnceItRejoins) {
   start();
   const auto before = rank_addresses;
   rank_addresses[3].control_port = 99;

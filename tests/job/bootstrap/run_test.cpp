@@ -31,7 +31,7 @@ TEST(Run, GathersAnySizeUnderLoss) {
   expect_all_ok(shell("SENNIT_INJECT_LOSS=10 sennit run -n 11 --providers udp -- job_rank gather"), 11);
 }
 
-TEST(Run, SharesOfDifferentSizesFailOnEveryRank) {
+TEST(Run, AnAllGatherOfUnequalSizesFailsOnEveryRank) {
   const ShellResult result = shell("sennit run -n 4 -- job_rank uneven");
   EXPECT_EQ(occurrences(result, "different numbers of bytes"), 4) << result;
 }
@@ -158,7 +158,7 @@ TEST(Run, ARankRejoinsFromAnotherAddress) {
   EXPECT_EQ(occurrences(result, "new address"), 3) << result;
 }
 
-TEST(Run, LosingTheBootstrapServerCostsNothing) {
+TEST(Run, AStartedJobGoesOnWithoutTheBootstrapServer) {
   // The launcher is the bootstrap server, and nothing else. Its ranks run on while it is frozen.
   expect_all_ok(job_script(R"(
     GO_FILE=$dir/go sennit run -n 4 -- job_rank pause >$dir/out 2>&1 & launcher=$!

@@ -42,7 +42,7 @@ TEST(Survival, TheCallersOwnMistakeEndsTheJobAndIsNotRecoveredFrom) {
   EXPECT_NE(result.status, 0);
 }
 
-TEST(Survival, WithoutReplacementsTheRanksCloseUp) {
+TEST(Survival, WithoutReplacementsTheSurvivorsAreRenumberedInOrder) {
   for (const int seconds : {0, 1}) {
     const ShellResult result =
         shell(fmt::format("VICTIMS=2 WAIT_SECONDS={} sennit run -n 5 --keep-going -- surviving_rank || true", seconds));
@@ -68,7 +68,7 @@ TEST(Survival, ARankThatWasPausedForTooLongIsToldSoAndCanOnlyBeReplaced) {
 
 class FirstMachineIsLost : public testing::TestWithParam<const char*> {};
 
-TEST_P(FirstMachineIsLost, AndItsRanksAreReplaced) {
+TEST_P(FirstMachineIsLost, ItsRanksAreReplacedAndTheJobGoesOn) {
   expect_all_ok(job_script(std::string(kMachines) + fmt::format(R"(
     machine 0 --root $(address 0):7000; first=$!
     for n in 1 2; do machine $n --root $(address 0):7000; started; done
@@ -135,7 +135,7 @@ TEST(Survival, FinishReturnsOnARankThatIsCutOffBrieflyAfterItsVote) {
   }
 }
 
-TEST(Survival, RanksMustAgreeOnIt) {
+TEST(Survival, JoiningFailsUnlessAllRanksAgreeOnTheSurviveOption) {
   EXPECT_THAT(
       shell("sennit run -n 2 -- sh -c '[ $SENNIT_JOB_RANK = 0 ] && exec surviving_rank; exec job_rank ring'").output,
       HasSubstr("rank 1 joined without `survive`"));

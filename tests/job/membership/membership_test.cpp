@@ -112,7 +112,7 @@ class WatchedMachine : public testing::Test {
   Membership watcher_{member_in(0), kPeerTimeout};
 };
 
-TEST_F(WatchedMachine, IsAccusedAsAWholeOnlyWhenASecondMemberFallsSilent) {
+TEST_F(WatchedMachine, AllItsRanksAreSuspectedOnlyOnceASecondOneFallsSilent) {
   fails(8, Errc::peer_unreachable);
   EXPECT_EQ(suspected(), SlotSet::of(8));
   fails(15, Errc::peer_unreachable);
@@ -120,7 +120,7 @@ TEST_F(WatchedMachine, IsAccusedAsAWholeOnlyWhenASecondMemberFallsSilent) {
   EXPECT_EQ(watcher_.take_replies().size(), 6U) << "the others must be able to refute";
 }
 
-TEST_F(WatchedMachine, IsOnlyAskedWhenTwoMembersHaveExited) {
+TEST_F(WatchedMachine, WhenTwoOfItsRanksExitTheOthersAreQueriedButNotSuspected) {
   fails(8, Errc::peer_exited);
   EXPECT_TRUE(watcher_.take_replies().empty());
   fails(15, Errc::peer_exited);

@@ -24,7 +24,7 @@ class MinorityOfThree : public testing::Test {
   Minority minority_;
 };
 
-TEST_F(MinorityOfThree, GoesOnOnlyWithTheLastWordsOfAllTheOthers) {
+TEST_F(MinorityOfThree, OneRankGoesOnAloneOnlyWithExitNoticesOfAllTheOthers) {
   exits_in(0, view_);
   EXPECT_FALSE(minority_.allows(view_, absent_, nullptr));
   exits_in(1, std::nullopt);
@@ -32,7 +32,7 @@ TEST_F(MinorityOfThree, GoesOnOnlyWithTheLastWordsOfAllTheOthers) {
   EXPECT_FALSE(minority_.overtaken(view_, nullptr));
 }
 
-TEST_F(MinorityOfThree, NeverGoesOnIfAnotherWentOnFirst) {
+TEST_F(MinorityOfThree, OneRankNeverGoesOnIfAnotherHadEnteredAViewWithoutIt) {
   const Change without_us{.lost = {2}}, without_them{.lost = {0, 1}};
   exits_in(0, view_);
   exits_in(1, after(without_us), without_us);
@@ -41,7 +41,7 @@ TEST_F(MinorityOfThree, NeverGoesOnIfAnotherWentOnFirst) {
   EXPECT_TRUE(minority_.overtaken(view_, &without_them));
 }
 
-TEST_F(MinorityOfThree, MayCompleteTheVeryChangeThatAnotherHadEntered) {
+TEST_F(MinorityOfThree, OneRankMayCompleteTheSameViewChangeThatAnExitedRankHadEntered) {
   const Change finish{.phase = Phase::finished};
   exits_in(0, after(finish), finish);
   exits_in(1, view_);
@@ -50,7 +50,7 @@ TEST_F(MinorityOfThree, MayCompleteTheVeryChangeThatAnotherHadEntered) {
   EXPECT_TRUE(minority_.overtaken(view_, nullptr));
 }
 
-TEST_F(MinorityOfThree, IsNotMisledByAnotherProcessAtTheSameAddress) {
+TEST_F(MinorityOfThree, TheExitNoticeOfAnotherIncarnationAtTheSameAddressDoesNotCount) {
   exits_in(0, view_);
   minority_.note(member(1), Minority::last_words(member(1, 8), &view_, {}));
   EXPECT_FALSE(minority_.allows(view_, absent_, nullptr));

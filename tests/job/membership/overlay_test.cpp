@@ -56,7 +56,7 @@ TEST(Overlay, WhoeverIsSuspectedTheOthersFormOneTree) {
   }
 }
 
-TEST(Overlay, OnlyHeadsSpeakToOtherMachinesAndToFewOfThemHoweverManyAreLost) {
+TEST(Overlay, OneRankOfEachMachineTalksToAFewOtherMachinesHoweverManyAreLost) {
   const Job job(2000, [](Slot slot) { return slot / 2; });
   for (const Slot lost : {0U, 1U, 60U, 990U}) {
     const SlotSet present = job.all - SlotSet{{0, lost}};
@@ -71,7 +71,7 @@ TEST(Overlay, OnlyHeadsSpeakToOtherMachinesAndToFewOfThemHoweverManyAreLost) {
   }
 }
 
-TEST(Overlay, EveryMachineIsWatchedFromNearAndFar) {
+TEST(Overlay, EveryMachineIsWatchedByANearbyAndADistantOne) {
   const Job job(4000, [](Slot slot) { return slot / 4; });
   const Overlay::Neighbours neighbours = job.neighbours(0, job.all);
   std::set<Slot> watched;

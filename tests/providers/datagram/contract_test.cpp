@@ -86,7 +86,7 @@ TEST_P(Contract, EachFlowKeepsASourcePortOfItsOwn) {
   EXPECT_EQ(sources.size(), limits.flows);
 }
 
-TEST_P(Contract, TheLargestBurstIsCutWhereverItsPiecesEnd) {
+TEST_P(Contract, TheLargestBurstIsSegmentedCorrectlyWhereverItsPiecesEnd) {
   for (const std::size_t shortfall : {0, 1, 400}) {
     const std::string text = random_text(limits.burst_packets * limits.packet_bytes - shortfall, shortfall);
     send_text(*sender, receiver->address(), text, limits.packet_bytes, (text.size() - 1) / limits.burst_pieces + 1);
@@ -94,7 +94,7 @@ TEST_P(Contract, TheLargestBurstIsCutWhereverItsPiecesEnd) {
   }
 }
 
-TEST_P(Contract, WhatTheLimitsPromiseFitsBetweenTwoReceives) {
+TEST_P(Contract, BuffersAsManyBytesAsItsLimitsDeclare) {
   const std::size_t count = receiver->limits().receive_bytes / limits.packet_bytes;
   for (int round = 0; round < 3; ++round) {
     const auto packets = cut(random_text(count * limits.packet_bytes, round), limits.packet_bytes);
@@ -112,7 +112,7 @@ TEST_P(Contract, AnUnreachablePeerHoldsUpNobody) {
   EXPECT_THAT(collect(*receiver, 1), testing::ElementsAre("still here"));
 }
 
-TEST_P(Contract, ManyBurstsInOneCallKeepTheirBounds) {
+TEST_P(Contract, ManyBurstsInOneCallKeepTheirPacketBoundaries) {
   const std::size_t count = limits.burst_packets > 1 ? 100 : 10;
   const std::string text = random_text(count * 20);
   const ConstBytes bytes = std::as_bytes(std::span(text));
@@ -130,7 +130,7 @@ TEST_P(Contract, ManyBurstsInOneCallKeepTheirBounds) {
   EXPECT_EQ(collect(*receiver, count), cut(text, 20));
 }
 
-TEST_P(Contract, APortHasOneOwner) {
+TEST_P(Contract, APortCannotBeOpenedTwice) {
   settings.port = receiver->address().port;
   EXPECT_THAT([&] { GetParam().receiver(settings); }, testing::ThrowsMessage<Error>(testing::HasSubstr("SENNIT_PORT")));
 }

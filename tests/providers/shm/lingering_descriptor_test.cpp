@@ -99,7 +99,7 @@ TEST(LingeringDescriptor, SentAfterARecordedHelloBlocksNothing) {
   }
 }
 
-TEST(LingeringDescriptor, NeverEntersADoorbellWithoutItsToken) {
+TEST(LingeringDescriptor, IsDroppedByADoorbellUnlessItComesWithTheToken) {
   const Incarnation incarnation{unguessable_number()};
   const DoorbellToken token{unguessable_number()};
   Doorbell doorbell(incarnation, token);

@@ -25,12 +25,12 @@ TEST(ProtocolSelector, FollowsTheFasterProtocolAsThatChanges) {
   EXPECT_GT(single_copy_share(selector, 100, 150), 0.9);
 }
 
-TEST(ProtocolSelector, LosingTheCoreNowAndThenDoesNotMisleadIt) {
+TEST(ProtocolSelector, OccasionalPreemptionDoesNotChangeItsChoice) {
   ProtocolSelector selector;
   EXPECT_GT(single_copy_share(selector, 100, 150, 7), 0.95);
 }
 
-TEST(ProtocolSelector, EachSizeFromTheLeastHasAClass) {
+TEST(ProtocolSelector, EverySizeFromTheSingleCopyMinimumUpHasASizeClass) {
   EXPECT_EQ(size_class_of(kLeastSingleCopy), 0U);
   EXPECT_EQ(size_class_of(kBlockBytes - 1), kLargestSizeClass - 1);
   EXPECT_EQ(size_class_of(kBlockBytes), kLargestSizeClass);

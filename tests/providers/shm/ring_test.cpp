@@ -20,7 +20,7 @@ class Ring : public testing::Test {
 };
 
 // Every body is made of the very words that the reader will look for on the next lap.
-TEST_F(Ring, OldPayloadNeverPassesForAFrame) {
+TEST_F(Ring, StalePayloadIsNeverMistakenForAFrameHeader) {
   Random random(1);
   std::deque<std::pair<std::size_t, std::uint32_t>> unread;
   while (writer.position() < 70000 * kRingBytes) {

@@ -59,7 +59,7 @@ TEST(Session, LocatesPeers) {
   EXPECT_EQ(obstacle(), std::nullopt);
 }
 
-TEST(Session, NobodyThereIsNoRoute) {
+TEST(Session, AnAddressWithNoListenerFailsWithNoRoute) {
   Station a;
   const Address nobody = fresh_address();
   a.send(nobody, 1);

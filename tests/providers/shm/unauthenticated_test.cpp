@@ -33,7 +33,7 @@ TEST(Unauthenticated, SilentConnectionsHoldFewDescriptorsAndKeepNobodyOut) {
 
 // The attacker accepts a connection at the address of an endpoint that is not up yet, and plays it to that endpoint
 // later.
-TEST(Unauthenticated, AReplayedHelloEarnsNoMemory) {
+TEST(Unauthenticated, AReplayedHelloIsGivenNoSharedMemory) {
   Station a;
   const Address address = fresh_address();
   std::array<std::byte, 512> buffer;
@@ -93,7 +93,7 @@ TEST(Descriptors, AHandshakeWaitsWhileTooManyAreUnderWay) {
   }).join();
 }
 
-TEST(Descriptors, RunningOutIsAnErrorThatPasses) {
+TEST(Descriptors, RunningOutIsATemporaryError) {
   Station a, b;
   rlimit before{};
   getrlimit(RLIMIT_NOFILE, &before);

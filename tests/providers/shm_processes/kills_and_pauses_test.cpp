@@ -87,7 +87,7 @@ void run_faults(int faults) {
   }
 }
 
-TEST(RandomFaults, AHundredKillsAndPauses) { run_faults(100); }
+TEST(RandomFaults, SharedMemorySurvivesAHundredKillsAndPauses) { run_faults(100); }
 
 // About a minute:
 // build/tests/test_providers_shm_processes --gtest_also_run_disabled_tests --gtest_filter='*Thousand*'

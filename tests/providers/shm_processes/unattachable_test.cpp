@@ -27,7 +27,7 @@ void expect_delivery(Node& sender, Node& receiver, ConstBytes buffer) {
 }
 
 // The processor reads a page that is mapped only for writing, and the kernel refuses to, as it does for memfd_secret.
-TEST(UnattachableMemory, IsCopiedByItsSenderFromWhereverItBegins) {
+TEST(UnattachableMemory, IsCopiedByItsSenderFromTheFirstByteThatCannotBeAttached) {
   for (const std::size_t attachable_bytes : {0, 64 << 10, 1 << 20}) {
     auto* const memory =
         static_cast<std::byte*>(mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));

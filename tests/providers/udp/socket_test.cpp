@@ -26,7 +26,7 @@ TEST(UdpSocket, PacketsFollowTheMtu) {
   EXPECT_THAT([&] { udp::Socket{settings}; }, testing::ThrowsMessage<Error>(testing::HasSubstr("SENNIT_MTU")));
 }
 
-TEST(UdpSocket, CutsBurstsItselfWhenTheKernelStopsDoingSo) {
+TEST(UdpSocket, SegmentsBurstsItselfWhenKernelOffloadStopsWorking) {
   const auto sender = udp::make_provider(on_loopback()), receiver = udp::make_provider(on_loopback());
   // Without checksums the kernel refuses to segment, as it does on some adapters and tunnels.
   const int on = 1;
@@ -89,7 +89,7 @@ std::vector<std::string> collect_to_the_end(DatagramProvider& receiver) {
   return collect_until(receiver, [](const auto& packets) { return !packets.empty() && packets.back() == "the end"; });
 }
 
-TEST(UdpSocket, DoesNotTakeABurstThatTheDeviceDroppedForSent) {
+TEST(UdpSocket, DoesNotCountABurstThatTheDeviceDroppedAsSent) {
   send_through_a_small_queue("25kb", [](auto& receiver) { EXPECT_EQ(collect_to_the_end(receiver).size(), 101U); });
 }
 

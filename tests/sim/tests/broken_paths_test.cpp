@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 
 class MidNight : public testing::TestWithParam<PathFaults> {};
 
-TEST_P(MidNight, NothingFailsAndNoStepTakesASecond) {
+TEST_P(MidNight, PathsThatBreakInMidRunFailNothingAndNoStepTakesASecond) {
   ScenarioOptions scenario{.topology = {.nodes_per_host = 2, .path_faults = GetParam()}};
   scenario.topology.path_faults.after = 5ms;
   const Figures figures = run_night(scenario, {.steps = 20, .step_bytes = 200'000}, 16);
@@ -43,7 +43,7 @@ TEST(TwoAdapters, UnpluggingEitherStallsNoStepFor200ms) {
   }
 }
 
-TEST(TwoAdapters, NorDoesUnpluggingEitherInTheFirstSteps) {
+TEST(TwoAdapters, UnpluggingEitherInTheFirstStepsCausesNoLongStall) {
   for (const std::uint8_t rail : {0, 1}) {
     const PathFaults faults{.unplugged_rail = rail, .after = 70ms};
     const Figures figures = run_night(
@@ -63,7 +63,7 @@ TEST(OverloadedNetwork, TakesNoDetourWhereNoPathIsBroken) {
   EXPECT_LT(figures["paths_changed"], 10);
 }
 
-TEST(OverloadedNetwork, IsSentHardlyAnyTrials) {
+TEST(OverloadedNetwork, CausesHardlyAnyPathProbes) {
   ScenarioOptions scenario{.topology = {.nodes_per_host = 16}};
   scenario.imitate_real_machines();
   scenario.topology.tunnel_time = 10us;

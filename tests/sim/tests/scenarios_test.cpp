@@ -68,7 +68,7 @@ TEST(Incast, FillsABottleneckInMidNetwork) {
 }
 
 // Once the senders' probes and repeated hellos took all of the receiver's time, and it was given up for dead.
-TEST(Incast, ASlowReceiverIsNotDrownedInRepeats) {
+TEST(Incast, ASlowReceiverIsNotFloodedWithRetransmissions) {
   ScenarioOptions scenario = kEightToAHost;
   scenario.topology.queue_bytes = 4 << 20;
   scenario.topology.tunnel_time = std::chrono::microseconds(60);
@@ -87,17 +87,17 @@ Figures gather_at_slow_root(std::chrono::microseconds packet_time, std::uint32_t
 }
 
 // As on real machines, where the root of the first gather of 8,000 was given up (journal/gathers.md).
-TEST(Incast, TheRootOfEightThousandOnOneSlowCoreStaysAlive) {
+TEST(Incast, ARootOnOneSlowCoreIsNotGivenUpByEightThousandSenders) {
   EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(50), 20).all_right());
 }
 
 // Senders that have had no sign of slow machines must probe as for a cut, so the root has to be faster.
-TEST(Incast, TheRootOfEightThousandThatHaveJustStartedStaysAlive) {
+TEST(Incast, ARootAt30usAPacketIsNotGivenUpByEightThousandNewSenders) {
   EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(30), 0).all_right());
 }
 
 // That such a root should be as slow as the real one.
-TEST(Incast, TheRootOfEightThousandThatHaveJustStartedMayBeAsSlow) {
+TEST(Incast, ARootAt50usAPacketIsNotGivenUpByEightThousandNewSenders) {
   EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(50), 0).all_right());
 }
 

@@ -14,13 +14,13 @@ TEST(Survival, SurvivorsNeitherDisagreeNorHangUnderAnyFault) {
   result.marks.for_each_of_survival([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
 }
 
-TEST(Survival, NorDoTheyInJobsOfManyMachines) {
+TEST(Survival, SurvivorsNeitherDisagreeNorHangInJobsOfManyMachines) {
   const SeedSweepResult result =
       run_seed_sweep({.first_seed = kFirstWideSurvivalSeed, .runs = 12, .run = run_survival});
   for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
 }
 
-TEST(Survival, NorWhereHubsDetoursAndAdaptersMeet) {
+TEST(Survival, SurvivorsNeitherDisagreeNorHangWithHubsDetoursAndSeveralAdapters) {
   const SeedSweepResult result = run_seed_sweep({.first_seed = kFirstCombinedSeed, .runs = 100, .run = run_survival});
   for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
   const auto expect_reached = [](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; };
@@ -40,7 +40,7 @@ TEST(Survival, CollectivesThatOverloadEveryHostStillEnd) {
   }
 }
 
-TEST(Survival, QueriesAndNoticesDoNotFeedEachOther) {
+TEST(Survival, ExitQueriesAndNoticesCauseNoPacketStorm) {
   for (const std::uint64_t seed : {1443, 1565, 4816}) {
     const SeedSweepResult result = run_seed_sweep({.first_seed = kFirstCombinedSeed + seed, .run = run_survival});
     EXPECT_TRUE(result.findings.empty()) << "seed " << kFirstCombinedSeed + seed;
@@ -63,8 +63,8 @@ void expect_quick_recovery(RecoveryScenario options) {
 }
 
 TEST(LargeRecovery, FloodsNoMachineWhenARankIsKilled) { expect_quick_recovery({.lost_machines = 0}); }
-TEST(LargeRecovery, NorWhenTheLeadersMachineIs) { expect_quick_recovery({.leader = true}); }
-TEST(LargeRecovery, NorWhenASecondLeaderVanishesMeanwhile) {
+TEST(LargeRecovery, FloodsNoMachineWhenTheLeadersMachineIsKilled) { expect_quick_recovery({.leader = true}); }
+TEST(LargeRecovery, FloodsNoMachineWhenTwoLeadersVanishInARow) {
   expect_quick_recovery({.leader = true, .second_leader = true, .silent = true});
 }
 TEST(LargeRecovery, FindsASilentRackInOneTimeout) {

@@ -147,7 +147,7 @@ TEST(Device, ObjectsToUnregisteredMemoryAndToChangesWhileItHoldsIt) {
   EXPECT_THROW(world.scheduler.run_for(1s), Violation);
 }
 
-TEST(Scheduler, EventsScheduledForGoodKeepTheOrderOfTimeAndThenOfScheduling) {
+TEST(Scheduler, UncancelableEventsFireInOrderOfTimeAndThenOfScheduling) {
   struct Note final : Event {
     void fire() override { fired->emplace_back(scheduler->now(), number); }
     Scheduler* scheduler;

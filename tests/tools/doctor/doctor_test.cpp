@@ -75,14 +75,14 @@ class DoctorOnAPath : public testing::Test {
   }
 };
 
-TEST_F(DoctorOnAPath, ThatIsSoundFindsNoProblem) {
+TEST_F(DoctorOnAPath, FindsNoProblemOnAHealthyPath) {
   const ShellResult result = examine("counter");
   EXPECT_EQ(result.status, 0) << result;
   EXPECT_THAT(result.output, HasSubstr("0.0% of 500 round trips lost"));
   EXPECT_THAT(result.output, ContainsRegex("ok +path MTU +packets of 1500 bytes pass"));
 }
 
-TEST_F(DoctorOnAPath, TakesTheNetworkThatAJobWould) {
+TEST_F(DoctorOnAPath, ProbesTheNetworkThatAJobWouldUse) {
   const ShellResult result = examine("counter", kTwoNetworks);
   EXPECT_EQ(result.status, 0) << result;
 }

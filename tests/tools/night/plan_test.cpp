@@ -12,7 +12,7 @@
 namespace sennit::night {
 namespace {
 
-TEST(Contents, EveryBitOfEverySizeCounts) {
+TEST(Contents, ThePayloadCheckNoticesAnyFlippedBitAtEverySize) {
   for (std::size_t size = 1; size < 200; ++size) {
     std::vector<std::byte> buffer(size);
     fill(buffer, mix(size));
@@ -25,14 +25,14 @@ TEST(Contents, EveryBitOfEverySizeCounts) {
   }
 }
 
-TEST(Contents, SwappedPacketsDoNotPass) {
+TEST(Contents, ThePayloadCheckNoticesSwappedPackets) {
   std::vector<std::byte> buffer(4096);
   fill(buffer, 42);
   std::swap_ranges(&buffer[1024], &buffer[2048], &buffer[2048]);
   EXPECT_FALSE(holds(buffer, 42));
 }
 
-TEST(Shuffle, CanBeFollowedBothWays) {
+TEST(Shuffle, ThePermutationCanBeInverted) {
   for (const int size : {1, 2, 5, 64, 1000}) {
     const Shuffle shuffle(size, 99);
     for (int position = 0; position < size; ++position) {
@@ -66,7 +66,7 @@ TEST(Tree, ReachesEveryRankOnce) {
   }
 }
 
-TEST(NotePlan, IsSkewedYetSwampsNobody) {
+TEST(NotePlan, DestinationsAreSkewedButNoRankIsOverloaded) {
   for (const int ranks : {64, 512, 8000}) {
     const NotePlan plan({}, ranks);
     std::vector<std::size_t> sent_to(ranks);
@@ -84,7 +84,7 @@ TEST(NotePlan, IsSkewedYetSwampsNobody) {
   }
 }
 
-TEST(Mix, AStepIsAMegabyteAtAnySize) {
+TEST(Mix, AStepMovesAMegabyteForEachRankAtAnyJobSize) {
   for (const int ranks : {1, 8, 512, 8000}) {
     const Mix mix({}, ranks);
     std::size_t bytes = Mix::kTasks * (mix.tile_bytes + mix.image_bytes) + mix.share_bytes / Mix::kGatherPeriod;
@@ -94,7 +94,7 @@ TEST(Mix, AStepIsAMegabyteAtAnySize) {
   }
 }
 
-TEST(Computing, HasStragglers) {
+TEST(Computing, SomeRanksComputeMuchLongerThanOthers) {
   using namespace std::chrono_literals;
   int stragglers = 0;
   for (std::uint32_t step = 0; step < 10'000; ++step) stragglers += computing_time({}, 0, step) > 100us;

@@ -52,7 +52,7 @@ TEST(Program, OneFlippedBitFailsTheRun) {
 
 class AcrossHosts : public testing::TestWithParam<const char*> {};
 
-TEST_P(AcrossHosts, TwoOnDirectAndTwoOnUdp) {
+TEST_P(AcrossHosts, TheNightRunsOnTwoDirectAndTwoUdpHosts) {
   SENNIT_SKIP_WITHOUT_NETLAB();
   const test::Netlab lab(4, GetParam());
   const nlohmann::json report = clean_report_of(lab.preamble() + R"(

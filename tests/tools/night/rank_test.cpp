@@ -29,7 +29,7 @@ TEST(Rank, EightThousandRanksFinish) {
   EXPECT_EQ(job.tally().wrong, 0);
 }
 
-TEST(Rank, APercentOfTheNightHasTheMixOfTheBrief) {
+TEST(Rank, OnePercentOfTheNightHasTheSpecifiedTrafficMix) {
   constexpr int kRanks = 64;
   Options options;
   options.steps = options.steps_in(0.01);
@@ -76,7 +76,7 @@ TEST(Rank, OneFlippedBitInAnyTransferIsNoticed) {
   }
 }
 
-TEST(Rank, ATicketGivenTwiceIsNoticed) {
+TEST(Rank, ADuplicateFetchAddResultIsNoticed) {
   ModelJob job({.pattern = PatternKind::chain, .steps = 1}, 1);  // Here nothing but the balance could tell.
   job.on_transfer = [](int, const Request& request, Bytes landed) {
     if (request.kind == fetch_add && landed[0] == std::byte{5}) landed[0] = std::byte{4};

@@ -40,7 +40,7 @@ int mr_mode_for(int allowed) {
       ->domain_attr->mr_mode;
 }
 
-TEST(Info, DrawsTheKeysOfEveryClientThatAllowsIt) {
+TEST(Info, ProviderChoosesRegionKeysWheneverTheClientAllowsIt) {
   EXPECT_EQ(mr_mode_for(FI_MR_LOCAL | FI_MR_VIRT_ADDR | FI_MR_ALLOCATED | FI_MR_PROV_KEY), FI_MR_PROV_KEY);
   EXPECT_EQ(mr_mode_for(FI_MR_LOCAL | FI_MR_VIRT_ADDR), 0);
   setenv("FI_SENNIT_CLIENT_KEYS", "1", 1);

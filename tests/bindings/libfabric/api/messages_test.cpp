@@ -59,7 +59,7 @@ TEST_P(Messages, ASendWaitsForItsMatchAtEveryCompletionLevel) {
   }
 }
 
-TEST_P(Messages, WithCompletionAtInjectOnlyASendThatAsksForMoreWaitsForItsMatch) {
+TEST_P(Messages, WithInjectCompletionASendWaitsForItsMatchOnlyIfItAsksForAStrongerLevel) {
   setenv("FI_SENNIT_COMPLETION", "inject", 1);
   const Pair pair;
   unsetenv("FI_SENNIT_COMPLETION");
@@ -133,7 +133,7 @@ TEST_P(Messages, AReceiveIsDirectedOnlyIfThatWasAskedFor) {
   }
 }
 
-TEST_P(Messages, SelectiveCompletionReportsOnlyWhatAsks) {
+TEST_P(Messages, SelectiveCompletionReportsOnlyOperationsThatAskForIt) {
   const Pair pair({.queue_flags = FI_SELECTIVE_COMPLETION});
   char sent = 'x';
   std::array<char, 2> got{};
@@ -147,7 +147,7 @@ TEST_P(Messages, SelectiveCompletionReportsOnlyWhatAsks) {
   EXPECT_TRUE(pair.b.stays_quiet());
 }
 
-TEST_P(Messages, AClaimIsKnownByItsContextAlone) {
+TEST_P(Messages, AClaimedMessageIsIdentifiedByItsContextAlone) {
   const Pair pair;
   fi_context claimed{}, discarded{};
   must(post_tagged(pair.b, 1, FI_PEEK, &claimed));

@@ -55,7 +55,7 @@ TEST(Objects, ClosingAnEndpointDropsItsReceivesSilently) {
   EXPECT_TRUE(client.stays_quiet());
 }
 
-TEST(AddressVector, ANameCarriesItsIncarnationAndRubbishInItsPlaceIsIgnored) {
+TEST(AddressVector, ANameCarriesItsIncarnationAndAnInvalidIncarnationIsIgnored) {
   const Client client, other;
   const auto looked_up = [&](const sockaddr_in& name) {
     sockaddr_in found{};
@@ -72,7 +72,7 @@ TEST(AddressVector, ANameCarriesItsIncarnationAndRubbishInItsPlaceIsIgnored) {
   EXPECT_EQ(looked_up(hand_made), 0U);
 }
 
-TEST(AddressVector, NumbersAreReusedOnceRemovedAsOftenAsInserted) {
+TEST(AddressVector, ANumberIsReusedOnlyAfterAsManyRemovalsAsInsertions) {
   const Client client;
   fi_addr_t first = client.insert(loopback(1));
   EXPECT_EQ(client.insert(loopback(2)), 1u);
@@ -90,7 +90,7 @@ TEST(AddressVector, NumbersAreReusedOnceRemovedAsOftenAsInserted) {
   EXPECT_EQ(client.insert(loopback(3)), first);
 }
 
-TEST(AddressVector, ItsTextCanBeInsertedAgain) {
+TEST(AddressVector, AnAddressPrintedAsTextCanBeInserted) {
   const Client client;
   const sockaddr_in name = loopback(9);
   std::array<char, 64> text{};
@@ -139,7 +139,7 @@ void expect_two_entries_in(fi_cq_format format) {
   EXPECT_EQ(entries[1].op_context, &got[1]);
 }
 
-TEST(CompletionQueue, EveryFormatHasItsOwnStride) {
+TEST(CompletionQueue, EntriesHaveTheSizeOfTheChosenFormat) {
   expect_two_entries_in<fi_cq_entry>(FI_CQ_FORMAT_CONTEXT);
   expect_two_entries_in<fi_cq_msg_entry>(FI_CQ_FORMAT_MSG);
   expect_two_entries_in<fi_cq_data_entry>(FI_CQ_FORMAT_DATA);
@@ -162,7 +162,7 @@ TEST(CompletionQueue, AFailureKeepsItsPlaceAmongSuccesses) {
   EXPECT_EQ(pair.b.next().op_context, &got[2]);
 }
 
-TEST(CompletionQueue, AClientOfTheFirstApiHasAShorterErrorEntry) {
+TEST(CompletionQueue, AClientOfAnOldApiVersionGetsTheShorterErrorEntry) {
   const Client client({.api_version = FI_VERSION(1, 0)});
   char buffer = 0;
   must(fi_recv(client.ep(), &buffer, 1, nullptr, FI_ADDR_UNSPEC, &buffer));
@@ -183,13 +183,13 @@ TEST(CompletionQueue, ItsDescriptorWakesASleeper) {
   EXPECT_TRUE(becomes_readable(descriptor_of(queue), std::chrono::milliseconds(kPatienceMs)));
 }
 
-TEST(CompletionQueue, ASignalEndsAnEndlessRead) {
+TEST(CompletionQueue, FiCqSignalEndsABlockingReadWithoutTimeout) {
   const Client client;
   const std::jthread reader([&] { EXPECT_TRUE(client.stays_quiet(-1)); });
   must(fi_cq_signal(client.queue.get()));
 }
 
-TEST(CompletionQueue, ASleeperGetsWhatAnotherThreadOnlyLookedAt) {
+TEST(CompletionQueue, ABlockedReaderIsWokenWhenAnotherThreadPollsWithoutTaking) {
   constexpr int kCount = 300;
   const Client client;
   std::atomic<int> read = 0;
@@ -207,7 +207,7 @@ TEST(CompletionQueue, ASleeperGetsWhatAnotherThreadOnlyLookedAt) {
   }
 }
 
-TEST(PollSet, NamesWhatHasNews) {
+TEST(PollSet, ReturnsTheObjectsThatHaveSomethingToRead) {
   const Pair pair({.counter_flags = FI_RECV});
   fi_poll_attr attributes{};
   const auto set = opened<fid_poll>([&](auto out) { return fi_poll_open(pair.b.domain.get(), &attributes, out); });

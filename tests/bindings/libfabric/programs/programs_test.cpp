@@ -139,7 +139,7 @@ TEST_P(Programs, Mpi4pyRunsCollectivesAndMatchedProbes) {
   expect_carried(result, 4, 400'000);
 }
 
-TEST_P(Programs, TwentyThousandSendsThenABarrierThenTheReceives) {
+TEST_P(Programs, TwentyThousandUnmatchedSendsDoNotBlockABarrier) {
   const ShellResult result =
       run(R"(mpi 2 /usr/bin/python3 -m mpi4py "$source/tests/bindings/libfabric/programs/deep_queue.py")");
   EXPECT_THAT(result.output, HasSubstr("passed"));
