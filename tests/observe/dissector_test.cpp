@@ -1,6 +1,8 @@
 // tshark decodes real captures with tools/wireshark/sennit.lua.
 #include <fmt/format.h>
 
+#include <gtest/gtest.h>
+
 #include "support/jobs.hpp"
 #include "support/netlab.hpp"
 

@@ -1,4 +1,6 @@
 // A job's own traffic, which has endpoints of its own, goes round a cut as the application's does.
+#include <gtest/gtest.h>
+
 #include "support/jobs.hpp"
 #include "support/netlab.hpp"
 

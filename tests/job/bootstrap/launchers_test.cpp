@@ -1,4 +1,6 @@
 // Jobs under the launchers that clusters already have, and across netlab's hosts.
+#include <gtest/gtest.h>
+
 #include "support/jobs.hpp"
 #include "support/netlab.hpp"
 

@@ -1,4 +1,6 @@
 // Who may go on when most of a job is gone, or seems to be.
+#include <gtest/gtest.h>
+
 #include "support/jobs.hpp"
 #include "support/netlab.hpp"
 

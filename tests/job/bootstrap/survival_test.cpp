@@ -1,4 +1,6 @@
 // Jobs that survive failures, on real processes. The simulator tries the agreement itself much harder.
+#include <gtest/gtest.h>
+
 #include "support/jobs.hpp"
 #include "support/netlab.hpp"
 

@@ -1,4 +1,6 @@
 // Checkpoints between real processes. The simulator tries the protocol itself much harder.
+#include <gtest/gtest.h>
+
 #include "support/jobs.hpp"
 #include "support/netlab.hpp"
 
