@@ -9,7 +9,7 @@ from ..errors import Error
 
 @functools.cache
 def _also_runtime_error(kind: type) -> type[Error]:
-    if issubclass(kind, RuntimeError):
+    if RuntimeError in kind.__mro__:
         return kind
     return type(kind.__name__, (kind, RuntimeError), {"__module__": "sennit"})
 
