@@ -35,7 +35,7 @@ is posted before the old one is dropped, so the old one put back what the new on
 | The next call with the same arguments continues the old operation | It is a table of messages in the binding again, and a peek or another pattern would not see them. |
 | The library takes the message back | Chosen: `Endpoint::put_back`, in `messaging/matching/returned_messages`. |
 
-Every match gets the next number of its endpoint, which costs the short path an increment and a store. That number orders the returned
+Every message gets the next number of its endpoint as it arrives, which costs the short path an increment and a store. That number orders the returned
 messages, tells whether one came before its sender's restart, and belongs to no other endpoint, so to no other epoch. A returned message
 outlives its sender's closing. At first it outlived a failed session too, which P5 forbids. Dropping it in silence would make a live sender's
 success false, so the receive that would have had it now fails, as with a half-received message.

@@ -37,7 +37,9 @@ struct SENNIT_API Completion {
   Claim claim{};
   std::uint32_t label = 0;
   Peer peer = kAnyPeer;
-  Address address;  ///< The peer's address. Set only if the operation failed or `peer` is `kUnlistedPeer`.
+  /// The peer's address. Set only if the operation failed, if `peer` is `kUnlistedPeer`, or if a peer was removed or
+  /// replaced while this message waited.
+  Address address;
   Status status;
   Operation operation = Operation::send;
   bool untagged = false;

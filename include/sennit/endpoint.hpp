@@ -103,8 +103,8 @@ class SENNIT_API Endpoint {
   Status discard(Claim claim, const ReceiveOptions& options = {});
   /// Completes the earliest unmatched receive with this context as `canceled`. Returns false if there is none.
   bool cancel(void* context);
-  /// For a tagged receive that succeeded although you wanted to cancel it: copies its message back, for the next
-  /// receive or peek that matches it, ahead of all that has not matched yet. The message is dropped once its sender is
+  /// For a tagged receive that succeeded although you wanted to cancel it: copies its message back, to its
+  /// place in the order of arrival, for a receive or peek to match again. The message is dropped once its sender is
   /// known to have restarted, and refused if that is known already or if it came to another endpoint or epoch,
   /// or if its peer has been removed or replaced since. If its session fails, so does the receive that would have had
   /// it.

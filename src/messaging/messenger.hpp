@@ -56,7 +56,7 @@ class Messenger final : public TransportClient {
   Status discard(Claim claim, const ReceiveOptions& options);
   bool cancel(void* context);
   Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes);
-  /// A claim that is higher than that of every message that has matched so far.
+  /// A claim that is higher than that of every message that has arrived so far.
   Claim next_claim() const;
   /// Call when a peer with no session is known to have restarted. No message that came from it can be put back
   /// afterwards.

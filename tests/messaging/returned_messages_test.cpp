@@ -35,6 +35,18 @@ TEST_F(PutBack, MessagesKeepTheirOrderAheadOfAllOthersHoweverOftenTheyReturn) {
   EXPECT_TRUE(nothing_is_left());
 }
 
+TEST_F(PutBack, AMessageThatMatchedOutOfTurnGoesBackToItsPlaceAmongThoseOfOtherTags) {
+  const auto receive_tag = [&](Tag tag, Tag ignore = 0) {
+    EXPECT_TRUE(b()->receive(kA, tag, bytes_of(got), {.context = context(1), .ignore = ignore}).ok());
+    return outcome(b(), 1);
+  };
+  for (const std::uint64_t value : {1, 2, 3, 4, 5}) send(value, value);
+  const Completion fourth = receive_tag(4), second = receive_tag(2);
+  ASSERT_OK(put_back(fourth));
+  ASSERT_OK(put_back(second));
+  for (const std::uint64_t value : {1, 2, 3, 4, 5}) EXPECT_EQ(receive_tag(0, ~Tag{0}).data, value);
+}
+
 TEST_F(PutBack, AMessageGoesToAReceiveThatIsPostedAndIsTruncatedIfThatIsSmall) {
   send(1);
   const Completion first = receive();

@@ -44,7 +44,8 @@ void Reporter::count_remote_accesses(const Counter* reads, const Counter* writes
 [[gnu::hot]] void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
   QueueState* queue = queue_for(completion);
   const Peer number = peers_.number_of(peer);
-  if (counter == nullptr && enqueue && completion.status.ok() && queue != nullptr && number != kUnlistedPeer) {
+  if (counter == nullptr && enqueue && completion.status.ok() && queue != nullptr && number != kUnlistedPeer &&
+      !predates_renumbering(completion)) {
     completion.peer = number;
     return queue->push(completion);
   }
@@ -82,7 +83,8 @@ void Reporter::note_failure(Completion& completion, PeerIndex peer) const noexce
 inline void Reporter::name_peer(Completion& completion, PeerIndex peer) const {
   if (peer == messaging::kAnySource) return;
   completion.peer = peers_.number_of(peer);
-  if (completion.peer == kUnlistedPeer || !completion.status.ok()) completion.address = peers_.table().address_of(peer);
+  if (completion.peer == kUnlistedPeer || !completion.status.ok() || predates_renumbering(completion))
+    completion.address = peers_.table().address_of(peer);
 }
 
 void Reporter::finish_request(Completion& completion, PeerIndex peer) const {

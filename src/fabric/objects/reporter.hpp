@@ -27,6 +27,10 @@ class Reporter final : public messaging::Sink {
   /// Sets the error with which operations complete from now on, in place of `canceled`.
   void blame(Status cause) { cancel_cause_ = cause; }
 
+  /// Call when a peer number changes its meaning. Receives of messages that came before `next` then give the address
+  /// too.
+  void renumbered(Claim next) { renumbered_before_ = next; }
+
   /// Sets the counters of peers' reads and writes. Throws `Error` if one belongs to another domain.
   void count_remote_accesses(const Counter* reads, const Counter* writes);
 
@@ -38,6 +42,9 @@ class Reporter final : public messaging::Sink {
  private:
   [[gnu::cold]] void note_failure(Completion& completion, PeerIndex peer) const noexcept;
   [[gnu::noinline]] void report(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue);
+  bool predates_renumbering(const Completion& completion) const {
+    return completion.claim < renumbered_before_ && completion.operation == Operation::receive;
+  }
   QueueState* queue_for(const Completion& completion) const;
   void name_peer(Completion& completion, PeerIndex peer) const;
   void finish_request(Completion& completion, PeerIndex peer) const;
@@ -48,6 +55,7 @@ class Reporter final : public messaging::Sink {
   std::shared_ptr<CounterState> remote_reads_, remote_writes_;
   std::deque<PeerEvent> events_;
   ReadyFlag event_ready_;
+  Claim renumbered_before_{};
   Status cancel_cause_ = Errc::canceled;
 };
 

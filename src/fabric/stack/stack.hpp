@@ -38,7 +38,7 @@ class Stack {
   bool fencing() const { return health_ == Errc::ok && messenger_.pinging(); }
 
   /// Call when a peer number is given to another address, so that it no longer names the sender of any earlier message.
-  void renumbered(Peer peer) { renumbered_[peer] = messenger_.next_claim(); }
+  void renumbered(Peer peer) { reporter_.renumbered(renumbered_[peer] = messenger_.next_claim()); }
 
   // As on `Endpoint`.
   Status put_back(const Completion& received, ConstBytes bytes);

@@ -33,6 +33,7 @@ struct MessageHeader {
   Awaited awaited = Awaited::yes;
   bool candidate = false;
   bool header_only = false;
+  Claim place{};  ///< In the order of arrival, once it has had to wait. Otherwise it gets its place as it matches.
 };
 
 /// Which parts of an envelope a pattern looks at. Patterns of one shape can share an index.

@@ -93,7 +93,7 @@ Receives::Share Receives::assign(Receive& receive, const MessageHeader& message)
                        !shared_.sink.completions_piled_up();
   if (!goes_on) {
     stop_accepting(receive);
-    receive.order = next_claim_++;
+    receive.order = static_cast<std::uint64_t>(place_of(message));
   }
   ++receive.outstanding;
   return share;
@@ -114,7 +114,7 @@ void Receives::succeed(PeerState& peer_state, Receive& receive, const MessageHea
   receive.accepting = false;
   if (receive.hook.linked()) posted_.remove(receive.pattern.source == kAnySource ? nullptr : &peer_state, receive);
   Completion completion = completion_of(receive, Operation::receive, message, {0, message.size});
-  completion.claim = Claim{next_claim_++};
+  completion.claim = place_of(message);
   shared_.note_end({true, slot_of(receive.id)}, completion, peer_state.peer);
   shared_.report(completion, peer_state.peer, receive.counter, receive.quiet);
   shared_.buffers.release(receive.buffer);

@@ -37,8 +37,12 @@ class Receives {
   bool cancel(void* context);
   void cancel_all();
 
-  /// The claim that the next message to match will get. Claims count up, and identify a message that is put back.
+  /// The claim that the next message to arrive will get. Claims count up, and identify a message that is put back.
   Claim next_claim() const { return Claim{next_claim_}; }
+  /// The message's claim, which is issued now unless the message has one.
+  Claim place_of(const MessageHeader& message) {
+    return message.place != Claim{} ? message.place : Claim{next_claim_++};
+  }
   bool has_issued(Claim claim) const { return claim >= first_claim_ && claim < next_claim(); }
 
   PostedReceives& posted() { return posted_; }

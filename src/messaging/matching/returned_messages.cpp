@@ -12,8 +12,11 @@ Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, Co
   }
   if (is_fenced(from, received.claim)) return Errc::peer_restarted;
 
-  const MessageHeader header{
-      .envelope = {received.tag, from}, .size = bytes.size(), .data = received.data, .has_data = received.has_data};
+  const MessageHeader header{.envelope = {received.tag, from},
+                             .size = bytes.size(),
+                             .data = received.data,
+                             .has_data = received.has_data,
+                             .place = received.claim};
   Messages::iterator entry;
   PeerState* peer_state = shared_.peer_states.get(from);
   if (peer_state == nullptr) return Errc::out_of_resources;
@@ -64,11 +67,11 @@ bool ReturnedMessages::is_fenced(PeerIndex peer, Claim claim) const {
   return claim < fence_for_all_ || (fence != fences_.end() && claim < fence->second);
 }
 
-bool ReturnedMessages::give_earliest(Receive& receive) {
+bool ReturnedMessages::give_earliest(Receive& receive, Claim before) {
   const auto entry = std::ranges::find_if(messages_, [&](const auto& each) {
     return !each.second.claimed && receive.pattern.matches(each.second.header.envelope);
   });
-  if (entry == messages_.end()) return false;
+  if (entry == messages_.end() || entry->first >= before) return false;
   give(receive, entry);
   return true;
 }
@@ -82,7 +85,6 @@ bool ReturnedMessages::give(Receive& receive, Messages::iterator entry) {
     messages_.erase(entry);
     return true;
   }
-  receive.order = static_cast<std::uint64_t>(claim);  // So that it keeps its place if it is put back again.
   receive.buffer.write(0, ConstBytes(message.bytes).first(share.size));
   const bool truncated = role == Role::receive && share.size < message.bytes.size();
   receives_.conclude(receive, message.header, share, truncated ? Status(Errc::truncated, Outcome::happened) : Status(),

@@ -1,10 +1,10 @@
 // Messages that the application has put back, because their receives matched just as it gave up on them.
 //
-// Their senders have been told of success, so each is kept whole, outside every budget. They match before all others,
-// in the order in which they first matched: the application sees what it would have seen had it never given up. One
-// outlives its sender's closing, but not the failure of its session (P5). Its sender was told of success, so the loss
-// must not be silent: the receive that would have had it fails, as with a half-received message. Nothing at all is left
-// of it once its sender is known to have restarted.
+// Their senders have been told of success, so each is kept whole, outside every budget. Each goes back to its
+// place in the order of arrival, among the others and the unexpected messages: the application sees what it would have
+// seen had it never given up. One outlives its sender's closing, but not the failure of its session (P5). Its sender
+// was told of success, so the loss must not be silent: the receive that would have had it fails, as with a
+// half-received message. Nothing at all is left of it once its sender is known to have restarted.
 #pragma once
 
 #include <map>
@@ -20,9 +20,10 @@ class ReturnedMessages {
 
   /// Keeps a copy of a message that has been received, so that it matches again. See `Endpoint::put_back`.
   Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes);
+  bool empty() const { return messages_.empty(); }
   /// Completes a new receive or peek with the earliest returned message that it matches. Returns false if there is
-  /// none.
-  bool satisfy(Receive& receive) { return !messages_.empty() && give_earliest(receive); }
+  /// none whose claim is below `before`.
+  bool give_earliest(Receive& receive, Claim before);
 
   bool is_claimed(Claim claim) const;
   /// Completes a receive or discard with a returned message that a peek has claimed. `is_claimed` must hold.
@@ -50,7 +51,6 @@ class ReturnedMessages {
   /// The error with which the session of the message with this claim has failed, or `ok` if it has not.
   Errc loss_of(PeerIndex peer, Claim claim) const;
   bool is_fenced(PeerIndex peer, Claim claim) const;
-  [[gnu::noinline]] bool give_earliest(Receive& receive);
   /// Completes the receive or peek with a returned message. Returns whether that consumed it: a plain peek does not.
   bool give(Receive& receive, Messages::iterator entry);
 

@@ -16,10 +16,16 @@ Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const R
   const Errc refusal = receives_.admit(multi ? Role::multi_receive : Role::receive, buffer, options, true, receive);
   if (refusal != Errc::ok) return refusal;
   receive->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
-  if (returned_.satisfy(*receive)) return {};
+  if (!returned_.empty() && fill_from_returned(*receive)) return {};
   if (!unexpected_.empty() && fill_from_unexpected(*receive)) return {};
   if (receives_.post(*receive)) backpressure_.receive_posted(from);
   return {};
+}
+
+// Returns whether the receive is done with.
+[[gnu::noinline]] bool TagMatcher::fill_from_returned(Receive& receive) {
+  const UnexpectedMessage* rival = unexpected_.find(receive.pattern);
+  return returned_.give_earliest(receive, rival != nullptr ? rival->message.place : receives_.next_claim());
 }
 
 // Returns whether the receive is done with. One that is gone still reads as not accepting, because nothing can have
@@ -41,7 +47,7 @@ Status TagMatcher::peek(PeerIndex from, Tag tag, PeekAction action, const Receiv
     return refusal;
   }
   peek->pattern = Pattern::of(from, tag, options.ignore, options.untagged);
-  if (returned_.satisfy(*peek)) return {};
+  if (!returned_.empty() && fill_from_returned(*peek)) return {};
   if (UnexpectedMessage* unexpected = unexpected_.find(peek->pattern)) {
     give_unexpected(*peek, *unexpected);
   } else if (const std::uint32_t holders = backpressure_.holders(from); holders == 0) {
@@ -99,7 +105,7 @@ bool TagMatcher::message_arrived(PeerState& peer_state, const MessageHeader& mes
   if (!matched) {
     if (shared_.closing) {
       refuse(peer_state, message);
-    } else if (unexpected_.header_allowance(peer_state) == 0 || !unexpected_.keep(peer_state, message, first)) {
+    } else if (unexpected_.header_allowance(peer_state) == 0 || !keep_in_order(peer_state, message, first)) {
       backpressure_.hold(peer_state, message.id);
       return true;
     }
@@ -185,9 +191,16 @@ inline bool TagMatcher::give(PeerState& peer_state, Receive& receive, const Mess
   return true;
 }
 
+inline UnexpectedMessage* TagMatcher::keep_in_order(PeerState& peer_state, const MessageHeader& message,
+                                                    ConstBytes first) {
+  UnexpectedMessage* unexpected = unexpected_.keep(peer_state, message, first);
+  if (unexpected != nullptr) unexpected->message.place = receives_.place_of(message);
+  return unexpected;
+}
+
 // For a message that can no longer be left with its sender.
 UnexpectedMessage* TagMatcher::keep(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
-  UnexpectedMessage* unexpected = unexpected_.keep(peer_state, message, first);
+  UnexpectedMessage* unexpected = keep_in_order(peer_state, message, first);
   if (unexpected == nullptr) {
     shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
   } else if (peer_state.backpressure) {

@@ -66,8 +66,10 @@ class TagMatcher {
   bool candidate_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
   bool match(PeerState& peer_state, const MessageHeader& message, ConstBytes first, std::uint64_t posted_before);
   bool give(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes first);
+  bool fill_from_returned(Receive& receive);
   bool fill_from_unexpected(Receive& receive);
   void give_unexpected(Receive& receive, UnexpectedMessage& unexpected);
+  UnexpectedMessage* keep_in_order(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
   UnexpectedMessage* keep(PeerState& peer_state, const MessageHeader& message, ConstBytes first);
   void show(Receive& peek, const MessageHeader& message, Status status, Claim claim = {});
   void refuse(PeerState& peer_state, const MessageHeader& message);
