@@ -142,11 +142,10 @@ FileDescriptor Socket::open_on_same_port() const {
 
 FileDescriptor Socket::open_flow() const {
   FileDescriptor flow(open_socket(address_));
-  const SocketAddress local = SocketAddress::from({address_.ip, 0});
   const SocketAddress nobody = SocketAddress::from({address_.ip, kDiscardPort});
   // Being connected keeps arrivals out. It does not limit where the socket sends.
-  const bool opened = ::bind(flow.get(), &local.generic, local.size()) == 0 &&
-                      ::connect(flow.get(), &nobody.generic, nobody.size()) == 0;
+  const bool opened =
+      bind_to_free_port(flow.get(), address_) && ::connect(flow.get(), &nobody.generic, nobody.size()) == 0;
   set_option(flow.get(), SOL_SOCKET, SO_SNDBUF, read_option(descriptor(), SOL_SOCKET, SO_SNDBUF) / 2);
   return opened && forbid_fragments(flow.get(), address_) ? std::move(flow) : FileDescriptor();
 }

@@ -22,9 +22,26 @@ bool bind_to(int socket, const Address& address) {
   return ::bind(socket, &local.generic, local.size()) == 0;
 }
 
-FileDescriptor open_unbound(bool ipv4) {
-  FileDescriptor socket = FileDescriptor::not_inherited(
+Address wildcard(bool ipv4, std::uint16_t port) {
+  return ipv4 ? Address::ipv4(INADDR_ANY, port) : Address{.port = port};
+}
+
+FileDescriptor open_plain(bool ipv4) {
+  return FileDescriptor::not_inherited(
       [&] { return ::socket(ipv4 ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
+}
+
+/// 0 if there is none.
+std::uint16_t port_free_at_every_address(bool ipv4) {
+  const FileDescriptor scout = open_plain(ipv4);
+  SocketAddress found{};
+  socklen_t size = sizeof found;
+  const bool bound = bind_to(scout.get(), wildcard(ipv4, 0)) && ::getsockname(scout.get(), &found.generic, &size) == 0;
+  return bound ? to_address(found.generic).port : 0;
+}
+
+FileDescriptor open_unbound(bool ipv4) {
+  FileDescriptor socket = open_plain(ipv4);
   const int fd = socket.get();
   const bool tells_destination =
       ipv4 ? set_option(fd, IPPROTO_IP, IP_PKTINFO)
@@ -55,8 +72,7 @@ std::optional<VacantPort> VacantPort::Finder::try_to_take(const Address& address
   const bool ipv4 = address.is_ipv4();
   FileDescriptor& socket = unbound_[ipv4 ? 1 : 0];
   if (!socket) socket = open_unbound(ipv4);
-  if (!bind_to(socket.get(), ipv4 ? Address::ipv4(INADDR_ANY, address.port) : Address{.port = address.port}))
-    return std::nullopt;
+  if (!bind_to(socket.get(), wildcard(ipv4, address.port))) return std::nullopt;
   return VacantPort(std::exchange(socket, {}), address);
 }
 
@@ -87,9 +103,15 @@ void VacantPort::send(const Address& to, ConstBytes packet) const {
   ::sendmsg(descriptor(), &message, 0);
 }
 
+// Somebody may take the port between the two binds. Any port is then better than none.
+bool bind_to_free_port(int socket, const Address& host) {
+  return bind_to(socket, {host.ip, port_free_at_every_address(host.is_ipv4())}) || bind_to(socket, {host.ip, 0});
+}
+
 bool bind_over_vacant_port(int socket, const Address& address, FileDescriptor& lock) {
+  if (address.port == 0) return bind_to_free_port(socket, address);
   if (bind_to(socket, address)) return true;
-  if (errno != EADDRINUSE || address.port == 0) return false;
+  if (errno != EADDRINUSE) return false;
   FileDescriptor taken = lock_address(address);
   const bool bound = taken && set_option(socket, SOL_SOCKET, SO_REUSEPORT) && bind_to(socket, address);
   set_option(socket, SOL_SOCKET, SO_REUSEPORT, 0);

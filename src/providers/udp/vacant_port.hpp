@@ -51,6 +51,10 @@ class VacantPort {
 /// socket of the same user. The result is empty if somebody else has the lock.
 FileDescriptor lock_address(const Address& address);
 
+/// Binds the socket to a port that is in use at no address of this machine. The kernel would pick one that is free at
+/// the host's own address alone, and two sockets with one port keep a `VacantPort` from standing in for either.
+bool bind_to_free_port(int socket, const Address& host);
+
 /// Binds the socket, also where a `VacantPort` of the same user stands in. It then sets `lock`, which must be kept with
 /// the socket, because the kernel may judge the next comer by the stand-in alone. Fails as `bind` does, with `errno`.
 bool bind_over_vacant_port(int socket, const Address& address, FileDescriptor& lock);

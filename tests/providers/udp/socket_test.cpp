@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cstdlib>
 #include <functional>
+#include <map>
 
 #include "base/socket_address.hpp"
 #include "providers/datagram/packets.hpp"
@@ -52,6 +53,25 @@ TEST(UdpSocket, AnotherUserCannotBindThePortWhileASecondSocketIsOpened) {
   });
   for (int round = 0; round < 20'000 && !HasFailure(); ++round) EXPECT_TRUE(socket.open_on_same_port());
   done = true;
+}
+
+// A witness stands in for a socket on the wildcard address, where any other with the same port would be in its way.
+TEST(UdpSocket, PicksNoPortThatIsInUseAtAnotherAddressOfTheMachine) {
+  Settings elsewhere = on_loopback();
+  elsewhere.interface = "127.0.0.9";
+  std::map<std::uint16_t, std::unique_ptr<udp::Socket>> in_use;
+  while (in_use.size() < 300) {
+    auto socket = std::make_unique<udp::Socket>(elsewhere);
+    in_use[socket->address().port] = std::move(socket);
+  }
+  for (int round = 0; round < 1000; ++round) {
+    const udp::Socket socket(on_loopback());
+    ASSERT_FALSE(in_use.contains(socket.address().port));
+    SocketAddress flow{};
+    socklen_t size = sizeof flow;
+    ASSERT_EQ(::getsockname(socket.open_flow().get(), &flow.generic, &size), 0);
+    ASSERT_FALSE(in_use.contains(to_address(flow.generic).port));
+  }
 }
 
 TEST(UdpSocket, NeverFragmentsAndReportsANarrowPath) {
