@@ -18,7 +18,8 @@ struct ExitNotice {
   using Packet = std::array<std::byte, kBytes>;
 
   Address address;
-  std::uint64_t incarnation = 0;  ///< The incarnation of the endpoint that was at `address`, and never will be again.
+  std::uint64_t incarnation =
+      0;  ///< The incarnation of the endpoint that was at `address`, and will not be again in that epoch.
   std::uint64_t last_words = 0;
   /// The id of a packet that found nobody at the address, or 0 if the notice answers none.
   std::uint64_t echo = 0;

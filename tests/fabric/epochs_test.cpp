@@ -4,8 +4,12 @@
 #include <atomic>
 #include <thread>
 
+#include "base/clock.hpp"
+#include "base/file_descriptor.hpp"
+#include "base/socket_address.hpp"
 #include "providers/udp/udp_provider.hpp"
 #include "support/node.hpp"
+#include "wire/exit_notice.hpp"
 
 namespace sennit::test {
 namespace {
@@ -120,6 +124,43 @@ TEST_P(Epochs, TheSuccessorOfAnAbortedEndpointBindsItsAddressAgain) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Epochs, testing::Values("shm", "udp", "direct", "shm,udp"));
+
+TEST(EpochsAfterAnAbort, ARecordedNoticeOfTheVacancyEndsNoSessionWithTheSuccessor) {
+  const Settings settings = private_settings("udp");
+  Node a(settings), b(settings, {.peers_have_started = true});
+  const Address address = b.endpoint.address();
+  const FileDescriptor stranger(::socket(AF_INET, SOCK_DGRAM, 0));
+  const auto send_to = [&](const Address& to, ConstBytes packet) {
+    const SocketAddress remote = SocketAddress::from(to);
+    ::sendto(stranger.get(), packet.data(), packet.size(), 0, &remote.generic, remote.size());
+  };
+  b.endpoint.abort();
+  wire::ExitNotice::Packet notice{};
+  for (const Time deadline = now() + kPatience;
+       ::recv(stranger.get(), notice.data(), notice.size(), MSG_DONTWAIT) < 0;) {
+    ASSERT_LT(now(), deadline);
+    send_to(address, notice);
+    std::this_thread::sleep_for(10ms);
+  }
+
+  begin_epoch(a, 1);
+  begin_epoch(b, 1);
+  const Peer to_b = a.peers.insert(address);
+  a.endpoint.send(to_b, 1, {}).check();
+  b.await_message(kAnyPeer, 1);
+  send_to(a.endpoint.address(), notice);
+  b.finish(b.endpoint.receive(kAnyPeer, 1, {}));
+  EXPECT_EQ(a.next().status, Errc::ok);
+}
+
+TEST(EpochsAfterAnAbort, TheExitOfTheSuccessorIsStillProved) {
+  const Settings settings = private_settings("udp");
+  Node a(settings, {.epoch = 1}), b(settings, {.peers_have_started = true, .epoch = 1});
+  a.endpoint.send(a.peers.insert(b.endpoint.address()), 1, {}).check();
+  b.await_message(kAnyPeer, 1);
+  b.endpoint.abort();
+  EXPECT_EQ(a.next().status, Errc::peer_exited);
+}
 
 /// What an epoch has left with a provider.
 struct Ledger {

@@ -16,13 +16,15 @@ void ExitProofs::take(ConstBytes packet) {
 void ExitProofs::take(PeerIndex peer, const Session& session, const wire::ExitNotice& notice) {
   const bool connecting = session.state == Session::State::connecting && has_started(peer, session);
   const bool names_session = session.peer_incarnation != 0 && notice.incarnation == session.peer_incarnation;
-  const bool answers_attempt = connecting && notice.echo == challenge_for(peer, session);
-  if (names_session || answers_attempt) testimonies_[peer] = {notice.last_words, session.peer_incarnation};
+  const bool is_fresh = notice.echo == challenge_for(peer, session);
+  const bool answers_attempt = connecting && is_fresh;
+  const bool proves_exit = names_session && (is_fresh || options_.epoch == 0);
+  if (proves_exit || answers_attempt) testimonies_[peer] = {notice.last_words, session.peer_incarnation};
 
-  if (answers_attempt || (names_session && session.usable())) {
+  if (answers_attempt || (proves_exit && session.usable())) {
     const bool said_fin = session.active != nullptr && session.active->fins.begun();
     sessions_.abort(peer, said_fin ? Errc::closed : Errc::peer_exited);
-  } else if (connecting) {
+  } else if (connecting || (names_session && !proves_exit)) {
     query(peer, session);
   }
 }

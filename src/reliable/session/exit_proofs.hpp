@@ -1,8 +1,9 @@
 // Proof that a peer has exited, and hints that it may have.
 //
-// Proof is a signed notice from the peer's own machine. One that names the incarnation of a session ends that session,
-// however old the notice is, since an incarnation never comes back. An attempt to open a session is meant for whoever
-// has the address now. So only a notice that echoes a challenge of this very attempt ends it, and any other prompts
+// Proof is a signed notice from the peer's own machine. In the first epoch, one that names the incarnation of a session
+// ends that session, however old the notice is. But an incarnation may come back to its address in a later epoch, as
+// the successor of an endpoint that was closed, and an attempt to open a session is meant for whoever has the address
+// now. So those end only on a notice that echoes a challenge of this very session or attempt, and any other prompts
 // that challenge.
 //
 // An ICMP "port unreachable" ends nothing, because a firewall sends the very same message. From our own
