@@ -26,7 +26,7 @@ class SENNIT_API AddressVector {
   Peer insert(const Address& address);
   /// Inserts the address, and names the incarnation that is there, from `Endpoint::incarnation` of an endpoint that is
   /// enabled. The first operation then needs no round trip to open a session. It is meant for that incarnation: if the
-  /// peer has restarted since, and `restarted` was not called, it fails with `peer_restarted`, as it would in an open
+  /// peer has restarted since, and `restarted` was not called, it may fail with `peer_restarted`, as in an open
   /// session.
   Peer insert(const Address& address, std::uint64_t incarnation);
   /// Points a number at another address. What is pending stays with the old one.

@@ -60,5 +60,27 @@ TEST_F(PutBackUnderANumber, AMessageIsNotAscribedToTheNextPeerThatGetsItsSenders
   EXPECT_TRUE(receiver.endpoint.put_back(message_from(second), {}).ok());
 }
 
+TEST_F(PutBackUnderANumber, AMessageThatCameBeforeItsSenderGotTheNumberIsTaken) {
+  second.endpoint.inject(second.peers.insert(receiver.endpoint.address()), 1, {}).check();
+  receiver.await_message(kAnyPeer, 1);
+  receiver.peers.replace(peer, second.endpoint.address()).check();
+  EXPECT_TRUE(receiver.endpoint.put_back(receiver.finish(receiver.endpoint.receive(peer, 1, {})), {}).ok());
+  EXPECT_TRUE(has_message());
+}
+
+TEST(Farewells, AnIncarnationThatWasNamedGoesWithItsNumber) {
+  const Settings settings = private_settings("udp");
+  for (const bool removes : {true, false}) {
+    Node node(settings), old_incarnation(settings), elsewhere(settings);
+    const Address address = old_incarnation.endpoint.address();
+    const Peer peer = node.peers.insert(address, old_incarnation.endpoint.incarnation());
+    old_incarnation.endpoint.close();
+    (removes ? node.peers.remove(peer) : node.peers.replace(peer, elsewhere.endpoint.address())).check();
+    Node newcomer(settings, {.address = address});
+    newcomer.endpoint.receive(kAnyPeer, 1, {}).check();
+    EXPECT_EQ(node.outcome(node.endpoint.send(node.peers.insert(address), 1, {})), Errc::ok);
+  }
+}
+
 }  // namespace
 }  // namespace sennit::test

@@ -143,6 +143,22 @@ TEST(Told, ReportingARestartThatNeverHappenedFailsNothing) {
   }
 }
 
+TEST(Told, BetweenEpochsTheNextEndpointTakesNothingThatTheOldIncarnationLeftInItsSocket) {
+  const Settings settings = private_settings("udp");
+  Node survivor(settings), old_incarnation(settings, {.epoch = 1});
+  survivor.peers.insert(old_incarnation.endpoint.address());
+  survivor.endpoint.end_epoch();
+  old_incarnation.peers.insert(survivor.endpoint.address(), survivor.endpoint.incarnation());
+  old_incarnation.endpoint.send(kOther, kOld, {}).check();
+  while (old_incarnation.endpoint.statistics().packets_sent == 0) old_incarnation.queue.next(1ms);
+  old_incarnation.endpoint.abort();
+
+  survivor.peers.restarted(kOther, old_incarnation.endpoint.address()).check();
+  survivor.endpoint = survivor.endpoint.successor(survivor.peers, survivor.queue, 1);
+  while (survivor.endpoint.statistics().packets_received == 0) survivor.queue.next(1ms);
+  EXPECT_EQ(survivor.outcome(survivor.endpoint.peek(kAnyPeer, kOld)), Errc::no_message);
+}
+
 TEST(Told, AfterARestartAtANewAddressIsReportedTheOldOneDeliversNothing) {
   const Settings settings = private_settings("udp");
   Node survivor(settings), old_incarnation(settings), new_incarnation(settings);

@@ -39,7 +39,7 @@ Status AddressVectorState::replace(Peer peer, const Address& address) try {
   write_out_entries();
   Peer& number = numbers_[index].value;
   if (number != kUnlistedPeer) return Errc::invalid_argument;
-  tell_of_renumbering(peer);
+  release_number(peer, *old_index);
   numbers_[*old_index] = {};
   number = peer;
   indexes_[peer].value = index;
@@ -53,6 +53,7 @@ Status AddressVectorState::restarted(Peer peer, const Address& address) try {
   if (!was_at) return Errc::unknown_peer;
   if (const Status moved = replace(peer, address); !moved.ok()) return moved;
   if (std::uint64_t* named = incarnations_.find(table_.intern(address))) *named = 0;
+  restarts_.insert({*was_at, table_.intern(address)});
   const std::vector<Stack*>& stacks = domain().inspector.stacks();
   for (Stack* stack : stacks) {
     if (&stack->peers() == this) stack->fence_old_incarnation(*was_at, table_.intern(address));
@@ -69,7 +70,7 @@ Status AddressVectorState::remove(Peer peer) try {
   const std::optional<PeerIndex> index = index_of(peer);
   if (!index) return Errc::unknown_peer;
   write_out_entries();
-  tell_of_renumbering(peer);
+  release_number(peer, *index);
   free_numbers_.push(peer);
   numbers_[*index] = {};
   indexes_[peer] = {};
@@ -86,10 +87,11 @@ void AddressVectorState::write_out_entries() {
   in_order_ = 0;
 }
 
-void AddressVectorState::tell_of_renumbering(Peer peer) {
+void AddressVectorState::release_number(Peer peer, PeerIndex index) {
   for (Stack* stack : domain().inspector.stacks()) {
     if (&stack->peers() == this) stack->renumbered(peer);
   }
+  if (std::uint64_t* named = incarnations_.find(index)) *named = 0;
 }
 
 void AddressVectorState::set_relays(std::vector<Address> addresses) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <queue>
+#include <set>
 #include <vector>
 
 #include "fabric/objects/domain_state.hpp"
@@ -47,6 +48,9 @@ class AddressVectorState : public InDomain, public paths::Directory {
     return named != nullptr ? *named : 0;
   }
 
+  /// The addresses, old and new, of all peers that were said to have restarted.
+  const std::set<PeerIndex>& restarts() const { return restarts_; }
+
   std::size_t count() const override { return std::max(size(), relays_.size()); }
   bool contains(const Address& address) const override;
   void for_each(const std::function<void(const Address&)>& visit) const override;
@@ -60,7 +64,8 @@ class AddressVectorState : public InDomain, public paths::Directory {
 
   /// Gives the peers below `in_order_` entries in both arrays, so that any of them can be changed.
   void write_out_entries();
-  void tell_of_renumbering(Peer peer);
+  /// Call when the number is about to stop standing for the address at `index`.
+  void release_number(Peer peer, PeerIndex index);
   const std::vector<Address>& sorted_relays() const;
 
   PeerTable table_;
@@ -70,6 +75,7 @@ class AddressVectorState : public InDomain, public paths::Directory {
   ChunkedArray<Entry<PeerIndex>, Peer> indexes_;
   PerPeer<Entry<Peer>> numbers_;
   PerPeer<std::uint64_t> incarnations_;
+  std::set<PeerIndex> restarts_;
   std::uint32_t numbers_given_ = 0;
   std::priority_queue<Peer, std::vector<Peer>, std::greater<>> free_numbers_;
   /// The addresses that may serve as relays. They are sorted when first searched, which most jobs never do.

@@ -31,6 +31,8 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
   if (port.allows_shm()) open_shm();
   if (port.provider() != nullptr) open_datagrams();
   router_.attach(shm_ ? &*polled_shm_ : nullptr, shm_.get(), datagrams_ ? &*polled_datagrams_ : nullptr);
+  // The sockets may be older than this stack, and hold what an incarnation sent that is already known to be gone.
+  for (const PeerIndex peer : peers_->restarts()) router_.void_handshakes(peer, now());
   peers_->domain().inspector.add(*this);
   log_state("open");
 }
