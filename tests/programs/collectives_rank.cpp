@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 #include <csignal>
 #include <deque>
@@ -167,6 +168,32 @@ void operation_that_frees_a_group(Job& job, const Words& /*words*/) {
   require(std::ranges::count(values, job.size()) == std::ssize(values), "the sums");
 }
 
+/// A Python exception owns the frames that it has passed through, and so their groups.
+void exception_that_owns_a_group(Job& job, const Words& /*words*/) {
+  auto spare = std::make_shared<Group>(job.world().split(0));
+  const std::weak_ptr<Group> watched = spare;
+  std::atomic<bool> threw = false;
+  const auto add = [&](int a, int b) { return threw.exchange(true) ? a + b : throw std::move(spare); };
+  std::optional<Group> failing = job.world().split(0);
+  try {
+    std::vector<int> values(1 << 20, 1);
+    failing->all_reduce(values, values, Reduction::of<int>(add));
+  } catch (const std::shared_ptr<Group>& owned) {
+    require(owned == watched.lock(), "the exception");
+  } catch (const Error& error) {
+    fmt::print("failed: {}\n", error.what());
+  }
+  failing.reset();
+  while (job.world().all_reduce(threw && !watched.expired())) continue;
+}
+
+/// The last rank dies while the others wait for it.
+void wait_for_the_dead(Job& job, const Words& /*words*/) {
+  job.barrier();
+  if (job.rank() == job.size() - 1) std::raise(SIGKILL);
+  fmt::print("{}\n", name(job.endpoint().async_receive(Peer(job.size() - 1), 1, {}).wait().status.code()));
+}
+
 void booleans(Job& job, const Words& /*words*/) {
   require(std::bit_cast<std::uint8_t>(job.world().all_reduce(true)) == 1, "the sum of booleans");
 }
@@ -261,6 +288,8 @@ int main(int count, char** arguments) try {
                                                                       {"counts", disagree_on_counts},
                                                                       {"throw", throwing_operation},
                                                                       {"free", operation_that_frees_a_group},
+                                                                      {"own", exception_that_owns_a_group},
+                                                                      {"mourn", wait_for_the_dead},
                                                                       {"booleans", booleans},
                                                                       {"exchange", exchange},
                                                                       {"average", average},

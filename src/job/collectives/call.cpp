@@ -16,6 +16,8 @@ constexpr std::size_t kMostBufferedBytes = 512 << 10;
 
 Errc code_of(const std::exception_ptr& exception) try {
   std::rethrow_exception(exception);
+} catch (const OperationThrew& threw) {
+  return code_of(*threw.exception);
 } catch (const Error& error) {
   return error.code();
 } catch (const std::bad_alloc&) {

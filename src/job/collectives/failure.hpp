@@ -1,7 +1,9 @@
 #pragma once
 
 #include <array>
+#include <exception>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "job/collectives/signature.hpp"
@@ -33,6 +35,11 @@ struct Failure {
   std::optional<int> failed_rank(const std::function<int(Rank)>& number_of) const {
     return cause == Cause::peer ? number_of(culprit) : revocation.failed_rank();
   }
+};
+
+/// Stands in the engine for what a reduction's own operation has thrown, which the engine must not destroy.
+struct OperationThrew {
+  std::shared_ptr<const std::exception_ptr> exception;
 };
 
 /// Whether a peer whose transfer failed with this code may still be alive, and waiting for us.

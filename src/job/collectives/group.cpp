@@ -29,7 +29,11 @@ Group GroupState::part(const std::vector<Rank>& members, Sequence sequence, std:
 }
 
 void GroupState::raise(const Failure& failure, const std::exception_ptr& own_exception) const {
-  if (own_exception) std::rethrow_exception(own_exception);
+  try {
+    if (own_exception) std::rethrow_exception(own_exception);
+  } catch (const OperationThrew& threw) {
+    std::rethrow_exception(*threw.exception);
+  }
   const auto number_of = [this](Rank member) { return job_rank(member); };
   throw_error(failure.code, failure.describe(number_of), failure.failed_rank(number_of));
 }

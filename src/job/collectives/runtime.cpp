@@ -171,8 +171,9 @@ std::pair<std::optional<Failure>, std::exception_ptr> Runtime::failure_of(const 
 
 void Runtime::remove(Communicator& group) {
   if (owner_.inherited()) return;
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
   try_allocating([&] { engine_.remove_group(group); });
+  destroy_ended_operations(lock);
 }
 
 Runtime::Lock Runtime::enter() {
@@ -213,11 +214,16 @@ void Runtime::dispatch(Lock& lock, std::span<const Completion> completions) {
 }
 
 void Runtime::destroy_ended_operations(Lock& lock) {
-  if (ended_operations_.empty()) return;
+  Exceptions unused;
+  for (auto next = exceptions_.begin(); next != exceptions_.end();) {
+    if (const auto each = next++; each->use_count() == 1) unused.splice(unused.end(), exceptions_, each);
+  }
+  if (ended_operations_.empty() && unused.empty()) return;
   std::list<Reduction::Combine> ended;
   ended.swap(ended_operations_);
   lock.unlock();
   ended.clear();
+  unused.clear();
   lock.lock();
 }
 
@@ -228,19 +234,26 @@ void Runtime::run_computations(Lock& lock) {
     computations_.pop_front();
     std::exception_ptr thrown;
     if (!computation.call->stopped()) {
+      Exceptions exceptions;
       lock.unlock();
-      try {
-        computation.run();
-      } catch (...) {
-        thrown = std::current_exception();
-      }
+      thrown = compute(computation, exceptions);
       lock.lock();
+      exceptions_.splice(exceptions_.end(), exceptions);
     }
     if (!try_allocating([&] { engine_.computed(computation, std::move(thrown)); }))
       resources_.endpoint.close(Duration::zero());
     wake_waiters();
   }
   computing_ = false;
+}
+
+std::exception_ptr Runtime::compute(const Computation& computation, Exceptions& thrown) try {
+  computation.run();
+  return nullptr;
+} catch (...) {
+  const auto keep = [&] { thrown.push_back(std::make_shared<const std::exception_ptr>(std::current_exception())); };
+  return try_allocating(keep) ? std::make_exception_ptr(OperationThrew{thrown.back()})
+                              : std::make_exception_ptr(std::bad_alloc());
 }
 
 // While a computation runs, another thread may become the driver. It then has the queue.

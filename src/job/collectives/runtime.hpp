@@ -6,7 +6,8 @@
 // that only those transfers touch, so it costs blocking calls nothing.
 //
 // A reduction's own operation is the application's code. It may take the application's locks or, as a garbage collector
-// does, destroy groups. So it is never run, copied or destroyed under the mutex: the engine only refers to it.
+// does, destroy groups. So it is never run, copied or destroyed under the mutex: the engine only refers to it. The
+// same goes for what it throws.
 #pragma once
 
 #include <condition_variable>
@@ -58,6 +59,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
  private:
   using Lock = std::unique_lock<std::mutex>;
+  using Exceptions = std::list<std::shared_ptr<const std::exception_ptr>>;
 
   /// Takes the lock for a call of the application's. Throws `Error` in a forked child.
   Lock enter();
@@ -66,6 +68,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void advance(Lock& lock, Duration timeout);
   void dispatch(Lock& lock, std::span<const Completion> completions);
   void run_computations(Lock& lock);
+  /// Returns what stands for its exception, if any, and leaves the exception itself in `thrown`.
+  static std::exception_ptr compute(const Computation& computation, Exceptions& thrown);
   void destroy_ended_operations(Lock& lock);
   void drain_queue(Lock& lock);
   void wake_waiters();
@@ -85,6 +89,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// Our copies of the custom operations of nonblocking calls: those in use, and those to be destroyed outside the
   /// mutex.
   std::list<Reduction::Combine> operations_, ended_operations_;
+  Exceptions exceptions_;   ///< What operations have thrown, each until nothing else refers to it.
   bool computing_ = false;  ///< Whether a thread is running the queued computations, without the mutex.
   bool closed_ = false;
   /// Whether the background thread is looking each second for buffered sends that have failed.

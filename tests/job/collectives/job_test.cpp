@@ -44,6 +44,8 @@ TEST(Groups, AnExchangeDeliversItsMessagesOrFailsEverywhereIfTheyDoNotFit) {
 
 TEST(Groups, AnAverageIsDividedOnceOnEveryRank) { expect_all_ok(run_job("average"), kRanks); }
 
+TEST(Groups, WhatAnOperationThrowsMayOwnAGroup) { expect_all_ok(run_job("own"), kRanks); }
+
 TEST(Groups, TheSumOfBooleansIsTheirOr) { expect_all_ok(run_job("booleans"), kRanks); }
 
 TEST(Groups, FloatingPointSumsAreTheSameOnEveryRankAndInEveryRun) {
