@@ -40,13 +40,20 @@ struct EndpointTable::Place {
 };
 
 struct EndpointTable::Layout {
-  Word swept_at, places_used;
+  Word identity, swept_at, places_used;
   std::array<Place, kPlaces> places;
 };
 
 EndpointTable::EndpointTable(const Secret& job_key)
     : memory_(job_key.derive("endpoint table 1"), sizeof(Layout) / sizeof(Word)),
       layout_(reinterpret_cast<Layout*>(memory_.words().data())) {}
+
+std::uint64_t EndpointTable::identity() {
+  if (layout_ == nullptr) return 0;
+  std::uint64_t none = 0;
+  layout_->identity.compare_exchange_strong(none, unguessable_number() | 1);
+  return layout_->identity;
+}
 
 std::optional<EndpointTable::Entry> EndpointTable::add(const Address& address, std::uint64_t incarnation) {
   for (std::size_t index = 0; layout_ != nullptr && index < kPlaces; ++index) {

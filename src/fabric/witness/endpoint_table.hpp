@@ -29,6 +29,10 @@ class EndpointTable {
 
   explicit EndpointTable(const Secret& job_key);
 
+  /// A number that is the same in all processes that share this table, and in no other. Holders of one key do not share
+  /// it if they are different users, or in different namespaces. It is 0 if there is no table.
+  std::uint64_t identity();
+
   /// Enters an endpoint, which must already have bound the address. Returns nothing if the table is full, or there is
   /// no shared memory.
   std::optional<Entry> add(const Address& address, std::uint64_t incarnation);

@@ -26,7 +26,7 @@ std::size_t quarter_of_descriptors() {
 
 }  // namespace
 
-std::string Witness::name_for(const Secret& job_key) { return fmt::format("{:016x}", job_key.derive("witness 1")); }
+std::string Witness::name_for(EndpointTable& table) { return fmt::format("{:016x}", table.identity()); }
 
 Witness::Witness(EndpointTable& table, const Secret& job_key)
     : table_(table),

@@ -5,11 +5,13 @@
 // answers any packet that arrives there with the same. So nobody needs to know where a witness is, and none is sent a
 // packet while all is well.
 //
-// Under `sennit run` the launcher is the witness. Otherwise every process is one, on a thread of its own, and they
-// take turns. Nobody holds a role and nobody waits for anybody, so a pause only delays a notice.
+// Under `sennit run` the launcher is the witness for all who share its table. Otherwise every process is one, on a
+// thread of its own, and they take turns. Nobody holds a role and nobody waits for anybody, so a pause only delays a
+// notice.
 //
 // Invariant: a notice is signed only after the kernel has shown the address vacant at a time when its entry had been
-// read already. An entry is made after its address is bound. So the incarnation that a notice names is gone for good.
+// read already. An entry is made after its address is bound. So the incarnation that a notice names is gone for
+// the rest of its epoch.
 #pragma once
 
 #include <atomic>
@@ -27,9 +29,9 @@ namespace sennit::fabric {
 
 class Witness {
  public:
-  /// The environment variable in which a launcher that acts as the witness puts `name_for` the job's key.
+  /// The environment variable in which a launcher that acts as the witness puts `name_for` its table.
   static constexpr const char* kLauncherVariable = "SENNIT_JOB_WITNESS";
-  static std::string name_for(const Secret& job_key);
+  static std::string name_for(EndpointTable& table);
   /// The time between two of a witness's sweeps of the table. See journal/crashes.md.
   static constexpr Duration kPeriod = std::chrono::milliseconds(200);
   /// How often the notice of an exit is sent to the endpoint's latest peers, in case one is lost.

@@ -36,6 +36,12 @@ TEST(Run, AnAllGatherOfUnequalSizesFailsOnEveryRank) {
   EXPECT_EQ(occurrences(result, "different numbers of bytes"), 4) << result;
 }
 
+TEST(Run, RanksThatItCannotSeeAreTheirOwnWitnesses) {
+  if (shell("unshare --ipc true").status != 0) GTEST_SKIP() << "needs root, for a namespace";
+  const ShellResult result = shell("sennit run -n 2 --providers udp -- unshare --ipc collectives_rank mourn");
+  EXPECT_EQ(occurrences(result, "peer_exited"), 1) << result;
+}
+
 TEST(Run, SpreadsRanksInBlocksOverLaunchersThatStartInAnyOrder) {
   const ShellResult result = job_script(R"(
     for node in 2 1 0; do

@@ -107,7 +107,7 @@ int run(const RunOptions& options) {
   fabric::Witness witness(endpoints, key);
   const std::string& given_root = options.join.empty() ? options.root : options.join;
   start_ranks(options, server ? server->address().to_string() : given_root, settings.key,
-              fabric::Witness::name_for(key), supervisor);
+              fabric::Witness::name_for(endpoints), supervisor);
   const int status = supervisor.wait([&] { witness.sweep_now(); });
   server.reset();
   if (supervisor.saw_failure() && (options.nodes > 1 || !options.join.empty())) supervisor.linger(kLingerAfterFailure);
