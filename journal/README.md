@@ -76,7 +76,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 - [gathers.md](gathers.md): why the night of 8,000 had slowed, and a root that drowns in probes.
 - [simulator.md](simulator.md): bugs in the library, and mistakes in the checkers.
 - [chaos.md](chaos.md): the independent check of the promises, between real processes.
-- [second-look.md](second-look.md): nine more defects where features meet.
+- [second-look.md](second-look.md): more defects where features meet, from two reviews.
 - [memory-creep.md](memory-creep.md): what grows in a long soak, site by site.
 - [scale.md](scale.md): four faults that only real processes showed.
 - [security.md](security.md): a review, attacks and fuzzing.

@@ -17,3 +17,30 @@ them meet, and tried the guesses. These were real. Each has a test that failed b
 
 What cannot be mended: of several receives that run at once, a later one may have shown its message before an earlier one is given up. The
 messages matched in order, and the only other choices are to lose the first or to ignore the cancellation.
+
+## A third look
+
+Another reviewer did the same for introductions, the short paths, witnesses and checkpoints. Again each defect has a test that failed first.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| Put-back, and wildcards | A message that had matched by its tag, and was put back, overtook its sender's earlier messages with other tags (P2). | A message is numbered as it arrives, and not as it matches. |
+| `restarted`, and kept sockets | An introduction that waited in the socket between two epochs was delivered after the application had reported its sender's restart (P5). | The address vector remembers the restart for endpoints that start later. |
+| Exit notices, and `successor` | The successor of an aborted endpoint has the incarnation that a witness has declared gone. Anybody could fetch that notice, and end its sessions at will. | After epoch 0 a notice must echo a challenge. A new incarnation would have made the job's address table wrong. |
+| A witness, and a second address | The kernel picks a port that is free at one address, but the witness needs it at all of them. With a quarter of the ports in use at another address, a job of two hung within 30 epochs. This is the likely cause of two rare failures of `tests/faults/crash_test.cpp` under load. | Ports are picked on the wildcard address. A witness on the exact address would share packets with a replacement. |
+| The launcher as witness, and namespaces | Ranks that did not share the launcher's table still left the work to it, so a crash took the timeout. | The launcher's variable names its table, and not the key. |
+| A reduction's exception, and the groups' lock | One that owned a group deadlocked as it was destroyed. | The engine holds a stand-in for it. |
+| A named incarnation, and `remove` | The name outlived the number, so the first send to the address's next owner failed. | It goes with the number. |
+
+These held:
+
+- Requests and replies at full speed with random injects, buffered sends, fences, pieces, atomics, claims, cancels and truncation, over every provider, with
+  small budgets, loss and encryption.
+- Jobs of 2 to 5 ranks through 60 epochs of kills, revokes, closed endpoints, short `recover` timeouts and kills during `finish`.
+- Checkpoints through 400 epochs of kills and revokes at random moments. Mappings and descriptors stayed level.
+- Buffered MPI sends beyond the room for copies, with wildcards, truncation, `MPI_Ssend`, and a receiver that sleeps 12 s after its sender has reached `MPI_Finalize`.
+- On reading alone: nonces across sessions, epochs and forks; replayed introductions; the relay's checks; and the rule for minorities.
+
+Three gaps remain. A message that is put back can still overtake one with another tag that its sender is *holding* under backpressure, since held messages have no
+place in the receiver's order. A fixed `SENNIT_PORT` at two addresses of a machine still gets no witness. And a stranger who binds a dead
+endpoint's port before the witness does prevents the proof. In the last two cases the crash is reported after the timeout.
