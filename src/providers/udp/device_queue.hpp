@@ -1,10 +1,13 @@
 // When to offer a burst again that the queue of the network device has refused.
 //
 // The processes of a machine share that queue, so it can be full while each socket's buffer has room. The kernel then
-// drops the burst and says ENOBUFS, and nothing tells when there is room again. Each try copies the whole burst, so
-// tries back off. The same error can also last, as when the neighbour table has no room for one machine or a burst is
-// larger than the whole queue. Waiting for that would hold up all other peers, so for a while refused bursts then count
-// as lost.
+// drops the burst and says ENOBUFS, and nothing tells when there is room again. Tries must be few: each copies the whole
+// burst, and one that meets another core's in the queue is dropped without a word. So the gap between tries doubles
+// when a retry is refused and halves when one is taken, and is kept from burst to burst. About half of all retries then
+// succeed, however many processes contend and however fast the device is.
+//
+// The same error can also last, as when the neighbour table has no room for one machine or a burst is larger than the
+// whole queue. Waiting for that would hold up all other peers, so for a while refused bursts then count as lost.
 #pragma once
 
 #include <algorithm>
@@ -20,22 +23,27 @@ class DeviceQueue {
 
   /// Call when the device's queue has refused a burst. Returns whether to offer it again, and not count it as lost.
   bool refused(Time now) {
+    if (refusing()) gap_ = std::min(2 * gap_, kLongestGap);
+    if (now - kLongestWait > retry_at_) gap_ = kShortestGap;
     refusing_since_ = std::min(refusing_since_, now);
-    const Duration waited = now - refusing_since_;
-    if (waited >= kLongestWait) distrusted_until_ = now + 20 * kLongestWait;
+    if (now - refusing_since_ >= kLongestWait) distrusted_until_ = now + 20 * kLongestWait;
     if (now < distrusted_until_) refusing_since_ = kNever;
-    retry_at_ = now + std::min(waited / 4, kLongestGap);
+    retry_at_ = now + gap_;
     return refusing();
   }
-  void accepted() { refusing_since_ = kNever; }
+  void accepted() {
+    if (refusing()) gap_ = std::max(gap_ - gap_ / 8, kShortestGap);
+    refusing_since_ = kNever;
+  }
 
  private:
   static constexpr Duration kLongestWait = std::chrono::milliseconds(250);
-  /// The longest wait between two tries. With longer ones, the process that has waited longest would lose every race
-  /// for room.
-  static constexpr Duration kLongestGap = std::chrono::milliseconds(1);
+  static constexpr Duration kShortestGap = std::chrono::microseconds(20), kLongestGap = kLongestWait / 16;
 
+  /// When the burst that is waiting was first refused, or `kNever` if none is.
   Time refusing_since_ = kNever;
+  /// The wait after a refusal. It starts afresh once the device has refused nothing for `kLongestWait`.
+  Duration gap_ = kShortestGap;
   Time retry_at_{}, distrusted_until_{};
 };
 
