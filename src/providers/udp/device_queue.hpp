@@ -32,7 +32,7 @@ class DeviceQueue {
     return refusing();
   }
   void accepted() {
-    if (refusing()) gap_ = std::max(gap_ - gap_ / 8, kShortestGap);
+    if (refusing()) gap_ = std::max(gap_ / 2, kShortestGap);
     refusing_since_ = kNever;
   }
 
