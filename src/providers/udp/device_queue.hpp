@@ -1,10 +1,9 @@
 // When to offer a burst again that the queue of the network device has refused.
 //
 // The processes of a machine share that queue, so it can be full while each socket's buffer has room. The kernel then
-// drops the burst and says ENOBUFS, and nothing tells when there is room again. Tries must be few: each copies the whole
-// burst, and one that meets another core's in the queue is dropped without a word. So the gap between tries doubles
-// when a retry is refused and halves when one is taken, and is kept from burst to burst. About half of all retries then
-// succeed, however many processes contend and however fast the device is.
+// drops the burst and says ENOBUFS, and nothing tells when there is room again. Tries must be few: each copies the
+// whole burst, and one that meets another core's in the queue is dropped without a word. So the gap between tries
+// doubles when a retry is refused and halves when one is taken, and is kept from burst to burst.
 //
 // The same error can also last, as when the neighbour table has no room for one machine or a burst is larger than the
 // whole queue. Waiting for that would hold up all other peers, so for a while refused bursts then count as lost.
@@ -38,7 +37,9 @@ class DeviceQueue {
 
  private:
   static constexpr Duration kLongestWait = std::chrono::milliseconds(250);
-  static constexpr Duration kShortestGap = std::chrono::microseconds(20), kLongestGap = kLongestWait / 16;
+  static constexpr Duration kShortestGap = std::chrono::microseconds(20);
+  /// With longer gaps a small queue runs empty while everybody waits (journal/paths.md).
+  static constexpr Duration kLongestGap = std::chrono::milliseconds(1);
 
   /// When the burst that is waiting was first refused, or `kNever` if none is.
   Time refusing_since_ = kNever;
