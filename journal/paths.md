@@ -86,6 +86,20 @@ Ranks share their device's queue, so it overflows while each socket has room. Th
 a queue of 500 KB at 1 Gbit/s retransmitted 7.1 to 7.8%, with a median step of 91 to 95 ms. Offering the burst again leaves 0.05 to 0.08%, and 79 to 81 ms. With a backoff
 that had no cap, and 100 ms before giving up, it was still 0.5 to 1.1%. A tun device under `pfifo_fast` drops without a word, and this does nothing for it.
 
+**Those figures hold for one or two cores on a host. With four, 5 to 7% was retransmitted again.** The queue had dropped 26,545 bursts and the sockets had been told of 26,238. On this kernel
+(7.3) a few drops are silent once several cores send at once, probably because a core hands its burst to the one that holds the queue's lock. Each is up to 44 packets. So
+tries must be few, and the gap between them is now kept from burst to burst. Each row is two to four runs of 20 steps, alternately with the first row.
+
+| the gap | 64 ranks, 500 KB: retransmitted | wall, s | 8 ranks, 150 KB: retransmitted | wall, s |
+|---|---|---|---|---|
+| a quarter of the wait so far, up to 1 ms | 5.0 to 6.5% | 1.97 to 2.15 | 0.8 to 1.9% | 1.18 to 1.20 |
+| doubles up to 16 ms, and falls by an eighth (the commit "...come down by an eighth") | 0.24 to 0.51% | 1.89 to 1.98 | 0.03 to 0.07% | 1.73 to 1.77 |
+| doubles up to 16 ms, and halves (the next commit) | 0.42 to 0.79% | 1.89 to 1.91 | 0.07 to 0.16% | 1.34 to 1.41 |
+| **doubles up to 1 ms, and halves** | 2.3 to 2.5% | 1.94 to 1.96 | 0.17 to 0.36% | 1.16 |
+
+Only the second row comes near the aim of 0.5% with four cores, and it lets a small queue run empty. Wall time decided. A lock that the processes of a machine take in turn while their
+device is full would give both, and was not tried.
+
 ## Not done
 
 - The legs of a detour use the flow that a session with the relay has, or the first. Where flows are broken, many relays therefore seem dead.

@@ -116,7 +116,9 @@ Simulated, with the leader's machine killed. With one rank a machine, the tree b
 
 | machines | levels | the leader's children on other machines | seconds | packets at the busiest machine |
 |---|---|---|---|---|
-@GROW@
+| 125, of one rank | 3 | 15 | 0.12 | 519 |
+| 1,000, of one rank | 4 | 22 | 0.13 | 824 |
+| 4,000, of one rank | 4 | 28 | 0.15 | 901 |
 | 1,000, of 8 ranks | 4 | 22 | 0.34 | 1,770 |
 | 12,500, of 8 ranks: **on paper** | 5 | 31 | about 0.6 | about 3,600 |
 
