@@ -30,6 +30,7 @@ Another reviewer did the same for introductions, the short paths, witnesses and 
 | A witness, and a second address | The kernel picks a port that is free at one address, but the witness needs it at all of them. With a quarter of the ports in use at another address, a job of two hung within 30 epochs. This is the likely cause of two rare failures of `tests/faults/crash_test.cpp` under load. | Ports are picked on the wildcard address. A witness on the exact address would share packets with a replacement. |
 | The launcher as witness, and namespaces | Ranks that did not share the launcher's table still left the work to it, so a crash took the timeout. | The launcher's variable names its table, and not the key. |
 | A reduction's exception, and the groups' lock | One that owned a group deadlocked as it was destroyed. | The engine holds a stand-in for it. |
+| A failed group, and `close` | A rank that had heard of a mistake and left was blamed, as a failed peer, by one that the notice had yet to reach. | A closed peer is blamed only after the tree exchange. Telling all members before closing would cost the square of their number. |
 | A named incarnation, and `remove` | The name outlived the number, so the first send to the address's next owner failed. | It goes with the number. |
 
 These held:

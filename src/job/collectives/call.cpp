@@ -95,12 +95,22 @@ void Call::post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, 
                                                      .label = batch * kLabelsPerBatch + peer,
                                                      .background = options_.background});
   pending_ += completes;
+  pending_in_tree_ += completes && lane < kFirstDataLane;
   batches_[batch].pending += completes;
 }
 
 Rank Call::peer_of(const Completion& completion) { return completion.label % kLabelsPerBatch; }
 
+// A rank that leaves a failed group tells only its neighbours in the tree why. So that any other peer has closed is
+// blamed only when the tree exchange is over, and has brought no better reason. Until then its batch stays unfinished.
 void Call::completed(const Completion& completion) {
+  if (lane_of(completion.tag) < kFirstDataLane) {
+    --pending_in_tree_;
+  } else if (!stopped() && completion.status == Errc::peer_closed && pending_in_tree_ != 0) {
+    closed_peer_ = peer_of(completion);
+    --pending_;
+    return;
+  }
   if (!stopped()) check(completion, peer_of(completion));
   one_ended(completion.label / kLabelsPerBatch);
 }
@@ -117,6 +127,8 @@ void Call::one_ended(std::uint32_t batch) {
     BatchState& state = batches_[batch];
     if (--state.pending == 0 && state.waiter) std::exchange(state.waiter, {}).resume();
   }
+  if (closed_peer_ && pending_in_tree_ == 0)
+    fail({.culprit = *closed_peer_, .reporter = rank(), .code = Errc::peer_closed, .cause = Failure::Cause::peer});
   if (stopped() || task_.done()) communicator_.settle();  // This may destroy the call.
 }
 

@@ -139,6 +139,8 @@ class Call final : public Listener {
   CallOptions options_;
   bool begun_ = false, aborted_ = false, done_ = false;
   std::size_t pending_ = 0, buffered_bytes_ = 0;
+  std::size_t pending_in_tree_ = 0;  ///< How many of the pending transfers belong to the tree exchange.
+  std::optional<Rank> closed_peer_;  ///< A peer that has closed under a transfer of data, and has yet to be blamed.
   std::optional<Failure> failure_;
   std::exception_ptr exception_;
   std::vector<BatchState> batches_;

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <deque>
+#include <map>
 #include <thread>
 
 #include "job/collectives/runtime.hpp"
@@ -76,6 +78,48 @@ TEST(ClosingCollectives, AnOperationMayUseGroupsAsItIsCopiedAndDestroyed) {
   while (!watched.expired()) std::this_thread::sleep_for(1ms);
   ours->close();
   theirs->close();
+}
+
+TEST(ClosingCollectives, ARankThatLeavesAFailedGroupIsNotBlamedWhileItsReasonIsOnTheWay) {
+  constexpr int kSize = 20, kLeaver = kSize - 1;
+  const Settings settings = private_settings("udp");
+  std::deque<Node> nodes;
+  std::vector<Address> members;
+  while (members.size() < kSize) members.push_back(nodes.emplace_back(settings).endpoint.address());
+  std::map<int, std::shared_ptr<collectives::Runtime>> runtimes;
+  std::map<int, Group> groups;
+  const auto join = [&](int rank) -> Group& {
+    Node& node = nodes[rank];
+    runtimes[rank] = std::make_shared<collectives::Runtime>(
+        collectives::Runtime::Resources{node.domain, node.endpoint, node.peers, node.queue});
+    return groups.emplace(rank, runtimes[rank]->make_group(collectives::Context{1}, members, rank)).first->second;
+  };
+  // The leaver's neighbours in the tree take its notice, and are slow to pass it on.
+  const auto slow = collectives::ExchangeRole(collectives::Layout(members).by_machine(), kLeaver).neighbours();
+  std::array<std::array<std::byte, 256>, kSize> notices{};
+  for (const auto rank : slow)
+    nodes[rank].endpoint.receive(kAnyPeer, collectives::kFailureNoticeTag, notices[rank]).check();
+  for (int rank = 0; rank < kSize; ++rank) {
+    if (std::ranges::count(slow, rank) == 0) join(rank);
+  }
+  const int partner = groups.begin()->first;
+  int value = 0, sent = 0;
+  const std::vector<Outgoing> sends{{kLeaver, bytes_of(sent)}};
+  const std::vector<Incoming> receives{{kLeaver, bytes_of(value)}};
+  Request call = groups.at(partner).async_exchange(sends, receives);
+  while (nodes[kLeaver].endpoint.inspect().gauges.unexpected_messages == 0) std::this_thread::sleep_for(1ms);
+
+  groups.at(kLeaver).abort();
+  runtimes[kLeaver]->close();
+  while (!nodes[partner].endpoint.next_event(1ms)) continue;
+  call.wait(100ms);
+  for (const auto rank : slow) {
+    const Completion notice = nodes[rank].next();
+    nodes[rank].endpoint.put_back(notice, std::span(notices[rank]).first(notice.size)).check();
+    join(rank);
+  }
+  EXPECT_EQ(call.wait().status, Errc::canceled);
+  for (const auto& [rank, runtime] : runtimes) nodes[rank].endpoint.abort(), runtime->close();
 }
 
 }  // namespace
