@@ -82,7 +82,8 @@ void live_in_crowd(const Life& life, Prng prng) {
     endpoints.emplace_back(domain, peers, queue, EndpointOptions{.address = address_of(life, life.rank, index)});
   }
   std::map<Rank, Partner> partners;
-  for (Rank rank = is_hub ? 1 : 0; rank < (is_hub ? Rank(life.roster.size()) : 1); ++rank) {
+  const Rank end = is_hub ? Rank(life.roster.size()) : Rank{1};
+  for (Rank rank = is_hub ? 1 : 0; rank < end; ++rank) {
     life.add_neighbour(rank);
     for (int index = 0; index < kEndpoints; ++index) {
       partners[rank].pairs.push_back(
