@@ -139,7 +139,7 @@ class Futures(unittest.TestCase):
         signal = dist.new_group()
         if rank == 0:
             work = dist.barrier(async_op=True)
-            self.assertRaisesRegex(RuntimeError, "timed out", work.wait, timedelta(milliseconds=10))
+            self.assertRaisesRegex(RuntimeError, "timeout", work.wait, timedelta(milliseconds=10))
             self.assertFalse(work.is_completed())
         dist.barrier(signal)
         work.wait() if rank == 0 else dist.barrier()
@@ -180,7 +180,7 @@ class Errors(unittest.TestCase):
     def test_a_receive_has_its_groups_timeout(self):
         group = dist.new_group()
         group._channel.timeout = 0.1  # Given to `new_group`, it would also limit the wait for a slow rank there.
-        self.assertRaisesRegex(sennit.TimedOut, "after 0.1 s", dist.recv, torch.ones(1), None, group)
+        self.assertRaisesRegex(sennit.TimedOut, "timeout of 0.1 s", dist.recv, torch.ones(1), None, group)
 
 
 unittest.main(failfast=True)

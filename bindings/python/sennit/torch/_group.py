@@ -132,11 +132,12 @@ class ProcessGroup(dist.ProcessGroup):
     def barrier(self, opts: Any = None) -> Operation:
         return self._start("barrier", None, None, opts)
 
-    def monitored_barrier(self, timeout: timedelta | None = None, wait_all_ranks: bool = False) -> None:
+    def monitored_barrier(self, timeout: timedelta | float | None = None, wait_all_ranks: bool = False) -> None:
         """Every collective that times out names all the ranks that have not made it."""
         options = dist.BarrierOptions()
         if timeout is not None:
-            options.timeout = max(timeout, timedelta(milliseconds=1))
+            span = timeout if isinstance(timeout, timedelta) else timedelta(seconds=timeout)
+            options.timeout = max(span, timedelta(milliseconds=1))
         self.barrier(options).wait()
 
     @_collective

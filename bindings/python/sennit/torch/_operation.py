@@ -149,4 +149,4 @@ def _failure_of(watch: Request[Completion]) -> PeerFailed | None:
 
 
 def timed_out(seconds: float) -> Error:
-    return error_for("timed_out", f"it timed out after {seconds:g} s")
+    return error_for("timed_out", f"the timeout of {seconds:g} s has run out")
