@@ -135,6 +135,12 @@ class Futures(unittest.TestCase):
         while alive() is not None:
             gc.collect()
 
+    def test_a_future_may_be_asked_for_after_its_group_is_destroyed(self):
+        work = dist.barrier(group := dist.new_group(), async_op=True)
+        dist.destroy_process_group(group)
+        del group
+        work.get_future().wait()
+
     def test_a_wait_that_times_out_can_be_repeated(self):
         signal = dist.new_group()
         if rank == 0:
@@ -176,6 +182,9 @@ class Errors(unittest.TestCase):
                 self.assertRaisesRegex(RuntimeError, r"ranks? (\d, )?1(, \d)? ha\w+ not made this call", call, group)
             dist.barrier()
             self.assertRaises(RuntimeError, dist.barrier, group)
+
+    def test_survive_refuses_a_job_that_has_begun(self):
+        self.assertRaisesRegex(RuntimeError, "in place of", sennit.torch.survive, print, sennit.torch.State())
 
     def test_a_receive_has_its_groups_timeout(self):
         group = dist.new_group()

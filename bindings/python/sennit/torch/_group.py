@@ -62,7 +62,7 @@ def _starting(aborts: bool) -> Callable[[Callable[..., Operation]], Callable[...
             try:
                 if self._channel.closed:
                     raise error_for("closed", "the process group is one from before a recovery, or its job has ended")
-                return Work(start(self, *arguments, **keywords), self._completer)
+                return Work(start(self, *arguments, **keywords), self._completer, self)
             except Exception as error:
                 self._channel.has_lost_a_rank |= isinstance(error, PeerFailed)
                 if aborts:

@@ -34,7 +34,7 @@ class JoinedJob:
         self.process = os.getpid()
         atexit.register(self.close)
         # A process that `multiprocessing` has forked runs no `atexit` handlers, and its last messages would be lost.
-        multiprocessing.util.Finalize(None, self.close, exitpriority=0)
+        self._finalizer = multiprocessing.util.Finalize(None, self.close, exitpriority=0)
 
     def make_group(self, name: str, ranks: list[int], timeout: timedelta) -> ProcessGroup:
         self.default_groups += not ranks
@@ -54,6 +54,8 @@ class JoinedJob:
 
     def close(self) -> None:
         if os.getpid() == self.process:
+            atexit.unregister(self.close)
+            self._finalizer.cancel()
             self.close_groups()
             self.job.close()
 
@@ -66,6 +68,10 @@ def adopt(job: Job, from_launcher: bool) -> JoinedJob:
     global _current
     _current = JoinedJob(job, from_launcher)
     return _current
+
+
+def has_joined() -> bool:
+    return _current is not None and _current.process == os.getpid()
 
 
 def _launchers_job() -> JoinedJob | None:

@@ -98,6 +98,9 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
     whatever depends on the ranks: DistributedDataParallel, other groups and the sampler.
     Raises `sennit.WrittenOff` in a process that the job has gone on without.
     """
+    if dist.is_initialized() or _joining.has_joined():
+        raise RuntimeError("`survive` joins the job and makes the default group itself: call it once, in place of "
+                           "`init_process_group`")
     joined = _joining.adopt(join(timeout.total_seconds(), survive=True), from_launcher=True)
     job, store = joined.job, _NoStore(joined.job)
     has_state = job.epoch == 0

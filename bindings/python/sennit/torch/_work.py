@@ -31,9 +31,10 @@ _held_by_torch: set[Work] = set()
 
 
 class Work(TorchWork):
-    def __init__(self, operation: Operation, completer: Completer):
+    def __init__(self, operation: Operation, completer: Completer, group: object):
         super().__init__()
         self._operation, self._completer = operation, completer
+        self._group = group  # The completer's thread ends when its group is dropped.
         self._future: torch.futures.Future[list[torch.Tensor]] | None = None
         if _held_by_torch:
             _held_by_torch.difference_update([work for work in list(_held_by_torch) if _references(work) == 1])
