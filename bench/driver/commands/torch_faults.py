@@ -86,7 +86,8 @@ def killed_rank(training, host, _):
 
 
 def killed_machine(training, host, _):
-    send(training.processes(host), signal.SIGKILL)
+    send(victims := training.processes(host), signal.SIGSTOP)  # Or the launcher would have time to report its rank's exit.
+    send(victims, signal.SIGKILL)
 
 
 def pause(training, host, seconds):
@@ -177,12 +178,12 @@ def draw(results, path):
     styles = {"sennit": ("tab:blue", "Sennit, with replacements"), "gloo": ("gray", "gloo, restarted by torchrun")}
     for library, result in results.items():
         (colour, label), (times, _, losses) = styles[library], zip(*result["steps"])
-        smooth = [statistics.fmean(losses[max(0, i - 99):i + 1]) for i in range(len(losses))]
+        smooth = [statistics.fmean(losses[max(0, i - 299):i + 1]) for i in range(len(losses))]
         axes.plot(times, smooth, color=colour, drawstyle="steps-post", label=f"{label}: {times[-1]:.0f} s")
         hits = [sum(when <= fault["at"] for when in times) - 1 for fault in result["faults"]]
         axes.plot([times[i] for i in hits], [smooth[i] for i in hits], "x", color="tab:red", markersize=4)
     axes.plot([], [], "x", color="tab:red", label="a kill, pause or cut")
-    axes.set(xlabel="seconds", ylabel="loss, mean of 100 steps", yscale="log", xlim=0,
+    axes.set(xlabel="seconds", ylabel="loss, mean of 300 steps", xlim=0, ylim=(None, 2.5 * min(smooth)),
              title=f"The same training through the same {len(hits)} faults")
     axes.spines[["top", "right"]].set_visible(False)
     axes.legend(frameon=False)
