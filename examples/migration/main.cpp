@@ -7,11 +7,11 @@
 //
 // Kill ranks while it runs. With `sennit run --restart N` they are replaced, and with `--keep-going` the rest share
 // their work.
+#include <algorithm>
 #include <fstream>
 #include <iostream>
 #include <numbers>
 
-#include "checkpoint.hpp"
 #include "picture.hpp"
 #include "team.hpp"
 
@@ -88,36 +88,48 @@ void save(const std::string& name, std::span<const double> image) {
   if (!picture.flush() || !numbers.flush()) throw std::runtime_error("cannot write " + name + ".ppm and .f64");
 }
 
-/// Stacks the shots that the checkpoint lacks, and moves it on after every few.
-void stack_shots(sennit::Job& job, Checkpoint& checkpoint, Stack& stack, int shots) {
+/// Gives rank 0 the image of the last checkpoint, and returns how many shots are in it. Only rank 0 saved an image, but
+/// if that rank is gone for good, any other may have inherited it.
+int restore(sennit::Job& job, sennit::Checkpoint& checkpoint, Stack& stack) {
+  int stacked = 0;
+  const sennit::Restored restored = checkpoint.restore({{"shots", stacked}});
+  std::ranges::fill(stack.image, 0);
+  if (restored && (restored.part == 0 || std::ranges::count(restored.inherited, 0) != 0))
+    std::ranges::copy(checkpoint.read<double>(0, "image"), stack.image.begin());
+  job.world().reduce(stack.image, stack.image, 0);
+  return stacked;
+}
+
+/// Stacks the shots that the checkpoint lacks, and saves another after every few.
+void stack_shots(sennit::Job& job, sennit::Checkpoint& checkpoint, Stack& stack, int shots) {
+  int stacked = restore(job, checkpoint, stack);
+  const std::span image(stack.image.data(), job.rank() == 0 ? stack.image.size() : 0);
   const sennit::RemoteAddress counter = job.world().broadcast(stack.counter_region.remote(), 0);
   const sennit::RemoteAddress whole = job.world().broadcast(stack.image_region.remote(), 0);
   Team team(job, kTeamMembers);
   const int teams = (job.size() + kTeamMembers - 1) / kTeamMembers;
-  while (checkpoint.shots < shots) {
-    const int end = std::min(shots, checkpoint.shots + teams * kShotsPerTeamAndCheckpoint);
-    stack.next_shot = checkpoint.shots;
-    std::ranges::copy(checkpoint.image, stack.image.begin());
+  while (stacked < shots) {
+    stack.next_shot = stacked;
+    stacked = std::min(shots, stacked + teams * kShotsPerTeamAndCheckpoint);
     job.world().barrier();
-    for (std::int64_t shot = 0; (shot = team.take_shot(counter)) < end;) {
+    for (std::int64_t shot = 0; (shot = team.take_shot(counter)) < stacked;) {
       const int source_column = kMargin + int((kColumns - 2 * kMargin) * (2 * shot + 1) / (2 * shots));
       team.stack(migrate(team, shoot(team, source_column)), whole);
     }
     job.world().barrier();
-    checkpoint.take(job.world(), 0, end, stack.image);
-    if (job.rank() == 0) std::cout << "checkpoint at shot " << end << std::endl;
+    checkpoint.save({{"shots", stacked}, {"image", image}});
+    if (job.rank() == 0) std::cout << "checkpoint at shot " << stacked << std::endl;
   }
 }
 
 void run(const std::string& name, int shots) {
   sennit::Job job = sennit::Job::join({.survive = true});
   Stack stack(job.domain());
-  Checkpoint checkpoint;
+  sennit::Checkpoint checkpoint(job);
   while (true) {
     try {
-      checkpoint.take_latest(job.world());
       stack_shots(job, checkpoint, stack, shots);
-      if (job.rank() == 0) save(name, checkpoint.image);
+      if (job.rank() == 0) save(name, stack.image);
       job.finish();
       break;
     } catch (const sennit::PeerFailed&) {

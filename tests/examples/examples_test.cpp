@@ -26,7 +26,8 @@ struct Migration {
   std::string report;
 
   explicit Migration(const std::string& launcher) {
-    const ShellResult result = job_script("cd $dir; " + launcher + " migration out 6 >log && cat out.f64 log");
+    const ShellResult result =
+        job_script("cd $dir; " + launcher + " migration out 6 >log 2>&1 && cat out.f64 log || ! cat log");
     const std::size_t size = image.size() * sizeof(double);
     if (result.status != 0 || result.output.size() < size) throw std::runtime_error(result.output);
     std::memcpy(image.data(), result.output.data(), size);

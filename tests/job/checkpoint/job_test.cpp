@@ -90,7 +90,8 @@ TEST(Checkpoint, OutlivesWholeMachinesThatAreReplacedElsewhere) {
   const ShellResult result = job_script(lab.preamble() + R"script(
     export STOP=$dir/stop SENNIT_PEER_TIMEOUT=4s
     machine() {
-      $lab on $1 timeout 200 sennit run -n 6 --nodes 3 --node-rank $2 $3 $($lab addr $4):7000 \
+      $lab on $1 timeout 200 bash -c 'echo $$ >$0; exec "$@"' $dir/launcher.$1 \
+        sennit run -n 6 --nodes 3 --node-rank $2 $3 $($lab addr $4):7000 \
         -- checkpointing_rank restore,loop >>$dir/log 2>&1 &
     }
     count() { grep -c "$1" $dir/log; }
@@ -100,7 +101,7 @@ TEST(Checkpoint, OutlivesWholeMachinesThatAreReplacedElsewhere) {
     for n in 0 1 2; do
       await saved $(($(count saved) + 12))
       restored=$(count restored)
-      $lab cut $n; $lab on $n bash -c 'kill -KILL -1'
+      $lab cut $n; $lab on $n kill -KILL $(<$dir/launcher.$n)
       machine $((n + 3)) $n --join $((n + 1)); started
       await restored $((restored + 6))
     done

@@ -13,17 +13,20 @@ namespace {
 
 struct Arguments {
   sim::SeedSweepOptions sweep;
-  bool survival = false, trace = false, json = false;
+  std::string_view name = "faults";  ///< Of the subcommand.
+  bool trace = false, json = false;
 
   template <class Visit>
   void for_each_mark(const sim::Marks& marks, Visit visit) const {
+    const bool survival = name != "faults";
     survival ? marks.for_each_of_survival(visit) : marks.for_each(visit);
+    if (name == "checkpoints") marks.for_each_of_checkpoints(visit);
     if (survival && sweep.first_seed >= sim::kFirstCombinedSeed) marks.for_each_of_combined(visit);
   }
 };
 
 std::string replay_command(const Arguments& arguments, const sim::Finding& finding) {
-  return fmt::format("sennit sim {} --seed {} --trace", arguments.survival ? "survival" : "faults", finding.seed);
+  return fmt::format("sennit sim {} --seed {} --trace", arguments.name, finding.seed);
 }
 
 sim::SeedSweepResult run_traced(const sim::SeedSweepOptions& sweep) {
@@ -88,7 +91,13 @@ void define_sweep(CLI::App& command, const std::shared_ptr<Arguments>& arguments
 void define_sim_faults(CLI::App& command) { define_sweep(command, std::make_shared<Arguments>()); }
 
 void define_sim_survival(CLI::App& command) {
-  define_sweep(command, std::make_shared<Arguments>(Arguments{.sweep = {.run = sim::run_survival}, .survival = true}));
+  define_sweep(command,
+               std::make_shared<Arguments>(Arguments{.sweep = {.run = sim::run_survival}, .name = "survival"}));
+}
+
+void define_sim_checkpoints(CLI::App& command) {
+  define_sweep(command,
+               std::make_shared<Arguments>(Arguments{.sweep = {.run = sim::run_checkpoints}, .name = "checkpoints"}));
 }
 
 }  // namespace sennit::tool

@@ -7,5 +7,6 @@ namespace sennit::tool {
 /// `sennit sim faults`.
 void define_sim_faults(CLI::App& command);
 void define_sim_survival(CLI::App& command);
+void define_sim_checkpoints(CLI::App& command);
 
 }  // namespace sennit::tool

@@ -12,6 +12,7 @@ void Marks::add(const Marks& marks) {
 #define SENNIT_ADD(name) name += marks.name;
   SENNIT_SIM_MARKS(SENNIT_ADD)
   SENNIT_SURVIVAL_MARKS(SENNIT_ADD)
+  SENNIT_CHECKPOINT_MARKS(SENNIT_ADD)
 #undef SENNIT_ADD
   add(marks.library);
 }

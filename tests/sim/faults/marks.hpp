@@ -13,12 +13,16 @@ namespace sennit::sim {
   X(operations) X(operations_failed) X(restarts) X(orderly_closes) X(clock_wraps) \
   X(packets_lost) X(queue_drops) X(socket_drops)
 #define SENNIT_SURVIVAL_MARKS(X) X(recoveries) X(ranks_written_off) X(ranks_stranded) X(jobs_finished)
+#define SENNIT_CHECKPOINT_MARKS(X) \
+  X(saves_returned) X(saves_interrupted) X(saves_returned_only_elsewhere) X(restores_returned) X(restores_interrupted) \
+  X(parts_inherited) X(corrupt_copies) X(losses_reported)
 // clang-format on
 
 struct Marks {
 #define SENNIT_FIELD(name) std::uint64_t name = 0;
   SENNIT_SIM_MARKS(SENNIT_FIELD)
   SENNIT_SURVIVAL_MARKS(SENNIT_FIELD)
+  SENNIT_CHECKPOINT_MARKS(SENNIT_FIELD)
 #undef SENNIT_FIELD
   Statistics library;
 
@@ -31,6 +35,13 @@ struct Marks {
     visit("restarts", restarts);
 #define SENNIT_VISIT(name) visit(#name, name);
     SENNIT_SURVIVAL_MARKS(SENNIT_VISIT)
+#undef SENNIT_VISIT
+  }
+  /// Calls `visit(name, count)` for the further ones of a run that keeps a checkpoint. Each counts ranks, not jobs.
+  template <class Visit>
+  void for_each_of_checkpoints(Visit visit) const {
+#define SENNIT_VISIT(name) visit(#name, name);
+    SENNIT_CHECKPOINT_MARKS(SENNIT_VISIT)
 #undef SENNIT_VISIT
   }
   /// Calls `visit(name, count)` for those that only a survival run with a `CombinedPlan` is sure to reach.

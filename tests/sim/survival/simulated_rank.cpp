@@ -1,7 +1,9 @@
 #include "sim/survival/simulated_rank.hpp"
 
+#include <algorithm>
+
 #include "sim/faults/plan.hpp"
-#include "sim/world/violation.hpp"
+#include "sim/survival/collectives_application.hpp"
 
 namespace sennit::sim {
 namespace {
@@ -39,6 +41,8 @@ SimulatedRank::SimulatedRank(World& world, const SurvivingProgram& program, Node
       membership_(self, Settings().peer_timeout, program.radix),
       monitor_(world, program, node, 0, [this](Time now) { return run_monitor(now); }) {
   contacts_.emplace(monitor_.channel, membership_, program.slots);
+  application_ = program.application_for ? program.application_for(self)
+                                         : std::make_unique<CollectivesApplication>(world, program, name());
   open_epoch(0);
   monitor_.process.wake(world.now());
 }
@@ -118,11 +122,14 @@ void SimulatedRank::begin_collectives(const membership::View& view) {
   std::vector<Address> addresses;
   for (const membership::Member& member : view.members) addresses.push_back(member.collectives());
   const auto rank = static_cast<collectives::Rank>(view.position_of(membership_.self().slot));
-  epoch_->world = &epoch_->engine.emplace(epoch_->station->channel)
-                       .add_group({}, std::make_shared<const collectives::Layout>(std::move(addresses)), rank);
+  collectives::Engine& engine = epoch_->engine.emplace(epoch_->station->channel);
+  collectives::Communicator& group =
+      engine.add_group({}, std::make_shared<const collectives::Layout>(std::move(addresses)), rank);
+  application_->begin_epoch(view, rank, [this, &engine, &group](const Collective& collective) {
+    epoch_->calls.push_back(engine.start(group, collective));
+  });
 }
 
-// Every epoch uses the same tags, and data of its own, so a message from another epoch would give a wrong answer.
 Time SimulatedRank::run_application(Time now) {
   Epoch& epoch = *epoch_;
   const auto& view = membership_.last_running_view();
@@ -137,32 +144,21 @@ Time SimulatedRank::run_application(Time now) {
       for (const Completion& completion : std::exchange(epoch.station->completions, {}))
         epoch.engine->completed(completion);
     }
-    if (epoch.ended || (epoch.call && !epoch.call->done())) return kNever;
+    if (epoch.ended || !std::ranges::all_of(epoch.calls, &collectives::Call::done)) return kNever;
     const std::uint32_t number = epoch.number;
-    if (const auto call = std::exchange(epoch.call, nullptr); call && call->failure()) {
-      world_.trace.say("{}: {}", name(), call->failure()->describe([](collectives::Rank rank) { return int(rank); }));
+    const auto failed = std::ranges::find_if(epoch.calls, &collectives::Call::stopped);
+    if (failed != epoch.calls.end()) {
+      world_.trace.say("{}: {}", name(),
+                       (*failed)->failure()->describe([](collectives::Rank rank) { return int(rank); }));
       end_with([number](Membership& membership) {
         if (membership.view()->epoch == number) membership.revoke();
       });
-    } else if (call) {
-      if (!epoch.arrays->right())
-        throw Violation("survival-right-answer", "{} got a wrong answer in epoch {}", name(), number);
-      ++calls_done_;
-      epoch.computes_until = now + any_magnitude(world_.random, program_.most_computing);
-      if (++epoch.calls_done == program_.calls)
-        end_with([number](Membership& membership) { membership.set_wish(Wish::finish, number); });
-    } else if (now < epoch.computes_until) {
-      return epoch.computes_until;
-    } else {
-      const int ranks = static_cast<int>(view->members.size());
-      Random shape(program_.seed + epoch.calls_done);
-      const auto kind = static_cast<Collective::Kind>(shape.below(static_cast<int>(Collective::Kind::all_to_all) + 1));
-      CollectivePlan plan =
-          CollectivePlan::draw(kind, any_magnitude(shape, program_.largest_collective_bytes), ranks, shape.next());
-      plan.seed += number;
-      const int rank = static_cast<int>(view->position_of(membership_.self().slot));
-      epoch.call = epoch.engine->start(*epoch.world, epoch.arrays.emplace(plan, rank, ranks).collective());
+      continue;
     }
+    calls_done_ += std::exchange(epoch.calls, {}).size();
+    const std::optional<Time> computes_until = application_->advance(now);
+    if (!computes_until) end_with([number](Membership& membership) { membership.set_wish(Wish::finish, number); });
+    if (computes_until > now) return *computes_until;
   }
 }
 

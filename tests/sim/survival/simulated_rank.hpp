@@ -7,20 +7,22 @@
 #include <optional>
 
 #include "job/membership/contacts.hpp"
-#include "sim/scenarios/checked_collective.hpp"
 #include "sim/scenarios/process_channel.hpp"
+#include "sim/survival/application.hpp"
 
 namespace sennit::sim {
 
-/// The application, which is the same on every rank.
+/// What is the same on every rank.
 struct SurvivingProgram {
   std::uint64_t seed = 0;
   std::uint32_t slots = 1;
-  std::uint32_t calls = 1;  ///< Collectives in each epoch. A job that gets through them finishes.
+  std::uint32_t calls = 1;  ///< Collectives, or saves, in each epoch. A job that gets through them finishes.
   Duration most_computing{};
   Duration wait_for_replacements = kForever;
   std::uint32_t radix = membership::Overlay::kRadix;  ///< A small one gives a small job a deep tree.
   std::size_t largest_collective_bytes = 40'000;
+  /// For each process that starts. If there is none, it runs a `CollectivesApplication`.
+  std::function<std::unique_ptr<Application>(const membership::Member&)> application_for{};
   /// For the endpoint that opens at a node.
   std::function<ProcessOptions(Node)> options_for = [](Node) { return ProcessOptions(); };
   /// Hears what each endpoint has counted, as it goes.
@@ -63,12 +65,8 @@ class SimulatedRank {
   /// All that goes when an epoch is revoked. The endpoint goes first, while the buffers are still there.
   struct Epoch {
     std::uint32_t number = 0;
-    std::optional<CheckedCollective> arrays{};
     std::optional<collectives::Engine> engine{};
-    std::shared_ptr<collectives::Call> call{};
-    collectives::Communicator* world = nullptr;
-    std::uint32_t calls_done = 0;
-    Time computes_until{};
+    std::vector<std::shared_ptr<collectives::Call>> calls{};  ///< Those that the application is waiting for.
     bool ended = false;  ///< The application has called `finish`, or has seen a failure.
     std::optional<Station> station{};
   };
@@ -86,6 +84,7 @@ class SimulatedRank {
   std::vector<std::function<void(membership::Membership&)>> told_;
   membership::Membership membership_;
   std::optional<membership::Contacts> contacts_;
+  std::unique_ptr<Application> application_;
   std::unique_ptr<Epoch> epoch_;
   std::uint64_t calls_done_ = 0;
   Time recovers_at_ = kNever, settles_at_ = kNever, leaves_at_ = kNever, paused_until_{};

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "sim/faults/plan.hpp"
+#include "sim/survival/checkpointing_application.hpp"
 #include "sim/survival/combined_plan.hpp"
 #include "sim/survival/simulated_rank.hpp"
 #include "sim/world/violation.hpp"
@@ -51,6 +52,30 @@ class SurvivalRun {
     program_.options_for = [this](Node node) { return combined_->options_for(world_.topology(), node); };
   }
 
+  /// The job then keeps a checkpoint, on machines of uneven sizes in half of the runs. Besides the faults at random
+  /// times, each of the first few epochs gets one that is aimed at a step of a save or restore.
+  SurvivalRun& with_checkpoints() {
+    faults_left_ = pick(random_, {0, 0, 1, 2});
+    uneven_ = random_.chance(0.5);
+    for (int epoch = 0, epochs = pick(random_, {1, 2, 3, 5}); epoch < epochs; ++epoch) {
+      const std::uint32_t most_steps = epoch == 0 ? 18 : pick(random_, {6, 18});  // A restore has 6, and a save 6.
+      steps_until_fault_.push_back(1 + random_.below(std::uint64_t{most_steps} * program_.slots));
+    }
+    const auto on_step = [this](std::uint32_t epoch, const membership::Member& self) {
+      if (epoch >= steps_until_fault_.size() || --steps_until_fault_[epoch] != 0) return;
+      later(any_magnitude(random_, world_.topology().round_trip), [this, self] {
+        faults_left_ = std::max(faults_left_, 0) + 1;
+        strike(find(self));
+      });
+    };
+    checkpoints_.emplace(pick(random_, {1, 1, 1, 2, 3}), pick(random_, {0.0, 0.0, 0.05, 0.3}), marks_, on_step);
+    program_.calls = pick(random_, {3U, 4U});
+    program_.application_for = [this](const membership::Member& self) {
+      return std::make_unique<CheckpointingApplication>(world_, program_, *checkpoints_, self);
+    };
+    return *this;
+  }
+
   RunResult run() {
     RunResult result;
     try {
@@ -91,9 +116,9 @@ class SurvivalRun {
     std::vector<membership::Member> founders;
     for (membership::Slot slot = 0; slot < program_.slots; ++slot) {
       const bool round_robin = wide_ && program_.seed % 5 == 0;
-      founders.push_back(start(slot, round_robin ? slot % world_.topology().hosts : slot / ranks_per_host_)
-                             ->process->membership()
-                             .self());
+      const std::uint32_t even = round_robin ? slot % world_.topology().hosts : slot / ranks_per_host_;
+      const std::uint32_t host = uneven_ ? random_.below(world_.topology().hosts) : even;
+      founders.push_back(start(slot, host)->process->membership().self());
     }
     const View view = View::found(std::move(founders));
     for (Rank& rank : ranks_) rank.process->tell([view](Membership& membership) { membership.found(view); });
@@ -324,6 +349,9 @@ class SurvivalRun {
   std::optional<CombinedPlan> combined_;
   World world_;
   SurvivingProgram program_;
+  std::optional<CheckpointingJob> checkpoints_;
+  std::vector<std::uint64_t> steps_until_fault_;  ///< For each epoch, counted over all ranks.
+  bool uneven_ = false;                           ///< Whether the founders are on random machines.
   std::list<Rank> ranks_;
   std::multimap<Time, std::function<void()>> script_;
   bool script_changed_ = false;
@@ -338,5 +366,9 @@ class SurvivalRun {
 }  // namespace
 
 RunResult run_survival(std::uint64_t seed, std::FILE* trace) { return SurvivalRun(seed, trace).run(); }
+
+RunResult run_checkpoints(std::uint64_t seed, std::FILE* trace) {
+  return SurvivalRun(seed, trace).with_checkpoints().run();
+}
 
 }  // namespace sennit::sim

@@ -13,4 +13,9 @@ inline constexpr std::uint64_t kFirstWideSurvivalSeed = 500'000'000;
 /// faults cost nothing, that every answer is right, and that in the end nobody is left waiting. `trace` may be null.
 RunResult run_survival(std::uint64_t seed, std::FILE* trace = nullptr);
 
+/// The same job and faults, but the job saves and restores a checkpoint, and faults seek out those moments. It also
+/// checks that no version that has returned is lost or mixed with another, unless more has failed than there are
+/// copies.
+RunResult run_checkpoints(std::uint64_t seed, std::FILE* trace = nullptr);
+
 }  // namespace sennit::sim

@@ -47,6 +47,12 @@ TEST(Survival, ExitQueriesAndNoticesCauseNoPacketStorm) {
   }
 }
 
+TEST(Checkpoints, NoVersionIsLostOrMixedUnderAnyFault) {
+  const SeedSweepResult result = run_seed_sweep({.runs = 150, .run = run_checkpoints});
+  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  result.marks.for_each_of_checkpoints([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
+}
+
 /// The job has 80 machines that take 100 us for a packet.
 void expect_quick_recovery(RecoveryScenario options) {
   ScenarioOptions scenario;

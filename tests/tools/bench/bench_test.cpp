@@ -29,6 +29,13 @@ TEST_P(Bench, MovesMessagesReadsAndWrites) {
   }
 }
 
+TEST_P(Bench, SavesCheckpoints) {
+  const ShellResult result = shell(std::string("sennit run -n 3 --providers ") + GetParam() +
+                                   " -- sennit bench checkpoint --sizes 0,3M --rounds 1");
+  EXPECT_EQ(result.status, 0) << result;
+  EXPECT_THAT(result.output, HasSubstr("save_ms"));
+}
+
 TEST_P(Bench, RunsAtomicsBesideIdlePeers) { expect_output("atomic", "idle_peers=3", 5); }
 
 INSTANTIATE_TEST_SUITE_P(, Bench, testing::Values("shm", "udp", "direct"), [](const auto& info) { return info.param; });

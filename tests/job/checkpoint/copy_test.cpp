@@ -1,0 +1,46 @@
+#include "job/checkpoint/copy.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace sennit::checkpoint {
+namespace {
+
+Copy copy_of(const NamedBuffers& buffers, std::size_t stretch_bytes) {
+  CopyWriter writer(buffers);
+  Copy copy(writer.size_bytes());
+  writer.label(7, 3);
+  for (std::size_t end = 0; end < copy.bytes().size();) writer.write_until(copy.bytes(), end += stretch_bytes);
+  return copy;
+}
+
+TEST(Copy, GivesBackItsBuffersAlignedHoweverItWasWritten) {
+  const std::string text = "odd", nothing;
+  const std::vector<double> large(100'000, 0.5);
+  for (const std::size_t stretch_bytes : {1, 1000, 1 << 30}) {
+    const Copy copy = copy_of({{"text", text}, {"", nothing}, {"large", large}}, stretch_bytes);
+    ASSERT_TRUE(is_intact(copy.bytes(), 7, 3));
+    const std::vector<SavedBuffer> saved = buffers_in(copy.bytes()).value();
+    const ConstBytes found = find_buffer(saved, "large").value();
+    EXPECT_TRUE(std::ranges::equal(found, std::as_bytes(std::span(large))));
+    EXPECT_EQ(reinterpret_cast<std::uintptr_t>(found.data()) % 64, 0U);
+    EXPECT_EQ(find_buffer(saved, "text").value().size(), 3U);
+    EXPECT_EQ(find_buffer(saved, "").value().size(), 0U);
+    EXPECT_FALSE(find_buffer(saved, "other"));
+  }
+}
+
+TEST(Copy, IsNotIntactWithAnyBitFlippedOrAsAnotherPartOrVersion) {
+  const int value = 5;
+  const Copy copy = copy_of({{"value", value}}, 1000);
+  EXPECT_FALSE(is_intact(copy.bytes(), 6, 3) || is_intact(copy.bytes(), 7, 2));
+  for (std::size_t bit = 0; bit < 8 * copy.bytes().size(); ++bit) {
+    copy.bytes()[bit / 8] ^= std::byte{1} << bit % 8;
+    ASSERT_FALSE(is_intact(copy.bytes(), 7, 3)) << bit;
+    copy.bytes()[bit / 8] ^= std::byte{1} << bit % 8;
+  }
+}
+
+}  // namespace
+}  // namespace sennit::checkpoint
