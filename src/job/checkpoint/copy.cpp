@@ -21,8 +21,8 @@ struct TableEntry {
 };
 
 constexpr std::size_t kAlignment = 64, kChecksumBytes = 8, kHugePage = 2 << 20;
-// So much is copied at a time, so that the checksum finds it in the cache.
-constexpr std::size_t kStretchBytes = 128 << 10;
+// So much is copied at a time, so that the checksum finds it in the nearest cache. See journal/checkpoints.md.
+constexpr std::size_t kStretchBytes = 4 << 10;
 constexpr std::array<std::byte, kAlignment> kPadding{};
 
 constexpr std::size_t padding_after(std::size_t offset) { return -offset % kAlignment; }

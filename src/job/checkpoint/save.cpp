@@ -6,11 +6,11 @@ namespace sennit::checkpoint {
 
 using Kind = Collective::Kind;
 
-Save::Save(Store& store, const Seat& seat, StartCollective start, NamedBuffers buffers, std::size_t least_slice_bytes)
+Save::Save(Store& store, const Seat& seat, StartCollective start, NamedBuffers buffers, std::size_t first_slice_bytes)
     : Procedure(store, seat, std::move(start)),
       buffers_(std::move(buffers)),
       writer_(buffers_),
-      least_slice_bytes_(least_slice_bytes),
+      first_slice_bytes_(first_slice_bytes),
       owners_sizes_(seat.owners.size()) {}
 
 void Save::open() {
@@ -39,9 +39,8 @@ void Save::send_copies() {
   for (std::size_t i = 0; i < owners_sizes_.size(); ++i) others.push_back(add_copy(seat_.owners[i], owners_sizes_[i]));
   writer_.label(version.number, seat_.rank);
 
-  const std::size_t largest = opening_.size_bytes;
-  const std::size_t slice_bytes = std::max(least_slice_bytes_, largest / kMostSlices + 1);
-  for (std::size_t begin = 0; begin < largest; begin += slice_bytes) {
+  for (std::size_t begin = 0, slice_bytes = first_slice_bytes_; begin < opening_.size_bytes;
+       begin += slice_bytes, slice_bytes *= 2) {
     const auto slice_of = [&](Bytes copy) {
       const Bytes rest = copy.subspan(std::min(begin, copy.size()));
       return rest.first(std::min(slice_bytes, rest.size()));

@@ -13,17 +13,18 @@ namespace sennit::checkpoint {
 class Save final : public Procedure {
  public:
   /// The buffers must stay as they are until `has_snapshot`. Only the simulator, whose parts are small, sets
-  /// `least_slice_bytes`.
+  /// `first_slice_bytes`.
   Save(Store& store, const Seat& seat, StartCollective start, NamedBuffers buffers,
-       std::size_t least_slice_bytes = kLeastSliceBytes);
+       std::size_t first_slice_bytes = kFirstSliceBytes);
 
   void advance() override { (this->*next_step_)(); }
   /// Whether the buffers have been copied. The copies then travel with no further step.
   bool has_snapshot() const { return has_snapshot_; }
 
  private:
-  // Each slice is a collective, which costs every rank a few small messages. See journal/checkpoints.md.
-  static constexpr std::size_t kLeastSliceBytes = 1 << 20, kMostSlices = 32;
+  // Each further slice is twice as large, since starting one makes the caller wait for the library. See
+  // journal/checkpoints.md.
+  static constexpr std::size_t kFirstSliceBytes = 1 << 20;
 
   void open();
   void exchange_sizes();
@@ -34,7 +35,7 @@ class Save final : public Procedure {
   void (Save::*next_step_)() = &Save::open;
   const NamedBuffers buffers_;
   CopyWriter writer_;
-  const std::size_t least_slice_bytes_;
+  const std::size_t first_slice_bytes_;
   const std::uint64_t size_bytes_ = writer_.size_bytes();
   /// The size in bytes of each copy that this rank will be sent, in the order of `Seat::owners`.
   std::vector<std::uint64_t> owners_sizes_;

@@ -10,7 +10,7 @@ namespace {
 
 using namespace checkpoint;
 
-constexpr std::size_t kSliceBytes = 10'000;
+constexpr std::size_t kFirstSliceBytes = 3000;
 constexpr double kSavesWithoutRestoring = 0.1;
 
 }  // namespace
@@ -96,7 +96,7 @@ void CheckpointingApplication::advance_save(Time now) {
   if (!save_) {
     attempt_ = {seat_->epoch, ++saves_begun_};
     data_ = data_of(attempt_, static_cast<int>(seat_->rank));
-    save_.emplace(*store_, *seat_, start_, buffers_, kSliceBytes);
+    save_.emplace(*store_, *seat_, start_, buffers_, kFirstSliceBytes);
   }
   const bool had_snapshot = save_->has_snapshot();
   save_->advance();
