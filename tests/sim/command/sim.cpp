@@ -15,6 +15,7 @@
 #include "sim/scenarios/gather.hpp"
 #include "sim/scenarios/hub.hpp"
 #include "sim/scenarios/incast.hpp"
+#include "sim/scenarios/large_checkpoint.hpp"
 #include "sim/scenarios/night.hpp"
 #include "sim/scenarios/peers.hpp"
 #include "sim/survival/large_recovery.hpp"
@@ -165,6 +166,14 @@ void define_all_to_all(CLI::App& command) {
   add_threads(command, define_scenario(command, 8, run));
 }
 
+void define_large_checkpoint(CLI::App& command) {
+  const auto options = std::make_shared<sim::LargeCheckpointOptions>();
+  add_count(command, "--ranks", options->ranks, "How many processes", 16);
+  add_size(command, "--size", options->part_bytes, "Of each rank's data");
+  const Scenario run = [options](const auto& scenario) { return sim::run_large_checkpoint(scenario, *options); };
+  add_threads(command, define_scenario(command, 8, run));
+}
+
 void define_collectives(CLI::App& command) {
   struct Arguments {
     sim::CollectivesOptions options;
@@ -271,6 +280,7 @@ const Command kSim("sim", "Run the shipped protocol code on a simulated cluster"
   define_gather(*sim.add_subcommand("gather", "All ranks add to one counter, and send much to one root"));
   define_flood(*sim.add_subcommand("flood", "Messages come long before their receives"));
   define_recovery(*sim.add_subcommand("recovery", "What one recovery of a large job costs"));
+  define_large_checkpoint(*sim.add_subcommand("large-checkpoint", "What a save and a restore of a large job cost"));
   define_night(*sim.add_subcommand("night", "A slice of the imaging night"));
 });
 

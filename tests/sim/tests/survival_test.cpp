@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/faults/seed_sweep.hpp"
+#include "sim/scenarios/large_checkpoint.hpp"
 #include "sim/survival/combined_plan.hpp"
 #include "sim/survival/large_recovery.hpp"
 #include "sim/survival/survival_run.hpp"
@@ -51,6 +52,15 @@ TEST(Checkpoints, NoVersionIsLostOrMixedUnderAnyFault) {
   const SeedSweepResult result = run_seed_sweep({.runs = 150, .run = run_checkpoints});
   for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
   result.marks.for_each_of_checkpoints([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
+}
+
+TEST(Checkpoints, NoMachineGetsAPacketFromEveryProcessOfALargeJob) {
+  ScenarioOptions scenario;
+  scenario.topology.nodes_per_host = 8;
+  const Figures figures = run_large_checkpoint(scenario, {.ranks = 1200});
+  EXPECT_TRUE(figures.all_right());
+  EXPECT_LT(figures["save_packets_busiest"], 1200);
+  EXPECT_LT(figures["restore_packets_busiest"], 1200);
 }
 
 /// The job has 80 machines that take 100 us for a packet.

@@ -1,0 +1,114 @@
+#include "sim/scenarios/large_checkpoint.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <set>
+
+#include "job/checkpoint/restore.hpp"
+#include "job/checkpoint/save.hpp"
+#include "sim/scenarios/cluster.hpp"
+#include "sim/scenarios/process_channel.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace checkpoint;
+
+struct SimulatedRank {
+  SimulatedRank(Member& place, const Topology& topology, Seat its_seat)
+      : member(place), channel(place.process(), topology), seat(std::move(its_seat)) {}
+
+  /// Returns whether the procedure is over.
+  bool drive(const std::shared_ptr<const collectives::Layout>& layout) {
+    if (!engine) group = &engine.emplace(channel).add_group({}, layout, seat.rank);
+    while (true) {
+      channel.deliver_to(*engine);
+      if (!std::ranges::all_of(calls, &collectives::Call::done)) return false;
+      if (procedure->done() || std::ranges::any_of(calls, &collectives::Call::stopped)) return true;
+      calls.clear();
+      procedure->advance();
+    }
+  }
+
+  Member& member;
+  ProcessChannel channel;
+  Seat seat;
+  Store store{0};
+  std::vector<std::uint32_t> data;
+  std::unique_ptr<Procedure> procedure;
+  std::optional<collectives::Engine> engine;
+  collectives::Communicator* group = nullptr;
+  std::vector<std::shared_ptr<collectives::Call>> calls;
+};
+
+class LargeCheckpoint {
+ public:
+  LargeCheckpoint(const ScenarioOptions& scenario, const LargeCheckpointOptions& options)
+      : cluster_(scenario, options.ranks), values_(options.part_bytes / sizeof(std::uint32_t)) {
+    std::vector<Address> addresses;
+    for (Node node = 0; node < options.ranks; ++node) addresses.push_back(cluster_.topology().address_of(node));
+    const Placement placement(addresses, 1);
+    for (Node node = 0; node < options.ranks; ++node) {
+      SimulatedRank& rank = ranks_.emplace_back(cluster_[node], cluster_.topology(), Seat(0, node, placement));
+      rank.member.on_completion = [&rank](const Completion& completion, Node) { rank.channel.completed(completion); };
+      rank.data.assign(values_, node);
+    }
+    layout_ = std::make_shared<const collectives::Layout>(std::move(addresses));
+  }
+
+  Figures run() {
+    figures_.add("processes", cluster_.size());
+    measure<Save>("first_save");
+    measure<Save>("save");
+    for (SimulatedRank& rank : ranks_) {
+      rank.data.clear();
+      if (cluster_.topology().host_of(rank.seat.rank) == 0) rank.store = Store(1);
+    }
+    measure<Restore>("restore");
+    const auto is_wrong = [this](const SimulatedRank& rank) {
+      return rank.data != std::vector(values_, rank.seat.rank);
+    };
+    figures_.expect("wrong", static_cast<double>(std::ranges::count_if(ranks_, is_wrong)), 0);
+    figures_.expect("failures", static_cast<double>(cluster_.failures()), 0);
+    return figures_;
+  }
+
+ private:
+  template <class Kind>
+  void measure(const std::string& name) {
+    const Time start = cluster_.now();
+    for (SimulatedRank& rank : ranks_) {
+      const auto starter = [&rank](const Collective& call) {
+        rank.calls.push_back(rank.engine->start(*rank.group, call));
+      };
+      rank.procedure = std::make_unique<Kind>(rank.store, rank.seat, starter, NamedBuffers{{"data", rank.data}});
+      rank.member.start(start, [this, &rank] { return rank.drive(layout_); });
+    }
+    if (!cluster_.finish(std::chrono::minutes(10))) throw std::runtime_error("the " + name + " did not end");
+    figures_.add(name, cluster_.now() - start);
+    figures_.add(name + "_packets_busiest", std::ranges::max(take_loads()));
+  }
+
+  /// By host, over all shards.
+  std::vector<std::uint32_t> take_loads() {
+    std::vector<std::uint32_t> loads(cluster_.topology().hosts);
+    std::set<World*> worlds;
+    for (Node node = 0; node < cluster_.size(); ++node) worlds.insert(&cluster_.world_of(node));
+    for (World* world : worlds) std::ranges::transform(world->network.take_loads(), loads, loads.begin(), std::plus());
+    return loads;
+  }
+
+  Cluster cluster_;
+  const std::size_t values_;  ///< In each part.
+  std::deque<SimulatedRank> ranks_;
+  std::shared_ptr<const collectives::Layout> layout_;
+  Figures figures_;
+};
+
+}  // namespace
+
+Figures run_large_checkpoint(const ScenarioOptions& scenario, const LargeCheckpointOptions& options) {
+  return LargeCheckpoint(scenario, options).run();
+}
+
+}  // namespace sennit::sim
