@@ -38,7 +38,8 @@ These held:
 - Requests and replies at full speed with random injects, buffered sends, fences, pieces, atomics, claims, cancels and truncation, over every provider, with
   small budgets, loss and encryption.
 - Jobs of 2 to 5 ranks through 60 epochs of kills, revokes, closed endpoints, short `recover` timeouts and kills during `finish`.
-- Checkpoints through 400 epochs of kills and revokes at random moments. Mappings and descriptors stayed level.
+- Checkpoints through 400 epochs of kills and revokes at random moments. Mappings and descriptors stayed level. The resident size
+  over `direct` grows, from 16 MB at epoch 100 to 27 MB at 1,500, but the heap in use stayed between 2.3 and 3.7 MB from epoch 150 to 900: the rest is free heap.
 - Buffered MPI sends beyond the room for copies, with wildcards, truncation, `MPI_Ssend`, and a receiver that sleeps 12 s after its sender has reached `MPI_Finalize`.
 - On reading alone: nonces across sessions, epochs and forks; replayed introductions; the relay's checks; and the rule for minorities.
 
