@@ -62,6 +62,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 ## Around the library
 
 - [vocabulary.md](vocabulary.md): the field's words in place of our own, and a table from old names to new.
+- [one-of-each.md](one-of-each.md): one benchmark driver, one checker of real processes, and what merging them saved.
 - [joining.md](joining.md): how 8,000 ranks learn each other's addresses.
 - [libfabric.md](libfabric.md): a plug-in too thin to break a promise.
 - [requests.md](requests.md): handles that cost the queue nothing, and buffers that are gone.

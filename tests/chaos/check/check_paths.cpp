@@ -1,4 +1,6 @@
 // P4, P5 and progress: what happened between one incarnation and one rank, against what stood between them.
+#include <algorithm>
+
 #include "chaos/check/checks.hpp"
 #include "chaos/check/path.hpp"
 
@@ -9,6 +11,8 @@ namespace {
 constexpr Instant kHang = 30 * kSecond;
 /// The longest that a running worker takes to see a completion that is in its queue.
 constexpr Instant kNews = 500 * kMillisecond;
+/// Completions that are taken so close together were queued together.
+constexpr Instant kSameBatch = 5 * kMillisecond;
 
 class PathChecker {
  public:
@@ -64,12 +68,24 @@ class PathChecker {
     return time > path_.troubled.advance(digest_.totals.facts.ready, 3 * kSecond) && !path_.excuses({time, time});
   }
 
+  /// An endpoint of a crowd sends its keepalives seconds apart. So its addition may be the first to find a restart, and
+  /// then fails together with the watch that was pending with the old incarnation.
+  bool ends_with_old_watch(const Wait& wait) const {
+    return wait.kind == Kind::add && wait.code == Errc::peer_restarted &&
+           std::ranges::any_of(digest_.waits, [&](const Wait& watch) {
+             return watch.kind == Kind::watch && watch.rank == rank_ && watch.code == wait.code &&
+                    watch.ended.begin - kSameBatch <= wait.ended.begin &&
+                    wait.ended.begin <= watch.ended.end + kSameBatch &&
+                    path_.excused_by_death({watch.posted.begin, watch.ended.end});
+           });
+  }
+
   void check_cause(const Wait& wait) {
     const Span pending{wait.posted.end, std::max(wait.posted.end, wait.ended.begin)};
     const bool old_key = wait.code == Errc::bad_key && wait.target != 0 &&
                          history_.incarnation(wait.target).well_until <= wait.ended.begin;
     figures_.half_received += wait.half_received;
-    if (old_key || (blames_peer(wait.code) && path_.excused_by_death(pending))) {
+    if (old_key || (blames_peer(wait.code) && path_.excused_by_death(pending)) || ends_with_old_watch(wait)) {
       figures_.failed_by_death += wait.count;
     } else if (blames_peer(wait.code) && !says_gone(wait.code) && path_.excuses(pending)) {
       figures_.failed_by_silence += wait.count;

@@ -61,6 +61,9 @@ void for_each_table(AnyDigest& digest, Visit visit) {
 Digest Digest::of(const Record& record, std::uint32_t sample) {
   Digest digest{.totals = {.facts = record.facts()}, .notes = {record.notes().begin(), record.notes().end()}};
   for (const Entry& entry : record.entries()) count(entry, digest);
+  if (const IncarnationFacts& facts = digest.totals.facts; facts.closing != 0 && !facts.closed) {
+    digest.notes.push_back({facts.closing, facts.last_sign, Note::Topic::computing});  // It ended inside its close.
+  }
   if (const int signal = record.facts().crash_signal) {
     digest.verdict.violation(Check::no_crash, "incarnation {} died of signal {}",
                              incarnation_text(digest.incarnation()), signal);

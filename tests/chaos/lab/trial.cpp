@@ -44,11 +44,10 @@ Instant run_workers(const LabOptions& options) {
   std::deque<Victim> victims;
   for (int worker = 0; worker < options.workers(); ++worker) victims.emplace_back(options, lab, filters, worker);
   const auto earliest_end = std::chrono::steady_clock::now() + std::chrono::duration<double>(options.seconds);
-  std::mutex process_fault,
-      network_fault;  // A job goes on only with most of its ranks, so it gets one of each at a time.
+  // A job goes on only with most of its ranks, so it gets one fault of each kind at a time, with the gap between them.
+  std::mutex process_fault, network_fault;
   for_each_at_once(victims, [&](Victim& victim, int worker) {
     for (const Blow& blow : schedule_for(options, worker)) {
-      std::this_thread::sleep_for(std::chrono::nanoseconds(blow.wait));
       std::unique_lock turn(blow.harms_process() ? process_fault : network_fault, std::defer_lock);
       if (options.workload == "job") turn.lock();
       victim.suffer(blow);

@@ -129,6 +129,7 @@ void Victim::shrink_record() {
 }
 
 void Victim::suffer(const Blow& blow) {
+  rest(blow.wait);
   if (!blow.harms_process() && blow.sets.empty()) return cut_hosts(blow);
   if (blow.ends_incarnation()) {
     const Span ended = end_incarnation(blow.kind == "kill" ? SIGKILL : SIGTERM);

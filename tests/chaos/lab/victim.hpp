@@ -16,7 +16,6 @@ class Victim {
   Victim& operator=(const Victim&) = delete;
   ~Victim();
 
-  /// At once: the wait before it is the caller's.
   void suffer(const Blow& blow);
   /// For good.
   void kill();

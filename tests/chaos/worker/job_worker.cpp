@@ -102,10 +102,12 @@ void run_epoch(const Life& life, Job& job) {
   job.finish();
 }
 
-/// The variables of a launcher like torchrun. A replacement may ask any machine of the job.
+/// The variables of a launcher like torchrun. A replacement may ask any other machine of the job.
 void set_variables(const Life& life, Prng& prng) {
   const bool is_replacement = life.announced_at(life.rank) != 0;
-  const std::string contact = life.roster[is_replacement ? prng.below(life.roster.size()) : 0].to_string();
+  std::vector<Address> elsewhere = life.roster;
+  std::erase_if(elsewhere, [&](const Address& address) { return address.ip == life.roster[life.rank].ip; });
+  const std::string contact = (is_replacement ? elsewhere[prng.below(elsewhere.size())] : life.roster[0]).to_string();
   setenv("RANK", std::to_string(life.rank).c_str(), 1);
   setenv("WORLD_SIZE", std::to_string(life.roster.size()).c_str(), 1);
   setenv("MASTER_ADDR", contact.substr(0, contact.rfind(':')).c_str(), 1);
