@@ -5,12 +5,12 @@ wrappers of netlab. A newcomer had to learn each, and a check that was added to 
 
 | | before | after | lines before | lines after |
 |---|---|---|---|---|
-| measurements | 17 scripts | `bench/run COMMAND` | @1 |
-| checkers of real processes, with their workers and netlab's C++ wrappers | `sennit chaos` and `tests/clients` | `sennit chaos` | @2 |
-| networks for single packets | three providers and two event loops | `tests/support/virtual_network.hpp` | @3 |
+| measurements | 17 scripts | `bench/run COMMAND` | 2,141 | 2,099 |
+| checkers of real processes, with their workers and netlab's C++ wrappers | `sennit chaos` and `tests/clients` | `sennit chaos` | 7,526 | 7,292 |
+| networks for single packets | three providers and two event loops | `tests/support/virtual_network.hpp` | 364 | 389 |
 
-**The wrong guess** was that this would save thousands of lines. It saved a few hundred. The scripts already shared most of what they had
-in common, five of them were shell that grew when given options, and the second checker was terse Python whose every check had to move.
+**The wrong guess** was that this would save thousands of lines. It saved about 250. The scripts already shared most of what they had
+in common, four of them were shell that grew when given options, and the second checker was terse Python whose every check had to move.
 A search for repeated text and for unused names in `tests`, `tools`, `bench` and `bindings` found nothing else worth removing.
 
 **What stays separate.** The simulator's network models links and hosts, that of `tests/messaging` carries records and not packets, and
