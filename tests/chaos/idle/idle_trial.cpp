@@ -77,6 +77,9 @@ class IdleTrial {
     std::vector<std::string> violations = lines_with("VIOLATION");
     if (lines_with("finished").size() != kRanks)
       violations.emplace_back("VIOLATION of progress: the job did not finish");
+    for (const std::string& line : lines_with("")) {
+      if (!violations.empty()) fmt::print("  {}\n", line);
+    }
     for (const std::string& line : violations) fmt::print("{}\n", line);
     fmt::print("{} restarts and a partition, {} violations\n", lines_with("sennit run: rank").size(),
                violations.size());
