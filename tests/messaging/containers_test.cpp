@@ -32,6 +32,15 @@ TEST(KeyedQueues, AgreeWithAMapOfListsWhenHashesCollide) {
   }
 }
 
+// A ping has no pieces at all.
+TEST(BufferPool, AnEmptyListOfPiecesTakesNoBlock) {
+  BufferPool pool(1 << 20);
+  Buffer buffer;
+  ASSERT_TRUE(pool.refer(buffer, std::span<const ConstBytes>()));
+  EXPECT_EQ(buffer.size, 0U);
+  EXPECT_EQ(pool.held_bytes(), 0U);
+}
+
 TEST(BufferPool, WastesAtMostAQuarter) {
   for (std::size_t size = 32; size <= BufferPool::kLargest; size += 1 + size / 100) {
     ASSERT_GE(BufferPool::cost(size), size);

@@ -78,6 +78,10 @@ class BufferPool {
 
 template <class Byte>
 bool BufferPool::refer_to_list(Buffer& buffer, std::span<const std::span<Byte>> pieces) {
+  if (pieces.empty()) {
+    buffer = {};
+    return true;
+  }
   std::byte* list = take(pieces.size() * sizeof(Bytes));
   if (list == nullptr) return false;
   buffer = {.data = list, .pieces = static_cast<std::uint8_t>(pieces.size())};
