@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/assert.hpp"
 #include "base/prefetch.hpp"
 
 namespace sennit {
@@ -47,6 +48,7 @@ class IntrusiveList {
   }
 
   void remove(T& item) {
+    SENNIT_ASSERT(!empty() && (item.*Hook).linked());
     const ListHook<T> hook = item.*Hook;
     ((hook.next ? hook.next : first_)->*Hook).previous = hook.previous;
     (&item == first_ ? first_ : (hook.previous->*Hook).next) = hook.next;

@@ -4,6 +4,8 @@
 #include <deque>
 #include <vector>
 
+#include "base/assert.hpp"
+
 namespace sennit {
 
 /// Lends objects that never move. It grows to the most that were ever out at once; the borrower enforces its cap.
@@ -19,6 +21,7 @@ class Pool {
     return object;
   }
   void give_back(T& object) {
+    SENNIT_ASSERT(lent_ != 0);
     free_.push_back(&object);
     --lent_;
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/assert.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit {
@@ -26,7 +27,10 @@ class Random {
   /// A random number from 0 up to but not including 1.
   double fraction() { return static_cast<double>(next() >> 11) * 0x1p-53; }
   bool chance(double probability) { return fraction() < probability; }
-  Duration between(Duration least, Duration most) { return least + Duration(below((most - least).count() + 1)); }
+  Duration between(Duration least, Duration most) {
+    SENNIT_ASSERT(least <= most);
+    return least + Duration(below((most - least).count() + 1));
+  }
 
  private:
   std::uint64_t state_;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/assert.hpp"
 #include "sennit/time.hpp"
 
 namespace sennit {
@@ -24,6 +25,7 @@ class TimerHeap {
 
   std::optional<T> pop_due(Time now) {
     if (next_ > now || entries_.empty()) return std::nullopt;
+    SENNIT_ASSERT(entries_.front().when() == next_);
     std::ranges::pop_heap(entries_, kLater);
     const T what = entries_.back().what;
     entries_.pop_back();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.hpp"
+
 namespace sennit::paths {
 namespace {
 
@@ -165,6 +167,7 @@ void PathSearch::take_step(const Address& peer, Search& search, Time now) {
 }
 
 void PathSearch::race(const Address& peer, Search& search, Time now) {
+  SENNIT_ASSERT(search.candidate && search.candidate->tries_left != 0);
   Search::Candidate& candidate = *search.candidate;
   --candidate.tries_left;
   candidate.due = now + 2 * candidate.round_trip;
@@ -225,6 +228,7 @@ bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
 }
 
 bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
+  SENNIT_ASSERT(shared_.relay_pool.has_value());
   const auto machine = static_cast<std::uint64_t>(machine_of(peer));
   if (!may_guess(Guess::detour_trial, machine, gap(search, now) / 2, search, now)) return false;
   const auto relay = shared_.relay_pool->draw(peer, shared_.path_to(peer).next_hop, shared_.notes, random_, now);

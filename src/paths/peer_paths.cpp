@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
+
 namespace sennit::paths {
 namespace {
 
@@ -34,6 +36,7 @@ void PeerPaths::end_search(const Address& peer) {
 
 void PeerPaths::end_session(const Address& peer, Time now) {
   Record& record = records_[peer];
+  SENNIT_ASSERT(!record.route || routes_ != 0);
   if (record.route) --routes_;
   record = {.began = now + wire::kTick};  // Timestamps are rounded down to a tick.
 }
@@ -53,6 +56,7 @@ void PeerPaths::expire(Time now) {
     const bool fences = record.began != Time{} && now - record.began < longest_round_trip_;
     return !record.route && !record.adapters.begun() && !fences;
   });
+  SENNIT_ASSERT(routes_ <= records_.size());
   if (records_.empty()) records_ = decltype(records_)();  // Frees the buckets.
 }
 

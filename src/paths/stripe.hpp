@@ -9,6 +9,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/assert.hpp"
 #include "paths/path.hpp"
 #include "sennit/time.hpp"
 
@@ -23,6 +24,7 @@ class Stripe {
   /// work.
   std::uint8_t next(std::size_t bytes, Time now);
   void charge(std::uint8_t lane, std::size_t bytes) {
+    SENNIT_ASSERT(lane < lanes_.size() && lanes_[lane].weight > 0);
     lanes_[lane].virtual_bytes += static_cast<double>(bytes) / lanes_[lane].weight;
   }
   const Path& path_of(std::uint8_t lane) const { return lanes_[lane].path; }

@@ -1,5 +1,7 @@
 #include "reliable/packet_protection.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::reliable {
 
 PacketProtection::PacketProtection(bool encrypt, const Secret& job_key, std::uint64_t incarnation,
@@ -24,6 +26,7 @@ void PacketProtection::restart(PeerIndex peer, Numbers* numbers) {
 
 void PacketProtection::seal(PacketBuilder& packet_builder, SendStream& stream, wire::Range range, bool with_ack,
                             const Session& session, Numbers& numbers) {
+  SENNIT_ASSERT(session.state == Session::State::open);
   if (!cipher_) {
     stream.read(range, [&](ConstBytes bytes, std::optional<MemoryKey> key) { packet_builder.add(bytes, key); });
     return packet_builder.end_packet();
@@ -42,6 +45,7 @@ void PacketProtection::seal(PacketBuilder& packet_builder, SendStream& stream, w
 }
 
 bool PacketProtection::unseal(Bytes& packet, const Session& session, Numbers& numbers) {
+  SENNIT_ASSERT(session.usable());
   if (!cipher_) {
     if (wire::checksum_holds(packet)) return true;
   } else if (const auto number = cipher_->decrypt(

@@ -1,5 +1,6 @@
 #include "transport/peer_table.hpp"
 
+#include "base/assert.hpp"
 #include "base/byte_order.hpp"
 #include "base/random.hpp"
 #include "sennit/status.hpp"
@@ -11,6 +12,7 @@ PeerIndex PeerTable::intern(const Address& address) {
   if (size_ == kMaxPeers) throw Error(Errc::out_of_resources, "an address vector holds at most 16,777,216 peers");
   if (std::size_t{size_} * 4 >= slots_.size() * 3) grow();
   addresses_[PeerIndex{size_}] = address;
+  SENNIT_ASSERT(size_ < slots_.size() && slots_[slot_of(address)] == kEmpty);
   slots_[slot_of(address)] = size_;
   return PeerIndex{size_++};
 }

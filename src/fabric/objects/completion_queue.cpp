@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/queue_state.hpp"
 
@@ -34,6 +35,7 @@ bool QueueState::make_room() noexcept try {
 }
 
 inline std::size_t QueueState::take(std::span<Completion> out) {
+  SENNIT_ASSERT(size_ == entries_.size() - first_ + lost_);
   if (size_ == 0) return 0;
   const std::size_t count = std::min(out.size(), size_ - lost_);
   const Completion* entry = entries_.data() + first_;

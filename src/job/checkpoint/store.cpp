@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/assert.hpp"
+
 namespace sennit::checkpoint {
 namespace {
 
@@ -28,6 +30,7 @@ void Store::follow(const Vote& result) {
 }
 
 Version& Store::new_candidate(std::uint32_t parts, Part own) {
+  SENNIT_ASSERT(own < parts && parts < 1U << kPartsBits);
   return candidate_ = {.number = committed_.number + 1, .parts = parts, .own = own};
 }
 

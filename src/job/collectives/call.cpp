@@ -64,6 +64,8 @@ void Call::abort(const Failure& failure) {
 
 void Call::finish_if_idle() {
   if (done_ || pending_ != 0 || !(aborted_ || (task_.done() && !stopped()))) return;
+  SENNIT_ASSERT(
+      std::ranges::all_of(batches_, [this](const BatchState& batch) { return stopped() || batch.pending == 0; }));
   task_ = {};
   abandoned_.clear();
   done_ = true;
@@ -186,6 +188,7 @@ Scratch::~Scratch() {
   if (call_.pending_ != 0 && (call_.stopped() || std::uncaught_exceptions() != 0)) {
     call_.abandoned_.push_back(std::move(block_));
   } else {
+    SENNIT_ASSERT(call_.scratch_blocks_ != 0);
     --call_.scratch_blocks_;
     call_.communicator_.scratch().give_back(std::move(block_));
   }

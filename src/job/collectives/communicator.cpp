@@ -1,5 +1,6 @@
 #include "job/collectives/communicator.hpp"
 
+#include "base/assert.hpp"
 #include "job/collectives/engine.hpp"
 
 namespace sennit::collectives {
@@ -60,6 +61,7 @@ void Communicator::record(const Failure& failure) {
 void Communicator::settle() {
   for (std::size_t i = 0; i < std::min(calls_.size(), kCallWindow);) {
     Call& call = *calls_[i];
+    SENNIT_ASSERT(call.sequence() < oldest_sequence() + kCallWindow);
     if (!call.begun()) call.begin();
     if (call.stopped() && !call.done()) record(Failure(*call.failure()));
     call.finish_if_idle();

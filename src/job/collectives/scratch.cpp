@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/assert.hpp"
 #include "base/try_allocating.hpp"
 
 namespace sennit::collectives {
@@ -12,6 +13,7 @@ ScratchPool::Block ScratchPool::take(std::size_t size_bytes) {
     if (std::vector<Block>& kept = kept_[std::countr_zero(size_bytes)]; !kept.empty()) {
       Block block = std::move(kept.back());
       kept.pop_back();
+      SENNIT_ASSERT(block.capacity == size_bytes && size_bytes <= kept_bytes_);
       kept_bytes_ -= size_bytes;
       return block;
     }

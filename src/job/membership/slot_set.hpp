@@ -6,6 +6,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/assert.hpp"
 #include "job/membership/view.hpp"
 
 namespace sennit::membership {
@@ -23,6 +24,7 @@ struct SlotSet {
   }
   /// Adds a slot, which must be higher than all that are in the set.
   void append(Slot slot) {
+    SENNIT_ASSERT(bounds.empty() || bounds.back() <= slot);
     if (bounds.empty() || bounds.back() != slot) bounds.insert(bounds.end(), {slot, slot});
     ++bounds.back();
   }

@@ -1,5 +1,7 @@
 #include "messaging/backpressure/held_sends.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::messaging {
 
 bool HeldSends::take(PeerState& peer_state, const HoldMessages& control_message) {
@@ -66,12 +68,14 @@ void HeldSends::add(PeerState& peer_state, Request& request) {
 }
 
 void HeldSends::remove(PeerState& peer_state, Request& request) {
+  SENNIT_ASSERT(peer_state.held != nullptr && request.stage == Stage::held);
   if (peer_state.held->next_to_resend == &request) peer_state.held->next_to_resend = RequestList::next(request);
   index_.remove(request);
   Requests::move(peer_state, request, Stage::announced);
 }
 
 Request* HeldSends::next_candidate(PeerState& peer_state) {
+  SENNIT_ASSERT(answers_due(peer_state) != 0);
   HeldState& state = *peer_state.held;
   if (state.headers_to_resend != 0) {
     --state.headers_to_resend;

@@ -1,8 +1,11 @@
 #include "messaging/backpressure/receiver_backpressure.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::messaging {
 
 void ReceiverBackpressure::hold(PeerState& peer_state, std::uint32_t message_id) {
+  SENNIT_ASSERT(peer_state.backpressure == nullptr);
   BackpressureState* backpressure = slab_.take();
   if (backpressure == nullptr) return shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
   *backpressure = {
@@ -101,11 +104,13 @@ void ReceiverBackpressure::not_held_here(Receive& receive) {
 }
 
 void ReceiverBackpressure::answered(BackpressureState& backpressure) {
+  SENNIT_ASSERT(backpressure.answers_due != 0);
   if (--backpressure.answers_due == 0) next_round(backpressure);
 }
 
 // Rounds of match requests and of resent headers take turns, so that neither can starve the other.
 void ReceiverBackpressure::next_round(BackpressureState& backpressure) {
+  SENNIT_ASSERT(backpressure.answers_due == 0 && !backpressure.hook.linked());
   if (backpressure.forgotten == 0) {
     PeerState& peer_state = state_of(backpressure);
     shared_.control_messages.urgent(peer_state, Release{});

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/assert.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::messaging {
@@ -85,6 +86,7 @@ bool Receives::post(Receive& receive) {
 }
 
 Receives::Share Receives::assign(Receive& receive, const MessageHeader& message) {
+  SENNIT_ASSERT(receive.accepting && receive.used <= receive.buffer.size);
   const Share share{receive.used, std::min(message.size, receive.buffer.size - receive.used)};
   receive.used += share.size;
   const std::uint64_t left = receive.buffer.size - receive.used;
@@ -100,6 +102,7 @@ Receives::Share Receives::assign(Receive& receive, const MessageHeader& message)
 }
 
 void Receives::conclude(Receive& receive, const MessageHeader& message, Share placed, Status status, Claim claim) {
+  SENNIT_ASSERT(receive.outstanding != 0);
   const bool finished = --receive.outstanding == 0 && !receive.accepting;
   Completion completion = completion_of(receive, operation_of(receive), message, placed);
   completion.claim = receive.role == Role::receive ? Claim{receive.order} : claim;
@@ -122,6 +125,7 @@ void Receives::succeed(PeerState& peer_state, Receive& receive, const MessageHea
 }
 
 void Receives::fail(Receive& receive, Errc reason) {
+  SENNIT_ASSERT(receive.accepting && reason != Errc::ok);
   stop_accepting(receive);
   receive.ending = reason;
   if (receive.outstanding == 0) retire(receive);
@@ -158,6 +162,7 @@ void Receives::stop_accepting(Receive& receive) {
 }
 
 void Receives::retire(Receive& receive) {
+  SENNIT_ASSERT(!receive.accepting && !receive.hook.linked() && receive.outstanding == 0);
   if (receive.ending != Errc::ok) [[unlikely]] {
     Completion completion = completion_of(receive, operation_of(receive), {.envelope = {receive.pattern.tag}}, {});
     completion.status = receive.ending;

@@ -1,5 +1,7 @@
 #include "messaging/matching/unexpected_messages.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::messaging {
 
 UnexpectedMessages::UnexpectedMessages(SharedState& shared, const Settings& settings)
@@ -14,6 +16,7 @@ void UnexpectedMessages::reserve_headers(PeerState& peer_state, std::uint32_t co
 }
 
 void UnexpectedMessages::release_headers(PeerState& peer_state, std::uint32_t count) {
+  SENNIT_ASSERT(count <= peer_state.unexpected.headers);
   headers_.give_back(count);
   peer_state.unexpected.headers -= count;
 }
@@ -72,6 +75,7 @@ void UnexpectedMessages::reconsider_advice(PeerState& peer_state, const MessageH
 void UnexpectedMessages::landed(PeerState& peer_state, std::size_t size) {
   UnexpectedMessage& unexpected = *peer_state.unexpected.arriving;
   unexpected.filled += size;
+  SENNIT_ASSERT(unexpected.filled <= unexpected.message.eager);
   if (unexpected.filled == unexpected.message.eager) peer_state.unexpected.arriving = nullptr;
 }
 
@@ -86,6 +90,7 @@ void UnexpectedMessages::remove(PeerState& peer_state, UnexpectedMessage& unexpe
 }
 
 Claim UnexpectedMessages::claim(PeerState& peer_state, UnexpectedMessage& unexpected) {
+  SENNIT_ASSERT(unexpected.arrival_hook.linked() && unexpected.claim == Claim{});
   unlist(peer_state, unexpected);
   peer_state.unexpected.claimed.push_back(unexpected);
   return unexpected.claim = Claim{++claims_ * kSlots + slot_of(unexpected.id)};
@@ -111,6 +116,7 @@ void UnexpectedMessages::drop_payload(PeerState& peer_state, UnexpectedMessage& 
   if (peer_state.unexpected.arriving == &unexpected) peer_state.unexpected.arriving = nullptr;
   if (unexpected.payload == nullptr || unexpected.payload == unexpected.tiny.data()) return;
   const std::size_t cost = BufferPool::cost(unexpected.message.eager);
+  SENNIT_ASSERT(cost <= peer_state.unexpected.bytes);
   bytes_.give_back(cost);
   peer_state.unexpected.bytes -= cost;
   shared_.buffers.give_back(std::exchange(unexpected.payload, nullptr), unexpected.message.eager);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <cstring>
 
+#include "base/assert.hpp"
 #include "sennit/buffers.hpp"
 
 namespace sennit::messaging {
@@ -60,6 +61,7 @@ struct Buffer {
 
  private:
   [[gnu::noinline]] void scatter(std::uint64_t offset, ConstBytes from) const {
+    SENNIT_ASSERT(offset + from.size() <= size);
     while (!from.empty()) {
       const Bytes to = at(offset);
       const std::size_t count = std::min(to.size(), from.size());
@@ -70,6 +72,7 @@ struct Buffer {
   }
 
   [[gnu::noinline]] void gather(std::uint64_t offset, Bytes to) const {
+    SENNIT_ASSERT(offset + to.size() <= size);
     while (!to.empty()) {
       const Bytes from = at(offset);
       const std::size_t count = std::min(to.size(), from.size());

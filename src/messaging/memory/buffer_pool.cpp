@@ -2,6 +2,7 @@
 
 #include <new>
 
+#include "base/assert.hpp"
 #include "base/byte_order.hpp"
 
 namespace sennit::messaging {
@@ -11,6 +12,7 @@ BufferPool::~BufferPool() {
 }
 
 std::byte* BufferPool::take(std::size_t size) {
+  SENNIT_ASSERT(size != 0 && size <= kLargest);
   const std::size_t index = class_of(size);
   return spare_[index] ? pop_spare(index) : make(class_size(index));
 }

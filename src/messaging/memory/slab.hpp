@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/assert.hpp"
 #include "base/huge_page_allocator.hpp"
 #include "base/prefetch.hpp"
 #include "base/try_allocating.hpp"
@@ -34,6 +35,7 @@ class Slab {
   }
 
   void give_back(T& object) {
+    SENNIT_ASSERT(object.lent && free_count_ < fresh_);
     object.lent = false;
     object.id += kSlots;
     free_[free_count_++] = &object;

@@ -1,5 +1,7 @@
 #include "messaging/peers/peer_states.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::messaging {
 
 void PeerStates::abort(PeerIndex peer, Errc reason) {
@@ -37,6 +39,7 @@ PeerState* PeerStates::open(PeerIndex peer) {
 }
 
 void PeerStates::expand_into(PeerState& peer_state) {
+  SENNIT_ASSERT(compacted_count_ != 0);
   const std::uint32_t id = peer_state.id;
   peer_state = copy_of_compacted(peer_state.peer);
   peer_state.id = id;
@@ -56,9 +59,10 @@ void PeerStates::compact_down() {
 }
 
 void PeerStates::compact(PeerState& peer_state) {
+  SENNIT_ASSERT(!is_compacted(peer_state.peer));
   compacted_[peer_state.peer] = CompactedPeerState(peer_state);
   ++compacted_count_;
-  peer_state = {.peer = peer_state.peer, .id = peer_state.id};
+  peer_state = {.peer = peer_state.peer, .id = peer_state.id, .lent = true};
   take_back(peer_state);
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/assert.hpp"
 #include "messaging/rma/atomics.hpp"
 #include "sennit/limits.hpp"
 
@@ -162,10 +163,12 @@ Bytes Initiator::landing(const Request& request) {
 
 void Initiator::landed(PeerState& peer_state, Request& request, std::size_t size) {
   request.moved += size;
+  SENNIT_ASSERT(request.moved <= request.size());
   if (request.moved == request.size()) finish(peer_state, request, {});
 }
 
 void Initiator::finish(PeerState& peer_state, Request& request, Status status) {
+  SENNIT_ASSERT(request.stage == Stage::awaiting && cost_of(request) <= peer_state.window_used);
   const bool was_blocked = !sendable(peer_state);
   peer_state.window_used -= cost_of(request);
   if (was_blocked && sendable(peer_state)) {

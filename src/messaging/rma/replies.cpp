@@ -1,5 +1,7 @@
 #include "messaging/rma/replies.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::messaging {
 
 void Replies::add_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, std::uint64_t serial) {
@@ -101,6 +103,7 @@ void Replies::drop_all(PeerState& peer_state) {
 }
 
 void Replies::unlist(PeerState& peer_state, Reply& reply) {
+  SENNIT_ASSERT(reply.left <= peer_state.owed_bytes && window_cost(reply.result.size) <= peer_state.reply_cost);
   peer_state.replies.remove(reply);
   peer_state.reply_cost -= window_cost(reply.result.size);
   peer_state.owed_bytes -= reply.left;

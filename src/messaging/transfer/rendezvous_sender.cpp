@@ -1,5 +1,6 @@
 #include "messaging/transfer/rendezvous_sender.hpp"
 
+#include "base/assert.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::messaging {
@@ -235,6 +236,7 @@ bool RendezvousSender::take(PeerState& peer_state, const EagerAdvice& control_me
 // Called only when the peer has shown that it is skipping the rest of the eager part.
 void RendezvousSender::cut_eager_part(PeerState& peer_state) {
   Request& request = *std::exchange(peer_state.streaming, nullptr);
+  SENNIT_ASSERT(request.moved <= request.until && request.until - request.moved <= peer_state.owed_bytes);
   peer_state.owed_bytes -= request.until - request.moved;
   request.until = request.moved;
 }

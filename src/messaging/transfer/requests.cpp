@@ -128,6 +128,7 @@ void Requests::lift_fence(PeerState& peer_state) {
 
 void Requests::released(std::uint32_t id) {
   Request* request = slab_.find(id);
+  SENNIT_ASSERT(request == nullptr || request->loans != 0);
   if (request == nullptr || --request->loans != 0 || !request->answered) return;
   if (request->stage == Stage::orphaned) return complete(*request);
   PeerState& peer_state = *shared_.peer_states.find(request->peer);
@@ -182,6 +183,7 @@ inline void Requests::leave(PeerState& peer_state, Request& request) {
   if (request.stage != Stage::fenced) --peer_state.requests.started;
   request.stage = Stage::orphaned;
   PeerState::Requests::Usage& usage = peer_state.requests.usage[request.is_rma()];
+  SENNIT_ASSERT(usage.count != 0 && copied_bytes(request) <= usage.copied_bytes);
   --usage.count;
   usage.copied_bytes -= copied_bytes(request);
 }

@@ -18,6 +18,7 @@ BouncePool::BouncePool() : memory_(Segment::create(kBouncePoolBytes, Access::rea
 }
 
 void BouncePool::prefetch_slice() {
+  SENNIT_ASSERT(returned_.front()->holder == nullptr);
   Block& block = *returned_.front();
   const std::byte* start = memory_.as<std::byte>() + offset_of(block);
   const std::size_t end = std::min(block.prefetched + kSliceBytes, block.written);
@@ -77,6 +78,7 @@ void BouncePool::Lease::acquire() {
 }
 
 void BouncePool::Lease::release_oldest() {
+  SENNIT_ASSERT(count_ != 0 && held_.front()->holder == this);
   Block& block = *held_.pop_front();
   --count_;
   block.holder = nullptr;

@@ -163,6 +163,7 @@ bool RecordWriter::bulk_still_unread() {
 void RecordWriter::release_loans_before(std::uint64_t position) {
   while (loan_count_ != 0 && loans_[first_loan_].frame < position) {
     const std::uint64_t token = loans_[first_loan_].token;
+    SENNIT_ASSERT(loans_[first_loan_].payload.size() <= loaned_bytes_);
     loaned_bytes_ -= loans_[first_loan_].payload.size();
     first_loan_ = (first_loan_ + 1) % kMostLoans;
     --loan_count_;

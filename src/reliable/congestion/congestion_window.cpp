@@ -54,6 +54,7 @@ bool CongestionWindow::on_congestion() {
   if (recovery_left_ > 0) return false;
   recovery_left_ = reduced_from_ = window_;
   window_ = std::max(least_, window_ * kReduction * (window_ > kLargeWindow ? kReduction : 1));
+  SENNIT_ASSERT(least_ <= window_ && window_ <= reduced_from_);
   return true;
 }
 

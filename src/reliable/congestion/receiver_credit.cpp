@@ -77,6 +77,7 @@ void GrantScheduler::update(Credit& credit) {
 }
 
 void GrantScheduler::leave_queue() {
+  SENNIT_ASSERT(!queue_.empty());
   const Waiter first = queue_.front();
   if (first.credit->place == first.place) first.credit->place = 0;
   std::ranges::pop_heap(queue_, std::ranges::greater{}, &Waiter::place);
@@ -108,6 +109,7 @@ Credit* GrantScheduler::grant_next(Time now) {
     if (credit.limit + bytes >= credit.demand) bytes = worth;
     if (credit.limit + bytes < credit.demand && bytes > packet_) bytes -= bytes % packet_;
     if (credit.write_offs != write_offs_) credit.counted = 0;  // With a new grant it counts again.
+    SENNIT_ASSERT(bytes != 0 && credit.active && !credit.stalled && credit.limit + bytes <= credit.ceiling);
     credit.limit += bytes;
     granted_ += bytes;
     leave_queue();
@@ -120,6 +122,7 @@ Credit* GrantScheduler::grant_next(Time now) {
 
 wire::Offset GrantScheduler::announce(Credit& credit) const {
   if (credit.active && !credit.wants_more()) {
+    SENNIT_ASSERT(senders_ != 0);
     const std::uint64_t share = cwnd_.window() / senders_ / (queue_.empty() ? 1 : 2);
     const wire::Offset granted = std::min(credit.limit, credit.demand + 2 * kLeastUsefulGrant);
     credit.limit = std::max(granted, std::min(credit.ceiling, credit.demand + (share < packet_ ? 0 : share)));

@@ -107,6 +107,7 @@ bool LossDetector::declare_tail_lost(std::size_t most_bytes, Time sent_by) {
 }
 
 wire::Range LossDetector::first_loss() const {
+  SENNIT_ASSERT(has_losses() && std::ranges::count(sent_ranges_, State::lost, &SentRange::state) == lost_ranges_);
   return std::ranges::find(sent_ranges_, State::lost, &SentRange::state)->range;
 }
 

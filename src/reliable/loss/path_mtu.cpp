@@ -1,5 +1,6 @@
 #include "reliable/loss/path_mtu.hpp"
 
+#include "base/assert.hpp"
 #include "sennit/datagram_provider.hpp"
 
 namespace sennit::reliable {
@@ -26,6 +27,7 @@ PathMtu::Verdict PathMtu::judge(int failures, Duration stuck, std::uint16_t agre
 }
 
 void PathMtu::shrink(int failures, std::optional<std::size_t> known_bytes, Time now) {
+  SENNIT_ASSERT(packet_bytes_ > kSmallestPacketBytes);
   const std::size_t guess = packet_bytes_ > kSafePacketBytes ? kSafePacketBytes : kSmallestPacketBytes;
   packet_bytes_ = known_bytes && *known_bytes < packet_bytes_ ? std::max(*known_bytes, kSmallestPacketBytes) : guess;
   shrunk_until_ = now + kShrunkFor;

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
 #include "base/random.hpp"
 #include "sennit/time.hpp"
 
@@ -47,6 +48,7 @@ class ProbeTimeout {
   }
   /// Puts off a timer that is due but may not probe yet, by up to a quarter of the time that it has waited.
   void postpone(Time now, Random& random) {
+    SENNIT_ASSERT(deadline_ <= now);
     const Duration most = std::min((now - since_) / 4, kLongest);
     deadline_ = now + random.between(most / 2, most);
   }

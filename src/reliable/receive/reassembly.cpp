@@ -56,6 +56,8 @@ bool Reassembly::reserve(wire::Range range, PagePool& pool) {
 }
 
 Bytes Reassembly::page_from(wire::Offset offset) const {
+  SENNIT_ASSERT(offset / kPageBytes - first_page_ < pages_.size() &&
+                pages_[offset / kPageBytes - first_page_] != nullptr);
   return Bytes(*pages_[offset / kPageBytes - first_page_]).subspan(offset % kPageBytes);
 }
 
@@ -78,6 +80,7 @@ ConstBytes Reassembly::next_waiting(PagePool& pool) {
     --pages_held_;
   }
   pages_.erase(pages_.begin(), pages_.begin() + static_cast<std::ptrdiff_t>(done));
+  SENNIT_ASSERT(!ranges_.empty() || (waiting_bytes_ == 0 && pages_held_ == 0));
   first_page_ += done;
   return {};
 }

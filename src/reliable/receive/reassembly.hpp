@@ -10,6 +10,7 @@
 #include <array>
 #include <vector>
 
+#include "base/assert.hpp"
 #include "base/pool.hpp"
 #include "wire/session_packet.hpp"
 
@@ -71,7 +72,10 @@ class Reassembly {
   }
 
   /// Advances `in_order` over bytes that the caller delivers itself. Call it only while there is no gap.
-  void pass(std::size_t bytes) { in_order_ += bytes; }
+  void pass(std::size_t bytes) {
+    SENNIT_ASSERT(ranges_.empty());
+    in_order_ += bytes;
+  }
 
   /// Discards the bytes that wait beyond gaps, and returns their pages to the pool.
   void drop_waiting(PagePool& pool);

@@ -1,5 +1,6 @@
 #include "reliable/receive/receive_state.hpp"
 
+#include "base/assert.hpp"
 #include "sennit/datagram_provider.hpp"
 #include "wire/cipher.hpp"
 #include "wire/envelope.hpp"
@@ -43,6 +44,7 @@ wire::Timestamp ReceiveState::saw_timestamp(wire::Timestamp short_timestamp, Tim
 }
 
 void ReceiveState::saw_reordered(wire::Timestamp timestamp, Time arrived) {
+  SENNIT_ASSERT(timestamp_ && timestamp <= *timestamp_);
   const Duration lateness = arrived - timestamp_arrived_ + age_behind_newest(timestamp);
   reordering_ = std::clamp(std::max(reordering_ - reordering_ / 32, lateness), wire::kTick, kMostReordering);
 }
@@ -84,6 +86,7 @@ void ReceiveState::settle(bool progressed, GrantScheduler& grants) {
   credit.ceiling = reassembly.in_order() + kMaxWindow;
   credit.demand = std::max(credit.demand, reassembly.highest());
   credit.limit = std::max(credit.limit, reassembly.highest());
+  SENNIT_ASSERT(credit.arrived <= reassembly.highest());
   if (progressed || credit.expected() == 0) {
     credit.stalled = false;
     grant_timer_.answered();
@@ -136,6 +139,7 @@ void ReceiveState::take_predicted(const wire::WholeTurn& turn, std::size_t data_
 }
 
 void ReceiveState::describe(wire::WholeTurn& turn, const GrantScheduler& grants, Time now) {
+  SENNIT_ASSERT(timestamp_ && reassembly.ranges().empty());
   turn.cumulative_ack = reassembly.in_order();
   turn.limit = grants.announce(credit);
   turn.echo = *timestamp_;

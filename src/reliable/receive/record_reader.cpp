@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "base/prefetch.hpp"
 #include "wire/cursor.hpp"
 
@@ -23,6 +24,7 @@ void RecordReader::finish() {
 
 std::size_t RecordReader::read_payload(ConstBytes bytes) {
   if (filled_ == 0) landing_ = client_.landing(peer_);
+  SENNIT_ASSERT(filled_ < landing_.size);
   const std::size_t size = std::min({bytes.size(), std::size_t{position_.payload_left}, landing_.size - filled_});
   if (landing_.data != nullptr) {
     prefetch_for_writing_ahead({landing_.data, landing_.size}, filled_, size);

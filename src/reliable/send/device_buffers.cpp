@@ -1,5 +1,7 @@
 #include "reliable/send/device_buffers.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::reliable {
 
 DeviceBuffers::~DeviceBuffers() {
@@ -44,6 +46,7 @@ void DeviceBuffers::retire(const SentRecord& record) {
 void DeviceBuffers::settle() {
   while (!waiting_.empty() && packet_builder_.finished(waiting_.front().ticket)) {
     const Waiting done = waiting_.front();
+    SENNIT_ASSERT((done.loan != 0) != done.key.has_value());
     waiting_.pop_front();
     if (done.key) provider_.deregister_memory(*done.key);
     if (done.loan != 0) client_.released(done.loan);

@@ -204,6 +204,7 @@ bool PacketBuilder::send_or_drop(const paths::Departure& departure, ConstBytes p
 }
 
 void PacketBuilder::retire(std::size_t bursts) {
+  SENNIT_ASSERT(bursts <= waiting_.size());
   const std::size_t held = provider_.unfinished_sends();
   for (const Draft& draft : std::span(waiting_).first(bursts)) {
     if (held != 0) unfinished_.push_back(draft.staging_start);
@@ -214,6 +215,7 @@ void PacketBuilder::retire(std::size_t bursts) {
   accepted_ += bursts;
   note_finished(held);
   if (bursts == waiting_.size()) {
+    SENNIT_ASSERT(waiting_bytes_ == 0);
     waiting_.clear();
     pieces_.clear();
     return;
@@ -225,6 +227,7 @@ void PacketBuilder::retire(std::size_t bursts) {
 }
 
 void PacketBuilder::note_finished(std::size_t held) {
+  SENNIT_ASSERT(finished_ <= accepted_);
   finished_ = accepted_ - std::min<Ticket>(held, accepted_ - finished_);
   while (!unfinished_.empty() && unfinished_.size() > held) unfinished_.pop_front();
 }

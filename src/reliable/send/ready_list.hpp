@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/assert.hpp"
 #include "reliable/session/active_session.hpp"
 
 namespace sennit::reliable {
@@ -23,6 +24,7 @@ class ReadyList {
     ++small_;
   }
   void hold(ActiveSession& active) {
+    SENNIT_ASSERT(!active.quick_hook_.linked());
     active.held_ = true;
     held_.push_back(active);
     ++small_;
@@ -64,10 +66,12 @@ class ReadyList {
  private:
   void drop_quick(ActiveSession& active) {
     if (!active.quick_hook_.linked()) return;
+    SENNIT_ASSERT(small_ != 0);
     (std::exchange(active.held_, false) ? held_ : quick_).remove(active);
     --small_;
   }
   void drop_bulk(ActiveSession& active) {
+    SENNIT_ASSERT(large_ != 0);
     bulk_.remove(active);
     --large_;
   }

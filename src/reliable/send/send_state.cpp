@@ -1,5 +1,6 @@
 #include "reliable/send/send_state.hpp"
 
+#include "base/assert.hpp"
 #include "reliable/congestion/receiver_credit.hpp"
 
 namespace sennit::reliable {
@@ -51,12 +52,14 @@ wire::Timestamp SendState::next_timestamp(Time now, std::uint8_t lane) {
 }
 
 void SendState::sent_new(std::size_t bytes, wire::Timestamp timestamp) {
+  SENNIT_ASSERT(bytes != 0 && timestamp <= timestamp_);
   if (sent_ == stream.acknowledged()) progressed_at_ = wire::time_of(timestamp);
   loss_detector.sent({sent_, sent_ + bytes}, timestamp);
   sent_ += bytes;
 }
 
 void SendState::sent_retransmission(std::size_t bytes, wire::Timestamp timestamp) {
+  SENNIT_ASSERT(must_retransmit() && timestamp == timestamp_);
   if (loss_detector.first_loss().begin == stream.acknowledged() && !must_probe_) ++failed_retransmissions_;
   may_retransmit_ -= std::min<std::uint64_t>(may_retransmit_, bytes);
   loss_detector.retransmitted(bytes, timestamp);
@@ -64,6 +67,7 @@ void SendState::sent_retransmission(std::size_t bytes, wire::Timestamp timestamp
 }
 
 void SendState::describe(wire::AckFrame& ack, std::uint64_t backlog, const std::optional<TurnEnd>& end) {
+  SENNIT_ASSERT(stream.acknowledged() <= sent_);
   ack.sent = sent_;
   ack.backlog = stream.end() - sent_ + backlog;
   const wire::Offset demand = ack.sent + ack.backlog;
@@ -168,6 +172,7 @@ bool SendState::may_send_whole_turn(std::size_t bytes) const {
 }
 
 wire::Timestamp SendState::sent_whole_turn(Time now) {
+  SENNIT_ASSERT(calm() && sent_ < stream.end());
   sent_new(stream.end() - sent_, next_timestamp(now));
   told_demand_ = 0;
   restart_timer(now);

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/assert.hpp"
 #include "wire/cursor.hpp"
 
 namespace sennit::reliable {
@@ -32,6 +33,7 @@ void SendStream::push(ConstBytes header, Pool<SentRecord>& pool) {
 }
 
 void SendStream::append(SentRecord& record, const OutRecord& out) {
+  SENNIT_ASSERT(out.header_size != 0 && out.header_size <= kMaxRecordHeader && out.payload.size() <= kMaxRecordPayload);
   wire::Writer(record.head.data()).put<1>(out.header_size).put<3>(out.payload.size());
   record.head_size = static_cast<std::uint32_t>(wire::kRecordPrefixBytes + out.header_size);
   record.begin = end_;

@@ -93,6 +93,7 @@ class SendStream {
     while (!records_.empty() && records_.front()->end() <= offset) {
       SentRecord& record = *records_.pop_front();
       if (cursor_ == &record) cursor_ = nullptr;
+      SENNIT_ASSERT(record_count_ != 0 && record.end() <= end_);
       --record_count_;
       retire(record);
       record.snapshot.reset();

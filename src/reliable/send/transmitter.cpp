@@ -1,5 +1,6 @@
 #include "reliable/send/transmitter.hpp"
 
+#include "base/assert.hpp"
 #include "wire/cursor.hpp"
 
 namespace sennit::reliable {
@@ -68,6 +69,7 @@ class Transmitter::Turn {
 };
 
 bool Transmitter::Turn::run(std::size_t most_packets) {
+  SENNIT_ASSERT(active_.session->usable() && out_.sent() <= out_.stream.end());
   if (active_.confirmation.pending()) [[unlikely]] {
     hello_ = tx_.sessions_.sealed_confirmation(active_, now_);
     payload_ -= hello_.size();
@@ -181,6 +183,8 @@ void Transmitter::Turn::send_lone_ack(Carries carries) {
 }
 
 bool Transmitter::Turn::send_packet(wire::Range range, Carries carries, bool with_ack) {
+  SENNIT_ASSERT(range.size() <= payload_ && out_.stream.acknowledged() <= range.begin &&
+                range.end <= out_.stream.end());
   PacketBuilder& packet_builder = tx_.packet_builder_;
   if (range.size() == 0 && packets_ != 0 && carries != Carries::copy) {
     packet_builder.begin_trailing_packet(departure_, active_.mtu.packet_bytes());

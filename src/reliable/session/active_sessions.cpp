@@ -1,5 +1,7 @@
 #include "reliable/session/active_sessions.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -25,6 +27,7 @@ ActiveSession& ActiveSessions::of(PeerIndex peer, Time now) {
   }
   liveness_.watch(peer, now);
   ActiveSession& active = pool_.take();
+  SENNIT_ASSERT(active.session == nullptr && !ReadyList::lists(active));
   active.peer = peer;
   active.address = &sessions_.address_of(peer);
   active.session = &session;
@@ -54,6 +57,7 @@ bool ActiveSessions::dormant(PeerIndex peer, Time now) const {
 }
 
 void ActiveSessions::rewind(ActiveSession& active, Time now) {
+  SENNIT_ASSERT(active.out.stream.record_count() == 0 && active.in.reassembly.ranges().empty());
   active.mtu.start(active.session->packet_bytes, protection_.overhead_bytes());
   active.prediction.withdraw();
   active.out = SendState(active.session->sent, network_, jitter_, now, fixed_policy_);
@@ -73,6 +77,7 @@ Time ActiveSessions::reclaim_at(const ActiveSession& active) const {
 bool ActiveSessions::reclaim(ActiveSession& active, Time now) {
   if (now < reclaim_at(active) || !idle(active)) return false;
   if (active.heard_) last_heard_[active.peer] = ticks_of(active.last_packet_at_);
+  SENNIT_ASSERT(active.out.stream.record_count() == 0 && active.out.loss_detector.empty());
   active.session->sent = active.out.sent();
   active.session->received = active.in.reassembly.in_order();
   protection_.suspend(active.peer, active.packet_numbers);
@@ -82,6 +87,7 @@ bool ActiveSessions::reclaim(ActiveSession& active, Time now) {
 }
 
 void ActiveSessions::give_back(ActiveSession& active) {
+  SENNIT_ASSERT(active.session != nullptr && active.session->active == &active);
   ready_list_.forget(active);
   grants_.forget(active.in.credit);
   active.in.reassembly.drop_waiting(pages_);
@@ -91,6 +97,7 @@ void ActiveSessions::give_back(ActiveSession& active) {
 }
 
 void ActiveSessions::arm(ActiveSession& active, Time now) {
+  SENNIT_ASSERT(active.session != nullptr);
   const Time reclaim = reclaim_at(active);
   // An entry that an earlier one overtakes stays in the heap until its time, so a busy session's are never far ahead.
   const Time latest = now + std::clamp(now - active.last_packet_at_, kLinger, 20 * kLinger);

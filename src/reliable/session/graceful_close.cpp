@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/assert.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -57,6 +59,7 @@ void GracefulClose::cut_short(Time now) {
 }
 
 void GracefulClose::send_fin(ActiveSession& active, Time now) {
+  SENNIT_ASSERT(begun_ && active.fins.begun());
   transmitter_.send_last(active, wire::AckRequest::fin, now);
   if (active.fins.sent()) {
     sessions_.abort(active.peer, Errc::closed);

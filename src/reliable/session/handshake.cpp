@@ -1,5 +1,7 @@
 #include "reliable/session/handshake.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::reliable {
 namespace {
 
@@ -15,6 +17,7 @@ void Handshake::begin_attempt(PeerIndex peer, Time now) {
 }
 
 void Handshake::greet(PeerIndex peer, bool has_backlog, Time now) {
+  SENNIT_ASSERT(sessions_[peer].state == Session::State::connecting && sessions_[peer].active == nullptr);
   const auto foreseen = client_.has_met(peer) ? std::nullopt : sessions_.foresee_answer(peer);
   if (foreseen && has_backlog) return introduce(peer, *foreseen, now);
   // One that only listens leaves the first word to the peer, if that costs no time or there are thousands of them.
@@ -162,6 +165,7 @@ void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, Tim
 }
 
 void Handshake::confirm(ActiveSession& active) {
+  SENNIT_ASSERT(active.session->state == Session::State::open);
   if (active.fins.begun()) return;
   active.confirmation.begin();
   active.prediction.withdraw();

@@ -1,5 +1,7 @@
 #include "reliable/session/session_timers.hpp"
 
+#include "base/assert.hpp"
+
 namespace sennit::reliable {
 
 void SessionTimers::run(Time now) {
@@ -8,6 +10,7 @@ void SessionTimers::run(Time now) {
 }
 
 void SessionTimers::on_timeout(ActiveSession& active, Time now) {
+  SENNIT_ASSERT(active.session->active == &active);
   if (active.session->close_reason != Errc::ok) return;
   if (!active.fins.begun()) obey_contract(active.handshake_timer, active.peer, now);
   if (active.handshake_timer.expire(now)) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "reliable/session/active_session.hpp"
 #include "sennit/datagram_provider.hpp"
 
@@ -121,6 +122,7 @@ Sessions::Verdict Sessions::judge(PeerIndex peer, const wire::Hello& hello, Time
 }
 
 void Sessions::start_connecting(PeerIndex peer) {
+  SENNIT_ASSERT(sessions_[peer].state == Session::State::closed);
   sessions_[peer].state = Session::State::connecting;
   ++live_;
 }
@@ -155,6 +157,7 @@ void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
 
 void Sessions::close(PeerIndex peer) {
   Session& session = sessions_[peer];
+  SENNIT_ASSERT(session.active == nullptr && (session.state == Session::State::closed || live_ != 0));
   if (session.state != Session::State::closed) --live_;
   session = {.peer_incarnation = session.peer_incarnation,
              .epoch = session.epoch + 1U,

@@ -3,6 +3,7 @@
 
 #include <cstring>
 
+#include "base/assert.hpp"
 #include "job/collectives/call.hpp"
 
 namespace sennit::collectives {
@@ -38,7 +39,10 @@ inline void copy_bytes(ConstBytes from, Bytes to) {
 class Operands {
  public:
   std::size_t size() const { return count_; }
-  void add(ConstBytes operand) { operands_[count_++] = operand.data(); }
+  void add(ConstBytes operand) {
+    SENNIT_ASSERT(count_ < operands_.size());
+    operands_[count_++] = operand.data();
+  }
   /// Combines the operands from left to right into `result`, which is ready once `batch` has been awaited. `running`
   /// holds the partial results. It may be the first or second operand, or `result` if that is no later operand.
   void combine(Batch& batch, const Reduction& reduction, Bytes running, Bytes result) const;
