@@ -33,13 +33,13 @@ constexpr int kWinsToMove = 4;
 }  // namespace
 
 bool PathSearch::paths_are_breaking(Time now) const {
-  const auto proof = shared_.notes.last_proof(now);
-  return proof && now - proof->at < shared_.options.deadline;
+  const auto proof = notes_.last_proof(now);
+  return proof && now - proof->at < options_.deadline;
 }
 
 Duration PathSearch::patience(Time now) const {
-  const Duration for_job = paths_are_breaking(now) ? Duration::zero() : kPatiencePerProcess * shared_.job_size();
-  return std::min(std::max({shared_.notes.patience(now), kLeastPatience, for_job}), shared_.options.deadline / 4);
+  const Duration for_job = paths_are_breaking(now) ? Duration::zero() : kPatiencePerProcess * options_.job_size();
+  return std::min(std::max({notes_.patience(now), kLeastPatience, for_job}), options_.deadline / 4);
 }
 
 // Trials back off geometrically. Once the longest outage that must be survived is about to end, many are needed at
@@ -50,10 +50,10 @@ Duration PathSearch::gap(const Search& search, Time now) const {
 }
 
 Time PathSearch::detours_from(const Address& peer, const Search& search, Time now) const {
-  if (!shared_.relay_pool || peer.ip == shared_.own().ip) return kNever;
+  if (!relay_pool_ || peer.ip == options_.own().ip) return kNever;
   // In a large job a session gets few direct trials, and all of them may meet broken flows.
   if (search.at_risk) return now;
-  const auto answer = shared_.notes.last_answer(machine_of(peer), now);
+  const auto answer = notes_.last_answer(machine_of(peer), now);
   const Time machine_silent = answer && answer->relay == 0 ? std::max(answer->at, search.since) : search.since;
   return machine_silent + std::min(kPatiencesBeforeDetour * patience(now), kLongestMachineSilence);
 }
@@ -64,8 +64,8 @@ void PathSearch::schedule(Search& search, Time due) {
 }
 
 void PathSearch::probed(const Address& peer, Time now) {
-  if (shared_.options.flows == 1 && !shared_.relay_pool && !shared_.has_several_pairs(peer)) return;
-  auto& searches = shared_.peers.searches();
+  if (options_.flows == 1 && !relay_pool_ && !peers_.has_several_pairs(peer)) return;
+  auto& searches = peers_.searches();
   if (searches.empty()) next_deadline_ = kNever;
   const auto [entry, is_new] = searches.try_emplace(peer);
   Search& search = entry->second;
@@ -78,18 +78,18 @@ void PathSearch::probed(const Address& peer, Time now) {
 }
 
 bool PathSearch::neighbours_take_detour(const Address& peer, Time now) const {
-  const auto answer = shared_.notes.last_answer(machine_of(peer), now);
+  const auto answer = notes_.last_answer(machine_of(peer), now);
   return answer && answer->relay != 0;
 }
 
 void PathSearch::heed_neighbours(const Address& peer, Search& search, Time now) {
-  const auto answer = shared_.notes.last_answer(machine_of(peer), now);
-  if (!shared_.relay_pool || !answer || answer->relay == 0 || answer->relay == search.heeded_relay) return;
-  const Path present = shared_.path_to(peer);
+  const auto answer = notes_.last_answer(machine_of(peer), now);
+  if (!relay_pool_ || !answer || answer->relay == 0 || answer->relay == search.heeded_relay) return;
+  const Path present = peers_.path_to(peer);
   // A detour that we are on may only be slow, so it is left by the usual rules.
   if (present.relayed && (short_name(present.next_hop) == answer->relay || now - search.since < patience(now))) return;
   search.heeded_relay = answer->relay;
-  const std::optional<Address> relay = shared_.relay_pool->find(answer->relay, now);
+  const std::optional<Address> relay = relay_pool_->find(answer->relay, now);
   if (!relay) return;
   search.candidate = {.path = {.next_hop = *relay, .relayed = true}};
   if (!present.relayed) search.wins = kWinsToMove - 1;
@@ -97,39 +97,39 @@ void PathSearch::heed_neighbours(const Address& peer, Search& search, Time now) 
 
 void PathSearch::end(const Address& peer, const Search& search, Time now) {
   const Duration mistake = std::min(2 * (now - search.since), kMostGrowthOfPatience * search.first_patience);
-  if (!search.moved && mistake > shared_.notes.patience(now)) {
-    shared_.notes.set_patience(std::min(mistake, shared_.options.deadline / 4), now);
+  if (!search.moved && mistake > notes_.patience(now)) {
+    notes_.set_patience(std::min(mistake, options_.deadline / 4), now);
   }
-  shared_.peers.end_search(peer);
+  peers_.end_search(peer);
 }
 
 void PathSearch::answered(const Address& peer, Route* route, Time now) {
-  if (const Search* search = shared_.peers.search(peer)) end(peer, *search, now);
+  if (const Search* search = peers_.search(peer)) end(peer, *search, now);
   const Machine machine = machine_of(peer);
   if (route == nullptr || !route->path.relayed) {
-    shared_.notes.note_answer(machine, {.at = now});
-  } else if (const auto last = shared_.notes.last_answer(machine, now);
+    notes_.note_answer(machine, {.at = now});
+  } else if (const auto last = notes_.last_answer(machine, now);
              !last || last->relay != 0 || last->at < route->changed_at) {
     // While that machine answers others directly, only this session's flows are broken.
-    shared_.notes.note_answer(machine, {now, short_name(route->path.next_hop)});
+    notes_.note_answer(machine, {now, short_name(route->path.next_hop)});
   }
   if (route != nullptr && !route->path.same_ends({.next_hop = peer})) recheck(peer, *route, now);
 }
 
 bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Time now) {
-  shared_.notes.note_answer(machine_of(path.relayed ? path.next_hop : peer), {.at = now});
-  Search* search = shared_.peers.search(peer);
+  notes_.note_answer(machine_of(path.relayed ? path.next_hop : peer), {.at = now});
+  Search* search = peers_.search(peer);
   if (search == nullptr || !not_before(sent, search->since)) return false;
-  if (!path.relayed && !search->moved && path == shared_.path_to(peer)) {
+  if (!path.relayed && !search->moved && path == peers_.path_to(peer)) {
     end(peer, *search, now);
     return true;  // The peer may be answering on another path than the reverse of ours, so it is told this one.
   }
   if (!not_before(sent, search->won_at)) return false;
   search->won_at = now + wire::kTick;
   if (++search->wins >= kWinsToMove) {
-    for (const Guess turn : {Guess::direct_trial, Guess::detour_trial}) shared_.notes.rest(turn, kAllPeers);
-    shared_.notes.set_patience(shared_.notes.patience(now) / 2, now);
-    shared_.notes.note_proof(now);
+    for (const Guess turn : {Guess::direct_trial, Guess::detour_trial}) notes_.rest(turn, kAllPeers);
+    notes_.set_patience(notes_.patience(now) / 2, now);
+    notes_.note_proof(now);
     return true;
   }
   // A late response is a sign of overload, and the answer on the present path is then probably close behind it.
@@ -139,9 +139,9 @@ bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Tim
 }
 
 void PathSearch::run(Time now) {
-  auto& searches = shared_.peers.searches();
+  auto& searches = peers_.searches();
   // Reliability has stopped asking, so nothing waits for that peer.
-  std::erase_if(searches, [&](const auto& each) { return now - each.second.probed_at > shared_.options.deadline / 2; });
+  std::erase_if(searches, [&](const auto& each) { return now - each.second.probed_at > options_.deadline / 2; });
   next_deadline_ = kNever;
   for (auto& [peer, search] : searches) {
     if (now >= search.due) take_step(peer, search, now);
@@ -152,7 +152,7 @@ void PathSearch::run(Time now) {
 }
 
 void PathSearch::take_step(const Address& peer, Search& search, Time now) {
-  search.at_risk = shared_.client.time_against(peer, now) > shared_.options.deadline / 2;
+  search.at_risk = client_.time_against(peer, now) > options_.deadline / 2;
   const Duration wait = gap(search, now);
   search.due = now + random_.between(wait, wait * 5 / 4);
   heed_neighbours(peer, search, now);
@@ -174,8 +174,8 @@ void PathSearch::race(const Address& peer, Search& search, Time now) {
   // A neighbour has run the races for a candidate that has yet to respond to us.
   if (candidate.round_trip != Duration::zero()) {
     // A relay may pass challenges and drop data, so only reliability's own probe can clear a detour.
-    if (const Path present = shared_.path_to(peer); present.relayed || search.moved) {
-      shared_.client.probe(peer);
+    if (const Path present = peers_.path_to(peer); present.relayed || search.moved) {
+      client_.probe(peer);
     } else {
       challenge(peer, search, present, Step::challenge, now);
     }
@@ -200,17 +200,17 @@ void PathSearch::guess(const Address& peer, Search& search, Time now) {
 
 bool PathSearch::may_guess(Guess turn, std::uint64_t subject, Duration gap, const Search& search, Time now) {
   // In a small job there are too few to guess for it to matter.
-  const Duration usual = std::min(2 * kTrialGapPerProcess * shared_.job_size(), kGuessGap);
+  const Duration usual = std::min(2 * kTrialGapPerProcess * options_.job_size(), kGuessGap);
   const Duration machines_gap = search.at_risk ? kLeastPatience / 2 : usual;
-  return shared_.notes.take_turn(turn, subject, gap, now) &&
-         shared_.notes.take_turn(turn, kAllPeers, machines_gap, now, kGuessesAtOnce);
+  return notes_.take_turn(turn, subject, gap, now) &&
+         notes_.take_turn(turn, kAllPeers, machines_gap, now, kGuessesAtOnce);
 }
 
 bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
-  const Path present = shared_.path_to(peer), default_path{.next_hop = peer};
-  if (present == default_path && shared_.options.flows == 1 && !shared_.has_several_pairs(peer)) return false;
+  const Path present = peers_.path_to(peer), default_path{.next_hop = peer};
+  if (present == default_path && options_.flows == 1 && !peers_.has_several_pairs(peer)) return false;
   // The peer may be a hub that the whole job waits for, and nobody stands between to count these.
-  Duration turn = kTrialGapPerProcess * shared_.job_size();
+  Duration turn = kTrialGapPerProcess * options_.job_size();
   if (paths_are_breaking(now)) turn = std::min(turn, (now - search.since) / kTrialsPerSilence);
   if (!may_guess(Guess::direct_trial, AddressHash{}(peer), turn, search, now)) return false;
   // Now and then a known path is tried again: loss may hide that a candidate works, and a firewall may pass no other
@@ -228,10 +228,10 @@ bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
 }
 
 bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
-  SENNIT_ASSERT(shared_.relay_pool.has_value());
+  SENNIT_ASSERT(relay_pool_ != nullptr);
   const auto machine = static_cast<std::uint64_t>(machine_of(peer));
   if (!may_guess(Guess::detour_trial, machine, gap(search, now) / 2, search, now)) return false;
-  const auto relay = shared_.relay_pool->draw(peer, shared_.path_to(peer).next_hop, shared_.notes, random_, now);
+  const auto relay = relay_pool_->draw(peer, peers_.path_to(peer).next_hop, notes_, random_, now);
   // Guesses that proofs keep paying for need not be counted by the relays too.
   const Step step = paths_are_breaking(now) && !search.at_risk ? Step::challenge : Step::search;
   if (relay) challenge(peer, search, {.next_hop = *relay, .relayed = true}, step, now);
@@ -239,17 +239,17 @@ bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
 }
 
 void PathSearch::challenge(const Address& peer, Search& search, const Path& path, Step step, Time now) {
-  ++shared_.statistics.path_trials;
+  ++statistics_.path_trials;
   search.trying = true;
-  shared_.send_step(peer, path, now, step);
+  sender_.send_step(peer, path, now, step);
 }
 
 // Each direction's flow fails on its own, so in time every flow of ours is paired with every flow of the peer's.
 Path PathSearch::direct_trial(const Address& peer, const Path& present, std::size_t number) const {
-  const std::vector<Path> ends = shared_.direct_paths_to(peer);
+  const std::vector<Path> ends = peers_.direct_paths_to(peer);
   const auto found = std::ranges::find_if(ends, [&](const Path& each) { return each.same_ends(present); });
   Path path = ends[((found != ends.end() ? found - ends.begin() : 0) + number) % ends.size()];
-  const std::size_t flows = shared_.options.flows;
+  const std::size_t flows = options_.flows;
   const std::size_t lap = number / ends.size();
   path.flow = static_cast<std::uint8_t>((present.flow + lap) % flows);
   path.reply_flow = static_cast<std::uint8_t>((present.reply_flow + lap + lap / flows) % flows);
@@ -263,7 +263,7 @@ void PathSearch::recheck(const Address& peer, Route& route, Time now) {
   // A cut that heals gives back the default path. Where only flows are broken, it never comes back.
   const Path default_path{.next_hop = peer};
   const unsigned number = route.rechecks++;
-  shared_.send_step(peer, number % 2 == 0 ? default_path : direct_trial(peer, default_path, number / 2 + 1), now,
+  sender_.send_step(peer, number % 2 == 0 ? default_path : direct_trial(peer, default_path, number / 2 + 1), now,
                     Step::challenge);
 }
 

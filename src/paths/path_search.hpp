@@ -15,13 +15,27 @@
 // A machine that has found a detour leaves a note, and its other processes take that detour at their first probe.
 #pragma once
 
-#include "paths/shared_state.hpp"
+#include "paths/envelope_sender.hpp"
+#include "paths/machine_notes.hpp"
+#include "paths/options.hpp"
+#include "paths/relay_pool.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::paths {
 
 class PathSearch {
  public:
-  explicit PathSearch(SharedState& shared) : shared_(shared), random_(shared.options.seed) {}
+  /// `relay_pool` is null if detours are off.
+  PathSearch(const Options& options, Client& client, PeerPaths& peers, MachineNotes& notes, RelayPool* relay_pool,
+             EnvelopeSender& sender, Statistics& statistics)
+      : options_(options),
+        client_(client),
+        peers_(peers),
+        notes_(notes),
+        relay_pool_(relay_pool),
+        sender_(sender),
+        statistics_(statistics),
+        random_(options.seed) {}
 
   /// Call when the peer is sent something that it must answer at once. It starts a search, unless one is under way.
   void probed(const Address& peer, Time now);
@@ -33,7 +47,7 @@ class PathSearch {
   bool responded(const Address& peer, const Path& path, Time sent, Time now);
 
   void run(Time now);
-  Time next_deadline() const { return shared_.peers.has_searches() ? next_deadline_ : kNever; }
+  Time next_deadline() const { return peers_.has_searches() ? next_deadline_ : kNever; }
 
  private:
   /// Whether a process of this machine has lately proved a path broken. The next silence is then likelier to be
@@ -57,11 +71,17 @@ class PathSearch {
   bool may_guess(MachineNotes::Turn turn, std::uint64_t subject, Duration gap, const Search& search, Time now);
   bool try_direct(const Address& peer, Search& search, Time now);
   bool try_detour(const Address& peer, Search& search, Time now);
-  void challenge(const Address& peer, Search& search, const Path& path, SharedState::Step step, Time now);
+  void challenge(const Address& peer, Search& search, const Path& path, EnvelopeSender::Step step, Time now);
   Path direct_trial(const Address& peer, const Path& present, std::size_t number) const;
   void recheck(const Address& peer, Route& route, Time now);
 
-  SharedState& shared_;
+  const Options& options_;
+  Client& client_;
+  PeerPaths& peers_;
+  MachineNotes& notes_;
+  RelayPool* relay_pool_;
+  EnvelopeSender& sender_;
+  Statistics& statistics_;
   Random random_;
   Time next_deadline_ = kNever;
 };

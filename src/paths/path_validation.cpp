@@ -18,16 +18,16 @@ int merit(const Address& peer, const Path& path) {
 void PathValidation::take(const wire::Envelope& envelope, const Path& path, Time arrived, Time now) {
   const Address& peer = envelope.source;
   const Time sent = wire::time_of(wire::widen_own_timestamp(envelope.echo, wire::timestamp_of(now)));
-  const bool recent = sent <= now && now - sent < shared_.options.deadline;
+  const bool recent = sent <= now && now - sent < longest_round_trip_;
   switch (envelope.step) {
     case Step::none:
       break;
     case Step::search:
     case Step::challenge:
-      if (Search* search = shared_.peers.search(peer); search != nullptr && !path.relayed) {
+      if (Search* search = peers_.search(peer); search != nullptr && !path.relayed) {
         search->flow_that_arrives = envelope.flow;
       }
-      return shared_.send_step(peer, path, now, Step::response, envelope.timestamp);
+      return sender_.send_step(peer, path, now, Step::response, envelope.timestamp);
     case Step::response:
       if (recent) take_response(envelope, path, sent, now);
       break;
@@ -35,9 +35,9 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, Time
       if (recent) move(peer, path, sent, now);
       break;
     case Step::ping:
-      return shared_.send_step(peer, path, now, Step::pong, envelope.timestamp);
+      return sender_.send_step(peer, path, now, Step::pong, envelope.timestamp);
     case Step::pong:
-      if (Route* route = shared_.peers.route(peer); recent && route != nullptr && route->stripe) {
+      if (Route* route = peers_.route(peer); recent && route != nullptr && route->stripe) {
         route->stripe->take_pong(path, sent, arrived);
       }
       break;
@@ -46,37 +46,37 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, Time
 
 void PathValidation::take_response(const wire::Envelope& envelope, const Path& path, Time sent, Time now) {
   const Address& peer = envelope.source;
-  const Path present = shared_.path_to(peer);
+  const Path present = peers_.path_to(peer);
   const bool is_better = merit(peer, path) > merit(peer, present);
   if (!search_.responded(peer, path, sent, now) && !is_better) return;
   if (Route* route = move(peer, path, sent, now)) {
     route->to_confirm = envelope.timestamp;
-    if (path != present) shared_.send_step(peer, path, now, Step::confirm, envelope.timestamp);
+    if (path != present) sender_.send_step(peer, path, now, Step::confirm, envelope.timestamp);
   }
 }
 
 Route* PathValidation::move(const Address& peer, const Path& path, Time sent, Time now) {
-  Route* route = shared_.peers.route_or_new(peer, now);
+  Route* route = peers_.route_or_new(peer, now);
   if (route == nullptr || !not_before(sent, route->changed_at)) return nullptr;
   route->changed_at = now + wire::kTick;  // So that a copy of this envelope is too old.
   route->used_at = now;
   route->to_confirm.reset();
   // The search goes on until reliability has had an answer too.
-  if (Search* search = shared_.peers.search(peer)) {
+  if (Search* search = peers_.search(peer)) {
     search->candidate = {.path = path, .tries_left = 0};
     search->wins = 0;
     search->won_at = route->changed_at;
     search->moved = true;
-    shared_.client.probe(peer);
+    client_.probe(peer);
   }
   if (path == route->path) return route;
 
   route->path = path;
   route->stripe.reset();
   route->rechecks = 0;
-  ++shared_.statistics.paths_changed;
-  if (path.relayed) ++shared_.statistics.detours_taken;
-  shared_.client.rerouted(peer, path, now);
+  ++statistics_.paths_changed;
+  if (path.relayed) ++statistics_.detours_taken;
+  client_.rerouted(peer, path, now);
   return route;
 }
 

@@ -15,7 +15,15 @@ namespace sennit::paths {
 
 class PathValidation {
  public:
-  PathValidation(SharedState& shared, PathSearch& search) : shared_(shared), search_(search) {}
+  /// An echo that is older than `longest_round_trip` proves nothing.
+  PathValidation(Duration longest_round_trip, Client& client, PeerPaths& peers, EnvelopeSender& sender,
+                 PathSearch& search, Statistics& statistics)
+      : longest_round_trip_(longest_round_trip),
+        client_(client),
+        peers_(peers),
+        sender_(sender),
+        search_(search),
+        statistics_(statistics) {}
 
   /// Acts on the step of path validation in an envelope. `path` leads back to the envelope's source.
   void take(const wire::Envelope& envelope, const Path& path, Time arrived, Time now);
@@ -26,8 +34,12 @@ class PathValidation {
   /// or there are too many routes.
   Route* move(const Address& peer, const Path& path, Time sent, Time now);
 
-  SharedState& shared_;
+  Duration longest_round_trip_;
+  Client& client_;
+  PeerPaths& peers_;
+  EnvelopeSender& sender_;
   PathSearch& search_;
+  Statistics& statistics_;
 };
 
 }  // namespace sennit::paths

@@ -5,6 +5,7 @@
 // that arrive. A peer that answers on its default path has no state here. docs/paths.md describes the whole.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "base/earliest.hpp"
@@ -42,11 +43,10 @@ struct PathReport {
 
 class Paths {
  public:
-  Paths(Client& client, Statistics& statistics, const Secret& job_key, const Options& options)
-      : shared_(client, statistics, job_key, options) {}
+  Paths(Client& client, Statistics& statistics, const Secret& job_key, const Options& options);
 
   Departure depart(const Address& peer, const Turn& turn, Time now) {
-    if (!turn.is_probe && !turn.is_first && shared_.peers.empty()) [[likely]] {
+    if (!turn.is_probe && !turn.is_first && peers_.empty()) [[likely]] {
       return {.to = peer};
     }
     return choose_departure(peer, turn, now);
@@ -54,8 +54,8 @@ class Paths {
   /// Call when the peer has answered a packet for the first time, which shows that its present path works.
   [[gnu::noinline]] void answered(const Address& peer, Time now);
   /// Whether the peer's bulk may come by several adapters, and so out of order.
-  bool may_stripe(const Address& peer) const { return !shared_.peers.empty() && shared_.has_several_pairs(peer); }
-  bool on_detour(const Address& peer) const { return shared_.path_to(peer).relayed; }
+  bool may_stripe(const Address& peer) const { return !peers_.empty() && peers_.has_several_pairs(peer); }
+  bool on_detour(const Address& peer) const { return peers_.path_to(peer).relayed; }
   void session_opened(const Address& peer, Time now);
   /// Call when a session, or an attempt at one, is over. It forgets all that was known of the paths to the peer.
   void session_ended(const Address& peer, Time now);
@@ -71,23 +71,37 @@ class Paths {
   bool lingers() const { return relay_.lingers(); }
 
   PathReport report(const Address& peer) const;
-  std::size_t peers_on_detours() const { return shared_.peers.on_detours(); }
+  std::size_t peers_on_detours() const { return peers_.on_detours(); }
 
  private:
   [[gnu::noinline]] Departure choose_departure(const Address& peer, const Turn& turn, Time now);
   Departure depart_striped(const Address& peer, Route& route, std::size_t bytes, Time now);
   const wire::Envelope* open(ConstBytes bytes);
+  /// The path by which an answer to this envelope, which came to `adapter`, goes back.
+  Path path_back(const wire::Envelope& envelope, std::uint8_t adapter) const;
+  /// When an envelope was last sealed or opened, or a route used.
+  Time active_at() const { return std::max(noted_activity_at_, sender_.wrapped_at()); }
   void announce_adapters(const Address& peer, Time now);
   void send_adapter_list(const Address& peer, wire::Envelope::Step step, Time now);
   void take_adapter_list(const wire::Envelope& envelope, ConstBytes body, Time now);
   /// Makes sure that the timer runs which expires unused routes.
   void note_activity(Time now);
 
-  SharedState shared_;
-  PathSearch search_{shared_};
-  PathValidation validation_{shared_, search_};
-  Relay relay_{shared_};
+  Client& client_;
+  Statistics& statistics_;
+  const Options options_;
+  const wire::EnvelopeKey key_;
+  const std::unique_ptr<RelayPool>
+      relay_pool_;  ///< The processes that may serve us as relays. Null if detours are off.
 
+  PeerPaths peers_{options_.adapters, options_.deadline};
+  MachineNotes notes_{options_.open_shared_notes};
+  EnvelopeSender sender_{client_, key_, peers_};
+  PathSearch search_{options_, client_, peers_, notes_, relay_pool_.get(), sender_, statistics_};
+  PathValidation validation_{options_.deadline, client_, peers_, sender_, search_, statistics_};
+  Relay relay_{options_, client_, key_, peers_, notes_, relay_pool_.get(), statistics_};
+
+  Time noted_activity_at_{};
   Time expire_at_ = kNever;
   // The packets of a burst all have the same envelope, so it is checked only once.
   wire::Envelope::Sealed last_sealed_{};

@@ -24,6 +24,13 @@ Route* PeerPaths::route_or_new(const Address& peer, Time now) {
   return record.route.get();
 }
 
+Path PeerPaths::direct_path_to(const Address& peer, Time now) {
+  Route* route = this->route(peer);
+  if (route == nullptr || route->path.relayed) return {.next_hop = peer};
+  route->used_at = now;
+  return route->path;
+}
+
 std::span<const Address> PeerPaths::adapters_of(const Address& peer) const {
   const auto found = records_.find(peer);
   return found != records_.end() ? found->second.adapters.theirs() : std::span<const Address>();

@@ -18,7 +18,8 @@ namespace sennit::paths {
 class PeerPaths {
  public:
   /// The end of a session is remembered for `longest_round_trip`, beyond which an echo proves nothing anyway.
-  explicit PeerPaths(Duration longest_round_trip) : longest_round_trip_(longest_round_trip) {}
+  PeerPaths(std::vector<Address> own_adapters, Duration longest_round_trip)
+      : adapter_pairs_(std::move(own_adapters)), longest_round_trip_(longest_round_trip) {}
 
   /// The peer's route, or null if it is on its default path and has none.
   Route* route(const Address& peer) const {
@@ -27,6 +28,12 @@ class PeerPaths {
   }
   /// The peer's route, made now if need be. Null if there are too many, and the peer then stays on its default path.
   Route* route_or_new(const Address& peer, Time now);
+  Path path_to(const Address& peer) const {
+    const Route* found = route(peer);
+    return found != nullptr ? found->path : Path{.next_hop = peer};
+  }
+  /// The path that we use to the peer, or the default path if that is a detour: a packet is relayed only once.
+  Path direct_path_to(const Address& peer, Time now);
 
   /// The peers that have been probed and have not answered.
   std::unordered_map<Address, Search, AddressHash>& searches() { return searches_; }
@@ -42,6 +49,11 @@ class PeerPaths {
   /// The addresses of the adapters that the peer has listed in this session.
   std::span<const Address> adapters_of(const Address& peer) const;
   AdapterExchange& adapter_exchange(const Address& peer) { return records_[peer].adapters; }
+  const AdapterPairs& adapter_pairs() const { return adapter_pairs_; }
+  bool has_several_pairs(const Address& peer) const { return adapter_pairs_.pairs_several_with(adapters_of(peer)); }
+  std::vector<Path> direct_paths_to(const Address& peer) const {
+    return adapter_pairs_.paths_to(peer, adapters_of(peer));
+  }
 
   /// Forgets all about the peer.
   void end_session(const Address& peer, Time now);
@@ -58,6 +70,7 @@ class PeerPaths {
     std::unique_ptr<Route> route;
   };
 
+  AdapterPairs adapter_pairs_;
   Duration longest_round_trip_;
   std::unordered_map<Address, Record, AddressHash> records_;
   std::unordered_map<Address, Search, AddressHash> searches_;

@@ -16,14 +16,21 @@ constexpr Duration kLongestLinger = 1s;
 
 }  // namespace
 
-Relay::Relay(SharedState& shared)
-    : shared_(shared), budget_(Duration(1s) / std::max<std::int64_t>(shared.options.relay_rate, 1), kBudgetBurst) {}
+Relay::Relay(const Options& options, Client& client, const wire::EnvelopeKey& key, PeerPaths& peers,
+             MachineNotes& notes, RelayPool* relay_pool, Statistics& statistics)
+    : options_(options),
+      client_(client),
+      key_(key),
+      peers_(peers),
+      notes_(notes),
+      relay_pool_(relay_pool),
+      statistics_(statistics),
+      budget_(Duration(1s) / std::max<std::int64_t>(options.relay_rate, 1), kBudgetBurst) {}
 
 bool Relay::may_send_to(const Address& address, Time now) {
-  const Options& options = shared_.options;
-  const bool may = shared_.relay_pool && options.relay_rate != 0 && address != shared_.own() &&
-                   options.directory->contains(address) && budget_.allows(now);
-  if (!may) ++shared_.statistics.relay_refusals;
+  const bool may = relay_pool_ && options_.relay_rate != 0 && address != options_.own() &&
+                   options_.directory->contains(address) && budget_.allows(now);
+  if (!may) ++statistics_.relay_refusals;
   return may;
 }
 
@@ -36,15 +43,15 @@ void Relay::forward(const wire::Envelope& envelope, ConstBytes bytes, Time now) 
   if (!std::ranges::equal(sealed, last_in_)) {
     wire::Envelope onward = envelope;
     onward.purpose = wire::Envelope::Purpose::relayed;
-    onward.via = shared_.own();
+    onward.via = options_.own();
     std::ranges::copy(sealed, last_in_.begin());
-    last_out_ = shared_.key.seal(onward, destination);
+    last_out_ = key_.seal(onward, destination);
   }
-  Path path = shared_.direct_path_to(destination, now);
+  Path path = peers_.direct_path_to(destination, now);
   // We may have learnt the destination's other adapters from an earlier incarnation than this packet is for.
   if (path.next_hop != destination) path = {.next_hop = destination};
-  shared_.client.send({path.next_hop, path.adapter, path.flow, last_out_}, bytes.subspan(sealed.size()));
-  ++shared_.statistics.packets_relayed;
+  client_.send({path.next_hop, path.adapter, path.flow, last_out_}, bytes.subspan(sealed.size()));
+  ++statistics_.packets_relayed;
   if (envelope.step != wire::Envelope::Step::search) needed_until_ = std::min(now + kNeededAfterForwarding, leave_by_);
 }
 
@@ -55,9 +62,9 @@ void Relay::run(Time now) {
 
 // Thousands may be looking for a machine that is only overloaded, and the relays are where they can be counted.
 bool Relay::admits_search(const Address& destination, Time now) {
-  const Duration gap = 10 * kTrialGapPerProcess * static_cast<Duration::rep>(shared_.relay_pool->machines(now));
+  const Duration gap = 10 * kTrialGapPerProcess * static_cast<Duration::rep>(relay_pool_->machines(now));
   const auto machine = static_cast<std::uint64_t>(machine_of(destination));
-  return !closing_ && shared_.notes.take_turn(MachineNotes::Turn::forwarded_trial, machine, gap, now);
+  return !closing_ && notes_.take_turn(MachineNotes::Turn::forwarded_trial, machine, gap, now);
 }
 
 }  // namespace sennit::paths

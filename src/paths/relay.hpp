@@ -7,13 +7,21 @@
 #pragma once
 
 #include "base/rate_limit.hpp"
-#include "paths/shared_state.hpp"
+#include "paths/client.hpp"
+#include "paths/machine_notes.hpp"
+#include "paths/options.hpp"
+#include "paths/peer_paths.hpp"
+#include "paths/relay_pool.hpp"
+#include "sennit/statistics.hpp"
+#include "wire/envelope.hpp"
 
 namespace sennit::paths {
 
 class Relay {
  public:
-  explicit Relay(SharedState& shared);
+  /// `relay_pool` is null if detours are off, and nothing is then forwarded.
+  Relay(const Options& options, Client& client, const wire::EnvelopeKey& key, PeerPaths& peers, MachineNotes& notes,
+        RelayPool* relay_pool, Statistics& statistics);
 
   /// Passes a packet on to the destination that its envelope names. `bytes` is the whole packet, including that
   /// envelope.
@@ -30,7 +38,13 @@ class Relay {
   bool may_send_to(const Address& address, Time now);
   bool admits_search(const Address& destination, Time now);
 
-  SharedState& shared_;
+  const Options& options_;
+  Client& client_;
+  const wire::EnvelopeKey& key_;
+  PeerPaths& peers_;
+  MachineNotes& notes_;
+  RelayPool* relay_pool_;
+  Statistics& statistics_;
   RateLimit budget_;
   /// When the processes that we relay for will probably have stopped needing us, or `kNever` if there are none.
   Time needed_until_ = kNever;
