@@ -3,7 +3,6 @@
 #include "messaging/matching/tag_matcher.hpp"
 #include "messaging/rma/initiator.hpp"
 #include "messaging/rma/responder.hpp"
-#include "messaging/shared_state.hpp"
 #include "messaging/transfer/rendezvous_sender.hpp"
 #include "messaging/transfer/requests.hpp"
 
@@ -14,14 +13,28 @@ namespace sennit::messaging {
 struct Mechanisms {
   Mechanisms(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink,
              std::size_t most_expanded_peers)
-      : shared(settings, statistics, sink, most_expanded_peers),
-        requests(shared, settings),
-        sender(shared, requests),
-        initiator(shared, requests),
-        matcher(shared, settings),
-        responder(shared, regions) {}
+      : statistics(statistics),
+        sink(sink),
+        completions(sink),
+        buffers(std::max(settings.unexpected_bytes, settings.unexpected_bytes + kCopyBytes)),
+        peer_states(most_expanded_peers),
+        control_messages(peer_states, std::max(kControlMessageBlocks, settings.receive_queue)),
+        requests(peer_states, control_messages, buffers, completions, sink, statistics, settings),
+        sender(peer_states, control_messages, completions, statistics, requests, settings),
+        initiator(peer_states, statistics, requests),
+        matcher(peer_states, control_messages, buffers, completions, sink, statistics, settings),
+        responder(peer_states, control_messages, buffers, completions, sink, statistics, regions) {}
 
-  SharedState shared;
+  /// The most blocks of control messages that may be queued for one peer. They hold two million delivery ACKs, so a
+  /// peer that lets more pile up is not reading.
+  static constexpr std::size_t kControlMessageBlocks = 1 << 17;
+
+  Statistics& statistics;
+  Sink& sink;
+  Completions completions;
+  BufferPool buffers;
+  PeerStates peer_states;
+  ControlMessages control_messages;
   Requests requests;
   RendezvousSender sender;
   Initiator initiator;

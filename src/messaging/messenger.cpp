@@ -13,7 +13,7 @@ struct Messenger::Parts : Mechanisms {
                                   ConstBytes first) {
     RecordInput(*this, peer_state).take_any(header, payload_size, first);
     // What a dead peer has left here must go when its session does, so the peer is watched though nobody waits for it.
-    if (peer_state.keeps_for_peer()) shared.peer_states.watch(peer_state);
+    if (peer_state.keeps_for_peer()) peer_states.watch(peer_state);
   }
 
   /// Fails every operation with the peer, and drops all that is kept for it. Returns how many injects were lost.
@@ -33,12 +33,12 @@ struct Messenger::Parts : Mechanisms {
   /// may be gone afterwards.
   std::uint64_t forget_session(PeerState& peer_state) {
     responder.session_ended(peer_state);
-    shared.control_messages.drop_all(peer_state);
+    control_messages.drop_all(peer_state);
     peer_state.arrival = {};
     peer_state.owed_bytes = peer_state.window_used = 0;
     peer_state.aborted = false;
     const std::uint64_t lost_injects = std::exchange(peer_state.requests.lost_injects, 0);
-    shared.peer_states.tidy(peer_state);
+    peer_states.tidy(peer_state);
     return lost_injects;
   }
 };
@@ -49,7 +49,7 @@ Messenger::Messenger(const Settings& settings, Statistics& statistics, const Reg
 
 Messenger::~Messenger() = default;
 
-void Messenger::attach(TransportNotes& transport) { parts_->shared.peer_states.attach(transport); }
+void Messenger::attach(TransportNotes& transport) { parts_->peer_states.attach(transport); }
 
 [[gnu::flatten, gnu::hot]] Status Messenger::send(PeerIndex to, Tag tag, const ConstIoVec& data,
                                                   const SendOptions& options, Posting posting) {
@@ -58,7 +58,7 @@ void Messenger::attach(TransportNotes& transport) { parts_->shared.peer_states.a
 
 [[gnu::flatten, gnu::hot]] Status Messenger::receive(PeerIndex from, Tag tag, const IoVec& buffer,
                                                      const ReceiveOptions& options) {
-  parts_->shared.peer_states.compact_surplus();
+  parts_->peer_states.compact_surplus();
   return parts_->matcher.receive(from, tag, buffer, options);
 }
 
@@ -102,7 +102,7 @@ Status Messenger::ping(PeerIndex peer) { return parts_->initiator.ping(peer); }
 
 bool Messenger::pinging() const { return parts_->requests.pings() != 0; }
 
-bool Messenger::take_transmit_due() { return parts_->shared.peer_states.take_transmit_due(); }
+bool Messenger::take_transmit_due() { return parts_->peer_states.take_transmit_due(); }
 
 FlushMark Messenger::flush_mark() {
   parts_->requests.await_all();
@@ -114,7 +114,7 @@ bool Messenger::flushed(const FlushMark& mark) const { return parts_->requests.i
 Status Messenger::flush_result(const FlushMark& mark) { return parts_->requests.injects().report(mark); }
 
 void Messenger::begin_close() {
-  if (std::exchange(parts_->shared.closing, true)) return;
+  if (!parts_->completions.begin_close()) return;
   parts_->requests.await_all();
   parts_->matcher.begin_close();
 }
@@ -124,25 +124,24 @@ bool Messenger::settled() const {
 }
 
 CloseReport Messenger::abandon() {
-  SharedState& shared = parts_->shared;
-  shared.peer_states.detach();
+  parts_->peer_states.detach();
   const bool begun = try_allocating([this] { begin_close(); });
-  shared.peer_states.for_each([this](PeerState& peer_state) { parts_->end_session(peer_state, Errc::canceled); });
+  parts_->peer_states.for_each([this](PeerState& peer_state) { parts_->end_session(peer_state, Errc::canceled); });
   if (!begun) parts_->matcher.receives().cancel_all();
   parts_->requests.abandon();
-  return {.undelivered_injects = parts_->requests.injects().unreported(), .canceled = shared.canceled_by_closing};
+  return {.undelivered_injects = parts_->requests.injects().unreported(),
+          .canceled = parts_->completions.canceled_by_closing()};
 }
 
 void Messenger::observe(const Time& clock, OperationObserver* observer) {
-  parts_->shared.clock = &clock;
-  parts_->shared.observer = observer;
+  parts_->completions.observe(clock, observer);
 }
 
 void Messenger::measure(Gauges& gauges) const {
   gauges.operations_pending = parts_->requests.all().lent();
   gauges.receives_pending = parts_->matcher.receives().all().lent();
   gauges.unexpected_messages = parts_->matcher.unexpected().all().lent();
-  gauges.buffer_bytes = parts_->shared.buffers.held_bytes();
+  gauges.buffer_bytes = parts_->buffers.held_bytes();
 }
 
 std::vector<Pending> Messenger::pending(std::size_t limit) const { return list_pending(*parts_, limit); }
@@ -155,13 +154,13 @@ CallerState Messenger::caller_state() const {
 }
 
 [[gnu::flatten, gnu::hot]] Backlog Messenger::backlog(PeerIndex peer) const {
-  return parts_->shared.peer_states.inspect(peer, [](const PeerState& peer_state) { return backlog_of(peer_state); });
+  return parts_->peer_states.inspect(peer, [](const PeerState& peer_state) { return backlog_of(peer_state); });
 }
 
 [[gnu::flatten, gnu::hot]] bool Messenger::next_record(PeerIndex peer, std::size_t payload_room, OutRecord& record) {
-  PeerState* peer_state = parts_->shared.peer_states.find(peer);
+  PeerState* peer_state = parts_->peer_states.find(peer);
   if (peer_state == nullptr || !schedule_record(*parts_, *peer_state, payload_room, record)) return false;
-  parts_->shared.peer_states.tidy(*peer_state);
+  parts_->peer_states.tidy(*peer_state);
   return true;
 }
 
@@ -176,7 +175,7 @@ void Messenger::released(std::uint64_t loan) {
 
 [[gnu::flatten, gnu::hot]] void Messenger::record_arrived(PeerIndex peer, ConstBytes header, std::size_t payload_size,
                                                           ConstBytes first) {
-  PeerStates& peer_states = parts_->shared.peer_states;
+  PeerStates& peer_states = parts_->peer_states;
   PeerState* peer_state = peer_states.get(peer);
   if (peer_state == nullptr) return peer_states.abort(peer, Errc::out_of_resources);
   if (!RecordInput(*parts_, *peer_state).take_predicted(header, payload_size, first)) [[unlikely]] {
@@ -186,19 +185,19 @@ void Messenger::released(std::uint64_t loan) {
 }
 
 Landing Messenger::landing(PeerIndex peer) {
-  PeerState* peer_state = parts_->shared.peer_states.find(peer);
+  PeerState* peer_state = parts_->peer_states.find(peer);
   return peer_state ? RecordInput(*parts_, *peer_state).landing() : Landing{nullptr, kMaxRecordPayload};
 }
 
 void Messenger::landed(PeerIndex peer, std::size_t size) {
-  if (PeerState* peer_state = parts_->shared.peer_states.find(peer)) {
+  if (PeerState* peer_state = parts_->peer_states.find(peer)) {
     RecordInput(*parts_, *peer_state).landed(size);
-    parts_->shared.peer_states.tidy(*peer_state);
+    parts_->peer_states.tidy(*peer_state);
   }
 }
 
 bool Messenger::waiting_on(PeerIndex peer) const {
-  return parts_->shared.peer_states.inspect(peer, [](const PeerState& peer_state) {
+  return parts_->peer_states.inspect(peer, [](const PeerState& peer_state) {
     return peer_state.keeps_for_peer() || peer_state.requests.any() || TagMatcher::waiting_on(peer_state);
   });
 }
@@ -206,14 +205,14 @@ bool Messenger::waiting_on(PeerIndex peer) const {
 // A request that has not left is the same as one that is posted a moment later. A receive that names the peer is not:
 // the message that it waits for may have been dropped with the old session, and no other need ever come.
 bool Messenger::session_lapsed(PeerIndex peer) {
-  PeerState* peer_state = parts_->shared.peer_states.find(peer);
+  PeerState* peer_state = parts_->peer_states.find(peer);
   if (peer_state == nullptr || peer_state->aborted || !Requests::all_unsent(*peer_state)) return false;
   parts_->sender.session_ended(*peer_state);
   parts_->matcher.session_ended(*peer_state, Errc::session_reset);
   parts_->matcher.returned().session_failed(peer, Errc::session_reset);
   PeerEvent event{.reason = Errc::session_reset, .lost_injects = parts_->forget_session(*peer_state)};
-  parts_->shared.sink.peer_changed(event, peer);
-  parts_->shared.sink.operations_moved(peer);
+  parts_->sink.peer_changed(event, peer);
+  parts_->sink.operations_moved(peer);
   return true;
 }
 
@@ -221,17 +220,17 @@ void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
   if (!new_incarnation) return;
   fence_returned_messages(peer);
   PeerEvent event{.kind = PeerEvent::Kind::restarted};
-  parts_->shared.sink.peer_changed(event, peer);
+  parts_->sink.peer_changed(event, peer);
 }
 
 void Messenger::session_ended(PeerIndex peer, Errc reason) {
   PeerEvent event{.kind = reason == Errc::peer_closed ? PeerEvent::Kind::closed : PeerEvent::Kind::failed,
                   .reason = reason};
   if (reason != Errc::closed && reason != Errc::peer_closed) parts_->matcher.returned().session_failed(peer, reason);
-  if (PeerState* peer_state = parts_->shared.peer_states.find(peer)) {
+  if (PeerState* peer_state = parts_->peer_states.find(peer)) {
     event.lost_injects = parts_->end_session(*peer_state, reason == Errc::closed ? Errc::canceled : reason);
   }
-  if (reason != Errc::closed) parts_->shared.sink.peer_changed(event, peer);
+  if (reason != Errc::closed) parts_->sink.peer_changed(event, peer);
 }
 
 }  // namespace sennit::messaging

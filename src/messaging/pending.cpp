@@ -43,7 +43,7 @@ std::vector<Pending> list_pending(Mechanisms& mechanisms, std::size_t limit) {
   std::vector<Pending> list;
   std::size_t kind_begins = 0;
   const auto add = [&](const auto& item, std::uint32_t since, Pending pending) {
-    pending.age = (mechanisms.shared.stamp() - since) * kAgeUnit;
+    pending.age = (mechanisms.completions.stamp() - since) * kAgeUnit;
     pending.waits_for = waits_for(item);
     const auto same_kind = std::span(list).subspan(kind_begins);
     const auto place = std::ranges::upper_bound(same_kind, pending.age, std::greater{}, &Pending::age);

@@ -84,8 +84,8 @@ void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, ConstByte
   if (take_record(header, payload) || peer_state_.aborted) [[likely]] {
     return;
   }
-  ++mechanisms_.shared.statistics.records_rejected;
-  mechanisms_.shared.peer_states.abort(peer_state_.peer, Errc::protocol_error);
+  ++mechanisms_.statistics.records_rejected;
+  mechanisms_.peer_states.abort(peer_state_.peer, Errc::protocol_error);
 }
 
 [[gnu::always_inline]] inline bool RecordInput::take_record(HeaderReader& header, Payload& payload) {

@@ -67,7 +67,7 @@ Backlog backlog_of(const PeerState& peer_state) {
 bool schedule_record(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
   if (peer_state.aborted) return false;
   if (!peer_state.control_messages.blocks.empty()) {
-    mechanisms.shared.control_messages.next_record(peer_state, record);
+    mechanisms.control_messages.next_record(peer_state, record);
     return true;
   }
   if (peer_state.held && mechanisms.sender.next_candidate(peer_state, record)) return true;

@@ -9,7 +9,7 @@ bool HeldSends::take(PeerState& peer_state, const HoldMessages& control_message)
   if (peer_state.held || request == nullptr || request->stage != Stage::announced) return false;
   peer_state.held = states_.take();
   if (peer_state.held == nullptr) {
-    shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
+    peer_states_.abort(peer_state.peer, Errc::out_of_resources);
     return true;
   }
   *peer_state.held = {.id = peer_state.held->id, .lent = true};
@@ -35,7 +35,7 @@ bool HeldSends::take(PeerState& peer_state, const MatchRound& control_message) {
   if (try_allocating([&] { state.match_requests.reserve(control_message.match_requests); })) {
     state.round_size = control_message.match_requests;
   } else {
-    shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
+    peer_states_.abort(peer_state.peer, Errc::out_of_resources);
   }
   return true;
 }
@@ -43,7 +43,7 @@ bool HeldSends::take(PeerState& peer_state, const MatchRound& control_message) {
 bool HeldSends::take(PeerState& peer_state, const MatchRequest& control_message) {
   if (!peer_state.held || peer_state.held->match_requests.size() >= peer_state.held->round_size) return false;
   peer_state.held->match_requests.push_back(control_message);
-  shared_.peer_states.request_send(peer_state);
+  peer_states_.request_send(peer_state);
   return true;
 }
 
@@ -52,7 +52,7 @@ bool HeldSends::take(PeerState& peer_state, const ResendHeaders& control_message
     return false;
   peer_state.held->headers_to_resend = control_message.count;
   peer_state.held->next_to_resend = peer_state.requests[Stage::held].front();
-  shared_.peer_states.request_send(peer_state);
+  peer_states_.request_send(peer_state);
   return true;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "messaging/matching/message_index.hpp"
+#include "messaging/peers/peer_states.hpp"
 #include "messaging/transfer/requests.hpp"
 
 namespace sennit::messaging {
@@ -32,7 +33,8 @@ struct HeldState {
 /// Methods that take a control message return false if it is malformed.
 class HeldSends {
  public:
-  HeldSends(SharedState& shared, Requests& requests) : shared_(shared), requests_(requests), index_(requests.all()) {}
+  HeldSends(PeerStates& peer_states, Requests& requests)
+      : peer_states_(peer_states), requests_(requests), index_(requests.all()) {}
 
   bool take(PeerState& peer_state, const HoldMessages& control_message);
   bool take(PeerState& peer_state, const Kept& control_message);
@@ -57,7 +59,7 @@ class HeldSends {
   void end(PeerState& peer_state);
 
  private:
-  SharedState& shared_;
+  PeerStates& peer_states_;
   Requests& requests_;
   Slab<HeldState> states_;
   MessageIndex<Request> index_;

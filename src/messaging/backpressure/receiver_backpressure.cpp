@@ -7,28 +7,28 @@ namespace sennit::messaging {
 void ReceiverBackpressure::hold(PeerState& peer_state, std::uint32_t message_id) {
   SENNIT_ASSERT(peer_state.backpressure == nullptr);
   BackpressureState* backpressure = slab_.take();
-  if (backpressure == nullptr) return shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
+  if (backpressure == nullptr) return peer_states_.abort(peer_state.peer, Errc::out_of_resources);
   *backpressure = {
       .watermark = receives_.posted().next_order(), .peer = peer_state.peer, .id = backpressure->id, .lent = true};
   peer_state.backpressure = backpressure;
   between_rounds_.push_back(*backpressure);
   announced(peer_state, false);
-  shared_.control_messages.urgent(peer_state, HoldMessages{message_id});
+  control_messages_.urgent(peer_state, HoldMessages{message_id});
 }
 
 void ReceiverBackpressure::announced(PeerState& peer_state, bool matched) {
   if (matched) {
-    ++shared_.statistics.held_bypassed;
+    ++statistics_.held_bypassed;
     peer_state.backpressure->bypassed = true;
   } else {
-    ++shared_.statistics.unexpected_held;
+    ++statistics_.unexpected_held;
     ++peer_state.backpressure->forgotten;
   }
 }
 
 std::uint32_t ReceiverBackpressure::holders(PeerIndex source) const {
   if (source == kAnySource) return slab_.lent();
-  const PeerState* peer_state = shared_.peer_states.find(source);
+  const PeerState* peer_state = peer_states_.find(source);
   return peer_state && peer_state->backpressure;
 }
 
@@ -40,7 +40,7 @@ void ReceiverBackpressure::wake_for(PeerIndex source) {
       if (&backpressure == last) last = nullptr;
       wake(backpressure);
     }
-  } else if (BackpressureState* backpressure = shared_.peer_states.find(source)->backpressure;
+  } else if (BackpressureState* backpressure = peer_states_.find(source)->backpressure;
              backpressure && backpressure->hook.linked()) {
     wake(*backpressure);
   }
@@ -72,13 +72,13 @@ Receive* ReceiverBackpressure::receive_for_candidate(const PeerState& peer_state
 
 // The watermark need not pass the receive: it is gone now, or is a multi-receive that wants more.
 void ReceiverBackpressure::candidate_accepted(PeerState& peer_state, bool taken) {
-  ++shared_.statistics.candidates_accepted;
+  ++statistics_.candidates_accepted;
   peer_state.backpressure->forgotten -= taken;
   answered(*peer_state.backpressure);
 }
 
 void ReceiverBackpressure::candidate_declined(PeerState& peer_state) {
-  ++shared_.statistics.candidates_declined;
+  ++statistics_.candidates_declined;
   peer_state.backpressure->voided = true;
   answered(*peer_state.backpressure);
 }
@@ -93,7 +93,7 @@ void ReceiverBackpressure::no_candidate(PeerState& peer_state) {
 }
 
 void ReceiverBackpressure::header_resent(PeerState& peer_state) {
-  ++shared_.statistics.held_headers_resent;
+  ++statistics_.held_headers_resent;
   unexpected_.release_headers(peer_state, 1);
   --peer_state.backpressure->forgotten;
   answered(*peer_state.backpressure);
@@ -113,7 +113,7 @@ void ReceiverBackpressure::next_round(BackpressureState& backpressure) {
   SENNIT_ASSERT(backpressure.answers_due == 0 && !backpressure.hook.linked());
   if (backpressure.forgotten == 0) {
     PeerState& peer_state = state_of(backpressure);
-    shared_.control_messages.urgent(peer_state, Release{});
+    control_messages_.urgent(peer_state, Release{});
     return end(peer_state);
   }
   const bool begun = backpressure.resending ? ask(backpressure) || request_headers(backpressure)
@@ -132,18 +132,18 @@ bool ReceiverBackpressure::ask(BackpressureState& backpressure) {
     return asked.size() < kMatchRequestsInRound;
   };
   if (!try_allocating([&] { receives_.posted().for_each_from(peer_state, backpressure.watermark, add); })) {
-    shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
+    peer_states_.abort(peer_state.peer, Errc::out_of_resources);
     return false;
   }
   if (asked.empty()) return false;
 
   backpressure.answers_due = asked.size();
   backpressure.resending = backpressure.bypassed = backpressure.voided = false;
-  shared_.statistics.match_requests_sent += asked.size();
-  shared_.control_messages.urgent(peer_state, MatchRound{static_cast<std::uint8_t>(asked.size())});
+  statistics_.match_requests_sent += asked.size();
+  control_messages_.urgent(peer_state, MatchRound{static_cast<std::uint8_t>(asked.size())});
   for (const auto& [receive, order] : asked) {
     const Pattern& pattern = receive->pattern;
-    shared_.control_messages.urgent(
+    control_messages_.urgent(
         peer_state, MatchRequest{pattern.tag, pattern.ignore, pattern.untagged, receive->role == Role::peek_look});
   }
   return true;
@@ -155,14 +155,14 @@ bool ReceiverBackpressure::request_headers(BackpressureState& backpressure) {
   unexpected_.reserve_headers(state_of(backpressure), count);
   backpressure.answers_due = count;
   backpressure.resending = true;
-  shared_.control_messages.urgent(state_of(backpressure), ResendHeaders{static_cast<std::uint16_t>(count)});
+  control_messages_.urgent(state_of(backpressure), ResendHeaders{static_cast<std::uint16_t>(count)});
   return true;
 }
 
 // Waits until there is room for a batch that is worth a round trip. A closing endpoint refuses them all, so needs none.
 std::uint32_t ReceiverBackpressure::headers_to_request(const BackpressureState& backpressure) const {
   const std::uint64_t most = std::min<std::uint64_t>(backpressure.forgotten, kMostHeadersResent);
-  if (shared_.closing) return most;
+  if (completions_.closing()) return most;
   const std::uint64_t room = unexpected_.header_allowance(state_of(backpressure));
   const std::uint64_t worthwhile = std::min<std::uint64_t>(most, state_of(backpressure).unexpected.headers / 4);
   return room >= worthwhile ? std::min(most, room) : 0;

@@ -23,8 +23,12 @@
 #include <cstdint>
 #include <vector>
 
+#include "messaging/completions.hpp"
 #include "messaging/matching/receives.hpp"
 #include "messaging/matching/unexpected_messages.hpp"
+#include "messaging/peers/peer_states.hpp"
+#include "messaging/transfer/control_messages.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::messaging {
 
@@ -55,8 +59,14 @@ struct BackpressureState {
 
 class ReceiverBackpressure {
  public:
-  ReceiverBackpressure(SharedState& shared, Receives& receives, UnexpectedMessages& unexpected)
-      : shared_(shared), receives_(receives), unexpected_(unexpected) {}
+  ReceiverBackpressure(PeerStates& peer_states, ControlMessages& control_messages, Completions& completions,
+                       Statistics& statistics, Receives& receives, UnexpectedMessages& unexpected)
+      : peer_states_(peer_states),
+        control_messages_(control_messages),
+        completions_(completions),
+        statistics_(statistics),
+        receives_(receives),
+        unexpected_(unexpected) {}
 
   /// Forgets a message for which there is neither a receive nor room, and tells its sender to hold it and later ones.
   void hold(PeerState& peer_state, std::uint32_t message_id);
@@ -94,9 +104,7 @@ class ReceiverBackpressure {
   }
   static Receive* still_posted(const BackpressureState::Asked& asked);
 
-  PeerState& state_of(const BackpressureState& backpressure) const {
-    return *shared_.peer_states.find(backpressure.peer);
-  }
+  PeerState& state_of(const BackpressureState& backpressure) const { return *peer_states_.find(backpressure.peer); }
   [[gnu::noinline]] void wake_for(PeerIndex source);
   void share_room(PeerState& peer_state);
   void wake(BackpressureState& backpressure);
@@ -107,7 +115,10 @@ class ReceiverBackpressure {
   std::uint32_t headers_to_request(const BackpressureState& backpressure) const;
   void not_held_here(Receive& receive);
 
-  SharedState& shared_;
+  PeerStates& peer_states_;
+  ControlMessages& control_messages_;
+  Completions& completions_;
+  Statistics& statistics_;
   Receives& receives_;
   UnexpectedMessages& unexpected_;
   Slab<BackpressureState> slab_;

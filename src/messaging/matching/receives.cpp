@@ -37,20 +37,28 @@ Claim new_range_of_claims() {
 
 }  // namespace
 
-Receives::Receives(SharedState& shared, const Settings& settings)
-    : shared_(shared), posted_(slab_), limit_(settings.receive_queue), first_claim_(new_range_of_claims()) {}
+Receives::Receives(PeerStates& peer_states, BufferPool& buffers, Completions& completions, Sink& sink,
+                   Statistics& statistics, const Settings& settings)
+    : peer_states_(peer_states),
+      buffers_(buffers),
+      completions_(completions),
+      sink_(sink),
+      statistics_(statistics),
+      posted_(slab_),
+      limit_(settings.receive_queue),
+      first_claim_(new_range_of_claims()) {}
 
 Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted) {
-  if (shared_.closing) return Errc::closed;
+  if (completions_.closing()) return Errc::closed;
   if (buffer.pieces().size() > Limits::pieces) return Errc::too_large;
   if (has_null_piece(buffer.pieces())) return Errc::invalid_argument;
   if (slab_.lent() >= limit_ && (queued || slab_.lent() - limit_ >= kReserve)) {
-    ++shared_.statistics.posts_backpressured;
+    ++statistics_.posts_backpressured;
     return Errc::try_again;
   }
   Receive* receive = slab_.take();
   if (receive == nullptr) return Errc::out_of_resources;
-  if (!shared_.buffers.refer(receive->buffer, buffer.pieces())) {
+  if (!buffers_.refer(receive->buffer, buffer.pieces())) {
     slab_.give_back(*receive);
     return Errc::out_of_resources;
   }
@@ -62,8 +70,8 @@ Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& optio
   receive->used = receive->outstanding = 0;
   receive->min_free = options.multi_min_free.value_or(0);
   receive->label = options.label;
-  receive->posted_at = shared_.stamp();
-  shared_.note_beginning({true, slot_of(receive->id)});
+  receive->posted_at = completions_.stamp();
+  completions_.note_beginning({true, slot_of(receive->id)});
   receive->ending = Errc::ok;
   admitted = receive;
   return Errc::ok;
@@ -72,13 +80,13 @@ Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& optio
 bool Receives::post(Receive& receive) {
   PeerState* source = nullptr;
   if (receive.pattern.source != kAnySource) {
-    source = shared_.peer_states.get(receive.pattern.source);
+    source = peer_states_.get(receive.pattern.source);
     if (source == nullptr) {
       fail(receive, Errc::out_of_resources);
       return false;
     }
     // Whatever else waits for the peer has had it watched.
-    if (source->posted.empty() && !source->requests.any()) shared_.peer_states.watch(*source);
+    if (source->posted.empty() && !source->requests.any()) peer_states_.watch(*source);
   }
   posted_.add(source, receive);
   posted_peeks_ += receive.is_peek();
@@ -91,8 +99,8 @@ Receives::Share Receives::assign(Receive& receive, const MessageHeader& message)
   receive.used += share.size;
   const std::uint64_t left = receive.buffer.size - receive.used;
   // Empty messages never fill a buffer.
-  const bool goes_on = receive.role == Role::multi_receive && left != 0 && left >= receive.min_free &&
-                       !shared_.sink.completions_piled_up();
+  const bool goes_on =
+      receive.role == Role::multi_receive && left != 0 && left >= receive.min_free && !sink_.completions_piled_up();
   if (!goes_on) {
     stop_accepting(receive);
     receive.order = static_cast<std::uint64_t>(place_of(message));
@@ -108,8 +116,8 @@ void Receives::conclude(Receive& receive, const MessageHeader& message, Share pl
   completion.claim = receive.role == Role::receive ? Claim{receive.order} : claim;
   completion.status = status;
   completion.buffer_released = finished && receive.ending == Errc::ok && receive.role == Role::multi_receive;
-  shared_.note_end({true, slot_of(receive.id)}, completion, message.envelope.peer);
-  shared_.report(completion, message.envelope.peer, receive.counter, receive.quiet && !completion.buffer_released);
+  completions_.note_end({true, slot_of(receive.id)}, completion, message.envelope.peer);
+  completions_.report(completion, message.envelope.peer, receive.counter, receive.quiet && !completion.buffer_released);
   if (finished) retire(receive);
 }
 
@@ -118,9 +126,9 @@ void Receives::succeed(PeerState& peer_state, Receive& receive, const MessageHea
   if (receive.hook.linked()) posted_.remove(receive.pattern.source == kAnySource ? nullptr : &peer_state, receive);
   Completion completion = completion_of(receive, Operation::receive, message, {0, message.size});
   completion.claim = place_of(message);
-  shared_.note_end({true, slot_of(receive.id)}, completion, peer_state.peer);
-  shared_.report(completion, peer_state.peer, receive.counter, receive.quiet);
-  shared_.buffers.release(receive.buffer);
+  completions_.note_end({true, slot_of(receive.id)}, completion, peer_state.peer);
+  completions_.report(completion, peer_state.peer, receive.counter, receive.quiet);
+  buffers_.release(receive.buffer);
   slab_.give_back(receive);
 }
 
@@ -139,9 +147,9 @@ bool Receives::cancel(void* context) {
     }
   });
   if (earliest == nullptr) return false;
-  PeerState* source = shared_.peer_states.find(earliest->pattern.source);
+  PeerState* source = peer_states_.find(earliest->pattern.source);
   fail(*earliest, Errc::canceled);
-  if (source) shared_.peer_states.tidy(*source);
+  if (source) peer_states_.tidy(*source);
   return true;
 }
 
@@ -154,7 +162,7 @@ void Receives::cancel_all() {
 void Receives::stop_accepting(Receive& receive) {
   receive.accepting = false;
   if (!receive.hook.linked()) return;
-  posted_.remove(shared_.peer_states.find(receive.pattern.source), receive);
+  posted_.remove(peer_states_.find(receive.pattern.source), receive);
   if (receive.is_peek()) {
     --posted_peeks_;
     receive.outstanding = 0;
@@ -167,10 +175,10 @@ void Receives::retire(Receive& receive) {
     Completion completion = completion_of(receive, operation_of(receive), {.envelope = {receive.pattern.tag}}, {});
     completion.status = receive.ending;
     completion.buffer_released = receive.role == Role::multi_receive;
-    shared_.note_end({true, slot_of(receive.id)}, completion, receive.pattern.source);
-    shared_.report(completion, receive.pattern.source, receive.counter, false);
+    completions_.note_end({true, slot_of(receive.id)}, completion, receive.pattern.source);
+    completions_.report(completion, receive.pattern.source, receive.counter, false);
   }
-  shared_.buffers.release(receive.buffer);
+  buffers_.release(receive.buffer);
   slab_.give_back(receive);
 }
 

@@ -2,8 +2,13 @@
 
 #include <cstdint>
 
+#include "messaging/completions.hpp"
 #include "messaging/matching/posted_receives.hpp"
-#include "messaging/shared_state.hpp"
+#include "messaging/memory/buffer_pool.hpp"
+#include "messaging/peers/peer_states.hpp"
+#include "messaging/sink.hpp"
+#include "sennit/settings.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::messaging {
 
@@ -17,7 +22,8 @@ class Receives {
     std::uint64_t size = 0;
   };
 
-  Receives(SharedState& shared, const Settings& settings);
+  Receives(PeerStates& peer_states, BufferPool& buffers, Completions& completions, Sink& sink, Statistics& statistics,
+           const Settings& settings);
 
   /// Allocates a receive, which has no pattern and is not posted yet. If `queued` is false it may use the reserve
   /// beyond a full queue.
@@ -56,7 +62,11 @@ class Receives {
   void stop_accepting(Receive& receive);
   void retire(Receive& receive);
 
-  SharedState& shared_;
+  PeerStates& peer_states_;
+  BufferPool& buffers_;
+  Completions& completions_;
+  Sink& sink_;
+  Statistics& statistics_;
   Slab<Receive> slab_;
   PostedReceives posted_;
   std::size_t limit_;

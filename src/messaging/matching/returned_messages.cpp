@@ -5,7 +5,7 @@
 namespace sennit::messaging {
 
 Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, ConstBytes bytes) {
-  if (shared_.closing) return Errc::closed;
+  if (completions_.closing()) return Errc::closed;
   const bool whole = received.operation == Operation::receive && received.status.ok() && bytes.size() == received.size;
   if (!whole || received.untagged || !receives_.has_issued(received.claim) || messages_.contains(received.claim)) {
     return Errc::invalid_argument;
@@ -18,7 +18,7 @@ Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, Co
                              .has_data = received.has_data,
                              .place = received.claim};
   Messages::iterator entry;
-  PeerState* peer_state = shared_.peer_states.get(from);
+  PeerState* peer_state = peer_states_.get(from);
   if (peer_state == nullptr) return Errc::out_of_resources;
   const bool kept = try_allocating(
       [&] { entry = messages_.emplace(received.claim, Message{header, {bytes.begin(), bytes.end()}}).first; });
@@ -26,7 +26,7 @@ Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, Co
     Receive* receive = receives_.posted().earliest(*peer_state, header.envelope);
     taken = receive == nullptr || give(*receive, entry);
   }
-  shared_.peer_states.tidy(*peer_state);
+  peer_states_.tidy(*peer_state);
   return kept ? Errc::ok : Errc::out_of_resources;
 }
 

@@ -10,13 +10,16 @@
 #include <map>
 #include <vector>
 
+#include "messaging/completions.hpp"
 #include "messaging/matching/receives.hpp"
+#include "messaging/peers/peer_states.hpp"
 
 namespace sennit::messaging {
 
 class ReturnedMessages {
  public:
-  ReturnedMessages(SharedState& shared, Receives& receives) : shared_(shared), receives_(receives) {}
+  ReturnedMessages(PeerStates& peer_states, Completions& completions, Receives& receives)
+      : peer_states_(peer_states), completions_(completions), receives_(receives) {}
 
   /// Keeps a copy of a message that has been received, so that it matches again. See `Endpoint::put_back`.
   Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes);
@@ -54,7 +57,8 @@ class ReturnedMessages {
   /// Completes the receive or peek with a returned message. Returns whether that consumed it: a plain peek does not.
   bool give(Receive& receive, Messages::iterator entry);
 
-  SharedState& shared_;
+  PeerStates& peer_states_;
+  Completions& completions_;
   Receives& receives_;
   Messages messages_;
   std::map<PeerIndex, Claim>

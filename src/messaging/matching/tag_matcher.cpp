@@ -2,12 +2,16 @@
 
 namespace sennit::messaging {
 
-TagMatcher::TagMatcher(SharedState& shared, const Settings& settings)
-    : shared_(shared),
-      receives_(shared, settings),
-      receiver_(shared, receives_),
-      unexpected_(shared, settings),
-      backpressure_(shared, receives_, unexpected_) {}
+TagMatcher::TagMatcher(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers,
+                       Completions& completions, Sink& sink, Statistics& statistics, const Settings& settings)
+    : peer_states_(peer_states),
+      control_messages_(control_messages),
+      completions_(completions),
+      statistics_(statistics),
+      receives_(peer_states, buffers, completions, sink, statistics, settings),
+      receiver_(peer_states, control_messages, statistics, receives_),
+      unexpected_(peer_states, control_messages, buffers, completions, statistics, settings),
+      backpressure_(peer_states, control_messages, completions, statistics, receives_, unexpected_) {}
 
 Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
   const bool multi = options.multi_min_free.has_value();
@@ -53,7 +57,7 @@ Status TagMatcher::peek(PeerIndex from, Tag tag, PeekAction action, const Receiv
   } else if (const std::uint32_t holders = backpressure_.holders(from); holders == 0) {
     receives_.fail(*peek, Errc::no_message);
   } else if (receives_.post(*peek)) {
-    ++shared_.statistics.peeks_deferred;
+    ++statistics_.peeks_deferred;
     peek->outstanding = holders;
     backpressure_.receive_posted(from);
   }
@@ -61,7 +65,7 @@ Status TagMatcher::peek(PeerIndex from, Tag tag, PeekAction action, const Receiv
 }
 
 Status TagMatcher::take_claimed(Claim claim, Role role, const IoVec& buffer, const ReceiveOptions& options) {
-  if (shared_.closing) return Errc::closed;
+  if (completions_.closing()) return Errc::closed;
   UnexpectedMessage* unexpected = unexpected_.find_claimed(claim);
   if ((unexpected == nullptr && !returned_.is_claimed(claim)) || options.multi_min_free) return Errc::invalid_argument;
   Receive* receive = nullptr;
@@ -83,11 +87,11 @@ Status TagMatcher::take_claimed(Claim claim, Role role, const IoVec& buffer, con
 
 void TagMatcher::give_unexpected(Receive& receive, UnexpectedMessage& unexpected) {
   if (receive.role == Role::peek_look) return show(receive, unexpected.message, {});
-  PeerState& peer_state = *shared_.peer_states.find(unexpected.envelope().peer);
+  PeerState& peer_state = *peer_states_.find(unexpected.envelope().peer);
   if (receive.role == Role::peek_claim) {
     show(receive, unexpected.message, {}, unexpected_.claim(peer_state, unexpected));
   } else {
-    shared_.statistics.unexpected_matched_in_flight += peer_state.unexpected.arriving == &unexpected;
+    statistics_.unexpected_matched_in_flight += peer_state.unexpected.arriving == &unexpected;
     receiver_.begin(peer_state, receive, unexpected.message, unexpected.bytes());
     unexpected_.remove(peer_state, unexpected);
   }
@@ -103,7 +107,7 @@ bool TagMatcher::message_arrived(PeerState& peer_state, const MessageHeader& mes
 
   const bool matched = match(peer_state, message, first, kEveryReceive);
   if (!matched) {
-    if (shared_.closing) {
+    if (completions_.closing()) {
       refuse(peer_state, message);
     } else if (unexpected_.header_allowance(peer_state) == 0 || !keep_in_order(peer_state, message, first)) {
       backpressure_.hold(peer_state, message.id);
@@ -128,7 +132,7 @@ bool TagMatcher::held_message_arrived(PeerState& peer_state, MessageHeader messa
 
 bool TagMatcher::candidate_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
   if (peer_state.backpressure->resending) {
-    if (shared_.closing) {
+    if (completions_.closing()) {
       refuse(peer_state, message);
     } else if (!match(peer_state, message, first, kEveryReceive)) {
       keep(peer_state, message, first);
@@ -150,7 +154,7 @@ bool TagMatcher::no_candidate_arrived(PeerState& peer_state) {
 }
 
 void TagMatcher::flush_arrived(PeerState& peer_state) {
-  shared_.control_messages.expedite(peer_state);
+  control_messages_.expedite(peer_state);
   // This walk goes back only as far as the previous flush, so that flushing often costs no more than flushing once.
   const PeerUnexpectedList& unclaimed = peer_state.unexpected.unclaimed;
   for (UnexpectedMessage* unexpected = unclaimed.back(); unexpected; unexpected = unclaimed.previous(*unexpected)) {
@@ -202,9 +206,9 @@ inline UnexpectedMessage* TagMatcher::keep_in_order(PeerState& peer_state, const
 UnexpectedMessage* TagMatcher::keep(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
   UnexpectedMessage* unexpected = keep_in_order(peer_state, message, first);
   if (unexpected == nullptr) {
-    shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
+    peer_states_.abort(peer_state.peer, Errc::out_of_resources);
   } else if (peer_state.backpressure) {
-    shared_.control_messages.urgent(peer_state, Kept{message.id});
+    control_messages_.urgent(peer_state, Kept{message.id});
   }
   return unexpected;
 }
@@ -214,7 +218,7 @@ void TagMatcher::show(Receive& peek, const MessageHeader& message, Status status
 }
 
 void TagMatcher::refuse(PeerState& peer_state, const MessageHeader& message) {
-  shared_.control_messages.urgent(peer_state, Failed{message.id, Errc::peer_closed, Outcome::did_not_happen});
+  control_messages_.urgent(peer_state, Failed{message.id, Errc::peer_closed, Outcome::did_not_happen});
 }
 
 Bytes TagMatcher::eager_landing(const PeerState& peer_state) {
@@ -240,7 +244,7 @@ void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
 // Refusing, rather than ignoring, spares two peers that close with unmatched sends to each other the whole linger.
 void TagMatcher::begin_close() {
   receives_.cancel_all();
-  shared_.peer_states.for_each([this](PeerState& peer_state) {
+  peer_states_.for_each([this](PeerState& peer_state) {
     for (PeerUnexpectedList* list : {&peer_state.unexpected.unclaimed, &peer_state.unexpected.claimed}) {
       while (UnexpectedMessage* unexpected = list->front()) {
         refuse(peer_state, unexpected->message);

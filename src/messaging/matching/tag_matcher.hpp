@@ -3,10 +3,15 @@
 #include <cstdint>
 
 #include "messaging/backpressure/receiver_backpressure.hpp"
+#include "messaging/completions.hpp"
 #include "messaging/matching/receives.hpp"
 #include "messaging/matching/returned_messages.hpp"
 #include "messaging/matching/unexpected_messages.hpp"
+#include "messaging/peers/peer_states.hpp"
+#include "messaging/transfer/control_messages.hpp"
 #include "messaging/transfer/rendezvous_receiver.hpp"
+#include "sennit/settings.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::messaging {
 
@@ -17,7 +22,8 @@ namespace sennit::messaging {
 /// Methods that take a record return false if it is malformed.
 class TagMatcher {
  public:
-  TagMatcher(SharedState& shared, const Settings& settings);
+  TagMatcher(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers, Completions& completions,
+             Sink& sink, Statistics& statistics, const Settings& settings);
 
   Status receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options);
   Status peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options);
@@ -74,12 +80,15 @@ class TagMatcher {
   void show(Receive& peek, const MessageHeader& message, Status status, Claim claim = {});
   void refuse(PeerState& peer_state, const MessageHeader& message);
 
-  SharedState& shared_;
+  PeerStates& peer_states_;
+  ControlMessages& control_messages_;
+  Completions& completions_;
+  Statistics& statistics_;
   Receives receives_;
   RendezvousReceiver receiver_;
   UnexpectedMessages unexpected_;
   ReceiverBackpressure backpressure_;
-  ReturnedMessages returned_{shared_, receives_};
+  ReturnedMessages returned_{peer_states_, completions_, receives_};
 };
 
 }  // namespace sennit::messaging

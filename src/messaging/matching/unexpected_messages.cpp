@@ -4,8 +4,14 @@
 
 namespace sennit::messaging {
 
-UnexpectedMessages::UnexpectedMessages(SharedState& shared, const Settings& settings)
-    : shared_(shared),
+UnexpectedMessages::UnexpectedMessages(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers,
+                                       Completions& completions, Statistics& statistics, const Settings& settings)
+    : peer_states_(peer_states),
+      control_messages_(control_messages),
+      buffers_(buffers),
+      completions_(completions),
+      statistics_(statistics),
+      eager_bytes_(eager_bytes_in(settings)),
       index_(slab_),
       headers_(std::min<std::uint64_t>(settings.unexpected_messages, kSlots / 2)),
       bytes_(settings.unexpected_bytes) {}
@@ -28,7 +34,7 @@ UnexpectedMessage* UnexpectedMessages::keep(PeerState& peer_state, const Message
   unexpected->payload = nullptr;
   unexpected->claim = {};
   unexpected->filled = 0;
-  unexpected->arrived_at = shared_.stamp();
+  unexpected->arrived_at = completions_.stamp();
   unexpected->lost = Errc::ok;
   peer_state.unexpected.unclaimed.push_back(*unexpected);
   arrived_.push_back(*unexpected);
@@ -36,10 +42,10 @@ UnexpectedMessage* UnexpectedMessages::keep(PeerState& peer_state, const Message
 
   if (message.eager != 0 && !keep_payload(peer_state, *unexpected, first)) {
     unexpected->message.eager = 0;
-    if (message.size > kInlineBytes) shared_.control_messages.advise(peer_state, true);
+    if (message.size > kInlineBytes) control_messages_.advise(peer_state, true);
   }
-  ++(unexpected->payload || message.size == 0 ? shared_.statistics.unexpected_with_payload
-                                              : shared_.statistics.unexpected_header_only);
+  ++(unexpected->payload || message.size == 0 ? statistics_.unexpected_with_payload
+                                              : statistics_.unexpected_header_only);
   return unexpected;
 }
 
@@ -56,7 +62,7 @@ bool UnexpectedMessages::keep_payload(PeerState& peer_state, UnexpectedMessage& 
 std::byte* UnexpectedMessages::take_block(PeerState& peer_state, std::size_t size) {
   if (size > BufferPool::kLargest) return nullptr;
   const std::size_t cost = BufferPool::cost(size);
-  std::byte* block = cost <= bytes_.allowance(peer_state.unexpected.bytes) ? shared_.buffers.take(size) : nullptr;
+  std::byte* block = cost <= bytes_.allowance(peer_state.unexpected.bytes) ? buffers_.take(size) : nullptr;
   if (block) {
     bytes_.take(cost);
     peer_state.unexpected.bytes += cost;
@@ -66,9 +72,9 @@ std::byte* UnexpectedMessages::take_block(PeerState& peer_state, std::size_t siz
 
 void UnexpectedMessages::reconsider_advice(PeerState& peer_state, const MessageHeader& message, bool matched) {
   const bool keeping_up = matched && peer_state.unexpected.unclaimed.empty();
-  const std::size_t cost = BufferPool::cost(std::min(message.size, shared_.eager_bytes));
+  const std::size_t cost = BufferPool::cost(std::min(message.size, eager_bytes_));
   if (keeping_up || (bytes_.half_free() && cost <= bytes_.allowance(peer_state.unexpected.bytes))) {
-    shared_.control_messages.advise(peer_state, false);
+    control_messages_.advise(peer_state, false);
   }
 }
 
@@ -103,7 +109,7 @@ UnexpectedMessage* UnexpectedMessages::find_claimed(Claim claim) const {
 
 void UnexpectedMessages::purge(PeerState& peer_state, Errc reason) {
   while (UnexpectedMessage* unexpected = peer_state.unexpected.unclaimed.front()) {
-    ++shared_.statistics.unexpected_purged;
+    ++statistics_.unexpected_purged;
     remove(peer_state, *unexpected);
   }
   while (UnexpectedMessage* unexpected = peer_state.unexpected.claimed.pop_front()) {
@@ -119,7 +125,7 @@ void UnexpectedMessages::drop_payload(PeerState& peer_state, UnexpectedMessage& 
   SENNIT_ASSERT(cost <= peer_state.unexpected.bytes);
   bytes_.give_back(cost);
   peer_state.unexpected.bytes -= cost;
-  shared_.buffers.give_back(std::exchange(unexpected.payload, nullptr), unexpected.message.eager);
+  buffers_.give_back(std::exchange(unexpected.payload, nullptr), unexpected.message.eager);
 }
 
 void UnexpectedMessages::unlist(PeerState& peer_state, UnexpectedMessage& unexpected) {

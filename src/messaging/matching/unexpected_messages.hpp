@@ -3,8 +3,13 @@
 #include <cstdint>
 
 #include "messaging/backpressure/budget.hpp"
+#include "messaging/completions.hpp"
 #include "messaging/matching/message_index.hpp"
-#include "messaging/shared_state.hpp"
+#include "messaging/memory/buffer_pool.hpp"
+#include "messaging/peers/peer_states.hpp"
+#include "messaging/transfer/control_messages.hpp"
+#include "sennit/settings.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::messaging {
 
@@ -13,7 +18,8 @@ namespace sennit::messaging {
 /// only headers. receiver_backpressure.hpp says what happens when the budget for headers is spent too.
 class UnexpectedMessages {
  public:
-  UnexpectedMessages(SharedState& shared, const Settings& settings);
+  UnexpectedMessages(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers,
+                     Completions& completions, Statistics& statistics, const Settings& settings);
 
   /// How many more unexpected messages of this peer's the budget for headers has room for.
   std::uint64_t header_allowance(const PeerState& peer_state) const {
@@ -39,7 +45,7 @@ class UnexpectedMessages {
     if (arrived_.empty()) return nullptr;
     const auto any = [](const UnexpectedMessage&) { return true; };
     if (pattern.source == kAnySource) return index_.earliest(arrived_, pattern, any);
-    const PeerState* peer_state = shared_.peer_states.find(pattern.source);
+    const PeerState* peer_state = peer_states_.find(pattern.source);
     return peer_state ? index_.earliest(peer_state->unexpected.unclaimed, pattern, any) : nullptr;
   }
   /// Whether no unclaimed unexpected message is kept.
@@ -61,7 +67,12 @@ class UnexpectedMessages {
   void drop_payload(PeerState& peer_state, UnexpectedMessage& unexpected);
   void unlist(PeerState& peer_state, UnexpectedMessage& unexpected);
 
-  SharedState& shared_;
+  PeerStates& peer_states_;
+  ControlMessages& control_messages_;
+  BufferPool& buffers_;
+  Completions& completions_;
+  Statistics& statistics_;
+  const std::uint64_t eager_bytes_;
   Slab<UnexpectedMessage> slab_;
   IntrusiveList<UnexpectedMessage, &UnexpectedMessage::arrival_hook> arrived_;
   MessageIndex<UnexpectedMessage> index_;

@@ -6,6 +6,7 @@
 
 #include "base/intrusive_list.hpp"
 #include "messaging/memory/buffer.hpp"
+#include "sennit/settings.hpp"
 
 namespace sennit::messaging {
 
@@ -75,6 +76,11 @@ class BufferPool {
   std::size_t held_bytes_ = 0;
   std::size_t limit_bytes_;
 };
+
+/// The most bytes of a message that travel before it is matched. They must fit one block of the pool.
+inline std::uint64_t eager_bytes_in(const Settings& settings) {
+  return std::min(settings.eager_bytes, BufferPool::kLargest);
+}
 
 template <class Byte>
 bool BufferPool::refer_to_list(Buffer& buffer, std::span<const std::span<Byte>> pieces) {

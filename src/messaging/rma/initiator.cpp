@@ -172,8 +172,8 @@ void Initiator::finish(PeerState& peer_state, Request& request, Status status) {
   const bool was_blocked = !sendable(peer_state);
   peer_state.window_used -= cost_of(request);
   if (was_blocked && sendable(peer_state)) {
-    ++shared_.statistics.rma_window_reopened;
-    shared_.peer_states.request_send(peer_state);
+    ++statistics_.rma_window_reopened;
+    peer_states_.request_send(peer_state);
   }
   requests_.answer(peer_state, request, status);
 }

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 
+#include "messaging/peers/peer_states.hpp"
 #include "messaging/transfer/requests.hpp"
 #include "sennit/atomic.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::messaging {
 
@@ -13,7 +15,8 @@ namespace sennit::messaging {
 /// Methods that take a peer's response return false, or null, if it is malformed.
 class Initiator {
  public:
-  Initiator(SharedState& shared, Requests& requests) : shared_(shared), requests_(requests) {}
+  Initiator(PeerStates& peer_states, Statistics& statistics, Requests& requests)
+      : peer_states_(peer_states), statistics_(statistics), requests_(requests) {}
 
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options, bool injected);
@@ -43,7 +46,8 @@ class Initiator {
   static void write_fields(const Request& request, OutRecord& record);
   void finish(PeerState& peer_state, Request& request, Status status);
 
-  SharedState& shared_;
+  PeerStates& peer_states_;
+  Statistics& statistics_;
   Requests& requests_;
 };
 

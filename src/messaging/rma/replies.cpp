@@ -7,8 +7,7 @@ namespace sennit::messaging {
 void Replies::add_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, std::uint64_t serial) {
   Reply* reply = add(peer_state, access.id, size, {});
   if (reply == nullptr) {
-    return shared_.control_messages.answer(peer_state,
-                                           Failed{access.id, Errc::out_of_resources, Outcome::did_not_happen});
+    return control_messages_.answer(peer_state, Failed{access.id, Errc::out_of_resources, Outcome::did_not_happen});
   }
   reply->key = access.key;
   reply->serial = serial;
@@ -17,8 +16,8 @@ void Replies::add_read(PeerState& peer_state, const RmaFields& access, std::uint
 
 std::byte* Replies::add_result(PeerState& peer_state, std::uint32_t request, std::size_t size) {
   Buffer result;
-  if (shared_.buffers.allocate(result, size) && add(peer_state, request, size, result)) return result.data;
-  shared_.buffers.release(result);
+  if (buffers_.allocate(result, size) && add(peer_state, request, size, result)) return result.data;
+  buffers_.release(result);
   return nullptr;
 }
 
@@ -29,7 +28,7 @@ Reply* Replies::add(PeerState& peer_state, std::uint32_t request, std::uint64_t 
   peer_state.replies.push_back(*reply);
   peer_state.reply_cost += window_cost(result.size);
   peer_state.owed_bytes += size;
-  shared_.peer_states.request_send(peer_state);
+  peer_states_.request_send(peer_state);
   return reply;
 }
 
@@ -69,11 +68,11 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
 }
 
 bool Replies::cut_short(PeerState& peer_state, Reply& read, Errc reason, OutRecord& record) {
-  ++shared_.statistics.rma_cut_short;
-  shared_.control_messages.answer(peer_state, Failed{read.request, reason, Outcome::may_have_happened});
+  ++statistics_.rma_cut_short;
+  control_messages_.answer(peer_state, Failed{read.request, reason, Outcome::may_have_happened});
   unlist(peer_state, read);
   if (peer_state.control_messages.blocks.empty()) return false;
-  shared_.control_messages.next_record(peer_state, record);
+  control_messages_.next_record(peer_state, record);
   return true;
 }
 
@@ -83,7 +82,7 @@ Reply* Replies::snapshot(ConstBytes& bytes) {
   Reply* holder = slab_.take();
   if (holder == nullptr) return nullptr;
   *holder = {.id = holder->id, .lent = true};
-  if (!shared_.buffers.copy(holder->result, {&bytes, 1}, bytes.size())) {
+  if (!buffers_.copy(holder->result, {&bytes, 1}, bytes.size())) {
     slab_.give_back(*holder);
     return nullptr;
   }
@@ -113,8 +112,8 @@ void Replies::unlist(PeerState& peer_state, Reply& reply) {
 // A read is counted only now, so that an application which waits for the count may then change the memory.
 void Replies::retire_if_done(Reply& reply) {
   if (reply.loans != 0 || reply.hook.linked()) return;
-  if (reply.result.size == 0 && reply.left == 0) shared_.sink.accessed(RemoteAccess::read, nullptr);
-  shared_.buffers.release(reply.result);
+  if (reply.result.size == 0 && reply.left == 0) sink_.accessed(RemoteAccess::read, nullptr);
+  buffers_.release(reply.result);
   slab_.give_back(reply);
 }
 

@@ -2,15 +2,26 @@
 
 #include <cstdint>
 
+#include "messaging/memory/buffer_pool.hpp"
+#include "messaging/peers/peer_states.hpp"
 #include "messaging/rma/region_table.hpp"
-#include "messaging/shared_state.hpp"
+#include "messaging/sink.hpp"
+#include "messaging/transfer/control_messages.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::messaging {
 
 /// Sends what peers have read, straight from the region, and the results of their long fetching atomics.
 class Replies {
  public:
-  Replies(SharedState& shared, const RegionTable& regions) : shared_(shared), regions_(regions) {}
+  Replies(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers, Sink& sink,
+          Statistics& statistics, const RegionTable& regions)
+      : peer_states_(peer_states),
+        control_messages_(control_messages),
+        buffers_(buffers),
+        sink_(sink),
+        statistics_(statistics),
+        regions_(regions) {}
 
   /// Queues the reply to a read of at least one byte, whose key, range and rights have been checked.
   void add_read(PeerState& peer_state, const RmaFields& access, std::uint64_t size, std::uint64_t serial);
@@ -33,7 +44,11 @@ class Replies {
   void unlist(PeerState& peer_state, Reply& reply);
   void retire_if_done(Reply& reply);
 
-  SharedState& shared_;
+  PeerStates& peer_states_;
+  ControlMessages& control_messages_;
+  BufferPool& buffers_;
+  Sink& sink_;
+  Statistics& statistics_;
   const RegionTable& regions_;
   Slab<Reply> slab_;
 };

@@ -43,8 +43,8 @@ bool Responder::read_arrived(PeerState& peer_state, const RmaFields& access, std
   if (const Errc flaw = check(region, access, size, Rights::read); flaw != Errc::ok) {
     refuse(peer_state, access.id, flaw);
   } else if (size == 0) {
-    shared_.control_messages.answer(peer_state, Done{access.id});
-    shared_.sink.accessed(RemoteAccess::read, nullptr);
+    control_messages_.answer(peer_state, Done{access.id});
+    sink_.accessed(RemoteAccess::read, nullptr);
   } else {
     replies_.add_read(peer_state, access, size, region->serial);
   }
@@ -58,7 +58,7 @@ bool Responder::write_arrived(PeerState& peer_state, const RmaFields& access, st
   if (write == nullptr) return false;
   const Region* region = regions_.find(access.key);
   write->status = check(region, access, size, Rights::write);
-  if (data && write->status.ok() && shared_.sink.completions_piled_up()) write->status = Errc::out_of_resources;
+  if (data && write->status.ok() && sink_.completions_piled_up()) write->status = Errc::out_of_resources;
   write->serial = region ? region->serial : 0;
   write->data = data;
   if (size == 0) landed(peer_state, 0);
@@ -72,7 +72,7 @@ bool Responder::atomic_arrived(PeerState& peer_state, const RmaFields& access, c
   IncomingRma* incoming = begin(peer_state, access, size);
   if (incoming == nullptr) return false;
   incoming->atomic = atomic;
-  if (!shared_.buffers.allocate(incoming->operands, size)) incoming->status = Errc::out_of_resources;
+  if (!buffers_.allocate(incoming->operands, size)) incoming->status = Errc::out_of_resources;
   if (size == 0) landed(peer_state, 0);
   return true;
 }
@@ -88,7 +88,7 @@ IncomingRma* Responder::begin(PeerState& peer_state, const RmaFields& access, st
     incoming.operands = {};
     incoming.status = {};
   } else {
-    shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
+    peer_states_.abort(peer_state.peer, Errc::out_of_resources);
   }
   return peer_state.incoming;
 }
@@ -100,7 +100,7 @@ Bytes Responder::landing(const PeerState& peer_state) {
   if (const Region* region = regions_.find(incoming.access.key, incoming.serial)) {
     return region->at(incoming.access.offset + incoming.arrived);
   }
-  ++shared_.statistics.rma_cut_short;
+  ++statistics_.rma_cut_short;
   incoming.status = {Errc::bad_key, incoming.arrived == 0 ? Outcome::did_not_happen : Outcome::may_have_happened};
   return {};
 }
@@ -121,12 +121,12 @@ void Responder::landed(PeerState& peer_state, std::size_t size) {
 
 void Responder::finish_write(PeerState& peer_state, const IncomingRma& write) {
   const Region* region = regions_.find(write.access.key, write.serial);
-  shared_.control_messages.answer(peer_state, Done{write.access.id});
-  shared_.sink.accessed(RemoteAccess::write, region ? region->write_counter : nullptr);
+  control_messages_.answer(peer_state, Done{write.access.id});
+  sink_.accessed(RemoteAccess::write, region ? region->write_counter : nullptr);
   if (!write.data) return;
   Completion completion{
       .data = *write.data, .size = write.size, .operation = Operation::remote_write, .has_data = true};
-  shared_.report(completion, peer_state.peer, nullptr, false);
+  completions_.report(completion, peer_state.peer, nullptr, false);
 }
 
 void Responder::finish_atomic(PeerState& peer_state, const IncomingRma& incoming) {
@@ -150,21 +150,21 @@ void Responder::finish_atomic(PeerState& peer_state, const IncomingRma& incoming
   });
 
   if (result == nullptr) {
-    shared_.control_messages.answer(peer_state, Done{access.id});
+    control_messages_.answer(peer_state, Done{access.id});
   } else if (size <= kInlineBytes) {
-    shared_.control_messages.answer(peer_state, Fetched{access.id, static_cast<std::uint8_t>(size)}, {result, size});
+    control_messages_.answer(peer_state, Fetched{access.id, static_cast<std::uint8_t>(size)}, {result, size});
   }
-  shared_.sink.accessed(atomic.fetch ? RemoteAccess::read : RemoteAccess::write,
-                        takes_operand(atomic.op) ? region->write_counter : nullptr);
+  sink_.accessed(atomic.fetch ? RemoteAccess::read : RemoteAccess::write,
+                 takes_operand(atomic.op) ? region->write_counter : nullptr);
 }
 
 void Responder::refuse(PeerState& peer_state, std::uint32_t id, Status status) {
-  ++shared_.statistics.rma_refused;
-  shared_.control_messages.answer(peer_state, Failed{id, status.code(), status.outcome()});
+  ++statistics_.rma_refused;
+  control_messages_.answer(peer_state, Failed{id, status.code(), status.outcome()});
 }
 
 void Responder::end(PeerState& peer_state) {
-  shared_.buffers.release(peer_state.incoming->operands);
+  buffers_.release(peer_state.incoming->operands);
   incoming_.give_back(*std::exchange(peer_state.incoming, nullptr));
 }
 

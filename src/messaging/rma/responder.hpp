@@ -3,9 +3,14 @@
 #include <cstdint>
 #include <optional>
 
+#include "messaging/completions.hpp"
+#include "messaging/memory/buffer_pool.hpp"
+#include "messaging/peers/peer_states.hpp"
 #include "messaging/rma/region_table.hpp"
 #include "messaging/rma/replies.hpp"
-#include "messaging/shared_state.hpp"
+#include "messaging/sink.hpp"
+#include "messaging/transfer/control_messages.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::messaging {
 
@@ -32,8 +37,16 @@ struct IncomingRma {
 /// Methods that take a record return false if it is malformed. A bad key, range or right is not: it gets an error.
 class Responder {
  public:
-  Responder(SharedState& shared, const RegionTable& regions)
-      : shared_(shared), regions_(regions), replies_(shared, regions) {}
+  Responder(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers, Completions& completions,
+            Sink& sink, Statistics& statistics, const RegionTable& regions)
+      : peer_states_(peer_states),
+        control_messages_(control_messages),
+        buffers_(buffers),
+        completions_(completions),
+        sink_(sink),
+        statistics_(statistics),
+        regions_(regions),
+        replies_(peer_states, control_messages, buffers, sink, statistics, regions) {}
 
   bool read_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size);
   bool write_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size,
@@ -61,7 +74,12 @@ class Responder {
   void refuse(PeerState& peer_state, std::uint32_t id, Status status);
   void end(PeerState& peer_state);
 
-  SharedState& shared_;
+  PeerStates& peer_states_;
+  ControlMessages& control_messages_;
+  BufferPool& buffers_;
+  Completions& completions_;
+  Sink& sink_;
+  Statistics& statistics_;
   const RegionTable& regions_;
   Slab<IncomingRma> incoming_;
   Replies replies_;

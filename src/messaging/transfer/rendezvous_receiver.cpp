@@ -13,17 +13,17 @@ void RendezvousReceiver::begin_in_steps(PeerState& peer_state, Receive& receive,
 
   Delivery* delivery = slab_.take();
   if (delivery == nullptr) {
-    shared_.peer_states.abort(peer_state.peer, Errc::out_of_resources);
+    peer_states_.abort(peer_state.peer, Errc::out_of_resources);
     return receives_.conclude(receive, message, {share.start, first.size()},
                               {Errc::out_of_resources, Outcome::may_have_happened});
   }
   *delivery = {{}, message, &receive, share.start, share.size, first.size(), delivery->id, true};
-  if (peer_state.deliveries.empty()) shared_.peer_states.watch(peer_state);
+  if (peer_state.deliveries.empty()) peer_states_.watch(peer_state);
   peer_state.deliveries.push_back(*delivery);
   if (first.size() < message.eager) peer_state.eager_delivery = delivery;
   if (share.size > message.eager) {
-    ++shared_.statistics.messages_pulled;
-    shared_.control_messages.urgent(peer_state, ClearToSend{message.id, delivery->id, message.eager, share.size});
+    ++statistics_.messages_pulled;
+    control_messages_.urgent(peer_state, ClearToSend{message.id, delivery->id, message.eager, share.size});
   }
 }
 
@@ -55,7 +55,7 @@ void RendezvousReceiver::fail_all(PeerState& peer_state, Errc reason) {
   while (Delivery* delivery = peer_state.deliveries.front()) {
     receives_.conclude(*delivery->receive, delivery->message, {delivery->start, delivery->filled},
                        {reason, Outcome::may_have_happened});
-    ++shared_.statistics.deliveries_broken;
+    ++statistics_.deliveries_broken;
     remove(peer_state, *delivery);
   }
 }
@@ -64,12 +64,12 @@ void RendezvousReceiver::finish(PeerState& peer_state, Receive& receive, const M
                                 Receives::Share share) {
   const bool keeps = receive.role <= Role::multi_receive;
   if (keeps && share.size < message.size) [[unlikely]] {
-    ++shared_.statistics.messages_truncated;
-    shared_.control_messages.urgent(peer_state, Failed{message.id, Errc::truncated, Outcome::happened});
+    ++statistics_.messages_truncated;
+    control_messages_.urgent(peer_state, Failed{message.id, Errc::truncated, Outcome::happened});
     return receives_.conclude(receive, message, share, {Errc::truncated, Outcome::happened});
   }
-  shared_.statistics.messages_received += keeps;
-  shared_.control_messages.delivery_ack(peer_state, message);
+  statistics_.messages_received += keeps;
+  control_messages_.delivery_ack(peer_state, message);
   receives_.conclude(receive, message, share, {});
 }
 

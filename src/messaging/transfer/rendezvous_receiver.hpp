@@ -3,6 +3,9 @@
 #include <cstdint>
 
 #include "messaging/matching/receives.hpp"
+#include "messaging/peers/peer_states.hpp"
+#include "messaging/transfer/control_messages.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::messaging {
 
@@ -11,7 +14,9 @@ namespace sennit::messaging {
 /// queue the delivery ACK that lets the send complete (P1, which libfabric calls `FI_DELIVERY_COMPLETE`).
 class RendezvousReceiver {
  public:
-  RendezvousReceiver(SharedState& shared, Receives& receives) : shared_(shared), receives_(receives) {}
+  RendezvousReceiver(PeerStates& peer_states, ControlMessages& control_messages, Statistics& statistics,
+                     Receives& receives)
+      : peer_states_(peer_states), control_messages_(control_messages), statistics_(statistics), receives_(receives) {}
 
   /// Starts to deliver a message into the receive that it has matched. `first` is as much of its eager part as has
   /// arrived.
@@ -24,8 +29,8 @@ class RendezvousReceiver {
   /// Copies a whole message into a plain receive that has room for it, completes that, and queues the delivery ACK.
   void deliver_whole(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes bytes) {
     receive.buffer.write(0, bytes);
-    ++shared_.statistics.messages_received;
-    shared_.control_messages.delivery_ack(peer_state, message);
+    ++statistics_.messages_received;
+    control_messages_.delivery_ack(peer_state, message);
     receives_.succeed(peer_state, receive, message);
   }
 
@@ -44,7 +49,9 @@ class RendezvousReceiver {
   void finish(PeerState& peer_state, Receive& receive, const MessageHeader& message, Receives::Share share);
   void remove(PeerState& peer_state, Delivery& delivery);
 
-  SharedState& shared_;
+  PeerStates& peer_states_;
+  ControlMessages& control_messages_;
+  Statistics& statistics_;
   Receives& receives_;
   Slab<Delivery> slab_;
 };

@@ -50,7 +50,7 @@ inline Status RendezvousSender::post(const Requests::Draft& draft, Tag tag) {
     request.untagged = draft.options.untagged;
     request.tag = draft.options.untagged ? 0 : tag;
     request.until = eager_size(request);
-    ++shared_.statistics.messages_sent;
+    ++statistics_.messages_sent;
   };
   return requests_.post(draft, describe, [&](PeerState& peer_state, Request& request) {
     return !draft.options.more && send_now(peer_state, request);
@@ -72,8 +72,8 @@ inline bool RendezvousSender::send_now(PeerState& peer_state, Request& request) 
   write_whole_message(request, record);
   store(&header[record.header_size], std::array<std::byte, kPushedHeaderPadding>{});
   const PushedRecords records{ControlMessages::front(peer_state), {header.data(), record.header_size}, record.payload};
-  if (!shared_.peer_states.send_now(peer_state, records)) return false;
-  if (peer_state.control_messages.block_count != 0) shared_.control_messages.pop(peer_state);
+  if (!peer_states_.send_now(peer_state, records)) return false;
+  if (peer_state.control_messages.block_count != 0) control_messages_.pop(peer_state);
   request.moved = request.until;
   request.handed = true;
   return true;
@@ -105,7 +105,7 @@ std::optional<Status> RendezvousSender::send_buffered(PeerIndex to, Tag tag, con
                         .label = options.label,
                         .untagged = options.untagged,
                         .buffered = true};
-  shared_.report(completion, to, options.counter, options.quiet);
+  completions_.report(completion, to, options.counter, options.quiet);
   return status;
 }
 
@@ -218,7 +218,7 @@ bool RendezvousSender::take(PeerState& peer_state, const ClearToSend& control_me
   request->delivery = control_message.delivery;
   Requests::move(peer_state, *request, size <= kChunkBytes ? Stage::rendezvous_small : Stage::rendezvous_large);
   peer_state.owed_bytes += size;
-  shared_.peer_states.request_send(peer_state);
+  peer_states_.request_send(peer_state);
   return true;
 }
 

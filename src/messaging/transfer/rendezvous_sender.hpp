@@ -4,7 +4,12 @@
 #include <optional>
 
 #include "messaging/backpressure/held_sends.hpp"
+#include "messaging/completions.hpp"
+#include "messaging/peers/peer_states.hpp"
+#include "messaging/transfer/control_messages.hpp"
 #include "messaging/transfer/requests.hpp"
+#include "sennit/settings.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::messaging {
 
@@ -17,8 +22,15 @@ namespace sennit::messaging {
 /// is none.
 class RendezvousSender {
  public:
-  RendezvousSender(SharedState& shared, Requests& requests)
-      : shared_(shared), requests_(requests), held_(shared, requests) {}
+  RendezvousSender(PeerStates& peer_states, ControlMessages& control_messages, Completions& completions,
+                   Statistics& statistics, Requests& requests, const Settings& settings)
+      : peer_states_(peer_states),
+        control_messages_(control_messages),
+        completions_(completions),
+        statistics_(statistics),
+        eager_bytes_(eager_bytes_in(settings)),
+        requests_(requests),
+        held_(peer_states, requests) {}
 
   Status send(PeerIndex to, Tag tag, const ConstIoVec& data, const SendOptions& options, bool injected);
 
@@ -49,14 +61,17 @@ class RendezvousSender {
                                                                                 const ConstIoVec& data,
                                                                                 const SendOptions& options);
   std::uint64_t eager_size(const Request& request) const {
-    return request.buffer.size <= kInlineBytes ? request.buffer.size
-                                               : std::min(request.buffer.size, shared_.eager_bytes);
+    return request.buffer.size <= kInlineBytes ? request.buffer.size : std::min(request.buffer.size, eager_bytes_);
   }
   [[gnu::noinline]] bool next_any_message(PeerState& peer_state, std::size_t room, OutRecord& record);
   static void announce(Request& request, std::uint8_t flags, std::size_t room, OutRecord& record);
   static void cut_eager_part(PeerState& peer_state);
 
-  SharedState& shared_;
+  PeerStates& peer_states_;
+  ControlMessages& control_messages_;
+  Completions& completions_;
+  Statistics& statistics_;
+  const std::uint64_t eager_bytes_;
   Requests& requests_;
   HeldSends held_;
 };

@@ -18,13 +18,19 @@ std::size_t copied_bytes(const Request& request) {
 
 }  // namespace
 
-Requests::Requests(SharedState& shared, const Settings& settings)
-    : shared_(shared),
+Requests::Requests(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers,
+                   Completions& completions, Sink& sink, Statistics& statistics, const Settings& settings)
+    : peer_states_(peer_states),
+      control_messages_(control_messages),
+      buffers_(buffers),
+      completions_(completions),
+      sink_(sink),
+      statistics_(statistics),
       places_(place_quota(settings.send_queue)),
       copies_(kCopyBytes, kCopyBytes / 2, 2 * Limits::inject_bytes) {}
 
 Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitted) {
-  if (shared_.closing) return Errc::closed;
+  if (completions_.closing()) return Errc::closed;
   std::size_t copy_size = 0;
   if (draft.copy) {
     for (const ConstBytes& piece : draft.pieces) copy_size += piece.size();
@@ -37,15 +43,15 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   PeerState::Requests::Usage& usage = peer_state.requests.usage[draft.operation != Operation::send];
   const bool has_room = places_.admits(usage.count, 1) && (cost == 0 || copies_.admits(usage.copied_bytes, cost));
   if (!has_room && !draft.ping) [[unlikely]] {
-    ++shared_.statistics.posts_backpressured;
+    ++statistics_.posts_backpressured;
     return Errc::try_again;
   }
 
   Request* request = slab_.take();
   if (request == nullptr) return Errc::out_of_resources;
   request->buffer = {};
-  if (!(draft.copy ? shared_.buffers.copy(request->buffer, draft.pieces, copy_size)
-                   : shared_.buffers.refer(request->buffer, draft.pieces))) {
+  if (!(draft.copy ? buffers_.copy(request->buffer, draft.pieces, copy_size)
+                   : buffers_.refer(request->buffer, draft.pieces))) {
     slab_.give_back(*request);
     return Errc::out_of_resources;
   }
@@ -71,8 +77,8 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   request->counter = options.counter;
   request->label = options.label;
   request->moved = request->loans = 0;
-  request->posted_at = shared_.stamp();
-  shared_.note_beginning({false, slot_of(request->id)});
+  request->posted_at = completions_.stamp();
+  completions_.note_beginning({false, slot_of(request->id)});
   if (draft.injected) request->flush_epoch = injects_.began();
   // Once half of a limit is used, the application will soon be waiting for room.
   const bool unobserved = (draft.injected || options.quiet) && options.counter == nullptr;
@@ -90,7 +96,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   RequestList& fenced = peer_state.requests[Stage::fenced];
   if (request.ping || (fenced.empty() && !(request.fence && peer_state.requests.started != 0)))
     return start(peer_state, request);
-  ++shared_.statistics.posts_fenced;
+  ++statistics_.posts_fenced;
   request.stage = Stage::fenced;
   fenced.push_back(request);
   await_all();
@@ -98,15 +104,15 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
 
 bool Requests::has_room_for_copy(PeerIndex peer, std::size_t size) const {
   const auto copied = [](const PeerState& peer_state) { return peer_state.requests.usage[0].copied_bytes; };
-  return size == 0 || copies_.admits(shared_.peer_states.inspect(peer, copied), BufferPool::cost(size));
+  return size == 0 || copies_.admits(peer_states_.inspect(peer, copied), BufferPool::cost(size));
 }
 
 // If the peer state cannot be had for lack of memory, the ACKs still come, a little later.
 void Requests::await_all() {
   try_allocating([this] {
     unawaited_.await_all([this](const Request& request) {
-      PeerState& peer_state = *shared_.peer_states.find(request.peer);
-      shared_.control_messages.flush(peer_state);
+      PeerState& peer_state = *peer_states_.find(request.peer);
+      control_messages_.flush(peer_state);
     });
   });
 }
@@ -117,7 +123,7 @@ inline void Requests::start(PeerState& peer_state, Request& request) {
   (request.is_rma() ? peer_state.requests.rma_bytes : peer_state.requests.queued_bytes) +=
       kTypicalHeader + request.until;
   ++peer_state.requests.started;
-  shared_.peer_states.request_send(peer_state);
+  peer_states_.request_send(peer_state);
 }
 
 void Requests::lift_fence(PeerState& peer_state) {
@@ -131,9 +137,9 @@ void Requests::released(std::uint32_t id) {
   SENNIT_ASSERT(request == nullptr || request->loans != 0);
   if (request == nullptr || --request->loans != 0 || !request->answered) return;
   if (request->stage == Stage::orphaned) return complete(*request);
-  PeerState& peer_state = *shared_.peer_states.find(request->peer);
+  PeerState& peer_state = *peer_states_.find(request->peer);
   answer(peer_state, *request, request->status);
-  shared_.peer_states.tidy(peer_state);
+  peer_states_.tidy(peer_state);
 }
 
 void Requests::answer(PeerState& peer_state, Request& request, Status status) {
@@ -193,8 +199,9 @@ void Requests::complete(Request& request) {
   if (request.injected) injects_.ended(request.flush_epoch, request.status);
   if (request.ping) [[unlikely]] {
     --pings_;
-    shared_.note_end({false, slot_of(request.id)}, {.operation = request.operation}, request.peer);
-  } else if (!request.injected || request.counter || shared_.observer || (request.buffered && !request.status.ok())) {
+    completions_.note_end({false, slot_of(request.id)}, {.operation = request.operation}, request.peer);
+  } else if (!request.injected || request.counter || completions_.observed() ||
+             (request.buffered && !request.status.ok())) {
     Completion completion{.context = request.context,
                           .tag = request.is_rma() ? 0 : request.tag,
                           .size = request.status.ok() ? request.size() : 0,
@@ -204,17 +211,17 @@ void Requests::complete(Request& request) {
                           .operation = request.operation,
                           .untagged = request.untagged,
                           .buffered = request.buffered};
-    shared_.note_end({false, slot_of(request.id)}, completion, request.peer);
+    completions_.note_end({false, slot_of(request.id)}, completion, request.peer);
     if (request.injected) {
-      shared_.sink.completed(completion, request.peer, request.counter, request.buffered && !request.status.ok());
+      sink_.completed(completion, request.peer, request.counter, request.buffered && !request.status.ok());
     } else {
-      shared_.report(completion, request.peer, request.counter, request.quiet);
+      completions_.report(completion, request.peer, request.counter, request.quiet);
     }
   }
   signaled_ -= request.is_signaled() ? 1 : 0;
   places_.give_back(1);
   copies_.give_back(copied_bytes(request));
-  shared_.buffers.release(request.buffer);
+  buffers_.release(request.buffer);
   slab_.give_back(request);
 }
 

@@ -4,12 +4,22 @@
 #include <span>
 
 #include "messaging/backpressure/budget.hpp"
-#include "messaging/shared_state.hpp"
+#include "messaging/completions.hpp"
+#include "messaging/memory/buffer_pool.hpp"
+#include "messaging/peers/peer_states.hpp"
+#include "messaging/sink.hpp"
+#include "messaging/transfer/control_messages.hpp"
 #include "messaging/transfer/inject_ledger.hpp"
 #include "messaging/transfer/request.hpp"
 #include "messaging/transfer/unawaited_sends.hpp"
+#include "sennit/settings.hpp"
+#include "sennit/statistics.hpp"
 
 namespace sennit::messaging {
+
+/// The budget in bytes for the library's copies of outgoing data: injects, operations with `copy`, and atomics'
+/// operands.
+inline constexpr std::size_t kCopyBytes = 2 << 20;
 
 /// The life cycle of our sends, reads, writes and atomics, apart from what they put on the wire: admission, fences and
 /// completion. The transport borrows a request's buffer for each record, so that it can retransmit without a copy.
@@ -30,7 +40,8 @@ class Requests {
     bool buffered = false;
   };
 
-  Requests(SharedState& shared, const Settings& settings);
+  Requests(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers, Completions& completions,
+           Sink& sink, Statistics& statistics, const Settings& settings);
 
   /// Admits a request, has `describe(request)` fill in what is special to its kind, and starts it.
   template <class Describe>
@@ -40,11 +51,11 @@ class Requests {
   /// Posts a message, and first lets `send_now(peer_state, request)` try to send it whole, so that it is never queued.
   template <class Describe, class SendNow>
   Status post(const Draft& draft, Describe describe, SendNow send_now) {
-    PeerState* peer_state = shared_.peer_states.get(draft.peer);
+    PeerState* peer_state = peer_states_.get(draft.peer);
     if (peer_state == nullptr) return Errc::out_of_resources;
     Request* request = nullptr;
     if (const Errc refusal = admit(*peer_state, draft, request); refusal != Errc::ok) [[unlikely]] {
-      shared_.peer_states.tidy(*peer_state);
+      peer_states_.tidy(*peer_state);
       return refusal;
     }
     describe(*request);
@@ -124,7 +135,12 @@ class Requests {
   [[gnu::noinline]] void lift_fence(PeerState& peer_state);
   void complete(Request& request);
 
-  SharedState& shared_;
+  PeerStates& peer_states_;
+  ControlMessages& control_messages_;
+  BufferPool& buffers_;
+  Completions& completions_;
+  Sink& sink_;
+  Statistics& statistics_;
   Slab<Request> slab_;
   Quota places_;
   Quota copies_;
