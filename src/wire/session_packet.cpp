@@ -139,10 +139,6 @@ WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected) {
   write_ack(to + Header::kBytes, ack, turn.offset);
 }
 
-bool is_retransmission(ConstBytes packet) {
-  return (Reader(&packet[kPrefixBytes - 1]).get<1>() & kRetransmission) != 0;
-}
-
 ConstBytes detach_hello(Bytes& packet) {
   if ((Reader(&packet[kPrefixBytes - 1]).get<1>() & kHasHello) == 0) return {};
   if (packet.size() < Header::kBytes + Hello::kBytes) return {};

@@ -128,7 +128,6 @@ WholeTurn parse_whole_turn(ConstBytes packet, const ExpectedNumbers& expected);
 void write_whole_turn(std::byte* to, std::uint64_t session_id, const WholeTurn& turn, std::size_t data_bytes,
                       std::uint16_t packet_bytes, Duration probe_gap);
 
-bool is_retransmission(ConstBytes packet);
 /// Cuts the hello that follows a session packet off it, and returns that. Neither has been verified.
 ConstBytes detach_hello(Bytes& packet);
 

@@ -61,10 +61,6 @@ void Engine::computed(const Computation& computation, std::exception_ptr excepti
   tidy();
 }
 
-bool Engine::busy() const {
-  return notices_.in_flight() || !std::ranges::all_of(groups_, [](const auto& entry) { return entry.second.idle(); });
-}
-
 void Engine::retry_notices() {
   notices_.retry();
   tidy();

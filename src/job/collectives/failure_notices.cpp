@@ -98,8 +98,6 @@ FailureNotices::FailedGroup& FailureNotices::remember(Context context) {
   return groups_.emplace_back(*this, context);
 }
 
-bool FailureNotices::in_flight() const { return std::ranges::any_of(outgoing_, &Outgoing::in_flight); }
-
 bool FailureNotices::sending() const {
   return std::ranges::any_of(outgoing_, [](const Outgoing& each) { return each.in_flight && !each.suspect; });
 }

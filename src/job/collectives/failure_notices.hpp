@@ -31,7 +31,6 @@ class FailureNotices {
   /// The failure of a group, if a notice of it came before this rank made the group.
   std::optional<Failure> heard_about(Context context);
 
-  bool in_flight() const;
   /// Whether a notice is on its way to a member that is not known to have failed.
   bool sending() const;
   /// Whether a notice could not be delivered to a member that may only be paused or cut off.

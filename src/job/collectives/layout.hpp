@@ -21,7 +21,6 @@ class Layout {
   /// The hierarchy whose positions are ranks, in which each run of consecutive ranks on one machine counts as a
   /// machine. It is the same as `by_machine` when ranks are placed in blocks, as they usually are.
   const Hierarchy& by_rank() const { return by_rank_ ? *by_rank_ : by_machine_; }
-  bool placed_in_blocks() const { return !by_rank_; }
 
  private:
   std::vector<Address> members_;

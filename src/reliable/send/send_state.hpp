@@ -46,8 +46,6 @@ class SendState {
   /// While withheld, the stream takes no records and only asks for a grant, because the peer may have given the session
   /// up.
   void set_withheld(bool withheld) { withheld_ = withheld; }
-  /// Whether the ACK frame just described carries a request for a grant.
-  bool requesting() const { return request_timestamp_ == timestamp_; }
 
   wire::Timestamp next_timestamp(Time now, std::uint8_t lane = 0);
   void sent_new(std::size_t bytes, wire::Timestamp timestamp);
