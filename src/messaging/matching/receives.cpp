@@ -68,7 +68,7 @@ Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& optio
   receive->context = options.context;
   receive->counter = options.counter;
   receive->used = receive->outstanding = 0;
-  receive->min_free = options.multi_min_free.value_or(0);
+  if (role == Role::multi_receive) receive->min_free = *options.multi_min_free;
   receive->label = options.label;
   receive->posted_at = completions_.stamp();
   completions_.note_beginning({true, slot_of(receive->id)});
@@ -89,7 +89,9 @@ bool Receives::post(Receive& receive) {
     if (source->posted.empty() && !source->requests.any()) peer_states_.watch(*source);
   }
   posted_.add(source, receive);
-  posted_peeks_ += receive.is_peek();
+  if (receive.is_peek()) [[unlikely]] {
+    ++posted_peeks_;
+  }
   return true;
 }
 

@@ -87,7 +87,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
     unawaited_.add(*request);
   }
   ++posts_;
-  signaled_ += request->is_signaled() ? 1 : 0;
+  if (!draft.injected && !options.quiet) ++signaled_;
   admitted = request;
   return Errc::ok;
 }
@@ -218,7 +218,7 @@ void Requests::complete(Request& request) {
       completions_.report(completion, request.peer, request.counter, request.quiet);
     }
   }
-  signaled_ -= request.is_signaled() ? 1 : 0;
+  if (request.is_signaled()) --signaled_;
   places_.give_back(1);
   copies_.give_back(copied_bytes(request));
   buffers_.release(request.buffer);
