@@ -62,6 +62,7 @@ wrong. Figures are those of the time; [docs/performance.md](../docs/performance.
 ## Around the library
 
 - [vocabulary.md](vocabulary.md): the field's words in place of our own, and a table from old names to new.
+- [owners.md](owners.md): mechanisms that own their state, in place of one struct that all reached through, and what that cost.
 - [one-of-each.md](one-of-each.md): one benchmark driver, one checker of real processes, and what merging them saved.
 - [joining.md](joining.md): how 8,000 ranks learn each other's addresses.
 - [libfabric.md](libfabric.md): a plug-in too thin to break a promise.
