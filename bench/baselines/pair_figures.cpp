@@ -33,6 +33,7 @@ class Pair {
     print("rate_8B_million_per_s", stream(Kind::send, 8, 2 * kWindow) / 1e6);
     print("rate_4K_million_per_s", stream(Kind::send, 4096, 2 * kWindow) / 1e6);
     print("send_GB_per_s", stream(Kind::send, kMiB, kRegionBytes / kMiB) * kMiB / 1e9);
+    print("hot_GB_per_s", stream(Kind::send, kMiB, 1) * kMiB / 1e9);
     print("read_GB_per_s", stream(Kind::read, kMiB, kRegionBytes / kMiB) * kMiB / 1e9);
     print("write_GB_per_s", stream(Kind::write, kMiB, kRegionBytes / kMiB) * kMiB / 1e9);
     print("fetch_add_us", microseconds(chain([&] { fetch_add(); }).p50));

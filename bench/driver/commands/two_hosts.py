@@ -24,6 +24,7 @@ FIGURES = {
     "rate_8B_million_per_s": ("8 B, M/s", max),
     "rate_4K_million_per_s": ("4 KiB, M/s", max),
     "send_GB_per_s": ("1 MiB send, GB/s", max),
+    "hot_GB_per_s": ("from one buffer, GB/s", max),
     "read_GB_per_s": ("read, GB/s", max),
     "write_GB_per_s": ("write, GB/s", max),
 }
@@ -33,6 +34,7 @@ SENNIT_RUNS = {
     "atomic --seconds=0.2": {"fetch_add_us": (0, "p50_us")},
     "rate --sizes=8,4K": {"rate_8B_million_per_s": (0, "million_per_s"), "rate_4K_million_per_s": (1, "million_per_s")},
     **{f"bandwidth --sizes=1M --op={op}": {f"{op}_GB_per_s": (0, "GB_per_s")} for op in ("send", "read", "write")},
+    "bandwidth --sizes=1M --hot": {"hot_GB_per_s": (0, "GB_per_s")},
 }
 
 
