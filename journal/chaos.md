@@ -1,6 +1,6 @@
 # The independent check
 
-[`sennit chaos`](../docs/chaos.md) and [the list of promises](../docs/promises.md) were written from the documents and
+[`sennit chaos`](../docs/internals/chaos.md) and [the list of promises](../docs/promises.md) were written from the documents and
 the public headers alone. All runs below shared a 32-core machine with other work, at load averages of 50 to 160.
 
 ## Design
@@ -56,7 +56,7 @@ seeds 1 to 3, on 8 cores). The others' 99th percentile, in the 10 s before and a
 ## A rival
 
 `tcp;ofi_rxm` of libfabric 1.17, asked for delivery-complete and automatic progress, under 24 kills and pauses on a
-perfect network (the command is in docs/chaos.md). It does not claim these promises; this shows that the checks bite.
+perfect network (the command is in docs/internals/chaos.md). It does not claim these promises; this shows that the checks bite.
 
 - P1, 7,025 times: sends succeed that never were in a receive's buffer. It does this with no fault at all.
 - P4, 111 times: receives that name a dead peer were still pending after 32 s.
@@ -190,7 +190,7 @@ finding is told from the schedule of faults, which is that of finding 6.
 
 ## A fourth reading
 
-Someone new checked 88afee6, after the changes for [crowds](../docs/protocol.md#the-rate-contract). Six campaigns (seeds 9301 to 9306, 2,800
+Someone new checked 88afee6, after the changes for [crowds](../docs/internals/protocol.md#the-rate-contract). Six campaigns (seeds 9301 to 9306, 2,800
 faults; the commands are in `docs/promises.md` at f35330e) were clean, and 200,000 simulated runs from seed 9300001 gave finding 8 twice.
 No real process had been in a crowd under faults, so `--bystanders` now fills the address vector; a hello
 caught on loopback has the flag 0x40 with it, and not without. A loss within 1,024 packets switches most of the crowd's rules off, and
@@ -257,7 +257,7 @@ still seconds apart, so the probe, its answer, the repair and its acknowledgemen
 
 ### The record of 1,000 machines
 
-[That run](first-version-speed.md#real-machines) was at 88afee6, and nobody measured its clocks. The check gives the same reports when repeated.
+[That run](first-version.md#real-machines) was at 88afee6, and nobody measured its clocks. The check gives the same reports when repeated.
 
 **The reports of P1, P5 and `peer_closed` at `--skew 0.1` are explained by the clocks.** That a send succeeded before its receiver started does not
 show it, since a false success would look the same. These do:

@@ -21,7 +21,7 @@ remedy, at 029b97a, believed an ICMP "port unreachable" that quoted the session'
 
 Only the last was built. The kernel prefers a socket that is bound to a packet's exact destination. So the witness needs no process ids, lifelines or
 hand-over, its evidence is the kernel's own, and a replacement binds over it with `SO_REUSEPORT` while it sleeps. Peers need no new
-address and send no new packet: whatever they send to the dead draws the proof. [protocol.md](../docs/protocol.md#crashes) has the details.
+address and send no new packet: whatever they send to the dead draws the proof. [protocol.md](../docs/internals/protocol.md#crashes) has the details.
 
 Without a launcher, the processes take turns in sweeping, at five wake-ups a second each. Electing one of them would need no polling, but its
 pause would silence the machine.

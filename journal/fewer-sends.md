@@ -33,7 +33,7 @@ from it, on idle AMD machines without AVX-512, and give the change in the night'
 
 The -7% flatters: every other switch in that run also came out 2 to 5% worse than its reference.
 
-**The habit.** Only bulk used to start a wait ([packing.md](packing.md)), so the notes and halo corners that open a step each left
+**The habit.** Only bulk used to start a wait ([coalescing.md](coalescing.md#the-earlier-design-three-predictors)), so the notes and halo corners that open a step each left
 alone, to peers that got more a moment later. A rank's two fetch-and-adds left apart too, which doubled the work of the counter's
 owner. `ExchangeHabit` learns whether the caller computes, posts a run with bulk in it, and waits at once. If it has done so twice, its
 next run waits from the first post. Sends fell from 55 to 48 a step at 8 x 3, and from 29 to 25 at 4 x 2. A post that follows no computing

@@ -1,7 +1,7 @@
 # One host, end to end
 
 **The aim:** level with the best of UCX, Open MPI and libfabric on 8-byte latency and on 8-byte and 4 KB rates.
-[The result](first-version-speed.md#one-host): on Intel, ahead at 4 KB and two thirds of the best at 8 bytes; on AMD, behind in every test.
+[The result](first-version.md#one-host): on Intel, ahead at 4 KB and two thirds of the best at 8 bytes; on AMD, behind in every test.
 
 ## Measuring on a busy virtual machine
 

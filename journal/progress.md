@@ -1,6 +1,6 @@
 # Progress: the lock, the polling and the waiting
 
-[docs/progress.md](../docs/progress.md) says how it works. All figures are from a 32-core virtual machine that other
+[docs/internals/architecture.md](../docs/internals/architecture.md#progress-and-threads) says how it works. All figures are from a 32-core virtual machine that other
 work kept at a load of 40 to 230, with the variants run alternately. Each variant is a one-line change, named below.
 Trust the differences and the best runs, not the levels.
 

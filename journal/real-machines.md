@@ -2,7 +2,7 @@
 
 The machines were virtual, with one core and 4 GB each, 8 ranks on each, a round trip of 1.1 ms and an MTU of 1500.
 Traffic went through a tunnel process that shares the core. Their speed drifted by a quarter within minutes, so only
-figures taken one after another compare. [first-version-speed.md](first-version-speed.md#real-machines) has the
+figures taken one after another compare. [first-version.md](first-version.md#real-machines) has the
 results and the commands.
 
 ## The first job never joined
@@ -74,7 +74,7 @@ for a large run.
 Three requests for 250 machines at once found none. Adding them to a running cluster worked, at about 20 a minute, so the
 last 744 took 40 minutes and cost 560 core-hours before anything ran. That left 11 minutes of the 1,200 core-hours that
 there were; 1,184 were spent in all. I started that growth while the night of 8,000 was still failing on 247
-([gathers.md](gathers.md#on-real-machines-the-root-drowned-all-the-same)), to mend it in the simulator meanwhile. **That was
+([rate-contract.md](rate-contract.md#on-real-machines-the-root-drowned-all-the-same)), to mend it in the simulator meanwhile. **That was
 the wrong order.** The same money would have bought two hours on 256 machines, where the mend could have been tried.
 
 On the 1,000, joining took a second. Then every machine pinged every other within 20 s, to find the broken paths and to

@@ -1,6 +1,6 @@
 # Two hosts
 
-The present figures are in [docs/performance.md](first-version-speed.md#two-hosts). The first are at the end of this page.
+The present figures are in [docs/performance.md](first-version.md#two-hosts). The first are at the end of this page.
 
 ## Where a small message's time goes
 

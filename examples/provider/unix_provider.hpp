@@ -1,5 +1,5 @@
-// A datagram provider written against the public headers alone, over Unix datagram sockets. docs/writing-a-provider.md
-// walks through it.
+// A datagram provider written against the public headers alone, over Unix datagram sockets.
+// docs/internals/writing-a-provider.md walks through it.
 #pragma once
 
 #include <memory>

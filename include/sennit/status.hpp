@@ -1,5 +1,5 @@
 // How things fail. Set-up throws `Error`; the data path returns and completes with `Status`, and never throws,
-// except in a forked child (docs/fork.md).
+// except in a forked child (docs/api.md).
 #pragma once
 
 #include <cstdint>

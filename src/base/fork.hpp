@@ -7,7 +7,7 @@
 // - it is never destroyed (`make_process_bound`);
 // - every call on it fails with `Errc::closed` before it takes a lock (`OwningProcess`).
 //
-// The child may make objects of its own. See docs/fork.md.
+// The child may make objects of its own. See docs/api.md.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // The messaging layer's facade: all that `Endpoint` promises, above any `Transport`, with no I/O, clock or thread.
-// docs/messaging.md explains the protocol.
+// docs/internals/messaging.md explains the protocol.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The formats of the records that messengers exchange; docs/messaging.md has them in prose.
+// The formats of the records that messengers exchange; docs/internals/messaging.md has them in prose.
 //
 // A header is one byte, `RecordKind` and flags, and then that kind's fields. Any bytes after the fields are the
 // record's payload, carried inline.

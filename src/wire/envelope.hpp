@@ -1,6 +1,6 @@
 // The header of the paths layer. It goes in front of an ordinary packet, which it neither reads nor covers, or in front
 // of a few bytes of its own. Every envelope says how an answer can take the same path back, so neither a relay nor the
-// receiver needs to remember anything. docs/protocol.md draws the layout.
+// receiver needs to remember anything. docs/internals/protocol.md draws the layout.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// What all packets share. docs/protocol.md draws each layout.
+// What all packets share. docs/internals/protocol.md draws each layout.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// A process forks while its endpoints are in use, as data loaders and Python's multiprocessing do. See docs/fork.md.
+// A process forks while its endpoints are in use, as data loaders and Python's multiprocessing do. See docs/api.md.
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>

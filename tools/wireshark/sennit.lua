@@ -1,4 +1,4 @@
--- A Wireshark dissector for Sennit: the packets of docs/protocol.md, and the record heads of docs/messaging.md.
+-- A Wireshark dissector for Sennit: the packets of docs/internals/protocol.md, and the record heads of docs/internals/messaging.md.
 -- Endpoints take any port, so it knows a conversation by a checksum that holds.
 
 local sennit = Proto("sennit", "Sennit")

@@ -1,4 +1,4 @@
-// Which thread runs a domain's transports, and when. docs/progress.md has the whole picture.
+// Which thread runs a domain's transports, and when. docs/internals/architecture.md has the whole picture.
 //
 // The application's threads do, while they are in the library, by the leader/followers pattern. Of the threads that
 // wait, one is the leader: it spins, and then sleeps on the transports' own descriptors. Each follower sleeps until its

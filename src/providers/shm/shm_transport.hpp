@@ -1,4 +1,4 @@
-// The transport between processes of one machine. docs/shm.md explains how it works.
+// The transport between processes of one machine. docs/internals/shm.md explains how it works.
 #pragma once
 
 #include <cstdint>

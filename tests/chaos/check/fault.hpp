@@ -8,7 +8,7 @@
 
 namespace sennit::chaos {
 
-/// One line of a file of faults: `KIND RANKS BEGIN END [SLACK]`, as docs/chaos.md describes.
+/// One line of a file of faults: `KIND RANKS BEGIN END [SLACK]`, as docs/internals/chaos.md describes.
 struct Fault {
   /// The checker acts on kill, pause, and whatever begins with cut or narrow. Others are counted, and excuse
   /// nothing.

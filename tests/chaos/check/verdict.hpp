@@ -10,7 +10,7 @@
 
 namespace sennit::chaos {
 
-/// docs/promises.md says which promises each one holds.
+/// docs/internals/checks.md says which promises each one holds.
 enum class Check : std::uint8_t {
   delivered,
   not_twice,

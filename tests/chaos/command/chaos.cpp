@@ -1,4 +1,4 @@
-// `sennit chaos`: real processes under load and faults, and the check of their record. See docs/chaos.md.
+// `sennit chaos`: real processes under load and faults, and the check of their record. See docs/internals/chaos.md.
 #include "chaos/check/checks.hpp"
 #include "chaos/idle/idle_trial.hpp"
 #include "chaos/lab/trial.hpp"

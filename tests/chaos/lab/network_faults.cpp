@@ -17,7 +17,8 @@ namespace {
 
 constexpr std::size_t kUdpChecksumAt = 14 + 20 + 6;
 constexpr std::size_t kPayloadAt = kUdpChecksumAt + 2;
-/// Where a packet says whether it belongs to a session (docs/protocol.md). Handshakes make the most dangerous replays.
+/// Where a packet says whether it belongs to a session (docs/internals/protocol.md). Handshakes make the most dangerous
+/// replays.
 constexpr std::size_t kKindAt = kPayloadAt + 12;
 constexpr Instant kLatestReplay = 30 * kSecond;
 constexpr int kFramesAtOnce = 64;

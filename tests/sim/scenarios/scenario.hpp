@@ -24,7 +24,7 @@ struct ScenarioOptions {
   Duration naive_timeout = std::chrono::milliseconds(200);  ///< As in stock TCP.
   std::uint64_t seed = 1;
 
-  /// Makes the hosts like the virtual machines of one core on which the night has run (docs/simulator.md).
+  /// Makes the hosts like the virtual machines of one core on which the night has run (docs/internals/simulator.md).
   void imitate_real_machines();
 };
 

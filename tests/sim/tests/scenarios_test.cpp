@@ -86,7 +86,7 @@ Figures gather_at_slow_root(std::chrono::microseconds packet_time, std::uint32_t
   return run_incast(scenario, {.senders = 7999, .message_bytes = 4096, .first_contact = true, .warm_up = warm_up});
 }
 
-// As on real machines, where the root of the first gather of 8,000 was given up (journal/gathers.md).
+// As on real machines, where the root of the first gather of 8,000 was given up (journal/rate-contract.md).
 TEST(Incast, ARootOnOneSlowCoreIsNotGivenUpByEightThousandSenders) {
   EXPECT_TRUE(gather_at_slow_root(std::chrono::microseconds(50), 20).all_right());
 }

@@ -1,4 +1,4 @@
-# The speed of the first version
+# What the first version measured
 
 This was the page of results at cb1e891, with the targets of that time. [The present figures](../docs/performance.md) replace it.
 
@@ -102,7 +102,7 @@ Figures are for 4 x 2 and then 8 x 3 on the AMD machine, with those through libf
 
 ### The gain over the baseline
 
-| speed against [`baseline`](baseline.md) (`dc94c9b`) | clean | wire | lossy | shallow |
+| speed against [`baseline`](#the-baseline) (`dc94c9b`) | clean | wire | lossy | shallow |
 |---|---|---|---|---|
 | 4 x 2 | 2.14 | 1.50 | 2.12 | 1.06 |
 | 8 x 3 | 1.96 | 2.10 | 2.33 | 1.10 |
@@ -117,8 +117,8 @@ Each step was measured when it was made, in its own conditions and often on a lo
 | [Clear the wide registers after the CRC](checksum.md) | `2f14e41` | A packet's checksum: 225 to 34 ns |
 | [The caller moves no timer](takeover.md) | `6099432` | Median step on `clean`: 1.92 to 1.08 ms |
 | [A waiter passes its core round](waiting.md) | `1f8e8f9` | `clean` on a loaded machine: 1.14 to 0.47 s for 300 steps |
-| [Posts and receipts wait for company](packing.md) | `7462151` | 47 to 21 sends a step; `clean` 0.718 to 0.677 s, `wire` 1.12 to 0.970 |
-| [A receiver that is behind answers less often](packing.md) | `4b342a2` | `wire` at 8 x 3: 0.97 to 0.84 s |
+| [Posts and receipts wait for company](coalescing.md#the-earlier-design-three-predictors) | `7462151` | 47 to 21 sends a step; `clean` 0.718 to 0.677 s, `wire` 1.12 to 0.970 |
+| [A receiver that is behind answers less often](coalescing.md#the-earlier-design-three-predictors) | `4b342a2` | `wire` at 8 x 3: 0.97 to 0.84 s |
 | [Probes allow for busy peers](tail-loss.md) | `4b342a2` | Under half the probes, in the same time |
 | [The budget stays clear of its last overflow](congestion.md) | `4b342a2` | Drops on `shallow`: 1.24% to 0.53% |
 | [A polling caller rests](waiting.md) | `e1620b7` | `lossy` through libfabric: 0.804 to 0.728 s |
@@ -360,7 +360,7 @@ deadline**. What was then changed for the default one has been shown in the simu
   minutes, by plain UDP or TCP either. Sennit then reports `peer_unreachable`. That ended the four runs on 248-250, and three
   more on 64. For the runs on 242 and 247, such machines were left out.
 - The jobs of 8,000 failed for another reason, which was ours: rank 0, which shares a core with 32 others, was given up in the
-  first gather. [The journal](gathers.md#on-real-machines-the-root-drowned-all-the-same) has what was tried.
+  first gather. [The journal](rate-contract.md#on-real-machines-the-root-drowned-all-the-same) has what was tried.
 
 On **1,000 machines**, at `88afee6`, one run each:
 
@@ -372,7 +372,7 @@ On **1,000 machines**, at `88afee6`, one run each:
 | four processes exchange messages with 8,000 | 32 MiB each | **no figure**: see the next row. Rank 0 of the night of 8,000 had 17.8 MiB |
 | no live peer is declared dead | | **missed**: those four were given up. With a deadline of 60 s none was, but the run was stopped unfinished after 95 s |
 
-Under faults, recorded and checked by [`sennit chaos`](../docs/chaos.md#on-a-cluster):
+Under faults, recorded and checked by [`sennit chaos`](../docs/internals/chaos.md#on-a-cluster):
 
 | machines | commit | faults | operations | violations | longest time to an error |
 |---|---|---|---|---|---|
@@ -409,3 +409,248 @@ For the larger runs, with `RANKS=1` for the incast, and `JOB_RANKS=8000` to put 
     bench/machine first-host:7002 1000 $I results/join build/tests/job_rank ring
     bench/machine first-host:7003 1000 $I results/incast sennit bench incast --senders 8,999 --sizes 256K --volume 256M --json
     JOB_RANKS=8004 bench/machine first-host:7004 1000 $I results/peers sennit bench peers --hubs 4 --rest .5 --rounds 1 --json
+
+## At scale
+
+This was the page on scale at cb1e891, with the targets of that time. [The present figures](../docs/scale.md) replace it.
+
+Per-peer state, incast and the flood of early messages each have a scenario that anyone can run. Each also runs under
+the naive policy (`--naive`: a fixed window of 128 packets for every peer, one fixed 200 ms timer, no bound on
+buffering), to show that the scenario does break something.
+
+### Simulated
+
+**Every figure in this section is simulated**: the shipped protocol code with default settings, on the model that
+[simulator.md](../docs/internals/simulator.md) describes. Links run at 10 Gbit/s, with a 50 µs round trip and 128 KB at each switch port.
+They were taken at commit 55537e4, with one network seed, unless another is named. Every command takes `--json`.
+
+#### State
+
+One process talks to N others. Memory is the heap that the library holds for that process: the largest of about 15
+samples while everyone sends it 4 KB, and it them, in one instant. Code, stacks and shared-memory rings are not in it.
+
+| `sennit sim peers --loss 1` | | target |
+|---|---|---|
+| a contacted, idle peer | 102 to 106 B | 128 B |
+| turns of the progress loop in an idle minute | 0 | |
+| liveness traffic, with a receive posted for each of 8,000 peers | 0.12% of the link | 1% |
+| 8,000 active | 12.8 MiB | 32 MiB |
+| 8,000 active, `--size 256k` | 15.1 MiB | 32 MiB |
+| the same, `--naive --naive-timeout-ms 20` (at b8ddd7e) | 1,340 MiB | |
+| `--peers 100000 --any-source` | 34.6 MiB | 48 MiB |
+| `--peers 100000`, receives that name their peer | 43.6 MiB | 48 MiB |
+
+In the last row only 32,768 receives fit the queue, so two thirds of the messages come early. Nearly every peer then has
+something under way, and its state is folded while it waits: see [journal/busy-peers.md](busy-peers.md).
+
+#### Whole clusters
+
+| | virtual time | packets for each process and step | the simulator took |
+|---|---|---|---|
+| `sennit sim night --ranks 512 --steps 50 --threads 2` | 553 ms; steps 8.3 ms median, 35.9 ms at most | 1,118 | 106 s |
+| `sennit sim night --ranks 8000 --steps 50 --threads 8 --seed 2 --network-seed 2` (403 GB) | 643 ms; steps 9.7 ms median, 41.0 ms at most | 1,140 | **8 min 48 s**, 27 GiB |
+| the same with the default seeds, at ad7c0f2 | 644 ms; steps 9.6 ms median, 41.4 ms at most | 1,148 | 7 min 20 s, 27 GiB |
+| and with `--threads 32`, at 55537e4 | 1,063 ms; steps 10.0 ms median, 58.9 ms at most | 1,154 | 3 min 19 s, 27 GiB |
+| `sennit sim all-to-all --ranks 8000 --threads 8` (64 million messages of 64 B, all first contacts; at b8ddd7e) | 37.7 ms | | 10 min, 19.1 GiB |
+
+The first two rows are at 4f3d9b1. The night moves and checks every byte. At 8,000 ranks its busiest ports need 405 ms;
+[journal/rate-contract.md](rate-contract.md#before-the-contract-the-gather-of-8000) tells why it had taken 1,063, and what happens to the gather when hosts are slow.
+The run with 32 threads, made once, had 32 idle cores (AMD EPYC) and meets the target of 5 minutes; **eight busy cores do
+not**. Packets for each process grow by 2.0% from 512 to 8,000 processes (target: 20%). The all-to-all is within its 30
+minutes and 20 GiB.
+
+#### Incast
+
+Every sender sends one message in the same instant, timed to the last completion. Goodput is measured against the UDP
+payload that the link can carry, so Sennit's own headers count against it. *Machine* is
+`--senders 7992 --receivers 8 --per-host 8`. No sender starved and no peer was declared dead in any run of Sennit's own policy.
+This section is at 4f3d9b1, but for the naive policy.
+
+| `sennit sim incast` | `--size` | open sessions | `--first-contact` | `--loss 30` | `--naive` |
+|---|---|---|---|---|---|
+| 999 to one | 4k | 1.15 × the ideal time | 3.0 × | | 404 × |
+| | 64k | 97% goodput, 0.2% drops | 95%, 1.9% | 78% | 1.0%, 88% |
+| | 1m | 97%, 0.01% | 97%, 0.4% | 81% | 0.7%, 80%; 19 sends fail |
+| machine | 4k | 1.15 × | 1.3 × | | |
+| | 64k | 96%, 1.8% | 95%, 13% | 93% | 0.3%, 92%; 1,348 sends fail |
+| | 1m | 96%, 0.3% | **82%, 59%** | 94% | |
+
+The targets, on open sessions, are 2 ×, 90% with under 3% drops, and 70% of what the lossy link can still carry. At 30%
+loss with 64 KB the unluckiest sender decides; 30 seeds (`--network-seed` 301 to 330) gave 73% to 81%, but on code just
+before, **two of 90 missed, with 69%**. With a 1 ms timer the naive policy keeps 76%
+goodput at 64 KB, but drops 95% of its packets.
+
+With the bottleneck in mid-network (target: 85%):
+
+| `sennit sim incast --size 1m` | goodput | drops |
+|---|---|---|
+| `--trunk-gbit 2` (999 senders, one receiver) | 97% | 0.01% |
+| `--trunk-gbit 2 --senders 1 --size 256m` | 98% | 0.06% |
+| `--trunk-gbit 10 --senders 64 --receivers 8` | 96% | 2.2% |
+| `--trunk-gbit 10 --senders 256 --receivers 64` | 88%; **84.6%** on code just before | 34% |
+| `--trunk-gbit 10 --senders 512 --receivers 512` | 88%; **84%** at 23985f5 | 60% |
+
+No receiver's budget goes below six packets, so dozens of receivers behind one trunk overfill its queue. The trunk stays
+busy, but other traffic on it would suffer. [journal/incast.md](incast.md) compares the alternatives.
+
+#### Flood
+
+100 senders offer their messages to a receiver that posts nothing for 30 s. In both runs nobody was declared dead, and
+everything then arrived in order, at about 9 Gbit/s.
+
+| `sennit sim flood` | receiver | each sender | |
+|---|---|---|---|
+| 10 million of 4 KB | 11.3 MiB | 5.2 MiB | each sender is told to try again after 32,768 |
+| `--messages 10000 --size 8m` | 8.0 MiB | 0.3 MiB | all are accepted, and wait at their senders |
+| `--naive --messages 1000000` (a tenth; at b8ddd7e) | 4,137 MiB | 1.8 MiB | |
+| `--naive --messages 400 --size 8m` (a 25th) | 3,215 MiB | 0.3 MiB | |
+
+### Between real processes
+
+`sennit bench peers`, `incast` and `flood` run as the ranks of a job, on netlab or on a cluster, and take `--json`. They
+check every byte, and exit with a failure if an operation fails, anything is wrong or a live peer is given up.
+`bench/run scale` (as root) runs all that follows. The machine had 32 cores and a load of 60 to 180 from other work.
+
+Memory is the process's peak resident size from the kernel, less what it had before it joined and its own buffers. It
+includes the job's two endpoints beside the one that is measured. `its_own_MiB` divides shared pages among their users.
+
+```text
+sennit bench peers --hubs 4                                  # one rank on each of 4 machines deals with all the others
+sennit bench incast --senders 8,999 --sizes 1M --volume 1G   # senders are spread, one to a machine first
+sennit bench flood --messages 10000000 --size 4K
+```
+
+#### State
+
+`bench/run scale peers`: one hub, and 8,000 real endpoints in 32 processes. Three runs on each network.
+
+| | `wire` | `lossy` (1%) | target |
+|---|---|---|---|
+| an idle peer: growth of resident memory from 2,000 peers to 8,000 | 112, 113, 115 B | 122, 125, **128.3** B | 128 B |
+| latency among them, against a twin with one peer, in turns | -2.1% to +0.6% | -1.5% to +1.8% | 5% |
+| CPU while idle (the last run: in the others the benchmark's own signals woke it) | 0.013% | 0.014% | 0.1% |
+| all exchange 8 B, 4 KB and 32 KB with the hub at once | 19.7 to 20.8 MiB | 19.6 to 20.7 MiB | 32 MiB |
+
+Nobody was given up, nor with `SENNIT_SOCKET_BYTES=208K` at the hub. It is not frugal, though. Messages that fit one packet
+need no grant, so 8,000 at once overflow the hub's socket, and a quarter to two fifths of all packets are then repeats.
+
+#### Incast
+
+`bench/run scale --realtime incast`: 999 processes on 125 hosts send one message each to another host, on `shallow`. The
+figures are payload as a share of the port's 1 Gbit/s, of which headers leave 95.6%: the median of three rounds, and the
+worst. The clock starts before the signal to send, which is much of the time at 4 KB. Nobody was given up.
+
+| target: 85% | 4 KB | 64 KB | 1 MiB | repeats at 1 MiB |
+|---|---|---|---|---|
+| Sennit | 72 (70) | 94 (94) | 93 (92) | 0.3% |
+| with a stock 208 KB socket buffer | 52 (43) | 92 (90) | 94 (94) | 0.05% |
+| with a `direct` receiver | 65 (23) | 91 (91) | 94 (94) | 0.1% |
+| to 8 receivers on that host | 54 (52) | 91 (91) | 94 (94) | 0.7% |
+| first contact | 39 (27) | 93 (92) | 94 (93) | 0.2% |
+| plain TCP, 1 ms timer, CUBIC | 41 (39) | 91 (90) | 91 (91) | 6.5% |
+| the same with BBR | 39 (33) | 17 (16) | 69 (63) | 14% |
+| CUBIC, first contact | 3 (3) | 45 (25) | 89 (89) | 6.1% |
+
+`--realtime` gives the receiver's host priority, for TCP too, as if it had its own cores. **Without that the target is
+missed on this busy machine**: 59% to 73% at 64 KB, and 77% to 91% with larger messages (worst round: 39%; first contact:
+42% and 53%), where CUBIC kept 89% and 92%. Grants come from the receiving process, so the link idles when that waits for
+a core for longer than the queue lasts, a millisecond. TCP's acknowledgements come from the kernel.
+
+One run without priority on the machine when it was idle, at `2a20d90`, gave 86% at 64 KB and 94% at 1 MiB; with the stock
+buffer 85% and 94%; and with a `direct` receiver **75%** and 93%. At 4 KB it gave only 30%, 19% and 8%, with 1,008 processes
+waking on 32 cores. It was stopped before TCP's turn. At 4f3d9b1, without priority and at a load of about 20, 4 KB, 64 KB
+and 1 MiB gave 24%, **78%** and 88%, and at first contact 12%, **63%** and 88%.
+
+`bench/run scale sharing`: one Sennit flow and one kernel CUBIC flow into one port. Each should keep 30%. The shares are of
+the bytes that each host sent, so they include what the port then dropped.
+
+| queue | 128 KB | 512 KB | 2 MB |
+|---|---|---|---|
+| Sennit, CUBIC | 47%, 53% | 52%, 44% | 53%, 45% |
+
+#### Flood
+
+`bench/run scale flood`: 100 senders, and a receiver that posts nothing for 30 s. Nobody was given up, and everything then
+arrived in order. The target is 32 MiB.
+
+| | receiver | largest sender | told to try again | drained in |
+|---|---|---|---|---|
+| udp, 10 million of 4 KB | 13.3 MiB | 7.0 MiB | 252,555 times | 141 s |
+| udp, 10,000 of 8 MiB | 9.4 MiB | 1.8 MiB | all fit the queue | 35 s |
+| shm, 10 million of 4 KB | 24.7 MiB | 7.2 MiB | 1,092,172 times | 43 s |
+| shm, 10,000 of 8 MiB | 19.3 MiB | 2.1 MiB | all fit the queue | 48 s |
+
+20,000 `MPI_Isend`s, a barrier and then the receives, last message first, is a test: `tests/bindings/libfabric/programs/deep_queue.py`.
+
+#### Matching
+
+A million entries against a thousand, for each message, through whole endpoints and with an ignore bit. The target is 3.
+`build/bin/micro-messaging --benchmark_filter='matching<Endpoints'`, medians of 5 and 3 runs:
+
+| | early, reverse | posted, reverse | early, random | posted, random |
+|---|---|---|---|---|
+| shm | 1.8 | 2.2 | **3.5: missed** | **3.6: missed** |
+| `SENNIT_PROVIDERS=udp` | 1.5 | 1.4 | 1.6 | 2.0 |
+
+[journal/scale.md](scale.md) tells what these runs found.
+
+## The baseline
+
+The commit tagged `baseline` is the first on which the night ran correctly from start to finish, over shm, udp and
+direct and on all four of netlab's profiles. Nothing had been tuned. The night's traffic is fixed from here on.
+
+It is `dc94c9b`. These are 500 steps on 4 hosts x 2 ranks, with the median and range of 5 runs (3 on `shallow`), taken in
+turn with the rivals on a shared 32-core virtual machine that was heavily loaded. `wrong` was 0 in all.
+
+| | wall, s | 99th-percentile step, ms | CPU s/GB | best tuned rival's wall, s |
+|---|---|---|---|---|
+| clean | 1.44 (1.09-2.40) | 5.66 | 2.94 | 0.636 (0.611-0.744) |
+| wire | 3.64 (2.33-7.15) | 17.0 | 5.09 | 1.77 (1.52-2.11) |
+| lossy | 2.54 (2.49-5.32) | 10.8 | 5.38 | 7.93 (7.15-8.55) |
+| shallow | 8.69 (8.55-11.6) | 40.5 | 16.5 | 9.56 (9.46-9.64) |
+
+So the untuned library already won under loss and took twice as long without it. (`wire` ran at the busiest time, which is
+why it shows slower than `lossy`.) Computing, counted by each step's slowest rank, is about 0.13 ms a step: 5% of the time
+on `clean`. To measure against this commit, build it in a folder of its own, and run
+
+    bench/run compare -c sennit sennit:build=THAT/FOLDER rivals
+
+### Why this job, and this number
+
+The library exists for one lab's night, so the night is the benchmark. Its volume is no difficulty: 40 TB over eight hours
+is 11 Mbit/s a machine. But it moves in lock step, so the slowest message of each step sets the pace, and at 8,000
+processes every step loses a packet somewhere. Streams and ping-pongs show neither. Hence the number is the wall time of a
+slice, and after it the 99th-percentile step.
+
+The first guess was to measure at 1% loss against stock TCP. That mostly measures TCP's 200 ms timer: here no stock rival
+finished in 30 s what a tuned one does in 8. And random loss is a stress case, while full switch queues are everyday. So
+the measure is against [tuned rivals](rivals.md), on all four profiles alike.
+
+### The first comparison
+
+[The present figures](../docs/performance.md) replace these, which are from early in the tuning.
+
+500 steps of [the night](../docs/night.md) on 4 netlab hosts with 2 ranks each, at commit `cc22284`. The figures are seconds: the
+median and range of 5 interleaved runs (3 on `shallow`). The machine, a virtual one of 32 cores, was shared and heavily
+loaded, with a load average of 34 to 229. Every run that finished had `wrong` 0.
+
+| | clean | wire | lossy | shallow |
+|---|---|---|---|---|
+| Sennit | **0.573** (0.551-0.659) | 2.65 (1.28-6.05) | **1.44** (1.12-1.96) | **8.36** (8.14-8.55) |
+| Sennit through libfabric | 0.631 (0.529-0.717) | **1.71** (1.60-2.34) | 1.48 (1.45-1.79) | 8.74 (8.31-9.78) |
+| Sennit at `baseline` | 1.44 (1.09-2.40) | 3.64 (2.33-7.15) | 2.54 (2.49-5.32) | 8.69 (8.55-11.6) |
+| Open MPI, tuned TCP and shared memory | 0.636 (0.611-0.744) | 2.12 (1.94-2.37) | 8.23 (7.65-8.96) | 9.88 (9.65-10.0) |
+| Open MPI over UCX, tuned TCP | 1.01 (0.999-1.19) | 2.53 (2.43-2.82) | 13.1 (12.0-19.4) | 11.6 (11.6-12.1) |
+| `tcp;ofi_rxm`, tuned TCP | 0.645 (0.622-0.677) | 1.77 (1.52-2.11) | 7.93 (7.15-8.55) | 9.56 (9.46-9.64) |
+
+These ran once each, afterwards, and so not in turn with those above:
+
+| | clean | wire | lossy | shallow |
+|---|---|---|---|---|
+| Open MPI, stock TCP and shared memory | 0.557 | 4.13 | over 30 | over 30 |
+| Open MPI over UCX, stock TCP | 0.831 | 10.4 | over 30 | over 30 |
+| `tcp;ofi_rxm`, stock TCP | 0.618 | 7.05 | over 30 | over 30 |
+| `udp;ofi_rxd` | crashed | crashed | crashed | crashed |
+
+Sennit lost on `wire`. Those runs met the heaviest load, and its times spread far more than those of the rivals, which spin
+as they wait. That led to [waiting.md](waiting.md). Every run is in `docs/results/first-comparison.json` at `fc0ff1a`.
