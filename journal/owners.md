@@ -60,13 +60,15 @@ collaborators and `Handshake` thirteen. The lists now show that, but it is true.
 
 ## Assertions
 
-There were 27, and there are 119. The simulator checks them on every seed, and the shipped library optimises them away. Three of the
+There were 27, and there are 118. The simulator checks them on every seed, and the shipped library optimises them away. Four of the
 new ones failed at first:
 
 - `BufferPool::take` was asked for 0 bytes. A ping has no pieces, yet took a block for their list, and that was never given back. So
   each `AddressVector::restarted` of a peer with a session leaked a block until the endpoint closed. That is fixed.
 - A compacted `PeerState` went back to its slab already marked as free. That was harmless.
 - A session was expected to open with our next nonce. But ending the session that it replaces has moved that on. The assertion was wrong.
+- The leader of an agreement was expected to hold the highest ballot after opening one. A fuzzer broke that with a forged report.
+  The assertion was about what a peer had sent, which none may be, and is gone.
 
 ## Comments and dead code
 

@@ -1,7 +1,5 @@
 #include "job/membership/agreement.hpp"
 
-#include "base/assert.hpp"
-
 namespace sennit::membership {
 namespace {
 
@@ -68,7 +66,6 @@ std::optional<Change> Tally::lead(Slot self, const Situation& situation) {
     if (!change) return std::nullopt;
     merge({.proposed = promised, .proposal = *change, .acceptors = SlotSet::of(self)});
   }
-  SENNIT_ASSERT(promised.leader == self && proposed == promised);
   return complete(acceptors) ? std::optional(proposal) : std::nullopt;
 }
 
