@@ -80,6 +80,7 @@ void Liveness::run(Time now, Subject& subject) {
   contract_.mark_awake(now);
   if (now < checks_.next_deadline()) return;
   now_ = now;
+  contract_.note_activity(now);
   clock_.timers_ran(checks_.next_deadline(), now);
   for (int i = 0; i < kPeersInSlice; ++i) {
     const auto due = checks_.pop_due(now);

@@ -108,6 +108,9 @@ class RateContract {
   /// If the peer is a hub, keeps this process listed as awake in its machine's roll calls for the length of the hub's
   /// gap.
   void join_roll_call(PeerIndex peer, Time now);
+  /// In a large job a hub that we have never heard from may be waiting for us. So this process appears in roll calls
+  /// while it is at work, and for a deadline after. Only one that is idle for longer stops waking up.
+  void note_activity(Time now);
   /// Marks this process as awake in its machine's shared memory, if the time `next_mark` has come.
   void mark_awake(Time now);
   Time next_mark() const { return next_mark_; }
@@ -146,6 +149,10 @@ class RateContract {
   SharedLiveness* open_shared();
   /// Marks this process awake, twice a second for so long.
   void keep_marking(Duration span, Time now);
+  /// The gap of a process that has met the whole job.
+  Duration job_gap() const {
+    return kGapPerPeer * std::max(setting_.job_size, setting_.peers != nullptr ? setting_.peers->size() : 0);
+  }
   Duration peers_gap(PeerIndex peer);
   Duration gap(PeerIndex peer) { return std::max(peers_gap(peer), advertised_gap()); }
   Time last_asked(PeerIndex peer, Time now);

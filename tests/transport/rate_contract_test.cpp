@@ -54,7 +54,7 @@ TEST_F(Contract, AnOverloadedMachineIsAskedAsOneProcessWouldBeUntilTheOverloadIs
   for (std::uint16_t port = 1; port < 8; ++port) shared.note_awake(port, 1, start);
   busy.note_overload(start);
   EXPECT_EQ(busy.advertised_gap(), 8 * own);
-  while (busy.next_mark() != kNever) busy.mark_awake(busy.next_mark());
+  for (Time now = start; now < start + kDeadline + 1s; now += 100ms) busy.mark_awake(now);
   EXPECT_EQ(busy.advertised_gap(), own);
 }
 

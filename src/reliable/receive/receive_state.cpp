@@ -152,7 +152,9 @@ void ReceiveState::expect(bool afresh, Duration pto, Time now) {
   if (credit.expected() == 0 || !times_grants_) {
     grant_timer_.stop();
   } else if (afresh || !grant_timer_.running()) {
-    // The sender's own probe is the quicker remedy for all but a lost grant, so this waits for two.
+    // The sender's own probe is the quicker remedy for all but a lost grant, so this waits for two. In an incast the
+    // session has been quiet while the queue built up, so the other sessions' round trips count too.
+    pto = std::max(pto, network_->typical_rtt().pto());
     grant_timer_.start(now,
                        2 * pto + (network_->lossy() ? Duration::zero() : NetworkEstimates::kDelayedAckWait) +
                            network_->ack_allowance(),

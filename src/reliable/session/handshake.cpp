@@ -11,6 +11,7 @@ using wire::Kind;
 
 void Handshake::begin_attempt(PeerIndex peer, Time now) {
   sessions_.start_connecting(peer);
+  liveness_.contract().meet(peer);  // So a process that waits for thousands of strangers asks their machines.
   // The attempt gets a whole deadline, whatever is left of the last session's.
   liveness_.watch(peer, now);
   liveness_.alive_at(peer, now);
@@ -94,10 +95,13 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
     case Sessions::Verdict::ignore:
       ++statistics_.dropped_stale_hello;
       break;
-    case Sessions::Verdict::answer:
-      for (int copies = hello.padded ? liveness_.contract().copies_of_answer(peer, now) : 1; copies != 0; --copies)
+    case Sessions::Verdict::answer: {
+      // The first hello that we answer may be one of thousands that its sender has sent at once, and is no retry.
+      const bool retry = hello.padded && session.needs_challenge;
+      for (int copies = retry ? liveness_.contract().copies_of_answer(peer, now) : 1; copies != 0; --copies)
         hellos_.send(peer, sessions_.answer_to(peer, hello, now), hello.padded, now);
       break;
+    }
     case Sessions::Verdict::open:
       open(peer, hello, now);
       break;
@@ -156,6 +160,8 @@ void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, Tim
   // The answer may have been on its way for seconds, and its sender dead for as long.
   const Time challenged = Sessions::challenged_at(hello, now);
   liveness_.answered(active.peer, challenged, hello.padded, now);
+  // If this was a keepalive, the answer to our confirmation will bring the roll call that a hello has no place for.
+  if (hello.padded) active.padding.owe_probe();
   const Duration rtt = now - challenged;
   // When thousands make contact at once, only hellos may ever meet an empty queue.
   network_.lower_min_rtt(rtt);

@@ -1,8 +1,9 @@
 // How a process that thousands wait for learns that they are alive, without asking each of them.
 //
-// A process that waits for such a hub, or is asked by one, marks itself awake in its machine's shared memory twice a
-// second. When one of them answers a padded probe of that peer's, the padding lists the neighbours that are awake:
-// port, part of the incarnation, and the age of the mark. So one exchange with a machine covers all of its processes.
+// Every busy process of a job that is large enough for such a hub, and any other that waits for one or is asked by one,
+// marks itself awake in its machine's shared memory twice a second. When one of them answers a padded probe of that
+// peer's, the padding lists the neighbours that are awake: port, part of the incarnation, and the age of the mark. So
+// one exchange with a machine covers all of its processes.
 //
 // Invariant: a listed process ran no earlier than its age before the probe left, and its machine carried that probe
 // both ways. A process that is paused or dead drops out of the list, and is then probed for itself.

@@ -212,6 +212,8 @@ void define_incast(CLI::App& command) {
   add_size(command, "--size", options->message_bytes, "Of each sender's one message");
   command.add_flag("--first-contact", options->first_contact, "Start without sessions");
   command.add_option("--warm-up", options->warm_up, "Messages that the senders first pass among themselves");
+  add_duration<std::milli>(command, "--senders-compute-ms", options->senders_compute,
+                           "Receives name their senders, which send only so much later");
   command.add_option("--trunk-gbit", options->trunk_gbit, "Put the receivers behind one link in mid-network");
   define_scenario(command, 1, [options](const auto& scenario) { return sim::run_incast(scenario, *options); });
 }

@@ -59,15 +59,20 @@ class Incast {
     cluster_.finish(kLimit);
   }
 
+  bool post_receive(Member& receiver, Node sender) {
+    const bool named = options_.senders_compute != Duration::zero();
+    return named ? receiver.receive(first_sender_ + sender, 0, sink_) : receiver.receive_any(sink_);
+  }
+
   void exchange(std::size_t size, Duration stagger) {
     for (Node receiver = 0; receiver < options_.receivers; ++receiver) {
       Member& member = cluster_[receiver];
       member.start(cluster_.now(), [this, &member, next = receiver]() mutable {
-        while (next < options_.senders && member.receive_any(sink_)) next += options_.receivers;
+        while (next < options_.senders && post_receive(member, next)) next += options_.receivers;
         return next >= options_.senders && member.pending() == 0;
       });
     }
-    const Time start = cluster_.now() + 1ms;
+    const Time start = cluster_.now() + 1ms + options_.senders_compute;
     times_.clear();
     for (Node sender = 0; sender < options_.senders; ++sender) {
       Member& member = cluster_[first_sender_ + sender];

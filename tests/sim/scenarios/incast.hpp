@@ -12,6 +12,8 @@ struct IncastOptions {
   double trunk_gbit = 0;       ///< If not 0, all receivers lie behind one link of this rate in mid-network.
   /// The senders first pass so many messages round a ring, and so learn how promptly answers come.
   std::uint32_t warm_up = 0;
+  /// If not 0, each receive names its sender, which computes for this long before it sends.
+  Duration senders_compute{};
 };
 
 /// Every sender sends one message, all in the same instant, to a receive that is posted already.

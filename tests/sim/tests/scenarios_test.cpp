@@ -29,6 +29,16 @@ TEST(Incast, FillsTheLinkAndDropsLittle) {
 
 TEST(Incast, DropsLittleAtFirstContactToo) { EXPECT_LT(run_incast({}, {.first_contact = true})["dropped_percent"], 3); }
 
+TEST(Incast, ARootGivesUpNoneOfThousandsOfStrangersThatCompute) {
+  ScenarioOptions scenario = kEightToAHost;
+  scenario.topology.queue_bytes = 4 << 20;
+  scenario.topology.tunnel_time = std::chrono::microseconds(80);
+  scenario.topology.path_setup = std::chrono::seconds(2);
+  const IncastOptions options{
+      .senders = 7999, .message_bytes = 4096, .first_contact = true, .senders_compute = std::chrono::seconds(6)};
+  EXPECT_TRUE(run_incast(scenario, options).all_right());
+}
+
 TEST(Incast, SmallMessagesFinishWithinTwiceTheIdealTime) {
   EXPECT_LE(run_incast({}, {.message_bytes = 4096})["times_ideal"], 2);
 }
