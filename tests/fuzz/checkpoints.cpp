@@ -44,13 +44,14 @@ void plan_a_repair(Input& input) try {
   const Placement placement(addresses, static_cast<int>(input.below(4)));
   const std::uint32_t parts = 1 + input.below(10);
   std::vector<Holding> holdings;
-  while (!input.empty()) holdings.push_back({input.below(9), input.below(11), input.below(3), input.below(4) == 1});
+  while (!input.empty())
+    holdings.push_back({input.below(9), input.below(11), input.below(4) != 0, input.below(4) == 1});
 
   const RepairPlan plan(placement, parts, holdings);
   if (!plan.lost.empty()) return;
   std::vector<std::set<Rank>> holders(parts);
   for (const Holding& holding : holdings) {
-    if (holding.size_bytes != 0) holders[holding.part].insert(holding.rank);
+    if (holding.is_intact) holders[holding.part].insert(holding.rank);
   }
   for (const auto& move : plan.moves) require(holders[move.part].contains(move.from), "a copy comes from its holder");
   for (const auto& move : plan.moves) require(holders[move.part].insert(move.to).second, "no rank gets a copy twice");

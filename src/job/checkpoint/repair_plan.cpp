@@ -17,7 +17,7 @@ void require(bool holds) {
 std::vector<Part> own_parts(std::uint32_t ranks, std::uint32_t parts, std::span<const Holding> holdings) {
   std::vector<std::optional<Part>> claims(ranks);
   for (const Holding& holding : holdings) {
-    if (holding.is_own != 0) claims[holding.rank] = holding.part;
+    if (holding.is_own) claims[holding.rank] = holding.part;
   }
   std::vector<Part> own;
   for (const std::optional<Part>& claim : claims) {
@@ -45,14 +45,12 @@ std::vector<Rank> readers(std::span<const Part> own_part, const Holders& holders
 
 RepairPlan::RepairPlan(const Placement& placement, std::uint32_t parts, std::span<const Holding> holdings) {
   Holders sources(parts);
-  std::vector<std::uint64_t> sizes(parts);
   for (const Holding& holding : holdings) {
     require(holding.rank < placement.size() && holding.part < parts);
-    if (holding.size_bytes == 0) continue;
+    if (!holding.is_intact) continue;
     std::vector<Rank>& ranks = sources[holding.part];
-    require(ranks.empty() || (ranks.back() < holding.rank && sizes[holding.part] == holding.size_bytes));
+    require(ranks.empty() || ranks.back() < holding.rank);
     ranks.push_back(holding.rank);
-    sizes[holding.part] = holding.size_bytes;
   }
   for (Part part = 0; part < parts; ++part) {
     if (sources[part].empty()) lost.push_back(part);
@@ -67,13 +65,13 @@ RepairPlan::RepairPlan(const Placement& placement, std::uint32_t parts, std::spa
   }
   placement.replenish(holders);
 
-  std::vector<std::uint64_t> bytes_sent(placement.size());
+  std::vector<std::uint32_t> copies_sent(placement.size());
   for (Part part = 0; part < parts; ++part) {
     for (const Rank to : std::span(holders[part]).subspan(sources[part].size())) {
-      const auto cost = [&](Rank rank) { return std::pair(!placement.share_machine(rank, to), bytes_sent[rank]); };
+      const auto cost = [&](Rank rank) { return std::pair(!placement.share_machine(rank, to), copies_sent[rank]); };
       const Rank from = std::ranges::min(sources[part], {}, cost);
-      bytes_sent[from] += sizes[part];
-      moves.push_back({part, from, to, sizes[part]});
+      ++copies_sent[from];
+      moves.push_back({part, from, to});
     }
   }
 }

@@ -9,16 +9,15 @@ namespace sennit::checkpoint {
 struct Holding {
   Rank rank = 0;
   Part part = 0;
-  std::uint64_t size_bytes : 63 = 0;  ///< The size in bytes of the rank's intact copy, or 0 if it has none.
+  bool is_intact = false;  ///< Whether the rank has a copy of the part, with the right checksum.
   /// Whether the rank saved this part, or was given it as its own by an earlier restore.
-  std::uint64_t is_own : 1 = 0;
+  bool is_own = false;
 };
 
 struct RepairPlan {
   struct Move {
     Part part;
     Rank from, to;
-    std::uint64_t size_bytes;
   };
 
   /// `holdings` are in the order of their ranks. Throws `Error` with `protocol_error` if they make no sense.

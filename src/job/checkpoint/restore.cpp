@@ -5,8 +5,14 @@
 #include <algorithm>
 
 namespace sennit::checkpoint {
+namespace {
 
 using Kind = Collective::Kind;
+
+// The flags in the word of a holding. Its other bits are the part's number.
+constexpr std::uint32_t kIntact = 1U << 31, kOwn = 1U << 30;
+
+}  // namespace
 
 void Restore::open() {
   next_step_ = &Restore::count_holdings;
@@ -25,27 +31,36 @@ void Restore::count_holdings() {
   corrupt_copies_ = std::erase_if(
       version.copies, [&](const auto& entry) { return !is_intact(entry.second.bytes(), version.number, entry.first); });
   for (const auto& [part, copy] : version.copies)
-    own_holdings_.push_back({seat_.rank, part, copy.bytes().size(), version.own == part});
-  if (version.own && !version.copies.contains(*version.own))
-    own_holdings_.push_back({seat_.rank, *version.own, 0, true});
+    own_words_.push_back(part | kIntact | (version.own == part ? kOwn : 0));
+  if (version.own && !version.copies.contains(*version.own)) own_words_.push_back(*version.own | kOwn);
 
   counts_.resize(seat_.placement.size());
-  counts_[seat_.rank] = own_holdings_.size();
+  counts_[seat_.rank] = static_cast<std::uint32_t>(own_words_.size());
   next_step_ = &Restore::gather_holdings;
   start_({Kind::all_gather, {&counts_[seat_.rank], 1}, counts_});
 }
 
 void Restore::gather_holdings() {
+  const std::vector<std::size_t> counts(counts_.begin(), counts_.end());
   std::size_t total = 0;
-  for (const std::size_t count : counts_) total += std::min<std::size_t>(count, store_.committed().parts);
-  all_holdings_.resize(total);  // If a count was absurd, the collective refuses this size.
-  next_step_ = &Restore::move_copies;
-  start_({.kind = Kind::all_gather, .in = own_holdings_, .out = all_holdings_, .counts = counts_});
+  for (const std::size_t count : counts) total += std::min<std::size_t>(count, store_.committed().parts);
+  all_words_.resize(total);  // If a count was absurd, the collective refuses this size.
+  next_step_ = &Restore::exchange_sizes;
+  start_({.kind = Kind::all_gather, .in = own_words_, .out = all_words_, .counts = counts});
 }
 
-void Restore::move_copies() {
+std::vector<Holding> Restore::all_holdings() const {
+  std::vector<Holding> holdings;
+  for (Rank rank = 0; rank < counts_.size(); ++rank) {
+    for (const std::uint32_t word : std::span(all_words_).subspan(holdings.size(), counts_[rank]))
+      holdings.push_back({rank, word & ~(kIntact | kOwn), (word & kIntact) != 0, (word & kOwn) != 0});
+  }
+  return holdings;
+}
+
+void Restore::exchange_sizes() {
   Version& version = store_.committed();
-  const RepairPlan plan(seat_.placement, version.parts, all_holdings_);
+  const RepairPlan plan(seat_.placement, version.parts, all_holdings());
   if (!plan.lost.empty()) return refuse_for_loss(plan.lost);
   version.own = plan.own_part[seat_.rank];
   restored_ = {version.number, static_cast<int>(version.parts), static_cast<int>(*version.own), {}};
@@ -53,11 +68,35 @@ void Restore::move_copies() {
     if (plan.reader[part] == seat_.rank && part != version.own) restored_.inherited.push_back(static_cast<int>(part));
   }
 
+  for (const RepairPlan::Move& move : plan.moves) {
+    if (move.from == seat_.rank || move.to == seat_.rank) moves_.push_back(move);
+  }
+  move_sizes_.resize(moves_.size());
   std::vector<Outgoing> sends;
   std::vector<Incoming> receives;
-  for (const auto& [part, from, to, size_bytes] : plan.moves) {
-    if (from == seat_.rank) sends.push_back({static_cast<int>(to), version.copies.at(part).bytes()});
-    if (to == seat_.rank) receives.push_back({static_cast<int>(from), (arriving_[part] = Copy(size_bytes)).bytes()});
+  for (std::size_t i = 0; i < moves_.size(); ++i) {
+    const auto [part, from, to] = moves_[i];
+    if (from == seat_.rank) {
+      move_sizes_[i] = version.copies.at(part).bytes().size();
+      sends.push_back({static_cast<int>(to), bytes_of(move_sizes_[i])});
+    } else {
+      receives.push_back({static_cast<int>(from), bytes_of(move_sizes_[i])});
+    }
+  }
+  next_step_ = &Restore::move_copies;
+  start_({.kind = Kind::exchange, .sends = sends, .receives = receives});
+}
+
+void Restore::move_copies() {
+  std::vector<Outgoing> sends;
+  std::vector<Incoming> receives;
+  for (std::size_t i = 0; i < moves_.size(); ++i) {
+    const auto [part, from, to] = moves_[i];
+    if (from == seat_.rank) {
+      sends.push_back({static_cast<int>(to), store_.committed().copies.at(part).bytes()});
+    } else {
+      receives.push_back({static_cast<int>(from), (arriving_[part] = Copy(move_sizes_[i])).bytes()});
+    }
   }
   next_step_ = &Restore::check_arrivals;
   start_({.kind = Kind::exchange, .sends = sends, .receives = receives});

@@ -27,10 +27,12 @@ class Restore final : public Procedure {
   void open();
   void count_holdings();
   void gather_holdings();
+  void exchange_sizes();
   void move_copies();
   void check_arrivals();
   void fill_buffers();
 
+  std::vector<Holding> all_holdings() const;
   void refuse_for_loss(std::span<const Part> lost);
   std::vector<SavedBuffer> own_buffers() const;
   /// What is wrong with the first of the caller's buffers that cannot be filled, if there is one.
@@ -38,8 +40,12 @@ class Restore final : public Procedure {
 
   void (Restore::*next_step_)() = &Restore::open;
   const NamedBuffers buffers_;
-  std::vector<Holding> own_holdings_, all_holdings_;
-  std::vector<std::size_t> counts_;  ///< For each rank, how many holdings it reports.
+  /// Holdings as they travel: this rank's, and all in the order of their ranks. Every rank gets them all, so each is
+  /// packed into one word.
+  std::vector<std::uint32_t> own_words_, all_words_;
+  std::vector<std::uint32_t> counts_;      ///< For each rank, how many holdings it reports.
+  std::vector<RepairPlan::Move> moves_;    ///< Those of the plan that begin or end at this rank.
+  std::vector<std::uint64_t> move_sizes_;  ///< The size in bytes of the copy that each of `moves_` carries.
   /// The copies that other ranks are sending to this one. They join the store once they are whole.
   std::map<Part, Copy> arriving_;
   /// For the last vote: the numbers, plus one, of a rank that got a corrupt copy and of one whose buffers do not fit.

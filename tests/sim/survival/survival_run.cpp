@@ -58,7 +58,7 @@ class SurvivalRun {
     faults_left_ = pick(random_, {0, 0, 1, 2});
     uneven_ = random_.chance(0.5);
     for (int epoch = 0, epochs = pick(random_, {1, 2, 3, 5}); epoch < epochs; ++epoch) {
-      const std::uint32_t most_steps = epoch == 0 ? 18 : pick(random_, {6, 18});  // A restore has 6, and a save 6.
+      const std::uint32_t most_steps = epoch == 0 ? 18 : pick(random_, {7, 18});  // A restore has 7, and a save 6.
       steps_until_fault_.push_back(1 + random_.below(std::uint64_t{most_steps} * program_.slots));
     }
     const auto on_step = [this](std::uint32_t epoch, const membership::Member& self) {
