@@ -71,6 +71,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [crashes.md](crashes.md): proving a crash at once, and when a minority may go on.
 - [restarts.md](restarts.md): being told of a restart, and sessions that lapse while idle.
 - [epochs.md](epochs.md): a new epoch on the same sockets, and fork.
+- [checkpoints.md](checkpoints.md): which version is the last, and how a save overlaps its copying with its sending.
 - [lifetimes.md](lifetimes.md): what holds state about a peer, what ends it, and the test of each combination.
 
 **Bindings and tools**

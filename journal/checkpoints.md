@@ -42,7 +42,7 @@ The figures are from `sennit bench checkpoint --sizes 100000000` on 8 cores, in 
 | **slices that double from 1 MiB** | 1.02 to 1.40, mostly below 1.3 | 1.29 to 1.40 | 21 to 33 ms |
 | the same, prefetched in stretches of 512 bytes | 1.13 to 1.17 | 1.52 to 1.77 | 45 to 49 ms |
 
-Two guesses were wrong. Many small slices should have overlapped best, but the caller then stayed in `begin_save` for as long as a whole send takes: each start
+Two guesses were wrong. Many small slices should have overlapped best, but the caller then stayed in `begin_save` for as long as a whole send takes, probably because each start
 of a collective sends, or waits for the lock. And prefetching, which took a loop of copies and checksums from 13.7 to 11.6 ms on its own, made it slower in place.
 
 **The target of 1.3 is missed, by up to 0.1, where no core is free** and the network is faster than the processor. The rank's own copy cannot be left out,
@@ -66,4 +66,4 @@ It accepts `data_lost` only if more machines and more processes have failed than
 
 The counts are of ranks. The checker finds three planted bugs: a save without its second barrier, a restore that makes no new copies, and one that ignores checksums.
 
-The night keeps no copies of its data, since it can compute every byte again. Its traffic is unchanged.
+The night keeps only times and counts, since its data follows from the seed and the step. Its traffic is unchanged.
