@@ -89,5 +89,6 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [memory-creep.md](memory-creep.md): what grows in a long run, allocation by allocation.
 - [security.md](security.md): reviews, attacks and fuzzing.
 - [encryption.md](encryption.md): the cost of AES-GCM, and why Sennit has no cipher of its own.
+- [owners.md](owners.md): each mechanism owns its state, and is handed only what it needs.
 - [one-of-each.md](one-of-each.md): one benchmark driver and one checker of real processes.
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.

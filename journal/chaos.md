@@ -1,7 +1,8 @@
 # The independent check
 
 [`sennit chaos`](../docs/internals/chaos.md) and [the list of promises](../docs/promises.md) were written from the documents and
-the public headers alone. All runs below shared a 32-core machine with other work, at load averages of 50 to 160.
+the public headers alone. Each later "reading" started again
+from those, and reviewed the tests that had changed since the last. All runs below shared a 32-core machine with other work, at load averages of 50 to 160.
 
 ## Design
 
@@ -81,9 +82,9 @@ Each of these raised a false alarm, and was changed afterwards.
 And one was too weak: it looked only for messages posted *before* a death, and a planted bug that resends to the new
 life got past it, because a full window is refilled just *after*.
 
-## A second reading
+## A second reading: the changed checks
 
-Two of those changes were then reviewed by someone else who had not seen the library's code. Both old rules were indeed
+Two of those changes were then reviewed, again from the documents alone. Both old rules were indeed
 wrong: `operation.hpp` lets a fence hold accesses behind a send, and a session with nothing pending ends without a
 failure. But both new rules gave away more than they had to.
 
@@ -116,9 +117,9 @@ ended in twice the time, which hints at high-water marks and not a leak. Some 8 
 
 `sennit sim faults --runs 200000` gave one needless failure at d87dee8, seed 97231. After d886341 the same seeds gave none.
 
-## A third reading
+## A third reading: tiny messages, huge payloads and long uptimes
 
-Someone new listed the promises again, and closed what the list admitted to leave out.
+This reading listed the promises again, and added checks for what the list had left out.
 
 **Tiny messages** cannot hold a stamp, and P1 needs them found in a killed receiver's memory.
 
@@ -188,9 +189,9 @@ The last three, at 859cbc2, were clean, as was seed 4117 again: 4120 (400 faults
 at bcff748. The soak was not repeated after the fixes; its
 finding is told from the schedule of faults, which is that of finding 6.
 
-## A fourth reading
+## A fourth reading: large jobs
 
-Someone new checked 88afee6, after the changes for [crowds](../docs/internals/protocol.md#the-rate-contract). Six campaigns (seeds 9301 to 9306, 2,800
+This reading checked 88afee6, after the changes for [crowds](../docs/internals/protocol.md#the-rate-contract). Six campaigns (seeds 9301 to 9306, 2,800
 faults; the commands are in `docs/promises.md` at f35330e) were clean, and 200,000 simulated runs from seed 9300001 gave finding 8 twice.
 No real process had been in a crowd under faults, so `--bystanders` now fills the address vector; a hello
 caught on loopback has the flag 0x40 with it, and not without. A loss within 1,024 packets switches most of the crowd's rules off, and
@@ -229,9 +230,9 @@ sennit sim incast --senders 7999 --size 4K --first-contact --per-host 32 --tunne
 
 delivers none of 7,999. Nor do 45 and 40 µs, and 35 µs delivers 14.
 
-## A fifth reading
+## A fifth reading: two outages in a row, and 1,000 machines
 
-Someone new again checked f35330e, whose only change to the library is the mend for finding 9. The runs (seeds 52711 to 52713; the
+This reading checked f35330e, whose only change to the library is the mend for finding 9. The runs (seeds 52711 to 52713; the
 commands are in `docs/promises.md` at a47653c) had 1,760 faults and 200,000 simulated runs, without a violation. The list lacked four promises, which were added: lingering at
 a close, incast, TCP's share, and no fragments.
 
@@ -277,9 +278,9 @@ opened within half a second of the second giving-up. So the record cannot clear 
 **Of the 192 lost lives only 8 were lost to a fault.** The digests of 27 machines were cut off before they had finished, which cost 176, nine of them
 empty files that were set aside, and the first machine's were not collected. Nothing that those lives saw was checked, nor that sends to them arrived.
 
-## A sixth reading
+## A sixth reading: two outages again
 
-Someone new again checked e6f3d95, whose only change to the library makes a crowd probe every 0.6 s for data that has been stuck for 3.2 s.
+This reading checked e6f3d95, whose only change to the library makes a crowd probe every 0.6 s for data that has been stuck for 3.2 s.
 Each of these was run once, and none showed a violation:
 
 ```sh
@@ -290,12 +291,12 @@ sennit sim faults --seed 46300001 --runs 200000 --violations 50
 
 The first made 2,442 M operations, four times as many as before, and its records took 146 GB, more than the machine's memory. While it ran,
 the records of 115 ended lives were moved to disk and linked back. All 316 were read. No life was long enough for `memory-flat` to be judged.
-The two tests of a slow root among 8,000 still pass. The list lacked five promises of the brief and the design, which were added: state at scale,
+The two tests of a slow root among 8,000 still pass. The list lacked five things that the library was built to do, which were added: state at scale,
 mixed providers, the providers' limits, matching in constant time, and more processes than cores.
 
 ### Finding 9 is halved, not mended
 
-`Crowd.NorWhereTheyLagMore` was enabled with its body and its helper unchanged, and passes. But its first cut always lasts 4.9 s. So the set-up was
+`Crowd.NorWhereTheyLagMore` was enabled with its code unchanged, and passes. But its first cut always lasts 4.9 s. So the set-up was
 varied as in the fifth reading, with new draws: a random phase, a first cut of 1 to 4.95 s, a second of 4.95 s, and data posted as the first began.
 These are the sessions that failed, of 1,000, on virtual time. In brackets are the same draws with `outflow.cpp` of f35330e.
 

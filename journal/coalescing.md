@@ -1,6 +1,6 @@
 # One rule for what may be held back
 
-**The problem.** Three predictors and a dozen constants decided what could wait to share a packet ([coalescing.md](#the-earlier-design-three-predictors),
+**The problem.** Three predictors and a dozen constants decided what could wait to share a packet ([below](#the-earlier-design-three-predictors),
 [fewer-sends.md](fewer-sends.md)). All were fitted to the night. On a job with another rhythm (`--pattern phases`) we had 0.70 of the
 best rival's speed. One cause: any absence under 200 µs counted as a prompt return, so a rank that computed for 150 µs kept its peers
 waiting for their delivery ACKs every time, and never learned.
@@ -72,14 +72,14 @@ it is full, as the old rules did, is the first thing to try.
 
 ## The earlier design: three predictors
 
-[coalescing.md](coalescing.md) has since replaced rules 1 to 3.
+The rule above replaced rules 1 to 3 of this design, and rule 4 was removed later. A *receipt* is a delivery ACK.
 
 **The problem.** A packet costs the sender 4 to 6 µs of kernel time and the receiver 2, whatever it carries. In a step of
 the night a rank made 47 sends, of which 25 were small: receipts, and the ends of messages. P1 makes it worse than for the
 rivals, since every message needs a receipt. But a lone message must never wait, and what is held when the application goes
-off to compute waits for the helper thread.
+off to compute waits for the progress thread.
 
-**What holds now.**
+**What was held back.**
 
 1. *A receipt, if this peer's last two messages each drew an immediate reply.* It rides on the reply, so ping-pong is one
    packet each way (`Packing`).

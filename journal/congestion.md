@@ -4,7 +4,7 @@
 port, where it is 100 µs; `wire`, where there is no queue but a burst takes 100 µs to cross the kernel; and 1% to 30% of
 random loss on top of any of them. No fixed delay target fits the first three, and a delay target starves beside CUBIC.
 
-**The design.** Delay never cuts the budget. It only says what a loss means. A loss among delayed packets, or a long gap,
+**The choice.** Delay never cuts the budget. It only says what a loss means. A loss among delayed packets, or a long gap,
 cuts it as TCP would; other loss cuts nothing. Without loss the budget rises to what the socket holds, so the noisy delays
 of a busy machine cost nothing. [incast.md](incast.md) has the alternatives that were simulated. This page has what the
 night on real kernels changed.

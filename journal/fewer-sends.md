@@ -37,7 +37,7 @@ The -7% flatters: every other switch in that run also came out 2 to 5% worse tha
 alone, to peers that got more a moment later. A rank's two fetch-and-adds left apart too, which doubled the work of the counter's
 owner. `ExchangeHabit` learns whether the caller computes, posts a run with bulk in it, and waits at once. If it has done so twice, its
 next run waits from the first post. Sends fell from 55 to 48 a step at 8 x 3, and from 29 to 25 at 4 x 2. A post that follows no computing
-still leaves at once. A caller that breaks the habit has that post held until it is back or the helper comes, and loses the bet as before.
+still leaves at once. A caller that breaks the habit has that post held until it is back or the progress thread comes, and loses the bet as before.
 
 **False cuts again** (28cc98f). On `lossy`, forcing the largest budget gained 4% at 4 x 2, and 13% in the gather. Nearly all cuts came from
 four single losses close together. The detector had put the path's loss at 0.4 to 1.0%, not 1%, probably because the short arrival after a
@@ -96,7 +96,7 @@ Each was within its error, or about 1.5%, of nothing, unless a figure is given.
 - **More company:** one side of each pair sending last, so that its receipts ride (most already do); holding a receipt while the peer has more on its way;
   holding a write's answer or a pull; lazy acknowledgements after 10 ms. Holding receipts for 2 ms gave 0.5%, and would make a small message to a busy server wait as long.
 - **Copies:** `prefetchw`, or fetching the next packet early. `rep movsb` made the gather 5 to 17% slower. Reading 2 bursts at a time and not 8 cost 5%.
-- **Neighbours on a core:** resting sooner or longer, never offering the core, a helper that looks every 10 ms; a socket of its own for sending.
+- **Neighbours on a core:** resting sooner or longer, never offering the core, a progress thread that looks every 10 ms; a socket of its own for sending.
 - **Loss:** probing all tails once idle; less urgent word of gaps; leaving room for repairs in a burst. Shorter probe timers cost 2 to 5% at 8 x 3.
 - **`shallow`, simulated:** other shares and quanta, and a spare budget that lasts only while the queue is empty. A queue four times as deep gains nothing either,
   and an endless one 7%. So little of what we lose against line rate is the budget's doing.

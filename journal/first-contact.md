@@ -70,6 +70,9 @@ wipes the peer's record when a session ends, and `P5-fresh` finds the replay wit
 
 ## The handshake that came first
 
+Introductions fall back on this handshake, which is still in use. The rules below for when a deadline starts are not:
+[one deadline](rate-contract.md#one-deadline) replaced them all. A *life* is an incarnation, and a *greeting* is a first hello.
+
 **The problem.** Incarnations are random and cannot be ordered, so only freshness can tell a new life from a delayed
 packet of an old one. In a halo exchange both sides also speak first at the same instant, so crossing greetings are the
 usual case, not a corner.
@@ -125,7 +128,7 @@ gave errors after 11 to 12 s. Counting it always was too much: two pauses of 4.9
 Now each stream remembers the silence, and it counts once the peer has answered something that left after the stream got stuck.
 A peer that wakes too briefly for even that round trip still gets a new deadline. `tests/reliable/waking_test.cpp` has the cases.
 
-### A life that starts late: left unmended
+### An incarnation that starts late, which the one deadline later mended
 
 We greet an absent peer, a life that started 7 s later answers, and the path drops all large packets. What was posted first then
 waits for up to 17 s (`Waking.DISABLED_NorDoesALifeThatStartsLate`). None of these was built:

@@ -1,6 +1,7 @@
 # What the first version measured
 
 This was the page of results at cb1e891, with the targets of that time. [The present figures](../docs/performance.md) replace it.
+The last two sections have that version [at scale](#at-scale), and [the untuned baseline](#the-baseline) that came before it.
 
 ## The night, against the rivals
 
@@ -304,7 +305,7 @@ took 54 ns (43-250). That nearly trebled UCX's rate at 4 KB, to 2.78 M/s, and le
 
 The second table is older, from the Intel machine, on the code of `f61a53a`: medians and ranges of 5 interleaved
 runs. The virtual machine was busy (load average about 90), so every contender's main thread had real-time priority. That
-also kept Sennit's helper thread, which wakes once a millisecond, off its core. A cache line took 65 ns between the cores
+also kept Sennit's progress thread, which wakes once a millisecond, off its core. A cache line took 65 ns between the cores
 (47-172); the slow ends of the ranges are the moments when the cores were far apart or shared.
 
 | | 8 B latency, µs | 8 B, M/s | 4 KB, M/s | 1 MiB, one buffer, GB/s | 1 MiB, 64 buffers, GB/s |

@@ -53,7 +53,7 @@ So there is a second endpoint. Idle, it takes 112 KB; the 8,000 addresses of the
 | | shm | udp |
 |---|---|---|
 | second endpoint in the job's domain (chosen) | 0.78 (0.69-0.96) | 6.1 (4.8-7.5) |
-| in a domain of its own, with a second helper thread | 0.71 (0.67-1.39) | 6.6 (5.2-8.7) |
+| in a domain of its own, with a second progress thread | 0.71 (0.67-1.39) | 6.6 (5.2-8.7) |
 | rank 0 hosts the rendezvous in the job's domain (until 255c514) | **11.3** (9.4-13.0) | **24.5** (21.0-27.6) |
 | and in a domain of its own (chosen) | 0.77 (0.67-0.93) | 6.2 (4.8-7.8) |
 

@@ -141,7 +141,7 @@ hpcc and the two mpi4py programs of `tests/bindings/libfabric/programs` also pas
 ## Figures of the first version
 
 From one 32-core virtual machine that other work kept at a load of 35 to 60, so read the ratios and not the times.
-Medians, with the range. [journal/libfabric.md](libfabric.md) has every run.
+Medians, with the range. The sections above have every run.
 
 **Applications**: 4 hosts with a rank each, on `lossy` (1% loss), against Open MPI's own transport over tuned TCP.
 `bench/run mpi lammps hpcc -n lossy -s 4x1`

@@ -3,7 +3,7 @@
 **The problem.** A million entries in random order should cost at most three times as much each as a thousand, with ignore
 bits on every receive. Yet nearly all real matches are at the front of a short queue, where one hash is a waste.
 
-**The design.** Entries wait in plain lists. A search tries the first four, and only then enters the list's tail into a hash
+**The choice.** Entries wait in plain lists. A search tries the first four, and only then enters the list's tail into a hash
 table: one for each ignore mask in use, with and without a source. So in-order traffic never hashes, at any depth, and an
 entry is hashed once for each table. Four is a guess, and was not swept. Messages have at most 16 tables; a program that
 cycles through more masks than that on a deep queue rebuilds one each time. `cancel` walks all receives.

@@ -1,6 +1,6 @@
 # Designing the night
 
-The lab's description fixes the mix and leaves the rest open. Three demands shaped it: the same code must run over three
+The night models a seismic lab's job, of which only the mix of traffic was given. Three demands shaped it: the same code must run over three
 libraries and 8,000 times over in the simulator; nothing may cost a rank more as the job grows; and every byte must be
 checked without the checking becoming the benchmark. [docs/night.md](../docs/night.md) has the result.
 
@@ -26,7 +26,7 @@ for 32 bytes. On one core it fills 34 GB/s and checks 58 GB/s in cache, and 17 a
 run in turn, tickets and sums included, and each is noticed.
 
 **Computing comes first, and overlaps nothing.** Real stencils often compute their interior while halos fly. That would
-reward Sennit's helper thread, which the rivals lack, so it was left out. Computing is measured in CPU time, or a job with
+reward Sennit's progress thread, which the rivals lack, so it was left out. Computing is measured in CPU time, or a job with
 more ranks than cores would do less of it.
 
 **Naming the dead.** Only ranks with something pending on a dead peer hear from the library. If they simply left, their

@@ -12,7 +12,7 @@ Only the last of these options was built; the others fell on paper.
 | An abstract unix socket | Any user can connect, so we would check credentials and fend off floods ourselves. Replies need buffers and timeouts for slow readers. The name is invisible from another network namespace, and so from outside a container. |
 | A pipe and a memfd, opened through `/proc/PID/fd` | Three descriptors a domain. A process that has changed its user can be looked into only by root. |
 
-The kernel does the checking, and the process never writes to a visitor, so there is no client state at all. The helper
+The kernel does the checking, and the process never writes to a visitor, so there is no client state at all. The progress thread
 polls one more descriptor. The pipe is cut to one page: at the default of 16, a thousand ranks would use up
 `pipe-user-pages-soft`, and every other pipe of that user would shrink. A call takes about 20 ms, most of it the tool's
 own pauses.

@@ -7,7 +7,7 @@
 
 The same binary gave 0.44 or 0.62 µs as the host moved the cores, and 9 or 5 M/s, probably as their other hardware threads
 idled or worked. So `bench/run one-host` probes the cache line around each run, and can discard runs by it. Plain `chrt -f`
-misleads: threads inherit it, so UCX hung, and our helper, which then ran only when the caller yielded, made the core look
+misleads: threads inherit it, so UCX hung, and our progress thread, which then ran only when the caller yielded, made the core look
 crowded (30 µs a message). `--reset-on-fork` cures both.
 
 The first stream over libfabric let the sender inject without limit. That measured its queue of unexpected messages, and
@@ -110,46 +110,4 @@ since each send waits for its delivery ACK.
 With `FI_SENNIT_COMPLETION=inject` the first two are 0.28 to 0.40 and 0.47 to 0.77. The small ones did not gain from the changes above, and at 1 KB
 and 16 KB most were 10 to 35% slower than before in that run. A round takes about 1.8 µs, where the ping-pong suggests 1.2; the rest is not explained.
 
-## Earlier tables, from runs that did not take turns
-
-Two processes pinned to two cores, with default settings, at `88afee6` on an idle AMD machine: medians and ranges of 3
-interleaved runs. **Here Sennit loses every test.** The older code does no better, so the difference from the second
-table below does not come from a change in the library.
-
-    sudo bench/run one-host -r 3 -c sennit sennit:build=BUILD_OF_f61a53a ucx mpi mpi-ucx libfabric
-
-| | 8 B latency, µs | 8 B, M/s | 4 KB, M/s | 1 MiB, one buffer, GB/s | 1 MiB, 64 buffers, GB/s |
-|---|---|---|---|---|---|
-| Sennit | 0.723 (0.481-0.801) | 7.48 (6.50-7.74) | 0.611 (0.474-0.618) | 8.36 (6.25-8.47) | 4.15 (3.88-4.33) |
-| Sennit at `f61a53a` | 0.866 (0.774-1.09) | 7.23 (5.37-7.42) | 0.619 (0.502-0.631) | 8.22 (7.33-8.66) | 4.13 (4.13-4.37) |
-| UCX 1.13, `ucx_perftest` | 0.578 (0.157-0.582) | 7.25 (6.58-12.4) | 0.985 (0.982-3.37) | 9.88 (8.90-10.6) | |
-| Open MPI 4.1.4 | 0.417 (0.162-0.433) | 7.99 (7.79-8.13) | 0.349 (0.331-0.391) | 9.83 (9.24-11.0) | 4.77 (4.40-5.26) |
-| Open MPI over UCX | 0.596 (0.184-0.604) | 6.44 (5.58-10.0) | 0.964 (0.934-2.20) | 9.92 (9.02-10.6) | 5.02 (4.23-5.09) |
-| libfabric 1.17, `shm` | 0.862 (0.286-0.884) | 2.89 (2.36-3.90) | 0.667 (0.573-1.94) | 10.7 (9.42-11.2) | 4.86 (4.30-4.95) |
-| Sennit's speed against the best | 0.58 | 0.94 | 0.62 | 0.78 | 0.83 |
-| the same in another comparison, with the cores close | 0.38 | 0.55 | 0.22 | 0.72 | 0.83 |
-
-A cache line took 229 ns between the cores (33-248). In the other comparison, made while an application ran on other cores, it
-took 54 ns (43-250). That nearly trebled UCX's rate at 4 KB, to 2.78 M/s, and left Sennit's at 0.613; why is not known.
-
-The second table is older, from the Intel machine, on the code of `f61a53a`: medians and ranges of 5 interleaved
-runs. The virtual machine was busy (load average about 90), so every contender's main thread had real-time priority. That
-also kept Sennit's progress thread, which wakes once a millisecond, off its core. A cache line took 65 ns between the cores
-(47-172); the slow ends of the ranges are the moments when the cores were far apart or shared.
-
-| | 8 B latency, µs | 8 B, M/s | 4 KB, M/s | 1 MiB, one buffer, GB/s | 1 MiB, 64 buffers, GB/s |
-|---|---|---|---|---|---|
-| Sennit | 0.432 (0.423-0.641) | 9.91 (7.19-9.98) | **2.31** (1.06-2.48) | 15.6 (13.1-15.9) | **8.98** (4.16-9.60) |
-| UCX 1.13, `ucx_perftest` | 0.370 (0.356-1.02) | 6.84 (3.82-6.97) | 2.10 (0.819-2.34) | 16.1 (15.6-17.5) | |
-| Open MPI 4.1.4 | 0.353 (0.334-0.772) | 13.2 (5.25-13.4) | 0.918 (0.903-0.932) | 16.7 (16.0-19.0) | 4.29 (3.64-8.75) |
-| Open MPI over UCX | 0.404 (0.349-1.11) | 8.88 (3.54-9.46) | 2.03 (1.96-2.22) | 16.8 (14.8-17.6) | 3.95 (3.69-6.70) |
-| libfabric 1.17, `shm` | 0.598 (0.574-1.17) | 2.58 (1.18-2.75) | 0.658 (0.322-0.710) | **17.2** (16.3-18.5) | 5.19 (3.67-7.65) |
-| libfabric main (`af8ddbe92`), `shm` | **0.297** (0.278-0.676) | **14.7** (4.40-15.7) | 1.33 (0.563-1.41) | 16.8 (15.3-17.0) | 4.45 (3.66-8.15) |
-| Sennit's speed against the best | 0.69 | 0.67 | 1.10 | 0.91 | 1.73 |
-
-    sudo bench/run one-host --realtime --libfabric FOLDER_OF_ANOTHER_LIBFABRIC
-
-There Sennit wins at 4 KB, and on large messages whose bytes are not already in the receiver's cache. It loses on 8-byte
-messages, where the aim was to be level: every send waits for its delivery ACK (P1), while the rivals' small sends are done once
-copied. It also loses a little when one unchanged buffer is sent again and again. The 8-byte rate is with `more` set on
-all but the last post of a run; without, it was about 6.5 M/s.
+[first-version.md](first-version.md#one-host) has the earlier tables, from runs that did not take turns.

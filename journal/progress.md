@@ -43,15 +43,15 @@ uses up to 0.26%, which is what is left of the spin: 23 ms in all after the last
 At first the thread that began to wait first drove for all, and any other thread's call woke it, since that call may
 undo its preparations for sleep. One thread asleep in `next_event` then made another's messages seven times slower
 (`Threads.OneThatWaitsLong…`: 530 ms against 80), and the rendezvous's thread did the same to rank 0. Letting every
-disturbed waiter stand by would leave threads that take turns waiting a millisecond for the helper. So only one that
+disturbed waiter stand by would leave threads that take turns waiting a millisecond for the progress thread. So only one that
 has waited 10 ms does.
 
 ## Never yield in a lock
 
 With 32 ranks on 2 cores the night made 100,000 to 1,700,000 calls of `sched_yield`. The guess was the waiters' offers
 of their core. But a build that made no offers still had over 100,000: they were the lock's. A rank that loses its core
-for a millisecond looks absent; its helper came for the lock; and each then yielded to the other in a loop, which this
-scheduler is free to ignore. Now they sleep on a futex, and the helper stays away while the lock is held.
+for a millisecond looks absent; its progress thread came for the lock; and each then yielded to the other in a loop, which this
+scheduler is free to ignore. Now they sleep on a futex, and the progress thread stays away while the lock is held.
 
 `taskset -c 28,29 sennit run -n N -- sennit night`, three runs each:
 

@@ -183,7 +183,7 @@ recurs, `SENNIT_LOG=info bench/run gather 2000` names who gave up whom.
 
 ## Before the contract: the gather of 8,000
 
-Until the last section, every figure is simulated, from one run unless it says otherwise. Some came from temporary instruments that were
+The rate contract replaced these rules for large jobs, which the code then called *crowds*. Until the last subsection, every figure is simulated, from one run unless it says otherwise. Some came from temporary instruments that were
 not kept: a census of packets by kind, and a night cut down to its gather.
 
 ### 717 ms had become 1,063

@@ -1,6 +1,6 @@
 # Surviving a failure
 
-In eight hours on 1,000 machines one will fail. The library reported that within 10 s and the night then exited. The task was to let a
+In eight hours on 1,000 machines one will fail. The library reported that within 10 s and the night then exited. The aim was to let a
 job go on: every survivor is told, all agree on who is gone, and they go on with replacements or without. ULFM was the model.
 
 ## Ending an epoch

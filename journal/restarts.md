@@ -2,7 +2,7 @@
 
 ## The problem
 
-An idle session is not probed, so an endpoint finds out that it has ended only by using it. Three outside reports had
+An idle session is not probed, so an endpoint finds out that it has ended only by using it. Three defects had
 that one cause. After `refresh()` had named a restarted rank, a receive got an unexpected message of the old incarnation,
 and a send failed. A libfabric client inserted a peer again, and its first operations failed. And a send long after a
 partition had healed failed, because the peer had given the session up meanwhile. The simulator had excused the last two

@@ -1,6 +1,6 @@
 # A second look where features meet
 
-After the features of epochs, witnesses, fork and put-back had landed, somebody who had written none of them read the code, guessed where two of
+After the features of epochs, witnesses, fork and put-back had landed, a review read the code afresh, guessed where two of
 them meet, and tried the guesses. These were real. Each has a test that failed before its fix.
 
 | what met | what happened | the fix, and what it was chosen over |
@@ -20,7 +20,7 @@ messages matched in order, and the only other choices are to lose the first or t
 
 ## A third look
 
-Another reviewer did the same for introductions, the short paths, witnesses and checkpoints. Again each defect has a test that failed first.
+Another review did the same for introductions, the short paths, witnesses and checkpoints. Again each defect has a test that failed first.
 
 | what met | what happened | the fix, and what it was chosen over |
 |---|---|---|

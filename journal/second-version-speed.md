@@ -1,6 +1,6 @@
 # The speed of the second version
 
-One session on an idle AMD EPYC machine of 32 cores compared b68cd00 with the first version (cb1e891) and with the baselines, all in turn.
+One series of runs on an idle AMD EPYC machine of 32 cores compared b68cd00 with the first version (cb1e891) and with the baselines, all in turn.
 [docs/performance.md](../docs/performance.md) has the commands and the comparison with the baselines. The first version was the contender
 `sennit:build=OLD`.
 
@@ -22,7 +22,7 @@ One session on an idle AMD EPYC machine of 32 cores compared b68cd00 with the fi
 | 1x8 clean night | 0.302 (0.281-0.315) | 0.310 (0.256-0.335) | 0.97 |
 
 [The work on bulk](bulk.md) had measured 6 to 8% for splicing, and [the new rule for coalescing](coalescing.md) had cost 4 to 5% at 4 x 2.
-They may cancel each other, but this session did not separate them.
+They may cancel each other, but these runs did not separate them.
 
 | two hosts, `clean`, 3 runs | first version | second |
 |---|---|---|
@@ -61,7 +61,7 @@ These were measured just before 4224a3f, with two runs each on `clean` at 4 x 1,
 
 ## Every run of the night
 
-The session's time limits cut short `wire` at 3 x 8, and a sweep of losses (100 steps) that never reached 1%. Each line has the seconds of every
+Time limits cut short `wire` at 3 x 8, and a sweep of losses (100 steps) that never reached 1%. Each line has the seconds of every
 run, then the median and range of the 99th-percentile step in ms and of the CPU seconds for each GB. The seed is the first round's, and `line`
 lists the seconds that the links need.
 

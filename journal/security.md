@@ -76,7 +76,7 @@ late. There are two fixes, since there were two faults.
 
 ## A second review, after detours, bounces and shared liveness
 
-A reader who had written none of the code went through every socket, name and file that can be reached without the key.
+This review went through every socket, name and file that can be reached without the key.
 Each finding was first shown by a test that failed (`tests/security/{relay_port,files,outsiders}_test.cpp`).
 
 **A dead relay's port.** The first review accepted that whoever takes a dead process's port reads what is sent there,

@@ -53,6 +53,6 @@ returns after about 16 records, so that both work at once. Slices of 32 were no 
 ## Receipts
 
 Every message gets a receipt (P1), which the rivals do not send. If it leaves at once, the reply is a second line and a
-second miss. So a lone receipt waits for the next post. If none comes, the helper thread sends it late, so an endpoint
+second miss. So a lone receipt waits for the next post. If none comes, the progress thread sends it late, so an endpoint
 makes this bet only after 256 receipts, and not for 256 more after losing it. That saves 0.14 µs between far cores, and nothing between near ones. The first
 try, with the direct writes described above, was *slower* than no holding (0.57 against 0.51 µs).

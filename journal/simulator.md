@@ -46,7 +46,7 @@ pause, followed by one answer and a crash).
 
 ### A second opinion on those changes
 
-Somebody who had written none of them made each check as strict again as the promise allows, and ran 200,000 seeds at
+A later review made each check as strict again as the promise allows, and ran 200,000 seeds at
 efa3085. Only 44784 failed. So no change had hidden a fault, but four had excused more than they needed to.
 
 | change | verdict | the check now |

@@ -4,7 +4,7 @@
 every step. Nothing follows to reveal them. Kernel TCP waits a millisecond or more, which is most of why it takes several
 times as long on `lossy` as on `wire`.
 
-**The design.** A timeout sends one small probe. It travels behind the data, so it can come early without ever causing a
+**The choice.** A timeout sends one small probe. It travels behind the data, so it can come early without ever causing a
 needless repair. Prompt acknowledgements and early probes cost packets, so they are used only for 32,768 packets after a
 loss was seen. That is long enough to stay on at 0.01% loss; the number is reasoned, not measured.
 
@@ -70,7 +70,7 @@ The last commit that has it is 9735ddb. "Remove parity packets, which gained not
 **The problem.** At 1% loss the night took 1.2 to 1.3 times as long as without loss. A step of 8 ranks loses 46 packets, and each costs a
 prompt ACK, a retransmission and its ACK. The simulator suggested that a parity packet would bring this down to 1.1.
 
-**The design** (`wire/parity.hpp`). The parity packet is the XOR of a burst's packets as they travel, so it serves encrypted sessions too and needs no
+**How it worked** (`wire/parity.hpp`). The parity packet is the XOR of a burst's packets as they travel, so it serves encrypted sessions too and needs no
 trust: what it rebuilds is verified like any arrival. Segmentation offload wants equal packets with the short one last, so it cannot be larger
 than its members, and it goes first. It keeps its own fields where all members are alike (the id, the kind, the timestamp). Going first also
 means that members need no flag, and that a receiver does no work for a burst whose parity was lost.

@@ -1,6 +1,6 @@
 # Two hosts
 
-The present figures are in [docs/performance.md](first-version.md#two-hosts). The first are at the end of this page.
+The present figures are in [docs/performance.md](../docs/performance.md), and those of version 0.1 in [first-version.md](first-version.md#two-hosts). The earliest are at the end of this page.
 
 ## Where a small message's time goes
 
@@ -29,9 +29,9 @@ virtual cores lie: when they were far apart on the Intel machine, one run gave 5
 |---|---|---|
 | Send after 32 posts that say `more`, so that both sides work at once (4bb8529) | 8 bytes, window 64: 3.33 to 3.78 million a second on `clean`, 2.39 to 2.83 on `wire` (9 runs). Before, each side idled while the other worked. | kept |
 | Spin with `MSG_PEEK`, and free the packet after replying | 1.3% of latency (15 pairs), for a system call more | dropped |
-| Let the helper thread spin for 100 µs between bursts | Overlap of 64 MiB: sends 95% to 96%, writes 92% to 95% (5 runs, ranges overlapping) | dropped |
+| Let the progress thread spin for 100 µs between bursts | Overlap of 64 MiB: sends 95% to 96%, writes 92% to 95% (5 runs, ranges overlapping) | dropped |
 | Avoid short bursts | Nothing to avoid: 33,010 of a stream's 33,051 sends were full bursts. Reads are the same. | |
-| A helper that carries bulk on a spare core; huge pages for staging | Not built. The first would cost the night CPU, where every core has a rank. | |
+| A progress thread that carries bulk on a spare core; huge pages for staging | Not built. The first would cost the night CPU, where every core has a rank. | |
 
 Link-time optimisation had one trap. An archive of objects that hold both kinds of code is indexed by the symbols of the
 unoptimised kind, and a plain link then loads members twice: see `packaging/cmake/WholeProgram.cmake`.

@@ -17,8 +17,8 @@ Comments were then rewritten by hand. Replacing words in prose by script was a m
 
 Two names were harder than the rest. The working state of a session is TCP's transmission control block, but nobody can read
 "TCB", and `Connection` would have been a second word for a session, so it is `ActiveSession`. What the parts of a layer share would
-be `Context` in most libraries, but here, as in libfabric, a context is the application's pointer on an operation, so it is
-`SharedState`.
+be `Context` in most libraries, but here, as in libfabric, a context is the application's pointer on an operation, so it was
+`SharedState`, until each mechanism was given its own state.
 
 The rest of the journal keeps the words of its time. These tables translate them. Some of what they name has since been removed.
 
