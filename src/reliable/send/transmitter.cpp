@@ -6,7 +6,6 @@
 namespace sennit::reliable {
 namespace {
 
-constexpr std::size_t kMostRetransmissionsInTurn = 64;
 constexpr std::size_t kMostPacketsOfSmallTurn = 4;
 
 }  // namespace
@@ -149,7 +148,7 @@ void Transmitter::Turn::fill_stream(std::size_t room) {
 }
 
 void Transmitter::Turn::send_retransmissions() {
-  while (out_.must_retransmit() && packets_ < kMostRetransmissionsInTurn) {
+  while (out_.must_retransmit()) {
     wire::Range range = out_.loss_detector.first_loss();
     range.end = std::min(range.end, range.begin + payload_);
     // A small tail shares its packet with the ACK frame.
