@@ -208,8 +208,8 @@ bool Messenger::session_lapsed(PeerIndex peer) {
   PeerState* peer_state = parts_->peer_states.find(peer);
   if (peer_state == nullptr || peer_state->aborted || !Requests::all_unsent(*peer_state)) return false;
   parts_->sender.session_ended(*peer_state);
-  parts_->matcher.session_ended(*peer_state, Errc::session_reset);
   parts_->matcher.returned().session_failed(peer, Errc::session_reset);
+  parts_->matcher.session_ended(*peer_state, Errc::session_reset);
   PeerEvent event{.reason = Errc::session_reset, .lost_injects = parts_->forget_session(*peer_state)};
   parts_->sink.peer_changed(event, peer);
   parts_->sink.operations_moved(peer);

@@ -140,6 +140,8 @@ bool RecordInput::take_message(std::uint8_t first_byte, HeaderReader& header, Pa
   if (message.has_data) message.data = header.take<std::uint64_t>();
   const bool whole = is_whole_message(kind_of(first_byte));
   const auto head = whole ? HeadFields{} : header.take<HeadFields>();
+  if (message.candidate && !ReceiverBackpressure::find_place(peer_state_, header.take<std::uint64_t>(), message))
+    return false;
   if (!payload.settle(header)) return false;
   message.size = whole ? payload.size : head.size;
   message.eager = whole ? payload.size : head.eager;

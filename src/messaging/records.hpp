@@ -55,8 +55,9 @@ inline constexpr std::uint8_t kKindMask = 0x0f;
 inline constexpr std::uint8_t kHasData = 0x10;
 /// Flag of a message: it has no tag, and matches only untagged receives.
 inline constexpr std::uint8_t kUntagged = 0x20;
-inline constexpr std::uint8_t kCandidate =
-    0x40;  ///< Flag of a message: it is a held one, offered in answer to a match request or to `ResendHeaders`.
+/// Flag of a message: it is a held one, offered in answer to a match request or to `ResendHeaders`. Its 64-bit ordinal
+/// follows the other fields: see `HeldPlaces`.
+inline constexpr std::uint8_t kCandidate = 0x40;
 /// Flag of a message: its eager part is left out, as the receiver advised.
 inline constexpr std::uint8_t kHeaderOnly = 0x80;
 

@@ -1,4 +1,5 @@
 #include "fixture.hpp"
+#include "messaging/matching/envelope.hpp"
 
 namespace sennit::messaging::test {
 namespace {
@@ -45,6 +46,111 @@ TEST_F(PutBack, AMessageThatMatchedOutOfTurnGoesBackToItsPlaceAmongThoseOfOtherT
   ASSERT_OK(put_back(fourth));
   ASSERT_OK(put_back(second));
   for (const std::uint64_t value : {1, 2, 3, 4, 5}) EXPECT_EQ(receive_tag(0, ~Tag{0}).data, value);
+}
+
+TEST_F(PutBack, AMessageDoesNotOvertakeThoseThatItsSenderIsHolding) {
+  settings.unexpected_messages = 0;
+  for (const std::uint64_t value : {2, 1, 3}) send(value, value);
+  ASSERT_OK(put_back(receive()));
+  for (const std::uint64_t value : {2, 1, 3}) {
+    ASSERT_OK(b()->receive(kA, 0, bytes_of(got), {.context = context(1), .ignore = ~Tag{0}}));
+    EXPECT_EQ(outcome(b(), 1).data, value);
+  }
+}
+
+TEST_F(PutBack, AMessageThatWaitsBehindHeldOnesOutlivesItsSendersClosing) {
+  settings.unexpected_messages = 0;
+  for (const std::uint64_t value : {2, 1}) send(value, value);
+  ASSERT_OK(put_back(receive()));
+  ASSERT_OK(b()->receive(kA, 1, bytes_of(got), {.context = context(1)}));
+  b()->session_ended(kA, Errc::peer_closed);
+  EXPECT_EQ(b().take(1).value().data, 1);
+}
+
+/// Two senders, and a receiver with little room that puts back what it has received, in any order.
+class RandomPutBack {
+ public:
+  explicit RandomPutBack(std::uint64_t seed) : random_(seed), world_(3, little_room(), seed) {}
+
+  void play() {
+    for (int turn = 0; turn < 60 && !testing::Test::HasFailure(); ++turn) {
+      for (auto count = random_.below(4); count > 0; --count) send();
+      for (auto steps = random_.below(30); steps > 0; --steps) world_.step();
+      while (!taken_.empty() && random_.chance(0.6)) put_back();
+      receive_some();
+    }
+  }
+
+ private:
+  struct Message {
+    PeerIndex from;
+    Tag tag;
+    bool waiting = true;
+  };
+
+  Settings little_room() {
+    Settings settings;
+    settings.unexpected_messages = random_.below(12);
+    return settings;
+  }
+  PeerIndex sender() { return random_.chance(0.7) ? kA : kC; }
+  void send() {
+    const Message message{sender(), random_.below(4)};
+    const Status status = world_[message.from]->send(kB, message.tag, ConstBytes(payload_), {.data = sent_.size()});
+    if (status.ok()) sent_.push_back(message);
+  }
+  void put_back() {
+    std::swap(taken_[random_.below(taken_.size())], taken_.back());
+    Message& message = sent_[taken_.back().data];
+    ASSERT_OK(world_[kB]->put_back(message.from, taken_.back(), payload_));
+    message.waiting = true;
+    taken_.pop_back();
+  }
+
+  /// Posts a few receives and peeks at once. Each must get its sender's earliest match that the others have left.
+  void receive_some() {
+    std::vector<Pattern> patterns(random_.below(4));
+    for (std::size_t i = 0; i < patterns.size(); ++i) {
+      const Pattern& pattern = patterns[i] = Pattern::of(random_.chance(0.3) ? kAnySource : sender(), random_.below(4),
+                                                         random_.chance(0.5) ? 0 : random_.below(4), false);
+      const ReceiveOptions options{.context = context(i + 1), .ignore = pattern.ignore};
+      ASSERT_OK(random_.chance(0.2) ? world_[kB]->peek(pattern.source, pattern.tag, PeekAction::look, options)
+                                    : world_[kB]->receive(pattern.source, pattern.tag, Bytes(landing_), options));
+      if (random_.chance(0.2)) send();
+      for (auto steps = random_.below(10); steps > 0; --steps) world_.step();
+    }
+    if (!patterns.empty()) world_.settle();
+    for (std::size_t i = 0; i < patterns.size(); ++i) {
+      world_[kB]->cancel(context(i + 1));
+      check(patterns[i], world_[kB].take(i + 1).value());
+    }
+  }
+  void check(const Pattern& pattern, const Report& report) {
+    const auto earliest = std::ranges::find_if(sent_, [&](const Message& each) {
+      return each.waiting && pattern.matches({each.tag, each.from}) && (!report.has_data || each.from == report.from);
+    });
+    if (!report.has_data) {
+      EXPECT_TRUE(report.operation == Operation::peek || earliest == sent_.end()) << "a receive is stuck";
+      return;
+    }
+    ASSERT_EQ(report.data, earliest - sent_.begin());
+    if (report.operation == Operation::peek) return;
+    earliest->waiting = false;
+    taken_.push_back(report);
+  }
+
+  Random random_;
+  Data payload_ = Data(random_.chance(0.5) ? 40 : 100), landing_ = payload_;
+  World world_;
+  std::vector<Message> sent_;
+  std::vector<Completion> taken_;
+};
+
+TEST(PutBackFuzz, EachSendersMessagesMatchInOrderUnderBackpressure) {
+  for (std::uint64_t seed = 0; seed < fuzz_runs() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    RandomPutBack(seed).play();
+  }
 }
 
 TEST_F(PutBack, AMessageGoesToAReceiveThatIsPostedAndIsTruncatedIfThatIsSmall) {

@@ -64,6 +64,7 @@ bool HeldSends::take(PeerState& peer_state, const Release&) {
 
 void HeldSends::add(PeerState& peer_state, Request& request) {
   request.proposed_in = 0;
+  request.ordinal = peer_state.held->added++;
   Requests::move(peer_state, request, Stage::held);
 }
 

@@ -13,6 +13,7 @@ namespace sennit::messaging {
 struct HeldState {
   /// The receiver's match requests that have come in the present round, in order.
   std::vector<MatchRequest> match_requests;
+  std::uint64_t added = 0;       ///< How many messages have been held since the receiver said to hold.
   std::uint32_t answered = 0;    ///< How many of `match_requests` we have answered.
   std::uint32_t round_size = 0;  ///< How many match requests the receiver has announced for the present round.
   std::uint32_t round = 0;

@@ -10,6 +10,7 @@ void ReceiverBackpressure::hold(PeerState& peer_state, std::uint32_t message_id)
   if (backpressure == nullptr) return peer_states_.abort(peer_state.peer, Errc::out_of_resources);
   *backpressure = {
       .watermark = receives_.posted().next_order(), .peer = peer_state.peer, .id = backpressure->id, .lent = true};
+  backpressure->earliest_held = backpressure->places.add(receives_);
   peer_state.backpressure = backpressure;
   between_rounds_.push_back(*backpressure);
   announced(peer_state, false);
@@ -65,6 +66,17 @@ Receive* ReceiverBackpressure::still_posted(const BackpressureState::Asked& aske
   return asked.receive->hook.linked() && asked.receive->order == asked.order ? asked.receive : nullptr;
 }
 
+bool ReceiverBackpressure::find_place(const PeerState& peer_state, std::uint64_t ordinal, MessageHeader& candidate) {
+  if (!peer_state.backpressure || !peer_state.backpressure->places.has(ordinal)) return false;
+  candidate.place = peer_state.backpressure->places.of(ordinal);
+  return true;
+}
+
+void ReceiverBackpressure::none_held_before(PeerState& peer_state, Claim place) {
+  peer_state.backpressure->earliest_held = place;
+  returned_.offer_all(peer_state);
+}
+
 Receive* ReceiverBackpressure::receive_for_candidate(const PeerState& peer_state) {
   const BackpressureState& backpressure = *peer_state.backpressure;
   return backpressure.voided || backpressure.bypassed ? nullptr : still_posted(next_asked(backpressure));
@@ -87,6 +99,7 @@ void ReceiverBackpressure::no_candidate(PeerState& peer_state) {
   BackpressureState& backpressure = *peer_state.backpressure;
   if (!backpressure.voided) {
     backpressure.watermark = next_asked(backpressure).order + 1;
+    returned_.offer_all(peer_state);
     if (Receive* receive = still_posted(next_asked(backpressure))) not_held_here(*receive);
   }
   answered(backpressure);
@@ -173,6 +186,7 @@ void ReceiverBackpressure::end(PeerState& peer_state) {
   if (backpressure == nullptr) return;
   if (backpressure->hook.linked()) between_rounds_.remove(*backpressure);
   if (backpressure->resending) unexpected_.release_headers(peer_state, backpressure->answers_due);
+  returned_.offer_all(peer_state);
   if (receives_.any_peek_posted()) {
     receives_.posted().for_each_from(peer_state, backpressure->watermark, [this](Receive& receive) {
       not_held_here(receive);

@@ -18,13 +18,18 @@
 // When there is room again, `ResendHeaders` asks for the headers of the earliest held messages, which are then treated
 // like new ones. That is only for speed: match requests alone would deliver everything. Once nothing is forgotten any
 // more, the sender is released.
+//
+// A message that was put back counts as held while a forgotten one may be older: it goes only to a receive before the
+// watermark, or in place of a younger candidate.
 #pragma once
 
 #include <cstdint>
 #include <vector>
 
+#include "messaging/backpressure/held_places.hpp"
 #include "messaging/completions.hpp"
 #include "messaging/matching/receives.hpp"
+#include "messaging/matching/returned_messages.hpp"
 #include "messaging/matching/unexpected_messages.hpp"
 #include "messaging/peers/peer_states.hpp"
 #include "messaging/transfer/control_messages.hpp"
@@ -45,6 +50,8 @@ struct BackpressureState {
   ListHook<BackpressureState> hook;
   std::uint64_t watermark = 0;
   std::uint64_t forgotten = 0;
+  HeldPlaces places;
+  Claim earliest_held{};  ///< No forgotten message has a place before this one. It rises as headers are resent.
   std::vector<Asked> asked;
   PeerIndex peer{};
   std::uint32_t answers_due = 0;
@@ -60,13 +67,15 @@ struct BackpressureState {
 class ReceiverBackpressure {
  public:
   ReceiverBackpressure(PeerStates& peer_states, ControlMessages& control_messages, Completions& completions,
-                       Statistics& statistics, Receives& receives, UnexpectedMessages& unexpected)
+                       Statistics& statistics, Receives& receives, UnexpectedMessages& unexpected,
+                       ReturnedMessages& returned)
       : peer_states_(peer_states),
         control_messages_(control_messages),
         completions_(completions),
         statistics_(statistics),
         receives_(receives),
-        unexpected_(unexpected) {}
+        unexpected_(unexpected),
+        returned_(returned) {}
 
   /// Forgets a message for which there is neither a receive nor room, and tells its sender to hold it and later ones.
   void hold(PeerState& peer_state, std::uint32_t message_id);
@@ -88,6 +97,10 @@ class ReceiverBackpressure {
   static bool answer_due(const PeerState& peer_state) {
     return peer_state.backpressure && peer_state.backpressure->answers_due != 0;
   }
+  /// Gives a candidate the place that it had when it was announced. Returns false if there was no such message.
+  static bool find_place(const PeerState& peer_state, std::uint64_t ordinal, MessageHeader& candidate);
+  /// Call when no message before this place is held any more. Messages that were put back may then match.
+  void none_held_before(PeerState& peer_state, Claim place);
   /// The receive that a candidate for the next match request goes to, or null if the candidate must be declined.
   static Receive* receive_for_candidate(const PeerState& peer_state);
   void candidate_accepted(PeerState& peer_state, bool taken);
@@ -121,6 +134,7 @@ class ReceiverBackpressure {
   Statistics& statistics_;
   Receives& receives_;
   UnexpectedMessages& unexpected_;
+  ReturnedMessages& returned_;
   Slab<BackpressureState> slab_;
   IntrusiveList<BackpressureState, &BackpressureState::hook> between_rounds_;
 };

@@ -49,6 +49,8 @@ class Receives {
   Claim place_of(const MessageHeader& message) {
     return message.place != Claim{} ? message.place : Claim{next_claim_++};
   }
+  /// Issues so many consecutive claims, and returns the first.
+  Claim reserve_places(std::uint64_t count) { return Claim{(next_claim_ += count) - count}; }
   bool has_issued(Claim claim) const { return claim >= first_claim_ && claim < next_claim(); }
 
   PostedReceives& posted() { return posted_; }

@@ -1,6 +1,7 @@
 #include "messaging/matching/returned_messages.hpp"
 
 #include "base/try_allocating.hpp"
+#include "messaging/backpressure/receiver_backpressure.hpp"
 
 namespace sennit::messaging {
 
@@ -22,10 +23,7 @@ Status ReturnedMessages::put_back(PeerIndex from, const Completion& received, Co
   if (peer_state == nullptr) return Errc::out_of_resources;
   const bool kept = try_allocating(
       [&] { entry = messages_.emplace(received.claim, Message{header, {bytes.begin(), bytes.end()}}).first; });
-  for (bool taken = !kept; !taken;) {
-    Receive* receive = receives_.posted().earliest(*peer_state, header.envelope);
-    taken = receive == nullptr || give(*receive, entry);
-  }
+  if (kept) offer(*peer_state, entry);
   peer_states_.tidy(*peer_state);
   return kept ? Errc::ok : Errc::out_of_resources;
 }
@@ -67,13 +65,23 @@ bool ReturnedMessages::is_fenced(PeerIndex peer, Claim claim) const {
   return claim < fence_for_all_ || (fence != fences_.end() && claim < fence->second);
 }
 
-bool ReturnedMessages::give_earliest(Receive& receive, Claim before) {
-  const auto entry = std::ranges::find_if(messages_, [&](const auto& each) {
-    return !each.second.claimed && receive.pattern.matches(each.second.header.envelope);
-  });
-  if (entry == messages_.end() || entry->first >= before) return false;
-  give(receive, entry);
-  return true;
+bool ReturnedMessages::is_behind_held(PeerIndex peer, Claim place) const {
+  const PeerState* peer_state = peer_states_.find(peer);
+  return peer_state && peer_state->backpressure && place > peer_state->backpressure->earliest_held;
+}
+
+void ReturnedMessages::offer_all(const PeerState& peer_state) {
+  for (auto next = messages_.begin(); next != messages_.end();) {
+    const auto entry = next++;
+    if (!entry->second.claimed && entry->second.header.envelope.peer == peer_state.peer) offer(peer_state, entry);
+  }
+}
+
+void ReturnedMessages::offer(const PeerState& peer_state, Messages::iterator entry) {
+  const bool behind_held = is_behind_held(peer_state.peer, entry->first);
+  while (Receive* receive = receives_.posted().earliest(peer_state, entry->second.header.envelope)) {
+    if ((behind_held && receive->order >= peer_state.backpressure->watermark) || give(*receive, entry)) return;
+  }
 }
 
 bool ReturnedMessages::give(Receive& receive, Messages::iterator entry) {

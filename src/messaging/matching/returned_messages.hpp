@@ -7,6 +7,7 @@
 // half-received message. Nothing at all is left of it once its sender is known to have restarted.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -24,9 +25,22 @@ class ReturnedMessages {
   /// Keeps a copy of a message that has been received, so that it matches again. See `Endpoint::put_back`.
   Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes);
   bool empty() const { return messages_.empty(); }
-  /// Completes a new receive or peek with the earliest returned message that it matches. Returns false if there is
-  /// none whose claim is below `before`.
-  bool give_earliest(Receive& receive, Claim before);
+  /// Completes a receive or peek with the earliest returned message that it matches and for which
+  /// `is_next(sender, place)` holds. Returns false if there is none.
+  template <class IsNext>
+  bool give_earliest(Receive& receive, IsNext is_next) {
+    const auto entry = std::ranges::find_if(messages_, [&](const auto& each) {
+      const Envelope& envelope = each.second.header.envelope;
+      return !each.second.claimed && receive.pattern.matches(envelope) && is_next(envelope.peer, each.first);
+    });
+    if (entry == messages_.end()) return false;
+    give(receive, entry);
+    return true;
+  }
+  /// Whether the peer may be holding, under backpressure, a message that is older than the one at this place.
+  bool is_behind_held(PeerIndex peer, Claim place) const;
+  /// Gives the peer's returned messages to the posted receives for which they need no longer wait behind held ones.
+  void offer_all(const PeerState& peer_state);
 
   bool is_claimed(Claim claim) const;
   /// Completes a receive or discard with a returned message that a peek has claimed. `is_claimed` must hold.
@@ -54,6 +68,8 @@ class ReturnedMessages {
   /// The error with which the session of the message with this claim has failed, or `ok` if it has not.
   Errc loss_of(PeerIndex peer, Claim claim) const;
   bool is_fenced(PeerIndex peer, Claim claim) const;
+  /// Gives the message to the earliest posted receive that matches, unless its sender may hold an older match.
+  void offer(const PeerState& peer_state, Messages::iterator entry);
   /// Completes the receive or peek with a returned message. Returns whether that consumed it: a plain peek does not.
   bool give(Receive& receive, Messages::iterator entry);
 

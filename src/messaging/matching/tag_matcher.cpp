@@ -11,7 +11,7 @@ TagMatcher::TagMatcher(PeerStates& peer_states, ControlMessages& control_message
       receives_(peer_states, buffers, completions, sink, statistics, settings),
       receiver_(peer_states, control_messages, statistics, receives_),
       unexpected_(peer_states, control_messages, buffers, completions, statistics, settings),
-      backpressure_(peer_states, control_messages, completions, statistics, receives_, unexpected_) {}
+      backpressure_(peer_states, control_messages, completions, statistics, receives_, unexpected_, returned_) {}
 
 Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const ReceiveOptions& options) {
   const bool multi = options.multi_min_free.has_value();
@@ -29,7 +29,15 @@ Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const R
 // Returns whether the receive is done with.
 [[gnu::noinline]] bool TagMatcher::fill_from_returned(Receive& receive) {
   const UnexpectedMessage* rival = unexpected_.find(receive.pattern);
-  return returned_.give_earliest(receive, rival != nullptr ? rival->message.place : receives_.next_claim());
+  return returned_.give_earliest(receive, [&](PeerIndex from, Claim place) {
+    if (returned_.is_behind_held(from, place)) return false;
+    if (rival == nullptr) return true;
+    // Held messages join the unexpected queue late, so only one sender's are there in the order of their places.
+    Pattern from_sender = receive.pattern;
+    from_sender.source = from;
+    const UnexpectedMessage* sibling = unexpected_.find(from_sender);
+    return place < rival->message.place && (sibling == nullptr || place < sibling->message.place);
+  });
 }
 
 // Returns whether the receive is done with. One that is gone still reads as not accepting, because nothing can have
@@ -126,12 +134,14 @@ bool TagMatcher::held_message_arrived(PeerState& peer_state, MessageHeader messa
   }
   if (message.candidate)
     return ReceiverBackpressure::answer_due(peer_state) && candidate_arrived(peer_state, message, first);
+  message.place = peer_state.backpressure->places.add(receives_);
   backpressure_.announced(peer_state, match(peer_state, message, first, peer_state.backpressure->watermark));
   return true;
 }
 
 bool TagMatcher::candidate_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
   if (peer_state.backpressure->resending) {
+    backpressure_.none_held_before(peer_state, message.place);
     if (completions_.closing()) {
       refuse(peer_state, message);
     } else if (!match(peer_state, message, first, kEveryReceive)) {
@@ -140,7 +150,12 @@ bool TagMatcher::candidate_arrived(PeerState& peer_state, const MessageHeader& m
     backpressure_.header_resent(peer_state);
   } else if (Receive* receive = ReceiverBackpressure::receive_for_candidate(peer_state)) {
     if (peer_state.backpressure->forgotten == 0 || !receive->pattern.matches(message.envelope)) return false;
-    backpressure_.candidate_accepted(peer_state, give(peer_state, *receive, message, first));
+    const auto is_older = [&](PeerIndex from, Claim place) { return from == peer_state.peer && place < message.place; };
+    if (!returned_.empty() && returned_.give_earliest(*receive, is_older)) {
+      backpressure_.candidate_declined(peer_state);
+    } else {
+      backpressure_.candidate_accepted(peer_state, give(peer_state, *receive, message, first));
+    }
   } else {
     backpressure_.candidate_declined(peer_state);
   }
@@ -236,6 +251,7 @@ void TagMatcher::eager_landed(PeerState& peer_state, std::size_t size) {
 
 void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
   receiver_.fail_all(peer_state, reason);
+  if (peer_state.backpressure) backpressure_.none_held_before(peer_state, receives_.next_claim());
   while (Receive* receive = peer_state.posted.front()) receives_.fail(*receive, reason);
   backpressure_.end(peer_state);
   unexpected_.purge(peer_state, reason);

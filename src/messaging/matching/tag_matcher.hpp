@@ -87,8 +87,8 @@ class TagMatcher {
   Receives receives_;
   RendezvousReceiver receiver_;
   UnexpectedMessages unexpected_;
-  ReceiverBackpressure backpressure_;
   ReturnedMessages returned_{peer_states_, completions_, receives_};
+  ReceiverBackpressure backpressure_;
 };
 
 }  // namespace sennit::messaging

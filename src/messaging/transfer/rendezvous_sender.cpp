@@ -8,6 +8,9 @@ namespace {
 
 static_assert(1 + sizeof(MessageFields) + sizeof(std::uint64_t) + kInlineBytes + kPushedHeaderPadding <=
               kMaxRecordHeader);
+// A candidate has an ordinal too, but no payload unless it is whole.
+static_assert(1 + sizeof(MessageFields) + 2 * sizeof(std::uint64_t) + std::max(sizeof(HeadFields), kInlineBytes) <=
+              kMaxRecordHeader);
 
 RecordKind kind_for(const Request& request, bool whole) {
   if (request.awaited) return whole ? RecordKind::message : RecordKind::message_head;
@@ -179,6 +182,7 @@ bool RendezvousSender::next_any_message(PeerState& peer_state, std::size_t room,
   append(record, MessageFields{request.id, request.tag});
   if (request.has_data) append(record, request.data);
   if (!whole) append(record, HeadFields{request.buffer.size, static_cast<std::uint32_t>(request.until)});
+  if (flags & kCandidate) append(record, request.ordinal);
   Requests::attach(request, size, record);
 }
 

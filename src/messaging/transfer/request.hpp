@@ -67,7 +67,10 @@ struct Request {
   AtomicOp op = AtomicOp::sum;
   AtomicType type = AtomicType::u64;
   std::uint16_t count = 0;
-  std::uint64_t offset = 0;  ///< For an RMA operation, where it starts in the remote region.
+  union {
+    std::uint64_t offset = 0;  ///< For an RMA operation, where it starts in the remote region.
+    std::uint64_t ordinal;     ///< For a held message, how many were held before it since the receiver said to hold.
+  };
   union {
     /// For a send or write, the immediate data that goes to the peer's completion if `has_data`.
     std::uint64_t data = 0;

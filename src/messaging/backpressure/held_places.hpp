@@ -1,0 +1,32 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+
+#include "messaging/matching/receives.hpp"
+
+namespace sennit::messaging {
+
+/// The places, in the order of arrival, of the messages that a peer announces while it is told to hold them. A message
+/// that is put back needs its place, but nothing may be kept for a forgotten one. So both sides count these messages,
+/// a candidate bears its *ordinal* in that count, and places are reserved in ranges that double in size.
+class HeldPlaces {
+ public:
+  /// Counts one more message, and returns its place.
+  Claim add(Receives& receives) {
+    if (std::has_single_bit(++count_)) ranges_[std::bit_width(count_) - 1] = receives.reserve_places(count_);
+    return of(count_ - 1);
+  }
+  bool has(std::uint64_t ordinal) const { return ordinal < count_; }
+  Claim of(std::uint64_t ordinal) const {
+    const std::uint64_t number = ordinal + 1;
+    return Claim{static_cast<std::uint64_t>(ranges_[std::bit_width(number) - 1]) + number - std::bit_floor(number)};
+  }
+
+ private:
+  std::uint64_t count_ = 0;
+  std::array<Claim, 48> ranges_{};  ///< The first place of each range. An endpoint has 2^48 places in all.
+};
+
+}  // namespace sennit::messaging
