@@ -49,7 +49,8 @@ class SENNIT_API Group {
   /// Returns the group of the members on this machine. It is a collective.
   Group split_by_machine(const OnWait& on_wait = {});
   /// A new group of these members, in this order. Only they call it, and it sends nothing. All give the same `members`
-  /// and the same `label`, which none of them has given to this group before.
+  /// and the same `label`, which none of them has given to this group before. Ranks that differ are in different
+  /// groups, and wait for each other.
   Group subgroup(std::span<const int> members, std::uint64_t label);
 
   void barrier() { run({}); }

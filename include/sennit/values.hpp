@@ -98,8 +98,10 @@ enum class ReduceOp : std::uint8_t {
   bit_or,
   bit_and,
   bit_xor,
-  average,  ///< The sum, divided by the size of the group. For floating-point and complex numbers.
-  custom,   ///< An operation of your own: see `Reduction::of`.
+  /// The sum, divided by the size of the group. For floating-point and complex numbers. The sum has the elements' type,
+  /// so with `Float16` it is infinite beyond 65,504.
+  average,
+  custom,  ///< An operation of your own: see `Reduction::of`.
 };
 
 enum class Commutative : bool { no, yes };

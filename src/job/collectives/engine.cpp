@@ -11,7 +11,9 @@ constexpr std::size_t kGroupsKeptAfterRemoval = 8;
 Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> layout, Rank rank) {
   if (layout->size() > Layout::kMostRanks) throw Error(Errc::too_large, "a group may have at most 1,048,576 ranks");
   const auto [entry, added] = groups_.try_emplace(context, *this, context, std::move(layout), rank);
-  if (!added) throw Error(Errc::out_of_resources, "two groups drew the same context; split again");
+  if (!added)
+    throw Error(Errc::out_of_resources,
+                "two groups drew the same context: split again, or give the subgroup a new label");
   if (std::optional<Failure> failure = notices_.heard_about(context)) {
     failure->sequence = 0;  // The messages of earlier calls have been refused meanwhile.
     if (std::max(failure->culprit, failure->reporter) >= entry->second.layout().size()) failure = {.culprit = rank};

@@ -76,6 +76,8 @@ Group Group::subgroup(std::span<const int> members, std::uint64_t label) {
       std::ranges::adjacent_find(sorted) != sorted.end()) {
     throw Error(Errc::invalid_argument, "a subgroup lists ranks of its parent once each, and the caller among them");
   }
+  // Ranks that list the members differently must not meet, since nothing in a call would show them the difference.
+  for (const int member : members) label = mix(label) + member;
   // No call has this sequence number, so no `split` derives the same context.
   return state_->part({members.begin(), members.end()}, ~collectives::Sequence{0}, label);
 }

@@ -74,6 +74,14 @@ class Results(unittest.TestCase):
             assert_array_equal(world.subgroup([3, 1], label=7).all_gather(rank), [3, 1])
         self.assertRaises(sennit.InvalidArgument, world.subgroup, [(rank + 1) % size], 8)
 
+    def test_ranks_that_list_a_subgroup_differently_are_not_in_one_group(self):
+        members = [0, 1, 2] if rank != 2 else [1, 0, 2]
+        if rank in members:
+            group = world.subgroup(members, label=9)
+            gathering = group.async_all_gather(rank)
+            self.assertRaises((sennit.TimedOut, sennit.Canceled), gathering.wait, 0.5)
+            group.abort()
+
     def test_uneven_blocks(self):
         counts = range(size)
         whole = np.concatenate([rows_of(member, member) for member in counts])
