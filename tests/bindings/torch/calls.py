@@ -99,6 +99,23 @@ class Results(unittest.TestCase):
         dist.all_reduce(tensor := torch.ones(1))
         tensor.resize_(1000)
 
+    def test_the_root_of_a_broadcast_is_only_read(self):
+        tensor = torch.ones(1).expand(4) if rank == 0 else torch.zeros(4)
+        dist.broadcast(tensor, 0)
+        equal(tensor, torch.ones(4))
+
+    def test_a_call_keeps_the_memory_that_its_tensor_gives_up(self):
+        tensor, signal = torch.ones(1 << 24), dist.new_group()  # So large that freeing it unmaps it.
+        if rank == 0:
+            work = dist.all_reduce(tensor, async_op=True)
+            tensor.data = torch.zeros(1)
+        dist.barrier(signal)
+        if rank == 0:
+            work.wait()
+        else:
+            dist.all_reduce(tensor)
+            self.assertTrue((tensor == size).all())
+
     def test_messages_match_by_group_and_tag(self):
         other, after, before = dist.new_group(), (rank + 1) % size, (rank - 1) % size
         routes = [(None, 1), (None, 2), (other, 1)]
@@ -185,6 +202,17 @@ class Errors(unittest.TestCase):
 
     def test_survive_refuses_a_job_that_has_begun(self):
         self.assertRaisesRegex(RuntimeError, "in place of", sennit.torch.survive, print, sennit.torch.State())
+
+    def test_a_send_that_has_timed_out_no_longer_reads_its_tensor(self):
+        group, tensor = dist.new_group(), torch.full((1 << 20,), rank)
+        if rank == 0:
+            group._channel.timeout = 0.1
+            self.assertRaisesRegex(RuntimeError, "timeout", dist.send, tensor, 1, group)
+            tensor.fill_(7)
+        dist.barrier()
+        if rank == 1:
+            dist.recv(tensor, 0, group)
+            self.assertFalse(tensor.any())
 
     def test_a_receive_has_its_groups_timeout(self):
         group = dist.new_group()

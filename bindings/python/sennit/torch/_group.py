@@ -143,7 +143,9 @@ class ProcessGroup(dist.ProcessGroup):
     @_collective
     def broadcast(self, tensors: Any, opts: Any = None) -> Operation:
         root = _root_of(opts)
-        return self._start("broadcast", None, Flat(_one(tensors), read=root == self.rank()), opts, root=root)
+        flat = Flat(_one(tensors), read=root == self.rank())
+        flat.is_written = root != self.rank()
+        return self._start("broadcast", None, flat, opts, root=root)
 
     @_collective
     def allreduce(self, tensors: Any, opts: Any = None) -> Operation:
@@ -212,7 +214,8 @@ class ProcessGroup(dist.ProcessGroup):
 
     @_message
     def send(self, tensors: Any, to: int, tag: int) -> Operation:
-        channel, data = self._channel, Flat(_one(tensors), read=True)
+        # A send that times out cannot be taken back, and its tensor is then the caller's again.
+        channel, data = self._channel, Flat(_one(tensors), read=True, private=True)
         peer = channel.peer_for(to)
         return Operation(channel, f"send to rank {peer}", channel.job.send(peer, channel.tag_for(tag), data.array.view("u1")))
 

@@ -21,7 +21,7 @@ class _Memory:
     __slots__ = ("tensor", "__array_interface__")
 
     def __init__(self, tensor: torch.Tensor, size_bytes: int):
-        self.tensor = tensor
+        self.tensor = tensor.detach()  # This keeps the memory, even if the caller gives the tensor another `data`.
         self.__array_interface__ = {"data": (tensor.data_ptr(), False), "shape": (size_bytes,), "typestr": "|u1", "version": 3}
 
 
@@ -46,16 +46,18 @@ def _check(tensors: Sequence[torch.Tensor]) -> None:
 
 
 class Flat:
-    """`array` has the elements of these tensors end to end. It starts with their values only if `read`."""
+    """`array` has the elements of these tensors end to end. It starts with their values only if `read`.
+    A `private` one is always a copy."""
 
-    __slots__ = ("array", "tensors", "_copy")
+    __slots__ = ("array", "tensors", "is_written", "_copy")
 
-    def __init__(self, tensors: Sequence[torch.Tensor], read: bool):
+    def __init__(self, tensors: Sequence[torch.Tensor], read: bool, private: bool = False):
         _check(tensors)
         first = tensors[0]
         self.tensors = list(tensors)
+        self.is_written = True  # False if the call leaves the array as it is.
         self._copy: torch.Tensor | None = None
-        if len(tensors) > 1 or not first.is_contiguous() or first.is_conj() or first.is_neg():
+        if private or len(tensors) > 1 or not first.is_contiguous() or first.is_conj() or first.is_neg():
             self._copy = torch.empty(sum(tensor.numel() for tensor in tensors), dtype=first.dtype, device="cpu")
         self.array = _array_of(first if self._copy is None else self._copy)
         if read and self._copy is not None:
@@ -65,7 +67,7 @@ class Flat:
 
     def write_back(self) -> None:
         """Gives the tensors the values that the array has now."""
-        if self._copy is not None:
+        if self._copy is not None and self.is_written:
             with torch.inference_mode():
                 for tensor, part in self._parts():
                     tensor.copy_(part)
