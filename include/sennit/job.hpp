@@ -112,7 +112,8 @@ class SENNIT_API Job {
   /// all, and they must `recover`. The destructor calls it too, unless an exception is in flight, and ignores a
   /// failure.
   void finish(const OnWait& on_wait = {});
-  /// How many recoveries the job has had. A replacement's `join` returns when the others' `recover` does.
+  /// How many recoveries the job has had. A replacement's `join` returns when the others' `recover` does. Without
+  /// `survive`, it is how many restarts this rank has learned of from `join` and `refresh`.
   std::uint32_t epoch() const;
 
  private:

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import pickle
-from typing import Any, Dict, NamedTuple
+from typing import Any, Callable, Dict, Iterator, NamedTuple
 
 import numpy as np
 
@@ -65,20 +66,9 @@ class Checkpoint:
 
     def begin_save(self, /, **values: Any) -> None:
         """The first half of `save`. On return the values may change, and their copies travel while you compute."""
-        if _CONTENTS in values:
-            raise InvalidArgument("a checkpoint's value needs a name")
-        contents: dict[str, tuple[Any, ...]] = {}
-        buffers: list[tuple[str, Any]] = []
-        for name, value in values.items():
-            if type(value) is np.ndarray and not value.dtype.hasobject and value.dtype.itemsize:
-                contents[name] = ("array", value.dtype, value.shape)
-                buffers.append((name, _bytes_of(np.ascontiguousarray(value))))
-            elif type(value) in (bytes, bytearray, memoryview):
-                contents[name] = ("bytes", bytearray if type(value) is bytearray else bytes)
-                buffers.append((name, value))
-            else:
-                contents[name] = ("object", value)
-        self._core.begin_save([(_CONTENTS, pickle.dumps(contents, pickle.HIGHEST_PROTOCOL)), *buffers])
+        with _refused_on_all_ranks(self._core.begin_save):
+            buffers = _buffers_to_save(values)
+        self._core.begin_save(buffers)
 
     def end_save(self) -> int:
         """Returns the version, which counts only from here, or 0 if no save was under way."""
@@ -86,8 +76,12 @@ class Checkpoint:
 
     def restore(self, /, **into: Any) -> Restored:
         """The latest complete version. Arrays come back as new ones, except those that you give here under their names,
-        which must be contiguous and of the saved size. Every rank raises `DataLost` if too much has failed."""
-        arrays = [(name, _bytes_of(array) if isinstance(array, np.ndarray) else array) for name, array in into.items()]
+        which must be contiguous and of the saved dtype and shape.
+        Every rank raises `DataLost` if too much has failed."""
+        with _refused_on_all_ranks(self._core.restore):
+            arrays = [buffer for name, value in into.items() for buffer in _buffers_of(name, value)]
+            if any(memoryview(memory).readonly for _, memory in arrays):
+                raise InvalidArgument("a checkpoint cannot be restored into read-only memory")
         restored = Restored()
         restored.version, restored.parts, restored.part, inherited = self._core.restore(arrays)
         restored.inherited = {part: self._values_of(part, {}) for part in inherited}
@@ -112,7 +106,40 @@ class Checkpoint:
         return values
 
 
-def _bytes_of(array: np.ndarray) -> np.ndarray:
-    if not array.flags.c_contiguous:
-        raise InvalidArgument("an array that a checkpoint is restored into must be contiguous")
-    return array.reshape(-1).view(np.uint8)
+@contextlib.contextmanager
+def _refused_on_all_ranks(call: Callable[[list[tuple[str, Any]]], object]) -> Iterator[None]:
+    """A rank whose values are at fault still makes the call, with a list that every rank refuses. The others would
+    otherwise take its next call for this one."""
+    try:
+        yield
+    except Exception:
+        with contextlib.suppress(InvalidArgument):
+            call([(_CONTENTS, bytearray())] * 2)
+        raise
+
+
+def _buffers_to_save(values: dict[str, Any]) -> list[tuple[str, Any]]:
+    if _CONTENTS in values:
+        raise InvalidArgument("a checkpoint's value needs a name")
+    contents: dict[str, tuple[Any, ...]] = {}
+    buffers: list[tuple[str, Any]] = []
+    for name, value in values.items():
+        if type(value) is np.ndarray and not value.dtype.hasobject and value.dtype.itemsize:
+            contents[name] = ("array", value.dtype, value.shape)
+            buffers += _buffers_of(name, np.asarray(value, order="C"))
+        elif type(value) in (bytes, bytearray, memoryview):
+            contents[name] = ("bytes", bytearray if type(value) is bytearray else bytes)
+            buffers += _buffers_of(name, value)
+        else:
+            contents[name] = ("object", value)
+    return [(_CONTENTS, pickle.dumps(contents, pickle.HIGHEST_PROTOCOL)), *buffers]
+
+
+def _buffers_of(name: str, value: Any) -> list[tuple[str, Any]]:
+    """An array comes with an empty buffer that is named for its dtype and shape, so that no other kind can take its bytes."""
+    is_array = isinstance(value, np.ndarray)
+    if not (value.flags if is_array else memoryview(value)).c_contiguous:
+        raise InvalidArgument(f"the memory of {name!r} must be contiguous")
+    if not is_array:
+        return [(name, value)]
+    return [(name, np.asarray(value).reshape(-1).view(np.uint8)), (f"{name} of {value.dtype} {value.shape}", bytearray())]

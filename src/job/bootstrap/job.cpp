@@ -207,7 +207,7 @@ std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine, const OnWait& on_w
 void Job::revoke() { state_->surviving().revoke(); }
 Recovery Job::recover(const RecoveryOptions& options) { return state_->surviving().recover(options); }
 void Job::finish(const std::function<void()>& on_wait) { state_->surviving().finish(on_wait); }
-std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : 0; }
+std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : state_->address_table.epoch; }
 
 std::vector<int> Job::refresh(const OnWait& on_wait) {
   State& job = *state_;

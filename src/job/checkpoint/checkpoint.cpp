@@ -54,6 +54,12 @@ class Epoch {
     throw;
   }
 
+  /// Aborts the checkpoint's group, since the other ranks would otherwise wait for this one's next step.
+  void give_up() {
+    group_.abort();
+    requests_.clear();
+  }
+
   const Seat seat;
   std::unique_ptr<Save> save;  ///< The save that is under way, from `begin_save` until `end_save`.
   bool has_saved = false;
@@ -66,12 +72,6 @@ class Epoch {
       if (!status.ok()) group_.check();
       status.check();
     }
-    requests_.clear();
-  }
-
-  /// Aborts the checkpoint's group, since the other ranks would otherwise wait for this one's next step.
-  void give_up() {
-    group_.abort();
     requests_.clear();
   }
 
@@ -98,7 +98,10 @@ struct Checkpoint::State {
 
   std::uint64_t end_save(const OnWait& on_wait) {
     owner.check();
-    if (epoch && epoch->seat.epoch != job.epoch()) epoch.reset();
+    if (epoch && epoch->seat.epoch != job.epoch()) {
+      epoch->give_up();  // After `Job::refresh`, other ranks may still be waiting in the old epoch's group.
+      epoch.reset();
+    }
     if (!epoch || !epoch->save) return 0;
     epoch->run(*epoch->save, on_wait);
     epoch->save.reset();

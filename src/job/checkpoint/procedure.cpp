@@ -37,7 +37,8 @@ bool Procedure::end_opening() {
     refuse(Errc::invalid_argument, fmt::format("some ranks ask for {} copies of the checkpoint, and others for {}",
                                                ~opening_.inverted_copies, opening_.copies));
   } else if (opening_.repeats_a_name != 0) {
-    refuse(Errc::invalid_argument, fmt::format("rank {} lists two buffers of one name", opening_.repeats_a_name - 1));
+    refuse(Errc::invalid_argument, fmt::format("rank {} lists two buffers of one name, or a value that cannot be used",
+                                               opening_.repeats_a_name - 1));
   }
   return !done_;
 }

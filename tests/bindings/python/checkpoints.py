@@ -55,6 +55,11 @@ with sennit.join(survive=True) as job:
 
     assert raises(sennit.DataLost, unprotected.restore)
     assert raises(sennit.InvalidArgument, lambda: checkpoint.restore(weights=np.empty(1 << 20 + job.rank, np.float32)))
+    for other in np.zeros(1 << 20, np.int32), np.zeros((2, 1 << 19), np.float32), np.zeros(1 << 21, np.float32)[::2]:
+        into = other if job.rank == 0 else np.zeros(1 << 20, np.float32)
+        assert raises(sennit.InvalidArgument, lambda: checkpoint.restore(weights=into)) and not into.any()
+    unpicklable = (each for each in ()) if job.rank == 0 else 0
+    assert raises(TypeError if job.rank == 0 else sennit.InvalidArgument, lambda: checkpoint.save(value=unpicklable))
     weights = np.empty(1 << 20, np.float32)
     restored = checkpoint.restore(weights=weights)
     assert (restored.version, restored.parts, restored.part) == (2, 3, job.rank * 2 if shrinks else job.rank)

@@ -32,6 +32,10 @@ TEST(Python, ACheckpointRestoresArraysAndObjectsWithAReplacementOrWithout) {
   expect_all_ok(python("-n 3 --keep-going", "tests/bindings/python/checkpoints.py shrink || true"), 2);
 }
 
+TEST(Python, ACheckpointGoesOnAfterARefresh) {
+  expect_all_ok(python("-n 3 --restart 1", "tests/bindings/python/refreshed_checkpoint.py"), 3);
+}
+
 TEST(Python, RecoverMayBeCalledInSlices) {
   expect_all_ok(python("-n 2", "tests/bindings/python/recovering_in_slices.py late"), 2);
   expect_all_ok(python("-n 3 --keep-going", "tests/bindings/python/recovering_in_slices.py shrink || true"), 2);
