@@ -116,6 +116,7 @@ class SENNIT_API Group {
 
   /// Each rank sends to a few others, and receives from a few, as in MPI's neighbourhood collectives. Messages between
   /// two ranks match in the order listed. The call fails unless every one has a receive of exactly its size.
+  /// A receive may overlap no other message.
   void exchange(std::span<const Outgoing> sends, std::span<const Incoming> receives) {
     run({.kind = Kind::exchange, .sends = sends, .receives = receives});
   }

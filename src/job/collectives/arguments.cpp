@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <tuple>
+
 #include "job/collectives/combine.hpp"
 #include "sennit/status.hpp"
 
@@ -59,6 +62,23 @@ class Checker {
     require(apart || (in_place_at && at(part) == at(whole) + *in_place_at), "the input and the output overlap");
   }
 
+  /// Throws if a receive of an exchange shares bytes with any other message.
+  void require_no_overlap(std::span<const Outgoing> sends, std::span<const Incoming> receives) const {
+    std::vector<std::tuple<std::uintptr_t, std::size_t, bool>> messages;
+    const auto add = [&](ConstBytes bytes, bool is_receive) {
+      messages.emplace_back(reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size(), is_receive);
+    };
+    for (const Outgoing& message : sends) add(message.bytes, false);
+    for (const Incoming& message : receives) add(message.bytes, true);
+    std::ranges::sort(messages);
+    std::uintptr_t end_of_any = 0, end_of_receive = 0;
+    for (const auto& [begin, size, is_receive] : messages) {
+      require(begin >= (is_receive ? end_of_any : end_of_receive), "a receive overlaps another message");
+      end_of_any = std::max(end_of_any, begin + size);
+      if (is_receive) end_of_receive = begin + size;
+    }
+  }
+
  private:
   const Collective& call_;
   std::uint32_t group_size_;
@@ -84,6 +104,7 @@ std::uint64_t measure(Arguments& arguments, const Collective& call, Rank rank, s
     case Kind::exchange:
       arguments.sends = check.messages(call.sends, &Outgoing::to, rank);
       arguments.receives = check.messages(call.receives, &Incoming::from, rank);
+      check.require_no_overlap(sends, receives);
       return 0;
     case Kind::broadcast:
       require_out(out.size());
