@@ -129,7 +129,8 @@ bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Tim
   if (++search->wins >= kWinsToMove) {
     for (const Guess turn : {Guess::direct_trial, Guess::detour_trial}) notes_.rest(turn, kAllPeers);
     notes_.set_patience(notes_.patience(now) / 2, now);
-    notes_.note_proof(now);
+    // A detour also wins while a path is only slow to open, which is no reason to spare a hub less.
+    if (!path.relayed) notes_.note_proof(now);
     return true;
   }
   // A late response is a sign of overload, and the answer on the present path is then probably close behind it.
@@ -232,9 +233,7 @@ bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
   const auto machine = static_cast<std::uint64_t>(machine_of(peer));
   if (!may_guess(Guess::detour_trial, machine, gap(search, now) / 2, search, now)) return false;
   const auto relay = relay_pool_->draw(peer, peers_.path_to(peer).next_hop, notes_, random_, now);
-  // Guesses that proofs keep paying for need not be counted by the relays too.
-  const Step step = paths_are_breaking(now) && !search.at_risk ? Step::challenge : Step::search;
-  if (relay) challenge(peer, search, {.next_hop = *relay, .relayed = true}, step, now);
+  if (relay) challenge(peer, search, {.next_hop = *relay, .relayed = true}, Step::search, now);
   return relay.has_value();
 }
 
