@@ -50,7 +50,7 @@ class PathSearch {
   Time next_deadline() const { return peers_.has_searches() ? next_deadline_ : kNever; }
 
  private:
-  /// Whether a process of this machine has lately proved a path broken. The next silence is then likelier to be
+  /// Whether a process of this machine has lately proved a flow broken. The next silence is then likelier to be
   /// another.
   bool paths_are_breaking(Time now) const;
   Duration patience(Time now) const;

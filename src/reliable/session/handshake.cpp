@@ -111,7 +111,7 @@ void Handshake::take_hello(PeerIndex peer, const wire::Hello& hello, Time now) {
       // A second answer to our first hellos shows only that the peer is behind with its reading.
       if (hello.echo != session.nonce || !active.confirmation.pending()) {
         confirm(active);
-      } else if (hello.padded) {
+      } else if (hellos_.padded_both_ways(peer, hello, now)) {
         liveness_.answered(peer, std::min(Sessions::challenged_at(hello, now), now), true, now);
       }
       break;
@@ -159,9 +159,10 @@ ActiveSession& Handshake::adopt(PeerIndex peer, const wire::Hello& hello, Time n
 void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, Time now) {
   // The answer may have been on its way for seconds, and its sender dead for as long.
   const Time challenged = Sessions::challenged_at(hello, now);
-  liveness_.answered(active.peer, challenged, hello.padded, now);
+  const bool padded = hellos_.padded_both_ways(active.peer, hello, now);
+  liveness_.answered(active.peer, challenged, padded, now);
   // If this was a keepalive, the answer to our confirmation will bring the roll call that a hello has no place for.
-  if (hello.padded) active.padding.owe_probe();
+  if (padded) active.padding.owe_probe();
   const Duration rtt = now - challenged;
   // When thousands make contact at once, only hellos may ever meet an empty queue.
   network_.lower_min_rtt(rtt);

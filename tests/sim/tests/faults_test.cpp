@@ -27,7 +27,7 @@ INSTANTIATE_TEST_SUITE_P(Hubs, Seeds, testing::Values(kFirstHubSeed));
 // Each of these once found a bug: journal/simulator.md.
 TEST(Faults, SeedsThatOnceFailedPass) {
   for (const std::uint64_t seed :
-       {3574, 3768, 3903, 4049, 13266, 23673, 61179, 62938, 70895, 79056, 97231, 138289, 351447, 611116}) {
+       {3574, 3768, 3903, 4049, 13266, 23673, 61179, 62938, 70895, 79056, 97231, 138289, 351447, 611116, 1301089197}) {
     expect_clean({.first_seed = seed});
   }
 }
