@@ -15,8 +15,9 @@ namespace {
 NamedBuffers buffers_of(const sennit_named_buffer* buffers, std::size_t count) {
   NamedBuffers named;
   for (const auto& [name, data, size] : std::span(buffers, count)) {
-    if (name == nullptr || (data == nullptr && size != 0))
-      throw Error(Errc::invalid_argument, "the name or the data of a checkpoint's buffer is a null pointer");
+    // Every rank refuses a name that is listed twice. If this one failed alone, the others would take its next call for
+    // this one.
+    if (name == nullptr || (data == nullptr && size != 0)) return NamedBuffers(2, NamedBuffer("", data, 0));
     named.emplace_back(name, data, size);
   }
   return named;
