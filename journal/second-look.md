@@ -43,6 +43,34 @@ These held:
 - Buffered MPI sends beyond the room for copies, with wildcards, truncation, `MPI_Ssend`, and a receiver that sleeps 12 s after its sender has reached `MPI_Finalize`.
 - On reading alone: nonces across sessions, epochs and forks; replayed introductions; the relay's checks; and the rule for minorities.
 
-Three gaps remain. A message that is put back can still overtake one with another tag that its sender is *holding* under backpressure, since held messages have no
-place in the receiver's order. A fixed `SENNIT_PORT` at two addresses of a machine still gets no witness. And a stranger who binds a dead
-endpoint's port before the witness does prevents the proof. In the last two cases the crash is reported after the timeout.
+Two gaps remain. A fixed `SENNIT_PORT` at two addresses of a machine still gets no witness. And a stranger who binds a dead
+endpoint's port before the witness does prevents the proof. In both cases the crash is reported after the timeout.
+
+## A fourth look
+
+A third reviewer took put-back under backpressure, checkpoints, subgroups, exchanges, the back end of PyTorch, and membership across machines.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| Put-back, and backpressure | A message that was put back overtook an older one that its sender was holding (P2). | Both sides count the held messages, and a candidate bears its number. Keeping a place for each forgotten message would have made memory grow with the flood. |
+| A checkpoint, and one rank's own error | In Python a value that could not be pickled, and in C a null pointer, failed on that rank alone. Its next save was then paired with the others' last, so one version mixed two steps. | The rank still makes the call, with a list that all refuse. Aborting would have cost an epoch. |
+| A checkpoint, and NumPy | `restore` filled an array of another dtype or shape, if it had as many bytes. | The dtype and shape are saved as the name of an empty buffer, so all ranks refuse before anything is written. |
+| A checkpoint, and `refresh` | The survivors kept their failed group for ever, while the restarted rank waited for them in a new one. | `Job::epoch` counts restarts too. |
+| `subgroup`, and different lists | Ranks that listed the members in different orders got different results from one `all_gather`, with no error. | The list is part of the context, so they wait for each other. To report the mistake, `subgroup` would have to send. |
+| `exchange`, and shared bytes | A receive could overwrite what was still to be sent. | It is refused, as in the other collectives. |
+| torch's `send`, and its timeout | The send went on, and its receiver got, with success, a mixture of the old values and those written since. | The tensor is copied first. That costs one pass over it, but a send cannot be taken back. |
+| A torch call, and `tensor.data = ...` | The call wrote to freed memory. | It holds the storage. |
+| torch's `broadcast`, and `expand` | The root alone failed, since its tensor was written back. | It is only read. |
+
+These held:
+
+- Fourteen jobs of 6 to 10 ranks on 3 to 5 machines of netlab, which saved at every step for about two minutes. They met cuts, one-way cuts, even splits, broken flows,
+  pauses, kills during a recovery and before a restore, revokes, short `recover` timeouts, and a fault during `finish`, with loss and encryption. All ranks agreed on every epoch, no restore
+  went back on a save, and none hung. Three ended in `data_lost`, each after ranks on three machines had failed with `copies` = 2 and no restore in between.
+- 400 random exchanges in shuffled subgroups, with up to 60,000 messages, and with sends or receives missing or of the wrong size, at up to 30% loss.
+- `sennit.torch.survive` through 51 kills at random moments: the sum of the weights was that of a run without faults.
+- torch's calls with aliased, strided, conjugate, empty and scalar tensors, several waiting threads, a fork, a dropped work, a destroyed group and a late rank.
+- Two checkpoints whose saves overlap; one that is dropped during a save, or used after its job has closed; a subgroup that is aborted before the others make it.
+- On reading alone: the path search, the relay, the short path, and the latest changes to the probe budget.
+
+Two surprises follow from the definitions, and stay. An average of float16 is infinite if the sum is beyond 65,504. Two calls that are under way at once on the same tensor race.
