@@ -78,7 +78,7 @@ class Stubs(unittest.TestCase):
         stubs = ast.parse(pathlib.Path(sennit.__file__).with_name("_core.pyi").read_text())
         for stub in (node for node in stubs.body if isinstance(node, ast.ClassDef)):
             declared = {getattr(node, "name", None) or node.target.id for node in stub.body}
-            present = set(vars(getattr(sennit._core, stub.name))) - {"name"}
+            present = set(vars(getattr(sennit._core, stub.name))) - ({"name"} - declared)
             if "__members__" in present:
                 present.remove("value")
             self.assertEqual({name for name in declared ^ present if not name.startswith("_")}, set(), stub.name)
