@@ -33,7 +33,7 @@ Trials are now packets of their own, and [docs/paths.md](../docs/paths.md#how-it
 | A response on the present path is confirmed too. | One side had lost its route, the other's challenges were answered, and no session ever opened. |
 | Direct guesses at one peer are 1 ms apart for each process of the job, and relays pass on about 100 a second. | At about 900 trials a second, a gather of 7,999 at 100 µs a packet failed. Now it takes 12.0 s, and 12.1 s with paths off. |
 | A session is at risk by the failure detector's clock, which counts what neighbours vouch. | Half of a starved hub's sends answered trials. |
-| After a proof, the allowances for the job's size lapse and the patience halves. | With 10% of flows broken, a step of 2,048 ranks took 1,156 ms, not 39. |
+| After a proof (since narrowed to [that of a broken flow](rate-contract.md#a-root-that-waits-for-strangers)), the allowances for the job's size lapse and the patience halves. | With 10% of flows broken, a step of 2,048 ranks took 1,156 ms, not 39. |
 | 16 flows, not 8, and each side tells which of the other's arrive. | At 30%, all of 8 flows are broken in one direction of 15,000. |
 
 The least patience is 10 ms, since a stall is usually several searches in a row and should stay under 0.2 s. It may grow eightfold at each mistake, and lasts 16 times

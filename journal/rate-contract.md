@@ -69,8 +69,8 @@ the hub, which alone knows how many are asking, and which spends at most 200 pac
 
 They also showed that a small answer to a neighbour's hello vouched for an attempt at a session, so that a black hole took 11 s to report.
 
-**One cause is still open,** and is not in liveness (seed 1004055969 at the time; also three of the combined survival seeds). With packets of 512 bytes, 200 µs a packet and a queue of 128 KB,
-one session's retransmissions, which no window limits, filled its own host's tunnel for 8 s, and nearly all that came in was dropped.
+One more cause was not in liveness (seed 1004055969 at the time; also three of the combined survival seeds). With packets of 512 bytes, 200 µs a packet and a queue of 128 KB,
+one session's retransmissions, which no window limits, filled its own host's tunnel for 8 s, and nearly all that came in was dropped. [collapse.md](collapse.md) has its cure.
 
 **Heartbeats that flow outwards were not built.** This was decided by arithmetic. A heartbeat proves only one direction, so each machine must
 still answer it, and a waiter's proof then takes three packets where it now takes two. The hub must still learn which senders are alive, so the roll call
@@ -103,22 +103,43 @@ at a time, each of which must first get its core. Now a queue that is short besi
 --senders 2000 --size 16K --core-wait-ms 200 --per-host 32 --tunnel-us 10` took 36.1 s, and takes 3.8. I had once blamed the window for `incast` at 100 µs, wrongly, and so did not look again.
 
 **Stragglers.** A request that the root's socket dropped was repeated after 20, 80, 320 and 1,280 ms, and its neighbours' timers looked only every 0.5 s
-whether that had been answered. The waits now stop at 0.27 s, and the timers look every 50 ms. In a deep queue that drops nothing, this costs half a packet for each sender.
+whether that had been answered. The timers now look every 50 ms. For a while the waits also stopped at 0.27 s. That cost half a packet for each sender, and gained nothing
+in four gathers whose sockets overflowed. With `--real-machines --first-contact` the gather of 7,999 takes 7.7 s without it, and took 11.9.
 
 | `incast` at 100 µs: packets for each sender into the hub, out of it, and seconds | sessions open | first contact |
 |---|---|---|
 | 029b97a | 6.2, not counted, 8.0; 732 failures while the sessions opened | 11.7, not counted, 15.2 |
-| now, with [the first packet carrying the request](first-contact.md) | 6.3, 3.6, 7.9 | 7.0, 3.8, 8.6 |
+| with [the first packet carrying the request](first-contact.md) | 6.3, 3.6, 7.9 | 7.0, 3.8, 8.6 |
+| without the stop at 0.27 s, and with grants timed by all sessions' round trips | 5.7, 3.3, 7.1 | 6.3, 3.5, 7.9 |
 
 **That misses the aim of 5 and 6.** The floor is five in (a request, three of data, the ACK of the delivery ACK) and three out (the ACK of the request, the grant, the delivery ACK). Once
 grants flow the hub is at that floor, since probes and their answers ride on the data. The rest is probes during the two seconds for which the requests
-queue. Three ways below the floor were considered and not built:
+queue. Sending no repeat at all while answers are late gave 5.5 and 6.8 (measured before the grant timer changed), but doubled a gather
+whose socket overflows, from 6.6 s to 13.6. Three ways below the floor were considered:
 
 | | saves | why not |
 |---|---|---|
-| Data in the request | 1 in | A shallow queue would drop nearly all of 12 MB, and the retransmissions would have no grants. |
+| Data in the request | 1 in | A shallow queue drops nearly all of 12 MB, and the retransmissions have no grants. A trial took 0.2 to 1.5 s there, against 0.08, and cost the slow hub 12 packets a sender. |
 | No ACK of a queued request | 1 out | The sender cannot tell a queued request from a lost one, and its probe costs two. |
 | No ACK of the delivery ACK | 1 in | The hub must keep an unacknowledged record for each idle peer. And that ACK carries the roll call, so keepalives would take back half of the gain. |
+
+## A root that waits for strangers
+
+`sennit sim night --ranks 8000 --steps 10 --round-trip-us 1000 --queue 4M --core-wait-ms 20 --tunnel-us 80 --path-setup-ms 2000` got through nine steps, and gave peers up in its gather, which
+`incast` had not foreseen. Its root names 7,999 senders that it has never met, long before they send. `incast --senders-compute-ms` now does so too.
+
+| what reached the root | cure |
+|---|---|
+| It had met nobody, so it did not count as a hub, and asked every process. | Peers that are waited for count towards its gap. The confirmation of a session that a keepalive has opened asks for a roll call. |
+| Roll calls listed only those who already knew of the root. | In a large job every process marks itself awake while it is at work. Marking for ever also covered ranks that had long been idle, but an idle endpoint must not wake up. |
+| Three copies of each answer, since a padded hello counted as a retry. | The first hello that a process answers gets one. |
+| Up to 18,000 path trials a second. Paths that took 2 s to open had let detours win on every machine, which lifted the limits on trials. | Only a broken flow lifts them, and relays count every guess. Lifting them for the first 0.2 s of a search still flooded it. |
+
+The last has a price. With a quarter of all pairs of machines cut, `night --ranks 2048 --steps 4 --step-bytes 50000 --cut-pairs 25` has a median step of 1,067 ms, where it had 438.
+A root at 200 µs a packet can still give up strangers during such a gather.
+
+Two more faults showed on the way. `hub-matrix` failed at 30% loss, because a process whose own keepalives had all been lost asked on at the pace for no loss once its neighbours' proofs
+ran out. And in fault seed 1301089197 a padded answer to a small hello passed for proof that large packets arrive.
 
 ## Mechanisms that went, and the count of constants
 
@@ -129,8 +150,19 @@ Between real processes at 8 x 3 (7 rounds of 50 steps), the night took 1.42 s wi
 git grep -hE 'constexpr .*\bk[A-Z]\w*( =|\{)' COMMIT -- src/transport src/reliable | wc -l
 ```
 
-counts the lines that name a constant in reliability and liveness: 136 at 029b97a, and 123 with all that has changed since. The aim was 90. The count includes a few dozen sizes of fields and pools, and leaves out
+counts the lines that name a constant in reliability and liveness: 136 at 029b97a, and 125 with all that has changed since. The aim was 90. The count includes about 28 widths of fields, markers and aliases, and leaves out
 fractions of the deadline that are written in place.
+
+Eight rules were then switched off, one at a time, over seven simulated nights, two all-to-alls and two incasts. Only the cap on a turn's retransmissions was needless, and it went.
+
+| without | what got worse |
+|---|---|
+| the budget of retransmissions | An all-to-all gave peers up. |
+| the longer linger where answers lag | Nights on slow machines took 17% longer. |
+| slow growth near the last reduction | The clean night took 10% longer, and the one at 30% loss 17%. |
+| small shares in an incast; shrinking by what is taken back | An incast at 30% loss took 45% and 40% longer. |
+| the double reduction of a large window | The nights with loss took 10% longer, and an incast dropped more. |
+| the least wait before probing a hub | A tenth of a packet more for each sender. |
 
 ## What went wrong on the way
 
