@@ -178,3 +178,28 @@ The second recovery never ended. The job was stopped 150 s after the cut began, 
 started. All that time the replacements said that they were waiting to be taken in. It was no deadlock: their machines and
 rank 0's were busy, with the monitors' `Suspicions::counter` and `View::position_of` at or near the top of the library's
 profile, while most other machines did little. The run was not repeated, so no later change to recovery has been tried on real machines.
+
+## The third version
+
+[docs/real-machines.md](../docs/real-machines.md) has the tables. The runs on 4 and on 250 machines are of `9f8767a`, and those on 320 of `0f0d74b`.
+All machines had one core. These are the runs that led up to them, the worse ones included.
+
+| commit | machines x ranks | what happened |
+|---|---|---|
+| `029b97a` | 250 x 8 | 12 steps took 15.2 to 15.6 s. The same code had taken 9.7 s on other machines, so only runs that take turns can be compared. |
+| `029b97a` | 250 x 32 | It failed three times of three, and later once of three, by giving up a live rank. [explaining.md](explaining.md) has the cause. |
+| the tree of machines alone | 64 x 8, 64 x 32 | The night went on 0.46 and 2.5 s after a machine's ranks were killed, and 9.1 to 9.6 s after one fell silent. |
+| `d0d0117` | 250 x 8 | 9.7 and 10.2 s. |
+| `d0d0117` | 250 x 32 | 32.8 s. The slowest step was 3.4 times the median. A killed machine cost 8.0 s, and a silent one 13.4 s. |
+| `9f8767a` | 250 x 32 | 27.1 to 28.2 s. The slowest step was 2.50, 2.53 and 2.54 times the median, where the aim was 2.5. |
+| `0f0d74b` | 320 x 25 | The slowest of 50 steps was 5.5 times the median. Why the gather is slower where tunnels open on demand was not looked into. |
+
+**What is left of the gather** is the core of rank 0's machine, which it shares with the tunnel and 31 other ranks. Sockets still overflowed
+about 1,800 times in a run with 32 ranks, against 30,000 before. Only fewer packets for each sender can shorten it.
+
+**The first of the three pairs with 8 ranks gained only 1.27,** and the others 2.02 and 1.85. It was the first job on new machines.
+
+**A paused or cut-off machine costs 4 s more than its absence.** Its ranks must come back to learn that they are written off, exit and be started again.
+A spare that is started beside it avoids that.
+
+**The surviving night on 320 machines took 132 detours.** The slice without faults took none.
