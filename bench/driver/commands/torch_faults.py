@@ -41,7 +41,9 @@ class Training:
         return time.monotonic() - self.began
 
     def launch(self, host):
-        launcher = self.lab.start(["on", host, *self.command_for(host)], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        # In our own process group, a paused rank would get SIGHUP if that group were orphaned.
+        launcher = self.lab.start(["on", host, *self.command_for(host)], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
+                                  start_new_session=True)
         threading.Thread(target=self.listen, args=(host, launcher), daemon=True).start()
         return launcher
 
@@ -183,7 +185,7 @@ def draw(results, path):
         hits = [sum(when <= fault["at"] for when in times) - 1 for fault in result["faults"]]
         axes.plot([times[i] for i in hits], [smooth[i] for i in hits], "x", color="tab:red", markersize=4)
     axes.plot([], [], "x", color="tab:red", label="a kill, pause or cut")
-    axes.set(xlabel="seconds", ylabel="loss, mean of 300 steps", xlim=0, ylim=(None, 2.5 * min(smooth)),
+    axes.set(xlabel="seconds", ylabel="loss, mean of 300 steps", xlim=0, ylim=(0.8 * min(smooth), 3 * min(smooth)),
              title=f"The same training through the same {len(hits)} faults")
     axes.spines[["top", "right"]].set_visible(False)
     axes.legend(frameon=False)
