@@ -90,6 +90,7 @@ def killed_rank(training, host, _):
 def killed_machine(training, host, _):
     send(victims := training.processes(host), signal.SIGSTOP)  # Or the launcher would have time to report its rank's exit.
     send(victims, signal.SIGKILL)
+    training.launchers[host].kill()  # netlab's nsenter stops itself when its child stops, and would then never exit.
 
 
 def pause(training, host, seconds):
