@@ -15,7 +15,7 @@
 // trickle, the probes and retries to all peers together must be paid for by answers (journal/collapse.md).
 //
 // Invariant: however long a hub is silent, a machine asks it at most four times a second, apart from a geometric
-// back-off at the start and the last second before the deadline. journal/rate-contract.md derives the constants.
+// back-off at the start and two spells of a second. journal/rate-contract.md derives the constants.
 #pragma once
 
 #include <cstdint>

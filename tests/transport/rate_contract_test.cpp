@@ -48,6 +48,19 @@ TEST_F(Contract, AProcessThatItsNeighboursNoLongerCoverIsRetriedAsUnderLoss) {
   EXPECT_LT(we.keepalive_due(peer, {start, covered_until, 2s, {}}, now), now + 300ms);
 }
 
+TEST_F(Contract, AfterALostKeepaliveRetriesHurryWhileTheLongestOutageCanStillBeSurvived) {
+  we.sent_probe(peer, true, start + 1s);
+  neighbour.answered(peer, start + 1200ms, true, start + 1201ms);
+  we.keepalive_due(peer, {start, start + 1200ms, 300ms, {}}, start + 1500ms);
+  const auto wait_after = [&](Duration silence) {
+    const Time now = start + 1200ms + silence;
+    we.sent_probe(peer, true, now);
+    return we.keepalive_due(peer, {start, start + 1200ms, silence, {}}, now) - now;
+  };
+  EXPECT_LT(wait_after(3s), 100ms);
+  EXPECT_GT(wait_after(4s), 200ms);
+}
+
 TEST_F(Contract, AnOverloadedMachineIsAskedAsOneProcessWouldBeUntilTheOverloadIsADeadlineOld) {
   RateContract busy(kDeadline, setting(100));
   const Duration own = busy.advertised_gap();
