@@ -50,7 +50,9 @@ bool Accessor::advance(std::uint8_t cell) {
     round.key = contact_.key;
     round.read_at_once = shop_.prng.one_in(3);
     const bool roomy = cell == 0 && contact_.plot % kPlotsToAHugeCell == 0;
-    const std::uint32_t size = roomy ? shop_.draw_any_size(kHugeOneIn) : shop_.draw_size(kLargePayload);
+    // The first is always huge, or a short run on a slow machine might have none.
+    const std::uint64_t odds = round.stamp.size == 0 ? 1 : kHugeOneIn;
+    const std::uint32_t size = roomy ? shop_.draw_any_size(odds) : shop_.draw_size(kLargePayload);
     round.stamp = {shop_.incarnation(), 0, ++writes_, size, cell};
   }
   constexpr std::array kKindOfStep = {Kind::swap, Kind::write, Kind::read};
