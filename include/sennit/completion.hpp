@@ -64,6 +64,7 @@ struct SENNIT_API PeerEvent {
     restarted,  ///< A new incarnation answered at the peer's address.
     closed,     ///< The peer closed its endpoint in good order.
     rerouted,   ///< The peer is now reached by `path`, and nothing has failed. Only if `Settings::path_events` is on.
+    closing,    ///< The peer has begun to close, and has refused a send. What it has sent can still be received.
   };
 
   Kind kind = Kind::failed;

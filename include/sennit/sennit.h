@@ -113,7 +113,13 @@ enum sennit_op {
 enum sennit_peek_action { SENNIT_LOOK, SENNIT_CLAIM, SENNIT_DROP };
 
 /* As `PeerEvent::Kind` in sennit/completion.hpp. */
-enum sennit_event_kind { SENNIT_EVENT_FAILED, SENNIT_EVENT_RESTARTED, SENNIT_EVENT_CLOSED, SENNIT_EVENT_REROUTED };
+enum sennit_event_kind {
+  SENNIT_EVENT_FAILED,
+  SENNIT_EVENT_RESTARTED,
+  SENNIT_EVENT_CLOSED,
+  SENNIT_EVENT_REROUTED,
+  SENNIT_EVENT_CLOSING
+};
 
 /* Bits of `sennit_options::flags` and `sennit_completion::flags`. sennit/operation.hpp explains each. */
 enum sennit_flag {

@@ -38,6 +38,7 @@ std::string PeerEvent::describe() const {
   std::string text = name_of(peer, address);
   if (kind == Kind::failed) text += fmt::format(" failed: {} ({})", name(reason), explain(reason));
   if (kind == Kind::restarted) text += " restarted";
+  if (kind == Kind::closing) text += " is closing its endpoint";
   if (kind == Kind::closed) text += " closed its endpoint";
   if (kind == Kind::rerouted) text += " is now reached by " + path.describe();
   if (lost_injects != 0) text += fmt::format("; {} injected operations may be lost", lost_injects);

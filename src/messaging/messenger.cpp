@@ -37,7 +37,8 @@ struct Messenger::Parts : Mechanisms {
     peer_state.arrival = {};
     peer_state.owed_bytes = peer_state.window_used = 0;
     peer_state.aborted = false;
-    const std::uint64_t lost_injects = std::exchange(peer_state.requests.lost_injects, 0);
+    const std::uint64_t lost_injects = peer_state.requests.lost_injects;
+    peer_state.requests.lost_injects = peer_state.requests.closing_reported = 0;
     peer_states.tidy(peer_state);
     return lost_injects;
   }

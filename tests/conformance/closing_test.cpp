@@ -42,7 +42,8 @@ TEST_P(Conformance, WhatWaitsForAClosedPeerFailsAndAnEventSaysWhy) {
         rank.endpoint.send(rank.other(), 1, {}).check();
         EXPECT_EQ(rank.next().status, Errc::peer_closed);
         EXPECT_EQ(rank.next().status, Errc::peer_closed);
-        const PeerEvent event = rank.endpoint.next_event(kPatience).value();
+        PeerEvent event = rank.endpoint.next_event(kPatience).value();
+        if (event.kind == PeerEvent::Kind::closing) event = rank.endpoint.next_event(kPatience).value();
         EXPECT_EQ(event.kind, PeerEvent::Kind::closed);
         EXPECT_EQ(event.peer, rank.other());
       },

@@ -83,6 +83,22 @@ TEST_F(Incarnations, ClosingRefusesUnmatchedMessagesEvenHeldOnes) {
   EXPECT_EQ(std::pair(a().events.at(0).kind, a().events.at(0).lost_injects), std::pair(PeerEvent::Kind::closed, 3UL));
 }
 
+TEST_F(Incarnations, ASendThatAClosingPeerRefusesRaisesAnEventWithoutWaitingForTheFin) {
+  b()->begin_close();
+  for (const int send : {1, 2}) {
+    ASSERT_OK(a()->send(kB, 1, payload, {.context = context(send)}));
+    EXPECT_STATUS(outcome(a(), send).status, peer_closed, did_not_happen);
+    ASSERT_EQ(a().events.size(), 1U);
+  }
+  world().cut(kA, kB, Errc::peer_closed);
+  ASSERT_OK(a()->send(kB, 1, payload, {}));
+  world().settle();
+  ASSERT_EQ(a().events.size(), 3U);
+  EXPECT_EQ(a().events[0].kind, PeerEvent::Kind::closing);
+  EXPECT_EQ(a().events[1].kind, PeerEvent::Kind::closed);
+  EXPECT_EQ(a().events[2].kind, PeerEvent::Kind::closing) << "the next session has an event of its own";
+}
+
 TEST_F(Incarnations, AbandoningCompletesEverythingAtOnce) {
   world().hold_loans = true;
   ASSERT_OK(a()->send(kB, 1, payload, {}));

@@ -54,7 +54,7 @@ class Completion:
     outcome: Literal["happened", "did not happen", "may have happened"]
 
 class PeerEvent:
-    kind: Literal["failed", "restarted", "closed", "rerouted"]
+    kind: Literal["failed", "restarted", "closed", "rerouted", "closing"]
     reason: str
     peer: int | str
     address: str

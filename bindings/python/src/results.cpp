@@ -21,6 +21,7 @@ const char* kind_of(const PeerEvent& event) {
   return event.kind == failed      ? "failed"
          : event.kind == restarted ? "restarted"
          : event.kind == closed    ? "closed"
+         : event.kind == closing   ? "closing"
                                    : "rerouted";
 }
 

@@ -62,7 +62,9 @@ struct PeerState {
     std::uint64_t rma_bytes = 0;
     std::uint32_t started = 0;  ///< How many requests to the peer are pending and not held behind a fence.
     /// How many injects to the peer have been lost. The event at the end of the session reports it.
-    std::uint32_t lost_injects = 0;
+    std::uint32_t lost_injects : 31 = 0;
+    /// Whether the event `closing` has been raised. Set at the peer's first refusal, and cleared when the session ends.
+    std::uint32_t closing_reported : 1 = 0;
 
     RequestList& operator[](Stage stage) { return lists[static_cast<std::size_t>(stage)]; }
     const RequestList& operator[](Stage stage) const { return lists[static_cast<std::size_t>(stage)]; }
@@ -137,7 +139,7 @@ struct PeerState {
   bool idle() const {
     return !requests.any() && control_messages.blocks.empty() && posted.empty() && unexpected.unclaimed.empty() &&
            deliveries.empty() && arrival.left == 0 && unexpected.claimed.empty() && replies.empty() && !incoming &&
-           !backpressure && !held && requests.lost_injects == 0 && !aborted;
+           !backpressure && !held && requests.lost_injects == 0 && !aborted && !requests.closing_reported;
   }
 };
 

@@ -148,11 +148,24 @@ void Requests::answer(PeerState& peer_state, Request& request, Status status) {
   if (request.loans != 0) [[unlikely]] {
     return move(peer_state, request, Stage::awaiting);
   }
-  // A closing peer refuses messages before it sends its FIN; they belong in the event all the same.
-  if (request.injected && status == Errc::peer_closed) ++peer_state.requests.lost_injects;
+  if (status == Errc::peer_closed) [[unlikely]] {
+    note_refusal(peer_state, request);
+  }
   leave(peer_state, request);
   complete(request);
   if (peer_state.requests.started == 0 && !peer_state.requests[Stage::fenced].empty()) lift_fence(peer_state);
+}
+
+// A closing peer refuses messages for up to 10 s before it sends its FIN, and that may be lost. So an event comes with
+// the first send that it fails. Injects are counted for the event at the end of the session.
+void Requests::note_refusal(PeerState& peer_state, const Request& request) {
+  if (request.injected) {
+    ++peer_state.requests.lost_injects;
+  } else if (!peer_state.requests.closing_reported) {
+    peer_state.requests.closing_reported = 1;
+    PeerEvent event{.kind = PeerEvent::Kind::closing, .reason = Errc::peer_closed};
+    sink_.peer_changed(event, peer_state.peer);
+  }
 }
 
 bool Requests::all_unsent(const PeerState& peer_state) {

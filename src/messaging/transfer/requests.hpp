@@ -133,6 +133,7 @@ class Requests {
   void start(PeerState& peer_state, Request& request);
   void leave(PeerState& peer_state, Request& request);
   [[gnu::noinline]] void lift_fence(PeerState& peer_state);
+  [[gnu::noinline]] void note_refusal(PeerState& peer_state, const Request& request);
   void complete(Request& request);
 
   PeerStates& peer_states_;

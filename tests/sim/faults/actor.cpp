@@ -231,7 +231,7 @@ void Actor::peer_changed(PeerEvent& event, PeerIndex peer) {
   world_.trace.say("event at {}: n{} {}", incarnation_.name(), node,
                    restarted ? "has a new incarnation" : name(event.reason));
   for (const auto& checker : checkers_) checker->peer_changed(incarnation_, node, event, world_.now());
-  if (restarted) return;
+  if (restarted || event.kind == PeerEvent::Kind::closing) return;
   ++incarnation_.of[node].session;
   incarnation_.of[node].known = nullptr;
 }
