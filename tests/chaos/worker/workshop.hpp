@@ -48,8 +48,9 @@ class Workshop {
       record.remove_last_entry();
       return nullptr;
     }
-    if (!status.ok())
-      refused.push_back({.context = &entry, .peer = Peer(entry.rank), .status = status, .buffer_released = true});
+    if (status.ok()) return &entry;
+    entry.fenced = false;  // A refused operation never happened, and neither did its fence.
+    refused.push_back({.context = &entry, .peer = Peer(entry.rank), .status = status, .buffer_released = true});
     return &entry;
   }
 
