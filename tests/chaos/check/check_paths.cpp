@@ -11,8 +11,6 @@ namespace {
 constexpr Instant kHang = 30 * kSecond;
 /// The longest that a running worker takes to see a completion that is in its queue.
 constexpr Instant kNews = 500 * kMillisecond;
-/// Completions that are taken so close together were queued together.
-constexpr Instant kSameBatch = 5 * kMillisecond;
 
 class PathChecker {
  public:
@@ -68,24 +66,12 @@ class PathChecker {
     return time > path_.troubled.advance(digest_.totals.facts.ready, 3 * kSecond) && !path_.excuses({time, time});
   }
 
-  /// An endpoint of a crowd sends its keepalives seconds apart. So its addition may be the first to find a restart, and
-  /// then fails together with the watch that was pending with the old incarnation.
-  bool ends_with_old_watch(const Wait& wait) const {
-    return wait.kind == Kind::add && wait.code == Errc::peer_restarted &&
-           std::ranges::any_of(digest_.waits, [&](const Wait& watch) {
-             return watch.kind == Kind::watch && watch.rank == rank_ && watch.code == wait.code &&
-                    watch.ended.begin - kSameBatch <= wait.ended.begin &&
-                    wait.ended.begin <= watch.ended.end + kSameBatch &&
-                    path_.excused_by_death({watch.posted.begin, watch.ended.end});
-           });
-  }
-
   void check_cause(const Wait& wait) {
     const Span pending{wait.posted.end, std::max(wait.posted.end, wait.ended.begin)};
     const bool old_key = wait.code == Errc::bad_key && wait.target != 0 &&
                          history_.incarnation(wait.target).well_until <= wait.ended.begin;
     figures_.half_received += wait.half_received;
-    if (old_key || (blames_peer(wait.code) && path_.excused_by_death(pending)) || ends_with_old_watch(wait)) {
+    if (old_key || (blames_peer(wait.code) && path_.excused_by_death(pending))) {
       figures_.failed_by_death += wait.count;
     } else if (blames_peer(wait.code) && !says_gone(wait.code) && path_.excuses(pending)) {
       figures_.failed_by_silence += wait.count;
@@ -138,7 +124,11 @@ class PathChecker {
 
   // Accesses need nothing of the peer's program, so they go on while it computes, once its key is known.
   void check_traffic(bool accesses) {
-    Spans accounted = accesses ? accesses_blocked_ : messages_blocked_;
+    // A busy machine stalls so often that there might never be 10 s without. So a brief trouble only stops the clock.
+    Spans accounted, brief;
+    for (const auto& [begin, end] : accesses ? accesses_blocked_ : messages_blocked_) {
+      (end - begin < kSecond ? brief : accounted).add({begin, end});
+    }
     const Traffic::State flowing = accesses ? Traffic::State::accesses_flow : Traffic::State::messages_flow;
     for (const Traffic& traffic : digest_.traffic) {
       if (traffic.rank == rank_ && traffic.state == flowing) accounted.add(traffic.time);
@@ -146,13 +136,22 @@ class PathChecker {
     for (const auto& [begin, end] : path_.peer_computing) {
       if (!in_session(begin)) accounted.add({begin, end});
     }
-    const Span interval = accounted.longest_gap({digest_.totals.facts.ready, digest_.totals.facts.last_sign});
-    if (digest_.totals.facts.ready == 0) return;
-    figures_.longest_interval = std::max(figures_.longest_interval, interval.length());
-    if (interval.length() <= kDeadline) return;
+    const IncarnationFacts& facts = digest_.totals.facts;
+    if (facts.ready == 0) return;
+    accounted.add({facts.last_sign, kEndOfTime});
+    Instant from = facts.ready;
+    for (const auto& [begin, end] : accounted) {
+      if (begin > from) check_interval(accesses, from, begin - from - brief.overlap({from, begin}));
+      from = std::max(from, end);
+    }
+  }
+
+  void check_interval(bool accesses, Instant from, Instant untroubled) {
+    figures_.longest_interval = std::max(figures_.longest_interval, untroubled);
+    if (untroubled <= kDeadline) return;
     verdict_.violation(Check::progress, "incarnation {}: no {} to rank {} succeeded for {:.3f} untroubled s from {}",
                        incarnation_text(digest_.incarnation()), accesses ? "access" : "send", rank_,
-                       seconds(interval.length()), time_text(interval.begin));
+                       seconds(untroubled), time_text(from));
   }
 
   // What a dead incarnation has left with us is gone within the deadline, even if nothing waited for it and we were

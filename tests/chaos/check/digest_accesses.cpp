@@ -17,17 +17,27 @@ void add_to(Tally& tally, const Entry& entry) {
   tally.most += !entry.did_not_happen();
 }
 
+/// What our counter in one region can hold by now.
+struct OwnCounter {
+  Tally value = kUnknown;
+  std::uint64_t in_doubt = 0;  ///< How many additions failed, may have happened, and have not shown in a fetch.
+};
+
 // Only this rank adds to the counter, and its additions take effect in order. So a fetch has one right answer, but
-// for the additions that failed and may have happened.
-void follow_counter(const Entry& entry, Tally& counter, Digest& digest) {
+// for the additions that failed and may have happened. In a crowd those came from other endpoints, and so may yet land.
+void follow_counter(const Entry& entry, OwnCounter& counter, Digest& digest) {
   if (entry.kind == Kind::fetch_add && entry.succeeded()) {
-    if (entry.value < counter.least || entry.value > counter.most) {
+    const auto [least, most] = counter.value;
+    if (entry.value < least || entry.value > most) {
       digest.verdict.violation(Check::once, "{}: it fetched {}, not {} to {}", describe(digest.incarnation(), entry),
-                               entry.value, counter.least, counter.most);
+                               entry.value, least, most);
     }
-    counter = {entry.value, entry.value};
+    const bool may_land_late = digest.totals.facts.workload == Workload::crowd && entry.value <= most;
+    counter.in_doubt = may_land_late ? std::min(counter.in_doubt, most - entry.value) : 0;
+    counter.value = {entry.value, entry.value + counter.in_doubt};
   }
-  add_to(counter, entry);
+  counter.in_doubt += !entry.succeeded() && !entry.did_not_happen();
+  add_to(counter.value, entry);
 }
 
 void read_remains(const Record& record, Digest& digest) {
@@ -48,7 +58,7 @@ void read_remains(const Record& record, Digest& digest) {
 
 void digest_accesses(const Record& record, Digest& digest) {
   std::map<IncarnationId, Target> targets;
-  std::map<IncarnationId, Tally> counters;
+  std::map<IncarnationId, OwnCounter> counters;
   std::map<std::pair<IncarnationId, std::uint8_t>, std::uint32_t> landed;
   for (const Entry& entry : record.entries()) {
     if (entry.kind == Kind::landing && entry.incarnation != 0 &&
@@ -63,7 +73,7 @@ void digest_accesses(const Record& record, Digest& digest) {
     if (entry.kind == Kind::shared_add) add_to(target.shared, entry);
     if (entry.kind == Kind::fetch_add || entry.kind == Kind::add) {
       add_to(target.own, entry);
-      follow_counter(entry, counters.try_emplace(entry.incarnation, kUnknown).first->second, digest);
+      follow_counter(entry, counters[entry.incarnation], digest);
     }
   }
   for (const auto& [incarnation, target] : targets) digest.targets.push_back(target);

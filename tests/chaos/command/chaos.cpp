@@ -58,6 +58,7 @@ void define(CLI::App& command) {
   command.add_option("--gap", options->gap_seconds, "Mean seconds between one worker's faults");
   command.add_option("--seconds", options->seconds, "Run for at least so long");
   command.add_option("--loss", options->loss_percent, "Percent of all packets lost");
+  command.add_option("--operations", options->operations, "And until a worker has posted so many, or for 60 s more");
   command.add_option("--late-start", options->late_start_seconds, "Worker 0 posts nothing for so many seconds");
   command.add_flag("--calm", options->no_network_faults, "No delayed, repeated or damaged packets");
   command.add_option("--rate", options->rate, "Each worker's sends and accesses a second; 0 is as many as can be");

@@ -19,6 +19,7 @@ struct LabOptions {
   std::vector<std::string> script;  ///< Faults as WORKER:KIND:WAIT:LENGTH, in place of those that the seed draws.
   double gap_seconds = 8;           ///< The mean time for which a worker is left alone between faults.
   double seconds = 0;               ///< The least length of the run.
+  std::size_t operations = 0;       ///< The run goes on until an incarnation has posted so many.
   double late_start_seconds = 0;    ///< The first worker computes for so long before it posts anything.
   double loss_percent = 0.3;
   double rate = 0;

@@ -17,6 +17,7 @@ namespace {
 /// After the last fault, long enough for the deadline and then for traffic to show that it has resumed.
 constexpr auto kAftermath = std::chrono::seconds(12);
 /// The lost host's peers hold operations for it about this long.
+constexpr Instant kLongestWaitForOperations = 60 * kSecond;
 constexpr Instant kLatencyWindow = 10 * kSecond;
 constexpr std::uint32_t kTimedOneIn = 16;
 
@@ -34,6 +35,15 @@ void for_each_at_once(std::deque<Victim>& victims, Act act) {
     threads.push_back(std::async(std::launch::async, act, std::ref(victims[worker]), worker));
   }
   for (std::future<void>& thread : threads) thread.get();
+}
+
+/// On a busy machine a few seconds may hold little work, and so little for the check to find.
+void await_operations(const std::deque<Victim>& victims, std::size_t count) {
+  const auto is_done = [count](const Victim& victim) { return victim.has_ended() || victim.has_posted(count); };
+  const Instant deadline = wall_clock() + kLongestWaitForOperations;
+  while (std::ranges::none_of(victims, is_done) && wall_clock() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
 }
 
 /// Returns when the faults were over, and host 0 was killed if that was asked for.
@@ -54,6 +64,7 @@ Instant run_workers(const LabOptions& options) {
     }
   });
   std::this_thread::sleep_until(earliest_end);
+  if (options.operations != 0) await_operations(victims, options.operations);
 
   const Instant over = wall_clock();
   if (options.lose_host) {

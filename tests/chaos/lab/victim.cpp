@@ -94,10 +94,27 @@ void Victim::start(bool clock_set_back) {
   process_ = lab_.start(options_.host_of(rank_), options_.folder, command(clock_set_back));
 }
 
-Span Victim::end_incarnation(int signal) {
+bool Victim::has_ended() const {
   siginfo_t ended{};
   waitid(P_PID, process_, &ended, WEXITED | WNOHANG | WNOWAIT);
-  const bool had_ended = ended.si_pid != 0;
+  return ended.si_pid != 0;
+}
+
+std::filesystem::path Victim::latest_record() const {
+  std::filesystem::path latest;
+  for (const auto& file : files_under({&options_.folder, 1}, Record::kExtension)) {
+    if (file.filename().string().starts_with(fmt::format("{}-", rank_))) latest = file;
+  }
+  return latest;
+}
+
+bool Victim::has_posted(std::size_t operations) const {
+  const std::filesystem::path file = latest_record();
+  return !file.empty() && Record(file).entries().size() >= operations;
+}
+
+Span Victim::end_incarnation(int signal) {
+  const bool had_ended = has_ended();
   const Instant before = wall_clock();
   ::kill(process_, signal);
   // No instruction of a process runs once SIGKILL is sent, but its memory takes a while to free.
@@ -119,10 +136,7 @@ Span Victim::end_incarnation(int signal) {
 
 // An incarnation's buffers take some 200 MB, nearly all of it blank, and a run has hundreds of incarnations.
 void Victim::shrink_record() {
-  std::filesystem::path latest;
-  for (const auto& file : files_under({&options_.folder, 1}, Record::kExtension)) {
-    if (file.filename().string().starts_with(fmt::format("{}-", rank_))) latest = file;
-  }
+  const std::filesystem::path latest = latest_record();
   if (latest.empty()) return;
   const std::string command = fmt::format("fallocate --dig-holes '{}'", latest.string());
   shrinking_.push_back(std::async(std::launch::async, [command] { return std::system(command.c_str()); }));

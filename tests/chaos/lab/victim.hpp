@@ -17,6 +17,8 @@ class Victim {
   ~Victim();
 
   void suffer(const Blow& blow);
+  bool has_posted(std::size_t operations) const;
+  bool has_ended() const;
   /// For good.
   void kill();
   void close();
@@ -27,6 +29,8 @@ class Victim {
   std::vector<std::string> command(bool clock_set_back);
   /// Returns from when to when it took.
   Span end_incarnation(int signal);
+  /// Empty if there is none.
+  std::filesystem::path latest_record() const;
   void shrink_record();
   void cut_hosts(const Blow& blow);
   /// It is of this worker's rank, or else of all ranks on these hosts.

@@ -163,8 +163,10 @@ std::string name_of(const testing::TestParamInfo<Mutant>& info) {
   return name;
 }
 
-const std::string kNoFaults = "--faults 0 --seconds 3 --rate 5000";
-const std::string kFullLoad = "--faults 0 --seconds 5";
+// A busy machine takes longer over these, so that a bug gets as many chances there.
+const std::string kBriefly = "--faults 0 --seconds 3 --rate 5000";
+const std::string kNoFaults = "--faults 0 --seconds 3 --rate 5000 --operations 20000";
+const std::string kFullLoad = "--faults 0 --seconds 5 --operations 200000";
 const std::string kOneRestart = "--script 0:kill:8:3 --rate 2000";
 
 INSTANTIATE_TEST_SUITE_P(
@@ -180,7 +182,7 @@ INSTANTIATE_TEST_SUITE_P(
         Mutant{"resends-to-new-incarnation", "P5-fresh", kOneRestart},
         Mutant{"hides-a-restart", "P5-fresh", kOneRestart}, Mutant{"completes-twice", "one-completion", kNoFaults},
         Mutant{"forgets-a-send", "one-completion", kNoFaults}, Mutant{"writes-late", "buffers-untouched", kNoFaults},
-        Mutant{"denies-a-send", "true-reports", kNoFaults},
+        Mutant{"denies-a-send", "true-reports", kBriefly + " --operations 2000"},
         Mutant{"fails-everything", "no-needless-failure", "--faults 0 --seconds 10 --rate 2000"},
         Mutant{"gives-up-soon", "no-needless-failure", "--script 0:pause:8:3.5 --rate 2000", "SENNIT_PEER_TIMEOUT=2s"},
         Mutant{"tries-for-ever", "progress", "--faults 0 --seconds 20 --rate 2000"},
@@ -202,18 +204,20 @@ std::vector<Mutant> further_mutants() {
     mutants.push_back({"loses-a-message", "P1-delivered", kNoFaults + through, "", binding});
     mutants.push_back({"adds-twice", "P3-once", kNoFaults + through, "", binding});
   }
-  const std::string job = "--workload job ", crowd = "--workload crowd ", kill = "--script 1:kill:3:11";
+  const std::string job = "--workload job --operations 50 ", crowd = "--workload crowd --operations 133 ";
+  const std::string kill = "--script 1:kill:3:11";
   const std::vector<Mutant> others = {{"miscounts", "one-completion", kNoFaults + " --bindings c"},
                                       {"invents-events", "true-events", kNoFaults + " --bindings cpp"},
                                       {"hides-events", "true-events", kOneRestart + " --bindings cpp"},
                                       {"closes-slowly", "P4-bounded", kNoFaults + " --bindings cpp"},
                                       {"blames-the-old-incarnation", "P5-fresh", kOneRestart + " --bindings cpp"},
                                       {"calls-silence-death", "no-needless-failure", "--script 0:cut:4:11 --rate 2000"},
-                                      {"corrupts", "right-results", job + kNoFaults, "", "job"},
-                                      {"disagrees", "survivors-agree", job + kNoFaults, "", "job"},
-                                      {"revokes", "no-needless-failure", job + kNoFaults, "", "job"},
+                                      {"corrupts", "right-results", job + kBriefly, "", "job"},
+                                      {"disagrees", "survivors-agree", job + kBriefly, "", "job"},
+                                      {"revokes", "no-needless-failure", job + kBriefly, "", "job"},
                                       {"reports-death-late", "P4-bounded", job + kill, "", "job"},
-                                      {"adds-twice", "P3-once", crowd + kNoFaults, "", "crowd"},
+                                      {"adds-twice", "P3-once", crowd + kBriefly, "", "crowd"},
+                                      {"fetches-zero", "P3-once", crowd + kBriefly, "", "crowd"},
                                       {"hides-a-death", "P4-bounded", crowd + kill, "", "crowd"}};
   mutants.insert(mutants.end(), others.begin(), others.end());
   return mutants;

@@ -23,7 +23,6 @@ struct Pair {
 struct Partner {
   std::vector<Pair> pairs;
   const Entry* addition = nullptr;
-  std::uint64_t fetched = 0;
 };
 
 bool is_pending(const Entry* entry) { return entry != nullptr && entry->ended == 0; }
@@ -49,15 +48,17 @@ void post_round(const Life& life, Rank rank, Partner& partner, Prng& prng) {
   if (is_pending(partner.addition) || target == 0) return;
   const RemoteAddress counter{RegionKey(target), counter_of(rank == 0 ? life.rank - 1 : 0)};
   Pair& pair = partner.pairs[prng.below(kEndpoints)];
-  Entry& entry = life.record.add(Entry{.posted = wall_clock(), .incarnation = target, .rank = rank, .kind = Kind::add});
+  Entry& entry =
+      life.record.add(Entry{.posted = wall_clock(), .incarnation = target, .rank = rank, .kind = Kind::fetch_add});
   const std::uint64_t addend = is_planted("adds-twice") ? 2 : 1;
-  pair.endpoint.fetch_add<std::uint64_t>(pair.peer, counter, addend, partner.fetched, {.context = &entry}).check();
+  pair.endpoint.fetch_add<std::uint64_t>(pair.peer, counter, addend, entry.value, {.context = &entry}).check();
   partner.addition = &entry;
 }
 
 void complete(const Completion& done) {
   Entry& entry = *static_cast<Entry*>(done.context);
   if (entry.kind == Kind::watch && is_planted("hides-a-death")) return;
+  if (entry.kind == Kind::fetch_add && is_planted("fetches-zero")) entry.value = 0;
   if (entry.ended != 0) entry.flaw = Flaw::completed_again;
   entry.code = done.status.code();
   entry.outcome = done.status.outcome();

@@ -30,13 +30,17 @@ bool Sender::send() {
   const std::uint8_t slot = free_slots_.back();
   const std::uint64_t draw = shop_.prng.below(400);
   const Lane lane = draw < 1 ? kPeeked : draw < 5 ? kOversized : draw < 40 ? kUntagged : draw % 2 ? kLeft : kRight;
+  // The first that can be is huge, or a short run on a slow machine might have none.
+  const std::uint64_t odds = has_sent_huge_ ? kHugeOneIn : 1;
   const std::uint32_t size =
-      slot >= kFirstLargeSlot && lane != kUntagged ? shop_.draw_any_size(kHugeOneIn) : shop_.draw_size(kMediumPayload);
+      slot >= kFirstLargeSlot && lane != kUntagged ? shop_.draw_any_size(odds) : shop_.draw_size(kMediumPayload);
   const Entry* entry = lane == kOversized
                            ? post(Kind::oversized, lane, slot, std::max<std::uint32_t>(size, kTooSmallReceive + 1))
                            : post(Kind::send, lane, slot, size);
-  if (entry != nullptr) free_slots_.pop_back();
-  return entry != nullptr;
+  if (entry == nullptr) return false;
+  free_slots_.pop_back();
+  has_sent_huge_ |= entry->kind == Kind::send && entry->size > kLargePayload;
+  return true;
 }
 
 Entry* Sender::inject() {

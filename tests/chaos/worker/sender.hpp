@@ -36,6 +36,7 @@ class Sender {
   std::vector<std::uint8_t> free_slots_;
   Instant next_introduction_ = 0;
   bool introduction_ = false;
+  bool has_sent_huge_ = false;
 };
 
 }  // namespace sennit::chaos
