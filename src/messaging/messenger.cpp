@@ -203,14 +203,19 @@ bool Messenger::waiting_on(PeerIndex peer) const {
   });
 }
 
-// A request that has not left is the same as one that is posted a moment later. A receive that names the peer is not:
-// the message that it waits for may have been dropped with the old session, and no other need ever come.
-bool Messenger::session_lapsed(PeerIndex peer) {
+// A request that has not left is the same as one that is posted a moment later. So is a new receive that names the
+// peer. One that has waited through the silence is not: its message may have been dropped with the old session, and no
+// other need ever come.
+bool Messenger::session_lapsed(PeerIndex peer, bool was_awaited) {
   PeerState* peer_state = parts_->peer_states.find(peer);
   if (peer_state == nullptr || peer_state->aborted || !Requests::all_unsent(*peer_state)) return false;
   parts_->sender.session_ended(*peer_state);
   parts_->matcher.returned().session_failed(peer, Errc::session_reset);
-  parts_->matcher.session_ended(*peer_state, Errc::session_reset);
+  if (was_awaited) {
+    parts_->matcher.session_ended(*peer_state, Errc::session_reset);
+  } else {
+    parts_->matcher.drop_messages(*peer_state, Errc::session_reset);
+  }
   PeerEvent event{.reason = Errc::session_reset, .lost_injects = parts_->forget_session(*peer_state)};
   parts_->sink.peer_changed(event, peer);
   parts_->sink.operations_moved(peer);

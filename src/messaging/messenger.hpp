@@ -115,7 +115,7 @@ class Messenger final : public TransportClient {
   Landing landing(PeerIndex peer) override;
   void landed(PeerIndex peer, std::size_t size) override;
   bool waiting_on(PeerIndex peer) const override;
-  bool session_lapsed(PeerIndex peer) override;
+  bool session_lapsed(PeerIndex peer, bool was_awaited) override;
   void session_opened(PeerIndex peer, bool new_incarnation) override;
   /// Reports a `failed` or `closed` event, unless the reason is `closed`, which fails operations as `canceled`.
   void session_ended(PeerIndex peer, Errc reason) override;

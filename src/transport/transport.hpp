@@ -121,8 +121,9 @@ class TransportClient {
   virtual bool has_met(PeerIndex /*peer*/) const { return false; }
   /// The peer has given up a session that had nothing of ours under way, and a new one with the same incarnation opens
   /// next. Returns true if the client has failed all that depended on the old session, and kept what it has yet to
-  /// send for the new. Otherwise `session_ended` follows.
-  virtual bool session_lapsed(PeerIndex /*peer*/) { return false; }
+  /// send for the new. Otherwise `session_ended` follows. `was_awaited` is false if the client began to wait for the
+  /// peer only after it had fallen silent.
+  virtual bool session_lapsed(PeerIndex /*peer*/, bool /*was_awaited*/) { return false; }
   /// Called when a session opens. `new_incarnation` is true if our last session at this address was with another
   /// process.
   virtual void session_opened(PeerIndex peer, bool new_incarnation) = 0;

@@ -44,7 +44,7 @@ TEST_F(ShortPath, SendOvertakesNeitherAQueuedMessageNorAFence) {
 
 TEST_F(ShortPath, SendWhoseSessionEndsMayHaveHappened) {
   ASSERT_OK(a()->send(kB, 7, payload, {.context = context(1)}));
-  EXPECT_FALSE(a()->session_lapsed(kB));
+  EXPECT_FALSE(a()->session_lapsed(kB, true));
   world().cut(kA, kB);
   EXPECT_STATUS(outcome(a(), 1).status, peer_unreachable, may_have_happened);
 }

@@ -108,7 +108,9 @@ class Router final : public TransportNotes {
     }
     bool waiting_on(PeerIndex peer) const override { return serves(peer) && client_.waiting_on(peer); }
     bool has_met(PeerIndex peer) const override { return router_.has_met(peer); }
-    bool session_lapsed(PeerIndex peer) override { return serves(peer) && client_.session_lapsed(peer); }
+    bool session_lapsed(PeerIndex peer, bool was_awaited) override {
+      return serves(peer) && client_.session_lapsed(peer, was_awaited);
+    }
     void session_opened(PeerIndex peer, bool new_incarnation) override {
       router_.opened(peer, route_, new_incarnation);
     }

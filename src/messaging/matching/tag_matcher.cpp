@@ -253,6 +253,11 @@ void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
   receiver_.fail_all(peer_state, reason);
   if (peer_state.backpressure) backpressure_.none_held_before(peer_state, receives_.next_claim());
   while (Receive* receive = peer_state.posted.front()) receives_.fail(*receive, reason);
+  drop_messages(peer_state, reason);
+}
+
+void TagMatcher::drop_messages(PeerState& peer_state, Errc reason) {
+  receiver_.fail_all(peer_state, reason);
   backpressure_.end(peer_state);
   unexpected_.purge(peer_state, reason);
 }

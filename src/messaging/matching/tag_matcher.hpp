@@ -58,6 +58,8 @@ class TagMatcher {
     return !peer_state.posted.empty() || !peer_state.deliveries.empty();
   }
   void session_ended(PeerState& peer_state, Errc reason);
+  /// As `session_ended`, but unmatched receives that name the peer stay posted for its next session.
+  void drop_messages(PeerState& peer_state, Errc reason);
   void begin_close();
 
   Receives& receives() { return receives_; }

@@ -53,7 +53,7 @@ bool ActiveSessions::dormant(PeerIndex peer, Time now) const {
   const Session& session = sessions_[peer];
   if (session.state != Session::State::open || (session.active != nullptr && session.active->heard_)) return false;
   const std::uint32_t* heard = last_heard_.find(peer);
-  return heard != nullptr && Ticks(ticks_of(now) - *heard) > liveness_.deadline() / 2;
+  return heard != nullptr && Ticks(ticks_of(now) - *heard) > dormant_after();
 }
 
 void ActiveSessions::rewind(ActiveSession& active, Time now) {

@@ -46,6 +46,10 @@ class ActiveSessions {
   /// Whether the peer has been silent in an open session for so long that it may have given the session up during a
   /// partition. Such a session carries nothing new until the peer answers in it (journal/restarts.md).
   bool dormant(PeerIndex peer, Time now) const;
+  /// Whether the peer has been watched, without an answer, for as long as it takes a session to become dormant.
+  bool watched_through_silence(PeerIndex peer, Time now) const {
+    return liveness_.silence(peer, now) >= dormant_after();
+  }
   /// Starts both streams of the active session afresh, at the offsets that its `Session` has kept.
   void rewind(ActiveSession& active, Time now);
   /// Whether the session has nothing to send, acknowledge, reassemble or confirm, and waits for nothing.
@@ -73,6 +77,7 @@ class ActiveSessions {
   }
 
  private:
+  Duration dormant_after() const { return liveness_.deadline() / 2; }
   Time reclaim_at(const ActiveSession& active) const;
 
   Sessions& sessions_;

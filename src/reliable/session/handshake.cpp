@@ -129,7 +129,8 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
                           !session.took_packet && hello.nonce != session.peer_nonce && session.active != nullptr;
   // The peer gave up a dormant session, which has carried nothing of what waits to be sent. So that need not fail.
   const bool lapsed = same_incarnation && !carries_on && active_sessions_.dormant(peer, now) &&
-                      (session.active == nullptr || session.active->out.idle()) && client_.session_lapsed(peer);
+                      (session.active == nullptr || session.active->out.idle()) &&
+                      client_.session_lapsed(peer, active_sessions_.watched_through_silence(peer, now));
   if (lapsed) {
     ++statistics_.sessions_replaced;
     teardown_.drop_unused_session(peer, now);

@@ -1,0 +1,59 @@
+// A partition that takes only a session's last ACK: one end gives the session up, while the other lies idle.
+#include <gtest/gtest.h>
+
+#include "sim/scenarios/cluster.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LapsedSession : public testing::Test {
+ protected:
+  static constexpr Node kIdle = 0, kOther = 1;
+
+  void SetUp() override {
+    cluster_[kOther].on_completion = [this](const Completion&, Node) { cut(kIdle, kOther); };
+    cluster_[kIdle].on_completion = [this](const Completion&, Node) { cut(kOther, kIdle); };
+    pass_message(kIdle, kOther, {});
+    cluster_.run_for(14s);
+    ASSERT_EQ(cluster_.failures(), 1U);
+    cluster_[kOther].on_completion = nullptr;
+    cluster_[kIdle].on_completion = [this](const Completion& done, Node) { outcome_ = done.status.code(); };
+  }
+
+  void cut(Node from, Node to) {
+    cluster_.world_of(from).network.network_faults().add_cut({from, to, cluster_.now(), cluster_.now() + 11s});
+  }
+  void pass_message(Node from, Node to, Duration send_after) {
+    cluster_[to].start(cluster_.now(), [=, this] { return cluster_[to].receive(from, 1, {}); });
+    cluster_[from].start(cluster_.now() + send_after, [=, this] { return cluster_[from].send(to, 1, {}); });
+  }
+
+  Cluster cluster_{{.topology = {.nodes_per_host = 1}, .settings = {.detours = false}}, 2};
+  std::optional<Errc> outcome_;
+};
+
+TEST_F(LapsedSession, FailsNoReceiveThatIsPostedAfterTheHealing) {
+  pass_message(kOther, kIdle, 1ms);
+  cluster_.run_for(3s);
+  EXPECT_EQ(outcome_, Errc::ok);
+}
+
+TEST_F(LapsedSession, NorOneWhoseKeepaliveFindsTheLapse) {
+  pass_message(kOther, kIdle, 12s);
+  cluster_.run_for(15s);
+  EXPECT_EQ(outcome_, Errc::ok);
+}
+
+TEST_F(LapsedSession, LeavesThatReceiveWatchingItsPeer) {
+  pass_message(kOther, kIdle, 1h);
+  cluster_.run_for(3s);
+  ASSERT_EQ(outcome_, std::nullopt);
+  cut(kOther, kIdle);
+  cluster_.run_for(10s);
+  EXPECT_EQ(outcome_, Errc::peer_unreachable);
+}
+
+}  // namespace
+}  // namespace sennit::sim
