@@ -165,6 +165,8 @@ class RateContract {
   /// When the peer was last probed and last answered: by this process and, if the peer is a hub, by any of this
   /// machine.
   Turns turns_with(PeerIndex peer, Time now);
+  /// Whether another incarnation at the peer's address has answered a process of this machine since the peer last did.
+  bool successor_has_answered(PeerIndex peer, const Evidence& evidence, Time now);
   /// Whether no later proof by another process would count.
   bool on_its_own(PeerIndex peer, const Evidence& evidence, Time now);
   /// When the peer was last probed and last answered, counting every probe whose answer would prove it alive to us.

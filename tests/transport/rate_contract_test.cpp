@@ -36,6 +36,17 @@ TEST_F(Contract, OnlyAProbeThatCanProveLifePostponesOtherLocalProcessesKeepalive
   EXPECT_GT(we.keepalive_due(peer, silent, start + 2s), start + 2s);
 }
 
+TEST_F(Contract, AProcessAsksForItselfOnceAHubsSuccessorHasAnsweredItsNeighbour) {
+  const Time now = start + 2s;
+  neighbour.sent_probe(peer, true, now);
+  ASSERT_GT(we.keepalive_due(peer, silent, now), now);
+  for (const std::uint64_t incarnation : {SharedLiveness::kAnyIncarnation, std::uint64_t{2}})
+    shared.note_proof(peers.address_of(peer), incarnation, now);
+  EXPECT_LE(we.keepalive_due(peer, silent, now), now);
+  we.sent_probe(peer, true, now);
+  EXPECT_GT(we.keepalive_due(peer, silent, now), now + 250ms);
+}
+
 TEST_F(Contract, APeerThatHasNeverAnsweredIsRetriedAsUnderLossInTheSecondHalfOfTheDeadline) {
   we.sent_probe(peer, true, start + 5s);
   EXPECT_LT(we.keepalive_due(peer, {start, start, 5s, {}}, start + 5s), start + 5300ms);

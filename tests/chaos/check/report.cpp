@@ -60,7 +60,7 @@ void print_operations(const History& history, const Figures& figures, Verdict& v
   const Workload workload = workload_of(history);
   const std::vector<Kind> needed = workload == Workload::job ? std::vector{Kind::step}
                                    : workload == Workload::crowd
-                                       ? std::vector{Kind::add}
+                                       ? std::vector{Kind::fetch_add}
                                        : std::vector{Kind::send, Kind::write, Kind::read, Kind::fetch_add};
   for (const Kind kind : needed) {
     if (sum.succeeded[static_cast<std::size_t>(kind)] == 0)
