@@ -323,9 +323,27 @@ class SurvivalRun {
     }
     if (off_for == Duration::zero()) return;
     world_.witnesses.forget(host);
-    // Only ICMP can now tell its ranks from the far side of a partition. Where that takes a broken flow, a minority is
-    // right to wait, so it is held to an answer only once the flows are mended.
-    world_.network.broken_paths().heal_by(world_.now() + off_for + kTimeout / 2);
+    if (combined_) later(off_for + kTimeout / 2, [this] { mend_flows_of_a_minority(); });
+  }
+
+  // Only ICMP can tell the ranks of a machine that was off from the far side of a partition. Where that takes a broken
+  // flow, a minority is right to wait, so it is held to an answer only once the flows are mended. A quorum gets no
+  // help.
+  void mend_flows_of_a_minority() {
+    if (std::ranges::any_of(ranks_, [this](const Rank& rank) { return has_live_quorum(rank.process->membership()); })) {
+      return later(5s, [this] { mend_flows_of_a_minority(); });
+    }
+    world_.network.broken_paths().heal_by(world_.now());
+  }
+
+  bool has_live_quorum(const Membership& of) const {
+    if (of.standing() != Standing::member) return false;
+    membership::SlotSet live;
+    for (const Rank& rank : ranks_) {
+      const membership::Member& self = rank.process->membership().self();
+      if (of.view()->contains(self)) live |= membership::SlotSet::of(self.slot);
+    }
+    return membership::is_quorum(*of.view(), live);
   }
 
   void partition(std::uint32_t side, Duration length, bool one_way) {
