@@ -463,3 +463,52 @@ shm, udp and direct in turn, with the library of 029b97a. Only the client was bu
 All 120 hung after their last line. Each was traced by the leak checker's child, which sat in `wait`, and had only its own two threads left: the library's had been joined.
 Reading agrees. After `close` the destructors wait only for the progress thread. Whatever that thread is doing, it next takes the lock and sees the flag, or finds its timer
 fired, and a stop or a continue changes neither. So the hang was the leak checker's, and the trial's mend was the right one.
+
+## A ninth reading, with checkpoints and training
+
+`sennit chaos` covers the five promises in every binding, on the short path, and for buffered sends. For the promises below, Python clients were
+written from the documents, and kept outside the repository. They record every call and its result on netlab with 0.3% loss, while ranks and machines
+are killed (also during a recovery), paused for up to 12 s, cut off and restarted.
+
+| promise | what the judge demands of the record |
+|---|---|
+| Survivors agree, and one side goes on. | Each epoch has one roster and one `Recovery`, which is the difference between two rosters. |
+| Every survivor learns within 10 s, and only the harmed are lost. | Each failure and each `written_off` follows a kill or a long fault. `finish` returns on all. |
+| Nothing crosses a recovery. | Messages and sums name their epoch and step, and a counter of atomics is exact at every step. |
+| A save that has returned is not lost. | No restore gives a version before one that any rank saved or restored. |
+| Nobody gets a mixture. | All ranks restore one save, with the bytes that were recorded before it, although buffers are overwritten after `begin_save`. |
+| `data_lost` is honest. | It reaches every rank, and only after more than `copies` machines have lost a rank. |
+| A job that shrinks loses no part. | Each part is restored or inherited by exactly one rank. |
+| Training is as without faults. | A step has one set of weights and moments on all ranks and in all epochs. An integer parameter counts each rank's gradient once. |
+| MPI's buffered sends keep their order. | Through short faults, each arrives once and whole, although its buffer is overwritten at once. `MPI_Issend` waits for its receive. |
+
+### What it found
+
+1. **A receive that was posted 3 s after a partition had healed could fail,** and a barrier with it. The cut had taken a session's last ACK, so one end gave
+   up while the other lay idle. The idle end then failed every receive that named the peer, even a new one. Now only receives that have waited through the silence fail.
+   This was the idle trial's rare run with 22 restarts. The first guess, that the cut had caught a rank inside a barrier, was wrong. With workers that were
+   stopped and continued at random, 1 run of 32 showed it. `tests/sim/tests/lapsed_session_test.cpp` shows it every time.
+2. **Sends failed with `peer_closed`, and no event followed for over 10 s,** since the event came only with the FIN. The first refusal now raises `closing`.
+   To raise `closed` early was tried first, but programs take that to mean that the session is over, and a closing peer's own sends can still be received.
+3. **Operations that were posted up to 3.7 s after a hub's restart failed.** Each process waited for its own turn to ask, although a neighbour had already met the new incarnation.
+   It now asks for itself within 1.4 s. With `--workload crowd --per-host 4 --faults 64 --gap 14 --kinds kill close`, two runs had 9 and 6 such failures before, and two had none after.
+
+One alarm was the checker's: it counted the fence of an operation that had been refused.
+
+### Changed tests, reviewed
+
+Every changed or removed fault test since 029b97a was read. Most only follow a rename, gain seeds or get stricter. Those of parity, splicing and ICMP's power to end a session
+went with their features. Three were weaker than before:
+
+| test | what was weaker | now |
+|---|---|---|
+| a crowd's failures | One that met a restart was excused without the limit of 3 s. | The limit is back. It then failed, which is finding 3. |
+| a crowd's atomics | Only the final value was checked. | Every fetched value is, and `fetches-zero` shows it. |
+| combined survival seeds | Broken flows were mended 60 s after any machine came back on. | They are mended only if no quorum is alive. |
+
+Without any mending, 4 of 3,000 combined seeds wait for ever. In each a minority is left, and only ICMP could tell it that the others are gone. ICMP is read on
+one flow alone, which is broken. To that minority the machine is silent, and [recovery.md](../docs/recovery.md#what-is-promised) says that it then waits. So the old test asked
+for more than is promised. Reading ICMP on every flow would end the wait, and has not been built.
+
+Planted bugs could be missed by chance, since their runs lasted a fixed time. They now last for a number of operations, each worker's first send and write that can be huge is huge, and
+a brief stall no longer restarts the 10 s of `progress`. With ten trials and eight spinning processes on two cores, all 52 that were run were caught.

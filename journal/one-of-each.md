@@ -38,10 +38,9 @@ The old code is at 5e9751d's parent.
 Its faults became `cut-host`, `cut-two-hosts`, `one-way`, `apart`, `cut-in`, `blackhole` and `loss`. The short trials now have faults of up
 to 14 s, where they had 1 s. A cut pair or a broken flow no longer excuses a failure, except in a crowd, which knows no relay.
 
-Three things differ in the other direction. Requests end in no order, so fences are checked only through C++ and libfabric, as they were,
-and C and Python are held to the order in which receives were posted. A crowd's atomics are checked by the counter's final value and not by
-the values fetched. And a crowd's addition may fail with `peer_restarted` whenever it ends together with a receive that was pending with the
-old incarnation: the old judge allowed that for 3 s, and one endpoint of 1,920 took 3.3 s to learn of a restart, which breaks no promise.
+Little differs in the other direction. Requests end in no order, so fences are checked only through C++ and libfabric, as they were,
+and C and Python are held to the order in which receives were posted. Two checks of a crowd were at first weaker than the old judge's, and
+[have been restored](chaos.md#a-ninth-reading-with-checkpoints-and-training).
 
 **Mistakes on the way,** all in the new workers and checks: a payload's stamp had 24 bits for its size; time inside `fi_close` counted
 against pending receives; an event was demanded while the peer still lingered in `close`; and a job's faults came with no gap between them,

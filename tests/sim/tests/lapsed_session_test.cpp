@@ -40,13 +40,13 @@ TEST_F(LapsedSession, FailsNoReceiveThatIsPostedAfterTheHealing) {
   EXPECT_EQ(outcome_, Errc::ok);
 }
 
-TEST_F(LapsedSession, NorOneWhoseKeepaliveFindsTheLapse) {
+TEST_F(LapsedSession, FailsNoNewReceiveWhoseOwnKeepaliveFindsTheLapse) {
   pass_message(kOther, kIdle, 12s);
   cluster_.run_for(15s);
   EXPECT_EQ(outcome_, Errc::ok);
 }
 
-TEST_F(LapsedSession, LeavesThatReceiveWatchingItsPeer) {
+TEST_F(LapsedSession, LeavesANewReceiveWatchingItsPeer) {
   pass_message(kOther, kIdle, 1h);
   cluster_.run_for(3s);
   ASSERT_EQ(outcome_, std::nullopt);
