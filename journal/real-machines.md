@@ -72,8 +72,8 @@ for a large run.
 ## The climb to 1,000
 
 Three requests for 250 machines at once found none. Adding them to a running cluster worked, at about 20 a minute, so the
-last 744 took 40 minutes and cost 560 core-hours before anything ran. That left 11 minutes of the 1,200 core-hours that
-there were; 1,184 were spent in all. I started that growth while the night of 8,000 was still failing on 247
+last 744 took 40 minutes, and half of the machine time that we had, before anything ran. That left 11 minutes for the
+runs. I started that growth while the night of 8,000 was still failing on 247
 ([rate-contract.md](rate-contract.md#on-real-machines-the-root-drowned-all-the-same)), to mend it in the simulator meanwhile. **That was
 the wrong order.** The same money would have bought two hours on 256 machines, where the mend could have been tried.
 
