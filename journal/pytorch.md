@@ -50,8 +50,13 @@ shape, a function that is called again, but commits copies to roll back to. The 
 There is no store, since it would die with rank 0's machine. Results do not depend on how gradients fall into buckets, which a new DistributedDataParallel
 chooses afresh. That is why the weights are bit for bit those of a run without faults.
 
-`bench/run torch-faults` gave those weights in all three runs of 50 faults, one with seed 2807 and two with 6541. In one of gloo's runs a paused rank got SIGHUP from the
-driver's own process group, and three faults fell into one outage. The launchers now have sessions of their own, and that run was repeated.
+`bench/run torch-faults` gave those weights in all four runs of 50 faults that ended, one with seed 2807 and three with 6541. The guide has the last, which was also the slowest of those three.
+The driver itself had two defects. A paused rank of gloo's got SIGHUP from the driver's process group, so that three faults fell into one outage. And a fifth run of Sennit's
+waited for a replacement that was never started, because `nsenter` had stopped with its child. Both runs were repeated with the driver mended.
+
+A crash costs at most 0.14 s beyond starting the replacement. The aim of 1 s is missed when rank 0's launcher is killed with it: three of eight such kills cost 8.5 to 8.8 s.
+The others cost about 1 s, probably because the new launcher came while the killed process still held the machine's table of endpoints. A replacement on any other machine
+reaches the job through the root. One on the first machine finds only its own new bootstrap server, and the job announces itself there only once it has missed the rank.
 
 ## Large all-reduces
 
