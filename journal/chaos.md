@@ -493,7 +493,11 @@ are killed (also during a recovery), paused for up to 12 s, cut off and restarte
 3. **Operations that were posted up to 3.7 s after a hub's restart failed.** Each process waited for its own turn to ask, although a neighbour had already met the new incarnation.
    It now asks for itself within 1.4 s. With `--workload crowd --per-host 4 --faults 64 --gap 14 --kinds kill close`, two runs had 9 and 6 such failures before, and two had none after.
 
-One alarm was the checker's: it counted the fence of an operation that had been refused.
+Five alarms were the checker's or its workers'. Three are mended: it counted the fence of an operation that had been refused, the Python worker closed
+between a cancelled receive and its next attempt, and it took what a cancelled attempt had left in the buffer for a late write. Two can still fire in a long run:
+
+- On three hosts, `apart` and `one-way` together can break the direct path and the only detour. The checker excuses neither, and so calls the failure needless.
+- Accesses are applied in order. Behind a write of 20 MB, on a detour with 30% loss, none succeeded for 10.7 s, which `progress` reports although no promise bounds it.
 
 ### Changed tests, reviewed
 

@@ -9,6 +9,7 @@ import sennit
 
 OUTCOMES = ["happened", "did not happen", "may have happened"]
 EITHER_SIDE = 1 << 56  # What the receives ignore that take most of the worker's messages.
+STAMP_BYTES = 32
 IMPATIENT_S = 0.1
 
 
@@ -20,6 +21,7 @@ class Library:
         for address in roster:
             self.endpoint.peers.insert(address)
         self.tasks, self.ended, self.news, self.claims, self.events = set(), [], asyncio.Event(), {}, []
+        self.impatient, self.closing = 0, False
         self.watchers = [self.loop.create_task(watcher) for watcher in (self.watch_events(), self.drop_landings())]
 
     def post(self, call, context, *arguments):
@@ -61,17 +63,31 @@ class Library:
         def post():
             return self.endpoint.receive(sennit.ANY_PEER if source is None else source, tag, buffer, ignore)
 
-        return self.receive_impatiently(post) if ignore == EITHER_SIDE else post()
+        return self.receive_impatiently(post, np.frombuffer(buffer, np.uint8)) if ignore == EITHER_SIDE else post()
 
-    async def receive_impatiently(self, post):
+    async def receive_impatiently(self, post, buffer):
         """Awaits the receive under timeouts so short that most attempts are cancelled, some while a message lands."""
-        patient_from = time.monotonic() + IMPATIENT_S
-        while True:
-            timeout = random.choice([0, 1e-4, 1e-3, 0.02]) if time.monotonic() < patient_from else None
-            try:
-                return await asyncio.wait_for(post(), timeout)
-            except asyncio.TimeoutError:
-                continue
+        patient_from, done, stamps = time.monotonic() + IMPATIENT_S, None, set()
+        self.impatient += 1
+        try:
+            while done is None and time.monotonic() < patient_from and not self.closing:
+                try:
+                    done = await asyncio.wait_for(post(), random.choice([0, 1e-4, 1e-3, 0.02]))
+                except asyncio.TimeoutError:
+                    stamps.add(bytes(buffer[:STAMP_BYTES]))
+        finally:
+            self.impatient -= 1
+        if done is None:
+            done = await post()
+        if stamps - {bytes(STAMP_BYTES), bytes(buffer[:STAMP_BYTES])}:
+            buffer[done.size:] = 0  # A cancelled attempt had part of another message, whose sender then failed.
+        return done
+
+    async def become_patient(self):
+        """A message that a cancelled receive has put back must be received again, or the close would drop it unseen."""
+        self.closing, deadline = True, time.monotonic() + 0.3
+        while self.impatient and time.monotonic() < deadline:
+            await asyncio.sleep(1e-3)
 
     def peek(self, source, tag, ignore):
         return self.endpoint.peek(source, tag, ignore, claim=True)
@@ -112,6 +128,7 @@ class Library:
         for watcher in self.watchers:
             watcher.cancel()
         self.loop.run_until_complete(asyncio.wait(self.watchers))
+        self.loop.run_until_complete(self.become_patient())
         self.endpoint.close()
         if self.tasks:
             self.loop.run_until_complete(asyncio.wait(self.tasks, timeout=1))
