@@ -17,7 +17,7 @@ void Handshake::begin_attempt(PeerIndex peer, Time now) {
   liveness_.alive_at(peer, now);
 }
 
-void Handshake::greet(PeerIndex peer, bool has_backlog, Time now) {
+void Handshake::initiate(PeerIndex peer, bool has_backlog, Time now) {
   SENNIT_ASSERT(sessions_[peer].state == Session::State::connecting && sessions_[peer].active == nullptr);
   const auto foreseen = client_.has_met(peer) ? std::nullopt : sessions_.foresee_answer(peer);
   if (foreseen && has_backlog) return introduce(peer, *foreseen, now);

@@ -28,11 +28,11 @@ class Handshake {
         ready_list_(ready_list),
         statistics_(statistics) {}
 
-  /// Marks the session as connecting, and starts its deadline. It sends nothing: `greet` or a keepalive does.
+  /// Marks the session as connecting, and starts its deadline. It sends nothing: `initiate` or a keepalive does.
   [[gnu::noinline]] void begin_attempt(PeerIndex peer, Time now);
   /// Makes the first move of an attempt: opens the session at once by an introduction, sends a first hello, or waits
   /// for the peer's.
-  [[gnu::noinline]] void greet(PeerIndex peer, bool has_backlog, Time now);
+  [[gnu::noinline]] void initiate(PeerIndex peer, bool has_backlog, Time now);
   /// Sends the active session's first hello, and sets the timer that repeats it.
   [[gnu::noinline]] void repeat(ActiveSession& active, Time now);
   [[gnu::noinline]] void take(const Address& from, ConstBytes packet, Time now);

@@ -19,7 +19,7 @@ void SessionStarter::take_up(PeerIndex peer, Time now) {
   }
   liveness_.watch(peer, now);
   if (session.state == Session::State::connecting) {
-    if (session.active == nullptr) handshake_.greet(peer, has_backlog, now);
+    if (session.active == nullptr) handshake_.initiate(peer, has_backlog, now);
   } else if (has_backlog && session.active == nullptr && active_sessions_.scarce()) {
     ++statistics_.sends_deferred;
     deferred_.push_back(peer);
