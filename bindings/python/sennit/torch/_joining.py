@@ -105,7 +105,10 @@ def _join_through(store: dist.Store, rank: int, size: int, timeout: timedelta) -
         root, key = store.get(entry).decode().split(" ")
         manual = ManualLaunch(rank, size, root)
     settings: dict[str, Any] = {"key": key} if key and "SENNIT_KEY" not in os.environ else {}
-    return join(timeout.total_seconds(), manual=manual, **settings)
+    job = join(timeout.total_seconds(), manual=manual, **settings)
+    if rank == 0:
+        store.set(entry, "joined")  # Every rank has the key by now, and nobody who comes later shall find it.
+    return job
 
 
 def create_group(options: Any, _: object) -> ProcessGroup:
