@@ -47,6 +47,11 @@ Data-parallel ranks all hold the whole state, and the optimizer runs only after 
 some step, and the furthest can give its state to the rest. Checkpoints in memory would copy in every step what is there already. Horovod's elastic mode has the same
 shape, a function that is called again, but commits copies to roll back to. The price of having none is that buffers see an interrupted batch twice.
 
+At first only the ranks with a lower step took the state, and gradients were left alone. An ordinary loop over epochs showed both to be wrong. A failure at the end of an
+epoch left ranks at one step but in different epochs, with different learning rates. And a loop that clears its gradients after the optimizer's step, not before `backward`, added
+the interrupted step's gradients to the repeated one's, without any error. Now every rank takes the state, and drops its gradients. That is one broadcast to all, where it was
+one to a few; DistributedDataParallel broadcasts the weights to all straight afterwards anyway.
+
 There is no store, since it would die with rank 0's machine. Results do not depend on how gradients fall into buckets, which a new DistributedDataParallel
 chooses afresh. That is why the weights are bit for bit those of a run without faults.
 

@@ -57,6 +57,14 @@ TEST(Torch, WithReplacementsTrainingEndsWithTheWeightsOfAFaultlessRun) {
   expect_all_ok(script("sennit run -n 3 --restart 1 -- $python $here/surviving.py"), 3);
 }
 
+TEST(Torch, ARepeatedStepDoesNotAddToTheGradientsOfTheInterruptedOne) {
+  expect_all_ok(script("sennit run -n 3 --restart 1 -- $python $here/epochs.py in-a-step"), 3);
+}
+
+TEST(Torch, RanksThatFailAtOneStepButInDifferentEpochsGoOnFromOneState) {
+  expect_all_ok(script("sennit run -n 3 --restart 1 -- $python $here/epochs.py between-epochs"), 3);
+}
+
 TEST(Torch, TrainingGoesOnWithFewerRanks) {
   expect_all_ok(script("sennit run -n 3 --keep-going -- $python $here/surviving.py shrink || true"), 2);
 }

@@ -1,8 +1,9 @@
 """A training loop that outlives its ranks.
 
 Every rank of a data-parallel job holds the whole state. A failure leaves each survivor at the end of some step, since
-the optimizer runs only once the gradients have all arrived. So the one that has come furthest gives its state to those
-that are behind it, the replacements among them, and nothing needs to be saved beforehand.
+the optimizer runs only once the gradients have all arrived. So the one that has come furthest gives its state to all the
+others, and nothing needs to be saved beforehand. Even those at the same step take it: between two steps a loop may do
+more, such as end an epoch, and the failure may have stopped each rank at a different point of that.
 """
 
 from __future__ import annotations
@@ -25,7 +26,7 @@ _NO_STEP = -1
 
 
 class State:
-    """What a training loop needs in order to go on, as attributes. It must be the same on every rank at the same `step`.
+    """What a training loop needs in order to go on, as attributes. After a failure every rank gets the furthest rank's.
 
     An attribute with `load_state_dict`, such as a model or an optimizer, is restored in place. Any other is pickled.
     Add one to `step` straight after the optimizer's step, with no communication between the two.
@@ -51,6 +52,12 @@ class State:
             else:
                 setattr(self, name, value)
 
+    def _drop_gradients(self) -> None:
+        """The step that is repeated would add to what its interrupted `backward` has left."""
+        for value in vars(self).values():
+            if isinstance(value, (torch.nn.Module, torch.optim.Optimizer)):
+                value.zero_grad(set_to_none=True)
+
 
 def _in_place(value: object) -> bool:
     return hasattr(value, "load_state_dict")
@@ -73,18 +80,16 @@ class _NoStore(dist.Store):
     get = wait = set  # type: ignore[assignment]
 
 
-def _bring_up_to_date(job: Job, state: State, has_state: bool, all_start_anew: bool) -> None:
+def _bring_up_to_date(job: Job, state: State, has_state: bool) -> None:
     steps = job.world.all_gather(np.int64(state.step if has_state else _NO_STEP))
     leader = int(steps.argmax())
     if steps[leader] == _NO_STEP:
         raise Error("every rank that held the training state has been lost")
-    members = [rank for rank in range(job.size) if rank == leader or all_start_anew or steps[rank] < steps[leader]]
-    if len(members) == 1 or job.rank not in members:
+    if job.size == 1:
         return
-    group, root = job.world.subgroup(members, label=1 << 32), members.index(leader)
     saved = state._save() if job.rank == leader else np.empty(0, np.uint8)
-    size = group.broadcast(saved.size, root)
-    saved = group.broadcast(saved if job.rank == leader else np.empty(size, np.uint8), root)
+    size = job.world.broadcast(saved.size, leader)
+    saved = job.world.broadcast(saved if job.rank == leader else np.empty(size, np.uint8), leader)
     if job.rank != leader:
         state._load(saved)
 
@@ -104,13 +109,10 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
     joined = _joining.adopt(join(timeout.total_seconds(), survive=True), from_launcher=True)
     job, store = joined.job, _NoStore(joined.job)
     has_state = job.epoch == 0
-    agreed = False  # Whether this rank's state is known to be the job's. Until then, equal steps prove nothing.
     while True:
         try:
-            _bring_up_to_date(job, state, has_state, not job.world.all_reduce(agreed or not has_state, "logical_and"))
+            _bring_up_to_date(job, state, has_state)
             has_state = True
-            job.world.barrier()
-            agreed = True
             dist.init_process_group("sennit", store=store, rank=job.rank, world_size=job.size, timeout=timeout)
             result = train(state)
             job.finish()
@@ -124,4 +126,5 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
         if dist.is_initialized():
             dist.destroy_process_group()
         gc.collect()  # The old DistributedDataParallel must take its hooks off the parameters.
+        state._drop_gradients()
         job.recover(wait_for_replacements)
