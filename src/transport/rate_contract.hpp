@@ -50,7 +50,9 @@ class RateContract {
   /// When a watched peer was last known to be alive. A *proof* is the time at which a packet left that it answered.
   struct Evidence {
     Time own_proof;  ///< When the latest packet left this process that the peer has answered.
-    Time proof;      ///< The later of `own_proof` and the latest proof from another process that still counts as ours.
+    /// The latest time at which the peer is known to have been alive: `own_proof`, or a later proof that another
+    /// process, on the peer's machine or on ours, has passed on, while such proofs still count as ours.
+    Time proof;
     Duration silence;  ///< How long we have been awake since `proof`.
     Duration unread;   ///< How long the oldest packet that we have yet to read has been waiting.
   };

@@ -18,8 +18,8 @@ struct ExitNotice {
   using Packet = std::array<std::byte, kBytes>;
 
   Address address;
-  std::uint64_t incarnation =
-      0;  ///< The incarnation of the endpoint that was at `address`, and will not be again in that epoch.
+  /// The incarnation of the endpoint that was at `address`, and will not be again in that epoch.
+  std::uint64_t incarnation = 0;
   std::uint64_t last_words = 0;
   /// The id of a packet that found nobody at the address, or 0 if the notice answers none.
   std::uint64_t echo = 0;
@@ -38,8 +38,10 @@ std::optional<ExitNotice> verify_exit_notice(ConstBytes packet, const Secret& jo
 /// answer, since it may leave from one that receives nothing.
 ExitNotice::Packet make_exit_query(std::uint64_t challenge, std::uint16_t own_port);
 
+/// What a witness sends back for a packet that was addressed to an endpoint that has exited.
 struct WitnessReply {
-  Address to;  ///< Where to send the answer: always an address of the machine that the packet came from.
+  /// Where the sender of that packet receives: the IP address that it came from, with the port that it named, if any.
+  Address to;
   std::vector<std::byte> packet;
 };
 

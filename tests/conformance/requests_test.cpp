@@ -44,7 +44,7 @@ TEST_P(Conformance, WaitAnyReturnsEachRequestOnceInTheOrderTheyEnd) {
   });
 }
 
-TEST_P(Conformance, ARequestReportsRefusalTimeoutCancellationAndClosing) {
+TEST_P(Conformance, AnAsyncRequestReportsAnUnknownPeerATimeoutACancelAndItsEndpointsClosing) {
   run(1, [](Rank& self) {
     EXPECT_EQ(self.endpoint.async_send(Peer(9), 1, {}).wait().status.code(), Errc::unknown_peer);
     Request requests[] = {self.endpoint.async_receive(kAnyPeer, 5, {}), self.endpoint.async_receive(kAnyPeer, 6, {})};

@@ -204,7 +204,7 @@ TEST_F(PutBack, NothingOutlivesItsSendersIncarnation) {
   EXPECT_EQ(receive().data, 4);
 }
 
-TEST_F(PutBack, NoOtherEndpointTakesTheMessage) {
+TEST_F(PutBack, IsRefusedForAMessageThatAnotherEndpointReceived) {
   send(1);
   const Completion received = receive();
   EXPECT_EQ(c()->put_back(kA, received, bytes_of(got)), Errc::invalid_argument);

@@ -18,7 +18,8 @@ namespace sennit::bootstrap {
 
 class Survival {
  public:
-  /// The job's endpoints must be open, and its root known unless it is a job of one.
+  /// Sets up this rank's failure monitor. The endpoints in `job` must already be open. If the job has more than one
+  /// rank, `job.root` must hold the bootstrap server's address.
   explicit Survival(JobState& job);
   ~Survival() { all_entered_.detach(); }
 

@@ -45,7 +45,7 @@ TEST_P(Messages, AnEntryHasTagDataSizeAndSource) {
   EXPECT_EQ(pair.a.next().flags, FI_TAGGED | FI_SEND);
 }
 
-TEST_P(Messages, ASendWaitsForItsMatchAtEveryCompletionLevel) {
+TEST_P(Messages, ByDefaultEvenAOneByteSendWaitsForItsReceiveAtEveryCompletionLevel) {
   const Pair pair;
   for (const std::uint64_t level : {FI_INJECT_COMPLETE, FI_TRANSMIT_COMPLETE, FI_DELIVERY_COMPLETE, FI_INJECT}) {
     char sent = 'x', got = 0;
