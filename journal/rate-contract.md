@@ -135,12 +135,16 @@ whose socket overflows, from 6.6 s to 13.6. Three ways below the floor were cons
 | Three copies of each answer, since a padded hello counted as a retry. | The first hello that a process answers gets one. |
 | Up to 18,000 path trials a second. Paths that took 2 s to open had let detours win on every machine, which lifted the limits on trials. | Only a broken flow lifts them, and relays count every guess. Lifting them for the first 0.2 s of a search still flooded it. |
 
-That night now finishes, in 86 s (run with `--threads 6`). The last cure has a price. With a quarter of all pairs of machines cut, `night --ranks 2048 --steps 4 --step-bytes 50000 --cut-pairs 25` has a median step of 1,067 ms, where it had 438.
+That night now finishes, in 86 s (run with `--threads 6`, before the two fixes below). The last cure has a price. With a quarter of all pairs of machines cut, `night --ranks 2048 --steps 4 --step-bytes 50000 --cut-pairs 25` has a median step of 1,067 ms, where it had 438.
 A root at 200 µs a packet can still give up strangers during such a gather.
 
 Two more faults showed on the way. `hub-matrix` failed at 30% loss, because a process whose own keepalives had all been lost asked on at the pace for no loss once its neighbours' proofs
 ran out. With that mended it still failed in three seeds of four: one of a thousand machines loses nine tries in a row just before the hub is paused. So a machine that
 knows of loss now hurries in the second before an outage would outlast the deadline, and learns of loss whenever a neighbour's later keepalive is answered. And in fault seed 1301089197 a padded answer to a small hello passed for proof that large packets arrive.
+
+In 100,000 fresh fault seeds with hubs (from 1303000001) no live peer was given up. One commit earlier, one was in 100,000 with hubs and one in 100,000 with detours.
+**Three seeds of those sweeps still fail the check of progress.** In 1302045652 old packets that the network replays seem to keep a session from becoming dormant, so a send goes into one
+that the peer has given up, and fails. In 1000032041635 a large write crawls at 30% loss in packets of 512 bytes. 1303070639 has not been looked into.
 
 ## Mechanisms that went, and the count of constants
 
