@@ -135,7 +135,7 @@ whose socket overflows, from 6.6 s to 13.6. Three ways below the floor were cons
 | Three copies of each answer, since a padded hello counted as a retry. | The first hello that a process answers gets one. |
 | Up to 18,000 path trials a second. Paths that took 2 s to open had let detours win on every machine, which lifted the limits on trials. | Only a broken flow lifts them, and relays count every guess. Lifting them for the first 0.2 s of a search still flooded it. |
 
-That night now finishes, in 86 s (run with `--threads 6`, before the two fixes below). The last cure has a price. With a quarter of all pairs of machines cut, `night --ranks 2048 --steps 4 --step-bytes 50000 --cut-pairs 25` has a median step of 1,067 ms, where it had 438.
+That night now finishes, in 88 s (run with `--threads 6`). The last cure has a price. With a quarter of all pairs of machines cut, `night --ranks 2048 --steps 4 --step-bytes 50000 --cut-pairs 25` has a median step of 1,067 ms, where it had 438.
 A root at 200 µs a packet can still give up strangers during such a gather.
 
 Two more faults showed on the way. `hub-matrix` failed at 30% loss, because a process whose own keepalives had all been lost asked on at the pace for no loss once its neighbours' proofs
