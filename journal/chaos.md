@@ -499,6 +499,12 @@ between a cancelled receive and its next attempt, and it took what a cancelled a
 - On three hosts, `apart` and `one-way` together can break the direct path and the only detour. The checker excuses neither, and so calls the failure needless.
 - Accesses are applied in order. Behind a write of 20 MB, on a detour with 30% loss, none succeeded for 10.7 s, which `progress` reports although no promise bounds it.
 
+### Runs
+
+After those mends, at 6c04c98, 19 trials with fresh seeds had 456 faults and no violation. They were of all bindings, storms, the short path, a job, a crowd, idle
+sessions, checkpoints, training and MPI, each with and without encryption, and of a job that shrinks. `sennit chaos` checked 19 million operations in them.
+The round before had the Python worker's two alarms and the two above, all in the trials of the bindings, which then had three hosts and now have four.
+
 ### Changed tests, reviewed
 
 Every changed or removed fault test since 029b97a was read. Most only follow a rename, gain seeds or get stricter. Those of parity, splicing and ICMP's power to end a session
