@@ -90,6 +90,15 @@ TEST_P(Introduction, WhatWasMeantForOneIncarnationNeverReachesTheNext) {
   EXPECT_TRUE(deliver(a, reborn, 50));
 }
 
+TEST_P(Introduction, AnAbortFromWithinTheEndOfOneSessionEndsTheOneThatReplacesIt) {
+  Side reborn = side(2, "b again");
+  a.aborts_next_session = true;
+  a.send_to(reborn, 100);
+  wire.run(a, reborn, 1s);
+  EXPECT_EQ(a.endings, (std::vector{Errc::peer_restarted, Errc::protocol_error}));
+  EXPECT_TRUE(deliver(a, reborn, 50));
+}
+
 TEST_P(Introduction, ADelayedFirstPacketOfAnOldIncarnationEndsNoSession) {
   const auto flight = intercept_first_flight();
   heal();

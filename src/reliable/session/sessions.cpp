@@ -150,7 +150,8 @@ void Sessions::open(PeerIndex peer, const wire::Hello& hello) {
              .needs_challenge = true,
              .took_packet = session.took_packet && session.peer_incarnation == hello.incarnation,
              .packet_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(packet_bytes_, hello.packet_bytes)),
-             .state = Session::State::open};
+             .state = Session::State::open,
+             .close_reason = session.close_reason};  // The client may have aborted as it heard of the last one's end.
   if (options_.on_meeting) options_.on_meeting(peers_.address_of(peer));
   if (session.active != nullptr) session.active->ids = ids_of(session);
 }
