@@ -93,7 +93,11 @@ class Group:
 
     def split(self, colour: int, key: int = 0) -> Group:
         """Members that give the same colour form a new group, in the order of their keys and then their ranks."""
-        return Group(self._core.split(colour, key))
+        try:
+            return Group(self._core.split(colour, key))
+        except TypeError:
+            self.abort()  # Or the other ranks would take this one's next call for this one.
+            raise
 
     def split_by_machine(self) -> Group:
         """The members on this machine."""

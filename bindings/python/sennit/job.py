@@ -12,7 +12,7 @@ import numpy as np
 from . import _core
 from ._loop import seconds
 from .endpoint import Endpoint, setting_texts
-from .errors import Closed, PeerFailed, WrittenOff
+from .errors import Closed, Error, PeerFailed, WrittenOff
 from .group import Group
 
 T = TypeVar("T")
@@ -77,9 +77,15 @@ class Job(Endpoint):
 
     def all_gather(self, value: T) -> list[T]:
         """Every rank's value, in rank order. For set-up: it blocks, and the values are pickled."""
-        mine = pickle.dumps(value)
-        longest = int(np.frombuffer(self._core.all_gather(np.array([len(mine)], np.int64)), np.int64).max())
-        gathered = memoryview(self._core.all_gather(mine.ljust(longest)))
+        try:
+            mine = pickle.dumps(value)
+            longest = int(np.frombuffer(self._core.all_gather(np.array([len(mine)], np.int64)), np.int64).max())
+            gathered = memoryview(self._core.all_gather(mine.ljust(longest)))
+        except Error:
+            raise
+        except Exception:
+            self.world.abort()  # Or the other ranks would take this one's next call for this one.
+            raise
         return [pickle.loads(gathered[rank * longest:]) for rank in range(self.size)]
 
     def refresh(self) -> list[int]:

@@ -140,6 +140,11 @@ class Failures(unittest.TestCase):
         self.assertRaises(KeyError if rank == 0 else sennit.Canceled, world.split(0).all_reduce, 1, fussy)
         self.assertRaises(TypeError if rank == 1 else sennit.Canceled, world.split(0).all_gather, None if rank == 1 else 1)
 
+    def test_a_split_that_one_rank_cannot_begin_is_not_paired_with_its_next(self):
+        group = world.split(0)
+        self.assertRaises(TypeError if rank == 1 else sennit.Canceled, group.split, None if rank == 1 else 0)
+        self.assertRaises(sennit.Canceled, group.split, 0)
+
     def test_an_operation_may_not_have_its_fractions_cut_off(self):
         self.assertRaises((TypeError, sennit.Canceled), world.split(0).all_reduce, 3, np.hypot)
 
@@ -148,6 +153,14 @@ class Failures(unittest.TestCase):
         if rank == 0:
             self.assertRaises(sennit.TimedOut, lonely.async_all_reduce(1, np.add).wait, 0.05)
         world.barrier()
+
+
+class WorldFails(unittest.TestCase):
+    """Its name makes it the last to run."""
+
+    def test_a_value_that_one_rank_cannot_pickle_is_not_replaced_by_its_next(self):
+        self.assertRaises(TypeError if rank == 1 else sennit.Canceled, job.all_gather, memoryview(b"") if rank == 1 else 0)
+        self.assertRaises(sennit.Canceled, job.all_gather, 1)
 
 
 unittest.main(failfast=True)
