@@ -6,24 +6,25 @@ using namespace sennit;
 using namespace sennit::c;
 
 struct sennit_checkpoint {
+  /// The caller's buffers as a list, which is good until the next call.
+  const NamedBuffers& list(const sennit_named_buffer* buffers, std::size_t count) try {
+    listed.clear();
+    for (const auto& [name, data, size] : std::span(buffers, count)) {
+      if (name == nullptr || (data == nullptr && size != 0)) return unusable;
+      listed.emplace_back(name, data, size);
+    }
+    return listed;
+  } catch (const std::bad_alloc&) {
+    return unusable;
+  }
+
   Checkpoint checkpoint;
   Restored restored{};  ///< The last one, whose list the caller has a pointer to.
+  NamedBuffers listed{};
+  /// Every rank refuses a name that is listed twice. If this one failed alone, the others would take its next call for
+  /// this one.
+  const NamedBuffers unusable = NamedBuffers(2, NamedBuffer("", static_cast<void*>(nullptr), 0));
 };
-
-namespace {
-
-NamedBuffers buffers_of(const sennit_named_buffer* buffers, std::size_t count) {
-  NamedBuffers named;
-  for (const auto& [name, data, size] : std::span(buffers, count)) {
-    // Every rank refuses a name that is listed twice. If this one failed alone, the others would take its next call for
-    // this one.
-    if (name == nullptr || (data == nullptr && size != 0)) return NamedBuffers(2, NamedBuffer("", data, 0));
-    named.emplace_back(name, data, size);
-  }
-  return named;
-}
-
-}  // namespace
 
 int sennit_checkpoint_open(sennit_job* job, int copies, sennit_checkpoint** checkpoint) {
   *checkpoint = nullptr;
@@ -39,7 +40,7 @@ int sennit_checkpoint_save(sennit_checkpoint* checkpoint, const sennit_named_buf
 }
 
 int sennit_checkpoint_begin_save(sennit_checkpoint* checkpoint, const sennit_named_buffer* buffers, size_t count) {
-  return guarded([&] { checkpoint->checkpoint.begin_save(buffers_of(buffers, count)); });
+  return guarded([&] { checkpoint->checkpoint.begin_save(checkpoint->list(buffers, count)); });
 }
 
 int sennit_checkpoint_end_save(sennit_checkpoint* checkpoint, uint64_t* version) {
@@ -53,7 +54,7 @@ int sennit_checkpoint_restore(sennit_checkpoint* checkpoint, const sennit_named_
                               sennit_restored* restored) {
   return guarded([&] {
     const auto& [version, parts, part, inherited] = checkpoint->restored =
-        checkpoint->checkpoint.restore(buffers_of(buffers, count));
+        checkpoint->checkpoint.restore(checkpoint->list(buffers, count));
     *restored = {version, parts, part, static_cast<int>(inherited.size()), inherited.data()};
   });
 }

@@ -73,11 +73,24 @@ Collective collective_of(const Group& group, const Arguments& call, const Option
           receive_counts};
 }
 
+/// Runs `call(group)`, which makes a collective call. If memory runs out the group is aborted, since the other members
+/// would otherwise take this rank's next call for that one.
+template <class Call>
+int collectively(sennit_group* handle, Call call) {
+  return guarded([&] {
+    try {
+      call(handle->get());
+    } catch (const std::bad_alloc&) {
+      handle->get().abort();
+      throw;
+    }
+  });
+}
+
 int run(sennit_group* handle, const Arguments& call, const Options* given) {
   const Options options = given != nullptr ? *given : Options{};
   if (options.request != nullptr) *options.request = nullptr;
-  return guarded([&] {
-    Group& group = handle->get();
+  return collectively(handle, [&](Group& group) {
     const Collective collective = collective_of(group, call, options);
     if (options.request == nullptr) return group.run(collective);
     auto request = std::make_unique<sennit_request>();
@@ -98,12 +111,16 @@ Group& sennit_group::get() const { return part ? *part : job->job->world(); }
 
 int sennit_group_split(sennit_group* group, int colour, int key, sennit_group** part) {
   *part = nullptr;
-  return guarded([&] { *part = new sennit_group{.part = std::make_unique<Group>(group->get().split(colour, key))}; });
+  return collectively(group, [&](Group& whole) {
+    *part = new sennit_group{.part = std::make_unique<Group>(whole.split(colour, key))};
+  });
 }
 
 int sennit_group_split_by_machine(sennit_group* group, sennit_group** part) {
   *part = nullptr;
-  return guarded([&] { *part = new sennit_group{.part = std::make_unique<Group>(group->get().split_by_machine())}; });
+  return collectively(group, [&](Group& whole) {
+    *part = new sennit_group{.part = std::make_unique<Group>(whole.split_by_machine())};
+  });
 }
 
 int sennit_group_subgroup(sennit_group* group, const int* members, size_t count, uint64_t label, sennit_group** part) {

@@ -25,6 +25,7 @@ concept SingleValue = std::is_trivially_copyable_v<T> && !std::ranges::range<T> 
 ///   No call ends on one member before all have begun it.
 /// - If members disagree, or one fails, the call fails on all that have not finished it, and so does every later call
 ///   on the group. A blocking call then throws `Error`, whose text names ranks by their numbers in the job.
+/// - If memory runs out in a call, every group of the job may fail, on every member.
 /// - Each `async_` form returns at once, and the call goes on while the caller computes. Its arrays are the library's
 ///   until the request ends. If that ends in failure, `check` gives the full text.
 /// - A reduction gives the same bits on every rank, and in every run that places the ranks on machines in the same way.
@@ -137,10 +138,13 @@ class SENNIT_API Group {
     return value;
   }
   template <SingleValue T>
-  [[nodiscard]] std::vector<T> all_gather(const T& value) {
+  [[nodiscard]] std::vector<T> all_gather(const T& value) try {
     std::vector<T> all(size(), value);
     all_gather({&value, 1}, all);
     return all;
+  } catch (const std::bad_alloc&) {
+    abort();  // Or the other members would take this rank's next call for this one.
+    throw;
   }
 
   // Any of the above.

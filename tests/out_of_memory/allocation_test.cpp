@@ -1,19 +1,10 @@
 // Memory runs out at each allocation in turn. A program of its own, since it replaces `operator new`.
 #include <gtest/gtest.h>
 
-#include <atomic>
-
 #include "allocator/allocator.hpp"
+#include "out_of_memory/scarcity.hpp"
 #include "support/memory.hpp"
 #include "support/node.hpp"
-
-namespace {
-
-/// Counts down while positive; the allocation that takes it to 0 fails, and if `stays_out`, all after it too.
-std::atomic<long> allocations_left = 0;
-std::atomic<bool> stays_out = false, ran_out = false;
-
-}  // namespace
 
 bool sennit::test::refuses_allocation(std::size_t /*size*/) {
   const bool last = allocations_left > 0 && --allocations_left == 0;

@@ -198,10 +198,13 @@ Group& Job::world() { return *state_->world; }
 
 void Job::barrier(const OnWait& on_wait) { world().state_->run({}, {.confirmed = true}, on_wait); }
 
-std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine, const OnWait& on_wait) {
+std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine, const OnWait& on_wait) try {
   std::vector<std::byte> all(mine.size() * size());
   world().state_->run({Collective::Kind::all_gather, mine, all}, {.confirmed = true}, on_wait);
   return all;
+} catch (const std::bad_alloc&) {
+  world().abort();  // Or the other ranks would take this one's next call for this one.
+  throw;
 }
 
 void Job::revoke() { state_->surviving().revoke(); }

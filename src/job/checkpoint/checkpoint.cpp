@@ -96,6 +96,9 @@ struct Checkpoint::State {
     return *epoch;
   }
 
+  /// Call when this rank cannot go on with a call. The others would otherwise take its next call for that one.
+  void give_up() { epoch ? epoch->give_up() : job.world().abort(); }
+
   std::uint64_t end_save(const OnWait& on_wait) {
     owner.check();
     if (epoch && epoch->seat.epoch != job.epoch()) {
@@ -157,18 +160,21 @@ std::uint64_t Checkpoint::save(const NamedBuffers& buffers, const OnWait& on_wai
   return end_save(on_wait);
 }
 
-void Checkpoint::begin_save(const NamedBuffers& buffers, const OnWait& on_wait) {
+void Checkpoint::begin_save(const NamedBuffers& buffers, const OnWait& on_wait) try {
   Epoch& epoch = state_->enter(on_wait);
   if (!std::exchange(epoch.has_saved, true)) state_->warn_if_exposed();
   auto save = std::make_unique<Save>(state_->store, epoch.seat, epoch.starter(), buffers);
   epoch.run(*save, on_wait, [&] { return save->has_snapshot(); });
   throw_if_refused(*save);
   epoch.save = std::move(save);
+} catch (const std::bad_alloc&) {
+  state_->give_up();
+  throw;
 }
 
 std::uint64_t Checkpoint::end_save(const OnWait& on_wait) { return state_->end_save(on_wait); }
 
-Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait) {
+Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait) try {
   Epoch& epoch = state_->enter(on_wait);
   Restore restore(state_->store, epoch.seat, epoch.starter(), buffers);
   epoch.run(restore, on_wait);
@@ -183,6 +189,9 @@ Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait)
     state_->readable.push_back(restore.restored().part);
   }
   return restore.restored();
+} catch (const std::bad_alloc&) {
+  state_->give_up();
+  throw;
 }
 
 ConstBytes Checkpoint::read(int part, std::string_view name) const {

@@ -48,8 +48,17 @@ void Communicator::send_was_lost(const Completion& completion) {
 void Communicator::record(const Failure& failure) {
   if (!failure_ || failure.sequence < failure_->sequence) {
     failure_ = failure;
-    engine_.notices_.spread(*this, failure);
+    try {
+      engine_.notices_.spread(*this, failure);
+    } catch (const std::bad_alloc&) {
+      abort_calls();  // No completion may be left to come for them.
+      throw;
+    }
   }
+  abort_calls();
+}
+
+void Communicator::abort_calls() {
   for (const std::shared_ptr<Call>& call : calls_) {
     if (call->sequence() < failure_->sequence) continue;
     if (call->sequence() == failure_->sequence && call->exception()) exception_ = call->exception();

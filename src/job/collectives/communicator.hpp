@@ -50,6 +50,8 @@ class Communicator {
 
  private:
   void record(const Failure& failure);
+  /// Ends the calls that the group's failure affects.
+  void abort_calls();
 
   Engine& engine_;
   Context context_;

@@ -53,7 +53,7 @@ int Group::job_rank(int member) const {
   return state_->job_rank(static_cast<Rank>(member));
 }
 
-Group Group::split(int colour, int key, const OnWait& on_wait) {
+Group Group::split(int colour, int key, const OnWait& on_wait) try {
   struct Choice {
     int colour, key;
   };
@@ -67,6 +67,9 @@ Group Group::split(int colour, int key, const OnWait& on_wait) {
   }
   std::ranges::sort(members, {}, [&](Rank member) { return std::pair(choices[member].key, member); });
   return state_->part(members, sequence, static_cast<std::uint32_t>(colour));
+} catch (const std::bad_alloc&) {
+  state_->runtime->break_down();  // The others may be waiting already, in a group that this rank could not make.
+  throw;
 }
 
 Group Group::subgroup(std::span<const int> members, std::uint64_t label) {
@@ -89,7 +92,13 @@ Group Group::split_by_machine(const OnWait& on_wait) {
 
 void Group::run(const Collective& collective) { state_->run(collective); }
 
-Request Group::start(const Collective& collective) { return state_->runtime->start(state_->communicator, collective); }
+// If it throws, the call has not been made, and the other members would take this rank's next one for it.
+Request Group::start(const Collective& collective) try {
+  return state_->runtime->start(state_->communicator, collective);
+} catch (...) {
+  abort();
+  throw;
+}
 
 void Group::flush(const OnWait& on_wait) { state_->runtime->flush(on_wait); }
 

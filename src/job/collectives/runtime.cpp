@@ -81,11 +81,20 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
   Lock lock = enter();
   options.deferred = &computations_;
   std::shared_ptr<Call> call =
-      engine_.start(group, referring_to(collective.reduction.combine, collective), std::move(options));
+      start_call(group, referring_to(collective.reduction.combine, collective), std::move(options));
   if (on_wait) wait_interruptibly(lock, group, *call, on_wait);
   while (!call->done()) advance(lock, kForever);
   if (call->failure()) wake_waiters();
   return call;
+}
+
+// A call that was half made may have posted transfers, and one that was not made leaves the other members waiting.
+std::shared_ptr<Call> Runtime::start_call(Communicator& group, const Collective& collective, CallOptions options) try {
+  return engine_.start(group, collective, std::move(options));
+} catch (const std::bad_alloc&) {
+  if (!closed_) resources_.endpoint.close(Duration::zero());
+  wake_waiters();
+  throw;
 }
 
 void Runtime::wait_interruptibly(Lock& lock, Communicator& group, const Call& call, const OnWait& on_wait) {
@@ -119,7 +128,6 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
         Lock waiting(self->mutex_);
         if (const auto pending = call->lock(); pending && !pending->done()) self->advance(waiting, timeout);
       });
-  Request request = promise->request();
   std::function<void(const Call&)> complete = [this, promise, operation](const Call& done) {
     if (operation) ended_operations_.splice(ended_operations_.end(), operations_, *operation);
     Status status;
@@ -128,9 +136,10 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
     }
     promise->complete({.status = status, .operation = Operation::collective});
   };
+  Request request = promise->request();  // If it were destroyed here, it would wait under the lock.
   try {
-    *call = engine_.start(group, referring_to(operation ? **operation : collective.reduction.combine, collective),
-                          {.background = true, .deferred = &computations_, .on_done = std::move(complete)});
+    *call = start_call(group, referring_to(operation ? **operation : collective.reduction.combine, collective),
+                       {.background = true, .deferred = &computations_, .on_done = std::move(complete)});
   } catch (...) {
     request.detach();
     throw;
@@ -154,7 +163,13 @@ void Runtime::flush(const OnWait& on_wait) {
 
 void Runtime::abort(Communicator& group) {
   const Lock lock = enter();
-  engine_.abort(group);
+  if (!try_allocating([&] { engine_.abort(group); }) && !closed_) resources_.endpoint.close(Duration::zero());
+  wake_waiters();
+}
+
+void Runtime::break_down() {
+  const Lock lock = enter();
+  if (!closed_) resources_.endpoint.close(Duration::zero());
   wake_waiters();
 }
 

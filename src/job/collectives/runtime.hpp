@@ -53,6 +53,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void flush(const OnWait& on_wait);
   void abort(Communicator& group);
   void fail(Communicator& group, const Failure& failure);
+  /// Fails every group, by closing the endpoint. It is for a rank that lacks the memory to fail just one.
+  void break_down();
   /// Why the group has failed, and what this rank threw if that is the cause.
   std::pair<std::optional<Failure>, std::exception_ptr> failure_of(const Communicator& group);
   void remove(Communicator& group);
@@ -63,6 +65,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
   /// Takes the lock for a call of the application's. Throws `Error` in a forked child.
   Lock enter();
+  std::shared_ptr<Call> start_call(Communicator& group, const Collective& collective, CallOptions options);
   void wait_interruptibly(Lock& lock, Communicator& group, const Call& call, const OnWait& on_wait);
   /// Waits for some completions and acts on them, or waits for the thread that is doing so.
   void advance(Lock& lock, Duration timeout);
