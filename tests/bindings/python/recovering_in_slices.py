@@ -22,4 +22,4 @@ while True:
 job.barrier()
 assert job.epoch == 1
 job.finish()
-print(f"ok {job.rank} of {job.size}")
+print(f"ok {job.rank} of {job.size}\n", end="")  # In one write, since the ranks share their output.

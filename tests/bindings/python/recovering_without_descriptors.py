@@ -28,4 +28,4 @@ while True:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
 assert lost == [2], lost
 job.finish()
-print(f"ok {job.rank} of {job.size}")
+print(f"ok {job.rank} of {job.size}\n", end="")  # In one write, since the ranks share their output.
