@@ -26,6 +26,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [night.md](night.md): designing a job that runs alike over three libraries and in the simulator.
 - [first-version.md](first-version.md): all that version 0.1 measured, and the untuned baseline before it.
 - [second-version-speed.md](second-version-speed.md): version 0.2 against 0.1 and the baselines, with every run.
+- [third-version-speed.md](third-version-speed.md): version 0.3 against its targets and both earlier versions, and where bulk loses.
 
 **Messaging and progress**
 
