@@ -74,3 +74,29 @@ These held:
 - On reading alone: the path search, the relay, the short path, and the latest changes to the probe budget.
 
 Two surprises follow from the definitions, and stay. An average of float16 is infinite if the sum is beyond 65,504. Two calls that are under way at once on the same tensor race.
+
+## A fifth look
+
+A fourth reviewer took recorded packets, and calls that fail on one rank alone.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| A collective, and one rank's lack of memory | A call that threw before it had its number failed on that rank alone, so the others took its next call for that one. An `all_reduce` then mixed two steps, with success. So did gathers, `split` and checkpoints. | The rank aborts the group. If it cannot, or the others may be in a group that it could not make, it closes the collectives' endpoint. A barrier after `split` would have hidden a peer's failure behind an abort. |
+| Python's `split` and `Job.all_gather`, and one rank's bad argument | The same, with a colour that is no integer, or a value that cannot be pickled. | They abort the group, as the other calls do. |
+| A nonblocking call, and lack of memory | Its request was destroyed under the groups' lock, and waited for that lock. | The request is made after all that can throw. |
+| A failed group, and lack of memory | If the failure could not be spread, a call that had no transfer left never ended. | The calls end all the same. |
+| An abort from within `session_ended`, and the session that replaces it | The abort was erased. No client of today is known to make one, but the interface allows it. | It is kept, and ends the new session. |
+
+These held:
+
+- Four transports on a virtual network, against somebody who records every kind of packet and plays it again, to any address and from any. With encryption it
+  also strips and swaps envelopes, cuts out hellos and forges resets. That met introductions, restarts, aborts, cuts, relays and up to 24% loss in 46,000 runs, with
+  90 million replays. Nothing was delivered twice, out of order, or from an old incarnation. Every pair healed, and a dead peer was given up in time.
+- The same with witnesses, their recorded notices and forged ICMP errors, in epochs 0 and 1: 15,000 runs.
+- Memory that runs out for good at each allocation of a save, a restore, a `split` and a nonblocking call.
+- On reading alone: the plug-in's names with incarnations, roll calls, the short path over datagrams, and torch's calls that cannot start.
+
+One limit stays. In 5 of the 46,000 runs the attacker carried a few packets across a cut, and the session failed with `peer_unreachable` though a relay was
+there. It seems that each such answer ends the search as a false alarm, and doubles the patience. Replays of packets that had arrived anyway ended no session in 42,000
+runs with a cut. [SECURITY.md](../SECURITY.md) allows for that denial of service. Chance does not do the same: a direct path that lost
+50, 70, 90, 97, 99 or 100% of its packets ended no session in 38,000 runs.
