@@ -15,16 +15,19 @@ class HeldPlaces {
  public:
   /// Counts one more message, and returns its place.
   Claim add(Receives& receives) {
-    if (std::has_single_bit(++count_)) ranges_[std::bit_width(count_) - 1] = receives.reserve_places(count_);
+    if (std::has_single_bit(++count_)) ranges_[range_of(count_)] = receives.reserve_places(count_);
     return of(count_ - 1);
   }
   bool has(std::uint64_t ordinal) const { return ordinal < count_; }
   Claim of(std::uint64_t ordinal) const {
     const std::uint64_t number = ordinal + 1;
-    return Claim{static_cast<std::uint64_t>(ranges_[std::bit_width(number) - 1]) + number - std::bit_floor(number)};
+    return Claim{static_cast<std::uint64_t>(ranges_[range_of(number)]) + number - std::bit_floor(number)};
   }
 
  private:
+  /// Which range holds the message of this number, counting messages from 1.
+  static std::size_t range_of(std::uint64_t number) { return std::bit_width(number >> 1); }
+
   std::uint64_t count_ = 0;
   std::array<Claim, 48> ranges_{};  ///< The first place of each range. An endpoint has 2^48 places in all.
 };
