@@ -37,6 +37,11 @@ one posted a moment later, but a receive depends on what the peer did in the old
 is one `session_reset` for a receive that is the first to use a session that the peer gave up. The tree exchange relies
 on this: it injects, and never hears of a loss, because its receiver has posted a receive or its sender still awaits one.
 
+**Only a fresh packet wakes a dormant session.** At first any packet did. The planted bug `trusts_dormant_session` showed how seldom the simulator came here: it was caught at
+seed 3,768 of the 4,000 that it may try, and after some changes not at all. So every run without hubs now ends by letting one session lapse, and the bug is caught at seed 2.
+That at once found a real defect, at seed 183: a late copy of an old packet woke the session, the next send went into it, and failed with `session_reset`. Now a packet must
+bring new data, or echo something that we sent within the timeout.
+
 Sending at once, and repeating in the new session what the peer says that it never took, would save that round trip. It
 needs the peer to remember where each session ended, and messaging to take records back. It was not built.
 

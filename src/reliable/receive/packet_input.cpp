@@ -146,7 +146,7 @@ void PacketInput::Run::finish() {
   reader_.finish();
   if (sample_.packets == 0 || !active_.session->usable()) return;
   active_.note_packet(now_);
-  active_.note_peer_heard();
+  if (sample_.new_bytes != 0 || !rx_.active_sessions_.stays_dormant(active_, now_)) active_.note_peer_heard();
   active_.confirmation.peer_heard();
 
   rx_.congestion_.observe(active_, sample_, last_timestamp_, arrived_, rx_.grants_.incast(), now_);

@@ -56,6 +56,11 @@ bool ActiveSessions::dormant(PeerIndex peer, Time now) const {
   return heard != nullptr && Ticks(ticks_of(now) - *heard) > dormant_after();
 }
 
+bool ActiveSessions::stays_dormant(const ActiveSession& active, Time now) const {
+  const wire::Timestamp echo = active.out.highest_echo();
+  return dormant(active.peer, now) && (echo == 0 || now - wire::time_of(echo) >= liveness_.deadline());
+}
+
 void ActiveSessions::rewind(ActiveSession& active, Time now) {
   SENNIT_ASSERT(active.out.stream.record_count() == 0 && active.in.reassembly.ranges().empty());
   active.mtu.start(active.session->packet_bytes, protection_.overhead_bytes());

@@ -63,10 +63,28 @@ class Aftermath {
           perform(*from, [&] { from->tell_of(to->incarnation()); });
           demand([&] { return from->telling() ? from->incarnation().name() + " is stuck in a ping" : ""; });
         }
-        if (contact(*from, *to)) continue;
-        throw Violation(kProgress, "{} cannot reach {}", from->incarnation().name(), to->incarnation().name());
+        demand_contact(*from, *to);
       }
     }
+  }
+
+  /// One end gives a session up during a cut, while the other lies idle and notices nothing. Long after that, the idle
+  /// one's first send must succeed. Random faults leave a pair in that state in only one run of thousands.
+  void lapse_a_session(const CutPair& cut) {
+    std::vector<Actor*> live;
+    for (const auto& actor : actors_) {
+      if (actor) live.push_back(actor.get());
+    }
+    // Runs with hubs cut whole hosts, and never one pair, since neighbours vouch for each other there.
+    if (live.size() < 2 || ledger_.plan.processes[0].shares_liveness) return;
+    Actor &idle = *live.front(), &waiting = *live.back();
+    demand_contact(idle, waiting);
+    world_.scheduler.run_for(1s);
+    cut(idle.node(), waiting.node(), kLongAfter + 1s);
+    perform(waiting, [&] { post_greeting(waiting, waiting.draft(Operation::receive, idle.node())); });
+    world_.scheduler.run_for(2 * kLongAfter + 1s);
+    cancel_receives();  // A detour may have kept it waiting.
+    demand_contact(idle, waiting);
   }
 
  private:
@@ -117,17 +135,23 @@ class Aftermath {
     throw Violation(kProgress, "no peek finds {}", message.name());
   }
 
+  static Op* post_greeting(Actor& actor, Op& op) {
+    op.tag = kGreeting;
+    op.has_data = true;
+    op.buffer = Buffer(8);
+    if (!actor.post(op)) throw Violation(kProgress, "{} is idle, yet says to try again", actor.incarnation().name());
+    return &op;
+  }
+
+  void demand_contact(Actor& from, Actor& to) {
+    if (contact(from, to)) return;
+    throw Violation(kProgress, "{} cannot reach {}", from.incarnation().name(), to.incarnation().name());
+  }
+
   bool contact(Actor& from, Actor& to) {
     Op* send = nullptr;
-    const auto post = [](Actor& actor, Op& op) {
-      op.tag = kGreeting;
-      op.has_data = true;
-      op.buffer = Buffer(8);
-      if (!actor.post(op)) throw Violation(kProgress, "{} is idle, yet says to try again", actor.incarnation().name());
-      return &op;
-    };
-    perform(to, [&] { post(to, to.draft(Operation::receive, kAnyNode)); });
-    perform(from, [&] { send = post(from, from.draft(Operation::send, to.node())); });
+    perform(to, [&] { post_greeting(to, to.draft(Operation::receive, kAnyNode)); });
+    perform(from, [&] { send = post_greeting(from, from.draft(Operation::send, to.node())); });
     demand([&] { return send->done() ? "" : send->name() + " is stuck"; });
     if (!send->succeeded()) cancel_receives();
     return send->succeeded();
@@ -141,10 +165,11 @@ class Aftermath {
 
 }  // namespace
 
-void demand_progress(World& world, Ledger& ledger, Actors& actors, Workload& workload) {
+void demand_progress(World& world, Ledger& ledger, Actors& actors, Workload& workload, const CutPair& cut) {
   Aftermath aftermath(world, ledger, actors, workload);
   aftermath.drain();
   aftermath.contact_everyone();
+  aftermath.lapse_a_session(cut);
 }
 
 }  // namespace sennit::sim

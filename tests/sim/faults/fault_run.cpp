@@ -34,7 +34,9 @@ class FaultRun {
     RunResult result;
     try {
       suffer_faults();
-      demand_progress(world_, ledger_, actors_, workload_);
+      demand_progress(world_, ledger_, actors_, workload_, [this](Node node, Node other, Duration length) {
+        strike(plan_.faults.emplace_back(Fault{Fault::Kind::cut, node, other, world_.now(), world_.now() + length}));
+      });
       close_everyone();
       for (const auto& checker : checkers_) checker->finished();
     } catch (const Violation& violation) {
