@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <map>
+
 #include "sim/faults/seed_sweep.hpp"
 #include "sim/scenarios/large_checkpoint.hpp"
 #include "sim/survival/combined_plan.hpp"
@@ -48,10 +51,18 @@ TEST(Survival, ExitQueriesAndNoticesCauseNoPacketStorm) {
   }
 }
 
+// Few runs reach the rarest mark, and any change of timing deals them anew. So further seeds follow until one has.
 TEST(Checkpoints, NoVersionIsLostOrMixedUnderAnyFault) {
-  const SeedSweepResult result = run_seed_sweep({.runs = 150, .run = run_checkpoints});
-  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
-  result.marks.for_each_of_checkpoints([](const char* name, std::uint64_t count) { EXPECT_NE(count, 0U) << name; });
+  constexpr std::uint64_t kBatch = 150, kMostSeeds = 5 * kBatch;
+  std::map<std::string, std::uint64_t> reached;
+  for (std::uint64_t seed = 1; seed <= kMostSeeds; seed += kBatch) {
+    const SeedSweepResult result = run_seed_sweep({.first_seed = seed, .runs = kBatch, .run = run_checkpoints});
+    for (const Finding& finding : result.findings)
+      ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+    result.marks.for_each_of_checkpoints([&](const char* name, std::uint64_t count) { reached[name] += count; });
+    if (std::ranges::all_of(reached, [](const auto& mark) { return mark.second != 0; })) break;
+  }
+  for (const auto& [name, count] : reached) EXPECT_NE(count, 0U) << name;
 }
 
 TEST(Checkpoints, NoMachineGetsAPacketFromEveryProcessOfALargeJob) {
