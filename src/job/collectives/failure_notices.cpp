@@ -105,7 +105,7 @@ bool FailureNotices::sending() const {
 bool FailureNotices::undelivered() const { return !std::ranges::all_of(outgoing_, &Outgoing::in_flight); }
 
 void FailureNotices::retry() {
-  outgoing_.remove_if([&](const Outgoing& each) { return !each.in_flight && !engine_.find(each.notice.context); });
+  outgoing_.remove_if([&](const Outgoing& each) { return !each.in_flight && !find(each.notice.context); });
   for (Outgoing& outgoing : outgoing_) {
     if (!outgoing.in_flight) outgoing.post();
   }

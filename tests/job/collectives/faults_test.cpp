@@ -63,6 +63,12 @@ class SimulatedJob {
   bool finishes_within(Duration limit) {
     return cluster_.run_until(limit, [&] { return std::ranges::all_of(all_, &Participant::finished); });
   }
+  /// As a program does that catches the error outside the group's scope.
+  void destroy_failed_groups() {
+    for (Participant& each : all_) {
+      if (each.failed) each.engine->remove_group(*each.world);
+    }
+  }
   bool any(bool Participant::* property) const { return std::ranges::any_of(all_, property); }
 
  private:
@@ -126,6 +132,21 @@ TEST(CollectivesUnderFaults, AMessageThatIsLostBeforeItsReceiverCallsFailsTheGro
       cluster.world_of(late).network.network_faults().add_cut({other, late, cluster.now(), cluster.now() + 11s});
       EXPECT_TRUE(job.finishes_within(45s)) << "from " << other << " to " << late;
     }
+  }
+}
+
+// The cut outlasts the first notices too, so they must be repeated for a group that is gone.
+TEST(CollectivesUnderFaults, ALateRankHearsOfAFailureAfterTheOthersHaveDestroyedTheGroup) {
+  constexpr Node kRanks = 3;
+  for (Node late = 0; late < kRanks; ++late) {
+    Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
+    SimulatedJob job(cluster, {CollectivePlan::draw(Collective::Kind::barrier, 0, kRanks, 1)});
+    for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now() + (rank == late ? 40s : 0s));
+    cluster.world_of(late).network.network_faults().add_cut({Cut::kAnyone, late, cluster.now(), cluster.now() + 35s});
+    cluster.run_for(12s);
+    ASSERT_TRUE(job.any(&Participant::failed));
+    job.destroy_failed_groups();
+    EXPECT_TRUE(job.finishes_within(60s)) << "rank " << late;
   }
 }
 
