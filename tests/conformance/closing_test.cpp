@@ -43,6 +43,8 @@ TEST_P(Conformance, WhatWaitsForAClosedPeerFailsAndAnEventSaysWhy) {
         EXPECT_EQ(rank.next().status, Errc::peer_closed);
         EXPECT_EQ(rank.next().status, Errc::peer_closed);
         PeerEvent event = rank.endpoint.next_event(kPatience).value();
+        EXPECT_EQ(event.peer, rank.other());
+        EXPECT_EQ(event.reason, Errc::peer_closed);
         if (event.kind == PeerEvent::Kind::closing) event = rank.endpoint.next_event(kPatience).value();
         EXPECT_EQ(event.kind, PeerEvent::Kind::closed);
         EXPECT_EQ(event.peer, rank.other());
