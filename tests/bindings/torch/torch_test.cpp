@@ -65,6 +65,10 @@ TEST(Torch, RanksThatFailAtOneStepButInDifferentEpochsGoOnFromOneState) {
   expect_all_ok(script("sennit run -n 3 --restart 1 -- $python $here/epochs.py between-epochs"), 3);
 }
 
+TEST(Torch, AnOptimizerKeepsItsBareParametersAndItsModelsInContainers) {
+  expect_all_ok(script("sennit run -n 3 --restart 1 -- $python $here/shared_parameters.py"), 3);
+}
+
 TEST(Torch, TrainingGoesOnWithFewerRanks) {
   expect_all_ok(script("sennit run -n 3 --keep-going -- $python $here/surviving.py shrink || true"), 2);
 }

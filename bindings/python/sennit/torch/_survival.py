@@ -28,7 +28,8 @@ _NO_STEP = -1
 class State:
     """What a training loop needs in order to go on, as attributes. After a failure every rank gets the furthest rank's.
 
-    An attribute with `load_state_dict`, such as a model or an optimizer, is restored in place. Any other is pickled.
+    An attribute with `load_state_dict`, such as a model or an optimizer, is restored in place. So is a parameter, and so
+    are all of these inside lists, tuples and dictionaries. Anything else is pickled.
     Add one to `step` straight after the optimizer's step, with no communication between the two.
     """
 
@@ -50,17 +51,44 @@ class State:
             if own is not None and _in_place(own):
                 own.load_state_dict(value)
             else:
-                setattr(self, name, value)
-
-    def _drop_gradients(self) -> None:
-        """The step that is repeated would add to what its interrupted `backward` has left."""
-        for value in vars(self).values():
-            if isinstance(value, (torch.nn.Module, torch.optim.Optimizer)):
-                value.zero_grad(set_to_none=True)
+                setattr(self, name, _restored(own, value))
 
 
 def _in_place(value: object) -> bool:
     return hasattr(value, "load_state_dict")
+
+
+def _is_parameter(value: object) -> bool:
+    return isinstance(value, torch.Tensor) and value.requires_grad and value.is_leaf
+
+
+def _restored(own: Any, given: Any) -> Any:
+    """Returns `given`, but in this rank's own models and parameters. An optimizer would not train their copies."""
+    if type(own) is not type(given):
+        return given
+    if _in_place(own):
+        own.load_state_dict(given.state_dict())
+        return own
+    if _is_parameter(own) and _is_parameter(given) and own.shape == given.shape:
+        own.data.copy_(given.data)
+        return own
+    if isinstance(given, dict):
+        for key, value in given.items():
+            given[key] = _restored(own.get(key), value)
+    elif type(given) in (list, tuple):
+        return type(given)([*map(_restored, own, given), *given[len(own):]])
+    return given
+
+
+def _drop_gradients(value: object) -> None:
+    """The step that is repeated would add to what its interrupted `backward` has left."""
+    if isinstance(value, (torch.nn.Module, torch.optim.Optimizer)):
+        value.zero_grad(set_to_none=True)
+    elif isinstance(value, torch.Tensor):
+        value.grad = None
+    elif isinstance(value, (list, tuple, dict)):
+        for each in value.values() if isinstance(value, dict) else value:
+            _drop_gradients(each)
 
 
 class _NoStore(dist.Store):
@@ -126,5 +154,5 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
         if dist.is_initialized():
             dist.destroy_process_group()
         gc.collect()  # The old DistributedDataParallel must take its hooks off the parameters.
-        state._drop_gradients()
+        _drop_gradients(vars(state))
         job.recover(wait_for_replacements)
