@@ -267,11 +267,12 @@ class ReliableTransport final : public Transport {
                      paths_,  statistics_};
   Handshake handshake_{options_,  client_,  peers_,  sessions_, active_sessions_, hellos_,    teardown_,
                        liveness_, network_, jitter_, paths_,    ready_list_,      statistics_};
-  Keepalive keepalive_{client_, sessions_, active_sessions_, proof_of_life_, hellos_, ready_list_, statistics_};
+  ExitProofs exit_proofs_{options_, client_, sessions_, liveness_, packet_builder_, statistics_};
+  Keepalive keepalive_{client_, sessions_,    active_sessions_, proof_of_life_,
+                       hellos_, exit_proofs_, ready_list_,      statistics_};
   GracefulClose close_{client_, sessions_, active_sessions_, keepalive_, transmitter_, packet_builder_, jitter_};
   SessionStarter starter_{client_, sessions_, active_sessions_, handshake_,
                           close_,  liveness_, ready_list_,      statistics_};
-  ExitProofs exit_proofs_{options_, client_, sessions_, liveness_, packet_builder_, statistics_};
   BlackHoles black_holes_{provider_, sessions_, liveness_, statistics_, tracer_};
   SessionTimers session_timers_{active_sessions_, handshake_, close_,  black_holes_, liveness_,   proof_of_life_,
                                 network_,         jitter_,    grants_, ready_list_,  statistics_, tracer_};

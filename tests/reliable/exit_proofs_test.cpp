@@ -90,6 +90,23 @@ TEST_P(ExitProofs, IcmpErrorsFailNoSessionEarlyAndNeverProveAnExit) {
   EXPECT_EQ(last_words(), 0U);
 }
 
+// A machine sends one ICMP error a second to all of ours together, so few attempts draw one just before their end.
+TEST_P(ExitProofs, AnIcmpErrorEarlyInAnAttemptCountsOnlyIfThePeerWasJustGivenUp) {
+  cut_ = true;
+  for (const auto& [rest, expected] :
+       {std::pair<Duration, std::optional<std::uint64_t>>{0s, std::nullopt}, {0s, 0}, {20s, std::nullopt}}) {
+    run(rest);
+    a_.endings.clear();
+    a_.send_to(*b_, 100);
+    run(1s);
+    a_.incoming.push_back(sent_.back());
+    a_.next_bounced = true;
+    for (const Time began = wire_.now; a_.endings.empty() && wire_.now < began + 10s;) run(100ms);
+    EXPECT_EQ(a_.endings, std::vector{Errc::peer_unreachable});
+    EXPECT_EQ(last_words(), expected);
+  }
+}
+
 TEST_P(ExitProofs, IcmpErrorsDuringAShortOutageAreForgotten) {
   a_.incoming.push_back(sent_.back());
   a_.next_bounced = true;

@@ -1,5 +1,7 @@
 #include "reliable/session/exit_proofs.hpp"
 
+#include "base/try_allocating.hpp"
+
 namespace sennit::reliable {
 
 void ExitProofs::take(ConstBytes packet) {
@@ -46,9 +48,20 @@ void ExitProofs::take_bounce(const Address& to, ConstBytes quoted, Time now) {
   const bool is_ours = session->usable() ? id == session->nonce || id == sessions_.ids_of(*session).outgoing
                                          : sessions_.connecting_with(id) == peer;
   if (!is_ours) return;
-  const Duration longest_outage = options_.settings.peer_timeout * 3 / 5;
-  if (liveness_.watching(*peer) && liveness_.silence(*peer, now) > longest_outage) bounced_at_[*peer] = now;
+  if (outlasts_outage(*peer, *session, now)) bounced_at_[*peer] = now;
   if (options_.on_bounce) options_.on_bounce(to, session->peer_incarnation);
+}
+
+void ExitProofs::note_given_up(PeerIndex peer, Time now) {
+  try_allocating([&] { given_up_at_[peer] = now; });
+}
+
+// A machine sends only about one ICMP error a second to all of ours together, so none may be wasted.
+bool ExitProofs::outlasts_outage(PeerIndex peer, const Session& session, Time now) const {
+  const Duration timeout = options_.settings.peer_timeout;
+  if (liveness_.silence(peer, now) > timeout * 3 / 5) return true;
+  const auto given_up = given_up_at_.find(peer);
+  return !session.usable() && given_up != given_up_at_.end() && now - given_up->second < timeout;
 }
 
 std::optional<std::uint64_t> ExitProofs::last_words_of(PeerIndex peer, Time now) const {

@@ -8,7 +8,7 @@
 //
 // An ICMP "port unreachable" ends nothing, because a firewall sends the very same message. From our own
 // machine it prompts a witness to look. After a silence longer than any outage that must fail nothing, it is remembered
-// as a sign that no proof will come.
+// as a sign that no proof will come. That silence may have begun before the present attempt.
 #pragma once
 
 #include <map>
@@ -34,6 +34,8 @@ class ExitProofs {
   [[gnu::noinline]] void take(ConstBytes packet);
   /// Call when ICMP reports the port of `to` unreachable. `quoted` is the start of the packet of ours that it returns.
   [[gnu::noinline]] void take_bounce(const Address& to, ConstBytes quoted, Time now);
+  /// Call when the peer is given up for its silence.
+  void note_given_up(PeerIndex peer, Time now);
   /// Changes our challenges, so that an exit notice which answers an earlier one ends no attempt at a session.
   void void_challenges() { ++generation_; }
   /// The number that the peer left for others when it exited, if its exit is known. See `Endpoint::last_words_of`.
@@ -50,6 +52,8 @@ class ExitProofs {
   void query(PeerIndex peer, const Session& session);
   /// Whether the peer is known to have run. If not, a vacant address may only mean that it has yet to start.
   bool has_started(PeerIndex peer, const Session& session) const;
+  /// Whether the peer has been silent for longer than any outage that must fail nothing.
+  bool outlasts_outage(PeerIndex peer, const Session& session, Time now) const;
   std::uint64_t challenge_for(PeerIndex peer, const Session& session) const;
 
   const Options& options_;
@@ -62,6 +66,7 @@ class ExitProofs {
   std::uint64_t generation_ = 0;
   std::map<PeerIndex, Testimony> testimonies_;
   std::map<PeerIndex, Time> bounced_at_;
+  std::map<PeerIndex, Time> given_up_at_;  ///< When each peer was last given up for its silence.
   /// How many exit queries have been sent about each peer. The count chooses the flow of the next one.
   std::map<PeerIndex, std::uint32_t> queries_;
 };

@@ -19,7 +19,8 @@ void Keepalive::probe(PeerIndex peer, Time now) {
   ready_list_.mark_first(active);
 }
 
-void Keepalive::give_up(PeerIndex peer, Time /*now*/) {
+void Keepalive::give_up(PeerIndex peer, Time now) {
+  exit_proofs_.note_given_up(peer, now);
   const ActiveSession* active = sessions_[peer].active;
   const bool drops_data = active != nullptr && active->out.retransmissions_keep_failing();
   sessions_.abort(peer, drops_data ? Errc::path_drops_data : Errc::peer_unreachable);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "reliable/session/active_sessions.hpp"
+#include "reliable/session/exit_proofs.hpp"
 #include "reliable/session/hello_sender.hpp"
 
 namespace sennit::reliable {
@@ -9,12 +10,14 @@ namespace sennit::reliable {
 class Keepalive final : public Liveness::Subject {
  public:
   Keepalive(const TransportClient& client, Sessions& sessions, ActiveSessions& active_sessions,
-            const ProofOfLife& proof_of_life, HelloSender& hellos, ReadyList& ready_list, Statistics& statistics)
+            const ProofOfLife& proof_of_life, HelloSender& hellos, ExitProofs& exit_proofs, ReadyList& ready_list,
+            Statistics& statistics)
       : client_(client),
         sessions_(sessions),
         active_sessions_(active_sessions),
         proof_of_life_(proof_of_life),
         hellos_(hellos),
+        exit_proofs_(exit_proofs),
         ready_list_(ready_list),
         statistics_(statistics) {}
 
@@ -28,6 +31,7 @@ class Keepalive final : public Liveness::Subject {
   ActiveSessions& active_sessions_;
   const ProofOfLife& proof_of_life_;
   HelloSender& hellos_;
+  ExitProofs& exit_proofs_;
   ReadyList& ready_list_;
   Statistics& statistics_;
 };
