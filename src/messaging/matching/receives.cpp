@@ -162,9 +162,11 @@ void Receives::cancel_all() {
 }
 
 void Receives::stop_accepting(Receive& receive) {
+  // Finding a compacted peer state can throw, and the receive must then stay as it was.
+  PeerState* source = receive.hook.linked() ? peer_states_.find(receive.pattern.source) : nullptr;
   receive.accepting = false;
   if (!receive.hook.linked()) return;
-  posted_.remove(peer_states_.find(receive.pattern.source), receive);
+  posted_.remove(source, receive);
   if (receive.is_peek()) {
     --posted_peeks_;
     receive.outstanding = 0;
