@@ -73,3 +73,14 @@ that outlast the timeout have the same effect, so that a rank which wakes after 
 
 A witness uses at most a quarter of its descriptors, and lets the oldest ports go beyond that. Only an endpoint's first adapter is witnessed.
 Under `sennit run` the ranks leave the work to the launcher, so its pause delays the proof.
+
+## A minority behind a firewall waited for its luck
+
+A minority learns that it is written off when its packets bounce after a silence longer than a harmless outage. But Linux returns about one packet a second, and the search
+for a path takes most of those. The silence was also counted afresh in each attempt, so only the last two fifths of one could count. The test of this took 13 to 57 s, and
+ran out of time twice in eight runs.
+
+| | result |
+|---|---|
+| Read bounces on every flow | No cure, and not kept. A path trial bears no session id, so its bounce cannot be told from a forged one. |
+| **Count any bounce in an attempt that follows a timeout** | Chosen. A first form of it passed 56 runs of 56, in 13 to 32 s. |
