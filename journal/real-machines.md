@@ -194,6 +194,9 @@ All machines had one core. These are the runs that led up to them, the worse one
 | `9f8767a` | 250 x 32 | 27.1 to 28.2 s. The slowest step was 2.50, 2.53 and 2.54 times the median, where the aim was 2.5. |
 | `0f0d74b` | 320 x 25 | The slowest of 50 steps was 5.5 times the median. Why the gather is slower where tunnels open on demand was not looked into. |
 
+The window's reaction to deep queues and the back-off of probes changed after those runs. On 63 machines `2a9030f` then took turns with `0f0d74b`. With 32 ranks it took 19.4, 19.8 and
+19.0 s against 22.0, 19.9 and 20.6, and with 8 ranks 5.8 and 5.6 s against 5.5 and 6.9. There a killed machine cost its 2,016 ranks 5.6 s and a silent one 13.9 s, and `plugin-gather` gave nobody up.
+
 **What is left of the gather** is the core of rank 0's machine, which it shares with the tunnel and 31 other ranks. Sockets still overflowed
 about 1,800 times in a run with 32 ranks, against 30,000 before. Only fewer packets for each sender can shorten it.
 

@@ -36,6 +36,22 @@ On a busy Intel machine, with two runs each, LAMMPS had 0.99 of the best baselin
 The better figures once published for 0.2 left UCX out. Of hpcc's 2.56 s, 0.97 went away with `--mca btl self --mca osc pt2pt`, because Open MPI's `btl/ofi` sleeps
 for a second when it closes. `sennit mpirun` keeps that component, since one-sided calls would otherwise need their target's help.
 
+## A workload that nobody tuned on
+
+It was written from the documents alone, debugged on the rivals, frozen, and then run once, at f7a77f1. It is a sharded, replicated object store over libfabric's tagged messages:
+every rank is a shard and a client with 16 requests outstanding, 85% of them reads, with Zipf's popularity and values of 64 B to 1 MiB. Every byte is checked. The program is not
+in this tree. The machine was an Intel one, with eight cores set aside. These are seconds, as medians of five seeds on `clean` and three elsewhere.
+
+| | `clean`, 4 x 1 | `clean`, 4 x 2 | `lossy`, 4 x 2 | `shallow`, 4 x 2 |
+|---|---|---|---|---|
+| 0.3 | 0.243 (0.230-0.259) | 0.327 (0.317-0.429) | 0.193 (0.165-0.248) | 0.770 (0.698-0.797) |
+| 0.2 | 0.250 (0.224-0.256) | 0.337 (0.327-0.433) | 0.179 (0.174-0.185) | 0.763 (0.716-0.798) |
+| 0.1 | 0.268 (0.252-0.279) | 0.352 (0.331-0.411) | 0.164 (0.164-0.246) | 0.787 (0.738-0.803) |
+| the best of `tcp;ofi_rxm` and `net`, each tuned | 0.559 (0.452-0.578) | 0.664 (0.571-0.831) | 0.284 (0.283-0.300) | 0.912 (0.830-0.992) |
+| 0.3's speed against that | 2.30 | 2.03 | 1.47 | 1.19 |
+
+So Sennit is well ahead there, and **the short paths gained nothing that could be measured.** Three seeds cannot tell whether `lossy` became slower.
+
 ## Where bulk loses
 
 A timeline of every rank on Intel, at 4 x 2, gives these microseconds in a step for the rank that waits least:
