@@ -100,3 +100,23 @@ One limit stays. In 5 of the 46,000 runs the attacker carried a few packets acro
 there. It seems that each such answer ends the search as a false alarm, and doubles the patience. Replays of packets that had arrived anyway ended no session in 42,000
 runs with a cut. [SECURITY.md](../SECURITY.md) allows for that denial of service. Chance does not do the same: a direct path that lost
 50, 70, 90, 97, 99 or 100% of its packets ended no session in 38,000 runs.
+
+## A sixth look
+
+A fifth reviewer took the short paths, roll calls, the plug-in's names, and the newest fixes.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| A long partition, and a destroyed group | Two ranks of three failed in a barrier and destroyed the group, which ended the repeating of its notices. The third came to the barrier after the healing, and waited for ever. | Notices are repeated while the failed group is remembered, as the last 64 are. To repeat all of them for ever would let a dead member fill the send queue. |
+| `survive`, and an optimizer's references | A bare parameter, or a model in a list, was replaced by its pickled copy on all ranks but one, even with no fault. The optimizer kept the old one, so those ranks silently never trained it. | They are restored in place. Plain tensors are still replaced, since they may be views of a weight. |
+| A rejecting firewall, and the rate limit of ICMP | A minority needs an ICMP error for each absent rank, and only the last two fifths of an attempt counted. With one error a second for a whole machine, its test took over 20 s in 12 of 22 runs, and now and then over its 60 s. | Once a peer has been given up, all of the next attempt counts. Now 2 of 40 runs took over 20 s, and the longest 29 s. |
+
+These held:
+
+- Two senders and a receiver, mostly on the short paths, over every provider: 560,000 messages with cancels, peeks, put-back, fences, truncation, backpressure, forks, and a close
+  at a random moment. Order held, no send's outcome was false, and every refusal had its event, with one `closing` at most.
+- A hub of 700 to 1,300 simulated peers in 109 runs, where processes, machines and all but one process of a machine were paused or cut off. No outage of 4.9 s failed anything, and every
+  lasting one was reported within 8.5 s.
+- The plug-in's names, old and new, inserted, repeated and removed in random order while the peer was replaced at its port: 2,400 rounds.
+- Sessions that lay idle for 3 s to 2 h, and were then used from either end under loss, short pauses and cuts: 5,300 simulated runs.
+- A surviving job whose ranks ran out of memory at random allocations of collectives, through 1,400 epochs.
