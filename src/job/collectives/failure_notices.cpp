@@ -1,6 +1,7 @@
 #include "job/collectives/failure_notices.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "job/collectives/engine.hpp"
 
@@ -9,6 +10,8 @@ namespace {
 
 // Failed groups that this rank no longer has are remembered for the sake of slower members, up to this many.
 constexpr std::size_t kMostRemembered = 64;
+// Only the oldest notices to a member are repeated at once, or a dead one could fill the send queue.
+constexpr std::size_t kMostRepeated = 64;
 
 bool endpoint_has_stopped(Status status) {
   return status == Errc::canceled || status == Errc::closed || status == Errc::revoked ||
@@ -105,9 +108,9 @@ bool FailureNotices::sending() const {
 bool FailureNotices::undelivered() const { return !std::ranges::all_of(outgoing_, &Outgoing::in_flight); }
 
 void FailureNotices::retry() {
-  outgoing_.remove_if([&](const Outgoing& each) { return !each.in_flight && !find(each.notice.context); });
+  std::map<Address, std::size_t> places;
   for (Outgoing& outgoing : outgoing_) {
-    if (!outgoing.in_flight) outgoing.post();
+    if (places[outgoing.peer]++ < kMostRepeated && !outgoing.in_flight) outgoing.post();
   }
 }
 

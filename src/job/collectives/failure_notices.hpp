@@ -35,7 +35,7 @@ class FailureNotices {
   bool sending() const;
   /// Whether a notice could not be delivered to a member that may only be paused or cut off.
   bool undelivered() const;
-  /// Sends the undelivered notices again, as long as their group is remembered, even once it has been destroyed.
+  /// Sends the undelivered notices again, even if their group has been destroyed and forgotten.
   /// Otherwise their members might come back and wait for ever.
   void retry();
 

@@ -69,6 +69,17 @@ class SimulatedJob {
       if (each.failed) each.engine->remove_group(*each.world);
     }
   }
+  /// Each rank whose call has failed makes, aborts and destroys so many groups of all ranks.
+  void fail_further_groups(std::uint64_t count) {
+    for (Node rank = 0; rank < all_.size(); ++rank) {
+      Participant& each = all_[rank];
+      for (std::uint64_t number = 0; each.failed && number < count; ++number) {
+        auto& group = each.engine->add_group(collectives::Context(1 + number), layout_, rank);
+        each.engine->abort(group);
+        each.engine->remove_group(group);
+      }
+    }
+  }
   bool any(bool Participant::* property) const { return std::ranges::any_of(all_, property); }
 
  private:
@@ -146,6 +157,21 @@ TEST(CollectivesUnderFaults, ALateRankHearsOfAFailureAfterTheOthersHaveDestroyed
     cluster.run_for(12s);
     ASSERT_TRUE(job.any(&Participant::failed));
     job.destroy_failed_groups();
+    EXPECT_TRUE(job.finishes_within(60s)) << "rank " << late;
+  }
+}
+
+TEST(CollectivesUnderFaults, ALateRankHearsOfAFailureThatTheOthersHaveForgotten) {
+  constexpr Node kRanks = 3;
+  for (Node late = 0; late < kRanks; ++late) {
+    Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
+    SimulatedJob job(cluster, {CollectivePlan::draw(Collective::Kind::barrier, 0, kRanks, 1)});
+    for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now() + (rank == late ? 40s : 0s));
+    cluster.world_of(late).network.network_faults().add_cut({Cut::kAnyone, late, cluster.now(), cluster.now() + 35s});
+    cluster.run_for(12s);
+    ASSERT_TRUE(job.any(&Participant::failed));
+    job.destroy_failed_groups();
+    job.fail_further_groups(200);
     EXPECT_TRUE(job.finishes_within(60s)) << "rank " << late;
   }
 }
