@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike
 
 from . import _core
 from ._collective import CollectiveRequest, Operation
-from .errors import Error
+from .errors import Error, error_for
 from .request import Request
 
 Counts = Optional[Sequence[int]]
@@ -157,7 +157,7 @@ class Group:
     @_aborting
     def async_scatter(self, data: ArrayLike | None, out: np.ndarray, root: int = 0, *, counts: Counts = None) -> Request[Any]:
         """Fills each rank's `out` with its block of the root's `data`. The others' `data` is not looked at."""
-        whole = _array(data) if self.rank == root else None  # type: ignore[arg-type]
+        whole = self._divisible(data, counts) if self.rank == root else None  # type: ignore[arg-type]
         return CollectiveRequest(self._core, "scatter", whole, out, root=root, counts=_elements(counts, out))
 
     @_aborting
@@ -173,7 +173,7 @@ class Group:
     def async_all_to_all(self, data: ArrayLike, *, send_counts: Counts = None, receive_counts: Counts = None,
                          out: np.ndarray | None = None) -> Request[Any]:
         """Block j of rank i's `data` becomes block i of rank j's result."""
-        data = _array(data)
+        data = self._divisible(data, send_counts)
         out = _rows_like(data, len(data) if receive_counts is None else sum(receive_counts), out)
         return CollectiveRequest(self._core, "all_to_all", data, out, counts=_elements(send_counts, data),
                                  receive_counts=_elements(receive_counts, data))
@@ -187,6 +187,13 @@ class Group:
     scatter = _blocking(async_scatter)
     reduce_scatter = _blocking(async_reduce_scatter)
     all_to_all = _blocking(async_all_to_all)
+
+    def _divisible(self, data: ArrayLike, counts: Counts) -> np.ndarray:
+        """The library counts elements, and would cut through a row."""
+        array = _array(data)
+        if counts is None and array.ndim > 1 and len(array) % self.size:
+            raise error_for("invalid_argument", f"{len(array)} rows cannot be cut evenly among {self.size} ranks: give counts")
+        return array
 
     def _gathered(self, data: np.ndarray, counts: Counts, out: np.ndarray | None) -> np.ndarray:
         return _rows_like(data[np.newaxis], self.size, out) if counts is None else _rows_like(data, sum(counts), out)

@@ -129,6 +129,11 @@ class Failures(unittest.TestCase):
         with self.assertRaisesRegex(sennit.InvalidArgument, "different types"):
             world.split(0).all_reduce(1 if rank == 0 else 1.0)
 
+    def test_even_blocks_never_cut_through_a_row(self):
+        data, refused = np.zeros((size + 1, size)), (sennit.InvalidArgument, sennit.Canceled)
+        self.assertRaises(refused, world.split(0).all_to_all, data)
+        self.assertRaises(refused, world.split(0).scatter, data, np.empty(size + 1))
+
     def test_an_operation_must_exist_for_the_type(self):
         for value, op in ((1, "average"), (1.0, "mean"), (1.0, sennit.Op.read)):
             self.assertRaises((sennit.InvalidArgument, sennit.Canceled), world.split(0).all_reduce, value, op)
