@@ -69,6 +69,11 @@ TEST(Torch, AnOptimizerKeepsItsBareParametersAndItsModelsInContainers) {
   expect_all_ok(script("sennit run -n 3 --restart 1 -- $python $here/shared_parameters.py"), 3);
 }
 
+TEST(Torch, AStateIsTakenWholeAndInPlaceOrRefused) {
+  const ShellResult result = script("$python $here/states.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST(Torch, TrainingGoesOnWithFewerRanks) {
   expect_all_ok(script("sennit run -n 3 --keep-going -- $python $here/surviving.py shrink || true"), 2);
 }

@@ -10,7 +10,9 @@ from __future__ import annotations
 
 import gc
 import io
+import pickle
 from datetime import timedelta
+from itertools import chain, repeat
 from typing import Any, Callable, TypeVar
 
 import numpy as np
@@ -29,7 +31,8 @@ class State:
     """What a training loop needs in order to go on, as attributes. After a failure every rank gets the furthest rank's.
 
     An attribute with `load_state_dict`, such as a model or an optimizer, is restored in place. So is a parameter, and so
-    are all of these inside lists, tuples and dictionaries. Anything else is pickled.
+    are all of these inside lists, tuples and dictionaries. Anything else is pickled, and is refused if it holds a model,
+    an optimizer or a parameter. Every rank, also a replacement, must start with those that the others have.
     Add one to `step` straight after the optimizer's step, with no communication between the two.
     """
 
@@ -40,18 +43,54 @@ class State:
     def __getattr__(self, name: str) -> Any:  # Only so that type checkers accept any attribute.
         raise AttributeError(name)
 
+    def _check(self) -> None:
+        for name, value in vars(self).items():
+            _Inspector(name).inspect(value)
+
     def _save(self) -> np.ndarray:
-        values = {name: value.state_dict() if _in_place(value) else value for name, value in vars(self).items()}
+        self._check()
+        values = {name: (True, value.state_dict()) if _in_place(value) else (False, value) for name, value in vars(self).items()}
         torch.save(values, stream := io.BytesIO())
         return np.frombuffer(stream.getbuffer(), np.uint8)
 
     def _load(self, saved: np.ndarray) -> None:
-        for name, value in torch.load(io.BytesIO(saved.data), weights_only=False).items():
-            own = vars(self).get(name)
-            if own is not None and _in_place(own):
+        values = torch.load(io.BytesIO(saved.data), weights_only=False)
+        for name in vars(self).keys() - values.keys():
+            delattr(self, name)
+        for name, (is_state_dict, value) in values.items():
+            own: Any = vars(self).get(name)
+            if not is_state_dict:
+                setattr(self, name, _restored(own, value))
+            elif _in_place(own):
                 own.load_state_dict(value)
             else:
-                setattr(self, name, _restored(own, value))
+                raise TypeError(f"this rank's state has no `{name}` to restore in place: make it before calling `survive`")
+
+
+class _Inspector(pickle.Pickler):
+    """Refuses an attribute whose pickled copy would bring copies of what is trained, in place of this rank's own."""
+
+    def __init__(self, name: str):
+        super().__init__(io.BytesIO())
+        self._name = name
+
+    def inspect(self, value: object) -> None:
+        if _in_place(value) or _is_parameter(value):
+            return
+        if isinstance(value, dict):
+            self.dump(list(value))
+            value = list(value.values())
+        if isinstance(value, (list, tuple)) and type(value) in (list, tuple):
+            for each in value:
+                self.inspect(each)
+        else:
+            self.dump(value)
+
+    def persistent_id(self, value: object) -> str | None:
+        if isinstance(value, (torch.nn.Module, torch.optim.Optimizer)) or _is_parameter(value):
+            raise TypeError(f"the state's `{self._name}` holds a {type(value).__name__} where it cannot be restored in place: "
+                            "make that an attribute of the state, or give its holder `state_dict` and `load_state_dict`")
+        return "tensor" if isinstance(value, torch.Tensor) else None  # Its bytes are of no interest.
 
 
 def _in_place(value: object) -> bool:
@@ -59,24 +98,29 @@ def _in_place(value: object) -> bool:
 
 
 def _is_parameter(value: object) -> bool:
-    return isinstance(value, torch.Tensor) and value.requires_grad and value.is_leaf
+    return isinstance(value, torch.nn.Parameter) or (isinstance(value, torch.Tensor) and value.requires_grad and value.is_leaf)
 
 
 def _restored(own: Any, given: Any) -> Any:
     """Returns `given`, but in this rank's own models and parameters. An optimizer would not train their copies."""
     if type(own) is not type(given):
-        return given
+        own = None
     if _in_place(own):
         own.load_state_dict(given.state_dict())
         return own
-    if _is_parameter(own) and _is_parameter(given) and own.shape == given.shape:
-        own.data.copy_(given.data)
-        return own
+    if _is_parameter(own) and _is_parameter(given):
+        if own.shape == given.shape:
+            own.data.copy_(given.data)
+        else:
+            own.data = given.data
+        return own.requires_grad_(given.requires_grad)
+    if isinstance(given, torch.optim.Optimizer):
+        raise TypeError("this rank's state lacks an optimizer that the others have: make it before calling `survive`")
     if isinstance(given, dict):
         for key, value in given.items():
-            given[key] = _restored(own.get(key), value)
+            given[key] = _restored(None if own is None else own.get(key), value)
     elif type(given) in (list, tuple):
-        return type(given)([*map(_restored, own, given), *given[len(own):]])
+        return type(given)(map(_restored, chain(own or (), repeat(None)), given))
     return given
 
 
@@ -134,6 +178,7 @@ def survive(train: Callable[[State], T], state: State, *, wait_for_replacements:
     if dist.is_initialized() or _joining.has_joined():
         raise RuntimeError("`survive` joins the job and makes the default group itself: call it once, in place of "
                            "`init_process_group`")
+    state._check()
     joined = _joining.adopt(join(timeout.total_seconds(), survive=True), from_launcher=True)
     job, store = joined.job, _NoStore(joined.job)
     has_state = job.epoch == 0

@@ -1,0 +1,72 @@
+"""What a rank's state is once it has taken the furthest rank's, and which states are refused."""
+
+import collections
+import functools
+import types
+import unittest
+
+import torch
+
+from sennit.torch import State, survive
+
+
+class Slotted:
+    __slots__ = ("held",)
+
+    def __init__(self, held):
+        self.held = held
+
+
+Pair = collections.namedtuple("Pair", "held count")
+
+
+def taken(own, furthest):
+    own._load(furthest._save())
+    return own
+
+
+class States(unittest.TestCase):
+    def test_what_would_be_trained_as_a_copy_is_refused(self):
+        model = torch.nn.Linear(1, 1)
+        for held in model, model.weight, torch.optim.SGD(model.parameters(), lr=1):
+            for holder in (types.SimpleNamespace(held=[held]), Slotted(held), Pair(held, 0), collections.deque([held]),
+                           {held: 0}, functools.partial(print, held), [{"deep": Slotted(held)}]):
+                with self.subTest(holder=holder), self.assertRaisesRegex(TypeError, "`trainer`.*load_state_dict"):
+                    State(trainer=holder)._save()
+
+    def test_that_is_refused_before_training_even_in_a_job_of_one(self):
+        with self.assertRaisesRegex(TypeError, "`trainer`"):
+            survive(lambda state: None, State(trainer=Slotted(torch.nn.Linear(1, 1))))
+
+    def test_other_objects_are_pickled(self):
+        state = taken(State(log=Pair(torch.zeros(1), 0)), State(log=Pair(torch.ones(1), 1)))
+        self.assertEqual((state.log.held.item(), state.log.count), (1, 1))
+
+    def test_a_frozen_parameter_is_restored_in_place(self):
+        for thawed in False, True:
+            own = torch.nn.Parameter(torch.zeros(1), requires_grad=False)
+            state = taken(State(scale=own), State(scale=torch.nn.Parameter(torch.ones(1), requires_grad=thawed)))
+            self.assertIs(state.scale, own)
+            self.assertEqual((own.item(), own.requires_grad), (1, thawed))
+
+    def test_a_parameter_that_has_grown_is_still_the_optimizers(self):
+        own = torch.nn.Parameter(torch.zeros(1))
+        state = taken(State(table=own), State(table=torch.nn.Parameter(torch.ones(2))))
+        self.assertIs(state.table, own)
+        self.assertEqual(own.tolist(), [1, 1])
+
+    def test_an_optimizer_that_this_rank_lacks_is_not_copied(self):
+        optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr=1)
+        for own, given in (None, [optimizer]), ([], [optimizer]), ({}, {"first": optimizer}):
+            with self.subTest(own=own), self.assertRaisesRegex(TypeError, "before calling `survive`"):
+                taken(State(optimizers=own), State(optimizers=given))
+
+    def test_an_attribute_that_the_furthest_rank_lacks_is_dropped(self):
+        self.assertFalse(hasattr(taken(State(warming_up=True), State(step=9)), "warming_up"))
+
+    def test_a_model_that_this_rank_lacks_does_not_become_a_dictionary(self):
+        with self.assertRaisesRegex(TypeError, "`best`"):
+            taken(State(best=None), State(best=torch.nn.Linear(1, 1)))
+
+
+unittest.main()
