@@ -1,7 +1,6 @@
 #include "job/collectives/failure_notices.hpp"
 
 #include <algorithm>
-#include <map>
 
 #include "job/collectives/engine.hpp"
 
@@ -80,7 +79,9 @@ void FailureNotices::refuse_messages(Context context) {
 
 std::optional<Failure> FailureNotices::heard_about(Context context) {
   const FailedGroup* group = find(context);
-  return group != nullptr ? std::optional(group->failure) : std::nullopt;
+  const auto early = heard_early_.extract(context);
+  if (group != nullptr) return group->failure;
+  return early ? std::optional(early.mapped()) : std::nullopt;
 }
 
 FailureNotices::FailedGroup* FailureNotices::find(Context context) {
@@ -95,6 +96,7 @@ FailureNotices::FailedGroup& FailureNotices::remember(Context context) {
   const auto is_gone = [&](const FailedGroup& group) { return !group.forgotten && !engine_.find(group.context); };
   if (static_cast<std::size_t>(std::ranges::count_if(groups_, is_gone)) >= kMostRemembered) {
     FailedGroup& oldest = *std::ranges::find_if(groups_, is_gone);
+    if (!oldest.layout) heard_early_.emplace(oldest.context, oldest.failure);
     oldest.forgotten = true;
     posts_.cancel(oldest);
   }

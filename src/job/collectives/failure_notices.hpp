@@ -10,6 +10,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -94,6 +95,7 @@ class FailureNotices {
   std::array<NoticeReceive, 4> receives_;
   std::list<FailedGroup> groups_;  ///< The groups that are known to have failed, the oldest first.
   std::list<Outgoing> outgoing_;
+  std::map<Context, Failure> heard_early_;  ///< Those that have left `groups_`, but that this rank may yet make.
 };
 
 }  // namespace sennit::collectives

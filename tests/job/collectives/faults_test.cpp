@@ -80,6 +80,10 @@ class SimulatedJob {
       }
     }
   }
+  /// Makes one of those groups on this rank.
+  bool further_group_is_born_failed(Node rank, std::uint64_t number) {
+    return all_[rank].engine->add_group(collectives::Context(1 + number), layout_, rank).failure().has_value();
+  }
   bool any(bool Participant::* property) const { return std::ranges::any_of(all_, property); }
 
  private:
@@ -173,6 +177,10 @@ TEST(CollectivesUnderFaults, ALateRankHearsOfAFailureThatTheOthersHaveForgotten)
     job.destroy_failed_groups();
     job.fail_further_groups(200);
     EXPECT_TRUE(job.finishes_within(60s)) << "rank " << late;
+    cluster.run_for(20s);
+    for (std::uint64_t number = 0; number < 200; ++number) {
+      ASSERT_TRUE(job.further_group_is_born_failed(late, number)) << "rank " << late << ", group " << number;
+    }
   }
 }
 
