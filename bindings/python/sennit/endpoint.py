@@ -28,8 +28,13 @@ def setting_texts(settings: dict[str, object]) -> dict[str, str]:
 
 
 def _as_type(value: Any, dtype: np.dtype) -> np.ndarray:
-    """Refuses to cut off a fraction or an imaginary part."""
-    if np.asarray(value).dtype.kind in "fc" and not np.can_cast(np.asarray(value).dtype, dtype, "same_kind"):
+    """Refuses to cut off a fraction, an imaginary part or an integer's upper bits. Either sign will do."""
+    given, bits = np.asarray(value), 8 * dtype.itemsize
+    if given.dtype.kind in "iu" and dtype.kind in "iu" and given.size:
+        fits = -(1 << bits - 1) <= int(given.min()) and int(given.max()) < 1 << bits
+    else:
+        fits = given.dtype.kind not in "fc" or bool(np.can_cast(given.dtype, dtype, "same_kind"))
+    if not fits:
         raise error_for("invalid_argument", f"{value} is no {dtype}: give the target's dtype")
     return np.asarray(value, dtype)
 
