@@ -107,7 +107,7 @@ A fifth reviewer took the short paths, roll calls, the plug-in's names, and the 
 
 | what met | what happened | the fix, and what it was chosen over |
 |---|---|---|
-| A long partition, and a destroyed group | Two ranks of three failed in a barrier and destroyed the group, which ended the repeating of its notices. The third came to the barrier after the healing, and waited for ever. | Notices are repeated while the failed group is remembered, as the last 64 are. To repeat all of them for ever would let a dead member fill the send queue. |
+| A long partition, and a destroyed group | Two ranks of three failed in a barrier and destroyed the group, which ended the repeating of its notices. The third came to the barrier after the healing, and waited for ever. | Notices are repeated while the failed group is remembered, as the last 64 are (but see the seventh look). To repeat all of them for ever would let a dead member fill the send queue. |
 | `survive`, and an optimizer's references | A bare parameter, or a model in a list, was replaced by its pickled copy on all ranks but one, even with no fault. The optimizer kept the old one, so those ranks silently never trained it. | They are restored in place. Plain tensors are still replaced, since they may be views of a weight. |
 | A rejecting firewall, and the rate limit of ICMP | A minority needs an ICMP error for each absent rank, and only the last two fifths of an attempt counted. With one error a second for a whole machine, its test took over 20 s in 12 of 22 runs, and now and then over its 60 s. | Once a peer has been given up, all of the next attempt counts. Now 2 of 40 runs took over 20 s, and the longest 29 s. |
 
@@ -120,3 +120,23 @@ These held:
 - The plug-in's names, old and new, inserted, repeated and removed in random order while the peer was replaced at its port: 2,400 rounds.
 - Sessions that lay idle for 3 s to 2 h, and were then used from either end under loss, short pauses and cuts: 5,300 simulated runs.
 - A surviving job whose ranks ran out of memory at random allocations of collectives, through 1,400 epochs.
+
+## A seventh look
+
+A sixth reviewer took what the last had left, the state of `survive`, and the edges of Python's arguments. The first two rows were known.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| `survive`, and a class of the user's that holds a model | It was replaced by a pickled copy, so the rank trained the wrong object. So were named tuples, deques and the keys of dictionaries. | It is refused, before the job is joined and at every transfer. No walk could restore slots, closures and cycles in place. |
+| A long partition, and more than 64 failed groups | The others forgot the oldest notices, and so did the late rank if it had yet to make those groups. It then waited for ever. | A notice is repeated until it arrives, at most 64 at once to one member, and a failure that was heard early is kept. That costs some 100 bytes for each such notice or group until the endpoint closes. Any bound brings the hang back. |
+| `survive`, and a parameter that is frozen or has grown | It was replaced by a copy, which the optimizer did not know. | It is restored in place. |
+| `survive`, and what is made during training | On a rank that lacked it, a model became its `state_dict`, and an optimizer in a container became one of copied parameters. | Both are refused. |
+| `survive`, and an attribute that the furthest rank has deleted | The other ranks kept it, so the states differed. | It is deleted. |
+| Python's `all_to_all` and `scatter`, and rows | Three rows of two among two ranks were cut in the middle of a row, with success. | They are refused without counts. |
+| Python's atomics, and a wide integer | A compare-and-swap of an `int32` took 2³² + 5 for 5, and swapped. | It is refused. |
+
+One defect stays. Types that the library does not know are told apart only by their size, since a call's signature has no room for more. So if one rank gives
+`np.array([1], "M8[s]")` to `all_gather` and another `np.array([1], "M8[ms]")`, each reads the other's bytes in its own unit, with no error.
+
+These held, in about 45 small trials: byte orders, overlapping and strided arrays, unaligned data, NaN, ranks that differ in operation or type, bad roots, counts and colours, checkpoints of
+unusual arrays, offsets that wrap around, and misaligned or empty atomics. The C binding's collectives, posting calls and checkpoints were only read.
