@@ -10,6 +10,8 @@
 
 #include <cstring>
 
+#include "base/prefetch.hpp"
+
 namespace sennit::wire {
 namespace {
 
@@ -48,7 +50,11 @@ class IpsecMbGcm final : public AesGcm {
   void set_key(const Key& key) override { functions_.expand_key(key.data(), &key_); }
 
   Tag encrypt(std::uint64_t number, Associated associated, ConstBytes plain, std::byte* to) override {
-    if (to != plain.data()) std::memcpy(to, plain.data(), plain.size());
+    if (to != plain.data()) {
+      std::memcpy(to, plain.data(), plain.size());  // The library does not promise to read each byte once.
+      // The source of later packets arrives while this one is encrypted.
+      for (std::size_t at = 0; at < plain.size(); at += kCacheLine) prefetch_next_page(&plain[at]);
+    }
     return transform(functions_.encrypt, number, associated, {to, plain.size()});
   }
 
