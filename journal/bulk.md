@@ -46,6 +46,25 @@ gives its adapter a burst only once it is encrypted, and stages nothing over it 
 
 **Receiving in one pass** (in 18d45b7) lost for the second time; [checksum.md](checksum.md) has the first. The second pass reads from the first-level cache, and both forms wait for the destination's lines.
 
+## What removing it cost
+
+Version 0.3's long streams were a third slower than 0.2's, so the removal (5b41343) was set against its parent and against e922dda, in two sessions on idle AMD machines
+without AVX-512. The builds took turns. These are medians and ranges on `clean`, from `bench/run two-hosts` and from `bench/run compare --steps 400`.
+
+| | runs | spliced (the parent) | copied (5b41343) | e922dda | non-temporal stores, but copied |
+|---|---|---|---|---|---|
+| 1 MiB sends through libfabric, GB/s | 4 or 5 | 3.32 (2.87-3.42) | 2.75 (2.32-3.49) | 2.33 (2.23-2.88) | 2.32 (2.22-3.04) |
+| 1 MiB sends, native, GB/s; second session | 15 | 3.10 (2.21-3.52) | 2.27 (1.79-3.44) | 2.25 (2.00-3.13) | |
+| the night, 4 x 2, s | 5 | 0.516 (0.483-0.554) | 0.526 (0.500-0.596) | 0.503 (0.472-0.515) | |
+| the night, 3 x 8, s | 7 | 1.00 (0.93-1.04) | 1.05 (0.96-1.13) | 1.06 (0.98-1.17) | 1.19 (1.11-1.21) |
+| the same in the second session, whose host starved the virtual cores | 15 | 1.06 (0.90-1.79) | 1.04 (0.94-2.82) | 1.12 (0.96-1.53) | |
+
+So that commit accounts for the streams' loss, and the later changes to windows and grants are not needed to explain it. Copied streams fall into two groups, near 2.25 and 3.1 GB/s.
+We take those for cores on different dies and on the same one, but did not pin them to show it. Non-temporal stores without splicing are no cure: they made the night 13% slower.
+Prefetching the destination for reading, as 0.2 did, and not for writing, gained nothing either (2.35 GB/s against 2.33).
+
+**Splicing stays out.** It gains 37% on a bare stream between two processes of this processor, but it had to gain 5% on a realistic workload, and on the night it gained 1.9%, 4.6% and -1.5%.
+
 ## Not built
 
 **Splicing from the application's own pages.** A packet cannot then have a header, since a burst would need 88 fragments, so a burst would be bare payload with one packet of checksums. Three things stopped it.

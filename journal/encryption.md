@@ -41,3 +41,23 @@ Sealing and opening one packet, in ns, on an AMD core with AVX-512: three altern
 
 So with ipsec-mb a full packet costs the same and a small one 30 ns more. Without it, encryption costs five times as much. On a processor
 without AVX-512, an earlier trial had ipsec-mb at 635 ns against our 371.
+
+## Prefetching the source
+
+On AMD processors without AVX-512 the encrypted night became 21 to 25% slower. We do call ipsec-mb's best function there: version 1.3 has AES-GCM for SSE, AVX, AVX2 and
+AVX-512, and vector AES only for the last. But our own kernel had also prefetched the next page of its source, and that was lost with it. Now the source is prefetched between
+a packet's copy and its encryption. These are seconds at 4 x 2 on `clean`, from `bench/run compare` with the variants of one build taking turns.
+
+| | runs | no prefetch | prefetch | no prefetch and no copy | our own kernel |
+|---|---|---|---|---|---|
+| idle AMD: the night, 400 steps | 7 | 0.941 (0.816-1.00) | 0.881 (0.823-0.952) | 0.869 (0.828-0.934) | 0.758 (0.708-0.792) |
+| the same, in a second session | 17 | 0.834 (0.667-0.922) | 0.782 (0.658-0.896) | 0.817 (0.687-0.927) | |
+| idle AMD: the all-to-all, 300 steps | 5 | 0.857 (0.826-0.943) | 0.832 (0.789-0.923) | | |
+| the same, in a second session | 13 | 0.937 (0.819-1.04) | 0.912 (0.782-0.984) | | |
+| busy Intel: the night, 200 steps | 41 | 0.215 (0.196-0.301) | 0.221 (0.194-0.307) | | |
+| the same again | 51 | 0.211 (0.197-0.252) | 0.208 (0.199-0.239) | | |
+| busy Intel: the all-to-all, 200 steps | 51 | 0.380 (0.273-0.440) | 0.373 (0.262-0.431) | | |
+
+The ranges overlap, but in both sessions on AMD the night's median fell by 6% and the all-to-all's by 3%. A 1 MiB stream there did not change (1.30 GB/s), and neither did
+Intel. An earlier run on Intel, overloaded so that times varied fivefold, had the night 10% slower with the prefetch. The copy stays: encrypting straight from the
+application's buffer gained the night no more, though it took the stream to 1.45 GB/s, and it would rely on a promise that the library does not make.

@@ -26,11 +26,11 @@ cores, and gave no figure. Each row is one run, with the contenders taking turns
 
 So small messages gained, nothing became slower where packets are lost, and **every target for bulk on `clean` is missed**. Two things are slower than in 0.2.
 
-- **Long streams on this processor lost a third of their speed:** 2.28 GB/s (2.24-2.88), where 0.2 has 3.48 (3.31-3.57). The probable cause is that splicing
-  and its non-temporal stores are gone, which had gained about as much here; the two builds differ in more than that. The night at 3 x 8 was 9% slower too, with ranges
-  that overlap. Splicing stays out for [its flaws](bulk.md). What it saved was taking lines back from a receiver on the same machine, which a real network does not have.
+- **Long streams on this processor lost a third of their speed:** 2.28 GB/s (2.24-2.88), where 0.2 has 3.48 (3.31-3.57). The cause is the removal of splicing,
+  as [that commit against its parent](bulk.md#what-removing-it-cost) shows. The night at 3 x 8 was 9% slower too, with ranges that overlap. In two later sessions the removal
+  cost it 4.6% and nothing, so that loss is not explained.
 - **The encrypted night takes 21 to 25% longer with ipsec-mb** than with our own cipher, in all three sessions. On an Intel processor with AVX-512 it took 2% longer:
-  0.619 s (0.520-0.647) against 0.605 (0.586-0.668).
+  0.619 s (0.520-0.647) against 0.605 (0.586-0.668). [A prefetch](encryption.md#prefetching-the-source), added after this table, brought the loss on AMD to 16%.
 
 On a busy Intel machine, with two runs each, LAMMPS had 0.99 of the best baseline's speed, GROMACS 0.93 and hpcc 0.49, and 0.2's plug-in had 0.93, 0.91 and 0.47.
 The better figures once published for 0.2 left UCX out. Of hpcc's 2.56 s, 0.97 went away with `--mca btl self --mca osc pt2pt`, because Open MPI's `btl/ofi` sleeps
