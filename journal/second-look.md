@@ -135,8 +135,8 @@ A sixth reviewer took what the last had left, the state of `survive`, and the ed
 | Python's `all_to_all` and `scatter`, and rows | Three rows of two among two ranks were cut in the middle of a row, with success. | They are refused without counts. |
 | Python's atomics, and a wide integer | A compare-and-swap of an `int32` took 2³² + 5 for 5, and swapped. | It is refused. |
 
-One defect stays. Types that the library does not know are told apart only by their size, since a call's signature has no room for more. So if one rank gives
-`np.array([1], "M8[s]")` to `all_gather` and another `np.array([1], "M8[ms]")`, each reads the other's bytes in its own unit, with no error.
+One more was mended afterwards. Types that the library does not know were told apart only by their size. So if one rank gave `np.array([1], "M8[s]")` to `all_gather` and another
+`np.array([1], "M8[ms]")`, each read the other's bytes in its own unit. A call's signature has no bits to spare, so a hash of the type's name is now mixed into the size.
 
 These held, in about 45 small trials: byte orders, overlapping and strided arrays, unaligned data, NaN, ranks that differ in operation or type, bad roots, counts and colours, checkpoints of
 unusual arrays, offsets that wrap around, and misaligned or empty atomics. The C binding's collectives, posting calls and checkpoints were only read.

@@ -35,6 +35,9 @@ enum class DataType : std::uint8_t {
 struct ElementType {
   DataType type = DataType::opaque;
   std::uint32_t size_bytes = 1;
+  /// Any number, such as a hash of its name, that tells an opaque type from others of its size. The ranks must agree on
+  /// it.
+  std::uint32_t identity = 0;
 
   bool operator==(const ElementType&) const = default;
 };

@@ -63,10 +63,11 @@ using CountList = std::vector<std::size_t>;
 
 /// `op` is the number of a `ReduceOp`, or a function.
 std::unique_ptr<PendingCall> start(GroupHandle& self, int kind, py::handle in, py::handle out,
-                                   std::pair<int, std::uint32_t> type, const py::object& op, bool commutative, int root,
-                                   const CountList& counts, const CountList& receive_counts) {
+                                   std::tuple<int, std::uint32_t, std::uint32_t> type, const py::object& op,
+                                   bool commutative, int root, const CountList& counts,
+                                   const CountList& receive_counts) {
   auto call = std::make_unique<PendingCall>(self, in, out);
-  const ElementType element{static_cast<DataType>(type.first), type.second};
+  const ElementType element{static_cast<DataType>(std::get<0>(type)), std::get<1>(type), std::get<2>(type)};
   const auto values = [&](const Buffer& buffer) {
     return Values(buffer.bytes().data(), buffer.bytes().size() / std::max(element.size_bytes, 1U), element);
   };

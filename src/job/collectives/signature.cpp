@@ -37,11 +37,12 @@ std::string_view name_of(Kind kind) {
 Signature::Signature(Kind kind, ElementType element, const Reduction& reduction, Rank root, bool uneven,
                      std::uint64_t size) {
   const auto type = static_cast<std::uint64_t>(element.type);
-  const bool hashed = size > kSize.mask();
+  const bool hashed = size > kSize.mask() || element.identity != 0;
   bits_ = kKind.pack(static_cast<std::uint64_t>(kind)) |
           kType.pack(type == kOpaque ? type + element.size_bytes % kOpaqueSizes : type) |
           kOperation.pack(static_cast<std::uint64_t>(reduction.op) + (reduction.commutative == Commutative::no)) |
-          kRoot.pack(root) | kUneven.pack(uneven) | kHashed.pack(hashed) | kSize.pack(hashed ? mix(size) : size);
+          kRoot.pack(root) | kUneven.pack(uneven) | kHashed.pack(hashed) |
+          kSize.pack(hashed ? mix(mix(element.identity) + size) : size);
 }
 
 std::string Signature::describe() const {
@@ -50,8 +51,10 @@ std::string Signature::describe() const {
   if (kind == Kind::barrier || kind == Kind::exchange) return text;
   if (kUneven.of(bits_) != 0) {
     text += " of uneven blocks";
-  } else {
-    text += kHashed.of(bits_) != 0 ? " of 2 GiB or more" : fmt::format(" of {} bytes", kSize.of(bits_));
+  } else if (kHashed.of(bits_) == 0) {
+    text += fmt::format(" of {} bytes", kSize.of(bits_));
+  } else if (kType.of(bits_) < kOpaque) {
+    text += " of 2 GiB or more";
   }
   if (kType.of(bits_) < kOpaque) text += fmt::format(" of {}", name_of(static_cast<DataType>(kType.of(bits_))));
   if (kind == Kind::reduce || kind == Kind::all_reduce || kind == Kind::reduce_scatter) {
@@ -69,6 +72,8 @@ std::string_view Signature::difference_from(Signature other) const {
   if (kType.of(different) != 0) return "gave different types to a collective";
   if (kOperation.of(different) != 0) return "gave different operations to a collective";
   if (kRoot.of(different) != 0) return "gave different roots to a collective";
+  if (kType.of(bits_) >= kOpaque && kHashed.of(bits_ | other.bits_) != 0)
+    return "gave different types or numbers of bytes to a collective";
   return "gave different numbers of bytes to a collective";
 }
 

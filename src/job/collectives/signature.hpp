@@ -10,7 +10,7 @@ namespace sennit::collectives {
 std::string_view name_of(Collective::Kind kind);
 
 /// All that the ranks of a call must agree on, in the 64 bits of immediate data that each of its messages carries.
-/// Uneven counts, and sizes from 2 GiB up, are represented by a 31-bit hash.
+/// Uneven counts, sizes from 2 GiB up, and a size together with its type's identity, are represented by a 31-bit hash.
 class Signature {
  public:
   Signature() = default;

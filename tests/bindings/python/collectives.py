@@ -129,6 +129,12 @@ class Failures(unittest.TestCase):
         with self.assertRaisesRegex(sennit.InvalidArgument, "different types"):
             world.split(0).all_reduce(1 if rank == 0 else 1.0)
 
+    def test_types_that_only_numpy_knows_must_agree_too(self):
+        for first, other in (("M8[s]", "M8[ms]"), (">i8", ">f8"), ("S8", "U2"), ("i4,f4", "f4,i4")):
+            self.assertEqual(len(world.all_gather(np.zeros(1, first))), size)
+            with self.assertRaisesRegex(sennit.InvalidArgument, "different types"):
+                world.split(0).all_gather(np.zeros(1, first if rank == 0 else other))
+
     def test_even_blocks_never_cut_through_a_row(self):
         data, refused = np.zeros((size + 1, size)), (sennit.InvalidArgument, sennit.Canceled)
         self.assertRaises(refused, world.split(0).all_to_all, data)
