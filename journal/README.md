@@ -92,5 +92,6 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [security.md](security.md): reviews, attacks and fuzzing.
 - [encryption.md](encryption.md): the cost of AES-GCM, and why Sennit has no cipher of its own.
 - [owners.md](owners.md): each mechanism owns its state, and is handed only what it needs.
+- [layout.md](layout.md): ten folders, what a user builds, and the lines before and after.
 - [one-of-each.md](one-of-each.md): one benchmark driver and one checker of real processes.
 - [vocabulary.md](vocabulary.md): the field's words in place of our own.
