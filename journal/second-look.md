@@ -140,3 +140,25 @@ One more was mended afterwards. Types that the library does not know were told a
 
 These held, in about 45 small trials: byte orders, overlapping and strided arrays, unaligned data, NaN, ranks that differ in operation or type, bad roots, counts and colours, checkpoints of
 unusual arrays, offsets that wrap around, and misaligned or empty atomics. The C binding's collectives, posting calls and checkpoints were only read.
+
+## An eighth look
+
+A seventh reviewer ran 21 small programs against the C binding, and 38 guesses against torch's calls. All that it mended begins with a caller's bad argument.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| A collective, and a count whose size in bytes wraps around | An `all_reduce` or `all_gather` of -1 elements reported success, and so did one of 2⁶¹ + 1 doubles, which reduced one. | The limit on uneven counts holds for every array. |
+| `Job::all_gather_bytes`, and such a size on one rank | That rank failed alone, with `std::length_error`, and its next call was taken for the others' last, with success. | It aborts the group, as it does when memory runs out. |
+| C's atomics, and a type that only collectives have | `SENNIT_OPAQUE(8)` was cut to its lowest byte, and the atomic was done on a `float`. | It is refused, and so is such an operation. |
+| C's requests, and too many pieces | The refused call left the request's pointer as it was, where every other failure sets it to null. | It is set first. |
+
+These held in C: `wait_any` on collectives; quiet requests; requests that outlive their group, job or epoch; a bad type, operation or list of counts on one rank; an all-gather in place;
+a restore and an old subgroup after a recovery; and a save during another. In torch: sizes that do not divide, splits and dtypes that disagree, operations that a type lacks, aliased
+outputs, and messages to oneself or in a subgroup. The latest commits were only read.
+
+Left as they are:
+
+- A send or a region of `SIZE_MAX` bytes is accepted, and a save of so many crashes its own rank. The caller has named memory that it does not have.
+- A peek with an unknown action is accepted, and so are unknown bits in a region's rights.
+- torch's collectives do not compare shapes, so a 2 × 3 input fills a 3 × 2 output, and `all_to_all_single` may change the width of rows. A `recv` does not compare dtypes.
+  [The guide](../docs/pytorch.md#what-works) now says so.

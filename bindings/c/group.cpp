@@ -54,7 +54,8 @@ Collective collective_of(const Group& group, const Arguments& call, const Option
   const auto ranks = static_cast<std::size_t>(group.size());
   const auto list = [&](const std::size_t* counts) { return counts != nullptr ? Counts(counts, ranks) : Counts(); };
   const auto total = [&](Counts counts) {
-    return counts.empty() ? call.count * ranks : std::reduce(counts.begin(), counts.end());
+    if (!counts.empty()) return std::reduce(counts.begin(), counts.end());
+    return std::min(call.count, SIZE_MAX / ranks) * ranks;  // The group refuses a huge count, unless it wraps around.
   };
   const Counts counts = list(options.counts), receive_counts = list(options.receive_counts);
   const std::size_t own = counts.empty() ? call.count : counts[group.rank()];

@@ -1,5 +1,7 @@
 // The posting calls.
+#include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "bindings/c/handles.hpp"
 
@@ -12,11 +14,22 @@ constexpr sennit_options kNoOptions{};
 
 RemoteAddress remote_of(sennit_remote remote) { return {RegionKey{remote.key}, remote.offset}; }
 
+/// C lets an enumeration hold any number. One that does not fit in a byte stays invalid, and does not wrap around.
+template <class Narrow, class Wide>
+Narrow narrowed(const Wide& value) {
+  unsigned number = 0;
+  static_assert(sizeof number == sizeof value);
+  std::memcpy(&number, &value, sizeof number);
+  return static_cast<Narrow>(std::min(number, 255U));
+}
+
 /// The options and the buffer of one call, as C++ takes them.
 class Call {
  public:
   Call(sennit_endpoint* endpoint, const sennit_options* options)
-      : endpoint_(endpoint->endpoint()), options_(options != nullptr ? *options : kNoOptions) {}
+      : endpoint_(endpoint->endpoint()), options_(options != nullptr ? *options : kNoOptions) {
+    if (options_.request != nullptr) *options_.request = nullptr;
+  }
 
   SendOptions sending() const {
     return {.context = options_.context,
@@ -57,7 +70,6 @@ class Call {
   int post(Status (Endpoint::*plain)(Parameters...), Request (Endpoint::*with_request)(Parameters...),
            const Arguments&... arguments) const {
     if (options_.request == nullptr) return code_of((endpoint_.*plain)(arguments...));
-    *options_.request = nullptr;
     return guarded([&] { *options_.request = new sennit_request{(endpoint_.*with_request)(arguments...)}; });
   }
 
@@ -165,6 +177,6 @@ int sennit_atomic_with(sennit_endpoint* endpoint, int to, sennit_remote target, 
                        size_t count, const void* operand, const void* compare, void* result,
                        const sennit_options* options) {
   const Call call(endpoint, options);
-  const Atomic atomic{static_cast<AtomicOp>(op), static_cast<AtomicType>(type), count, operand, compare, result};
+  const Atomic atomic{narrowed<AtomicOp>(op), narrowed<AtomicType>(type), count, operand, compare, result};
   return call.post(&Endpoint::atomic, &Endpoint::async_atomic, Peer(to), remote_of(target), atomic, call.sending());
 }

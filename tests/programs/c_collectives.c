@@ -70,10 +70,51 @@ static void halves_and_averages(sennit_group* group) {
   sennit_group_free(pair);
 }
 
-int main(void) {
+/* Counts whose sizes in bytes wrap around, as those of negative numbers do. Each fails a group of its own. */
+static void absurd_counts(sennit_group* world) {
+  double in[kMostRanks] = {0}, out[kMostRanks] = {0};
+  for (int trial = 0; trial < 4; ++trial) {
+    sennit_group* group;
+    OK(sennit_group_split(world, sennit_group_rank(world) / 2, 0, &group));
+    int error;
+    if (trial == 0) {
+      error = sennit_group_all_reduce(group, in, in, SIZE_MAX, SENNIT_F64, SENNIT_SUM, NULL);
+    } else if (trial == 1) {
+      error = sennit_group_all_reduce(group, in, out, SIZE_MAX / 8 + 2, SENNIT_F64, SENNIT_SUM, NULL);
+    } else if (trial == 2) {
+      error = sennit_group_all_gather(group, in, out, SIZE_MAX, SENNIT_U8, NULL);
+    } else {
+      error = sennit_group_all_to_all(group, in, out, SIZE_MAX / 2 + 2, SENNIT_U8, NULL);
+    }
+    REQUIRE(error == SENNIT_INVALID_ARGUMENT);
+    sennit_group_free(group);
+  }
+}
+
+/* The number of an opaque type has that of another type in its lowest byte. */
+static void opaque_atomic(sennit_job* job) {
+  const sennit_remote target = {1, 0};
+  const uint64_t one = 1;
+  const enum sennit_type type = (enum sennit_type)SENNIT_OPAQUE(sizeof one);
+  REQUIRE(sennit_atomic_with(job, 0, target, SENNIT_SUM, type, 1, &one, NULL, NULL, NULL) == SENNIT_INVALID_ARGUMENT);
+}
+
+/* No list can hold what rank 0 asks for. Its second call must not be taken for the others' first. */
+static int absurd_size(sennit_job* job) {
+  const int rank = sennit_rank(job);
+  int all[kMostRanks];
+  REQUIRE(sennit_all_gather(job, &rank, rank == 0 ? SIZE_MAX : sizeof rank, all) != SENNIT_OK);
+  REQUIRE(sennit_all_gather(job, &rank, sizeof rank, all) != SENNIT_OK);
+  printf("ok %d of %d\n", rank, sennit_size(job));
+  sennit_leave(job);
+  return 0;
+}
+
+int main(int argc, char** argv) {
   sennit_job* job;
   sennit_group* half;
   OK(sennit_join(&job, 120));
+  if (argc > 1 && strcmp(argv[1], "absurd-size") == 0) return absurd_size(job);
   const int rank = sennit_rank(job);
   even_blocks(sennit_world(job));
   counts_requests_and_own_operations(sennit_world(job));
@@ -89,6 +130,8 @@ int main(void) {
   REQUIRE(!sennit_is_peer_failure(SENNIT_INVALID_ARGUMENT) && sennit_last_failed_rank() == -1);
   sennit_group_free(half);
 
+  absurd_counts(sennit_world(job));
+  opaque_atomic(job);
   OK(sennit_barrier(job));
   printf("ok %d of %d\n", rank, sennit_size(job));
   sennit_leave(job);

@@ -205,6 +205,9 @@ std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine, const OnWait& on_w
 } catch (const std::bad_alloc&) {
   world().abort();  // Or the other ranks would take this one's next call for this one.
   throw;
+} catch (const std::length_error&) {
+  world().abort();
+  throw Error(Errc::invalid_argument, "all_gather: the size is negative or absurdly large");
 }
 
 void Job::revoke() { state_->surviving().revoke(); }

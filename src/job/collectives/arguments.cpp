@@ -13,6 +13,9 @@ namespace {
 
 using Kind = Collective::Kind;
 
+/// No array is larger, so sums of sizes cannot wrap around.
+constexpr std::size_t kMostBytes = std::size_t{1} << 62;
+
 class Checker {
  public:
   Checker(const Collective& call, std::uint32_t group_size) : call_(call), group_size_(group_size) {}
@@ -29,6 +32,7 @@ class Checker {
   /// Throws unless the array has the call's type and so many bytes. An empty one may be of any type.
   void require_array(const char* which, ConstValues array, ElementType element, std::size_t bytes) const {
     require(array.count == 0 || array.element == element, "the input and the output have different types");
+    require(array.count <= kMostBytes / element.size_bytes, "a count is negative or absurdly large");
     require(array.size_bytes() == bytes, "the {} has {} elements, and should have {}", which, array.count,
             bytes / element.size_bytes);
     require(array.data != nullptr || bytes == 0, "the {} is a null pointer", which);
@@ -37,7 +41,7 @@ class Checker {
   Blocks blocks(Counts counts, ElementType element, std::size_t even_bytes) const {
     if (counts.empty()) return Blocks::even(group_size_, even_bytes);
     require(counts.size() == group_size_, "there are {} counts for {} ranks", counts.size(), group_size_);
-    const std::size_t most = (std::size_t{1} << 62) / group_size_ / element.size_bytes;
+    const std::size_t most = kMostBytes / group_size_ / element.size_bytes;
     require(std::ranges::max(counts) <= most, "a count is negative or absurdly large");
     return Blocks::uneven(group_size_, [&](std::size_t rank) { return counts[rank] * element.size_bytes; });
   }

@@ -98,6 +98,14 @@ TEST_P(CEndpoints, MistakesAreRefusedWithAReason) {
   EXPECT_THAT(sennit_last_error(), testing::HasSubstr("'nowhere' is no address"));
 }
 
+TEST_P(CEndpoints, ACallWithTooManyPiecesLeavesNoRequest) {
+  const std::vector<sennit_piece> pieces(Limits::pieces + 1);
+  auto* request = reinterpret_cast<sennit_request*>(&done);  // As if it had never been set.
+  const sennit_options options{.request = &request, .flags = SENNIT_PIECES};
+  EXPECT_EQ(sennit_send_with(client, to_server, 1, pieces.data(), pieces.size(), &options), SENNIT_TOO_LARGE);
+  EXPECT_EQ(request, nullptr);
+}
+
 INSTANTIATE_TEST_SUITE_P(, CEndpoints, testing::Values("shm", "udp"), [](const auto& info) { return info.param; });
 
 }  // namespace
