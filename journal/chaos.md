@@ -522,3 +522,21 @@ for more than is promised. Reading ICMP on every flow would end the wait, and ha
 
 Planted bugs could be missed by chance, since their runs lasted a fixed time. They now last for a number of operations, each worker's first send and write that can be huge is huge, and
 a brief stall no longer restarts the 10 s of `progress`. With ten trials and eight spinning processes on two cores, all 52 that were run were caught.
+
+## Fresh seeds before the release
+
+The simulated runs are of 0997f78, a few small fixes before the release. None gave a wrong answer.
+
+| `sennit sim` | first seeds | runs | findings |
+|---|---|---|---|
+| `faults` | 910000001, 920000001 | 400,000 | 6 of `progress` |
+| `faults`, with hubs | 1500000001, 1510000001 | 300,000 | One live peer was given up, in 1500076342. |
+| `faults`, with detours | 1000050000001, 1000060000001 | 300,000 | none |
+| `survival` | 9100001 | 10,000 | none |
+| `survival`, combined | 1000900001, 1001000001 | 23,000 | none |
+| `checkpoints` | 9200001 | 10,000 | none |
+
+The six are 910150552, 910169941, 920079173, 920116940, 920125849 and 920141107. In each, the first send after [a session has lapsed](restarts.md#sessions-that-lapse) fails needlessly with
+`session_reset`, on a network that replays 10 to 27% of its packets long after. So a late copy can still defeat dormancy, in a way that has not been looked into.
+
+Between real processes, `sennit chaos --seed 270105 --hosts 12 --per-host 3 --faults 1000 --rate 1000` checked 26.8 million operations and found no violation. The longest time to an error was 8.77 s.
