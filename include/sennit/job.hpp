@@ -87,6 +87,11 @@ class SENNIT_API Job {
     return all;
   }
 
+  /// Ends this rank's part in all groups, as the destructor does: it waits, for at most 10 s, until the other ranks
+  /// have its last messages and its last acknowledgements. Their calls need both, so a process that will exit without
+  /// destroying its job calls this first. Pending and later calls fail. A job that survives failures has `finish`.
+  void close_groups();
+
   /// Asks the bootstrap server which ranks have restarted and rejoined since the last call, and returns them. From then
   /// on nothing from their old incarnations is delivered, and what is posted reaches the new ones, wherever they are.
   /// Collectives start afresh with the next one, which is the restarted rank's

@@ -57,6 +57,13 @@ class Job(Endpoint):
             self._close.detach()
             self._close = weakref.finalize(self, core.revoke)
 
+    def close(self) -> None:
+        """Closes the endpoint and, unless the job survives failures, its groups. Then the process may exit in any way."""
+        was_open = self._close.alive
+        super().close()
+        if was_open and not self._survives:
+            self._core.close_groups()
+
     def __exit__(self, exception: object, *_: object) -> None:
         if self._survives and exception is None:
             with contextlib.suppress(PeerFailed, WrittenOff, Closed):  # The last, in a forked child.

@@ -64,6 +64,12 @@ void close(EndpointHandle& self) {
   if (interruption) std::rethrow_exception(interruption);
 }
 
+void close_groups(EndpointHandle& self) {
+  if (self.inherited()) return;
+  Job& job = self.job();
+  (GilReleased(), job.close_groups());
+}
+
 }  // namespace
 
 Settings settings_from(const SettingTexts& texts) {
@@ -108,6 +114,7 @@ void define_endpoint(py::class_<EndpointHandle>& endpoint) {
       .def("drain", [](Self& self) { self.requests.drain(); })
       .def("descriptor", [](Self& self) { return self.queue().descriptor(); })
       .def("statistics", &statistics)
+      .def("close_groups", &close_groups)
       .def("close", &close);
 }
 

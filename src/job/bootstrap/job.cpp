@@ -210,6 +210,13 @@ std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine, const OnWait& on_w
   throw Error(Errc::invalid_argument, "all_gather: the size is negative or absurdly large");
 }
 
+void Job::close_groups() {
+  state_->owner.check();
+  if (state_->survival)
+    throw Error(Errc::invalid_argument, "a job that survives failures has `finish` in place of `close_groups`");
+  state_->collectives->close();
+}
+
 void Job::revoke() { state_->surviving().revoke(); }
 Recovery Job::recover(const RecoveryOptions& options) { return state_->surviving().recover(options); }
 void Job::finish(const std::function<void()>& on_wait) { state_->surviving().finish(on_wait); }

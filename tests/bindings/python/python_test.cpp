@@ -129,6 +129,11 @@ TEST(Python, CtrlCEndsACollectiveAndNoOtherRankWaitsForIt) {
   }
 }
 
+TEST(Python, ARankThatClosesItsJobAndExitsAbruptlyFailsNoCallOfAnother) {
+  for (int attempt = 0; attempt < 5; ++attempt)
+    expect_all_ok(python("-n 2 --providers udp", "tests/bindings/python/abrupt_exit.py"), 2);
+}
+
 TEST(Python, CtrlCEndsAClose) { expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py close"), 2); }
 
 TEST(Python, CtrlCEndsARefresh) { expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py refresh"), 2); }
