@@ -540,3 +540,9 @@ The six are 910150552, 910169941, 920079173, 920116940, 920125849 and 920141107.
 `session_reset`, on a network that replays 10 to 27% of its packets long after. So a late copy can still defeat dormancy, in a way that has not been looked into.
 
 Between real processes, `sennit chaos --seed 270105 --hosts 12 --per-host 3 --faults 1000 --rate 1000` checked 26.8 million operations and found no violation. The longest time to an error was 8.77 s.
+
+**The trial of a surviving job failed twice in thirty runs on a busy machine, and the trial was wrong.** It was meant to have one process missing at a time, but killed the next 3 s after it had
+started a replacement, which could not join during a cut. So four of six ranks were sometimes gone at once. Their replacements had taken their fixed ports, and with them the proof of
+their exits, so the other two were written off. That cause is inferred from the logs, and [recovery.md](../docs/recovery.md#what-is-promised) now names it. The next kill now waits for the replacement to join, and a second trial
+kills during a recovery while a majority remains. Asking for last words through a
+port that has a new owner would let such a job go on, and has not been built.

@@ -46,6 +46,14 @@ void await_operations(const std::deque<Victim>& victims, std::size_t count) {
   }
 }
 
+/// A killed rank is missing from its job until its replacement has joined. If none does, the check reports that.
+void await_replacement(const Victim& victim) {
+  const Instant deadline = wall_clock() + kLongestWaitForOperations;
+  while (!victim.is_replaced() && wall_clock() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+}
+
 /// Returns when the faults were over, and host 0 was killed if that was asked for.
 Instant run_workers(const LabOptions& options) {
   const test::Netlab lab(options.hosts, options.profile, options.rails);
@@ -55,12 +63,15 @@ Instant run_workers(const LabOptions& options) {
   for (int worker = 0; worker < options.workers(); ++worker) victims.emplace_back(options, lab, filters, worker);
   const auto earliest_end = std::chrono::steady_clock::now() + std::chrono::duration<double>(options.seconds);
   // A job goes on only with most of its ranks, so it gets one fault of each kind at a time, with the gap between them.
+  // A script says for itself which faults overlap.
+  const bool take_turns = options.workload == "job" && options.script.empty();
   std::mutex process_fault, network_fault;
   for_each_at_once(victims, [&](Victim& victim, int worker) {
     for (const Blow& blow : schedule_for(options, worker)) {
       std::unique_lock turn(blow.harms_process() ? process_fault : network_fault, std::defer_lock);
-      if (options.workload == "job") turn.lock();
+      if (take_turns) turn.lock();
       victim.suffer(blow);
+      if (take_turns && blow.ends_incarnation()) await_replacement(victim);
     }
   });
   std::this_thread::sleep_until(earliest_end);

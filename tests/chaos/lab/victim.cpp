@@ -100,6 +100,11 @@ bool Victim::has_ended() const {
   return ended.si_pid != 0;
 }
 
+std::filesystem::path Victim::latest_ready() const {
+  std::error_code missing;
+  return std::filesystem::read_symlink(fmt::format("{}/{}.latest", options_.folder, rank_), missing);
+}
+
 std::filesystem::path Victim::latest_record() const {
   std::filesystem::path latest;
   for (const auto& file : files_under({&options_.folder, 1}, Record::kExtension)) {
@@ -128,6 +133,7 @@ Span Victim::end_incarnation(int signal) {
       hung = ::kill(process_, SIGKILL) == 0;
   }
   process_ = 0;
+  ended_ = latest_ready();
   const Span took{before, signal == SIGKILL ? sent : wall_clock()};
   if (had_ended || hung || (status != 0 && !(WIFSIGNALED(status) && WTERMSIG(status) == signal)))
     write_down("crash", took, took);

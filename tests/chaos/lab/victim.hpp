@@ -19,6 +19,8 @@ class Victim {
   void suffer(const Blow& blow);
   bool has_posted(std::size_t operations) const;
   bool has_ended() const;
+  /// Whether an incarnation has become ready since the last one was ended. In a job that means that it has joined.
+  bool is_replaced() const { return latest_ready() != ended_; }
   /// For good.
   void kill();
   void close();
@@ -29,6 +31,8 @@ class Victim {
   std::vector<std::string> command(bool clock_set_back);
   /// Returns from when to when it took.
   Span end_incarnation(int signal);
+  /// The id of the last incarnation that became ready, or empty if none has.
+  std::filesystem::path latest_ready() const;
   /// Empty if there is none.
   std::filesystem::path latest_record() const;
   void shrink_record();
@@ -41,6 +45,7 @@ class Victim {
   const Filters& filters_;
   Rank rank_;
   pid_t process_ = 0;
+  std::filesystem::path ended_;  ///< What `latest_ready` was when the last incarnation ended.
   Prng prng_, clock_dice_;
   std::vector<std::future<int>> shrinking_;
 };

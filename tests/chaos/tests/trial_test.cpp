@@ -80,6 +80,14 @@ TEST_F(Trial, ASurvivingJobGetsEveryCollectiveRight) {
   EXPECT_EQ(result.status, 0) << result;
 }
 
+// Two ranks are missing at once, and then two more are killed within a moment of each other. Four of six always remain.
+TEST_F(Trial, ASurvivingJobGetsEveryCollectiveRightWhenKillsStrikeItsRecovery) {
+  const ShellResult result = trial("",
+                                   "--workload job --network clean --calm --seed 1 --hosts 3 --largest 2000000 "
+                                   "--script 0:kill:5:3 3:kill:6:2 4:kill:20:0 1:kill:20.05:0");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST_F(Trial, AHubOfHundredsOfEndpointsFailsOnlyThoseThatDie) {
   const ShellResult result = trial("", "--workload crowd --calm --hosts 2 --script 1:pause:4:4 3:kill:5:11");
   EXPECT_EQ(result.status, 0) << result;
