@@ -546,3 +546,12 @@ started a replacement, which could not join during a cut. So four of six ranks w
 their exits, so the other two were written off. That cause is inferred from the logs, and [recovery.md](../docs/recovery.md#what-is-promised) now names it. The next kill now waits for the replacement to join, and a second trial
 kills during a recovery while a majority remains. Asking for last words through a
 port that has a new owner would let such a job go on, and has not been built.
+
+## The ninth reading's check, repeated after the last fixes
+
+It ran twice more, with 19 trials and fresh seeds each time. The first round was clean. In the second, the trial of all bindings with seed 835646765 had two findings.
+
+- **Very likely a false alarm of `P1-delivered`.** In the Python worker, a cancelled receive had left bytes of a message whose sender then died. The next message was empty, as the sender's record shows, so it overwrote
+  none of them, and the worker did not see that they were another message's. That is inferred, since the record holds no buffers. It now clears them behind an empty message too, if a peer has failed meanwhile.
+- **A needless failure, which is open.** A host's packets to one other host were cut at second 204.0. Rank 2's operations with rank 4, whose direct path was whole, then got no answer. Rank 4 was paused for 13 s from
+  second 207.7, and was given up at 212.5, after only 4.8 s of that. Rank 4 had had a black hole just before, so the guess is that the session was on a detour which the cut broke, and took more than 3.6 s to return.

@@ -21,7 +21,7 @@ class Library:
         for address in roster:
             self.endpoint.peers.insert(address)
         self.tasks, self.ended, self.news, self.claims, self.events = set(), [], asyncio.Event(), {}, []
-        self.impatient, self.closing = 0, False
+        self.impatient, self.closing, self.events_seen = 0, False, 0
         self.watchers = [self.loop.create_task(watcher) for watcher in (self.watch_events(), self.drop_landings())]
 
     def post(self, call, context, *arguments):
@@ -68,6 +68,7 @@ class Library:
     async def receive_impatiently(self, post, buffer):
         """Awaits the receive under timeouts so short that most attempts are cancelled, some while a message lands."""
         patient_from, done, stamps = time.monotonic() + IMPATIENT_S, None, set()
+        events_before = self.events_seen
         self.impatient += 1
         try:
             while done is None and time.monotonic() < patient_from and not self.closing:
@@ -79,7 +80,9 @@ class Library:
             self.impatient -= 1
         if done is None:
             done = await post()
-        if stamps - {bytes(STAMP_BYTES), bytes(buffer[:STAMP_BYTES])}:
+        # An empty message overwrites no stamp, so only a peer's failure meanwhile tells that the stamp is another's.
+        if stamps - {bytes(STAMP_BYTES), bytes(buffer[:STAMP_BYTES])} or (
+                done.size == 0 and stamps - {bytes(STAMP_BYTES)} and self.events_seen != events_before):
             buffer[done.size:] = 0  # A cancelled attempt had part of another message, whose sender then failed.
         return done
 
@@ -116,6 +119,7 @@ class Library:
     async def watch_events(self):
         async for event in self.endpoint.events():
             self.events.append((event.peer, event.reason))
+            self.events_seen += 1
 
     async def drop_landings(self):
         while True:
