@@ -119,6 +119,9 @@ class TransportClient {
   virtual bool waiting_on(PeerIndex peer) const = 0;
   /// Whether there has been a session with the peer over any transport, so that if it is absent it has exited.
   virtual bool has_met(PeerIndex /*peer*/) const { return false; }
+  /// Whether the peer may refuse a session over the network in favour of shared memory. Such a session must carry
+  /// nothing before the peer has answered.
+  virtual bool may_turn_local(PeerIndex /*peer*/) const { return false; }
   /// The peer has given up a session that had nothing of ours under way, and a new one with the same incarnation opens
   /// next. Returns true if the client has failed all that depended on the old session, and kept what it has yet to
   /// send for the new. Otherwise `session_ended` follows. `was_awaited` is false if the client began to wait for the

@@ -63,6 +63,20 @@ TEST_P(Epochs, ASendToAPeerInAnEarlierEpochWaitsQuietlyUntilItCatchesUp) {
   EXPECT_EQ(got, value);
 }
 
+TEST_P(Epochs, ASendToANamedIncarnationInAnEarlierEpochSucceedsOnceItCatchesUp) {
+  a.peers.insert(b.endpoint.address(), b.endpoint.incarnation());
+  begin_epoch(a, 1);
+  const int value = 2;
+  int got = 0;
+  a.endpoint.send(to_b, 1, bytes_of(value)).check();
+  EXPECT_FALSE(a.queue.next(50ms));
+  begin_epoch(b, 1);
+  b.endpoint.receive(kAnyPeer, 1, bytes_of(got)).check();
+  a.finish(1);
+  b.finish(1);
+  EXPECT_EQ(got, value);
+}
+
 TEST_P(Epochs, ASendToAPeerInALaterEpochStaysPendingUntilItIsRevoked) {
   begin_epoch(b, 1);
   int got = 0;

@@ -11,7 +11,7 @@ Router::Router(TransportClient& client, const PeerTable& peers, const Address& s
     : client_(client),
       peers_(peers),
       observer_(observer),
-      ipv4_(self.is_ipv4()),
+      self_(self),
       gates_{Gate(*this, Route::shm), Gate(*this, Route::datagram)} {}
 
 void Router::attach(PolledTransport* polled_shm, shm::LocalTransport* locator, PolledTransport* polled_datagrams) {
@@ -22,7 +22,14 @@ void Router::attach(PolledTransport* polled_shm, shm::LocalTransport* locator, P
 
 Route Router::route_of(PeerIndex peer) const {
   if (const Record* record = records_.find(peer); record && record->route != Route::none) return record->route;
-  const shm::Presence presence = locator_ != nullptr ? locator_->locate(peer) : shm::Presence::absent;
+  return route_for(peer, presence_of(peer));
+}
+
+shm::Presence Router::presence_of(PeerIndex peer) const {
+  return locator_ != nullptr ? locator_->locate(peer) : shm::Presence::absent;
+}
+
+Route Router::route_for(PeerIndex peer, shm::Presence presence) const {
   if (presence == shm::Presence::ours) return Route::shm;
   if (datagrams_reach(peer)) return Route::datagram;
   return presence == shm::Presence::foreign ? Route::shm : Route::none;
@@ -39,24 +46,28 @@ bool Router::has_met(PeerIndex peer) const {
   return record != nullptr && record->last_opened != Route::none;
 }
 
-Route Router::assign(PeerIndex peer) {
-  Record& record = records_[peer];
-  return record.route = choose(peer);
+bool Router::may_turn_local(PeerIndex peer) const {
+  const Record* record = records_.find(peer);
+  return record != nullptr && record->may_turn_local != 0;
 }
 
-// A note cannot be refused. Without a route it goes to a transport that will end the attempt with an error.
-Route Router::choose(PeerIndex peer) const {
-  const Route route = route_of(peer);
-  if (route != Route::none) return route;
-  return polled_shm_ != nullptr ? Route::shm : Route::datagram;
+Route Router::assign(PeerIndex peer) {
+  Record& record = records_[peer];
+  const shm::Presence presence = presence_of(peer);
+  const bool on_this_machine = presence != shm::Presence::absent || peers_.address_of(peer).ip == self_.ip;
+  record.may_turn_local = locator_ != nullptr && on_this_machine;
+  const Route route = route_for(peer, presence);
+  if (route != Route::none) return record.route = route;
+  // A note cannot be refused. Without a route it goes to a transport that will end the attempt with an error.
+  return record.route = polled_shm_ != nullptr ? Route::shm : Route::datagram;
 }
 
 bool Router::datagrams_reach(PeerIndex peer) const {
-  return polled_datagrams_ != nullptr && peers_.address_of(peer).is_ipv4() == ipv4_;
+  return polled_datagrams_ != nullptr && peers_.address_of(peer).is_ipv4() == self_.is_ipv4();
 }
 
 bool Router::is_local(PeerIndex peer) const {
-  return locator_ != nullptr && locator_->locate(peer) == shm::Presence::ours;
+  return presence_of(peer) == shm::Presence::ours;
 }
 
 void Router::note(PeerIndex peer, void (TransportNotes::*leave)(PeerIndex)) try {

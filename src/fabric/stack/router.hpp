@@ -80,6 +80,8 @@ class Router final : public TransportNotes {
     /// One bit for each route whose session we have aborted ourselves, so that its next `session_ended` is not passed
     /// on.
     std::uint8_t dismissed : 2 = 0;
+    /// Whether the peer seemed to be on this machine when its route was chosen, and so may yet listen in shared memory.
+    std::uint8_t may_turn_local : 1 = 0;
   };
   static_assert(sizeof(Record) == 1);
 
@@ -108,6 +110,7 @@ class Router final : public TransportNotes {
     }
     bool waiting_on(PeerIndex peer) const override { return serves(peer) && client_.waiting_on(peer); }
     bool has_met(PeerIndex peer) const override { return router_.has_met(peer); }
+    bool may_turn_local(PeerIndex peer) const override { return router_.may_turn_local(peer); }
     bool session_lapsed(PeerIndex peer, bool was_awaited) override {
       return serves(peer) && client_.session_lapsed(peer, was_awaited);
     }
@@ -138,8 +141,10 @@ class Router final : public TransportNotes {
   [[gnu::cold]] void break_down() { (polled_shm_ != nullptr ? polled_shm_ : polled_datagrams_)->break_down(); }
   [[gnu::noinline]] bool has_route(PeerIndex peer) const;
   bool has_met(PeerIndex peer) const;
+  bool may_turn_local(PeerIndex peer) const;
   [[gnu::cold]] Route assign(PeerIndex peer);
-  Route choose(PeerIndex peer) const;
+  shm::Presence presence_of(PeerIndex peer) const;
+  Route route_for(PeerIndex peer, shm::Presence presence) const;
   [[gnu::noinline]] bool datagrams_reach(PeerIndex peer) const;
   bool is_local(PeerIndex peer) const;
   void opened(PeerIndex peer, Route route, bool new_incarnation);
@@ -151,7 +156,7 @@ class Router final : public TransportNotes {
   TransportClient& client_;
   const PeerTable& peers_;
   TraceEventObserver& observer_;
-  const bool ipv4_;
+  const Address self_;
   PolledTransport* polled_shm_ = nullptr;
   PolledTransport* polled_datagrams_ = nullptr;
   shm::LocalTransport* locator_ = nullptr;

@@ -19,7 +19,8 @@ void Handshake::begin_attempt(PeerIndex peer, Time now) {
 
 void Handshake::initiate(PeerIndex peer, bool has_backlog, Time now) {
   SENNIT_ASSERT(sessions_[peer].state == Session::State::connecting && sessions_[peer].active == nullptr);
-  const auto foreseen = client_.has_met(peer) ? std::nullopt : sessions_.foresee_answer(peer);
+  const bool must_ask = client_.has_met(peer) || client_.may_turn_local(peer);
+  const auto foreseen = must_ask ? std::nullopt : sessions_.foresee_answer(peer);
   if (foreseen && has_backlog) return introduce(peer, *foreseen, now);
   // One that only listens leaves the first word to the peer, if that costs no time or there are thousands of them.
   if (has_backlog || (!foreseen && !active_sessions_.many())) repeat(active_sessions_.of(peer, now), now);
