@@ -36,5 +36,8 @@ sleep. A caller that has offered its core, or was preempted with the lock held, 
 now doubles the gap to the next, up to 64 ms, and any other look halves it. With a limit of 16 ms the share fell to 9.5%.
 On an idle machine, 15 steps of 100 ranks on 4 cores took 0.95 to 1.0 s, against 1.14 to 1.34 some commits earlier; that includes other changes.
 
+A caller may also hold the lock at every look because it is busy with calls that make no progress, such as `cancel` or `inspect`. So one that is
+250 ms overdue is contended with after all: see [second-look.md](second-look.md).
+
 Doubling whenever the caller is found yielding, overdue or not, would be wrong: on a pinned rank the progress thread often runs just because its
 caller has yielded, and the next hand-off would be late on a machine with cores to spare.

@@ -36,6 +36,23 @@ TEST(Threads, ABusyThreadDoesNotWakeASleepingOneWhichStillGetsItsEvent) {
   peer.endpoint.close();
 }
 
+TEST(Threads, ACallerThatNearlyAlwaysHoldsTheLockAndMakesNoProgressStillServesItsPeers) {
+  const Settings settings = private_settings("udp");
+  Node busy(settings), caller(settings);
+  std::uint64_t word = 0, before = 0;
+  const MemoryRegion region(busy.domain, bytes_of(word));
+  const Peer to_busy = caller.peers.insert(busy.endpoint.address());
+  for (int i = 0; i < 30'000; ++i) busy.endpoint.receive(kAnyPeer, 1, {}).check();
+  std::latch started(1);
+  const std::jthread canceling([&](const std::stop_token& stop) {
+    busy.domain.progress();
+    started.count_down();
+    while (!stop.stop_requested()) busy.endpoint.cancel(&word);  // Each call looks through all the receives.
+  });
+  started.wait();
+  EXPECT_EQ(caller.outcome(caller.endpoint.fetch_add(to_busy, region.remote(), 1, before)), Errc::ok);
+}
+
 TEST(Threads, EveryFlushThatWaitsForALostInjectFails) {
   Settings settings = private_settings("udp");
   settings.peer_timeout = 2s;

@@ -14,6 +14,9 @@ constexpr int kMostPassesPerPoll = 4;
 // To a thread that has waited this long, a hand-off through the progress thread adds little. See journal/progress.md.
 constexpr Duration kLongWait = std::chrono::milliseconds(10);
 
+// A caller that holds the lock at every look for longer than this is more likely busy with calls that make no progress.
+constexpr Duration kLongestPreemption = std::chrono::milliseconds(250);
+
 constexpr auto kNeverMet = [] { return false; };
 
 }  // namespace
@@ -193,8 +196,8 @@ void Progress::run_progress_thread(const SideTask& side_task) {
         next_look = handoff_.next_look(woke);
         continue;
       }
-      if (lock_.seems_held() ||
-          yielding_ != 0) {  // It is not away, but has lost its core. Contending would cost it the core again.
+      // It is not away, but has lost its core. Contending would cost it the core again.
+      if (yielding_ != 0 || (lock_.seems_held() && woke - handoff_.due() < kLongestPreemption)) {
         next_look = handoff_.next_look_after_preemption(woke);
         continue;
       }

@@ -66,9 +66,7 @@ bool Router::datagrams_reach(PeerIndex peer) const {
   return polled_datagrams_ != nullptr && peers_.address_of(peer).is_ipv4() == self_.is_ipv4();
 }
 
-bool Router::is_local(PeerIndex peer) const {
-  return presence_of(peer) == shm::Presence::ours;
-}
+bool Router::is_local(PeerIndex peer) const { return presence_of(peer) == shm::Presence::ours; }
 
 void Router::note(PeerIndex peer, void (TransportNotes::*leave)(PeerIndex)) try {
   PolledTransport* polled = in_use_for(peer);
