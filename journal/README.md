@@ -70,6 +70,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 - [joining.md](joining.md): how 8,000 ranks learn each other's addresses.
 - [collectives.md](collectives.md): one tree for every collective, and a check that ranks agree.
 - [crashes.md](crashes.md): proving a crash at once, and when a minority may go on.
+- [exits.md](exits.md): a rank that exits right after its last call harms nobody.
 - [restarts.md](restarts.md): being told of a restart, and sessions that lapse while idle.
 - [epochs.md](epochs.md): a new epoch on the same sockets, and fork.
 - [checkpoints.md](checkpoints.md): which version is the last, and how a save overlaps its copying with its sending.

@@ -51,7 +51,7 @@ int sennit_group_rank(const sennit_group* group);
 int sennit_group_size(const sennit_group* group);
 /* A member's rank in the job, or -1 if there is no such member. */
 int sennit_group_job_rank(const sennit_group* group, int member);
-/* Waits until this rank's last messages are delivered. Its last acknowledgements need `sennit_leave`. */
+/* For a process that will end by `_exit`: waits until its last messages are delivered. */
 void sennit_group_flush(sennit_group* group);
 int sennit_group_abort(sennit_group* group);
 /* Returns the error that has failed the group, if any, and leaves its full text in `sennit_last_error`. */

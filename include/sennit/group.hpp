@@ -153,7 +153,7 @@ class SENNIT_API Group {
   Request start(const Collective& collective);
 
   /// Waits, for at most 10 s, until this rank's last messages are delivered, since a call may end while they are on
-  /// their way. Destroying the job does so too. Before an exit that does not, call `Job::close_groups`.
+  /// their way. Destroying the job does so too, and so does `exit`. Before `_exit`, call `Job::close_groups`.
   void flush(const OnWait& on_wait = {});
   /// Fails, on every member, the calls that this rank has not finished and all later ones. It is for a rank that cannot
   /// go on and does not exit.

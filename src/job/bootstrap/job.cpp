@@ -3,6 +3,7 @@
 // domain, which shares its thread and keeps the application's queue, tags, events and counters to the application.
 #include "sennit/job.hpp"
 
+#include "base/at_exit.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/pmix.hpp"
@@ -78,6 +79,7 @@ struct Job::State : JobState {
   void abort_world(Group& old_world, Rank restarted) const;
   Member self() const { return {rank, size, rank_address()}; }
   Survival& surviving();
+  void close_at_exit();
 
   const int exceptions_in_flight = std::uncaught_exceptions();
   std::optional<Survival> survival;
@@ -87,7 +89,19 @@ struct Job::State : JobState {
   /// The endpoint through which `refresh` asks the bootstrap server. It is opened by the first call.
   std::optional<Mailbox> inquiries;
   bool rejoined = false;
+  std::optional<AtExit> at_exit;
 };
+
+/// Gives the other ranks this one's last messages and acknowledgements. An exit amid a call or a send stays a crash,
+/// since their buffers may have gone with `main`. No receive is canceled, since another thread may be waiting for it.
+void Job::State::close_at_exit() {
+  if (!collectives->idle()) return;
+  (void)endpoint.flush(kForever);  // Injects count as pending too.
+  const Gauges gauges = endpoint.inspect().gauges;
+  if (gauges.operations_pending != 0) return;
+  collectives->close_at_exit();
+  if (gauges.receives_pending == 0) endpoint.close();
+}
 
 Survival& Job::State::surviving() {
   owner.check();
@@ -174,6 +188,7 @@ Job Job::join(const JoinOptions& options) {
   } else {
     if (launch.size > 1) state->register_rank(wait);
     state->adopt_address_table();
+    state->at_exit.emplace([&job = *state] { job.close_at_exit(); });
   }
   if (state->peers.size() != state->size) {
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");

@@ -139,9 +139,10 @@ void Call::check(const Completion& completion, Rank peer) {
   const bool arrived = code == Errc::ok || code == Errc::truncated;
   if (completion.operation == Operation::send) {
     // A receiver that truncates a message has failed the group, and says why. And a peer that lacks a message of the
-    // tree exchange has a receive posted for it, which fails too; one that has the message may have exited at once.
-    if (arrived || (lane_of(completion.tag) < kFirstDataLane && completion.status.outcome() != Outcome::did_not_happen))
-      return;
+    // tree exchange has a receive posted for it, which fails too.
+    // A peer that has exited waits for nothing. It may have finished the call, and taken its acknowledgement with it.
+    const bool needs_no_proof = lane_of(completion.tag) < kFirstDataLane || code == Errc::peer_exited;
+    if (arrived || (needs_no_proof && completion.status.outcome() != Outcome::did_not_happen)) return;
   } else if (arrived) {
     if (code == Errc::ok && completion.data == arguments_.signature.bits()) return;
     const bool same_call = completion.data == arguments_.signature.bits();

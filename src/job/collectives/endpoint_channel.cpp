@@ -6,6 +6,8 @@ Status EndpointChannel::post(const Transfer& transfer) try {
   if (endpoint_ == nullptr) return Errc::closed;
   const Peer peer = transfer.peer != nullptr ? peers_.insert(*transfer.peer) : kAnyPeer;
   Counter* const counter = transfer.background ? &background_ : nullptr;
+  if (transfer.kind == Transfer::Kind::inject || transfer.kind == Transfer::Kind::buffered)
+    may_hold_sends_ = may_hold_sends_ || !shares_memory_with(peer);
   switch (transfer.kind) {
     case Transfer::Kind::inject:
       return endpoint_->inject(peer, transfer.tag, transfer.bytes, {.data = transfer.data});
@@ -27,6 +29,13 @@ Status EndpointChannel::post(const Transfer& transfer) try {
       {.context = transfer.listener, .ignore = transfer.ignore, .counter = counter, .label = transfer.label});
 } catch (const Error& error) {
   return error.code();
+}
+
+bool EndpointChannel::shares_memory_with(Peer peer) {
+  const auto number = static_cast<std::size_t>(peer);
+  if (number >= shares_memory_.size()) shares_memory_.resize(number + 1);
+  if (!shares_memory_[number]) shares_memory_[number] = endpoint_->route(peer) == "shm";
+  return *shares_memory_[number];
 }
 
 std::optional<std::uint64_t> EndpointChannel::last_words_of(const Address& peer) try {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "job/collectives/channel.hpp"
 #include "sennit/counter.hpp"
 #include "sennit/endpoint.hpp"
@@ -21,14 +23,22 @@ class EndpointChannel final : public Channel {
   /// Whether a buffered send may still fail. No counter sees that, so the driver has to look now and then.
   bool has_buffered() const { return has_buffered_; }
   bool recheck_buffered();
+  /// Whether a send that nobody waits for has been posted to the network since the queue was last read. The endpoint
+  /// may be holding it back, to share a packet with the next.
+  bool may_hold_sends() const { return may_hold_sends_; }
+  void reading_queue() { may_hold_sends_ = false; }
   /// Lets go of the endpoint, which is never touched again. Later posts get `closed`.
   void detach() { endpoint_ = nullptr; }
 
  private:
+  bool shares_memory_with(Peer peer);
+
   Endpoint* endpoint_;
   AddressVector& peers_;
   Counter& background_;
-  bool has_buffered_ = false;
+  bool has_buffered_ = false, may_hold_sends_ = false;
+  /// For each peer's number, whether its route was shared memory when it was first sent something.
+  std::vector<std::optional<bool>> shares_memory_;
 };
 
 }  // namespace sennit::collectives

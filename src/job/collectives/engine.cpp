@@ -63,6 +63,10 @@ void Engine::computed(const Computation& computation, std::exception_ptr excepti
   tidy();
 }
 
+bool Engine::idle() const {
+  return std::ranges::all_of(groups_, [](const auto& entry) { return entry.second.idle(); });
+}
+
 void Engine::retry_notices() {
   notices_.retry();
   tidy();

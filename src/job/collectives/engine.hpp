@@ -36,6 +36,8 @@ class Engine {
   /// Takes a deferred computation that has been run, and what it threw.
   void computed(const Computation& computation, std::exception_ptr exception);
 
+  /// Whether no group has a call under way.
+  bool idle() const;
   bool sending_notices() const { return notices_.sending(); }
   bool has_undelivered_notices() const { return notices_.undelivered(); }
   void retry_notices();

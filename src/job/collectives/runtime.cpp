@@ -76,6 +76,18 @@ void Runtime::close() {
   destroy_ended_operations(lock);
 }
 
+bool Runtime::idle() {
+  const Lock lock = enter();
+  return engine_.idle();
+}
+
+void Runtime::close_at_exit() {
+  Lock lock = enter();
+  exiting_ = true;
+  lock.unlock();
+  close();
+}
+
 std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collective, CallOptions options,
                                    const OnWait& on_wait) {
   Lock lock = enter();
@@ -84,6 +96,8 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
       start_call(group, referring_to(collective.reduction.combine, collective), std::move(options));
   if (on_wait) wait_interruptibly(lock, group, *call, on_wait);
   while (!call->done()) advance(lock, kForever);
+  // The process may exit at once, and its last messages must have left by then.
+  if (channel_.may_hold_sends()) advance(lock, Duration::zero());
   if (call->failure()) wake_waiters();
   return call;
 }
@@ -204,6 +218,7 @@ void Runtime::advance(Lock& lock, Duration timeout) {
     return;
   }
   driving_ = true;
+  channel_.reading_queue();
   lock.unlock();
   const std::size_t count =
       timeout == Duration::zero() ? resources_.queue.poll(completions_) : resources_.queue.wait(completions_, timeout);
@@ -229,6 +244,7 @@ void Runtime::dispatch(Lock& lock, std::span<const Completion> completions) {
 }
 
 void Runtime::destroy_ended_operations(Lock& lock) {
+  if (exiting_) return;
   Exceptions unused;
   for (auto next = exceptions_.begin(); next != exceptions_.end();) {
     if (const auto each = next++; each->use_count() == 1) unused.splice(unused.end(), exceptions_, each);

@@ -44,6 +44,10 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// Closes the endpoint, once its last messages are delivered. All pending and later calls fail. Calls fail likewise
   /// if somebody else closes the endpoint, which any thread may do at any time.
   void close();
+  /// Whether no group has a call under way.
+  bool idle();
+  /// As `close`, but it destroys nothing of the application's, whose interpreter or static objects may be gone.
+  void close_at_exit();
 
   /// Runs a collective, and returns once it is done. If `on_wait` throws, the group is aborted, and the exception is
   /// passed on once the call is done.
@@ -95,6 +99,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   Exceptions exceptions_;   ///< What operations have thrown, each until nothing else refers to it.
   bool computing_ = false;  ///< Whether a thread is running the queued computations, without the mutex.
   bool closed_ = false;
+  bool exiting_ = false;  ///< Whether the process is exiting, so that the application's objects must be left alone.
   /// Whether the background thread is looking each second for buffered sends that have failed.
   bool looking_regularly_ = false;
   std::array<Completion, 32> completions_;

@@ -1,0 +1,84 @@
+/* c_exiting CALL BYTES ROUNDS ENDING repeats a call, prints "ok RANK of SIZE", and never calls `sennit_leave`. */
+#define _POSIX_C_SOURCE 200809L
+#include <pthread.h>
+#include <sennit/group.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#define OK(call) \
+  ((call) == SENNIT_OK ? (void)0 : (printf("error: %s\n", sennit_last_error()), fflush(stdout), _exit(1)))
+
+enum { kMostBytes = 8 << 20, kNeverSent = 9 };
+
+static sennit_job* job;
+static char in[kMostBytes], out[kMostBytes];
+
+static int is(const char* word, const char* wanted) { return strcmp(word, wanted) == 0; }
+
+static int pass_on(size_t bytes) {
+  const int rank = sennit_rank(job), size = sennit_size(job);
+  if (rank > 0) OK(sennit_receive(job, rank - 1, 0, 0, out, bytes, NULL));
+  if (rank > 0) OK(sennit_next(job, NULL, -1));
+  if (rank + 1 < size) OK(sennit_send(job, rank + 1, 0, in, bytes, NULL));
+  return rank + 1 < size ? sennit_next(job, NULL, -1) : SENNIT_OK;
+}
+
+static int make(const char* call, size_t bytes) {
+  sennit_group* const world = sennit_world(job);
+  if (is(call, "job_all_gather")) return sennit_all_gather(job, in, bytes, out);
+  if (is(call, "all_gather")) return sennit_group_all_gather(world, in, out, bytes, SENNIT_U8, NULL);
+  if (is(call, "all_reduce")) return sennit_group_all_reduce(world, in, out, bytes, SENNIT_U8, SENNIT_SUM, NULL);
+  if (is(call, "broadcast")) return sennit_group_broadcast(world, out, bytes, SENNIT_U8, 0, NULL);
+  return pass_on(bytes);
+}
+
+static void last_barrier(void) { OK(sennit_group_barrier(sennit_world(job), NULL)); }
+static void exit_on_signal(int number) { exit(number == SIGALRM ? 0 : 1); }
+
+/* Each rank waits in a group of its own label, which the others never enter. */
+static void* wait_in_a_collective(void* unused) {
+  const int members[] = {0, 1};
+  sennit_group* group = NULL;
+  OK(sennit_group_subgroup(sennit_world(job), members, 2, (uint64_t)sennit_rank(job), &group));
+  const int error = sennit_group_barrier(group, NULL);
+  if (!sennit_is_peer_failure(error)) OK(error);
+  return unused;
+}
+
+static void* wait_for_a_message(void* unused) {
+  OK(sennit_receive(job, sennit_rank(job), kNeverSent, 0, NULL, 0, NULL));
+  OK(sennit_next(job, NULL, -1));
+  return unused;
+}
+
+static void leave_waiting(void* (*wait)(void*)) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, wait, NULL);
+  nanosleep(&(struct timespec){.tv_nsec = 200000000}, NULL);
+}
+
+int main(int argc, char** argv) {
+  if (argc != 5) return 2;
+  const char* const ending = argv[4];
+  if (is(ending, "own_handler")) atexit(last_barrier);
+  OK(sennit_join(&job, 60));
+  if (is(ending, "after_child")) fork() == 0 ? exit(0) : (void)wait(NULL);
+  for (int round = 0; round < atoi(argv[3]); ++round) OK(make(argv[1], strtoul(argv[2], NULL, 10)));
+  if (is(ending, "flush")) sennit_group_flush(sennit_world(job));
+  printf("ok %d of %d\n", sennit_rank(job), sennit_size(job));
+  fflush(stdout);
+
+  if (is(ending, "abrupt") || is(ending, "flush")) _exit(0);
+  if (is(ending, "thread_in_collective")) leave_waiting(wait_in_a_collective);
+  if (is(ending, "thread_in_receive")) leave_waiting(wait_for_a_message);
+  if (is(ending, "signal")) {
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = exit_on_signal}, NULL);
+    alarm(1);
+    wait_for_a_message(NULL);
+  }
+  return 0;
+}
