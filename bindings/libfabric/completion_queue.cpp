@@ -86,7 +86,14 @@ CompletionQueue::CompletionQueue(Domain& domain, const fi_cq_attr& attributes, v
   require((attributes.flags & FI_PEER) == 0, FI_EBADFLAGS, "Sennit cannot serve as another provider's peer");
 }
 
-int CompletionQueue::control(int command, void* argument) { return describe_wait_object(native_, command, argument); }
+int CompletionQueue::control(int command, void* argument) { return describe_wait_object(*this, command, argument); }
+
+int CompletionQueue::descriptor() {
+  const std::lock_guard lock(mutex_);
+  if (!wait_object_) wait_object_.emplace(native_.descriptor());
+  wait_object_->set_holding(holding_);
+  return wait_object_->descriptor();
+}
 
 bool CompletionQueue::has_entries() {
   if (holding_) {
@@ -105,7 +112,7 @@ void CompletionQueue::forget_canceled(std::uint32_t endpoint_label) {
   std::erase_if(held_, [&](const Completion& completion) {
     return completion.status == Errc::canceled && label::same_endpoint(completion.label, endpoint_label);
   });
-  holding_ = !held_.empty();
+  held_changed();
 }
 
 template <class Entry>
@@ -178,8 +185,9 @@ ssize_t CompletionQueue::deliver_held(std::span<Entry> entries, fi_addr_t* sourc
   std::size_t count = 0;
   for (; count < entries.size() && !held_.empty() && held_.front().status.ok(); ++count) {
     deliver_one(held_.front(), entries.data(), sources, count);
-    drop_oldest_held();
+    held_.pop_front();
   }
+  if (count > 0) held_changed();
   return static_cast<ssize_t>(count);
 }
 
@@ -189,8 +197,7 @@ void CompletionQueue::hold(std::span<const Completion> polled) {
     if (!completion.status.ok() && !is_routine(completion)) log(FI_LOG_WARN, completion.describe());
     if (!is_receivers_affair(completion)) held_.push_back(completion);
   }
-  holding_ = !held_.empty();
-  native_.interrupt();  // A reader that sleeps in the library cannot see these.
+  held_changed();
 }
 
 std::size_t CompletionQueue::hold_a_batch() {
@@ -200,9 +207,10 @@ std::size_t CompletionQueue::hold_a_batch() {
   return count;
 }
 
-void CompletionQueue::drop_oldest_held() {
-  held_.pop_front();
-  holding_.store(!held_.empty(), std::memory_order_relaxed);
+void CompletionQueue::held_changed() {
+  holding_ = !held_.empty();
+  if (wait_object_) wait_object_->set_holding(holding_);
+  if (holding_) native_.interrupt();  // A reader that sleeps in the library cannot see these.
 }
 
 ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flags*/) {
@@ -210,7 +218,8 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flag
   const std::lock_guard lock(mutex_);
   if (held_.empty() || held_.front().status.ok()) return -FI_EAGAIN;
   const Completion failure = held_.front();
-  drop_oldest_held();
+  held_.pop_front();
+  held_changed();
   if (is_inject(failure)) {
     show_once(failure.describe());  // Few clients expect this entry, and so explain it.
     if (open_mpi_is_client()) return -to_fi_errno(failure.status.code());  // It ends the job in good order for this.

@@ -7,9 +7,11 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <span>
 
 #include "bindings/libfabric/domain.hpp"
+#include "bindings/libfabric/queue_wait_object.hpp"
 #include "sennit/completion_queue.hpp"
 
 namespace sennit::plugin {
@@ -25,6 +27,8 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   /// Makes progress, and says whether there is anything to read.
   bool has_entries();
   bool prepare_to_sleep();
+  /// Readable while there is anything to read.
+  int descriptor();
   /// Drops the completions of what closing an endpoint canceled: libfabric promises that there are none.
   void forget_canceled(std::uint32_t endpoint_label);
 
@@ -52,7 +56,8 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   ssize_t deliver_held(std::span<Entry> entries, fi_addr_t* sources);
   void hold(std::span<const Completion> polled);
   std::size_t hold_a_batch();
-  void drop_oldest_held();
+  /// Tells every kind of reader whether entries are held now. Call it with the lock, after changing `held_`.
+  void held_changed();
   void attach_description(fi_cq_err_entry& entry, const Completion& failure);
 
   Use<Domain> domain_;
@@ -66,6 +71,7 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   std::atomic<std::uint64_t> heeded_signals_ = 0;  ///< `signals_`, as of the last wait that one of them ended.
   std::mutex mutex_;
   std::deque<Completion> held_;
+  std::optional<QueueWaitObject> wait_object_;  ///< Made when the client first asks for the descriptor.
   std::array<char, kErrorTextBytes> error_text_{};
 };
 

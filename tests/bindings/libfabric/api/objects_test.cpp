@@ -183,6 +183,19 @@ TEST(CompletionQueue, ItsDescriptorWakesASleeper) {
   EXPECT_TRUE(becomes_readable(descriptor_of(queue), std::chrono::milliseconds(kPatienceMs)));
 }
 
+TEST(CompletionQueue, ItsDescriptorStaysReadableWhenAnotherThreadPollsWithoutTaking) {
+  const Pair pair;
+  must(fi_recv(pair.b.ep(), nullptr, 0, nullptr, 0, nullptr));
+  fid* queue = &pair.b.queue->fid;
+  const int descriptor = descriptor_of(queue);
+  must(fi_trywait(pair.b.fabric.get(), &queue, 1));
+  must(fi_inject(pair.a.ep(), nullptr, 0, 0));
+  while (fi_cq_read(pair.b.queue.get(), nullptr, 0) == -FI_EAGAIN) continue;
+  EXPECT_TRUE(is_readable(descriptor));
+  pair.b.next();
+  EXPECT_FALSE(is_readable(descriptor));
+}
+
 TEST(CompletionQueue, FiCqSignalEndsABlockingReadWithoutTimeout) {
   const Client client;
   const std::jthread reader([&] { EXPECT_TRUE(client.stays_quiet(-1)); });
