@@ -38,6 +38,37 @@ TEST_F(RemoteMemory, WritesAndReadsFollowAModelAcrossPiecesAndABase) {
   EXPECT_EQ(std::tuple(b().remote_reads, b().remote_writes, b().region_writes), std::tuple(100U, 400U, 400U));
 }
 
+// A probe faults every page in, under the domain's lock, so gigabytes at once would leave all peers unanswered.
+TEST_F(RemoteMemory, ALongAccessToASparseRegionIsProbedPieceByPieceAndStopsAtAHole) {
+  static std::size_t longest = 0;
+  static const std::byte* hole = nullptr;
+  const PageProbe probe = [](Bytes range, bool) {
+    longest = std::max(longest, range.size());
+    return range.data() + range.size() <= hole;
+  };
+  Data target(3 * Region::kLongestProbe), got(target.size());
+  const Data source = pattern(target.size(), 2);
+  ASSERT_OK(b().regions.open(kKey, target, {.sparse = true}, probe));
+  const SendOptions options{.context = context(1)};
+
+  hole = &target[2 * Region::kLongestProbe + 1];
+  ASSERT_OK(a()->write(kB, kStart, source, options));
+  const Status cut_short = outcome(a(), 1).status;
+  EXPECT_EQ(cut_short, Errc::out_of_bounds);
+  EXPECT_EQ(cut_short.outcome(), Outcome::may_have_happened);
+  EXPECT_TRUE(std::all_of(hole, hole + Region::kLongestProbe - 1, [](std::byte byte) { return byte == std::byte{}; }));
+  ASSERT_OK(a()->read(kB, kStart, got, options));
+  EXPECT_EQ(outcome(a(), 1).status, Errc::out_of_bounds);
+
+  hole = target.data() + target.size();
+  ASSERT_OK(a()->write(kB, kStart, source, options));
+  ASSERT_OK(outcome(a(), 1).status);
+  ASSERT_OK(a()->read(kB, kStart, got, options));
+  ASSERT_OK(outcome(a(), 1).status);
+  EXPECT_TRUE(got == source);
+  EXPECT_LE(longest, Region::kLongestProbe);
+}
+
 TEST_F(RemoteMemory, ImmediateDataFollowsTheLastByte) {
   ASSERT_OK(b().regions.open(kKey, memory, {}));
   const Data source = pattern(memory.size(), 2);

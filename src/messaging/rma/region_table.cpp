@@ -1,5 +1,6 @@
 #include "messaging/rma/region_table.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "messaging/memory/buffer.hpp"
@@ -11,7 +12,7 @@ Errc Region::check(std::uint64_t offset, std::uint64_t length, Rights needed) co
   if (offset < base || offset - base > size || length > size - (offset - base)) return Errc::out_of_bounds;
   if (probe == nullptr) return Errc::ok;
   const bool for_writing = (static_cast<unsigned>(needed) & static_cast<unsigned>(Rights::write)) != 0;
-  return probe(at(offset).first(length), for_writing) ? Errc::ok : Errc::out_of_bounds;
+  return probe(at(offset).first(std::min(length, kLongestProbe)), for_writing) ? Errc::ok : Errc::out_of_bounds;
 }
 
 Bytes Region::at(std::uint64_t offset) const {

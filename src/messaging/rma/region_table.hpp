@@ -15,6 +15,10 @@ using PageProbe = bool (*)(Bytes range, bool for_writing);
 
 /// Memory that peers may access: one or more pieces, which they name as one range that starts at `base`.
 struct Region {
+  /// The most bytes of a sparse region that one `check` probes. A probe faults its pages in, which takes some
+  /// milliseconds for this many, and no peer is answered meanwhile.
+  static constexpr std::uint64_t kLongestProbe = 16 << 20;
+
   std::vector<Bytes> pieces;
   std::uint64_t base = 0;
   std::uint64_t size = 0;
@@ -29,6 +33,7 @@ struct Region {
   std::uintptr_t sparse_start = 0;
 
   /// Whether a peer may access this range with the `needed` rights: `ok`, `out_of_bounds` or `access_denied`.
+  /// In a sparse region, what lies beyond the first `kLongestProbe` bytes must be checked again before it is touched.
   Errc check(std::uint64_t offset, std::uint64_t length, Rights needed) const;
   /// The contiguous bytes from `offset`, which must be within bounds, to the end of the piece that contains it.
   Bytes at(std::uint64_t offset) const;

@@ -97,11 +97,25 @@ Bytes Responder::landing(const PeerState& peer_state) {
   IncomingRma& incoming = *peer_state.incoming;
   if (!incoming.status.ok()) return {};
   if (incoming.atomic) return incoming.operands.at(incoming.arrived);
-  if (const Region* region = regions_.find(incoming.access.key, incoming.serial)) {
-    return region->at(incoming.access.offset + incoming.arrived);
+  const Region* region = regions_.find(incoming.access.key, incoming.serial);
+  if (region == nullptr) return cut_short(incoming, Errc::bad_key);
+  const std::uint64_t offset = incoming.access.offset + incoming.arrived;
+  const Bytes place = region->at(offset);
+  if (region->probe == nullptr) [[likely]] {
+    return place;
   }
+  // The first stretch was probed when the write arrived, and each later one is probed as the write reaches it.
+  const std::uint64_t into_stretch = incoming.arrived % Region::kLongestProbe;
+  if (into_stretch == 0 && incoming.arrived != 0) {
+    const Errc flaw = region->check(offset, incoming.size - incoming.arrived, Rights::write);
+    if (flaw != Errc::ok) return cut_short(incoming, flaw);
+  }
+  return place.first(std::min<std::uint64_t>(place.size(), Region::kLongestProbe - into_stretch));
+}
+
+Bytes Responder::cut_short(IncomingRma& write, Errc reason) {
   ++statistics_.rma_cut_short;
-  incoming.status = {Errc::bad_key, incoming.arrived == 0 ? Outcome::did_not_happen : Outcome::may_have_happened};
+  write.status = {reason, write.arrived == 0 ? Outcome::did_not_happen : Outcome::may_have_happened};
   return {};
 }
 

@@ -69,6 +69,8 @@ class Responder {
     return !peer_state.incoming && peer_state.control_messages.answers + peer_state.reply_cost + cost <= kRmaWindow;
   }
   IncomingRma* begin(PeerState& peer_state, const RmaFields& access, std::uint64_t size);
+  /// Has the rest of the write discarded, and returns the empty landing that says so.
+  Bytes cut_short(IncomingRma& write, Errc reason);
   void finish_write(PeerState& peer_state, const IncomingRma& write);
   void finish_atomic(PeerState& peer_state, const IncomingRma& incoming);
   void refuse(PeerState& peer_state, std::uint32_t id, Status status);
