@@ -111,6 +111,7 @@ class SENNIT_API DatagramProvider {
   /// Registers memory and returns its key, or nothing at the provider's limit. It is called only if
   /// `needs_registration`.
   virtual std::optional<MemoryKey> register_memory(ConstBytes /*range*/) { return MemoryKey{}; }
+  /// Once this returns, the device must not touch the memory, even for a burst that is unfinished.
   virtual void deregister_memory(MemoryKey /*key*/) {}
 };
 

@@ -203,6 +203,8 @@ void Stack::stop(Status cause) {
   polled_shm_.reset();
   polled_datagrams_.reset();
   shm_.reset();
+  // A device may still be reading the transport's buffers. Deregistering them stops it, and otherwise only its own end.
+  if (datagrams_ && !port_.provider()->limits().needs_registration) port_.release();
   datagrams_.reset();
   port_.release();
   registration_.reset();
