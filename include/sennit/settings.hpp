@@ -44,8 +44,6 @@ struct SENNIT_API Settings {
   std::size_t socket_bytes = 4 << 20;   ///< The size in bytes of socket buffer to ask the kernel for. It may give less.
   std::size_t mtu = 0;                  ///< The MTU in bytes, or 0 for that of the interface.
   bool offload = true;                  ///< Use segmentation and receive offload where the kernel has them.
-  /// Has no effect, and is kept so that old settings stay valid. An ICMP error alone never fails a peer.
-  bool trust_icmp = true;
   bool attach = true;  ///< Let `shm` read large messages straight from the sender, where the kernel allows it.
   std::size_t direct_ring = 64;  ///< How many descriptors each ring of the `direct` adapter holds.
   double inject_loss = 0;        ///< Percent of outgoing packets dropped on purpose, for trials.

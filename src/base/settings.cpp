@@ -197,7 +197,6 @@ Settings Settings::from_environment() {
 
 void Settings::set(std::string_view name, std::string_view value) {
   const std::string variable = current_name(variable_of(name));
-  if (variable == "SENNIT_TRUST_ICMP") return;  // It is no longer needed, and is still accepted.
   bool known = false;
   for_each_setting([&]<class T>(std::string_view row_name, T Settings::* field, auto kind, std::string_view) {
     if (variable_of(row_name) != variable) return;
