@@ -35,8 +35,8 @@ enum class DataType : std::uint8_t {
 struct ElementType {
   DataType type = DataType::opaque;
   std::uint32_t size_bytes = 1;
-  /// Any number, such as a hash of its name, that tells an opaque type from others of its size. The ranks must agree on
-  /// it.
+  /// Any number that the ranks must agree on: a hash of an opaque type's name, which tells it from others of its size,
+  /// or one of an array's shape.
   std::uint32_t identity = 0;
 
   bool operator==(const ElementType&) const = default;

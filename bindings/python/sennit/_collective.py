@@ -44,10 +44,10 @@ def _bytes_of(array: np.ndarray | None) -> Any:
     return array.reshape(-1).view(np.uint8)
 
 
-def _element_of(dtype: np.dtype) -> tuple[int, int, int]:
+def _element_of(dtype: np.dtype, identity: int) -> tuple[int, int, int]:
     """The type, size and identity of an `ElementType`. Raw bytes have no identity, and so match a struct of C or C++."""
     if dtype in _TYPES:
-        return _TYPES[dtype], dtype.itemsize, 0
+        return _TYPES[dtype], dtype.itemsize, identity
     is_raw = dtype.kind == "V" and dtype.names is None
     return _OPAQUE, dtype.itemsize, 0 if is_raw else zlib.crc32(str(dtype).encode()) | 1
 
@@ -64,7 +64,8 @@ class CollectiveRequest(Request[T]):
 
     def __init__(self, group: _core.Group, kind: str, data: np.ndarray | None, out: np.ndarray | None, *,
                  op: Operation = "sum", commutative: bool = False, root: int = 0, counts: Sequence[int] = (),
-                 receive_counts: Sequence[int] = ()):
+                 receive_counts: Sequence[int] = (), identity: int = 0):
+        """`identity` is a further number that the ranks must agree on, for arrays of numbers."""
         self._tasks = {}
         self._group, self._out = group, out
         self._code: str | None = None
@@ -73,8 +74,8 @@ class CollectiveRequest(Request[T]):
         if out is not None and out.dtype != dtype:
             raise TypeError(f"the input is {dtype}, and the output {out.dtype}")
         core_op: Any = _number_of(op) if isinstance(op, (str, Op)) else self._on_memory(op, dtype, self._raised)
-        self._call = group.start(_KINDS.index(kind), _bytes_of(data), _bytes_of(out), _element_of(dtype), core_op,
-                                 commutative, root, counts, receive_counts)
+        self._call = group.start(_KINDS.index(kind), _bytes_of(data), _bytes_of(out), _element_of(dtype, identity),
+                                 core_op, commutative, root, counts, receive_counts)
         _under_way.add(self)
         if len(_under_way) & (len(_under_way) - 1) == 0 and len(_under_way) > 1:  # at each doubling
             for request in list(_under_way):

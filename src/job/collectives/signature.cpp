@@ -53,8 +53,6 @@ std::string Signature::describe() const {
     text += " of uneven blocks";
   } else if (kHashed.of(bits_) == 0) {
     text += fmt::format(" of {} bytes", kSize.of(bits_));
-  } else if (kType.of(bits_) < kOpaque) {
-    text += " of 2 GiB or more";
   }
   if (kType.of(bits_) < kOpaque) text += fmt::format(" of {}", name_of(static_cast<DataType>(kType.of(bits_))));
   if (kind == Kind::reduce || kind == Kind::all_reduce || kind == Kind::reduce_scatter) {
@@ -72,8 +70,11 @@ std::string_view Signature::difference_from(Signature other) const {
   if (kType.of(different) != 0) return "gave different types to a collective";
   if (kOperation.of(different) != 0) return "gave different operations to a collective";
   if (kRoot.of(different) != 0) return "gave different roots to a collective";
-  if (kType.of(bits_) >= kOpaque && kHashed.of(bits_ | other.bits_) != 0)
+  const std::uint64_t either = bits_ | other.bits_;
+  if (kHashed.of(either) != 0 && kType.of(bits_) >= kOpaque)
     return "gave different types or numbers of bytes to a collective";
+  if (kHashed.of(either) != 0 && kUneven.of(either) == 0)
+    return "gave different shapes or numbers of bytes to a collective";
   return "gave different numbers of bytes to a collective";
 }
 

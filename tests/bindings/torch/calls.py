@@ -91,6 +91,25 @@ class Results(unittest.TestCase):
         dist.reduce_scatter_tensor(whole[:2], whole)
         equal(whole[:2], sum(map(of, range(size)))[2 * rank:][:2])
 
+    def test_flat_and_stacked_buffers_may_stand_for_shaped_ones(self):
+        everyone = torch.stack([of(member) for member in range(size)])
+        for given, shape in (((6, 3), (54,)), ((6, 3), (3, 6, 3)), ((6, 3), (3, 18)), ((18,), (2, 27)), ((2, 3, 3), (18, 3))):
+            dist.all_gather_into_tensor(whole := torch.empty(shape), of(rank).view(given))
+            equal(whole, everyone.view(shape))
+            dist.reduce_scatter_tensor(part := torch.empty(given), whole, Op.MAX)
+            equal(part, of(rank).view(given))
+        dist.all_to_all_single(tensor := torch.empty(6, 3), of(rank).view(3, 6))
+        equal(tensor, everyone[:, 2 * rank:2 * rank + 2].reshape(6, 3))
+        dist.all_reduce(tensor := of(rank).view([(6, 3), (1, 6, 3), (6, 1, 3)][rank]))
+        equal(tensor.view(6, 3), everyone.sum(0))
+        shape = [(2, 3, 3), (18,), (6, 3)][rank]
+        dist.broadcast(tensor := of(rank).view(shape), 0)
+        equal(tensor, of(0).view(shape))
+        send = dist.isend(of(rank).view(shape), (rank + 1) % size)
+        dist.recv(tensor, (rank - 1) % size)
+        send.wait()
+        equal(tensor, of((rank - 1) % size).view(shape))
+
     def test_objects_parameters_and_resizable_tensors(self):
         dist.all_gather_object(objects := [None] * size, {"rank": "x" * rank})
         self.assertEqual(objects, [{"rank": "x" * member} for member in range(size)])
@@ -189,6 +208,40 @@ class Errors(unittest.TestCase):
         if rank == 1:
             self.assertRaisesRegex(RuntimeError, "rank 0 sent 4 bytes", dist.recv, torch.ones(2), 0)
             self.assertRaisesRegex(RuntimeError, "recv from rank 0", dist.recv, torch.ones(2), 0)
+
+    def test_a_message_of_another_dtype_or_shape_is_an_error(self):
+        for sent, into, text in ((torch.ones(2, dtype=torch.int32), torch.ones(2), "sent torch.int32, and .* torch.float32"),
+                                 (torch.ones(2).half(), torch.ones(2).bfloat16(), "sent torch.float16"),
+                                 (torch.ones(2, 4), torch.ones(4, 2), r"do not fit the shape \[4, 2\]")):
+            if rank == 0:
+                dist.send(sent, 1)
+            if rank == 1:
+                self.assertRaisesRegex(RuntimeError, text, dist.recv, into, 0)
+
+    def test_ranks_that_reduce_different_shapes_are_named(self):
+        tensor = torch.ones((2, 3) if rank == 2 else (3, 2))
+        for call in (lambda g: dist.all_reduce(tensor, group=g), lambda g: (dist.reduce(tensor, 0, group=g), dist.barrier(g)),
+                     lambda g: dist.all_reduce_coalesced([torch.ones(length) for length in tensor.shape], group=g)):
+            self.assertRaisesRegex(RuntimeError, r"ranks (2 and \d|\d and 2) gave different shapes", call, dist.new_group())
+
+    def test_an_output_that_would_cut_rows_apart_fails_all(self):
+        def shaped(rows, columns):
+            return torch.ones((columns, rows) if rank == 1 else (rows, columns))
+
+        block, blocks = torch.ones(2, 4), [torch.ones(2, 4) for _ in range(size)]
+        for call in (lambda g: dist.all_gather(blocks, shaped(2, 4), g),
+                     lambda g: dist.all_gather_into_tensor(shaped(6, 4), block, g),
+                     lambda g: dist.all_gather_coalesced([[each] for each in blocks], [shaped(2, 4)], g),
+                     lambda g: dist.gather(shaped(2, 4), blocks if rank == 1 else None, 1, g),
+                     lambda g: dist.scatter(shaped(2, 4), blocks if rank == 1 else None, 1, g),
+                     lambda g: dist.reduce_scatter(shaped(2, 4), blocks, group=g),
+                     lambda g: dist.reduce_scatter_tensor(block, shaped(6, 4), group=g),
+                     lambda g: dist.all_to_all([shaped(2, 4) for _ in blocks], blocks, g),
+                     lambda g: dist.all_to_all_single(shaped(6, 9), torch.ones(6, 9), group=g)):
+            group = dist.new_group()
+            with self.assertRaisesRegex(RuntimeError, "do not fit" if rank == 1 else "rank 1 aborted"):
+                call(group)
+                dist.barrier(group)
 
     def test_a_timeout_names_the_rank_that_is_late(self):
         patience, options = timedelta(seconds=0.5), dist.BarrierOptions()

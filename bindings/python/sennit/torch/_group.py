@@ -19,6 +19,7 @@ from ._channel import Channel
 from ._completer import Completer
 from ._errors import for_torch
 from ._operation import Collective, Operation, Receive, ReceiveFromAny
+from ._shapes import describe, identity_of, require_fit
 from ._tensors import Flat
 from ._work import Work
 
@@ -116,6 +117,17 @@ class ProcessGroup(dist.ProcessGroup):
             raise error_for("invalid_argument", f"each tensor of the list should have {like.numel()} elements")
         return blocks
 
+    def _own_block(self, flat: Flat) -> Tensor:
+        """The tensor through which this rank's data goes to itself: the only one, or else its own of the list."""
+        return flat.tensors[self.rank() if len(flat.tensors) > 1 else 0]
+
+    def _move(self, kind: str, data: Flat | None, out: Flat | None, options: Any, block: int | None = None,
+              **arguments: Any) -> Collective:
+        """Starts a call whose input and output are different tensors. `block` is as for `require_fit`."""
+        if data is not None and out is not None:
+            require_fit(self._own_block(data), self._own_block(out), block)
+        return self._start(kind, data, out, options, **arguments)
+
     @staticmethod
     def _counts(blocks: Sequence[Tensor]) -> list[int]:
         sizes = _sizes(blocks)
@@ -150,74 +162,79 @@ class ProcessGroup(dist.ProcessGroup):
     @_collective
     def allreduce(self, tensors: Any, opts: Any = None) -> Operation:
         flat = Flat(_one(tensors), read=True)
-        return self._start("all_reduce", flat, flat, opts, op=_operation_of(opts))
+        return self._start("all_reduce", flat, flat, opts, op=_operation_of(opts), identity=identity_of(flat.tensors))
 
     @_collective
     def allreduce_coalesced(self, tensors: Sequence[Tensor], opts: Any = None) -> Operation:
         flat = Flat(tensors, read=True)
-        return self._start("all_reduce", flat, flat, opts, op=_operation_of(opts))
+        return self._start("all_reduce", flat, flat, opts, op=_operation_of(opts), identity=identity_of(flat.tensors))
 
     @_collective
     def reduce(self, tensors: Any, opts: Any = None, op: Any = None) -> Operation:
         flat, root = Flat(_one(tensors), read=True), _root_of(opts)
         op = _operation_of(op if isinstance(opts, int) else opts)
-        return self._start("reduce", flat, flat if root == self.rank() else None, opts, op=op, root=root)
+        return self._start("reduce", flat, flat if root == self.rank() else None, opts, op=op, root=root,
+                           identity=identity_of(flat.tensors))
 
     @_collective
     def allgather(self, outputs: Any, inputs: Any, opts: Any = None) -> Operation:
         blocks = self._blocks(outputs)
-        return self._start("all_gather", Flat(_one(inputs), read=True), Flat(blocks, read=False), opts,
-                           counts=self._counts(blocks))
+        return self._move("all_gather", Flat(_one(inputs), read=True), Flat(blocks, read=False), opts,
+                          counts=self._counts(blocks))
 
     @_collective
     def _allgather_base(self, output: Tensor, input: Tensor, opts: Any = None) -> Operation:
-        return self._start("all_gather", Flat([input], read=True), Flat([output], read=False), opts)
+        return self._move("all_gather", Flat([input], read=True), Flat([output], read=False), opts)
 
     @_collective
     def allgather_coalesced(self, outputs: Sequence[Sequence[Tensor]], inputs: Sequence[Tensor], opts: Any = None) -> Operation:
         if len(outputs) != self.size() or any(_sizes(each) != _sizes(inputs) for each in outputs):
             raise error_for("invalid_argument", "the output should have, for each rank, tensors of the inputs' sizes")
+        for input, output in zip(inputs, outputs[self.rank()]):
+            require_fit(input, output)
         return self._start("all_gather", Flat(inputs, read=True), Flat([t for each in outputs for t in each], read=False), opts)
 
     @_collective
     def gather(self, outputs: Any, inputs: Any, opts: Any = None) -> Operation:
         own, root = _one(inputs), _root_of(opts)
         out = Flat(self._blocks(outputs, own[0]), read=False) if root == self.rank() else None
-        return self._start("gather", Flat(own, read=True), out, opts, root=root)
+        return self._move("gather", Flat(own, read=True), out, opts, root=root)
 
     @_collective
     def scatter(self, outputs: Any, inputs: Any, opts: Any = None) -> Operation:
         own, root = _one(outputs), _root_of(opts)
         data = Flat(self._blocks(inputs, own[0]), read=True) if root == self.rank() else None
-        return self._start("scatter", data, Flat(own, read=False), opts, root=root)
+        return self._move("scatter", data, Flat(own, read=False), opts, root=root)
 
     @_collective
     def reduce_scatter(self, outputs: Any, inputs: Any, opts: Any = None) -> Operation:
         blocks = self._blocks(inputs)
-        return self._start("reduce_scatter", Flat(blocks, read=True), Flat(_one(outputs), read=False), opts,
-                           op=_operation_of(opts), counts=self._counts(blocks))
+        return self._move("reduce_scatter", Flat(blocks, read=True), Flat(_one(outputs), read=False), opts,
+                          op=_operation_of(opts), counts=self._counts(blocks))
 
     @_collective
     def _reduce_scatter_base(self, output: Tensor, input: Tensor, opts: Any = None) -> Operation:
-        return self._start("reduce_scatter", Flat([input], read=True), Flat([output], read=False), opts, op=_operation_of(opts))
+        return self._move("reduce_scatter", Flat([input], read=True), Flat([output], read=False), opts, op=_operation_of(opts))
 
     @_collective
     def alltoall(self, outputs: Sequence[Tensor], inputs: Sequence[Tensor], opts: Any = None) -> Operation:
-        return self._start("all_to_all", Flat(self._blocks(inputs), read=True), Flat(self._blocks(outputs), read=False), opts,
-                           counts=_sizes(inputs), receive_counts=_sizes(outputs))
+        return self._move("all_to_all", Flat(self._blocks(inputs), read=True), Flat(self._blocks(outputs), read=False), opts,
+                          counts=_sizes(inputs), receive_counts=_sizes(outputs))
 
     @_collective
     def alltoall_base(self, output: Tensor, input: Tensor, output_rows: Sequence[int], input_rows: Sequence[int],
                       opts: Any = None) -> Operation:
-        return self._start("all_to_all", Flat([input], read=True), Flat([output], read=False), opts,
-                           counts=self._split(input, input_rows), receive_counts=self._split(output, output_rows))
+        counts = self._split(input, input_rows)
+        return self._move("all_to_all", Flat([input], read=True), Flat([output], read=False), opts, counts[self.rank()],
+                          counts=counts, receive_counts=self._split(output, output_rows))
 
     @_message
     def send(self, tensors: Any, to: int, tag: int) -> Operation:
         # A send that times out cannot be taken back, and its tensor is then the caller's again.
         channel, data = self._channel, Flat(_one(tensors), read=True, private=True)
         peer = channel.peer_for(to)
-        return Operation(channel, f"send to rank {peer}", channel.job.send(peer, channel.tag_for(tag), data.array.view("u1")))
+        request = channel.job.send(peer, channel.tag_for(tag), data.array.view("u1"), immediate=describe(data.tensors[0]))
+        return Operation(channel, f"send to rank {peer}", request)
 
     @_message
     def recv(self, tensors: Any, source: int, tag: int) -> Operation:

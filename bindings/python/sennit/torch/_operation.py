@@ -13,6 +13,7 @@ from ..errors import Canceled, Error, PeerFailed, TimedOut, error_for
 from ..request import Request
 from ._channel import Channel
 from ._errors import for_torch
+from ._shapes import require_described
 from ._tensors import Flat
 
 # A receive from any rank that has waited for so long begins to watch the ranks that could send to it.
@@ -97,7 +98,8 @@ class Receive(Operation):
     source = -1  # The sender's rank in the group, once the receive has succeeded.
 
     def _succeed(self, outcome: Completion) -> None:
-        assert self.output is not None and isinstance(outcome.peer, int)
+        assert self.output is not None and isinstance(outcome.peer, int) and outcome.immediate is not None
+        require_described(self.output.tensors[0], outcome.immediate, outcome.peer)
         if outcome.size != self.output.array.nbytes:
             raise error_for("invalid_argument", f"rank {outcome.peer} sent {outcome.size} bytes, and the tensor has "
                                                 f"{self.output.array.nbytes}")

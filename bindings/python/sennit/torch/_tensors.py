@@ -10,9 +10,9 @@ import torch
 from .._collective import bfloat16
 from ..errors import error_for
 
-_DTYPES = {getattr(torch, name): np.dtype(name) for name in
-           "bool uint8 int8 int16 int32 int64 float16 float32 float64 complex64 complex128".split()}
-_DTYPES[torch.bfloat16] = bfloat16
+DTYPES = {getattr(torch, name): np.dtype(name) for name in
+          "bool uint8 int8 int16 int32 int64 float16 float32 float64 complex64 complex128".split()}
+DTYPES[torch.bfloat16] = bfloat16
 
 
 class _Memory:
@@ -26,7 +26,7 @@ class _Memory:
 
 
 def _array_of(tensor: torch.Tensor) -> np.ndarray:
-    dtype, count = _DTYPES[tensor.dtype], tensor.numel()
+    dtype, count = DTYPES[tensor.dtype], tensor.numel()
     return np.asarray(_Memory(tensor, count * dtype.itemsize)).view(dtype) if count else np.empty(0, dtype)
 
 
@@ -39,7 +39,7 @@ def _check(tensors: Sequence[torch.Tensor]) -> None:
                                            "make the embedding with `sparse=False`")
         if not tensor.is_cpu:  # type: ignore[attr-defined]
             raise error_for("unsupported", f"the tensor is on {tensor.device}, and Sennit takes only those on the CPU")
-        if tensor.dtype not in _DTYPES:
+        if tensor.dtype not in DTYPES:
             raise error_for("unsupported", f"Sennit takes no tensors of {tensor.dtype}")
         if tensor.dtype is not tensors[0].dtype:
             raise error_for("invalid_argument", f"the tensors must have one dtype, not {tensors[0].dtype} and {tensor.dtype}")
