@@ -156,9 +156,13 @@ These held in C: `wait_any` on collectives; quiet requests; requests that outliv
 a restore and an old subgroup after a recovery; and a save during another. In torch: sizes that do not divide, splits and dtypes that disagree, operations that a type lacks, aliased
 outputs, and messages to oneself or in a subgroup. The latest commits were only read.
 
-Left as they are:
+What it left was mended afterwards:
 
-- A send or a region of `SIZE_MAX` bytes is accepted, and a save of so many crashes its own rank. The caller has named memory that it does not have.
-- A peek with an unknown action is accepted, and so are unknown bits in a region's rights.
-- torch's collectives do not compare shapes, so a 2 × 3 input fills a 3 × 2 output, and `all_to_all_single` may change the width of rows. A `recv` does not compare dtypes.
-  [The guide](../docs/pytorch.md#what-works) now says so.
+| what was accepted | the fix, and what it was chosen over |
+|---|---|
+| A send, region or save of `SIZE_MAX` bytes. The save crashed its own rank. | No range may have 2⁵⁶ bytes. The short path used to compare the pointer with 0, and now compares it with the size, which finds both mistakes in one instruction. |
+| A peek with an unknown action, and unknown bits in a region's rights | They are refused. |
+| torch's `recv` of another dtype or shape | The message's immediate data holds the dtype, and one bit for the size of each kind of row. Bits, unlike a hash, let a flat buffer match any shape. |
+| A 2 × 3 input for a 3 × 2 output in torch's collectives | Each rank compares its own input and output. A reduction also mixes its shape into the call's signature, since torch itself would not add tensors of two shapes. |
+
+A `broadcast` still does not compare shapes. A flat buffer for a shaped tensor is right there, which a hash cannot allow, and the signature has no room for the bits.

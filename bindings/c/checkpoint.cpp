@@ -10,7 +10,7 @@ struct sennit_checkpoint {
   const NamedBuffers& list(const sennit_named_buffer* buffers, std::size_t count) try {
     listed.clear();
     for (const auto& [name, data, size] : std::span(buffers, count)) {
-      if (name == nullptr || (data == nullptr && size != 0)) return unusable;
+      if (name == nullptr) return unusable;
       listed.emplace_back(name, data, size);
     }
     return listed;

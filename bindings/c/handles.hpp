@@ -1,7 +1,9 @@
 // What lies behind the opaque types of sennit.h, and how errors and values cross into C.
 #pragma once
 
+#include <algorithm>
 #include <bit>
+#include <cstring>
 #include <optional>
 
 #include "sennit/sennit.h"
@@ -53,6 +55,15 @@ struct sennit_request {
 };
 
 namespace sennit::c {
+
+/// C lets an enumeration hold any number. One that does not fit in a byte stays invalid, and does not wrap around.
+template <class Narrow, class Wide>
+Narrow narrowed(const Wide& value) {
+  unsigned number = 0;
+  static_assert(sizeof number == sizeof value);
+  std::memcpy(&number, &value, sizeof number);
+  return static_cast<Narrow>(std::min(number, 255U));
+}
 
 /// Sets the thread's last error, and returns the code.
 int fail(Errc code, std::string_view text, std::optional<int> failed_rank = {});

@@ -11,7 +11,7 @@ int sennit_register(sennit_endpoint* endpoint, void* memory, size_t size, int ri
 int sennit_register_with(sennit_endpoint* endpoint, void* memory, size_t size, int rights, const uint64_t* key,
                          sennit_counter* writes, sennit_region** region) {
   *region = nullptr;
-  RegionOptions options{.rights = static_cast<Rights>(rights), .write_counter = from_c(writes)};
+  RegionOptions options{.rights = narrowed<Rights>(rights), .write_counter = from_c(writes)};
   if (key != nullptr) options.key = RegionKey{*key};
   return guarded([&] { *region = new sennit_region{{endpoint->domain(), {memory, size}, options}}; });
 }

@@ -14,15 +14,6 @@ constexpr sennit_options kNoOptions{};
 
 RemoteAddress remote_of(sennit_remote remote) { return {RegionKey{remote.key}, remote.offset}; }
 
-/// C lets an enumeration hold any number. One that does not fit in a byte stays invalid, and does not wrap around.
-template <class Narrow, class Wide>
-Narrow narrowed(const Wide& value) {
-  unsigned number = 0;
-  static_assert(sizeof number == sizeof value);
-  std::memcpy(&number, &value, sizeof number);
-  return static_cast<Narrow>(std::min(number, 255U));
-}
-
 /// The options and the buffer of one call, as C++ takes them.
 class Call {
  public:
@@ -124,7 +115,7 @@ int sennit_cancel(sennit_endpoint* endpoint, void* context) { return endpoint->e
 int sennit_peek(sennit_endpoint* endpoint, int from, uint64_t tag, sennit_peek_action action,
                 const sennit_options* options) {
   const Call call(endpoint, options);
-  return call.post(&Endpoint::peek, &Endpoint::async_peek, Peer(from), tag, static_cast<PeekAction>(action),
+  return call.post(&Endpoint::peek, &Endpoint::async_peek, Peer(from), tag, narrowed<PeekAction>(action),
                    call.receiving());
 }
 

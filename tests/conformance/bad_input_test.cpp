@@ -32,6 +32,15 @@ TEST_P(Conformance, ACallThatMakesNoSenseIsRefusedOnTheSpot) {
     EXPECT_EQ(endpoint.send(self, 1, many), Errc::too_large);
     EXPECT_EQ(endpoint.send(self, 1, {nullptr, 8}), Errc::invalid_argument);
     EXPECT_EQ(endpoint.receive(self, 1, {nullptr, 8}), Errc::invalid_argument);
+    const Bytes absurd[] = {Bytes(large.data(), SIZE_MAX / 2), Bytes(large.data(), SIZE_MAX / 2),
+                            Bytes(large).first(3)};
+    for (const IoVec& buffer : {IoVec(large.data(), SIZE_MAX / 2), IoVec(absurd)}) {
+      EXPECT_EQ(endpoint.receive(self, 1, buffer), Errc::invalid_argument);
+      EXPECT_EQ(endpoint.read(self, {}, buffer), Errc::invalid_argument);
+    }
+    EXPECT_EQ(endpoint.send(self, 1, {large.data(), SIZE_MAX / 2}), Errc::invalid_argument);
+    EXPECT_EQ(endpoint.write(self, {}, {large.data(), SIZE_MAX / 2}), Errc::invalid_argument);
+    EXPECT_EQ(endpoint.peek(self, 1, PeekAction{3}), Errc::invalid_argument);
     EXPECT_EQ(endpoint.receive(self, 1, large, {.multi_min_free = 8}), Errc::invalid_argument);
     EXPECT_EQ(endpoint.receive_claimed(Claim{12345}, large), Errc::invalid_argument);
     EXPECT_EQ(endpoint.discard(Claim{}), Errc::invalid_argument);

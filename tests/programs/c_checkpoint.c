@@ -32,6 +32,8 @@ int main(int count, char** arguments) {
     REQUIRE(sennit_checkpoint_restore(checkpoint, buffers, 1, &restored) == SENNIT_OK && restored.version == 0);
     const sennit_named_buffer null_on_one = {"value", sennit_rank(job) == 0 ? NULL : &value, sizeof value};
     REQUIRE(sennit_checkpoint_save(checkpoint, &null_on_one, 1, NULL) == SENNIT_INVALID_ARGUMENT);
+    const sennit_named_buffer absurd_on_one = {"value", &value, sennit_rank(job) == 0 ? SIZE_MAX : sizeof value};
+    REQUIRE(sennit_checkpoint_save(checkpoint, &absurd_on_one, 1, NULL) == SENNIT_INVALID_ARGUMENT);
     REQUIRE(sennit_checkpoint_save(checkpoint, buffers, 1, &version) == SENNIT_OK && version == 1);
     value = 100 + sennit_rank(job);
     buffers[1].size = (size_t)sennit_rank(job) + 1;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/memory_range.hpp"
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/counter_state.hpp"
 #include "fabric/objects/domain_state.hpp"
@@ -15,12 +16,18 @@ class RegionState : public InDomain {
   RegionState(std::shared_ptr<DomainState> owner, IoVec memory, const RegionOptions& options)
       : InDomain(std::move(owner)), start_{options.key ? *options.key : RegionKey{unguessable_number()}, options.base} {
     require_own(options.write_counter);
+    if (options.rights > Rights::read_write) {
+      throw Error(Errc::invalid_argument, "a region's rights can only be to read, to write, both or neither");
+    }
     if (options.sparse && memory.pieces().size() != 1) {
       throw Error(Errc::invalid_argument, "a sparse region must be one range of addresses");
     }
     for (const Bytes piece : memory.pieces()) {
       if (piece.empty() || options.sparse) continue;
-      if (piece.data() == nullptr) throw Error(Errc::invalid_argument, "cannot register memory at a null pointer");
+      if (is_impossible(piece)) {
+        throw Error(Errc::invalid_argument,
+                    "cannot register memory at a null pointer, or of a negative or absurd size");
+      }
       pieces_.push_back(piece);
     }
     const auto locked = lock();

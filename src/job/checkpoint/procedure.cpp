@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/memory_range.hpp"
+
 namespace sennit::checkpoint {
 
 Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement)
@@ -18,12 +20,14 @@ Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement)
 
 void Procedure::start_opening(Opening own, const NamedBuffers& buffers) {
   std::set<std::string_view> names;
-  for (const NamedBuffer& buffer : buffers) names.insert(buffer.name());
+  for (const NamedBuffer& buffer : buffers) {
+    if (!is_impossible(buffer.bytes())) names.insert(buffer.name());
+  }
   opening_ = own;
   opening_.vote = store_.vote(seat_.epoch);
   opening_.copies = seat_.placement.copies();
   opening_.inverted_copies = ~opening_.copies;
-  opening_.repeats_a_name = names.size() != buffers.size() ? seat_.rank + 1 : 0;
+  opening_.has_a_bad_list = names.size() != buffers.size() ? seat_.rank + 1 : 0;
   const Values fields(&opening_, sizeof opening_ / sizeof(std::uint64_t), element_type_of<std::uint64_t>());
   start_({Collective::Kind::all_reduce, fields, fields, ReduceOp::max});
 }
@@ -36,9 +40,9 @@ bool Procedure::end_opening() {
   } else if (opening_.copies != ~opening_.inverted_copies) {
     refuse(Errc::invalid_argument, fmt::format("some ranks ask for {} copies of the checkpoint, and others for {}",
                                                ~opening_.inverted_copies, opening_.copies));
-  } else if (opening_.repeats_a_name != 0) {
+  } else if (opening_.has_a_bad_list != 0) {
     refuse(Errc::invalid_argument, fmt::format("rank {} lists two buffers of one name, or a value that cannot be used",
-                                               opening_.repeats_a_name - 1));
+                                               opening_.has_a_bad_list - 1));
   }
   return !done_;
 }

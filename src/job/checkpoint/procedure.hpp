@@ -45,8 +45,8 @@ class Procedure {
     std::uint64_t saves = 0, restores = 0;
     std::uint64_t copies = 0, inverted_copies = 0;
     std::uint64_t size_bytes = 0;  ///< The size in bytes of the copy that this rank is about to save.
-    /// This rank's number plus one if two of its buffers have the same name, and otherwise 0.
-    std::uint64_t repeats_a_name = 0;
+    /// This rank's number plus one if two of its buffers have the same name or one is impossible, and otherwise 0.
+    std::uint64_t has_a_bad_list = 0;
   };
 
   void start_opening(Opening own, const NamedBuffers& buffers);

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/assert.hpp"
+#include "base/memory_range.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::messaging {
@@ -51,7 +52,7 @@ Receives::Receives(PeerStates& peer_states, BufferPool& buffers, Completions& co
 Errc Receives::admit(Role role, const IoVec& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted) {
   if (completions_.closing()) return Errc::closed;
   if (buffer.pieces().size() > Limits::pieces) return Errc::too_large;
-  if (has_null_piece(buffer.pieces())) return Errc::invalid_argument;
+  if (has_impossible_piece(buffer.pieces())) return Errc::invalid_argument;
   if (slab_.lent() >= limit_ && (queued || slab_.lent() - limit_ >= kReserve)) {
     ++statistics_.posts_backpressured;
     return Errc::try_again;

@@ -51,6 +51,7 @@ Status TagMatcher::receive(PeerIndex from, Tag tag, const IoVec& buffer, const R
 }
 
 Status TagMatcher::peek(PeerIndex from, Tag tag, PeekAction action, const ReceiveOptions& options) {
+  if (action > PeekAction::discard) return Errc::invalid_argument;
   const Role role = action == PeekAction::look    ? Role::peek_look
                     : action == PeekAction::claim ? Role::peek_claim
                                                   : Role::peek_discard;

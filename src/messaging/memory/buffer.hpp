@@ -9,13 +9,6 @@
 
 namespace sennit::messaging {
 
-/// Whether any of the application's pieces has a null pointer and a size that is not 0.
-template <class Piece>
-bool has_null_piece(std::span<const Piece> pieces) {
-  const auto is_null = [](const Piece& piece) { return piece.data() == nullptr && !piece.empty(); };
-  return pieces.size() == 1 ? is_null(pieces[0]) : std::ranges::any_of(pieces, is_null);
-}
-
 /// The bytes from `offset` to the end of the piece that contains it, with the pieces taken end to end. Empty if
 /// `offset` is beyond them.
 inline Bytes piece_at(std::span<const Bytes> pieces, std::uint64_t offset) {

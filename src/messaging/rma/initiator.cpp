@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/assert.hpp"
+#include "base/memory_range.hpp"
 #include "messaging/rma/atomics.hpp"
 #include "sennit/limits.hpp"
 
@@ -61,7 +62,7 @@ Status Initiator::atomic(PeerIndex to, RemoteAddress target, const Atomic& atomi
     return Errc::invalid_argument;
   }
   if (scattered.size() > Limits::pieces) return Errc::too_large;
-  if (!scattered.empty() && (atomic.result != nullptr || has_null_piece(scattered) ||
+  if (!scattered.empty() && (atomic.result != nullptr || has_impossible_piece(scattered) ||
                              IoVec(scattered).size_bytes() < atomic.count * size_of(atomic.type))) {
     return Errc::invalid_argument;
   }

@@ -1,6 +1,7 @@
 #include "messaging/transfer/requests.hpp"
 
 #include "base/assert.hpp"
+#include "base/memory_range.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::messaging {
@@ -37,7 +38,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   }
   if (draft.pieces.size() > Limits::pieces || (copy_size > Limits::inject_bytes && !draft.buffered))
     return Errc::too_large;
-  if (has_null_piece(draft.pieces)) return Errc::invalid_argument;
+  if (has_impossible_piece(draft.pieces)) return Errc::invalid_argument;
 
   const std::size_t cost = BufferPool::cost(copy_size);
   PeerState::Requests::Usage& usage = peer_state.requests.usage[draft.operation != Operation::send];

@@ -98,6 +98,19 @@ TEST_P(CEndpoints, MistakesAreRefusedWithAReason) {
   EXPECT_THAT(sennit_last_error(), testing::HasSubstr("'nowhere' is no address"));
 }
 
+TEST_P(CEndpoints, NegativeSizesAndUnknownRightsAreRefused) {
+  char byte = 0;
+  const sennit_piece wrapping_to_one[] = {{&byte, SIZE_MAX}, {&byte, 2}};
+  const sennit_options copied_pieces{.flags = SENNIT_PIECES | SENNIT_COPY};
+  EXPECT_EQ(sennit_send(client, to_server, 1, &byte, SIZE_MAX, nullptr), SENNIT_INVALID_ARGUMENT);
+  EXPECT_EQ(sennit_send_with(client, to_server, 1, wrapping_to_one, 2, &copied_pieces), SENNIT_INVALID_ARGUMENT);
+  sennit_region* region = nullptr;
+  EXPECT_EQ(sennit_register(client, &byte, SIZE_MAX, SENNIT_READABLE, &region), SENNIT_INVALID_ARGUMENT);
+  for (const int rights : {4, 256 | SENNIT_WRITABLE, -1}) {
+    EXPECT_EQ(sennit_register(client, &byte, 1, rights, &region), SENNIT_INVALID_ARGUMENT) << rights;
+  }
+}
+
 TEST_P(CEndpoints, ACallWithTooManyPiecesLeavesNoRequest) {
   const std::vector<sennit_piece> pieces(Limits::pieces + 1);
   auto* request = reinterpret_cast<sennit_request*>(&done);  // As if it had never been set.
