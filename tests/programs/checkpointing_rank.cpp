@@ -11,19 +11,13 @@
 #include <sstream>
 #include <thread>
 
+#include "rank_support.hpp"
+
 using namespace sennit;
+using namespace sennit::test;
 using namespace std::chrono_literals;
 
 namespace {
-
-int number_in(const char* variable, int otherwise) {
-  const char* text = std::getenv(variable);
-  return text != nullptr ? std::atoi(text) : otherwise;
-}
-
-void require(bool holds, const char* what) {
-  if (!holds) throw std::runtime_error(fmt::format("wrong: {}", what));
-}
 
 template <class Call>
 Errc error_of(Call call) try {

@@ -14,9 +14,11 @@
 #include <thread>
 
 #include "base/random.hpp"
+#include "rank_support.hpp"
 #include "sim/scenarios/checked_collective.hpp"
 
 using namespace sennit;
+using namespace sennit::test;
 using namespace std::chrono_literals;
 using sim::CheckedCollective;
 using sim::CollectivePlan;
@@ -26,10 +28,6 @@ using Words = std::vector<std::string>;
 namespace {
 
 constexpr int kKinds = static_cast<int>(Kind::all_to_all) + 1;
-
-void require(bool holds, const std::string& what) {
-  if (!holds) throw std::runtime_error("wrong: " + what);
-}
 
 /// `bytes` is about the size of a rank's largest array.
 CollectivePlan plan_for(const Group& group, int number, std::size_t bytes) {

@@ -7,19 +7,13 @@
 #include <sennit/sennit.hpp>
 #include <thread>
 
+#include "rank_support.hpp"
+
 using namespace sennit;
+using namespace sennit::test;
 using namespace std::chrono_literals;
 
 namespace {
-
-int number_in(const char* variable, int otherwise) {
-  const char* text = std::getenv(variable);
-  return text != nullptr ? std::atoi(text) : otherwise;
-}
-
-void require(bool holds, const char* what) {
-  if (!holds) throw std::runtime_error(fmt::format("wrong: {}", what));
-}
 
 /// Every address is right, and the collectives leave a wildcard receive and the queue alone.
 void ring(Job& job) {

@@ -6,21 +6,15 @@
 #include <csignal>
 #include <sennit/sennit.hpp>
 
+#include "rank_support.hpp"
+
 using namespace sennit;
+using namespace sennit::test;
 using namespace std::chrono_literals;
 
 namespace {
 
 constexpr Tag kTag = 7;
-
-int number_in(const char* variable, int otherwise) {
-  const char* text = std::getenv(variable);
-  return text != nullptr ? std::atoi(text) : otherwise;
-}
-
-void require(bool holds, const char* what) {
-  if (!holds) throw std::runtime_error(fmt::format("wrong: {}", what));
-}
 
 bool is_victim(int rank) {
   const char* list = std::getenv("VICTIMS");

@@ -16,8 +16,8 @@ namespace {
 
 /// After the last fault, long enough for the deadline and then for traffic to show that it has resumed.
 constexpr auto kAftermath = std::chrono::seconds(12);
+constexpr Instant kLongestWait = 60 * kSecond;
 /// The lost host's peers hold operations for it about this long.
-constexpr Instant kLongestWaitForOperations = 60 * kSecond;
 constexpr Instant kLatencyWindow = 10 * kSecond;
 constexpr std::uint32_t kTimedOneIn = 16;
 
@@ -37,21 +37,22 @@ void for_each_at_once(std::deque<Victim>& victims, Act act) {
   for (std::future<void>& thread : threads) thread.get();
 }
 
+/// Waits until the condition holds, or for `kLongestWait`. The check then reports whatever is missing.
+template <class Condition>
+void await(std::chrono::milliseconds period, Condition holds) {
+  const Instant deadline = wall_clock() + kLongestWait;
+  while (!holds() && wall_clock() < deadline) std::this_thread::sleep_for(period);
+}
+
 /// On a busy machine a few seconds may hold little work, and so little for the check to find.
 void await_operations(const std::deque<Victim>& victims, std::size_t count) {
   const auto is_done = [count](const Victim& victim) { return victim.has_ended() || victim.has_posted(count); };
-  const Instant deadline = wall_clock() + kLongestWaitForOperations;
-  while (std::ranges::none_of(victims, is_done) && wall_clock() < deadline) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
-  }
+  await(std::chrono::milliseconds(100), [&] { return std::ranges::any_of(victims, is_done); });
 }
 
-/// A killed rank is missing from its job until its replacement has joined. If none does, the check reports that.
+/// A killed rank is missing from its job until its replacement has joined.
 void await_replacement(const Victim& victim) {
-  const Instant deadline = wall_clock() + kLongestWaitForOperations;
-  while (!victim.is_replaced() && wall_clock() < deadline) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  }
+  await(std::chrono::milliseconds(20), [&] { return victim.is_replaced(); });
 }
 
 /// Returns when the faults were over, and host 0 was killed if that was asked for.

@@ -150,10 +150,12 @@ TEST(CollectivesUnderFaults, AMessageThatIsLostBeforeItsReceiverCallsFailsTheGro
   }
 }
 
-// The cut outlasts the first notices too, so they must be repeated for a group that is gone.
-TEST(CollectivesUnderFaults, ALateRankHearsOfAFailureAfterTheOthersHaveDestroyedTheGroup) {
+/// Lets each of three ranks in turn be cut off and come late to a barrier, which the others have by then failed and
+/// destroyed. The cut outlasts the first notices too, so they must be repeated for a group that is gone.
+void for_each_late_rank(const std::function<void(Cluster&, SimulatedJob&, Node late)>& go_on) {
   constexpr Node kRanks = 3;
   for (Node late = 0; late < kRanks; ++late) {
+    SCOPED_TRACE(testing::Message() << "rank " << late);
     Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
     SimulatedJob job(cluster, {CollectivePlan::draw(Collective::Kind::barrier, 0, kRanks, 1)});
     for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now() + (rank == late ? 40s : 0s));
@@ -161,27 +163,23 @@ TEST(CollectivesUnderFaults, ALateRankHearsOfAFailureAfterTheOthersHaveDestroyed
     cluster.run_for(12s);
     ASSERT_TRUE(job.any(&Participant::failed));
     job.destroy_failed_groups();
-    EXPECT_TRUE(job.finishes_within(60s)) << "rank " << late;
+    go_on(cluster, job, late);
   }
 }
 
+TEST(CollectivesUnderFaults, ALateRankHearsOfAFailureAfterTheOthersHaveDestroyedTheGroup) {
+  for_each_late_rank([](Cluster&, SimulatedJob& job, Node) { EXPECT_TRUE(job.finishes_within(60s)); });
+}
+
 TEST(CollectivesUnderFaults, ALateRankHearsOfAFailureThatTheOthersHaveForgotten) {
-  constexpr Node kRanks = 3;
-  for (Node late = 0; late < kRanks; ++late) {
-    Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
-    SimulatedJob job(cluster, {CollectivePlan::draw(Collective::Kind::barrier, 0, kRanks, 1)});
-    for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now() + (rank == late ? 40s : 0s));
-    cluster.world_of(late).network.network_faults().add_cut({Cut::kAnyone, late, cluster.now(), cluster.now() + 35s});
-    cluster.run_for(12s);
-    ASSERT_TRUE(job.any(&Participant::failed));
-    job.destroy_failed_groups();
+  for_each_late_rank([](Cluster& cluster, SimulatedJob& job, Node late) {
     job.fail_further_groups(200);
-    EXPECT_TRUE(job.finishes_within(60s)) << "rank " << late;
+    EXPECT_TRUE(job.finishes_within(60s));
     cluster.run_for(20s);
     for (std::uint64_t number = 0; number < 200; ++number) {
-      ASSERT_TRUE(job.further_group_is_born_failed(late, number)) << "rank " << late << ", group " << number;
+      ASSERT_TRUE(job.further_group_is_born_failed(late, number)) << "group " << number;
     }
-  }
+  });
 }
 
 TEST(CollectivesUnderFaults, LongPausesFailCallsButNeverHangOrCorruptThem) {
