@@ -494,7 +494,7 @@ are killed (also during a recovery), paused for up to 12 s, cut off and restarte
    It now asks for itself within 1.4 s. With `--workload crowd --per-host 4 --faults 64 --gap 14 --kinds kill close`, two runs had 9 and 6 such failures before, and two had none after.
 
 Five alarms were the checker's or its workers'. Three are mended: it counted the fence of an operation that had been refused, the Python worker closed
-between a cancelled receive and its next attempt, and it took what a cancelled attempt had left in the buffer for a late write. Two can still fire in a long run:
+between a cancelled receive and its next attempt, and it took what a cancelled attempt had left in the buffer for a late write. Two more were looked into [later](#the-last-two-false-alarms):
 
 - On three hosts, `apart` and `one-way` together can break the direct path and the only detour. The checker excuses neither, and so calls the failure needless.
 - Accesses are applied in order. Behind a write of 20 MB, on a detour with 30% loss, none succeeded for 10.7 s, which `progress` reports although no promise bounds it.
@@ -555,3 +555,10 @@ It ran twice more, with 19 trials and fresh seeds each time. The first round was
   none of them, and the worker did not see that they were another message's. That is inferred, since the record holds no buffers. It now clears them behind an empty message too, if a peer has failed meanwhile.
 - **A needless failure, which is open.** A host's packets to one other host were cut at second 204.0. Rank 2's operations with rank 4, whose direct path was whole, then got no answer. Rank 4 was paused for 13 s from
   second 207.7, and was given up at 212.5, after only 4.8 s of that. Rank 4 had had a black hole just before, so the guess is that the session was on a detour which the cut broke, and took more than 3.6 s to return.
+
+## The last two false alarms
+
+**Faults that leave no path together.** The checker now works out when two workers had neither the direct path nor a detour (`tests/chaos/check/reachability.hpp`), and treats just those times as a
+partition. Excusing any overlap of two such faults would have been simpler, but on four hosts it would hide a library that does not find the last detour.
+`--hosts 3 --per-host 1 --calm --loss 0 --network clean --rate 500 --script 0:apart:4:14 1:one-way:4:14` had 47 needless failures before, and has none. With the first fault alone nothing is excused, and nothing fails.
+A path counts only if it carries packets both ways, since the library validates no other. So two `one-way` faults on three hosts leave none, though packets could still go round in a circle.

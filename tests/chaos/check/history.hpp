@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <vector>
 
 #include "chaos/check/digest.hpp"
@@ -34,6 +35,8 @@ class History {
   History(const History&) = delete;
   History& operator=(const History&) = delete;
 
+  /// Those at which an incarnation is known to have run.
+  auto ranks() const { return std::views::keys(ranks_); }
   /// In order of birth.
   const std::map<IncarnationId, Incarnation>& lives_at(Rank rank) const;
   const Incarnation& incarnation(IncarnationId id) const { return lives_at(rank_of(id)).at(id); }

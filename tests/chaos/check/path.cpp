@@ -1,5 +1,7 @@
 #include "chaos/check/path.hpp"
 
+#include "chaos/check/reachability.hpp"
+
 namespace sennit::chaos {
 
 Path::Path(const History& history, const Digest& from, const Neighbour& to)
@@ -41,6 +43,7 @@ void Path::add_incarnations(const History& history, Rank rank) {
 
 void Path::add_faults(const History& history, const Digest& from, const Neighbour& to) {
   const Rank own = rank_of(from.incarnation());
+  troubled.add(times_without_a_path(history, own, to.rank));
   for (const Fault& fault : history.faults) {
     const bool ours = fault.hits(own), theirs = fault.hits(to.rank), narrow = fault.kind.starts_with("narrow");
     if (fault.kind == "pause" && (ours || theirs)) {

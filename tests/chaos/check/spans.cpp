@@ -21,6 +21,15 @@ void Spans::add(const Spans& other) {
   for (const auto& [begin, end] : other) add({begin, end});
 }
 
+Spans Spans::within(const Spans& other) const {
+  Spans both;
+  for (const auto& [begin, end] : other) {
+    for (auto at = first_reaching(begin); at != ends_.end() && at->first < end; ++at)
+      both.add(Span{begin, end}.within({at->first, at->second}));
+  }
+  return both;
+}
+
 std::int64_t Spans::overlap(Span span) const {
   std::int64_t total = 0;
   for (auto at = first_reaching(span.begin); at != ends_.end() && at->first < span.end; ++at) {

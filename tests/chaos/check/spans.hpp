@@ -20,6 +20,9 @@ class Spans {
   void add(Span span);
   void add(const Spans& other);
 
+  bool empty() const { return ends_.empty(); }
+  /// What both cover.
+  Spans within(const Spans& other) const;
   /// How much of the span is covered.
   std::int64_t overlap(Span span) const;
   /// The longest part of the span that is not.

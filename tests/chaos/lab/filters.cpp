@@ -73,11 +73,11 @@ std::string declare_sets() {
   return text;
 }
 
-// Hosts 0 and 1 are partners, and 2 and 3, and so on.
 std::string drop_between_partners(int hosts) {
   std::string rules;
   for (int host = 0; host < hosts / 2 * 2; ++host) {
-    rules += fmt::format("ip saddr {} ip daddr {} drop;", test::Netlab::ip_of(host), test::Netlab::ip_of(host ^ 1));
+    rules += fmt::format("ip saddr {} ip daddr {} drop;", test::Netlab::ip_of(host),
+                         test::Netlab::ip_of(Filters::partner_of(host)));
   }
   return rules;
 }

@@ -17,6 +17,8 @@ class Filters {
   /// Whether the switch knows all that the rank sends, from any port, if its process has its port number as its group.
   /// Any other rank must keep to one flow.
   static bool is_marked(Rank rank);
+  /// The host from which the set `apart` cuts a worker off. The last of an odd number has none that exists.
+  static int partner_of(int host) { return host ^ 1; }
 
   /// The sets are mute (what it sends is dropped), deaf (what it is sent), narrow and narrower (large packets either
   /// way), lossy (30% either way), stormy (half its packets go through the fault injector), blackhole (30% of its

@@ -171,7 +171,10 @@ void Victim::suffer(const Blow& blow) {
   };
   const Span began = apply(true);
   rest(blow.length - 2 * began.length());
-  write_down(blow.kind, began, apply(false));
+  // With a second adapter, the partner is still reached directly.
+  const bool leaves_partner = blow.kind == "apart" && options_.rails == 1;
+  const int partner = Filters::partner_of(options_.host_of(rank_));
+  write_down(blow.kind, began, apply(false), {}, leaves_partner ? std::vector{partner} : std::vector<int>());
 }
 
 // The worker's host is cut off from all others, alone or with the next host; or only what it sends to the next is
@@ -186,7 +189,7 @@ void Victim::cut_hosts(const Blow& blow) {
   }
   const Span began = timed([&] { filters_.cut_hosts(rank_, side, others, !one_way); });
   rest(blow.length - 2 * began.length());
-  write_down(blow.kind, began, timed([&] { filters_.heal_hosts(rank_); }), side);
+  write_down(blow.kind, began, timed([&] { filters_.heal_hosts(rank_); }), side, one_way ? others : std::vector<int>());
 }
 
 void Victim::kill() {
@@ -198,11 +201,17 @@ void Victim::close() {
   if (process_ != 0) end_incarnation(SIGTERM);
 }
 
-void Victim::write_down(std::string_view kind, Span begin, Span end, const std::vector<int>& hosts) const {
-  std::string ranks = std::to_string(rank_);
-  for (int rank = 0; rank < options_.workers() * options_.ranks_each(); ++rank) {
-    if (std::ranges::count(hosts, options_.host_of(rank)) != 0) ranks += fmt::format(",{}", rank);
-  }
+void Victim::write_down(std::string_view kind, Span begin, Span end, const std::vector<int>& hosts,
+                        const std::vector<int>& far_hosts) const {
+  const auto ranks_on = [this](const std::vector<int>& some_hosts) {
+    std::string list;
+    for (int rank = 0; rank < options_.workers() * options_.ranks_each(); ++rank) {
+      if (std::ranges::count(some_hosts, options_.host_of(rank)) != 0) list += fmt::format(",{}", rank);
+    }
+    return list;
+  };
+  std::string ranks = std::to_string(rank_) + ranks_on(hosts);
+  if (const std::string far_side = ranks_on(far_hosts); !far_side.empty()) ranks += '/' + far_side.substr(1);
   const auto middle = [](Span span) { return seconds(span.begin + span.length() / 2); };
   std::ofstream(options_.folder + "/faults", std::ios::app)
       << fmt::format("{} {} {:.6f} {:.6f} {:.6f}\n", kind, ranks, middle(begin), middle(end),

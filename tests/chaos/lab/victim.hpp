@@ -37,8 +37,9 @@ class Victim {
   std::filesystem::path latest_record() const;
   void shrink_record();
   void cut_hosts(const Blow& blow);
-  /// It is of this worker's rank, or else of all ranks on these hosts.
-  void write_down(std::string_view kind, Span begin, Span end, const std::vector<int>& hosts = {}) const;
+  /// The fault is of this worker's rank, and of all ranks on `hosts`. One that breaks one path leads to `far_hosts`.
+  void write_down(std::string_view kind, Span begin, Span end, const std::vector<int>& hosts = {},
+                  const std::vector<int>& far_hosts = {}) const;
 
   const LabOptions& options_;
   const test::Netlab& lab_;

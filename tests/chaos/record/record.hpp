@@ -26,6 +26,7 @@ struct IncarnationFacts {
   Instant last_sign = 0;  ///< When it last ran.
   Instant closing = 0;    ///< When it began to close in good order, if it did.
   std::int32_t crash_signal = 0;
+  Rank machine = 0;  ///< The lowest rank that has the same IP address.
   bool closed = false;
   std::uint8_t neighbour_count = 0;
   Workload workload = Workload::operations;

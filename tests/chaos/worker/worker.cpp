@@ -152,6 +152,7 @@ void live(const Options& options, const OpenLibrary& open) {
   if (options.rank >= roster.size() || roster.size() < 2) throw std::invalid_argument("the roster is too short");
   Record record(options.folder, incarnation_id(options.rank, wall_clock()));
   VitalSigns signs(record);
+  record.facts().machine = Rank(std::ranges::find(roster, roster[options.rank].ip, &Address::ip) - roster.begin());
   const Life life{roster, options.rank, options.folder, options.largest, record, signs, asked_to_close};
   const Prng prng(options.seed, record.facts().incarnation);
   if (options.workload == "job") {
