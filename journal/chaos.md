@@ -562,3 +562,16 @@ It ran twice more, with 19 trials and fresh seeds each time. The first round was
 partition. Excusing any overlap of two such faults would have been simpler, but on four hosts it would hide a library that does not find the last detour.
 `--hosts 3 --per-host 1 --calm --loss 0 --network clean --rate 500 --script 0:apart:4:14 1:one-way:4:14` had 47 needless failures before, and has none. With the first fault alone nothing is excused, and nothing fails.
 A path counts only if it carries packets both ways, since the library validates no other. So two `one-way` faults on three hosts leave none, though packets could still go round in a circle.
+
+**A write of 20 MB on a lossy detour** is slow for its loss, and not for its detour. `loss` on the relay drops 30% on each of two hops, which is 51% each way. The table has the seconds for three such writes
+in a row between two of three netlab hosts, on a busy machine. On `clean` the switch drops whole bursts, and on `wire` single packets.
+
+| loss each way | `wire` | `clean` |
+|---|---|---|
+| 30%, direct | 0.12, 0.15, 0.18 | 0.58, 0.86, 0.80 |
+| 30% on one hop of a detour | 0.86, 0.93, 0.67 | 1.5, 1.8, 1.5 |
+| 51%, direct | 0.70, 0.55, 0.53 | over 40 |
+| 30% on both hops of a detour | 2.7, 0.54, 0.36 | 34, 3.9, 8.6 |
+
+So the library crawls where half of all bursts are lost whole. Those runs also took the loss for a small MTU two or three times. How much of the time that costs has not been measured. Nothing fails, and no promise bounds
+the time. The check stays as strict as it was, so a long run can still report this.

@@ -84,3 +84,7 @@ ran out of time twice in eight runs.
 |---|---|
 | Read bounces on every flow | No cure, and not kept. A path trial bears no session id, so its bounce cannot be told from a forged one. |
 | **Count any bounce in an attempt that follows a timeout** | Chosen. A first form of it passed 56 runs of 56, in 13 to 32 s. |
+
+A capture shows where the remaining tail comes from. The one error a second goes to whichever packet arrives first, and over half of the packets are path trials. So each of the test's two absent ranks gets about 23% of the errors,
+and none in 46% of its attempts of 3 s. By those figures one run in 500 takes over 30 s, and a few in a million over 60 s. A trial could count after all, since its whole envelope is quoted and is sealed with the job's key.
+That needs the errors of every flow to be read.
