@@ -87,4 +87,5 @@ ran out of time twice in eight runs.
 
 A capture shows where the remaining tail comes from. The one error a second goes to whichever packet arrives first, and over half of the packets are path trials. So each of the test's two absent ranks gets about 23% of the errors,
 and none in 46% of its attempts of 3 s. By those figures one run in 500 takes over 30 s, and a few in a million over 60 s. A trial could count after all, since its whole envelope is quoted and is sealed with the job's key.
-That needs the errors of every flow to be read.
+But the other flows' sockets are connected to the discard port, so the kernel matches no error to them, and changing that was too much so near a release. Sending no trials to a peer whose port
+bounces was not built either: it would keep a detour from being found round a firewall.

@@ -44,7 +44,8 @@ These held:
 - On reading alone: nonces across sessions, epochs and forks; replayed introductions; the relay's checks; and the rule for minorities.
 
 Two gaps remain. A fixed `SENNIT_PORT` at two addresses of a machine still gets no witness. And a stranger who binds a dead
-endpoint's port before the witness does prevents the proof. In both cases the crash is reported after the timeout.
+endpoint's port before the witness does prevents the proof. In both cases the crash is reported after the timeout. The first has no simple mend: the witness would have to bind the exact
+address, and if it were paused just then, it would keep a replacement out or take some of its packets.
 
 ## A fourth look
 
@@ -160,7 +161,7 @@ What it left was mended afterwards:
 
 | what was accepted | the fix, and what it was chosen over |
 |---|---|
-| A send, region or save of `SIZE_MAX` bytes. The save crashed its own rank. | No range may have 2⁵⁶ bytes. The short path used to compare the pointer with 0, and now compares it with the size, which finds both mistakes in one instruction. |
+| A send, region or save of `SIZE_MAX` bytes. The save crashed its own rank. | No range may have 2⁵⁶ bytes. The short path used to compare the pointer with 0, and now compares it with the size, which finds both mistakes. With link-time optimization a send and a receive take 456 and 261 instructions either way, and without it two more each. |
 | A peek with an unknown action, and unknown bits in a region's rights | They are refused. |
 | torch's `recv` of another dtype or shape | The message's immediate data holds the dtype, and one bit for the size of each kind of row. Bits, unlike a hash, let a flat buffer match any shape. |
 | A 2 × 3 input for a 3 × 2 output in torch's collectives | Each rank compares its own input and output. A reduction also mixes its shape into the call's signature, since torch itself would not add tensors of two shapes. |
