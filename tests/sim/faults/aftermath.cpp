@@ -53,6 +53,7 @@ class Aftermath {
   void contact_everyone() {
     cancel_receives();  // In a slow run, the workload may have posted some during the last wait.
     world_.scheduler.run_for(kLongAfter);
+    cancel_receives();  // One that it has posted meanwhile would take a greeting.
     for (const auto& from : actors_) {
       for (const auto& to : actors_) {
         if (!from || !to || from == to) continue;
