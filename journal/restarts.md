@@ -42,6 +42,11 @@ seed 3,768 of the 4,000 that it may try, and after some changes not at all. So e
 That at once found a real defect, at seed 183: a late copy of an old packet woke the session, the next send went into it, and failed with `session_reset`. Now a packet must
 bring new data, or echo something that we sent within the timeout.
 
+Six seeds in 400,000 then showed two ways round that rule. In two, the late copy left the session dormant but let it take the [short path](short-path-udp.md), which
+never asks for a grant. Now only a session that is awake is predicted. In four, the late packet was the *reset* with which the peer had given the session up, and it failed
+a send that was posted 12 s after it was sent. Such a reset is now dropped while operations wait, as the network might have dropped it, and the handshake that follows moves them.
+Moving them at the reset itself would have been quicker, but nothing would then have held them to the same incarnation.
+
 Sending at once, and repeating in the new session what the peer says that it never took, would save that round trip. It
 needs the peer to remember where each session ended, and messaging to take records back. It was not built.
 

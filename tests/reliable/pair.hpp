@@ -67,6 +67,10 @@ class Side final : public test::Mailbox, public TransportClient {
   void landed(PeerIndex /*peer*/, std::size_t size) override { check(std::span(landing_).first(size)); }
   bool waiting_on(PeerIndex /*peer*/) const override { return waiting || unsent != 0; }
   void session_opened(PeerIndex /*peer*/, bool new_incarnation) override { met_new_incarnation |= new_incarnation; }
+  bool session_lapsed(PeerIndex /*peer*/, bool /*was_awaited*/) override {
+    if (keeps_backlog_at_lapse) sent_ = received = 0;
+    return keeps_backlog_at_lapse;
+  }
   void session_ended(PeerIndex peer, Errc reason) override {
     if (std::exchange(aborts_next_session, false)) transport->abort(peer, Errc::protocol_error);
     endings.push_back(reason);
@@ -88,6 +92,7 @@ class Side final : public test::Mailbox, public TransportClient {
   bool next_bounced = false;  ///< The next packet that comes in is one of ours, returned by ICMP.
   bool device_stalled = false;
   bool aborts_next_session = false;  ///< Whether it will call `abort` from within `session_ended`, once.
+  bool keeps_backlog_at_lapse = false;
   bool met_new_incarnation = false;
 
  private:

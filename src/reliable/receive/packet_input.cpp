@@ -137,16 +137,24 @@ void PacketInput::Run::obey(wire::AckRequest ack_request) {
       rx_.sessions_.abort(active_.peer, Errc::peer_closed);
       break;
     case wire::AckRequest::reset:
-      rx_.sessions_.abort(active_.peer, Errc::session_reset);
+      if (!asks_whether_lapsed()) rx_.sessions_.abort(active_.peer, Errc::session_reset);
       break;
   }
+}
+
+// A reset may have been on its way since before those operations were posted. It is dropped as if it had been lost, and
+// the peer's answer to our request or keepalive then moves them into a new session.
+bool PacketInput::Run::asks_whether_lapsed() const {
+  return rx_.active_sessions_.stays_dormant(active_, now_) && active_.out.idle() &&
+         (rx_.client_.backlog(active_.peer).bytes != 0 || rx_.client_.waiting_on(active_.peer));
 }
 
 void PacketInput::Run::finish() {
   reader_.finish();
   if (sample_.packets == 0 || !active_.session->usable()) return;
   active_.note_packet(now_);
-  if (sample_.new_bytes != 0 || !rx_.active_sessions_.stays_dormant(active_, now_)) active_.note_peer_heard();
+  const bool is_awake = sample_.new_bytes != 0 || !rx_.active_sessions_.stays_dormant(active_, now_);
+  if (is_awake) active_.note_peer_heard();
   active_.confirmation.peer_heard();
 
   rx_.congestion_.observe(active_, sample_, last_timestamp_, arrived_, rx_.grants_.incast(), now_);
@@ -163,7 +171,7 @@ void PacketInput::Run::finish() {
   active_.in.expect(sample_.new_bytes != 0, active_.out.rtt().pto(), now_);
   rx_.ready_list_.mark_ready(active_);
   rx_.active_sessions_.arm(active_, now_);
-  predict();
+  if (is_awake) predict();  // The short path would send without asking.
 }
 
 void PacketInput::Run::predict() {

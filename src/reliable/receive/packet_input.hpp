@@ -74,6 +74,8 @@ class PacketInput::Run {
   /// Acts on the ACK frame of a packet with this timestamp. `alone` is true if the packet holds no stream bytes.
   void take_ack(const wire::AckFrame& ack, wire::Timestamp timestamp, bool alone);
   void obey(wire::AckRequest ack_request);
+  /// Whether operations wait for a dormant session that has carried none of them.
+  bool asks_whether_lapsed() const;
   /// Lets the session take the short path for the next millisecond if nothing is amiss, and bars it if there is a gap.
   void predict();
   bool is_striped();

@@ -1,0 +1,71 @@
+// One end gives a session up during a partition, while the other lies idle. Long after that, a packet of the old
+// session reaches the idle one just as it begins to send.
+#include "reliable/pair.hpp"
+#include "wire/packet.hpp"
+
+namespace sennit::reliable::testing {
+namespace {
+
+struct DormantSession : ::testing::Test {
+  void SetUp() override {
+    idle.keeps_backlog_at_lapse = true;
+    record_packets(20us);
+    idle.send_to(other, 100);
+    wire.run(idle, other, 1s);
+    ack = last_packet;
+
+    record_packets(std::nullopt);
+    other.send_to(idle, 100);
+    wire.run(idle, other, 20s);
+    ASSERT_EQ(other.endings, std::vector{Errc::peer_unreachable});
+    reset = last_packet;
+    wire.state = Wire().state;
+  }
+
+  /// From now on every packet takes `delay`, or is lost, and the last of `other`'s is kept.
+  void record_packets(std::optional<Duration> delay) {
+    wire.state = [this, delay](const Side& from, Packet& packet) {
+      if (&from == &other && sennit::wire::belongs_to_session(packet)) last_packet = packet;
+      return delay;
+    };
+  }
+
+  void expect_delivery() {
+    wire.run(idle, other, 1s);
+    EXPECT_EQ(other.received, 100U);
+    EXPECT_TRUE(idle.endings.empty());
+  }
+
+  Side idle{1, "a"}, other{2, "b"};
+  Wire wire;
+  Packet last_packet, ack, reset;
+};
+
+TEST_F(DormantSession, StaysOffTheShortPathAfterALateCopy) {
+  idle.incoming.push_back(ack);
+  wire.run(idle, other, 10us);
+  idle.send_to(other, 100);
+  expect_delivery();
+}
+
+TEST_F(DormantSession, LosesNoUnsentOperationToALateReset) {
+  idle.send_to(other, 100);
+  idle.incoming.push_back(reset);
+  expect_delivery();
+}
+
+TEST_F(DormantSession, EndsAtAResetIfNothingWaits) {
+  idle.incoming.push_back(reset);
+  wire.run(idle, other, 1ms);
+  EXPECT_EQ(idle.endings, std::vector{Errc::session_reset});
+}
+
+TEST_F(DormantSession, StillFailsInTimeIfAResetWasThePeersLastWord) {
+  record_packets(std::nullopt);
+  idle.send_to(other, 100);
+  idle.incoming.push_back(reset);
+  EXPECT_TRUE(wire.run(idle, other, 10s, [&] { return !idle.endings.empty(); }));
+}
+
+}  // namespace
+}  // namespace sennit::reliable::testing
