@@ -60,6 +60,12 @@ Three more runs of the last, in turns with the first, took 3.4 to 3.7 s.
 4.02 and 4.22. So `shallow` seems 2 to 5% slower, and the cause is not known. Our guess, that congestion control took a small allowance for a wait for cores, was wrong:
 leaving the first 5 ms out of that gave 4.20.
 
+**Losses that went uncounted.** In fault seed 1000032041635, with 30% loss and no reorder buffer, the allowance stood at 220 ms on machines that were never late. A loss was counted
+only if no earlier one still waited for its retransmission, and there always was one. Now a lost retransmission counts too, and the allowance there is about 1 ms. Simulated, with that seed's
+plan and workload under 200 different sequences of losses, all 200 runs overran the limit of 60 s before, and 20 do now. A receiver that keeps nothing beyond a gap gets about one packet in 20 ms on
+that network, so what is left is slowness and not a stall. Not timing the echo in a peer's own probe, which stands in for a lost ACK, brought the 20 to none. It was left out: with it
+`Incast.RandomLossIsNotTakenForCongestion` failed, when one grant was lost 13 times in a row. With other network seeds that befalls about one run in a hundred, with or without it.
+
 **The price.** On machines that are late by hundreds of milliseconds, a lost last packet is found that late too. Simulated with 1% loss and waits of up to
 1 ms for a core, the night took 3% longer.
 

@@ -123,5 +123,17 @@ TEST_F(LatePeer, IsProbedQuicklyAgainOnceLossIsCommon) {
   EXPECT_GT(answered_after(1ms), 0);
 }
 
+TEST_F(LatePeer, IsProbedQuicklyAgainWhileTheSameBytesAreLostAndOthersWaitForTheBudget) {
+  for (int i = 0; i < 50; ++i) answered_after(200ms);
+  network.retransmission_budget().on_retransmitted(network.retransmission_budget().bytes());
+  const wire::Offset arrived = out.sent();
+  out.sent_new(100'000, out.next_timestamp(now));
+  for (int i = 0; i < 40; ++i) {
+    ASSERT_TRUE(out.take({.cumulative_ack = arrived, .echo = out.next_timestamp(now)}, true, now, now));
+    out.sent_retransmission(100, out.next_timestamp(now));
+  }
+  EXPECT_LT(network.ack_allowance(), 1ms);
+}
+
 }  // namespace
 }  // namespace sennit::reliable

@@ -197,11 +197,13 @@ bool SendState::take_if_predicted(const wire::WholeTurn& turn, Time now) {
 
 void SendState::detect_lost(Time now) {
   const Duration reordering_window = reordering_ == Duration::zero() ? reordering_ : rtt_.srtt() + reordering_ * 5 / 4;
-  const bool had_losses = loss_detector.has_losses();
+  const auto first_lost = [this] { return loss_detector.has_losses() ? loss_detector.first_loss().begin : sent_; };
+  const wire::Offset first_lost_before = first_lost();
   // In a striped session, the reordering that the peer reports is the skew between the lanes.
   loss_time_ = loss_detector.striped() ? loss_detector.detect_lost(now, {}, reordering_window + rtt_.pto() + kLeastSkew)
                                        : loss_detector.detect_lost(now, reordering_window);
-  if (loss_detector.has_losses() && !had_losses) network_->saw_loss();
+  // A retransmission that is lost counts too, or none would for as long as later bytes wait for theirs.
+  if (first_lost() < first_lost_before) network_->saw_loss();
 }
 
 void SendState::declare_tail_lost(std::size_t most_bytes, Time sent_by) {

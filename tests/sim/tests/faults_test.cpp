@@ -32,6 +32,14 @@ TEST(Faults, SeedsThatOnceFailedPass) {
   }
 }
 
+// Late packets in a dormant session, and others: journal/chaos.md.
+TEST(Faults, SeedsThatFailedBeforeTheReleasePass) {
+  for (const std::uint64_t seed : std::initializer_list<std::uint64_t>{910150552, 910169941, 920079173, 920116940,
+                                                                       920125849, 920141107, 1303070639, 1500076342}) {
+    expect_clean({.first_seed = seed});
+  }
+}
+
 TEST(Faults, TheSameSeedGivesTheSameTrace) {
   const SeedSweepResult alone = run_seed_sweep({.runs = 100, .jobs = 1, .most_violations = 100});
   const SeedSweepResult shared = run_seed_sweep({.runs = 100, .jobs = 3, .most_violations = 100});
