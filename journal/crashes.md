@@ -85,7 +85,10 @@ ran out of time twice in eight runs.
 | Read bounces on every flow | No cure, and not kept. A path trial bears no session id, so its bounce cannot be told from a forged one. |
 | **Count any bounce in an attempt that follows a timeout** | Chosen. A first form of it passed 56 runs of 56, in 13 to 32 s. |
 
-A capture shows where the remaining tail comes from. The one error a second goes to whichever packet arrives first, and over half of the packets are path trials. So each of the test's two absent ranks gets about 23% of the errors,
-and none in 46% of its attempts of 3 s. By those figures one run in 500 takes over 30 s, and a few in a million over 60 s. A trial could count after all, since its whole envelope is quoted and is sealed with the job's key.
+Captures show where the remaining tail comes from. The one error a second goes to whichever packet arrives first, and each of the test's two absent ranks needs one of its own. At first each is sent 40 hellos a second, and as many
+path trials. The hellos then slow to 12 a second, while in the second half of every attempt the trials rise to 88. So a rank's share of the errors falls from a quarter to about a tenth, and a run that is unlucky at first stays so.
+Of 150 runs, 135 ended within 10 s of the firewall's coming, 10 after 12 s, and the others after 15, 18, 18, 21 and 31 s.
+
+A trial could count after all, since its whole envelope is quoted and is sealed with the job's key.
 But the other flows' sockets are connected to the discard port, so the kernel matches no error to them, and changing that was too much so near a release. Sending no trials to a peer whose port
 bounces was not built either: it would keep a detour from being found round a firewall.
