@@ -33,6 +33,9 @@ struct EndpointOptions {
   /// random, and must never be given to two endpoints at one address: the second would accept replays of the first's
   /// packets, and reuse its encryption nonces.
   std::uint64_t incarnation = 0;
+  /// Whether the queues are as deep as they can be, whatever `Settings::send_queue` and `receive_queue` say. It is for
+  /// a caller that would only queue what is refused, behind operations that may be waiting for it.
+  bool deepest_queues = false;
 };
 
 /// Where an endpoint reports. Completions for a null queue are dropped; counters still count them.

@@ -78,6 +78,23 @@ void background(Job& job, const Words& /*words*/) {
   require(call.right(), "the result");
 }
 
+/// Rank 0's messages wait for rank 1, which first waits for rank 0 in another group.
+void crowd(Job& job, const Words& /*words*/) {
+  Group copy = job.world().split(0);
+  std::vector<int> values(2 * job.settings().send_queue, job.rank() == 0 ? 1 : 0);
+  std::vector<Outgoing> sends;
+  std::vector<Incoming> receives;
+  for (int& value : values) {
+    if (job.rank() == 0) sends.push_back({1, bytes_of(value)});
+    if (job.rank() == 1) receives.push_back({0, bytes_of(value)});
+  }
+  if (job.rank() != 0) job.world().barrier();
+  Request request = copy.async_exchange(sends, receives);
+  if (job.rank() == 0) job.world().barrier();
+  request.wait().check();
+  require(job.rank() > 1 || std::ranges::count(values, 0) == 0, "the messages");
+}
+
 void split(Job& job, const Words& /*words*/) {
   Group third = job.world().split(job.rank() % 3, -job.rank());
   const std::vector<int> members = third.all_gather(job.rank());
@@ -279,6 +296,7 @@ int main(int count, char** arguments) try {
   const std::map<std::string, void (*)(Job&, const Words&)> scenarios{{"reference", reference},
                                                                       {"requests", requests},
                                                                       {"background", background},
+                                                                      {"crowd", crowd},
                                                                       {"split", split},
                                                                       {"floats", floating_point},
                                                                       {"disagree", disagree},

@@ -1,6 +1,7 @@
 #include "fabric/stack/port.hpp"
 
 #include "base/interface.hpp"
+#include "sennit/limits.hpp"
 
 namespace sennit::fabric {
 namespace {
@@ -34,6 +35,7 @@ Port::Port(const FabricState& fabric, const EndpointOptions& options)
       interfaces_(interfaces_for(settings_, options.address)) {
   settings_.interface = interfaces_.front();
   if (options.address) settings_.port = options.address->port;
+  if (options.deepest_queues) settings_.send_queue = settings_.receive_queue = Limits::queue_depth;
   sockets_ = std::make_unique<Sockets>(selection_, settings_, interfaces_);
   address_ = sockets_->address();
 }

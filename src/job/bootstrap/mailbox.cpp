@@ -13,7 +13,8 @@ constexpr Duration kLingerAfterFailure = std::chrono::milliseconds(500);
 Mailbox::Mailbox(Domain& domain, const Address& address, std::uint64_t incarnation)
     : peers_(domain),
       queue_(domain),
-      endpoint_(domain, peers_, queue_, {.address = address, .peers_have_started = true, .incarnation = incarnation}) {}
+      endpoint_(domain, peers_, queue_,
+                {.address = address, .peers_have_started = true, .incarnation = incarnation, .deepest_queues = true}) {}
 
 Mailbox::Mailbox(Domain& domain, Mailbox& predecessor, std::uint32_t epoch)
     : peers_(domain), queue_(domain), endpoint_(predecessor.endpoint_.successor(peers_, queue_, epoch)) {}

@@ -30,6 +30,12 @@ TEST(Groups, EveryCollectiveIsRightAtFivePercentLoss) {
 
 TEST(Groups, ManyRequestsOnTwoGroupsEndInAnyOrder) { expect_all_ok(run_job("requests"), kRanks); }
 
+TEST(Groups, ACallWithMoreMessagesThanASendQueueHoldsUpNoOtherGroup) { expect_all_ok(run_job("crowd"), kRanks); }
+
+TEST(Groups, NeitherJoiningNorACollectiveIsBoundByTheApplicationsQueues) {
+  expect_all_ok(run_job("reference 8 3000000", "", "SENNIT_SEND_QUEUE=2 SENNIT_RECEIVE_QUEUE=2"), kRanks);
+}
+
 TEST(Groups, ARequestGoesOnWhileItsCallerWaitsForSomethingElse) { expect_all_ok(run_job("background"), kRanks); }
 
 TEST(Groups, SplitGroupsAreOrderedByKeyAndRunSideBySideInThreads) { expect_all_ok(run_job("split"), kRanks); }
