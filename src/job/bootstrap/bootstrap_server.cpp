@@ -31,6 +31,8 @@ void BootstrapServer::serve() {
     }
     const auto transfer = mailbox_.next(registry_.waiting() ? reminder.due() : kNever);
     if (!registry_.waiting()) reminder = {};
+    if (delivery_ && !delivery_->under_way()) delivery_.reset();
+    if (delivery_ && transfer) delivery_->take(*transfer);
     if (!transfer || !transfer->received(kRequestTag)) continue;
     mailbox_.expect(std::nullopt, kRequestTag, Request::kMaxBytes);
     if (const auto request = decode_request(*transfer->message)) send(registry_.handle(*request));
@@ -40,7 +42,14 @@ void BootstrapServer::serve() {
 }
 
 void BootstrapServer::send(const std::vector<Registry::Reply>& replies) {
-  for (const Registry::Reply& reply : replies) mailbox_.send(reply.to, kAnswerTag, encode(reply.answer));
+  for (const Registry::Reply& reply : replies) {
+    auto message = std::make_shared<Message>(encode(reply.answer));
+    if (const auto* table = std::get_if<AddressTable>(&reply.answer); table != nullptr && table->pass_on) {
+      delivery_.emplace(mailbox_, table->rank_addresses, std::move(message)).serve(0);
+    } else {
+      mailbox_.send(reply.to, kAnswerTag, std::move(message));
+    }
+  }
 }
 
 }  // namespace sennit::bootstrap

@@ -9,6 +9,7 @@
 #include "base/log.hpp"
 #include "job/bootstrap/mailbox.hpp"
 #include "job/bootstrap/registry.hpp"
+#include "job/bootstrap/table_delivery.hpp"
 
 namespace sennit::bootstrap {
 
@@ -28,6 +29,7 @@ class BootstrapServer {
   Domain domain_;
   Mailbox mailbox_;
   Registry registry_;
+  std::optional<TableDelivery> delivery_;  ///< Set from the last rank's arrival until the table has reached the tree.
   const Log log_;
   std::atomic<bool> stopping_ = false;
   std::jthread thread_;

@@ -14,6 +14,9 @@ inline constexpr Tag kRequestTag = 0;
 inline constexpr Tag kAnswerTag = 1;
 inline constexpr Tag kConfirmationTag = 2;
 
+/// A live peer takes a message, and the library gives up on a dead one, within this time.
+inline constexpr Duration kPeerTimeout = std::chrono::seconds(10);
+
 /// How one send or receive ended.
 struct TransferResult {
   Operation operation = Operation::send;

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "job/bootstrap/rank_tree.hpp"
+#include "job/bootstrap/table_delivery.hpp"
 
 namespace sennit::bootstrap {
 namespace {
@@ -15,8 +15,6 @@ using namespace std::chrono_literals;
 // How often the relay looks for its machine's ranks. Those that come in one period share a message.
 constexpr Duration kRelayPeriod = 20ms;
 constexpr Duration kRetryPause = 100ms;
-// A live peer takes a message, and the library gives up on a dead one, within this time.
-constexpr Duration kPeerTimeout = 10s;
 
 template <class Expected>
 Expected open_answer(const TransferResult& transfer) {
@@ -121,26 +119,10 @@ AddressTable Registration::accept(const TransferResult& transfer) {
   return address_table;
 }
 
-// A rank may have died while it waited for the others, or its machine's first packets may be very late. Then we serve
-// its children, and leave a copy on its way to it that it need not pass on.
 void Registration::pass_on(const AddressTable& address_table, const std::shared_ptr<Message>& encoded) {
-  const RankTree tree(address_table.rank_addresses);
-  std::map<Address, Rank> unserved;
-  Time deadline{};
-  const auto serve_children_of = [&](Rank parent) {
-    for (const Rank child : tree.children(parent)) {
-      unserved[address_table.rank_addresses[child].control()] = child;
-      mailbox_.send(address_table.rank_addresses[child].control(), kAnswerTag, encoded);
-    }
-    deadline = now() + kPeerTimeout;
-  };
-  for (serve_children_of(self_.rank); !unserved.empty() && now() < deadline;) {
-    const auto transfer = mailbox_.next(deadline);
-    if (!transfer || !transfer->sent(kAnswerTag)) continue;
-    const auto child = unserved.extract(*transfer->peer);
-    if (!child || transfer->status.ok()) continue;
-    serve_children_of(child.mapped());
-    mailbox_.send(child.key(), kAnswerTag, encode(AddressTable{.rank_addresses = address_table.rank_addresses}));
+  TableDelivery delivery(mailbox_, address_table.rank_addresses, encoded);
+  for (delivery.serve_children_of(self_.rank); delivery.under_way();) {
+    if (const auto transfer = mailbox_.next(delivery.deadline())) delivery.take(*transfer);
   }
 }
 

@@ -72,6 +72,17 @@ TEST(Run, ARankThatDiesWhileWaitingDoesNotKeepTheAddressTableFromItsChildren) {
   EXPECT_EQ(occurrences(result, "error: rank 1 failed"), 11) << result;
 }
 
+TEST(Run, TheAddressTableGoesRoundARankZeroThatDiesWhileWaiting) {
+  // It has 5 s to report, and so has rank 1, whose children must not be missed either.
+  const ShellResult result = job_script(R"(export dir
+    JOIN_SECONDS=1000 sennit run -n 12 --keep-going -- sh -c 'case $SENNIT_JOB_RANK in
+      0|1) timeout --foreground -s KILL 5 job_rank ring; touch $dir/dead$SENNIT_JOB_RANK ;;
+      11) until [ -e $dir/dead0 -a -e $dir/dead1 ]; do sleep 0.1; done; exec job_rank ring ;;
+      *) exec job_rank ring ;;
+    esac')");
+  EXPECT_EQ(occurrences(result, "error: rank 0 failed") + occurrences(result, "error: rank 1 failed"), 10) << result;
+}
+
 TEST(Run, NamesAnAbsentBootstrapServer) {
   const ShellResult result =
       job_script("JOIN_SECONDS=1 sennit run -n 2 --nodes 2 --node-rank 1 --root $host:7000 -- job_rank ring");
