@@ -267,6 +267,18 @@ class Errors(unittest.TestCase):
             dist.recv(tensor, 0, group)
             self.assertFalse(tensor.any())
 
+    def test_a_receive_whose_message_has_matched_does_not_time_out(self):
+        group, tensor = dist.new_group(), torch.full((1 << 20,), rank + 1)
+        if rank == 0:
+            dist.send(tensor, 1, group)
+        if rank == 1:
+            work = dist.irecv(tensor, 0, group)
+            while tensor[0] != 1:
+                pass
+            work._operation.give_up(0.1)  # As when the timeout runs out just now.
+            work.wait()
+            self.assertTrue((tensor == 1).all())
+
     def test_a_receive_has_its_groups_timeout(self):
         group = dist.new_group()
         group._channel.timeout = 0.1  # Given to `new_group`, it would also limit the wait for a slow rank there.

@@ -55,6 +55,15 @@ class States(unittest.TestCase):
         self.assertIs(state.table, own)
         self.assertEqual(own.tolist(), [1, 1])
 
+    def test_a_model_takes_the_furthest_ranks_modes_and_frozen_layers(self):
+        for wrap in (lambda model: model), (lambda model: [model]):
+            own, given = (torch.nn.Sequential(torch.nn.Linear(1, 1), torch.nn.Dropout()) for _ in range(2))
+            own.eval()  # This rank was still validating.
+            given[0].eval().bias.requires_grad_(False)
+            taken(State(model=wrap(own)), State(model=wrap(given)))
+            self.assertEqual([module.training for module in own.modules()], [True, False, True])
+            self.assertEqual([parameter.requires_grad for parameter in own.parameters()], [True, False])
+
     def test_an_optimizer_that_this_rank_lacks_is_not_copied(self):
         optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr=1)
         for own, given in (None, [optimizer]), ([], [optimizer]), ({}, {"first": optimizer}):

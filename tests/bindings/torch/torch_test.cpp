@@ -45,7 +45,10 @@ TEST(Torch, StartsFromTorchsVariablesWithoutASharedKey) {
 }
 
 TEST(Torch, StartsInForkedProcessesWhoseLastMessagesOutliveThem) {
-  expect_all_ok(script("SENNIT_PROVIDERS=udp SENNIT_INJECT_LOSS=10 $python $here/starting.py 2 file://$dir/store"), 2);
+  expect_all_ok(
+      script(
+          "unset SENNIT_KEY; SENNIT_PROVIDERS=udp SENNIT_INJECT_LOSS=10 $python $here/starting.py 2 file://$dir/store"),
+      2);
 }
 
 TEST(Torch, EveryWaitNamesARankThatWasKilled) {

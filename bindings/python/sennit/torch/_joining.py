@@ -87,10 +87,21 @@ def store_under_launcher(timeout: timedelta) -> tuple[dist.Store, int, int]:
     return store or dist.TCPStore(host, port, job.size, False, timeout), job.rank, job.size
 
 
-def _host_of(store: Any) -> str:
+def _innermost(store: Any) -> Any:
     while isinstance(store, dist.PrefixStore):
         store = store.underlying_store
-    return str(store.host) if isinstance(store, dist.TCPStore) else ""
+    return store
+
+
+def _host_of(store: Any) -> str:
+    return str(inner.host) if isinstance(inner := _innermost(store), dist.TCPStore) else ""
+
+
+def _draw_key(store: Any) -> str:
+    """A store in a file keeps every value that it has ever had, so the file is closed to other users first."""
+    if isinstance(inner := _innermost(store), dist.FileStore):
+        os.chmod(inner.path, 0o600)  # type: ignore[attr-defined]
+    return secrets.token_hex(16)
 
 
 def _join_through(store: dist.Store, rank: int, size: int, timeout: timedelta) -> Job:
@@ -99,7 +110,7 @@ def _join_through(store: dist.Store, rank: int, size: int, timeout: timedelta) -
     if rank == 0:
         # The store is not secret, so it carries no key that the user has chosen or that would encrypt.
         own_key = "SENNIT_KEY" in os.environ or os.environ.get("SENNIT_ENCRYPT", "0") != "0"
-        key = "" if own_key else secrets.token_hex(16)
+        key = "" if own_key else _draw_key(store)
         manual = ManualLaunch(0, size, _host_of(store), lambda root: store.set(entry, f"{root} {key}"))
     else:
         root, key = store.get(entry).decode().split(" ")

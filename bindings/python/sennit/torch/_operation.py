@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import threading
 import time
 from typing import Any
@@ -42,7 +43,6 @@ class Operation:
 
     def give_up(self, waited: float) -> None:
         """Ends it with `TimedOut`."""
-        self.request.cancel()
         self._end(None, timed_out(waited))
 
     def result(self) -> list[torch.Tensor]:
@@ -77,12 +77,9 @@ class Collective(Operation):
         super().__init__(channel, name, request, output)
         self._number = channel.count_call()
 
-    def give_up(self, waited: float) -> None:
-        """The calls of the ranks may no longer correspond, so the whole group fails."""
-        self._end(None, timed_out(waited))
-
     def _remark_on(self, error: Error) -> str:
-        """A rank that times out aborts the group. It is not the one at fault, so all ranks look for who is."""
+        """A rank that times out aborts the group, since the ranks' calls may no longer correspond. It is not the one at
+        fault, so all ranks look for who is."""
         if not isinstance(error, (TimedOut, Canceled)):
             return ""
         late = self.channel.ranks_before_call(self._number)
@@ -96,6 +93,13 @@ class Collective(Operation):
 
 class Receive(Operation):
     source = -1  # The sender's rank in the group, once the receive has succeeded.
+
+    def give_up(self, waited: float) -> None:
+        """A message that has matched is landing in the tensor, and its sender will count it as delivered."""
+        if self.request.cancel():
+            super().give_up(waited)
+        else:
+            self.ends_within(math.inf)
 
     def _succeed(self, outcome: Completion) -> None:
         assert self.output is not None and isinstance(outcome.peer, int) and outcome.immediate is not None

@@ -50,11 +50,12 @@ class State:
     def _save(self) -> np.ndarray:
         self._check()
         values = {name: (True, value.state_dict()) if _in_place(value) else (False, value) for name, value in vars(self).items()}
-        torch.save(values, stream := io.BytesIO())
+        switches = {name: _switches_of(value) for name, value in vars(self).items()}
+        torch.save((values, switches), stream := io.BytesIO())
         return np.frombuffer(stream.getbuffer(), np.uint8)
 
     def _load(self, saved: np.ndarray) -> None:
-        values = torch.load(io.BytesIO(saved.data), weights_only=False)
+        values, switches = torch.load(io.BytesIO(saved.data), weights_only=False)
         for name in vars(self).keys() - values.keys():
             delattr(self, name)
         for name, (is_state_dict, value) in values.items():
@@ -63,6 +64,7 @@ class State:
                 setattr(self, name, _restored(own, value))
             elif _in_place(own):
                 own.load_state_dict(value)
+                _set_switches(own, switches[name])
             else:
                 raise TypeError(f"this rank's state has no `{name}` to restore in place: make it before calling `survive`")
 
@@ -101,12 +103,29 @@ def _is_parameter(value: object) -> bool:
     return isinstance(value, torch.nn.Parameter) or (isinstance(value, torch.Tensor) and value.requires_grad and value.is_leaf)
 
 
+def _switches_of(value: object) -> dict[str, bool]:
+    """What a model's `state_dict` leaves out: which of its modules are in training mode, and which parameters learn."""
+    if not isinstance(value, torch.nn.Module):
+        return {}
+    return {**{name: module.training for name, module in value.named_modules()},
+            **{name: parameter.requires_grad for name, parameter in value.named_parameters()}}
+
+
+def _set_switches(value: object, switches: dict[str, bool]) -> None:
+    if isinstance(value, torch.nn.Module):
+        for name, module in value.named_modules():
+            module.training = switches.get(name, module.training)
+        for name, parameter in value.named_parameters():
+            parameter.requires_grad_(switches.get(name, parameter.requires_grad))
+
+
 def _restored(own: Any, given: Any) -> Any:
     """Returns `given`, but in this rank's own models and parameters. An optimizer would not train their copies."""
     if type(own) is not type(given):
         own = None
     if _in_place(own):
         own.load_state_dict(given.state_dict())
+        _set_switches(own, _switches_of(given))
         return own
     if _is_parameter(own) and _is_parameter(given):
         if own.shape == given.shape:
