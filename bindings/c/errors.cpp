@@ -1,3 +1,4 @@
+#include "base/try_allocating.hpp"
 #include "bindings/c/handles.hpp"
 
 namespace sennit::c {
@@ -12,20 +13,28 @@ static_assert(SENNIT_READABLE == int(Rights::read) && SENNIT_WRITABLE == int(Rig
 static_assert(SENNIT_DROP == int(PeekAction::discard) && SENNIT_EVENT_CLOSED == int(PeerEvent::Kind::closed));
 static_assert(Peer(SENNIT_ANY_PEER) == kAnyPeer && Peer(SENNIT_UNLISTED_PEER) == kUnlistedPeer);
 
-thread_local std::string last_error;
+thread_local std::string last_text;
+/// The thread's last error: `last_text`, or else the code's own explanation, if there was no memory for that.
+thread_local const char* last_error = "";
 thread_local int last_failed_rank = -1;
 
 }  // namespace
 
 int fail(Errc code, std::string_view text, std::optional<int> failed_rank) {
   last_failed_rank = failed_rank.value_or(-1);
-  last_error = text;
+  last_error = try_allocating([&] { last_text = text; }) ? last_text.c_str() : explain(code).data();
   return static_cast<int>(code);
+}
+
+int fail(Status status) try {
+  return fail(status.code(), status.describe(), status.failed_rank());
+} catch (const std::bad_alloc&) {
+  return fail(status.code(), explain(status.code()), status.failed_rank());
 }
 
 }  // namespace sennit::c
 
-const char* sennit_last_error() { return sennit::c::last_error.c_str(); }
+const char* sennit_last_error() { return sennit::c::last_error; }
 
 int sennit_last_failed_rank() { return sennit::c::last_failed_rank; }
 

@@ -67,10 +67,9 @@ Narrow narrowed(const Wide& value) {
 
 /// Sets the thread's last error, and returns the code.
 int fail(Errc code, std::string_view text, std::optional<int> failed_rank = {});
+int fail(Status status);
 
-inline int code_of(Status status) {
-  return status.ok() ? SENNIT_OK : fail(status.code(), status.describe(), status.failed_rank());
-}
+inline int code_of(Status status) { return status.ok() ? SENNIT_OK : fail(status); }
 
 /// Keeps exceptions out of C.
 template <class Call>
