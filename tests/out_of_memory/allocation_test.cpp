@@ -7,6 +7,7 @@
 #include "support/node.hpp"
 
 bool sennit::test::refuses_allocation(std::size_t /*size*/) {
+  if (spares_other_threads && !counts_on_this_thread) return false;
   const bool last = allocations_left > 0 && --allocations_left == 0;
   if (last) ran_out = true;
   return last || (ran_out && stays_out);

@@ -260,11 +260,11 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
     rank_address = member.rank_address;
     ranks.push_back(static_cast<int>(member.rank));
   }
-  job.address_table.epoch = rejoined.epoch;
   if (!ranks.empty()) {
     job.abort_world(*job.world, ranks.back());
     *job.world = job.world_of(rejoined.epoch);
   }
+  job.address_table.epoch = rejoined.epoch;  // Last, so that a call which has thrown can be repeated.
   return ranks;
 }
 

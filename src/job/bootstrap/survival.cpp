@@ -49,7 +49,7 @@ Survival::Survival(JobState& job)
                             .on_revoked = [this](std::uint32_t epoch) {
                               try {
                                 prepare(epoch + 1);
-                              } catch (const Error&) {
+                              } catch (const std::exception&) {
                                 return;  // `recover` will try again, and can throw.
                               }
                             }}) {}
@@ -58,7 +58,7 @@ void Survival::join(const JoinWait& wait) {
   const bool founder = register_rank(wait);
   joined_ = true;
   if (!founder) await_admission(wait);
-  enter_epoch();
+  enter_epoch(last_running_view());
   if (!await_the_others(wait.deadline(), [&] { wait.still_waiting("the other ranks to return to `recover`"); }))
     throw Error(Errc::timed_out, "cannot join the job: a rank has left `recover`, and has not called it again");
 }
@@ -159,28 +159,28 @@ void Survival::discard_completions() {
   while (job_.queue.next(Duration::zero())) continue;
 }
 
-void Survival::enter_epoch() {
-  membership::Slot slot = 0;
-  monitor_.with_membership([&](Membership& membership) {
-    view_ = membership.last_running_view();
-    slot = membership.self().slot;
-  });
+std::shared_ptr<const View> Survival::last_running_view() {
+  return monitor_.with_membership([](Membership& membership) { return membership.last_running_view(); });
+}
+
+void Survival::enter_epoch(std::shared_ptr<const View> view) {
   if (job_.collectives) job_.collectives->close();
-  if (view_->epoch != 0) endpoints_.enter(view_->epoch);
-  job_.rank = static_cast<Rank>(view_->position_of(slot));
+  if (view->epoch != 0) endpoints_.enter(view->epoch);
+  view_ = std::move(view);
+  job_.rank = static_cast<Rank>(view_->position_of(slot_));
   job_.size = static_cast<std::uint32_t>(view_->members.size());
-  std::vector<Address> monitors;
-  for (const membership::Member& member : view_->members) {
-    job_.list_rank(member.application(), member.collectives(), member.incarnation);
-    monitors.push_back(member.monitor);
-  }
-  monitor_.set_relays(std::move(monitors));
   entered_.reset();
 }
 
 void Survival::open_world() {
-  std::vector<Address> controls;
-  for (const membership::Member& member : view_->members) controls.push_back(member.collectives());
+  if (job_.collectives) job_.collectives->close();  // If an earlier attempt left this one, the epoch ends with it.
+  std::vector<Address> controls, monitors;
+  for (const membership::Member& member : view_->members) {
+    job_.list_rank(member.application(), member.collectives(), member.incarnation);
+    controls.push_back(member.collectives());
+    monitors.push_back(member.monitor);
+  }
+  monitor_.set_relays(std::move(monitors));
   job_.start_collectives();
   job_.world =
       job_.collectives->make_group(collectives::derive_context({}, view_->epoch), std::move(controls), job_.rank);
@@ -215,9 +215,10 @@ Recovery Survival::recover(const RecoveryOptions& options) {
   const Time deadline = deadline_after(now(), options.timeout);
   if (!called_) called_ = now();
   if (!unreported_ && agree_on_next_epoch(options, deadline)) {
-    const std::shared_ptr<const View> before = view_;
-    enter_epoch();
-    unreported_ = {.lost = ranks_not_in(*view_, *before), .replacements = ranks_not_in(*before, *view_)};
+    const std::shared_ptr<const View> next = last_running_view();
+    Recovery recovery{.lost = ranks_not_in(*next, *view_), .replacements = ranks_not_in(*view_, *next)};
+    enter_epoch(next);
+    unreported_ = std::move(recovery);
   }
   if (unreported_ && await_the_others(deadline, options.on_wait)) {
     log_recovery();

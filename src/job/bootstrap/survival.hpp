@@ -45,10 +45,11 @@ class Survival {
   /// The slot of the member whose session failed last in this epoch. Finding it consumes the endpoints' events.
   membership::Slot last_failed_peer();
   void discard_completions();
-  /// Makes the latest running view the application's.
-  void enter_epoch();
-  /// Makes the new epoch's group of all ranks, which needs descriptors and a thread. If it throws, the next `recover`
-  /// tries again, and still reports the recovery.
+  std::shared_ptr<const membership::View> last_running_view();
+  /// Makes this view the application's. If it throws, the application is still in the one before.
+  void enter_epoch(std::shared_ptr<const membership::View> view);
+  /// Lists the new epoch's ranks and makes their group, which needs memory, descriptors and a thread. If it throws, the
+  /// next `recover` tries again, and still reports the recovery.
   void open_world();
   /// Waits until the members have agreed on the next epoch. Returns false if the deadline comes first, as
   /// `await_the_others` does.
@@ -59,6 +60,7 @@ class Survival {
   void throw_unless_member();
 
   JobState& job_;
+  const membership::Slot slot_ = job_.rank;  ///< The rank that the launcher gave this process.
   /// The view of the epoch that the application is in. Null until it has joined.
   std::shared_ptr<const membership::View> view_;
   /// Whether this process has joined the job. Until it has, the control endpoint is needed for registering.

@@ -118,6 +118,7 @@ void Call::completed(const Completion& completion) {
 }
 
 void Call::computed(std::uint32_t batch, std::exception_ptr exception) {
+  --computations_;
   if (exception) fail_with(std::move(exception));
   one_ended(batch);
 }

@@ -99,6 +99,8 @@ class Call final : public Listener {
   void finish_if_idle();
   /// Destroys the coroutines of a call that will never end, because its engine is going.
   void abandon() { task_ = {}; }
+  /// Stops waiting for the call's transfers, which have all ended unreported. The call must be aborted next.
+  void forget_transfers() { pending_ = computations_; }
 
   // For the algorithms.
 
@@ -139,6 +141,7 @@ class Call final : public Listener {
   CallOptions options_;
   bool begun_ = false, aborted_ = false, done_ = false;
   std::size_t pending_ = 0, buffered_bytes_ = 0;
+  std::size_t computations_ = 0;     ///< How many of `pending_` are deferred computations, and not transfers.
   std::size_t pending_in_tree_ = 0;  ///< How many of the pending transfers belong to the tree exchange.
   std::optional<Rank> closed_peer_;  ///< A peer that has closed under a transfer of data, and has yet to be blamed.
   std::optional<Failure> failure_;
@@ -172,6 +175,7 @@ class Batch {
     if (reduction.op != ReduceOp::custom || call_.options_.deferred == nullptr) return work();
     call_.options_.deferred->push_back({&call_, index_, std::move(work)});
     ++call_.pending_;
+    ++call_.computations_;
     ++state().pending;
   }
 

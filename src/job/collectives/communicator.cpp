@@ -45,6 +45,14 @@ void Communicator::send_was_lost(const Completion& completion) {
         .cause = Failure::Cause::peer});
 }
 
+void Communicator::forget_transfers() {
+  for (const std::shared_ptr<Call>& call : calls_) call->forget_transfers();
+  fail({.sequence = oldest_sequence(),
+        .culprit = rank_,
+        .code = Errc::out_of_resources,
+        .cause = Failure::Cause::local});
+}
+
 void Communicator::record(const Failure& failure) {
   if (!failure_ || failure.sequence < failure_->sequence) {
     failure_ = failure;

@@ -45,6 +45,8 @@ class Communicator {
   void fail(const Failure& failure);
   /// Call when a buffered send fails after its call has counted it as sent. If the peer may be alive, the group fails.
   void send_was_lost(const Completion& completion);
+  /// Fails the group, and ends its calls without waiting for their transfers. See `Engine::forget_transfers`.
+  void forget_transfers();
   /// Acts on whatever has become of the calls: spreads a failure, retires calls, and begins those that waited.
   void settle();
 

@@ -1,5 +1,7 @@
 #include "job/collectives/engine.hpp"
 
+#include "base/try_allocating.hpp"
+
 namespace sennit::collectives {
 namespace {
 
@@ -65,6 +67,12 @@ void Engine::computed(const Computation& computation, std::exception_ptr excepti
 
 bool Engine::idle() const {
   return std::ranges::all_of(groups_, [](const auto& entry) { return entry.second.idle(); });
+}
+
+void Engine::forget_transfers() {
+  posts_.clear();
+  for (auto& entry : groups_) try_allocating([&] { entry.second.forget_transfers(); });
+  try_allocating([&] { tidy(); });
 }
 
 void Engine::retry_notices() {

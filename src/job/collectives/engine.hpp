@@ -38,6 +38,11 @@ class Engine {
 
   /// Whether no group has a call under way.
   bool idle() const;
+
+  /// Fails every group, when a completion has been lost. The channel must have ended all transfers and refuse new ones,
+  /// and no completion may be passed on afterwards.
+  void forget_transfers();
+
   bool sending_notices() const { return notices_.sending(); }
   bool has_undelivered_notices() const { return notices_.undelivered(); }
   void retry_notices();

@@ -17,6 +17,11 @@ class PostQueue {
   bool post(Transfer transfer);
   /// Cancels the listener's unmatched receives, and all that it has waiting here.
   void cancel(Listener& listener);
+  /// Drops all that waits here, without completions.
+  void clear() {
+    waiting_.clear();
+    ended_.clear();
+  }
   /// Posts what there is room for now, and delivers the completions of what was rejected or canceled here.
   void advance() {
     if (!waiting_.empty() || !ended_.empty()) [[unlikely]] {

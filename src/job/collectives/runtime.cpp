@@ -16,6 +16,11 @@ constexpr milliseconds kStandBy{1};
 // Also after a failure, since the last messages of calls that succeeded may be waiting for a short outage to end.
 constexpr Duration kLinger = std::chrono::seconds(10);
 
+/// Whether it stands for a completion that the queue had no memory for.
+bool was_lost(const Completion& completion) {
+  return completion.status == Errc::out_of_resources && completion.tag == 0 && completion.label == 0;
+}
+
 Collective referring_to(const Reduction::Combine& operation, const Collective& call) {
   Collective same{call.kind, call.in, call.out, call.reduction.op, call.root, call.counts, call.receive_counts};
   same.sends = call.sends;
@@ -31,8 +36,8 @@ Collective referring_to(const Reduction::Combine& operation, const Collective& c
 Runtime::Runtime(Resources resources)
     : resources_(std::move(resources)),
       background_counter_(resources_.domain),
-      channel_(resources_.endpoint, resources_.peers, background_counter_),
-      stop_(resources_.domain) {
+      stop_(resources_.domain),
+      channel_(resources_.endpoint, resources_.peers, background_counter_) {
   try {
     background_counter_.descriptor();
     stop_.descriptor();
@@ -63,7 +68,8 @@ void Runtime::close() {
   lock.lock();
   // A peer must hear why the group failed before it hears that we have closed, or it would blame us.
   const Time deadline = now() + kLinger;
-  while (engine_.sending_notices() && now() < deadline) advance(lock, std::max(deadline - now(), Duration::zero()));
+  while (!has_lost_completions_ && engine_.sending_notices() && now() < deadline)
+    advance(lock, std::max(deadline - now(), Duration::zero()));
 
   channel_.detach();
   resources_.endpoint.close(std::max(deadline - now(), Duration::zero()));
@@ -232,6 +238,8 @@ void Runtime::advance(Lock& lock, Duration timeout) {
 // memory, closing the endpoint is the one way left to keep anybody from waiting for ever.
 void Runtime::dispatch(Lock& lock, std::span<const Completion> completions) {
   for (const Completion& completion : completions) {
+    if (was_lost(completion)) forget_transfers();
+    if (has_lost_completions_) continue;
     if (!is_collective(completion.tag)) {
       if (resources_.other_completions) resources_.other_completions(completion);
     } else if (!try_allocating([&] { engine_.completed(completion); })) {
@@ -241,6 +249,14 @@ void Runtime::dispatch(Lock& lock, std::span<const Completion> completions) {
   if (channel_.has_buffered() && !std::exchange(looking_regularly_, true)) background_counter_.add(1);
   if (!computations_.empty() && !computing_) run_computations(lock);
   destroy_ended_operations(lock);
+}
+
+// Nothing says which transfer the completion was for, so its call would wait for ever.
+void Runtime::forget_transfers() {
+  if (std::exchange(has_lost_completions_, true)) return;
+  resources_.endpoint.close(Duration::zero());
+  engine_.forget_transfers();
+  wake_waiters();
 }
 
 void Runtime::destroy_ended_operations(Lock& lock) {

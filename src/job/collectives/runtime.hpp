@@ -74,6 +74,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// Waits for some completions and acts on them, or waits for the thread that is doing so.
   void advance(Lock& lock, Duration timeout);
   void dispatch(Lock& lock, std::span<const Completion> completions);
+  void forget_transfers();
   void run_computations(Lock& lock);
   /// Returns what stands for its exception, if any, and leaves the exception itself in `thrown`.
   static std::exception_ptr compute(const Computation& computation, Exceptions& thrown);
@@ -84,9 +85,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
   const OwningProcess owner_;
   Resources resources_;
-  Counter background_counter_;
+  Counter background_counter_, stop_;
   EndpointChannel channel_;
-  Engine engine_{channel_};
 
   std::mutex mutex_;
   std::condition_variable driver_left_;
@@ -100,11 +100,13 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   bool computing_ = false;  ///< Whether a thread is running the queued computations, without the mutex.
   bool closed_ = false;
   bool exiting_ = false;  ///< Whether the process is exiting, so that the application's objects must be left alone.
+  bool has_lost_completions_ = false;  ///< Whether the queue has dropped one. All that come later are ignored.
   /// Whether the background thread is looking each second for buffered sends that have failed.
   bool looking_regularly_ = false;
   std::array<Completion, 32> completions_;
 
-  Counter stop_;
+  /// It posts receives into itself as it is made, so no member that can throw comes after it.
+  Engine engine_{channel_};
   std::jthread background_;
 };
 
