@@ -129,7 +129,7 @@ A sixth reviewer took what the last had left, the state of `survive`, and the ed
 | what met | what happened | the fix, and what it was chosen over |
 |---|---|---|
 | `survive`, and a class of the user's that holds a model | It was replaced by a pickled copy, so the rank trained the wrong object. So were named tuples, deques and the keys of dictionaries. | It is refused, before the job is joined and at every transfer. No walk could restore slots, closures and cycles in place. |
-| A long partition, and more than 64 failed groups | The others forgot the oldest notices, and so did the late rank if it had yet to make those groups. It then waited for ever. | A notice is repeated until it arrives, at most 64 at once to one member, and a failure that was heard early is kept. That costs some 100 bytes for each such notice or group until the endpoint closes. Any bound brings the hang back. |
+| A long partition, and more than 64 failed groups | The others forgot the oldest notices, and so did the late rank if it had yet to make those groups. It then waited for ever. | A notice is repeated until it arrives, at most 64 at once to one member, and a failure that was heard early is kept. That costs some 100 bytes for each such notice or group until the endpoint closes. Dropping any brings the hang back. Since then, more than 1,024 for one member are replaced by one that fails all its groups. Failures that were heard early are still kept without a bound, which could only be had by failing a healthy rank's groups. |
 | `survive`, and a parameter that is frozen or has grown | It was replaced by a copy, which the optimizer did not know. | It is restored in place. |
 | `survive`, and what is made during training | On a rank that lacked it, a model became its `state_dict`, and an optimizer in a container became one of copied parameters. | Both are refused. |
 | `survive`, and an attribute that the furthest rank has deleted | The other ranks kept it, so the states differed. | It is deleted. |

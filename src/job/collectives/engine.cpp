@@ -8,6 +8,10 @@ namespace {
 // A buffered send of a group's last call may fail after the group is removed, and its members must still be told.
 constexpr std::size_t kGroupsKeptAfterRemoval = 8;
 
+Failure missed_notices(const Communicator& group) {
+  return {.sequence = group.oldest_sequence(), .culprit = group.rank(), .cause = Failure::Cause::missed_notices};
+}
+
 }  // namespace
 
 Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> layout, Rank rank) {
@@ -21,6 +25,7 @@ Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> l
     if (std::max(failure->culprit, failure->reporter) >= entry->second.layout().size()) failure = {.culprit = rank};
     fail(entry->second, *failure);
   }
+  if (notices_.missed_some()) fail(entry->second, missed_notices(entry->second));
   return entry->second;
 }
 
@@ -49,6 +54,10 @@ void Engine::abort(Communicator& group) { fail(group, {.sequence = group.oldest_
 void Engine::fail(Communicator& group, const Failure& failure) {
   group.fail(failure);
   tidy();
+}
+
+void Engine::fail_all() {
+  for (auto& [context, group] : groups_) group.fail(missed_notices(group));
 }
 
 void Engine::completed(const Completion& completion) {

@@ -45,11 +45,15 @@ class Engine {
 
   bool sending_notices() const { return notices_.sending(); }
   bool has_undelivered_notices() const { return notices_.undelivered(); }
+  std::size_t notice_backlog() const { return notices_.backlog(); }
   void retry_notices();
 
  private:
   friend Communicator;
+  friend FailureNotices;
 
+  /// Fails all groups, for a rank that cannot know which of them have failed elsewhere.
+  void fail_all();
   void tidy();
 
   PostQueue posts_;

@@ -22,6 +22,9 @@ std::string Failure::describe(const std::function<int(Rank)>& number_of) const {
     case Cause::local:
       return fmt::format("rank {} could not do its part in call {} of the group ({}); its own error says why", blamed,
                          sequence + 1, name(code));
+    case Cause::missed_notices:
+      return fmt::format("rank {} was out of reach while very many of its groups failed, so all its groups fail",
+                         blamed);
     case Cause::aborted:
       break;
   }

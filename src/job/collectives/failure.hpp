@@ -14,11 +14,12 @@ namespace sennit::collectives {
 /// Why a group's calls fail. It is plain bytes, and is sent to every member.
 struct Failure {
   enum class Cause : std::uint8_t {
-    peer,           ///< A transfer with `culprit` failed.
-    disagreement,   ///< `culprit` and `reporter` made different calls.
-    uneven_counts,  ///< In an all-to-all or exchange, some rank expects another size than it is sent.
-    local,          ///< `culprit` could not do its part: its arguments were wrong, or its operation threw.
-    aborted,        ///< `culprit` aborted the group, or closed its endpoint.
+    peer,            ///< A transfer with `culprit` failed.
+    disagreement,    ///< `culprit` and `reporter` made different calls.
+    uneven_counts,   ///< In an all-to-all or exchange, some rank expects another size than it is sent.
+    local,           ///< `culprit` could not do its part: its arguments were wrong, or its operation threw.
+    aborted,         ///< `culprit` aborted the group, or closed its endpoint.
+    missed_notices,  ///< `culprit` was silent while more of its groups failed than the others remember.
   };
 
   Sequence sequence = 0;  ///< The sequence number of the first call that fails. Earlier ones may still succeed.

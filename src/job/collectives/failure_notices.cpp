@@ -56,7 +56,10 @@ void FailureNotices::tell(FailedGroup& group, Rank member) {
 
 void FailureNotices::received(const Notice& notice) {
   FailedGroup* known = find(notice.context);
-  if (notice.bounced != 0) {
+  if (notice.kind == Notice::Kind::overflow) {
+    missed_some_ = true;
+    engine_.fail_all();
+  } else if (notice.kind == Notice::Kind::bounce) {
     if (known != nullptr && known->layout && notice.to < known->layout->size()) bypass(*known, notice.to);
   } else if (Communicator* communicator = engine_.find(notice.context)) {
     if (std::max(notice.failure.culprit, notice.failure.reporter) < communicator->layout().size()) {
@@ -67,7 +70,7 @@ void FailureNotices::received(const Notice& notice) {
     refuse_messages(notice.context);
     if (known != nullptr && known->layout && known->failure.sequence <= notice.failure.sequence) return;
     Outgoing& bounce = outgoing_.emplace_back(*this, notice, notice.from);
-    bounce.notice.bounced = 1;
+    bounce.notice.kind = Notice::Kind::bounce;
     bounce.post();
   }
 }
@@ -109,7 +112,26 @@ bool FailureNotices::sending() const {
 
 bool FailureNotices::undelivered() const { return !std::ranges::all_of(outgoing_, &Outgoing::in_flight); }
 
+// Only a notice that has failed once is dropped, so a burst to a member that answers loses nothing.
+void FailureNotices::bound_backlogs() {
+  const auto has_failed = [](const Outgoing& each) {
+    return !each.in_flight && each.notice.kind == Notice::Kind::failure;
+  };
+  std::map<Address, std::size_t> backlogs;
+  std::set<Address> overflowed;
+  for (const Outgoing& outgoing : outgoing_) {
+    if (has_failed(outgoing)) ++backlogs[outgoing.peer];
+    if (outgoing.notice.kind == Notice::Kind::overflow) overflowed.insert(outgoing.peer);
+  }
+  for (const auto& [peer, backlog] : backlogs) {
+    if (backlog > kMostUndelivered && overflowed.insert(peer).second)
+      outgoing_.emplace_front(*this, Notice{.kind = Notice::Kind::overflow}, peer).suspect = true;
+  }
+  outgoing_.remove_if([&](const Outgoing& each) { return has_failed(each) && overflowed.contains(each.peer); });
+}
+
 void FailureNotices::retry() {
+  bound_backlogs();
   std::map<Address, std::size_t> places;
   for (Outgoing& outgoing : outgoing_) {
     if (places[outgoing.peer]++ < kMostRepeated && !outgoing.in_flight) outgoing.post();
@@ -153,9 +175,10 @@ void FailureNotices::Outgoing::post() {
 
 void FailureNotices::Outgoing::completed(const Completion& completion) {
   in_flight = false;
-  if (!completion.status.ok() && !endpoint_has_stopped(completion.status) && notice.bounced == 0) {
+  if (!completion.status.ok() && !endpoint_has_stopped(completion.status) && notice.kind != Notice::Kind::bounce) {
     suspect = true;
-    if (FailedGroup* group = owner.find(notice.context); group && group->layout) owner.bypass(*group, notice.to);
+    FailedGroup* group = notice.kind == Notice::Kind::failure ? owner.find(notice.context) : nullptr;
+    if (group != nullptr && group->layout) owner.bypass(*group, notice.to);
     if (may_come_back(completion.status.code())) return;
   }
   owner.outgoing_.remove_if([self = this](const Outgoing& each) { return &each == self; });

@@ -7,6 +7,9 @@
 //
 // A send cannot be canceled. So a member that is done with a failed group keeps an empty receive posted for all of the
 // group's tags, which ends the sends of the others with `truncated` and gives them their buffers back.
+//
+// A notice for a silent member is kept until it arrives. When too many have piled up, they are replaced by one that
+// fails every group of that member, also those that it has yet to make. So only the absent member pays for the bound.
 #pragma once
 
 #include <list>
@@ -25,6 +28,9 @@ class Engine;
 
 class FailureNotices {
  public:
+  /// The most notices that `retry` keeps for one member.
+  static constexpr std::size_t kMostUndelivered = 1024;
+
   FailureNotices(Engine& engine, PostQueue& posts);
 
   void spread(const Communicator& group, const Failure& failure);
@@ -39,14 +45,24 @@ class FailureNotices {
   /// Sends the undelivered notices again, even if their group has been destroyed and forgotten.
   /// Otherwise their members might come back and wait for ever.
   void retry();
+  /// How many notices have yet to be delivered.
+  std::size_t backlog() const { return outgoing_.size(); }
+  /// Whether another rank has given up telling this one which groups have failed, so that any may have.
+  bool missed_some() const { return missed_some_; }
 
  private:
   struct Notice {
+    enum class Kind : std::uint16_t {
+      failure,
+      bounce,    ///< The addressee has no such group, and is sending the notice back.
+      overflow,  ///< It stands for all the notices that the sender has dropped, and names no group.
+    };
+
     Context context{};
     Failure failure;
     Rank to = 0;
     Address from;
-    std::uint16_t bounced = 0;  ///< Not 0 if the addressee has no such group, and is sending the notice back.
+    Kind kind = Kind::failure;
   };
 
   /// A receive that is posted again whenever it ends, until the endpoint closes.
@@ -87,6 +103,7 @@ class FailureNotices {
   FailedGroup* find(Context context);
   FailedGroup& remember(Context context);
   void received(const Notice& notice);
+  void bound_backlogs();
   void tell(FailedGroup& group, Rank member);
   void bypass(FailedGroup& group, Rank member);
 
@@ -96,6 +113,7 @@ class FailureNotices {
   std::list<FailedGroup> groups_;  ///< The groups that are known to have failed, the oldest first.
   std::list<Outgoing> outgoing_;
   std::map<Context, Failure> heard_early_;  ///< Those that have left `groups_`, but that this rank may yet make.
+  bool missed_some_ = false;
 };
 
 }  // namespace sennit::collectives

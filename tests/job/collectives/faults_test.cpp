@@ -70,10 +70,10 @@ class SimulatedJob {
     }
   }
   /// Each rank whose call has failed makes, aborts and destroys so many groups of all ranks.
-  void fail_further_groups(std::uint64_t count) {
+  void fail_further_groups(std::uint64_t count, std::uint64_t first = 0) {
     for (Node rank = 0; rank < all_.size(); ++rank) {
       Participant& each = all_[rank];
-      for (std::uint64_t number = 0; each.failed && number < count; ++number) {
+      for (std::uint64_t number = first; each.failed && number < first + count; ++number) {
         auto& group = each.engine->add_group(collectives::Context(1 + number), layout_, rank);
         each.engine->abort(group);
         each.engine->remove_group(group);
@@ -84,6 +84,7 @@ class SimulatedJob {
   bool further_group_is_born_failed(Node rank, std::uint64_t number) {
     return all_[rank].engine->add_group(collectives::Context(1 + number), layout_, rank).failure().has_value();
   }
+  std::size_t notice_backlog(Node rank) const { return all_[rank].engine->notice_backlog(); }
   bool any(bool Participant::* property) const { return std::ranges::any_of(all_, property); }
 
  private:
@@ -180,6 +181,27 @@ TEST(CollectivesUnderFaults, ALateRankHearsOfAFailureThatTheOthersHaveForgotten)
       ASSERT_TRUE(job.further_group_is_born_failed(late, number)) << "group " << number;
     }
   });
+}
+
+TEST(CollectivesUnderFaults, NoticesForASilentRankAreBoundedAndItStillWaitsForNothing) {
+  constexpr Node kRanks = 3, kLate = 1;
+  constexpr std::size_t kBound = collectives::FailureNotices::kMostUndelivered, kBursts = 12;
+  Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
+  SimulatedJob job(cluster, {CollectivePlan::draw(Collective::Kind::barrier, 0, kRanks, 1)});
+  for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now() + (rank == kLate ? 200s : 0s));
+  cluster.world_of(kLate).network.network_faults().add_cut({Cut::kAnyone, kLate, cluster.now(), cluster.now() + 195s});
+  cluster.run_for(12s);
+  job.destroy_failed_groups();
+  for (std::size_t burst = 0; burst < kBursts; ++burst) {
+    job.fail_further_groups(kBound / 4, burst * kBound / 4);
+    cluster.run_for(15s);
+    ASSERT_LE(job.notice_backlog(0), kBound + kBound / 4) << "burst " << burst;
+  }
+  EXPECT_TRUE(job.finishes_within(60s));
+  cluster.run_for(20s);
+  for (std::uint64_t number = 0; number < kBursts * kBound / 4; number += 100)
+    ASSERT_TRUE(job.further_group_is_born_failed(kLate, number)) << "group " << number;
+  EXPECT_FALSE(job.further_group_is_born_failed(0, kBursts * kBound));
 }
 
 TEST(CollectivesUnderFaults, LongPausesFailCallsButNeverHangOrCorruptThem) {
