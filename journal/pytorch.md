@@ -63,6 +63,9 @@ A crash costs at most 0.14 s beyond starting the replacement. The aim of 1 s is 
 The others cost about 1 s, probably because the new launcher came while the killed process still held the machine's table of endpoints. A replacement on any other machine
 reaches the job through the root. One on the first machine finds only its own new bootstrap server, and the job announces itself there only once it has missed the rank.
 
+Now one member on another machine watches that server with a receive that never matches, and announces the job again when the server has restarted. That costs the whole job the keepalives of one session.
+With the driver changed to kill only rank 0 and its launcher, six times, the kills cost 1.05 s once and 8.9 to 9.1 s five times before, and 1.0 to 1.4 s after. The weights were right in both runs.
+
 ## Large all-reduces
 
 The target is missed for 25 MB at 4 x 1, and so for the step of a model of that size. A rank sends and receives 37.5 MB on one core. A profile shows the kernel's copies and

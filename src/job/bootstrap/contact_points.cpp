@@ -38,6 +38,7 @@ ContactPoints::ContactPoints(Fabric& fabric, Mailbox& mailbox, Membership& membe
 
 void ContactPoints::take(const TransferResult& transfer) {
   if (transfer.sent(kRequestTag)) busy_.erase(busy_.find(*transfer.peer));
+  if (transfer.received(kWatchTag)) return root_failed(transfer.status.code());
   if (!transfer.received(kAnswerTag) || transfer.status == Errc::closed) return;
   mailbox_.expect(std::nullopt, kAnswerTag, max_answer_bytes(kMembersAnnounced));
   const std::optional<Answer> answer = decode_answer(*transfer.message);
@@ -73,6 +74,7 @@ Time ContactPoints::run(Time now) {
     if (speaks_for_machine && view.phase != membership::Phase::finished) try_to_open();
     if (speaks_for_machine) announce(local_);
     if (speaks_for_job && root_ != local_ && view.phase != membership::Phase::finished) announce(root_);
+    watch_root();
   }
   if (!speaks_for_job || view.vacant.empty()) return kNever;
   if (now < next_round_) return next_round_;
@@ -88,6 +90,22 @@ void ContactPoints::try_to_open() try {
   if (!server_) server_.emplace(fabric_, local_, slots_);
 } catch (const Error&) {
   return;  // Another process of this machine has it.
+}
+
+void ContactPoints::watch_root() {
+  const std::vector<membership::Member>& members = membership_.view()->members;
+  const auto watcher = std::ranges::find_if(members, [this](const auto& each) { return each.monitor.ip != root_.ip; });
+  if (watcher == members.end() || *watcher != membership_.self() || membership_.finished()) return;
+  if (!std::exchange(watching_root_, true)) mailbox_.expect(root_, kWatchTag, 0);
+}
+
+// A server that stays away is watched again only in the next view.
+void ContactPoints::root_failed(Errc reason) {
+  watching_root_ = false;
+  const bool takes_part = membership_.standing() == Membership::Standing::member && !membership_.finished();
+  if (reason != Errc::peer_restarted || !takes_part) return;
+  announce(root_);
+  watch_root();
 }
 
 void ContactPoints::inquire(const Address& at) {

@@ -5,6 +5,9 @@
 // first. The machine's first member announces a few members there. A replacement inquires at its own machine, and at
 // the one that it was told of. If its whole machine was restarted nobody is there, so it opens the contact point itself
 // and waits: while a slot is vacant, the job keeps announcing itself to the machine that had it.
+//
+// A replacement on the first machine knows of no other, so the job might hear of it only after a timeout. A member
+// elsewhere therefore watches the job's own server, and announces the job again when that has restarted.
 #pragma once
 
 #include <optional>
@@ -39,6 +42,8 @@ class ContactPoints {
 
  private:
   void try_to_open();
+  void watch_root();
+  void root_failed(Errc reason);
   void inquire(const Address& at);
   void announce(const Address& at);
   void send(const Address& to, const Request& request);
@@ -53,6 +58,7 @@ class ContactPoints {
   std::optional<std::uint32_t> announced_view_;
   std::optional<Refusal> refusal_;
   bool inquires_at_root_ = false, referred_ = false;
+  bool watching_root_ = false;  ///< Whether the receive is posted that fails when the job's own server does.
   Time next_round_{}, last_inquiry_{};
 };
 

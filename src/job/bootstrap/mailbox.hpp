@@ -13,6 +13,8 @@ namespace sennit::bootstrap {
 inline constexpr Tag kRequestTag = 0;
 inline constexpr Tag kAnswerTag = 1;
 inline constexpr Tag kConfirmationTag = 2;
+/// No message has this tag, so a receive for it ends only when its sender fails.
+inline constexpr Tag kWatchTag = 3;
 
 /// A live peer takes a message, and the library gives up on a dead one, within this time.
 inline constexpr Duration kPeerTimeout = std::chrono::seconds(10);

@@ -38,6 +38,20 @@ std::vector<int> ranks_not_in(const View& other, const View& view) {
   return ranks;
 }
 
+std::string what_recovery_awaits(const View& view, const membership::SlotSet& suspected) {
+  const auto ranks = [](membership::Slot first, std::size_t count) {
+    return count == 1 ? fmt::format("rank {}", first) : fmt::format("rank {} and {} more", first, count - 1);
+  };
+  if (!suspected.empty()) {
+    return fmt::format("agreement on the loss of {}, which needs a majority of the job or proof of the exits",
+                       ranks(suspected.bounds.front(), suspected.size()));
+  }
+  if (view.vacant.empty()) return "every rank to call `recover`";
+  return fmt::format(
+      "{} to be replaced, or for a survivor to call `recover`; to go on with fewer ranks, set `wait_for_replacements`",
+      ranks(view.vacant.front(), view.vacant.size()));
+}
+
 }  // namespace
 
 Survival::Survival(JobState& job)
@@ -213,7 +227,10 @@ void Survival::revoke() {
 
 Recovery Survival::recover(const RecoveryOptions& options) {
   const Time deadline = deadline_after(now(), options.timeout);
-  if (!called_) called_ = now();
+  if (!called_) {
+    called_ = now();
+    reminder_.emplace();
+  }
   if (!unreported_ && agree_on_next_epoch(options, deadline)) {
     const std::shared_ptr<const View> next = last_running_view();
     Recovery recovery{.lost = ranks_not_in(*next, *view_), .replacements = ranks_not_in(*view_, *next)};
@@ -223,6 +240,7 @@ Recovery Survival::recover(const RecoveryOptions& options) {
   if (unreported_ && await_the_others(deadline, options.on_wait)) {
     log_recovery();
     called_.reset();
+    reminder_.reset();
     return *std::exchange(unreported_, std::nullopt);
   }
   throw Error(Errc::timed_out,
@@ -243,6 +261,22 @@ void Survival::log_recovery() {
           "{:.2f}, agreed on the lost {:.2f}, all were ready {:.2f}, entered {:.2f}, all had entered {:.2f}",
           job_.rank, view_->epoch, unreported_->lost.size(), unreported_->replacements.size(), after(*called_),
           after(milestones.halted), after(milestones.resumed), after(*entered_), after(now()));
+}
+
+// As above, the lowest rank that is left speaks for all.
+void Survival::remind() {
+  const std::optional<long> seconds = reminder_ ? reminder_->take() : std::nullopt;
+  if (!seconds) return;
+  const auto [speaks, what] = monitor_.with_membership([](Membership& membership) {
+    const membership::SlotSet suspected = membership.news().suspicions.suspected();
+    const auto is_below = [&](const membership::Member& member) {
+      return member.slot < membership.self().slot && !suspected.contains(member.slot);
+    };
+    return std::pair(std::ranges::none_of(membership.view()->members, is_below),
+                     what_recovery_awaits(*membership.view(), suspected));
+  });
+  Log(job_.fabric.settings())
+      .write(speaks ? LogLevel::warn : LogLevel::info, "recovering: waited {} s so far for {}", *seconds, what);
 }
 
 bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline) {
@@ -302,7 +336,11 @@ void Survival::leave() noexcept try {
 }
 
 bool Survival::wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait) {
-  while (!monitor_.wait_until(condition, on_wait ? std::min(deadline, now() + kInterruptPeriod) : deadline)) {
+  const auto next_look = [&] {
+    return std::min({deadline, on_wait ? now() + kInterruptPeriod : kNever, reminder_ ? reminder_->due() : kNever});
+  };
+  while (!monitor_.wait_until(condition, next_look())) {
+    remind();
     if (now() >= deadline) return false;
     if (on_wait) on_wait();
   }

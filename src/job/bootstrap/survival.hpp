@@ -56,6 +56,8 @@ class Survival {
   bool agree_on_next_epoch(const RecoveryOptions& options, Time deadline);
   bool await_the_others(Time deadline, const std::function<void()>& on_wait);
   void log_recovery();
+  /// Says in the log what a long recovery is waiting for.
+  void remind();
   bool wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait);
   void throw_unless_member();
 
@@ -69,8 +71,9 @@ class Survival {
   sennit::Request all_entered_;  ///< The barrier with which each epoch after the first begins.
   /// What `recover` will return. It is set from entering an epoch until `recover` has returned.
   std::optional<Recovery> unreported_;
-  std::optional<Time> called_;   ///< When `recover` was first called for the recovery that is under way.
-  std::optional<Time> entered_;  ///< When the group of all ranks was opened for the present epoch.
+  std::optional<Time> called_;        ///< When `recover` was first called for the recovery that is under way.
+  std::optional<Reminder> reminder_;  ///< Set while `called_` is.
+  std::optional<Time> entered_;       ///< When the group of all ranks was opened for the present epoch.
 
   /// The thread that runs the membership protocol. It is the last member, because it uses the others.
   Monitor monitor_;

@@ -57,6 +57,21 @@ TEST(Survival, OneRankOutlivesAllTheOthersIfTheyHaveCertainlyExited) {
   expect_all_ok(shell("VICTIMS='0 1 2' sennit run -n 4 --restart 1 -- surviving_rank"), 4);
 }
 
+TEST(Survival, AMinorityGoesOnThoughReplacementsTakeTheFixedPortsOfTheDead) {
+  expect_all_ok(job_script(R"script(
+    SENNIT_INTERFACE=$host VICTIMS='0 1 2' sennit run -n 4 --restart 1 --providers udp -- \
+      sh -c 'SENNIT_PORT=$((17100 + SENNIT_JOB_RANK)) exec surviving_rank')script"),
+                4);
+}
+
+TEST(Survival, SurvivorsSayWhoseReplacementTheyAreWaitingFor) {
+  const ShellResult result = job_script(std::string(kMachines) + R"(
+    VICTIMS=0 timeout 60 sennit run -n 3 --keep-going -- surviving_rank >>$dir/log 2>&1 & started
+    for _ in {1..600}; do grep -qs recovering $dir/log && break; sleep 0.05; done
+    cp $dir/log $dir/seen; kill "${pids[@]}"; wait; cat $dir/seen)");
+  EXPECT_EQ(occurrences(result, "so far for rank 0 to be replaced"), 1) << result;
+}
+
 TEST(Survival, ARankThatWasPausedForTooLongIsToldSoAndCanOnlyBeReplaced) {
   const ShellResult result = job_script(std::string(kMachines) + R"(
     SENNIT_PEER_TIMEOUT=2s VICTIMS=1 SIGNAL=19 sennit run -n 4 --restart 1 -- surviving_rank >>$dir/log 2>&1 & started
@@ -87,6 +102,26 @@ INSTANTIATE_TEST_SUITE_P(Survival, FirstMachineIsLost,
                          [](const auto& info) {
                            return info.index == 0 ? "ByTheSameCommand" : "FromElsewhereThroughAnotherMachine";
                          });
+
+// The new launcher knows of no other machine, and nobody is left to announce the exits.
+TEST(Survival, TheFirstMachinesNewLauncherIsFoundWithoutATimeout) {
+  SENNIT_SKIP_WITHOUT_NETLAB();
+  const Netlab lab(3);
+  const ShellResult result = job_script(lab.preamble() + kMachines + R"script(
+    export SENNIT_PEER_TIMEOUT=30s
+    launch() {
+      $lab on $1 sh -c 'echo "launcher $0 is $$"; exec "$@"' $1 \
+        sennit run -n 6 --nodes 3 --node-rank $1 --root h0:7000 -- surviving_rank >>$dir/log 2>&1 &
+    }
+    launch 0; first=$!
+    for n in 1 2; do launch $n; started; done
+    await joined; sleep 0.5
+    $lab on 0 kill -KILL $(sed -n 's/^launcher 0 is //p' $dir/log); wait $first; sleep 0.5
+    launch 0; started
+    wait_all; cat $dir/log)script");
+  expect_all_ok(result, 6);
+  EXPECT_EQ(occurrences(result, "peer_unreachable"), 0) << result;
+}
 
 TEST(Survival, ARankIsReplacedAfterTheFirstMachineHasMoved) {
   expect_all_ok(job_script(std::string(kMachines) + R"(
