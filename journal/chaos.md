@@ -542,10 +542,14 @@ The six are 910150552, 910169941, 920079173, 920116940, 920125849 and 920141107.
 Between real processes, `sennit chaos --seed 270105 --hosts 12 --per-host 3 --faults 1000 --rate 1000` checked 26.8 million operations and found no violation. The longest time to an error was 8.77 s.
 
 **The trial of a surviving job failed twice in thirty runs on a busy machine, and the trial was wrong.** It was meant to have one process missing at a time, but killed the next 3 s after it had
-started a replacement, which could not join during a cut. So four of six ranks were sometimes gone at once. Their replacements had taken their fixed ports, and with them the proof of
-their exits, so the other two were written off. That cause is inferred from the logs, and [recovery.md](../docs/recovery.md#what-is-promised) now names it. The next kill now waits for the replacement to join, and a second trial
-kills during a recovery while a majority remains. Asking for last words through a
-port that has a new owner would let such a job go on, and has not been built.
+started a replacement, which could not join during a cut. So four of six ranks were sometimes gone at once. The other two were written off. The next kill now waits for the replacement to join, and a second trial
+kills during a recovery while a majority remains.
+
+The first guess was that the replacements had taken the fixed ports of the dead, and with them the proof of their exits. That was wrong. The proof is asked for at the monitor's port, which
+`SENNIT_PORT` does not fix, and under `sennit run` a minority with fixed ports goes on. `--script 0:kill:5:1 1:kill:5:1 2:kill:5:1 4:kill:5:1` shows the cause. The trial has no launcher, and four ranks of six
+always include both of one host. The exits on the other hosts are proved, but on that one the table with the last words dies with its last process.
+A new incarnation there would be evidence of the exit, and that is not enough: the dead may have written the minority off and finished the job first
+([crashes.md](crashes.md#minorities)). Only last words that outlive every process, as in a file, would let such a job go on. They have not been built.
 
 ## The ninth reading's check, repeated after the last fixes
 
