@@ -163,6 +163,7 @@ class SENNIT_API Group {
 
  private:
   friend class Job;
+  const collectives::GroupState& state() const;
   std::unique_ptr<collectives::GroupState> state_;
 };
 

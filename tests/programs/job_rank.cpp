@@ -82,6 +82,25 @@ void restart(Job& job) {
   ring(job);
 }
 
+/// Rank 1 restarts again and again, while rank 0 refreshes on two threads and calls a collective on a third.
+void restart_under_threads(Job& job) {
+  if (job.rank() == 1 && job.epoch() < 40) {
+    std::this_thread::sleep_for(10ms);
+    std::raise(SIGKILL);
+  }
+  const auto refresh = [&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) job.refresh();
+  };
+  const std::jthread first(refresh), second(refresh);
+  while (true) {
+    try {
+      return job.barrier();
+    } catch (const PeerFailed&) {
+      continue;
+    }
+  }
+}
+
 /// Says when all have joined, and goes on when a file appears.
 void pause_for_file(Job& job) {
   job.barrier();
@@ -110,6 +129,7 @@ int main(int, char** argv) try {
                                                         {"uneven", gather_unevenly},
                                                         {"die", die},
                                                         {"restart", restart},
+                                                        {"threads", restart_under_threads},
                                                         {"pause", pause_for_file},
                                                         {"signal", await_signal},
                                                         {"introduce", introduce}};

@@ -3,6 +3,10 @@
 // domain, which shares its thread and keeps the application's queue, tags, events and counters to the application.
 #include "sennit/job.hpp"
 
+#include <atomic>
+#include <list>
+#include <mutex>
+
 #include "base/at_exit.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/launch.hpp"
@@ -88,6 +92,10 @@ struct Job::State : JobState {
   AddressTable address_table{.rank_addresses = {RankAddress{address}}};
   /// The endpoint through which `refresh` asks the bootstrap server. It is opened by the first call.
   std::optional<Mailbox> inquiries;
+  std::mutex refreshing;
+  /// The worlds that `refresh` has made, the latest last. Another thread may be in a call of any of them.
+  std::list<Group> later_worlds;
+  std::atomic<std::uint32_t> restarts = 0;  ///< The epoch of the latest world.
   bool rejoined = false;
   std::optional<AtExit> at_exit;
 };
@@ -143,6 +151,7 @@ void Job::State::adopt_address_table() {
     list_rank(member.address, member.control(), member.incarnation);
   start_collectives();
   world = world_of(address_table.epoch);
+  restarts = address_table.epoch;
   for (std::uint32_t age = 1; rejoined && age <= std::min(address_table.epoch, kEpochsToAbort); ++age) {
     Group old_world = world_of(address_table.epoch - age);
     abort_world(old_world, rank);
@@ -159,7 +168,7 @@ Group Job::State::world_of(std::uint32_t epoch) const {
 
 /// Fails the old epoch's group of all ranks. Ranks that are still in it would otherwise wait for those that have left.
 void Job::State::abort_world(Group& old_world, Rank restarted) const {
-  collectives->fail(old_world.state_->communicator,
+  collectives->fail(old_world.state().communicator,
                     {.culprit = restarted, .code = Errc::peer_restarted, .cause = collectives::Failure::Cause::peer});
 }
 
@@ -211,11 +220,11 @@ AddressVector& Job::peers() { return state_->peers; }
 
 Group& Job::world() { return *state_->world; }
 
-void Job::barrier(const OnWait& on_wait) { world().state_->run({}, {.confirmed = true}, on_wait); }
+void Job::barrier(const OnWait& on_wait) { world().state().run({}, {.confirmed = true}, on_wait); }
 
 std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine, const OnWait& on_wait) try {
   std::vector<std::byte> all(mine.size() * size());
-  world().state_->run({Collective::Kind::all_gather, mine, all}, {.confirmed = true}, on_wait);
+  world().state().run({Collective::Kind::all_gather, mine, all}, {.confirmed = true}, on_wait);
   return all;
 } catch (const std::bad_alloc&) {
   world().abort();  // Or the other ranks would take this one's next call for this one.
@@ -235,7 +244,7 @@ void Job::close_groups() {
 void Job::revoke() { state_->surviving().revoke(); }
 Recovery Job::recover(const RecoveryOptions& options) { return state_->surviving().recover(options); }
 void Job::finish(const std::function<void()>& on_wait) { state_->surviving().finish(on_wait); }
-std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : state_->address_table.epoch; }
+std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : state_->restarts.load(); }
 
 std::vector<int> Job::refresh(const OnWait& on_wait) {
   State& job = *state_;
@@ -243,11 +252,12 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   if (job.survival)
     throw Error(Errc::invalid_argument, "a job that survives failures has `recover` in place of `refresh`");
   if (job.size == 1) return {};
+  const std::scoped_lock lock(job.refreshing);
   if (!job.inquiries) job.inquiries.emplace(job.domain, Address{job.address.ip});
   const Member asker{job.rank, job.size, {job.address, job.inquiries->address().port}};
   Rejoined rejoined;
   try {
-    rejoined = ask_who_rejoined(*job.inquiries, job.root, asker, job.address_table.epoch, on_wait);
+    rejoined = ask_who_rejoined(*job.inquiries, job.root, asker, job.restarts, on_wait);
   } catch (...) {
     job.inquiries.reset();  // Or the answer to this question would be taken for that to the next.
     throw;
@@ -260,11 +270,11 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
     rank_address = member.rank_address;
     ranks.push_back(static_cast<int>(member.rank));
   }
-  if (!ranks.empty()) {
-    job.abort_world(*job.world, ranks.back());
-    *job.world = job.world_of(rejoined.epoch);
-  }
-  job.address_table.epoch = rejoined.epoch;  // Last, so that a call which has thrown can be repeated.
+  if (ranks.empty()) return ranks;
+  job.abort_world(*job.world, ranks.back());
+  const Group& world = job.later_worlds.emplace_back(job.world_of(rejoined.epoch));
+  job.restarts = rejoined.epoch;  // Only now, so that a call which has thrown can be repeated.
+  job.world->state_->latest = &world.state();
   return ranks;
 }
 

@@ -10,6 +10,7 @@
 // same goes for what it throws.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <list>
 #include <mutex>
@@ -126,6 +127,8 @@ struct GroupState {
   std::shared_ptr<Runtime> runtime;
   Communicator& communicator;
   std::vector<int> job_ranks;
+  /// Where the group's calls go. `Job::refresh` points it at a new world, while other threads may be in the old one.
+  std::atomic<const GroupState*> latest = this;
 };
 
 }  // namespace sennit::collectives

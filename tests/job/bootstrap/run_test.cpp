@@ -168,6 +168,12 @@ INSTANTIATE_TEST_SUITE_P(Run, RankDies, testing::Combine(testing::Values("udp", 
                            return fmt::format("{}_{}", std::get<0>(info.param), std::get<1>(info.param));
                          });
 
+TEST(Run, AnyThreadsMayRefreshWhileAnotherUsesTheWorld) {
+  const ShellResult result = shell("sennit run -n 2 --restart 40 -- job_rank threads");
+  expect_all_ok(result, 2);
+  EXPECT_EQ(occurrences(result, "run: rank 0"), 0) << result;
+}
+
 TEST(Run, ARankRejoinsFromAnotherAddress) {
   const ShellResult result = shell(R"(sennit run -n 4 --restart 1 -- \
       sh -c 'SENNIT_INTERFACE=127.0.0.$((1 + SENNIT_JOB_RESTARTS)) exec job_rank restart')");
