@@ -167,3 +167,29 @@ What it left was mended afterwards:
 | A 2 × 3 input for a 3 × 2 output in torch's collectives | Each rank compares its own input and output. A reduction also mixes its shape into the call's signature, since torch itself would not add tensors of two shapes. |
 
 A `broadcast` still does not compare shapes. A flat buffer for a shaped tensor is right there, which a hash cannot allow, and the signature has no room for the bits.
+
+## A look at the job and its bindings
+
+Another reviewer read all of `src/job`, `sennit run`, the C and Python bindings, and the back end of PyTorch.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| `refresh`, and another thread in `world` | The old world was destroyed under that thread's call, and the rank crashed. So did two threads that refreshed at once. | Old worlds are kept, at some 50 bytes a rank for each refresh that finds a restart. Counting references would cost every call, and a lock would not survive a fork. |
+| A large exchange, and a second group | 50,000 unmatched messages filled the send queue. Their receiver first waited in another group, for a message that could not be posted. With `SENNIT_RECEIVE_QUEUE=8`, joining and plain collectives hung too. | A job's own endpoints have the deepest queues. They only queued what was refused, so the limit saved nothing. |
+| The address table, and a dead rank 0 | If it died while it waited for the others, they got no table until their join timed out. | The server goes round it, as any rank goes round a dead child. |
+| torch's `recv`, and its timeout | A message that had begun to arrive went on landing in the tensor after the error. Its send succeeded, and nobody received it. | Such a receive goes on to its end, which P4 bounds. |
+| torch's drawn key, and a `file://` store | The file is a log, so the erased key stayed in it for the life of the job, for any user to read. | The file gets mode 0600 first. |
+| `survive`, and `eval()` or frozen layers | A `state_dict` has neither. A rank that failed while validating went on in that mode, and the others did not. | They are taken from the furthest rank. |
+| `recover`, and lack of memory | It threw half-way into the epoch, and the next call reported that nobody was lost. | The report is made first, and what can throw afterwards can be repeated. |
+| A collective, and a completion that its queue had no memory for | The call waited for ever. | The endpoint is closed, and every call ends without its completions. |
+| A C call, and no memory for its error's text | The exception ended the process. | The code's own explanation stands in. |
+
+These held:
+
+- Eight of ten ranks that restarted three times each at random moments, and sent before the others had refreshed.
+- Blocking threads, tasks with short timeouts and reductions in Python, all on one job, over both providers.
+- Exchanges of 50,000 to 100,000 messages in a cycle and one way, within a machine and between addresses.
+- On reading alone: the collectives' algorithms, the agreement, the checkpoint's votes and repairs, and the launcher's signals.
+
+Two things were seen in the source, and not tried. A rank that dies in the moment between taking the address table and passing it on leaves its
+subtree to ask the server when their join times out. And if memory runs out on the monitor's or the bootstrap server's thread, the process ends, as in a crash.
