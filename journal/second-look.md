@@ -188,6 +188,7 @@ These held:
 
 - Eight of ten ranks that restarted three times each at random moments, and sent before the others had refreshed.
 - Blocking threads, tasks with short timeouts and reductions in Python, all on one job, over both providers.
+- Three Python ranks whose signal handlers raised at random moments of collectives, messages and checkpoints, through 2,700 recoveries.
 - Exchanges of 50,000 to 100,000 messages in a cycle and one way, within a machine and between addresses.
 - On reading alone: the collectives' algorithms, the agreement, the checkpoint's votes and repairs, and the launcher's signals.
 
