@@ -196,6 +196,36 @@ TEST(CompletionQueue, ItsDescriptorStaysReadableWhenAnotherThreadPollsWithoutTak
   EXPECT_FALSE(is_readable(descriptor));
 }
 
+TEST(CompletionQueue, ABlockedReaderGetsWhatAnotherReaderLeavesOfTheEntriesHeldBack) {
+  constexpr int kRounds = 1000, kEntriesInRound = 3;
+  const Pair pair;
+  fid_cq* const queue = pair.b.queue.get();
+  std::atomic<int> read = 0;
+  std::atomic<bool> done = false;
+  const auto take_one = [&](int timeout_ms) {
+    fi_cq_tagged_entry entry{};
+    if (fi_cq_sread(queue, &entry, 1, nullptr, timeout_ms) == 1) ++read;
+  };
+  const std::jthread reader([&] {
+    while (!done) take_one(-1);
+  });
+  for (int round = 1; round <= kRounds && !HasFailure(); ++round) {
+    const std::jthread passer_by(take_one, 1);
+    for (int i = 0; i < kEntriesInRound; ++i) {
+      must(fi_recv(pair.b.ep(), nullptr, 0, nullptr, 0, nullptr));
+      must(fi_inject(pair.a.ep(), nullptr, 0, 0));
+    }
+    const Time deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(kPatienceMs);
+    while (read < round * kEntriesInRound && std::chrono::steady_clock::now() < deadline) {
+      fi_cq_read(queue, nullptr, 0);
+      std::this_thread::yield();
+    }
+    EXPECT_EQ(read, round * kEntriesInRound);
+  }
+  done = true;
+  must(fi_cq_signal(queue));
+}
+
 TEST(CompletionQueue, FiCqSignalEndsABlockingReadWithoutTimeout) {
   const Client client;
   const std::jthread reader([&] { EXPECT_TRUE(client.stays_quiet(-1)); });
