@@ -194,3 +194,26 @@ These held:
 
 Two things were seen in the source, and not tried. A rank that dies in the moment between taking the address table and passing it on leaves its
 subtree to ask the server when their join times out. And if memory runs out on the monitor's or the bootstrap server's thread, the process ends, as in a crash.
+
+## A look below the job
+
+Another reviewer read everything below the job but paths, congestion control and the rate contract. All that it found lies where the simulator does not reach.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| libfabric's waits, and a thread that polls without taking | `fi_cq_read` of no entries moves them into the plug-in. The queue's descriptor then fell silent, so a thread that slept on it hung. So could one in `fi_cq_sread`, if a second reader took the wake-up and one entry. | The descriptor is an epoll set that also covers what is held, and a reader that leaves entries passes the wake-up on. Not holding on an empty read would have left failures and `fi_close` to do the same. |
+| A user's provider that keeps the buffers, and `abort` | Without `needs_registration`, the bytes of unfinished bursts were freed while the provider still ran, which crashed it. | Such a provider is destroyed first. Waiting for the bursts would make `abort` slow. |
+| The progress thread, and calls that make no progress | A caller that held the lock at every look passed for preempted, for ever. Dropping 32,000 pending receives left peers unanswered for 4.9 s, and a loop of `inspect` or `route` got the process taken for dead (P4). | The thread defers for 250 ms at most. The longest wait of a peer was then 0.6 s. |
+| A sparse region, and a long write | All of its pages were faulted in at once, under the lock, at a third of a second for each GiB. With a peer timeout of 1 s, a write of 6 GiB failed with `peer_unreachable`. | It is probed 16 MiB at a time. So a long access may now meet a hole after some of it has happened. |
+| An introduction, and a neighbour in an earlier epoch | The neighbour could not be seen in shared memory yet, so the message left over the network. Once it had caught up it refused that session, and the send failed with `peer_restarted`. | An endpoint with shared memory makes no introduction on its own machine. |
+
+These held:
+
+- Two to five threads on 4 or 24 endpoints of two domains, with sends, injects, peeks, claims, coroutines, reads, writes, atomics, regions closed in mid-access, `restarted`,
+  and endpoints aborted, closed and replaced. That ran over every provider, with loss, encryption, small budgets, two adapters and traces: about 80 runs of 3 s under the
+  address sanitizer, and 48 under the thread sanitizer.
+- The same while descriptors ran out and the process forked, and with floating-point traps on, as Fortran programs have them.
+- Four endpoints with mixed providers through 3,600 rounds of new epochs, late enabling, or restarts on the same port, each with an all-to-all.
+
+Left as they are: `cancel` looks through all pending receives, so cancelling 32,000 one by one takes 5 s. And the emulated adapter registers a region under
+the domain's lock, at 13 ms for each GiB.
