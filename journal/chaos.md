@@ -557,8 +557,9 @@ It ran twice more, with 19 trials and fresh seeds each time. The first round was
 
 - **Very likely a false alarm of `P1-delivered`.** In the Python worker, a cancelled receive had left bytes of a message whose sender then died. The next message was empty, as the sender's record shows, so it overwrote
   none of them, and the worker did not see that they were another message's. That is inferred, since the record holds no buffers. It now clears them behind an empty message too, if a peer has failed meanwhile.
-- **A needless failure, which is open.** A host's packets to one other host were cut at second 204.0. Rank 2's operations with rank 4, whose direct path was whole, then got no answer. Rank 4 was paused for 13 s from
-  second 207.7, and was given up at 212.5, after only 4.8 s of that. Rank 4 had had a black hole just before, so the guess is that the session was on a detour which the cut broke, and took more than 3.6 s to return.
+- **A needless failure, mended.** A host's packets to one other host were cut at second 204.0, and rank 2's operations with rank 4 then got no answer. Rank 4 was paused for 13 s from
+  second 207.7, and was given up at 212.5, after only 4.8 s of that. The first guess, that the cut had broken a detour, was wrong. It broke the direct path, and of eight relays only one was alive.
+  [The search had not met that one](paths.md#a-search-must-end-in-time-for-a-pause) in 3.6 s.
 
 ## The last two false alarms
 

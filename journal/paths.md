@@ -80,6 +80,29 @@ Simulated, `sennit sim night --ranks 2048 --steps 4 --step-bytes 50000`, one run
 The two losses are the cost of not guessing early. In a large job the first broken flow that a machine meets is found slowly. And where paths take seconds to open, each new pair of
 machines is searched for, where the filters let a session start on a detour.
 
+## A search must end in time for a pause
+
+A cut that has a detour, and then a pause of under 5 s, must fail nothing. The deadline is 8.5 s, so the search has 3.5 s. It was built only for the other order, and spared its trials until 4.25 s.
+`sennit chaos` [met this](chaos.md#the-ninth-readings-check-repeated-after-the-last-fixes) with one relay of eight alive, on a machine that earlier pauses had made patient. The simulator could not,
+since its checker took every cut between two processes for an excuse. Seeds from 2000000000000 on excuse no cut that has a detour, and add dead relays and a pause.
+
+| rule | what happened without it |
+|---|---|
+| Patience ends at a quarter of the deadline, as the failure detector counts. The search then catches up to 48 guesses. | About seven relays were tried in 3.6 s. A fixed burst of 32 further guesses sent a paused peer 72 trials in 4 s, where its test allows 64. |
+| A new search takes its first step by then too. | It waited for up to a second, however long the session had been silent. So late answers that came more often than that, as an attacker can arrange, prevented every trial. |
+| Relays are tried in turn, and so are the other processes on the machine of a relay that has failed. | Random draws missed the live one, and that machine was never tried while there was another. |
+| A relay that has responded is guessed again, and in a hurry it gets 16 races. | At 30% loss a detour answers one trial in four, and a third of the candidates were forgotten after each response. |
+| While the peer's machine answers others, detours wait a further millisecond for each process of the job. | The gather at a [starved hub](rate-contract.md#an-overloaded-hub-is-not-dead) had 245,000 trials, and took 7% longer. Now it has 25,000, where it had 9,000. |
+
+`sennit sim faults --seed 2000005000000 --runs 6000` had 38 needless failures before, and has one, 2000005003285. The 12,000 seeds from 2000000000000, on which the rules were developed, have one too, 2000000002797.
+**So this is not gone.** Both have links that lose 30% of their packets, beside the cut, the dead relays and the pause. A detour crosses such links up to four times in a round trip.
+Between real processes, a script of the original faults failed in one run of six before, and in none of six after:
+
+```
+sennit chaos --calm --rate 200 --largest 524288 --network clean --hosts 4 --script 5:pause:1:20 6:kill:1:20 7:kill:1:20 \
+  3:pause:1:3 3:pause:0.3:2 1:one-way:6.5:13 0:pause:6.7:13 2:pause:10.2:13
+```
+
 ## The device's queue
 
 Ranks share their device's queue, so it overflows while each socket has room. The kernel says ENOBUFS to a socket with `IP_RECVERR`, and we took that for "sent". Two hosts of 32 ranks behind

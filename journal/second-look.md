@@ -97,7 +97,7 @@ These held:
 - Memory that runs out for good at each allocation of a save, a restore, a `split` and a nonblocking call.
 - On reading alone: the plug-in's names with incarnations, roll calls, the short path over datagrams, and torch's calls that cannot start.
 
-One limit stays. In 5 of the 46,000 runs the attacker carried a few packets across a cut, and the session failed with `peer_unreachable` though a relay was
+One limit stayed, and has [since been mended](paths.md#a-search-must-end-in-time-for-a-pause). In 5 of the 46,000 runs the attacker carried a few packets across a cut, and the session failed with `peer_unreachable` though a relay was
 there. It seems that each such answer ends the search as a false alarm, and doubles the patience. Replays of packets that had arrived anyway ended no session in 42,000
 runs with a cut. [SECURITY.md](../SECURITY.md) allows for that denial of service. Chance does not do the same: a direct path that lost
 50, 70, 90, 97, 99 or 100% of its packets ended no session in 38,000 runs.

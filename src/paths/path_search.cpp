@@ -27,8 +27,14 @@ constexpr int kGuessesAtOnce = 16;
 constexpr Duration kGuessGap = 500ms;
 constexpr std::uint64_t kAllPeers = 0;
 
+// How many a search catches up to when it hurries. A search that nothing has held back is not far short of it by then.
+constexpr int kGuessesInTime = 3 * kGuessesAtOnce;
+
 constexpr int kTrialsPerSilence = 6;
 constexpr int kWinsToMove = 4;
+
+/// Whether the search takes its steps at the fastest pace.
+bool is_quick(const Search& search) { return search.at_risk || (search.hurried && search.guesses < kGuessesInTime); }
 
 }  // namespace
 
@@ -42,10 +48,16 @@ Duration PathSearch::patience(Time now) const {
   return std::min(std::max({notes_.patience(now), kLeastPatience, for_job}), options_.deadline / 4);
 }
 
-// Trials back off geometrically. Once the longest outage that must be survived is about to end, many are needed at
-// once, because broken flows and lost packets may each spoil most of them.
+// The longest outage that must be survived takes three fifths of the deadline, and may follow the search. So patience
+// ends at a quarter, as the failure detector counts: the search may have begun late, or more than once.
+Duration PathSearch::until_hurry(const Address& peer, Time now) const {
+  return options_.deadline / 4 - client_.time_against(peer, now);
+}
+
+// Trials back off geometrically. Just before that outage would be too much, and again when it is about to end, many are
+// needed at once, because dead relays, broken flows and lost packets may each spoil most of them.
 Duration PathSearch::gap(const Search& search, Time now) const {
-  if (search.at_risk) return kLeastPatience;
+  if (is_quick(search)) return kLeastPatience;
   return std::min(std::max(now - search.since, search.first_patience), kLongestMachineSilence) / kTrialsPerSilence;
 }
 
@@ -53,6 +65,9 @@ Time PathSearch::detours_from(const Address& peer, const Search& search, Time no
   if (!relay_pool_ || peer.ip == options_.own().ip) return kNever;
   // In a large job a session gets few direct trials, and all of them may meet broken flows.
   if (search.at_risk) return now;
+  // While the peer's machine answers others, the peer may be a hub that is only late. The larger the job, the longer
+  // it is spared.
+  if (-until_hurry(peer, now) > kTrialGapPerProcess * options_.job_size()) return now;
   const auto answer = notes_.last_answer(machine_of(peer), now);
   const Time machine_silent = answer && answer->relay == 0 ? std::max(answer->at, search.since) : search.since;
   return machine_silent + std::min(kPatiencesBeforeDetour * patience(now), kLongestMachineSilence);
@@ -73,8 +88,10 @@ void PathSearch::probed(const Address& peer, Time now) {
   if (!is_new) return;
   search.since = search.won_at = now;
   search.first_patience = patience(now);
+  search.next_relay = static_cast<std::uint32_t>(random_.next());
   heed_neighbours(peer, search, now);
-  schedule(search, search.candidate ? now : now + std::min(search.first_patience, kLongestMachineSilence));
+  const Duration most = std::clamp(until_hurry(peer, now), kLeastPatience, kLongestMachineSilence);
+  schedule(search, search.candidate ? now : now + std::min(search.first_patience, most));
 }
 
 bool PathSearch::neighbours_take_detour(const Address& peer, Time now) const {
@@ -126,6 +143,7 @@ bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Tim
   }
   if (!not_before(sent, search->won_at)) return false;
   search->won_at = now + wire::kTick;
+  search->guesses = 0;
   if (++search->wins >= kWinsToMove) {
     for (const Guess turn : {Guess::direct_trial, Guess::detour_trial}) notes_.rest(turn, kAllPeers);
     notes_.set_patience(notes_.patience(now) / 2, now);
@@ -135,6 +153,8 @@ bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Tim
   }
   // A late response is a sign of overload, and the answer on the present path is then probably close behind it.
   search->candidate = {.path = path, .due = search->won_at + (now - sent), .round_trip = now - sent};
+  // Guesses are scarce where many peers are silent, and there is no time to wait for one to meet this path again.
+  if (search->hurried) search->candidate->tries_left = kGuessesAtOnce;
   schedule(*search, std::min(search->due, search->candidate->due));
   return false;
 }
@@ -153,7 +173,9 @@ void PathSearch::run(Time now) {
 }
 
 void PathSearch::take_step(const Address& peer, Search& search, Time now) {
-  search.at_risk = client_.time_against(peer, now) > options_.deadline / 2;
+  const Duration to_spare = until_hurry(peer, now);
+  search.hurried = to_spare <= Duration::zero();
+  search.at_risk = to_spare < -options_.deadline / 4;
   const Duration wait = gap(search, now);
   search.due = now + random_.between(wait, wait * 5 / 4);
   heed_neighbours(peer, search, now);
@@ -165,6 +187,7 @@ void PathSearch::take_step(const Address& peer, Search& search, Time now) {
   if (search.candidate && search.candidate->tries_left != 0) {
     search.due = std::min(search.due, std::max(search.candidate->due, now + wait));
   }
+  if (!search.hurried) search.due = std::min(search.due, now + std::max(to_spare, kLeastPatience));
 }
 
 void PathSearch::race(const Address& peer, Search& search, Time now) {
@@ -188,8 +211,8 @@ void PathSearch::race(const Address& peer, Search& search, Time now) {
 
 void PathSearch::guess(const Address& peer, Search& search, Time now) {
   // One lost probe says little about a path, however long ago it left.
-  if (search.probed_at == search.since && !search.at_risk && !paths_are_breaking(now)) return;
-  const Time direct_from = search.at_risk ? now : search.since + patience(now);
+  if (search.probed_at == search.since && !search.hurried && !paths_are_breaking(now)) return;
+  const Time direct_from = search.hurried ? now : search.since + patience(now);
   const Time detour_from = detours_from(peer, search, now);
   search.due = std::max(search.due, std::min(direct_from, detour_from));
   search.detours_turn = !search.detours_turn;
@@ -202,7 +225,8 @@ void PathSearch::guess(const Address& peer, Search& search, Time now) {
 bool PathSearch::may_guess(Guess turn, std::uint64_t subject, Duration gap, const Search& search, Time now) {
   // In a small job there are too few to guess for it to matter.
   const Duration usual = std::min(2 * kTrialGapPerProcess * options_.job_size(), kGuessGap);
-  const Duration machines_gap = search.at_risk ? kLeastPatience / 2 : usual;
+  const Duration quick = std::max(kLeastPatience / 2, search.at_risk ? Duration::zero() : usual / kGuessesAtOnce);
+  const Duration machines_gap = is_quick(search) ? quick : usual;
   return notes_.take_turn(turn, subject, gap, now) &&
          notes_.take_turn(turn, kAllPeers, machines_gap, now, kGuessesAtOnce);
 }
@@ -232,7 +256,12 @@ bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
   SENNIT_ASSERT(relay_pool_ != nullptr);
   const auto machine = static_cast<std::uint64_t>(machine_of(peer));
   if (!may_guess(Guess::detour_trial, machine, gap(search, now) / 2, search, now)) return false;
-  const auto relay = relay_pool_->draw(peer, peers_.path_to(peer).next_hop, notes_, random_, now);
+  const Path present = peers_.path_to(peer);
+  // A relay that has served once is likelier to serve than any other, although loss may have hidden that in the races.
+  const bool again =
+      search.candidate && search.candidate->path.relayed && search.candidate->path != present && random_.chance(0.5);
+  const auto relay = again ? search.candidate->path.next_hop
+                           : relay_pool_->draw(peer, present.next_hop, search.next_relay++, notes_, now);
   if (relay) challenge(peer, search, {.next_hop = *relay, .relayed = true}, Step::search, now);
   return relay.has_value();
 }
@@ -240,6 +269,7 @@ bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
 void PathSearch::challenge(const Address& peer, Search& search, const Path& path, Step step, Time now) {
   ++statistics_.path_trials;
   search.trying = true;
+  if (step == Step::search) ++search.guesses;
   sender_.send_step(peer, path, now, step);
 }
 

@@ -4,9 +4,9 @@
 // Silence alone is no evidence, since overload makes it too. Three rules keep the two apart.
 //
 // - Patience. Nothing is tried until the silence has outlasted twice the longest that has lately ended by itself for
-// any
-//   process of this machine, as in Chandra and Toueg's detector, which lengthens its timeout after each mistake. A
-//   detour also needs the peer's whole machine to have been silent towards our whole machine.
+//   any process of this machine, as in Chandra and Toueg's detector, which lengthens its timeout after each mistake. A
+//   detour also needs the peer's whole machine to have been silent towards our whole machine. Patience ends, and the
+//   search hurries, while there is still time to find a path and then outlast a pause of the peer.
 // - Turns. The processes of a machine take turns in sending trials, and together send only a few unless those prove a
 //   path broken. Relays pass on only so many to one machine, however many look for it.
 // - Proof. A path is left only after another has answered several times in a row, each time with the present path
@@ -54,6 +54,8 @@ class PathSearch {
   /// another.
   bool paths_are_breaking(Time now) const;
   Duration patience(Time now) const;
+  /// How much longer the peer may be silent before patience with its path ends. Negative once it has.
+  Duration until_hurry(const Address& peer, Time now) const;
   /// The time to leave between two trials of this search. It grows with the silence.
   Duration gap(const Search& search, Time now) const;
   /// When the search may begin to try detours.

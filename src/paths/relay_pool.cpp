@@ -28,23 +28,25 @@ const std::vector<RelayPool::Processes>& RelayPool::members(Time now) {
   return members_;
 }
 
-std::optional<Address> RelayPool::draw(const Address& peer, const Address& avoid, MachineNotes& notes, Random& random,
-                                       Time now) {
-  // Every other draw is blind, since only a trial opens the path to a relay that has never answered.
-  const bool prefers_heard = random.chance(0.5);
-  std::optional<Address> best;
-  std::tuple<bool, bool, std::uint64_t> best_merit;
+std::optional<Address> RelayPool::draw(const Address& peer, const Address& avoid, std::uint32_t number,
+                                       MachineNotes& notes, Time now) {
+  std::vector<const Processes*> all, heard;
   for (const Processes& processes : members(now)) {
-    const Address& relay = processes[random.below(processes.size())];
-    if (relay.ip == peer.ip) continue;
-    const auto answer = notes.last_answer(machine_of(relay), now);
-    const bool heard = answer && answer->relay == 0 && now - answer->at < kKnowledgeHoldsFor;
-    const std::tuple merit(relay.ip != avoid.ip, prefers_heard && heard, random.next());
-    if (best && merit <= best_merit) continue;
-    best = relay;
-    best_merit = merit;
+    const Address& first = processes.front();
+    if (first.ip == peer.ip || (processes.size() == 1 && first == avoid)) continue;
+    all.push_back(&processes);
+    const auto answer = notes.last_answer(machine_of(first), now);
+    const bool answered = answer && answer->relay == 0 && now - answer->at < kKnowledgeHoldsFor;
+    if (answered && first.ip != avoid.ip) heard.push_back(&processes);
   }
-  return best;
+  if (all.empty()) return std::nullopt;
+  // Every other draw is blind, since only a trial opens the path to a relay that has never answered.
+  const bool alternates = !heard.empty() && heard.size() < all.size();
+  const std::vector<const Processes*>& machines = alternates && number % 2 == 1 ? heard : all;
+  const std::uint32_t place = alternates ? number / 2 : number;
+  const Processes& processes = *machines[place % machines.size()];
+  const std::size_t lap = place / machines.size();
+  return processes[(lap + (processes[lap % processes.size()] == avoid ? 1 : 0)) % processes.size()];
 }
 
 std::optional<Address> RelayPool::find(std::uint16_t name, Time now) {

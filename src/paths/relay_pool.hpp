@@ -21,9 +21,11 @@ class RelayPool {
   RelayPool(const Directory& directory, const Address& own, std::uint64_t job_salt)
       : directory_(directory), own_(own), job_salt_(job_salt) {}
 
-  /// Draws a relay towards the peer, on another machine than `avoid` if there is one. Those that have lately answered
-  /// this machine are likelier.
-  std::optional<Address> draw(const Address& peer, const Address& avoid, MachineNotes& notes, Random& random, Time now);
+  /// Draws a relay towards the peer, other than `avoid`. Consecutive numbers go round the machines, and round the
+  /// processes of each, so that a search meets every relay. Machines that have lately answered this one come more
+  /// often.
+  std::optional<Address> draw(const Address& peer, const Address& avoid, std::uint32_t number, MachineNotes& notes,
+                              Time now);
   /// The address of the relay that has this `short_name`, if it is in the pool.
   std::optional<Address> find(std::uint16_t name, Time now);
   std::size_t machines(Time now) { return members(now).size(); }

@@ -47,10 +47,15 @@ struct Search {
   /// The peer's flow on which a challenge of its own has reached us, and on which it is therefore asked to reply.
   std::optional<std::uint8_t> flow_that_arrives;
   std::uint16_t direct_trials = 0;
+  std::uint32_t next_relay = 0;  ///< The number of the next draw from the pool. It starts at random, and counts up.
+  /// How many guesses have been sent since the search began, or since another path last responded.
+  std::uint16_t guesses = 0;
   /// How many responses have come on other paths since the search began or the path changed. The fourth causes a move.
   std::uint8_t wins = 0;
   bool trying = false;  ///< Whether the search has sent a challenge yet.
-  /// Whether half of the peer's deadline has passed, so that trials are no longer held back by patience.
+  /// Whether a quarter of the peer's deadline has passed, so that trials are no longer held back by patience.
+  bool hurried = false;
+  /// Whether half of the peer's deadline has passed, so that the machine sends trials as fast as it ever does.
   bool at_risk = false;
   /// Whether the present path has been challenged or probed again since a candidate responded.
   bool present_path_tried = false;

@@ -127,6 +127,56 @@ TEST(MachineCutOffFromAll, GivesErrorsOnBothSidesWithinTenSeconds) {
   for (const std::size_t end : {0, 1}) EXPECT_EQ(mesh[end].client.endings, std::vector{Errc::peer_unreachable});
 }
 
+/// Makes machine 0 as patient as it gets, with silences of machine 1 that end by themselves.
+void teach_patience(Mesh& mesh) {
+  for (int lesson = 0; lesson < 3; ++lesson) {
+    mesh[1].paused = true;
+    mesh[0].send_to(1, 1000);
+    mesh.run(2s);
+    mesh[1].paused = false;
+    mesh.run(100ms);
+  }
+}
+
+TEST(PatientMachine, FindsTheOnlyLiveRelayInTimeToOutlastAPauseAfterwards) {
+  constexpr std::size_t kMachines = 14;
+  for (std::size_t relay = 2; relay < kMachines; ++relay) {
+    Mesh mesh(kMachines);
+    teach_patience(mesh);
+    mesh.passes = [&](Datagram& packet) { return !packet.between(0, 1) && (packet.to < 2 || packet.to == relay); };
+    mesh[0].send_to(1, 1000);
+    mesh.run(3600ms);
+    mesh[1].paused = true;
+    mesh[0].send_to(1, 1000);
+    mesh.run(4990ms);
+    mesh[1].paused = false;
+    mesh.run(1s);
+    EXPECT_EQ(mesh[1].client.received, 5000U) << relay;
+    EXPECT_EQ(mesh[0].client.endings, std::vector<Errc>{}) << relay;
+  }
+}
+
+TEST(OldAnswersThatAreCarriedAcrossACut, DoNotKeepASessionFromItsDetour) {
+  Mesh mesh(3);
+  ASSERT_TRUE(mesh.transfer(1000, 1s));
+  // The answers of a moment are held back, and let through one by one.
+  std::deque<Datagram> held;
+  mesh.passes = [&](Datagram& packet) {
+    if (packet.from == 1 && packet.to == 0 && !packet.in_envelope()) held.push_back(packet);
+    return packet.from != 1;
+  };
+  mesh[0].send_to(1, 1000);
+  mesh.run(300ms);
+  mesh.passes = [](Datagram& packet) { return !packet.between(0, 1); };
+  mesh[0].send_to(1, 1000);
+  for (Duration gap = 100ms; !held.empty(); held.pop_front(), gap = std::min<Duration>(2 * gap, 800ms)) {
+    mesh.inject(held.front());
+    mesh.run(gap);
+  }
+  EXPECT_EQ(mesh[0].client.endings, std::vector<Errc>{});
+  EXPECT_EQ(mesh[1].client.received, 3000U);
+}
+
 TEST_F(CutPair, GoesBackToTheDirectPathWhenItHeals) {
   for (int i = 0; i < 30; ++i) ASSERT_TRUE(mesh.transfer(1000, 1s) && !mesh.run(100ms));
   mesh.passes = [](Datagram&) { return true; };

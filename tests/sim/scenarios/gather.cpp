@@ -100,7 +100,9 @@ Figures run_gather(const ScenarioOptions& scenario, const GatherOptions& options
                                     {"hellos_repeated", &Statistics::hellos_repeated},
                                     {"probes", &Statistics::probes},
                                     {"keepalives", &Statistics::keepalives},
-                                    {"grants_repeated", &Statistics::grants_repeated}}) {
+                                    {"grants_repeated", &Statistics::grants_repeated},
+                                    {"path_trials", &Statistics::path_trials},
+                                    {"packets_relayed", &Statistics::packets_relayed}}) {
     figures.add(name, cluster.total(count));
   }
   return figures;
