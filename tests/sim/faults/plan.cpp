@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "sim/faults/hub_plan.hpp"
+#include "sim/faults/relay_plan.hpp"
 
 namespace sennit::sim {
 namespace {
@@ -175,6 +176,7 @@ Plan Plan::draw(std::uint64_t seed) {
     if (random.chance(0.5)) plan.topology.path_faults.unplugged_rail = 1;
   }
   if (has_hubs(seed)) reshape_for_hubs(plan.topology, random);
+  if (has_broken_relays(seed)) reshape_for_relays(plan.topology, random);
   plan.climate = draw_climate(random, plan.topology);
   plan.climate_lasts = random.chance(0.5);
   plan.mix = draw_mix(random);
@@ -194,6 +196,7 @@ Plan Plan::draw(std::uint64_t seed) {
   plan.faults = draw_faults(random, plan.start, plan.topology.nodes());
   plan.post_bursts = draw_post_bursts(random, plan);
   if (has_hubs(seed)) add_hubs(plan, random);
+  if (has_broken_relays(seed)) break_relays(plan, random);
   plan.healed = plan.start;
   for (const Fault& fault : plan.faults)
     plan.healed = std::max(plan.healed, fault.end == kNever ? fault.begin : fault.end);
@@ -223,7 +226,7 @@ std::string Plan::describe() const {
         settings.send_queue, settings.receive_queue, settings.eager_bytes, settings.unexpected_bytes,
         settings.unexpected_messages, settings.reorder_bytes);
   }
-  if (processes[0].shares_liveness) {
+  if (has_hubs(seed)) {
     text += fmt::format("hubs: a job of {}, in which n1 has {} peers; {} s a packet, {} s for a core\n",
                         processes[0].library.job_size, processes[1].library.phantom_peers,
                         to_seconds(topology.tunnel_time), to_seconds(processes[0].core_wait));

@@ -31,6 +31,7 @@ struct Fault {
   Kind kind = Kind::pause;
   Node node = 0, other = 0;
   Time begin, end;
+  bool has_detour = false;  ///< Whether a relay reaches both ends all the while, so that it must fail nothing.
 };
 
 inline constexpr std::size_t kBlackHoleBytes = 400;

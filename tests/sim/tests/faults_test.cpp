@@ -2,6 +2,7 @@
 
 #include "sim/faults/hub_plan.hpp"
 #include "sim/faults/plan.hpp"
+#include "sim/faults/relay_plan.hpp"
 #include "sim/faults/seed_sweep.hpp"
 
 namespace sennit::sim {
@@ -23,6 +24,10 @@ TEST_P(Seeds, BreakNoPromise) { expect_clean({.first_seed = GetParam(), .runs = 
 INSTANTIATE_TEST_SUITE_P(Faults, Seeds, testing::Values(1, 1001, 2001, 3001));
 INSTANTIATE_TEST_SUITE_P(WithDetours, Seeds, testing::Values(kFirstSeedWithDetours, kFirstSeedWithDetours + 1000));
 INSTANTIATE_TEST_SUITE_P(Hubs, Seeds, testing::Values(kFirstHubSeed));
+
+TEST(Faults, RelaysThatBreakBeforeAPauseFailNothing) {
+  expect_clean({.first_seed = kFirstSeedWithBrokenRelays, .runs = 300});
+}
 
 // Each of these once found a bug: journal/simulator.md.
 TEST(Faults, SeedsThatOnceFailedPass) {

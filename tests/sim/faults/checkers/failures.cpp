@@ -83,7 +83,7 @@ class Failures final : public Checker {
   bool had_long_outage(Node node, Node peer, Time proved, Time now) const {
     Time begin{}, end{};
     for (const Fault& fault : ledger_.plan.faults) {
-      if (!fault.touches(node, peer) || fault.begin > now) continue;
+      if (!fault.touches(node, peer) || fault.has_detour || fault.begin > now) continue;
       if (fault.begin - kRecovery >= end) begin = fault.begin;
       end = std::max(end, fault.end);
       if (awake_between(node, begin, std::min(end, now)) >= kHarmless && proved - kRecovery < end) return true;
