@@ -44,7 +44,10 @@ class Aftermath {
     cancel_receives();  // The workload may have posted a multi-receive during the last wait.
     for (const auto& actor : actors_) {
       if (!actor) continue;
-      demand([&] { return actor->process().messenger().settled() ? "" : actor->incarnation().name() + " is busy"; });
+      demand([&] {
+        cancel_receives();  // Or it may post one even now, after a burst at the very end of its script.
+        return actor->process().messenger().settled() ? "" : actor->incarnation().name() + " is busy";
+      });
     }
   }
 
