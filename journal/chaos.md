@@ -537,7 +537,11 @@ The simulated runs are of 0997f78, a few small fixes before the release. None ga
 | `checkpoints` | 9200001 | 10,000 | none |
 
 The six are 910150552, 910169941, 920079173, 920116940, 920125849 and 920141107. In each, the first send after [a session has lapsed](restarts.md#sessions-that-lapse) fails needlessly with
-`session_reset`, on a network that replays 10 to 27% of its packets long after. So a late copy can still defeat dormancy, in a way that has not been looked into.
+`session_reset`, on a network that replays 10 to 27% of its packets long after. Both causes are mended, and that page describes them.
+
+**Seed 1500076342 was bad luck, which remains possible.** At 30% loss, two pauses of nearly 5 s left a lull of 2 s, and all seven tries in it failed. With every run forced to 30% loss and three such outages in a row,
+a live peer was given up in 9 of 40,000 runs with hubs. In those that were read, [the rate contract](rate-contract.md) had allowed only a few tries, and each was lost. Ignoring late ACKs in the second half of the deadline
+left 6, and presuming loss there made no difference (8 against 9 of 8,000, at 42% loss). Both would send more to a hub that is overloaded, so neither was kept.
 
 Between real processes, `sennit chaos --seed 270105 --hosts 12 --per-host 3 --faults 1000 --rate 1000` checked 26.8 million operations and found no violation. The longest time to an error was 8.77 s.
 

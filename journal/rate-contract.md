@@ -143,8 +143,8 @@ ran out. With that mended it still failed in three seeds of four: one of a thous
 knows of loss now hurries in the second before an outage would outlast the deadline, and learns of loss whenever a neighbour's later keepalive is answered. And in fault seed 1301089197 a padded answer to a small hello passed for proof that large packets arrive.
 
 In 100,000 fresh fault seeds with hubs (from 1303000001) no live peer was given up. One commit earlier, one was in 100,000 with hubs and one in 100,000 with detours.
-**Three seeds of those sweeps failed the check of progress, and two still do.** In 1302045652 a replayed packet woke a dormant session, which is [mended](restarts.md#sessions-that-lapse).
-In 1000032041635 a large write crawls at 30% loss in packets of 512 bytes. 1303070639 has not been looked into.
+**Three seeds of those sweeps failed the check of progress.** In 1302045652 a replayed packet woke a dormant session, which is [mended](restarts.md#sessions-that-lapse).
+In 1000032041635 a large write crawled at 30% loss in packets of 512 bytes, for reasons that [tail-loss.md](tail-loss.md) gives. In 1303070639 the test was wrong: a receive that its workload had posted late took the greeting.
 
 ## Mechanisms that went, and the count of constants
 

@@ -62,7 +62,7 @@ leaving the first 5 ms out of that gave 4.20.
 
 **Losses that went uncounted.** In fault seed 1000032041635, with 30% loss and no reorder buffer, the allowance stood at 220 ms on machines that were never late. A loss was counted
 only if no earlier one still waited for its retransmission, and there always was one. Now a lost retransmission counts too, and the allowance there is about 1 ms. Simulated, with that seed's
-plan and workload under 200 different sequences of losses, all 200 runs overran the limit of 60 s before, and 20 do now. A receiver that keeps nothing beyond a gap gets about one packet in 20 ms on
+plan and workload under 200 different sequences of losses, all 200 runs overran the limit of 60 s before, and 20 after. Acknowledging at once a packet that finds no room left 10. A receiver that keeps nothing beyond a gap gets about one packet in 20 ms on
 that network, so what is left is slowness and not a stall. Not timing the echo in a peer's own probe, which stands in for a lost ACK, brought the 20 to none. It was left out: with it
 `Incast.RandomLossIsNotTakenForCongestion` failed, when one grant was lost 13 times in a row. With other network seeds that befalls about one run in a hundred, with or without it.
 

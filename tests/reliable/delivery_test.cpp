@@ -29,6 +29,21 @@ TEST_F(Delivery, RetransmitsNothingOnACleanPathAndCrossesTheOffsetWrap) {
   EXPECT_EQ(b.statistics.offset_wraps, 1U);
 }
 
+TEST_F(Delivery, APacketThatFindsNoRoomBeyondAGapIsAcknowledgedAtOnce) {
+  Side full(3, "full", "key", false, ProviderLimits{}.packet_bytes, 0);
+  a.send_to(full, 100'000);
+  wire.run(a, full, 10ms);
+  int packets = 0, acks = 0;
+  wire.state = [&](const Side& from, Packet&) -> std::optional<Duration> {
+    acks += &from == &full;
+    return &from == &a && ++packets == 2 ? std::optional(20us) : std::nullopt;
+  };
+  a.send_to(full, 5000);
+  wire.run(a, full, 100us);
+  ASSERT_EQ(full.statistics.dropped_no_room, 1U);
+  EXPECT_EQ(acks, 1);
+}
+
 // An echo from the future proves nothing, so a peer that echoed such timestamps would be given up as dead.
 TEST_F(Delivery, TimestampsKeepToTheClockWhileTheDeviceIsStalled) {
   const auto take_turn = [&](Side& side, Side& other) {

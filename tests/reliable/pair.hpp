@@ -21,13 +21,13 @@ using Packet = std::vector<std::byte>;
 class Side final : public test::Mailbox, public TransportClient {
  public:
   Side(std::uint16_t port, std::string_view incarnation, std::string_view key = "key", bool encrypt = false,
-       std::size_t packet_bytes = ProviderLimits{}.packet_bytes)
+       std::size_t packet_bytes = ProviderLimits{}.packet_bytes, std::size_t reorder_bytes = Settings{}.reorder_bytes)
       : Mailbox({Address::ipv4(0x7f000001, port)},
                 {.packet_bytes = packet_bytes, .burst_packets = 44, .receive_bytes = 1 << 20},
                 [this](const Burst&, Packet packet) { outgoing.push_back(std::move(packet)); }),
         incarnation(Secret::from_text(incarnation).derive("")) {
     transport = make_transport(*this, *this, peers, statistics,
-                               {.settings = {.encrypt = encrypt},
+                               {.settings = {.encrypt = encrypt, .reorder_bytes = reorder_bytes},
                                 .job_key = Secret::from_text(key),
                                 .incarnation = this->incarnation,
                                 .named_incarnation = [this](PeerIndex) { return named; },

@@ -42,7 +42,7 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
   } else if (kept == Reassembly::Kept::no_room) {
     ++rx_.statistics_.dropped_no_room;
     active_.in.forget_reordering();
-    schedule_ack(AckUrgency::now);
+    schedule_ack(AckUrgency::now);  // It shows a gap as well as one that is kept (RFC 5681, section 4.2).
   } else if ((offset != highest || packet.header.retransmission || active_.in.striped) && is_striped()) {
     take_striped(packet.header, offset < highest, timestamp);
   } else if (offset > highest) {
