@@ -47,6 +47,22 @@ TEST_P(Epochs, WhatWasPendingIsRevokedAndWhatWasUnexpectedIsGone) {
   expect_exchange(2);
 }
 
+TEST_P(Epochs, AClaimFromAnEarlierEpochNamesNoMessageOfThisOne) {
+  const auto claim_message = [&](int value) {
+    a.endpoint.inject(to_b, 1, bytes_of(value)).check();
+    return b.await_message(kAnyPeer, 1, PeekAction::claim).claim;
+  };
+  const Claim old_claim = claim_message(1);
+  begin_epoch(a, 1);
+  begin_epoch(b, 1);
+  const Claim claim = claim_message(2);
+  int got = 0;
+  ASSERT_EQ(b.endpoint.receive_claimed(old_claim, bytes_of(got)), Errc::invalid_argument);
+  ASSERT_EQ(b.endpoint.discard(old_claim), Errc::invalid_argument);
+  b.finish(b.endpoint.receive_claimed(claim, bytes_of(got)));
+  EXPECT_EQ(got, 2);
+}
+
 TEST_P(Epochs, ASendToAPeerInAnEarlierEpochWaitsQuietlyUntilItCatchesUp) {
   expect_exchange(1);
   begin_epoch(a, 2);

@@ -1,8 +1,21 @@
 #include "messaging/matching/unexpected_messages.hpp"
 
+#include <atomic>
+
 #include "base/assert.hpp"
 
 namespace sennit::messaging {
+namespace {
+
+// All endpoints of a process share the count, so that a claim means nothing at another, such as that of the next epoch.
+// The top bit is left to the claims of received messages.
+Claim new_claim(std::uint32_t slot) {
+  constexpr std::uint64_t kSerials = (std::uint64_t{1} << 63) / kSlots - 1;
+  static std::atomic<std::uint64_t> claims = 0;
+  return Claim{(claims++ % kSerials + 1) * kSlots + slot};
+}
+
+}  // namespace
 
 UnexpectedMessages::UnexpectedMessages(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers,
                                        Completions& completions, Statistics& statistics, const Settings& settings)
@@ -99,7 +112,7 @@ Claim UnexpectedMessages::claim(PeerState& peer_state, UnexpectedMessage& unexpe
   SENNIT_ASSERT(unexpected.arrival_hook.linked() && unexpected.claim == Claim{});
   unlist(peer_state, unexpected);
   peer_state.unexpected.claimed.push_back(unexpected);
-  return unexpected.claim = Claim{++claims_ * kSlots + slot_of(unexpected.id)};
+  return unexpected.claim = new_claim(slot_of(unexpected.id));
 }
 
 UnexpectedMessage* UnexpectedMessages::find_claimed(Claim claim) const {

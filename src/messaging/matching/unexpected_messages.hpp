@@ -78,7 +78,6 @@ class UnexpectedMessages {
   MessageIndex<UnexpectedMessage> index_;
   FairBudget headers_;
   FairBudget bytes_;
-  std::uint64_t claims_ = 0;
 };
 
 }  // namespace sennit::messaging
