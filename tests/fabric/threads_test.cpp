@@ -44,10 +44,10 @@ TEST(Threads, ACallerThatNearlyAlwaysHoldsTheLockAndMakesNoProgressStillServesIt
   const Peer to_busy = caller.peers.insert(busy.endpoint.address());
   for (int i = 0; i < 30'000; ++i) busy.endpoint.receive(kAnyPeer, 1, {}).check();
   std::latch started(1);
-  const std::jthread canceling([&](const std::stop_token& stop) {
+  const std::jthread inspecting([&](const std::stop_token& stop) {
     busy.domain.progress();
     started.count_down();
-    while (!stop.stop_requested()) busy.endpoint.cancel(&word);  // Each call looks through all the receives.
+    while (!stop.stop_requested()) busy.endpoint.inspect();  // Each call looks through all the receives.
   });
   started.wait();
   EXPECT_EQ(caller.outcome(caller.endpoint.fetch_add(to_busy, region.remote(), 1, before)), Errc::ok);

@@ -128,6 +128,25 @@ TEST_F(Messages, CancelTakesTheEarliestUnmatchedReceive) {
   EXPECT_FALSE(b()->cancel(context(1)));
 }
 
+// A walk over all receives for each cancel would take minutes.
+TEST_F(Messages, CancelKeepsItsOrderAmongVeryManyReceivesThatComeAndGo) {
+  constexpr Tag kCount = 400'000;
+  settings.receive_queue = 2 * kCount;
+  const auto post = [&](Tag tag) { return b()->receive(kA, tag, {}, {.context = context(1 + tag % 2)}); };
+  const auto cancels = [&](Tag tag) { return b()->cancel(context(1 + tag % 2)) && b().take(1 + tag % 2)->tag == tag; };
+  for (Tag tag = 0; tag < kCount; ++tag) ASSERT_OK(post(tag));
+  for (Tag tag = 0; tag < 100; ++tag) ASSERT_TRUE(cancels(tag));
+  ASSERT_OK(a()->send(kB, 100, {}, {.context = context(1)}));
+  ASSERT_OK(outcome(b(), 1).status);
+  // The first of these takes the slot of the receive that has matched, and has its context too.
+  for (Tag tag = kCount; tag < kCount + 100; ++tag) ASSERT_OK(post(tag));
+  for (Tag tag = 101; tag < kCount + 100; ++tag) ASSERT_TRUE(cancels(tag));
+  EXPECT_FALSE(b()->cancel(context(1)));
+  EXPECT_FALSE(b()->waiting_on(kA));
+  ASSERT_OK(post(0));
+  EXPECT_TRUE(cancels(0));
+}
+
 TEST_F(Messages, AClaimCanBeUsedOnlyOnce) {
   ASSERT_OK(a()->send(kB, 1, {}, {.context = context(1)}));
   world().settle();

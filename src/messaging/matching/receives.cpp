@@ -143,12 +143,7 @@ void Receives::fail(Receive& receive, Errc reason) {
 }
 
 bool Receives::cancel(void* context) {
-  Receive* earliest = nullptr;
-  slab_.for_each([&](Receive& receive) {
-    if (receive.context == context && receive.accepting && (!earliest || receive.order < earliest->order)) {
-      earliest = &receive;
-    }
-  });
+  Receive* earliest = by_context_.earliest(context, posted_.next_order());
   if (earliest == nullptr) return false;
   PeerState* source = peer_states_.find(earliest->pattern.source);
   fail(*earliest, Errc::canceled);

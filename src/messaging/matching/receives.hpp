@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "messaging/completions.hpp"
+#include "messaging/matching/context_index.hpp"
 #include "messaging/matching/posted_receives.hpp"
 #include "messaging/memory/buffer_pool.hpp"
 #include "messaging/peers/peer_states.hpp"
@@ -75,6 +76,7 @@ class Receives {
   std::size_t posted_peeks_ = 0;
   const Claim first_claim_;
   std::uint64_t next_claim_ = static_cast<std::uint64_t>(first_claim_);
+  ContextIndex by_context_{slab_};
 };
 
 }  // namespace sennit::messaging
