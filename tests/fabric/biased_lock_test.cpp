@@ -35,6 +35,24 @@ TEST(BiasedLock, ExcludesWhileTheBiasIsGrantedAndRevoked) {
   EXPECT_EQ(count, own_turns + 3'000);
 }
 
+TEST(BiasedLock, AThreadThatKeepsComingBackCannotKeepAnotherOut) {
+  BiasedLock lock;
+  for (int i = 0; i < 10'000; ++i) const std::scoped_lock locked(lock);  // So the other thread never gets the bias.
+  std::atomic<int> turns = 0;
+  const std::jthread busy([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++turns) {
+      const std::scoped_lock locked(lock);
+      std::this_thread::sleep_for(5ms);
+    }
+  });
+  for (int visit = 0; visit < 20; ++visit) {
+    for (const int left_at = turns; turns == left_at;) std::this_thread::sleep_for(1ms);
+    const int came_at = turns;
+    const std::scoped_lock locked(lock);
+    ASSERT_LT(turns - came_at, 100);
+  }
+}
+
 TEST(BiasedLock, AHolderCanLetAWaitingThreadInWithoutUnlocking) {
   for (const int streak : {0, 10'000}) {
     BiasedLock lock;

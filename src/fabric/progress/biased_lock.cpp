@@ -5,10 +5,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <climits>
 #include <utility>
 
-#include "base/clock.hpp"
 #include "fabric/progress/progress_thread.hpp"
 
 namespace sennit::fabric {
@@ -19,6 +19,8 @@ constexpr std::uint32_t kStreakForBias = 256;
 // A running holder lets others in within microseconds, and a sleep costs tens of them. Yielding instead of sleeping
 // costs far more where cores are short: see journal/progress.md.
 constexpr Duration kSpinBeforeSleeping = std::chrono::microseconds(10);
+// Long beside the sleep that stepping aside costs, and short beside a peer's deadline.
+constexpr Duration kLongestOvertaking = std::chrono::milliseconds(10);
 
 template <class Condition>
 bool comes_soon(Condition condition) {
@@ -51,6 +53,7 @@ void BiasedLock::lock_mutex() {
   turns_.store(turns_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   if (std::exchange(stepped_aside_, false)) wake_sleepers(turns_);
   count_streak();
+  if (has_overtaken_for_long()) step_aside();
 }
 
 void BiasedLock::revoke_bias() {
@@ -74,6 +77,17 @@ void BiasedLock::count_streak() {
   if (streak_ < kStreakForBias || !can_bias_ || ProgressThread::is_current()) return;
   if (bias_owner_.load(std::memory_order_relaxed) == nullptr) bias_owner_ = self;
   if (bias_owner_.load(std::memory_order_relaxed) == self) biased_ = true;
+}
+
+// A thread that unlocks and locks again at once has the mutex back before the one that it woke can run.
+bool BiasedLock::has_overtaken_for_long() {
+  if (streak_ == 1 || contenders_.load(std::memory_order_relaxed) == 0) {
+    overtaking_since_ = kNever;
+    return false;
+  }
+  const Time present = now();
+  overtaking_since_ = std::min(overtaking_since_, present);
+  return present - overtaking_since_ > kLongestOvertaking;
 }
 
 void BiasedLock::step_aside() {

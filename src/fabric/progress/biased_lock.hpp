@@ -6,11 +6,15 @@
 // enters by a plain store and a plain load. Any other thread takes a mutex, revokes the bias, and has the kernel order
 // the owner's two accesses (membarrier). Another streak earns the bias back. The invariant is that the owner is never
 // inside while another thread holds the lock. See journal/progress.md.
+//
+// The mutex is eventually fair, as Go's is: a thread that keeps taking it while another waits steps aside after a time.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
 #include <mutex>
+
+#include "base/clock.hpp"
 
 namespace sennit::fabric {
 
@@ -64,6 +68,7 @@ class BiasedLock {
   [[gnu::noinline]] void lock_mutex();
   void revoke_bias();
   void count_streak();
+  bool has_overtaken_for_long();
   [[gnu::noinline]] void step_aside();
 
   std::atomic<void*> bias_owner_ = nullptr;
@@ -81,6 +86,8 @@ class BiasedLock {
   bool stepped_aside_ = false;
   void* last_holder_ = nullptr;
   std::uint32_t streak_ = 0;
+  /// Since when the last holder has found another thread waiting at each of its turns, or `kNever` if it has not.
+  Time overtaking_since_ = kNever;
 
   const bool can_bias_;
   std::mutex mutex_;
