@@ -259,6 +259,21 @@ void outlive_job(Job& job, const Words& /*words*/) {
   }
 }
 
+/// The job's last call is finished by the library's thread, and the next one finds the job gone.
+void outlive_job_after_request(Job& job, const Words& /*words*/) {
+  Group group = job.world().split(0);
+  Request barrier = group.async_barrier();
+  std::this_thread::sleep_for(200ms);
+  barrier.wait().status.check();
+  std::ignore = Job(std::move(job));
+  try {
+    group.barrier();
+  } catch (const Error&) {
+    return;
+  }
+  require(false, "a call succeeded");
+}
+
 /// Each rank sends two messages to the next. With "swapped" or "missing", one rank's receives do not fit.
 void exchange(Job& job, const Words& words) {
   const int next = (job.rank() + 1) % job.size(), previous = (job.rank() + job.size() - 1) % job.size();
@@ -309,7 +324,8 @@ int main(int count, char** arguments) try {
                                                                       {"booleans", booleans},
                                                                       {"exchange", exchange},
                                                                       {"average", average},
-                                                                      {"outlive", outlive_job}};
+                                                                      {"outlive", outlive_job},
+                                                                      {"outlive_request", outlive_job_after_request}};
   Job job = Job::join({.settings = settings_for_machine()});
   const int rank = job.rank(), size = job.size();
   scenarios.at(arguments[1])(job, Words(arguments + 2, arguments + count));

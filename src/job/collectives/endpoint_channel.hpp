@@ -25,7 +25,7 @@ class EndpointChannel final : public Channel {
   bool recheck_buffered();
   /// Whether a send that nobody waits for has been posted to the network since the queue was last read. The endpoint
   /// may be holding it back, to share a packet with the next.
-  bool may_hold_sends() const { return may_hold_sends_; }
+  bool may_hold_sends() const { return may_hold_sends_ && endpoint_ != nullptr; }
   void reading_queue() { may_hold_sends_ = false; }
   /// Lets go of the endpoint, which is never touched again. Later posts get `closed`.
   void detach() { endpoint_ = nullptr; }

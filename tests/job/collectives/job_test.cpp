@@ -103,7 +103,10 @@ TEST(Groups, ARankThatDiesAmidLargeCallsFailsAllOthers) {
   EXPECT_EQ(occurrences(result, "ok "), kRanks - 1) << result;
 }
 
-TEST(Groups, CallsFailOnceTheirJobIsDestroyed) { expect_all_ok(run_job("outlive"), kRanks); }
+TEST(Groups, CallsFailOnceTheirJobIsDestroyed) {
+  expect_all_ok(run_job("outlive"), kRanks);
+  expect_all_ok(run_job("outlive_request", "--providers udp", "MALLOC_PERTURB_=165"), kRanks);
+}
 
 }  // namespace
 }  // namespace sennit::test
