@@ -31,8 +31,9 @@ Shared memory holds no message back, so it needs no such read.
 
 - **Not `atexit`.** A handler that `join` registers would run before those that the program registered earlier, and before the destructors of its static objects, which may
   still make a last barrier. The library's own finalizer runs after them all.
-- **Not while a call or a send is pending.** Its buffer may have been on the stack of `main`, and lingering would deliver whatever is there now as a good message.
-- **No receive is canceled.** A thread that waits for one would wake with an error, and might turn the exit into an abort.
+- **Not while a call is pending,** and a pending send aborts its endpoint. Its buffer may have been on the stack of `main`, and lingering would deliver whatever is there now as a good message.
+  For the same reason regions are closed and receives are canceled before any waiting. At first they were not, and a peer read a region a second after `main` had returned.
+- **Those cancellations are not reported.** A thread that waits for one would wake with an error, and might turn the exit into an abort.
 - **Not from a signal handler,** which may have interrupted the thread that makes progress. A handler that leaves its signal unblocked is not recognized. So the closing runs on a
   thread of its own, and the exit waits for it for at most 10 s.
 

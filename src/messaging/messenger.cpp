@@ -124,6 +124,12 @@ bool Messenger::settled() const {
   return parts_->requests.all().lent() == 0 && parts_->matcher.receives().all().lent() == 0;
 }
 
+bool Messenger::uses_callers_memory() const {
+  bool uses = parts_->matcher.receives().all().lent() != 0 || !parts_->responder.replies().idle();
+  parts_->requests.all().for_each([&](const Request& request) { uses = uses || !(request.injected || request.ping); });
+  return uses;
+}
+
 CloseReport Messenger::abandon() {
   parts_->peer_states.detach();
   const bool begun = try_allocating([this] { begin_close(); });

@@ -61,6 +61,25 @@ static void leave_waiting(void* (*wait)(void*)) {
   nanosleep(&(struct timespec){.tv_nsec = 200000000}, NULL);
 }
 
+/* Rank 1 exits with a region open and a receive posted, and a message that nobody takes makes that slow. */
+static void outlive_buffers(void) {
+  const uint64_t key = 1;
+  sennit_region* region = NULL;
+  OK(sennit_register_with(job, in, 8, SENNIT_READABLE, &key, NULL, &region));
+  if (sennit_rank(job) == 1) OK(sennit_receive(job, 0, 0, 0, out, 8, NULL));
+  if (sennit_rank(job) == 1) OK(sennit_inject(job, 0, kNeverSent, "", 1));
+  last_barrier();
+  if (sennit_rank(job) == 1) return;
+  /* This fails once rank 1 is past its `main`. */
+  sennit_request* barrier = NULL;
+  OK(sennit_group_barrier(sennit_world(job), &(sennit_collective_options){.request = &barrier}));
+  if (sennit_request_wait(&barrier, NULL, 5) == SENNIT_OK) _exit(1);
+  if (sennit_read(job, 1, (sennit_remote){key, 0}, out, 8, NULL) == SENNIT_OK &&
+      sennit_next(job, NULL, -1) == SENNIT_OK)
+    _exit(1);
+  if (sennit_send(job, 1, 0, in, 8, NULL) == SENNIT_OK && sennit_next(job, NULL, -1) == SENNIT_OK) _exit(1);
+}
+
 int main(int argc, char** argv) {
   if (argc != 5) return 2;
   const char* const ending = argv[4];
@@ -68,6 +87,7 @@ int main(int argc, char** argv) {
   OK(sennit_join(&job, 60));
   if (is(ending, "after_child")) fork() == 0 ? exit(0) : (void)wait(NULL);
   for (int round = 0; round < atoi(argv[3]); ++round) OK(make(argv[1], strtoul(argv[2], NULL, 10)));
+  if (is(ending, "open_buffers")) outlive_buffers();
   if (is(ending, "flush")) sennit_group_flush(sennit_world(job));
   printf("ok %d of %d\n", sennit_rank(job), sennit_size(job));
   fflush(stdout);

@@ -109,6 +109,8 @@ Inspection Endpoint::inspect() const {
   return fabric::setting_up([&] { return state_->inspect(); });
 }
 
+void Endpoint::disown_buffers() { state_->disown_buffers(); }
+
 void Endpoint::abort(Status reason) { state_->abort(reason.ok() ? Errc::closed : reason); }
 
 std::uint64_t Endpoint::incarnation() const { return state_->incarnation(); }

@@ -101,6 +101,17 @@ Inspection EndpointState::inspect() {
   return stack_ ? fabric::inspect(*stack_) : Inspection{.address = address()};
 }
 
+void EndpointState::disown_buffers() {
+  if (inherited()) return;
+  const auto locked = lock();
+  domain().regions.close_all();
+  if (health() != Errc::ok) return;
+  stack_->reporter().withhold_failures();
+  messaging::Messenger& messenger = stack_->messenger();
+  if (!try_allocating([&] { messenger.begin_close(); }) || messenger.uses_callers_memory()) return stop(Errc::closed);
+  progress().posted();
+}
+
 void EndpointState::abort(Status reason) {
   if (inherited()) return;
   const auto locked = lock();

@@ -86,6 +86,7 @@ class EndpointState : public InDomain {
   Statistics statistics();
   Inspection inspect();
   CloseReport close(Duration linger);
+  void disown_buffers();
   void abort(Status reason);
   void end_epoch(Status reason);
   std::shared_ptr<EndpointState> successor(const std::shared_ptr<AddressVectorState>& peers, const Bindings& bindings,

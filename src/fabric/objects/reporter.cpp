@@ -57,7 +57,10 @@ inline QueueState* Reporter::queue_for(const Completion& completion) const {
 }
 
 void Reporter::report(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
-  if (!completion.status.ok()) note_failure(completion, peer);
+  if (!completion.status.ok()) {
+    if (withholds_failures_) return;
+    note_failure(completion, peer);
+  }
   if (counter != nullptr) {
     if (counter == RequestState::marker()) return finish_request(completion, peer);
     Access::state(*counter)->count(completion.status);

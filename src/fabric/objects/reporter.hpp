@@ -26,6 +26,8 @@ class Reporter final : public messaging::Sink {
 
   /// Sets the error with which operations complete from now on, in place of `canceled`.
   void blame(Status cause) { cancel_cause_ = cause; }
+  /// From now on, an operation that fails is neither reported nor counted.
+  void withhold_failures() { withholds_failures_ = true; }
 
   /// Call when a peer number changes its meaning. Receives of messages that came before `next` then give the address
   /// too.
@@ -57,6 +59,7 @@ class Reporter final : public messaging::Sink {
   ReadyFlag event_ready_;
   Claim renumbered_before_{};
   Status cancel_cause_ = Errc::canceled;
+  bool withholds_failures_ = false;
 };
 
 }  // namespace sennit::fabric

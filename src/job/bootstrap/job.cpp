@@ -100,15 +100,13 @@ struct Job::State : JobState {
   std::optional<AtExit> at_exit;
 };
 
-/// Gives the other ranks this one's last messages and acknowledgements. An exit amid a call or a send stays a crash,
-/// since their buffers may have gone with `main`. No receive is canceled, since another thread may be waiting for it.
+/// Gives the other ranks this one's last messages and acknowledgements. That takes time, and the application's buffers
+/// may have gone with `main`. So an exit amid a call stays a crash.
 void Job::State::close_at_exit() {
   if (!collectives->idle()) return;
-  (void)endpoint.flush(kForever);  // Injects count as pending too.
-  const Gauges gauges = endpoint.inspect().gauges;
-  if (gauges.operations_pending != 0) return;
+  endpoint.disown_buffers();
   collectives->close_at_exit();
-  if (gauges.receives_pending == 0) endpoint.close();
+  endpoint.close();
 }
 
 Survival& Job::State::surviving() {

@@ -48,6 +48,7 @@ class RegionTable {
   /// Removes the region. No messenger touches its memory afterwards, but the caller must still call
   /// `Transport::memory_deregistered`, for payloads that a transport has borrowed.
   void close(RegionKey key);
+  void close_all() { regions_.clear(); }
   void set_write_counter(RegionKey key, Counter* counter);
 
   /// The region with this key, or null. The pointer is good until the table changes.

@@ -34,6 +34,11 @@ TEST(CExit, TheJobOutlastsTheProgramsOwnExitHandlersAndItsChildren) {
   for (const std::string ending : {"own_handler", "after_child"}) expect_no_harm(20, "all_reduce 8 3 " + ending);
 }
 
+TEST(CExit, NoPeerReachesTheBuffersOfAMainThatHasReturned) {
+  for (const std::string providers : {"shm,udp", "udp"})
+    expect_all_ok(shell("sennit run -n 2 --providers " + providers + " -- c_exiting all_reduce 8 3 open_buffers"), 2);
+}
+
 TEST(CExit, NoThreadThatWaitsIsWokenByAnErrorOfItsOwnProcess) {
   for (const std::string ending : {"thread_in_collective", "thread_in_receive", "signal"})
     expect_all_ok(shell("sennit run -n 2 -- c_exiting all_reduce 8 3 " + ending), 2);
