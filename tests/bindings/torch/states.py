@@ -64,6 +64,11 @@ class States(unittest.TestCase):
             self.assertEqual([module.training for module in own.modules()], [True, False, True])
             self.assertEqual([parameter.requires_grad for parameter in own.parameters()], [True, False])
 
+    def test_a_model_may_be_frozen_by_torchscript_or_still_lazy(self):
+        for make in lambda: torch.jit.freeze(torch.jit.script(torch.nn.Linear(1, 1).eval())), lambda: torch.nn.LazyLinear(1):
+            own = make()
+            self.assertIs(taken(State(model=own), State(model=make())).model, own)
+
     def test_an_optimizer_that_this_rank_lacks_is_not_copied(self):
         optimizer = torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr=1)
         for own, given in (None, [optimizer]), ([], [optimizer]), ({}, {"first": optimizer}):

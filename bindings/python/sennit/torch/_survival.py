@@ -104,19 +104,21 @@ def _is_parameter(value: object) -> bool:
 
 
 def _switches_of(value: object) -> dict[str, bool]:
-    """What a model's `state_dict` leaves out: which of its modules are in training mode, and which parameters learn."""
+    """What a model's `state_dict` leaves out: which of its modules are in training mode, and which parameters learn.
+    A frozen TorchScript module has no mode."""
     if not isinstance(value, torch.nn.Module):
         return {}
-    return {**{name: module.training for name, module in value.named_modules()},
+    return {**{name: module.training for name, module in value.named_modules() if hasattr(module, "training")},
             **{name: parameter.requires_grad for name, parameter in value.named_parameters()}}
 
 
 def _set_switches(value: object, switches: dict[str, bool]) -> None:
     if isinstance(value, torch.nn.Module):
         for name, module in value.named_modules():
-            module.training = switches.get(name, module.training)
+            if name in switches:
+                module.training = switches[name]
         for name, parameter in value.named_parameters():
-            parameter.requires_grad_(switches.get(name, parameter.requires_grad))
+            parameter.requires_grad = switches.get(name, parameter.requires_grad)  # A lazy one refuses `requires_grad_`.
 
 
 def _restored(own: Any, given: Any) -> Any:
