@@ -67,5 +67,30 @@ TEST_F(DormantSession, StillFailsInTimeIfAResetWasThePeersLastWord) {
   EXPECT_TRUE(wire.run(idle, other, 10s, [&] { return !idle.endings.empty(); }));
 }
 
+TEST(ShrunkSession, BecomesDormantAsAnyOther) {
+  Side idle{1, "a"}, other{2, "b"};
+  idle.keeps_backlog_at_lapse = true;
+  Wire wire;
+  bool cut = false;
+  wire.state = [&](const Side&, Packet& packet) {
+    return cut || packet.size() > 1300 ? std::nullopt : std::optional<Duration>(20us);
+  };
+  idle.send_to(other, 10'000);
+  ASSERT_TRUE(wire.run(idle, other, 5s, [&] { return idle.loans_back != 0 && idle.loans_out == 0; }));
+  wire.run(idle, other, 100ms);
+
+  cut = true;
+  other.send_to(idle, 100);
+  wire.run(idle, other, 12s);
+  ASSERT_EQ(other.endings, std::vector{Errc::peer_unreachable});
+  cut = false;
+  wire.run(idle, other, 4s);
+
+  idle.send_to(other, 100);
+  wire.run(idle, other, 1s);
+  EXPECT_EQ(other.received, 100U);
+  EXPECT_TRUE(idle.endings.empty());
+}
+
 }  // namespace
 }  // namespace sennit::reliable::testing

@@ -76,7 +76,10 @@ bool ActiveSessions::idle(const ActiveSession& active) {
 
 Time ActiveSessions::reclaim_at(const ActiveSession& active) const {
   const Duration linger = kLinger + kLagsInStep * network_.ack_allowance();
-  return std::max(active.mtu.shrunk_until(), active.last_packet_at_ + (many() ? kLingerAmongMany : linger));
+  const Time wanted =
+      std::max(active.mtu.shrunk_until(), active.last_packet_at_ + (many() ? kLingerAmongMany : linger));
+  // A session cannot become dormant while it keeps an object that has heard the peer.
+  return std::min(wanted, active.last_packet_at_ + dormant_after());
 }
 
 bool ActiveSessions::reclaim(ActiveSession& active, Time now) {
