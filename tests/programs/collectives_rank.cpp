@@ -274,6 +274,32 @@ void outlive_job_after_request(Job& job, const Words& /*words*/) {
   require(false, "a call succeeded");
 }
 
+/// The job goes while one thread is in an operation of its own, behind which a request's operation is queued.
+void outlive_job_in_operation(Job& job, const Words& /*words*/) {
+  Group first = job.world().split(0), second = job.world().split(0);
+  std::atomic<bool> entered = false, gone = false;
+  const auto slow = Reduction::of<int>([&](int left, int right) {
+    entered = true;
+    for (int tries = 0; !gone && tries < 100; ++tries) std::this_thread::sleep_for(10ms);
+    std::this_thread::sleep_for(50ms);
+    return left + right;
+  });
+  const std::jthread caller([&] {
+    try {
+      first.all_reduce(1, slow);
+    } catch (const Error&) {
+      return;  // The other rank may have gone first.
+    }
+  });
+  std::vector<int> values(1);
+  for (int tries = 0; !entered && tries < 20; ++tries) std::this_thread::sleep_for(10ms);
+  Request request = second.async_all_reduce(values, values, slow);
+  std::this_thread::sleep_for(300ms);
+  std::ignore = Job(std::move(job));
+  gone = true;
+  request.wait();
+}
+
 /// Each rank sends two messages to the next. With "swapped" or "missing", one rank's receives do not fit.
 void exchange(Job& job, const Words& words) {
   const int next = (job.rank() + 1) % job.size(), previous = (job.rank() + job.size() - 1) % job.size();
@@ -325,7 +351,8 @@ int main(int count, char** arguments) try {
                                                                       {"exchange", exchange},
                                                                       {"average", average},
                                                                       {"outlive", outlive_job},
-                                                                      {"outlive_request", outlive_job_after_request}};
+                                                                      {"outlive_request", outlive_job_after_request},
+                                                                      {"outlive_operation", outlive_job_in_operation}};
   Job job = Job::join({.settings = settings_for_machine()});
   const int rank = job.rank(), size = job.size();
   scenarios.at(arguments[1])(job, Words(arguments + 2, arguments + count));

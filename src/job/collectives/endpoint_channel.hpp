@@ -25,10 +25,11 @@ class EndpointChannel final : public Channel {
   bool recheck_buffered();
   /// Whether a send that nobody waits for has been posted to the network since the queue was last read. The endpoint
   /// may be holding it back, to share a packet with the next.
-  bool may_hold_sends() const { return may_hold_sends_ && endpoint_ != nullptr; }
+  bool may_hold_sends() const { return may_hold_sends_; }
   void reading_queue() { may_hold_sends_ = false; }
   /// Lets go of the endpoint, which is never touched again. Later posts get `closed`.
   void detach() { endpoint_ = nullptr; }
+  bool detached() const { return endpoint_ == nullptr; }
 
  private:
   bool shares_memory_with(Peer peer);

@@ -217,7 +217,7 @@ Runtime::Lock Runtime::enter() {
 }
 
 void Runtime::advance(Lock& lock, Duration timeout) {
-  if (driving_) {
+  if (driving_ || channel_.detached()) {
     ++followers_;
     timeout == kForever ? driver_left_.wait(lock) : void(driver_left_.wait_for(lock, timeout));
     --followers_;
@@ -287,7 +287,7 @@ void Runtime::run_computations(Lock& lock) {
       lock.lock();
       exceptions_.splice(exceptions_.end(), exceptions);
     }
-    if (!try_allocating([&] { engine_.computed(computation, std::move(thrown)); }))
+    if (!try_allocating([&] { engine_.computed(computation, std::move(thrown)); }) && !channel_.detached())
       resources_.endpoint.close(Duration::zero());
     wake_waiters();
   }

@@ -72,7 +72,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   Lock enter();
   std::shared_ptr<Call> start_call(Communicator& group, const Collective& collective, CallOptions options);
   void wait_interruptibly(Lock& lock, Communicator& group, const Call& call, const OnWait& on_wait);
-  /// Waits for some completions and acts on them, or waits for the thread that is doing so.
+  /// Waits for some completions and acts on them, or waits for the thread that is doing so. Once the endpoint has
+  /// closed, the queue may go at any time: `close` takes its last completions, and others only wait for computations.
   void advance(Lock& lock, Duration timeout);
   void dispatch(Lock& lock, std::span<const Completion> completions);
   void forget_transfers();

@@ -106,6 +106,7 @@ TEST(Groups, ARankThatDiesAmidLargeCallsFailsAllOthers) {
 TEST(Groups, CallsFailOnceTheirJobIsDestroyed) {
   expect_all_ok(run_job("outlive"), kRanks);
   expect_all_ok(run_job("outlive_request", "--providers udp", "MALLOC_PERTURB_=165"), kRanks);
+  expect_all_ok(shell("MALLOC_PERTURB_=165 sennit run -n 2 -- collectives_rank outlive_operation"), 2);
 }
 
 }  // namespace
