@@ -215,5 +215,26 @@ These held:
 - The same while descriptors ran out and the process forked, and with floating-point traps on, as Fortran programs have them.
 - Four endpoints with mixed providers through 3,600 rounds of new epochs, late enabling, or restarts on the same port, each with an all-to-all.
 
-Left as they are: `cancel` looks through all pending receives, so cancelling 32,000 one by one takes 5 s. And the emulated adapter registers a region under
-the domain's lock, at 13 ms for each GiB.
+Left as it is: the emulated adapter registers a region under the domain's lock, at 13 ms for each GiB.
+
+## A second look below the job
+
+The next reviewer read paths, congestion control, the rate contract and the codecs, and tried what the last had only seen in the source.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| A peek's claim, and a new epoch | Each endpoint counted its claims from 1. An old claim then received or discarded, with success, a message that was claimed in the new epoch. | The endpoints of a process share the count, so the old one is refused. |
+| A failed exchange, and `cancel` | Each cancel looked through all pending receives. With 100,000 of them a rank reported a crash after 45 s (P4). | After 32 long walks they are listed by context, and that took 0.1 s. An index that every post kept up would have cost the short path. |
+| The domain's lock, and a busy thread without the bias | It had the mutex back before the progress thread could wake. A loop of `inspect` over 300,000 receives left peers unanswered for up to 6 s, and with a timeout of 2 s the process was taken for dead (P4). | A thread that has overtaken another for 10 ms steps aside. The longest wait was then 0.24 s. A strictly fair lock would sleep at every contended turn. |
+| Shrunk packets, and a partition | A session kept its working state for the 30 s that its packets stay small, and so could not become dormant. Its first send failed with `session_reset`, seconds after the healing. | The state goes back when the session would become dormant. A narrow path is then found again, in 0.3 s, after each pause of over 4 s. |
+
+These held:
+
+- Eight runs of `sennit chaos`, with 278 faults in seven of them and idle sessions in the other. They mixed broken paths with kills, pauses and storms, over two adapters, with encryption,
+  on a shallow network and in a surviving job.
+- On reading alone: the search, validation, relays and stripes; the grant scheduler and the window; the rate contract and roll calls; hellos, envelopes and exit notices, with
+  the room that each leaves in a packet; and requests, counters, regions and peer numbers across an epoch, a close or a fork.
+
+A ninth run failed, and nothing was changed for it. `--seed 911007` with `--bystanders 1100` cut one direction between two hosts for 13 s, and their sessions ended though a third host was there.
+Each bystander is a machine that never answers, and the pool of 64 relays held none but those. The same cut fails nothing without them. So an address vector whose machines are nearly all absent has no
+detours. Drawing relays from the peers that have answered would mend that, but it would also change every search of a large job, and was not tried.
