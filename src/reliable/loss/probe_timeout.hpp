@@ -8,6 +8,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "base/assert.hpp"
 #include "base/random.hpp"
@@ -21,7 +22,7 @@ class ProbeTimeout {
   /// much again at random, plus the `allowance` for late ACKs.
   void start(Time now, Duration first_wait, Duration allowance, Random& random) {
     Duration wait = first_wait;
-    if (level_ == 0) {
+    if (level_ == 0 && postponed_ == 0) {
       since_ = now;
     } else {
       wait = std::max(first_wait, std::min(first_wait * ((2 + level_ % 2) << (level_ / 2)) / 2, kLongest));
@@ -37,25 +38,26 @@ class ProbeTimeout {
   }
   void start_exactly(Time deadline) { deadline_ = deadline; }
   void stop() { deadline_ = kNever; }
-  void answered() { level_ = 0; }
+  void answered() { level_ = postponed_ = 0; }
 
   /// If the deadline has passed, stops the timer and returns true. The next wait is longer.
   bool expire(Time now) {
     if (now < deadline_) return false;
     stop();
-    level_ = std::min(level_ + 1, kHighestLevel);
+    if (level_ != kHighestLevel) ++level_;
     return true;
   }
   /// Puts off a timer that is due but may not probe yet, by up to a quarter of the time that it has waited.
   void postpone(Time now, Random& random) {
     SENNIT_ASSERT(deadline_ <= now);
+    postponed_ = 1;
     const Duration most = std::min((now - since_) / 4, kLongest);
     deadline_ = now + random.between(most / 2, most);
   }
 
   bool running() const { return deadline_ != kNever; }
   Time deadline() const { return deadline_; }
-  /// When the timer was first started for what is still unanswered. Expiries do not move it.
+  /// When the timer was first started for what is still unanswered. Once it has come due, only an answer moves this.
   Time since() const { return since_; }
   /// The back-off level: how often the timer has expired since the last answer.
   int level() const { return level_; }
@@ -67,7 +69,9 @@ class ProbeTimeout {
   Time deadline_ = kNever;
   Time since_{};
   Duration allowance_{};
-  int level_ = 0;
+  std::uint8_t level_ = 0;
+  /// 1 if a probe has been refused since the last answer. As a byte beside `level_`, it is tested along with that.
+  std::uint8_t postponed_ = 0;
 };
 
 }  // namespace sennit::reliable
