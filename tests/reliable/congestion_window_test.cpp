@@ -28,5 +28,18 @@ TEST(CongestionWindow, ARevokedGrantShrinksTheWindowOnlyDuringRecovery) {
   EXPECT_EQ(cwnd.window(), reduced - 8 * kPacket);
 }
 
+TEST(CongestionWindow, WhatLocalSendersHaveAddedIsNotOfferedToOtherMachines) {
+  CongestionWindow cwnd(kPacket, 1 << 20);
+  const std::size_t initial = cwnd.window();
+  cwnd.on_limited();
+  for (const bool local : {false, true, true}) {
+    cwnd.on_arrival(local);
+    cwnd.on_delivery(kPacket, false, false);
+  }
+  EXPECT_EQ(cwnd.window(), initial + 3 * kPacket);
+  cwnd.on_arrival(false);
+  EXPECT_EQ(cwnd.window(), initial + kPacket);
+}
+
 }  // namespace
 }  // namespace sennit::reliable

@@ -29,6 +29,7 @@ bool CongestionControl::on_arrival(const CongestionSample& sample, bool incast, 
   const bool at_bottleneck = met_queue && *sample.queueing_delay > sample.lag / kQueuesInLag;
   // The senders of an incast share one queue, so a newcomer whose delay is not yet known meets what the last one met.
   if (sample.queueing_delay || !incast) queue_stands_ = at_bottleneck;
+  cwnd_.on_arrival(sample.local);
   if (sample.new_bytes != 0) cwnd_.on_delivery(sample.new_bytes, queue_stands_, incast);
   cwnd_.on_loss(sample.missing);
   const Duration waited = sample.queueing_delay.value_or(Duration::zero());

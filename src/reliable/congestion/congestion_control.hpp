@@ -37,6 +37,7 @@ struct CongestionSample {
   /// Whether a retransmission filled a gap, which proves that the gap was loss and not reordering.
   bool filled_gap = false;
   bool ecn_marked = false;
+  bool local = false;  ///< Whether the sender is on this machine.
 };
 
 class CongestionControl {

@@ -1,6 +1,7 @@
 #include "reliable/congestion/congestion_window.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.hpp"
 
@@ -25,6 +26,11 @@ CongestionWindow::CongestionWindow(std::size_t packet_bytes, std::size_t most_by
       least_(kLeastPackets * packet_bytes_),
       most_(std::max(least_, static_cast<double>(most_bytes))),
       window_(std::clamp(kInitialWindow, least_, most_)) {}
+
+void CongestionWindow::on_arrival(bool local) {
+  before_local_ = std::min(before_local_, window_);
+  if (!local) window_ = std::exchange(before_local_, most_);
+}
 
 void CongestionWindow::on_delivery(std::size_t bytes, bool met_queue, bool incast) {
   const auto size = static_cast<double>(bytes);

@@ -3,7 +3,8 @@
 // It begins with slow start. After the first reduction it still grows multiplicatively while packets meet no queue,
 // though slowly near the size at which it was last reduced, as in CUBIC. While they do meet one it grows additively,
 // at the rate that takes the same share of a bottleneck as Reno does with CUBIC's reduction to 0.7 (RFC 9438, 4.3).
-// It grows only while senders ask for more than it allows (RFC 7661).
+// It grows only while senders ask for more than it allows (RFC 7661). Packets from this machine's own processes cross
+// no link, so what they have added to it is never offered to other machines.
 //
 // Invariant: it stays between a few packets and what the provider's receive queue holds.
 #pragma once
@@ -20,6 +21,9 @@ class CongestionWindow {
   /// While draining, `window` returns the minimum, so that queues empty. Afterwards it returns to its earlier size.
   void set_draining(bool draining) { draining_ = draining; }
 
+  /// Call before `on_delivery`, with whether the packets came from this machine. If not, the window loses what it has
+  /// gained since the last that did not.
+  void on_arrival(bool local);
   void on_delivery(std::size_t bytes, bool met_queue, bool incast);
   /// Counts lost packets towards the end of the recovery period, as arrivals are. Otherwise the more was lost, the more
   /// seldom the window would be reduced.
@@ -39,6 +43,8 @@ class CongestionWindow {
   double least_;
   double most_;
   double window_;
+  /// The least that the window has been since packets began to come from this machine alone, or else `most_`.
+  double before_local_ = most_;
   /// How many more arriving bytes may grow the window. Refilled whenever a sender wants more than its grant.
   double growth_left_ = 0;
   /// The bytes granted before the last reduction that have yet to arrive or be lost. While it is positive the window

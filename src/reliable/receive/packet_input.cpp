@@ -158,6 +158,7 @@ void PacketInput::Run::finish() {
   if (is_awake) active_.note_peer_heard();
   active_.confirmation.peer_heard();
 
+  sample_.local = active_.address->ip == rx_.sessions_.own_address().ip;
   rx_.congestion_.observe(active_, sample_, last_timestamp_, arrived_, rx_.grants_.incast(), now_);
   // While there is a gap, every arrival is evidence that the sender needs: its retransmission may be lost too.
   // Where lanes make gaps of their own, the end of each burst is.
