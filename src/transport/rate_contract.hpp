@@ -71,7 +71,8 @@ class RateContract {
   /// Counts the machine's link as overloaded for the length of a deadline. Spending the budget of probes does so too.
   void note_overload(Time now);
   bool overloaded(Time now) const { return now < overloaded_until_; }
-  /// How many copies to send of the answer to a retried keepalive. It is up to 3 where the peer may retry only seldom.
+  /// How many copies to send of the answer to a retried keepalive. It is up to 3 where the peer may retry only seldom,
+  /// and 1 while our link is overloaded: packets are then lost for being too many.
   int copies_of_answer(PeerIndex peer, Time now);
 
   // As a sender.
@@ -91,6 +92,9 @@ class RateContract {
   bool admit_keepalive(PeerIndex peer, const Evidence& evidence, Time now);
   /// Whether the peer's proof is overdue although it has been asked, so that the next probe is a *retry*.
   bool retrying(PeerIndex peer) { return records_[peer].retrying; }
+  /// Whether to tell the peer that a probe is a retry, which it answers first and with copies. An overloaded hub has no
+  /// room for copies from a thousand machines, so it tells only other hubs, where the place in the queue matters.
+  bool flags_retry(PeerIndex peer, Time now);
   /// Call when the peer answers a packet sent at `then`. `padded` is true if the answer was large enough to prove that
   /// data can pass.
   void answered(PeerIndex peer, Time then, bool padded, Time now);
@@ -139,6 +143,8 @@ class RateContract {
     /// Whether the peer is counted in `peers_met_`, from which the gap that we advertise follows.
     std::uint32_t met : 1 = 0;
     std::uint32_t retrying : 1 = 0;
+    /// Whether a keepalive has come due while `retrying`, since the peer's last padded answer.
+    std::uint32_t retried : 1 = 0;
     /// Until when retries to the peer are put off because its answers come late, in ticks of 512 µs that wrap after 25
     /// days.
     std::uint32_t patient = 0;
@@ -176,6 +182,8 @@ class RateContract {
   /// Until when to put off retries, now that a probe sent at `then` has been answered. `patient` is the previous such
   /// time.
   Time patience_after(Time patient, Time then, Time now) const;
+  /// Whether the peer's last answer to those who take these turns took about as long as a retry waits, or longer.
+  bool is_behind(const Turns& turns) const;
 
   Duration deadline_;
   Setting setting_;

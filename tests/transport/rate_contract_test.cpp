@@ -72,6 +72,45 @@ TEST_F(Contract, AfterALostKeepaliveRetriesHurryWhileTheLongestOutageCanStillBeS
   EXPECT_GT(wait_after(4s), 200ms);
 }
 
+TEST_F(Contract, ALateAnswerToALaterKeepaliveDoesNotShowThatOursWasLost) {
+  we.sent_probe(peer, true, start + 1s);
+  neighbour.answered(peer, start + 1200ms, true, start + 2s);
+  we.keepalive_due(peer, {start, start + 1200ms, 1500ms, {}}, start + 2700ms);
+  const Time now = start + 4200ms;
+  we.sent_probe(peer, true, now);
+  EXPECT_GT(we.keepalive_due(peer, {start, start + 1200ms, 3s, {}}, now), now + 500ms);
+}
+
+TEST_F(Contract, AnOverdueKeepaliveThatIsAnsweredAtTheFirstTryShowsNoLoss) {
+  const Time asked = start + 2s, now = asked + 3s;
+  we.keepalive_due(peer, silent, asked);
+  ASSERT_TRUE(we.admit_keepalive(peer, silent, asked));
+  we.keepalive_due(peer, silent, asked);
+  we.answered(peer, asked, true, asked + 1ms);
+  we.sent_probe(peer, true, now);
+  EXPECT_GT(we.keepalive_due(peer, {asked, asked, 3s, {}}, now), now + 500ms);
+}
+
+TEST_F(Contract, AnOverloadedMachineSendsNoCopiesOfItsAnswers) {
+  EXPECT_EQ(we.copies_of_answer(peer, start), 3);
+  we.note_overload(start);
+  EXPECT_EQ(we.copies_of_answer(peer, start), 1);
+}
+
+TEST_F(Contract, AnOverloadedHubAsksOnlyOtherHubsForCopies) {
+  RateContract hub(kDeadline, setting(8000));
+  const Time now = start + 2s;
+  hub.take_advertised(peer, 10ms);
+  for (const PeerIndex each : {peer, other}) {
+    hub.admit_keepalive(each, silent, now);
+    hub.keepalive_due(each, silent, now);
+  }
+  EXPECT_TRUE(hub.flags_retry(peer, now));
+  hub.note_overload(now);
+  EXPECT_FALSE(hub.flags_retry(peer, now));
+  EXPECT_TRUE(hub.flags_retry(other, now));
+}
+
 TEST_F(Contract, AnOverloadedMachineIsAskedAsOneProcessWouldBeUntilTheOverloadIsADeadlineOld) {
   RateContract busy(kDeadline, setting(100));
   const Duration own = busy.advertised_gap();

@@ -28,7 +28,7 @@ void ProofOfLife::describe(ActiveSession& active, wire::AckFrame& ack, Time now)
     return;
   }
   active.padding.describe(ack);
-  ack.retry = ack.padded_probe && contract.retrying(active.peer);
+  ack.retry = ack.padded_probe && contract.flags_retry(active.peer, now);
   if (ack.padded_probe) contract.sent_probe(active.peer, true, now);
 }
 

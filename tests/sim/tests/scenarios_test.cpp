@@ -221,6 +221,13 @@ TEST(AllToAll, KeepsADeepQueueFromOverflowingUntilItsTunnelFallsSilent) {
   EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 32, .message_bytes = 200 << 10}).all_right());
 }
 
+TEST(AllToAll, GivesNobodyUpWithManyRanksBehindATunnelThatMayFallSilent) {
+  ScenarioOptions scenario{.topology = {.nodes_per_host = 32}};
+  scenario.imitate_real_machines();
+  scenario.topology.tunnel_time = std::chrono::microseconds(200);
+  EXPECT_TRUE(run_all_to_all(scenario, {.ranks = 128, .message_bytes = 20 << 10}).all_right());
+}
+
 TEST(AllToAll, RepeatsASendThatFindsTheQueueFull) {
   EXPECT_TRUE(run_all_to_all({.settings = {.send_queue = 2}}, {.ranks = 24}).all_right());
 }
