@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "sennit/time.hpp"
 
@@ -11,9 +12,10 @@ class RateLimit {
  public:
   RateLimit(Duration interval, int burst) : interval_(interval), credit_(interval * burst) {}
 
-  bool allows(Time now) {
+  /// If the event is allowed, it counts as `weight` events.
+  bool allows(Time now, std::uint32_t weight = 1) {
     if (paid_until_ > now + credit_) return false;
-    paid_until_ = std::max(paid_until_, now) + interval_;
+    paid_until_ = std::max(paid_until_, now) + interval_ * weight;
     return true;
   }
   /// Allows `count` more events at once, as far as the burst has room for them.

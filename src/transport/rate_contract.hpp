@@ -72,7 +72,7 @@ class RateContract {
   void note_overload(Time now);
   bool overloaded(Time now) const { return now < overloaded_until_; }
   /// How many copies to send of the answer to a retried keepalive. It is up to 3 where the peer may retry only seldom,
-  /// and 1 while our link is overloaded: packets are then lost for being too many.
+  /// within a budget that the processes of an overloaded machine share.
   int copies_of_answer(PeerIndex peer, Time now);
 
   // As a sender.

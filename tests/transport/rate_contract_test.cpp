@@ -91,10 +91,15 @@ TEST_F(Contract, AnOverdueKeepaliveThatIsAnsweredAtTheFirstTryShowsNoLoss) {
   EXPECT_GT(we.keepalive_due(peer, {asked, asked, 3s, {}}, now), now + 500ms);
 }
 
-TEST_F(Contract, AnOverloadedMachineSendsNoCopiesOfItsAnswers) {
-  EXPECT_EQ(we.copies_of_answer(peer, start), 3);
+TEST_F(Contract, TheProcessesOfAnOverloadedMachineShareOneBudgetOfCopies) {
+  for (std::uint16_t port = 1; port < 32; ++port) shared.note_awake(port, 1, start);
   we.note_overload(start);
-  EXPECT_EQ(we.copies_of_answer(peer, start), 1);
+  const auto copies_from = [&](RateContract& contract) {
+    int copies = 0;
+    for (Time now = start; now < start + 1s; now += 1ms) copies += contract.copies_of_answer(peer, now) - 1;
+    return copies;
+  };
+  EXPECT_NEAR(32 * copies_from(we), copies_from(neighbour), 32);
 }
 
 TEST_F(Contract, AnOverloadedHubAsksOnlyOtherHubsForCopies) {
