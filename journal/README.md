@@ -54,6 +54,7 @@ Figures, commands and names are those of their time. [docs/performance.md](../do
 
 - [incast.md](incast.md): what thousands of simulated senders changed in grants and congestion control.
 - [collapse.md](collapse.md): why the load must fall when most packets are lost.
+- [overload.md](overload.md): how overload was taken for loss, at 200 µs a packet.
 - [scale.md](scale.md): four faults of scale that only real processes showed.
 - [paths.md](paths.md): routing around a broken path without mistaking a slow peer for one.
 - [adapters.md](adapters.md): striping bursts over several adapters.

@@ -79,6 +79,6 @@ The night is as fast as before, within the spread of three seeds, on those netwo
 ## What is left
 
 - **The last row.** Simulated neighbours talk over loopback, which opens every window to megabytes before the first remote packet. Those grants overflow the queue for over 3 s, and the tunnel
-  then falls silent for 15. With empty messages between neighbours, as shared memory would leave them, it takes 25 s and nothing fails.
+  then falls silent for 15. With empty messages between neighbours, as shared memory would leave them, it takes 25 s and nothing fails. This has since been [mended](overload.md).
 - Nobody is given up, but the first row takes three times what its bytes need, and the rows with 32 ranks passed only narrowly.
 - While a machine is overloaded, a fault of one port alone is reported late, as at a hub.

@@ -42,7 +42,7 @@ The shared memory had to leave nothing behind and need no live process to hand i
 descriptor must be passed by somebody who may be paused. A System V segment that is already marked for removal does neither.
 
 Watching the senders of unexpected messages made the hub of a gather probe all 8,000: `hub --sending` cost 17,500 packets a second. With
-the roll call in the padding of answers, it costs 3,800. At 200 µs that is still too much while 500 new senders a second arrive.
+the roll call in the padding of answers, it costs 3,800. At 200 µs that was still too much while 500 new senders a second arrived, until [later](overload.md).
 
 ## Enough tries under loss, and few under overload
 
@@ -136,7 +136,7 @@ whose socket overflows, from 6.6 s to 13.6. Three ways below the floor were cons
 | Up to 18,000 path trials a second. Paths that took 2 s to open had let detours win on every machine, which lifted the limits on trials. | Only a broken flow lifts them, and relays count every guess. Lifting them for the first 0.2 s of a search still flooded it. |
 
 That night now finishes, in 88 s (run with `--threads 6`). The last cure has a price. With a quarter of all pairs of machines cut, `night --ranks 2048 --steps 4 --step-bytes 50000 --cut-pairs 25` has a median step of 1,067 ms, where it had 438.
-A root at 200 µs a packet can still give up strangers during such a gather.
+A root at 200 µs a packet still gave up strangers during such a gather: see [overload.md](overload.md).
 
 Two more faults showed on the way. `hub-matrix` failed at 30% loss, because a process whose own keepalives had all been lost asked on at the pace for no loss once its neighbours' proofs
 ran out. With that mended it still failed in three seeds of four: one of a thousand machines loses nine tries in a row just before the hub is paused. So a machine that
