@@ -238,3 +238,25 @@ These held:
 A ninth run failed, and nothing was changed for it. `--seed 911007` with `--bystanders 1100` cut one direction between two hosts for 13 s, and their sessions ended though a third host was there.
 Each bystander is a machine that never answers, and the pool of 64 relays held none but those. The same cut fails nothing without them. So an address vector whose machines are nearly all absent has no
 detours. Drawing relays from the peers that have answered would mend that, but it would also change every search of a large job, and was not tried.
+
+## A second look at the job
+
+Another reviewer read the newest changes to the job and its bindings, and then membership and the checkpoint's driver.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| Closing at exit, and open regions or receives | The endpoint served them for up to 10 s after `main` had returned. A peer's read of memory that was gone succeeded, and so did a send into it. | `Endpoint::disown_buffers` ends them first. Treating every such exit as a crash would have given up on most C programs. |
+| A nonblocking call over the network, and a group that outlives its job or epoch | The next blocking call polled the old queue, to send what the first had held back, and crashed. | Once the collectives have closed, only the thread that closes them reads the queue. |
+| A job's destruction, and two threads with operations of their own | A request that was queued behind the other thread's operation waited on the old queue, and crashed. | The same. `close` cannot wait for an operation, which may be its caller. |
+| `survive`, and a frozen TorchScript model or a lazy layer | Carrying their modes raised an exception. | Both are taken again. |
+
+These held:
+
+- Six ranks on three machines that lost 1 to 3% of packets, with blocking and nonblocking reductions, through 56 recoveries from kills of ranks and launchers, cuts and pauses.
+  Some ran under the address sanitizer, and some under the thread sanitizer. So did 24 restarts with `refresh`, after a kill or an `exit` from another thread.
+- 120 jobs on three machines that ended by `exit` or `_exit` right after their last call, at 20% loss.
+- torch's usual shapes: stacked, concatenated, uneven, scalar and empty.
+- The library's memory at 128 ranks, which the newest changes raised by less than 1%.
+- On reading alone: the collapsed notices, the watch on the bootstrap server, and the table's way round a dead rank.
+
+Endpoints that a program has opened itself still run while its job closes at exit.
