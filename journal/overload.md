@@ -26,13 +26,15 @@ The principle of the first five is that overload must not be taken for loss, sin
 | `sennit sim hub --round-trip-us 1000 --socket 8M --queue 4M --sending --tunnel-us 200` | gave up | passes |
 | packets into the root for each sender at 100 µs, with open sessions and at first contact | 5.67, 6.37 | 5.68, 6.19 |
 
+A machine that died at the peak of `incast --first-contact` or of `all-to-all` was given up within 8.52 s in six runs, and nobody else was.
+
 The last cure made `night --ranks 64 --steps 10` about a tenth faster with `--loss 1` or `--gbit 1 --queue 64K`, and `night --ranks 200 --per-host 25 --real-machines --steps 10 --step-bytes 200000` 4% slower.
 
 ## What was tried and left out
 
 | | result |
 |---|---|
-| No copies at all while a machine is overloaded | It was faster (`incast --first-contact` in 28 s), and passed 60,000 fault seeds. But a link also counts as overloaded after a short queue amid loss. In fault runs changed to have half of all packets lost and three long outages, failures rose from 60 to 116 in 16,000. On 3,744 runs of the plans that had failed, they rose from 114 to 175. |
+| No copies at all while a machine is overloaded (4d3edd2) | It was faster (`incast --first-contact` in 28 s), and passed 60,000 fault seeds. But a link also counts as overloaded after a short queue amid loss. In fault runs changed to have half of all packets lost and three long outages, failures rose from 60 to 116 in 16,000. On 3,744 runs of the plans that had failed, they rose from 114 to 175. |
 | No copies for 1.4 s after a long queue | 137 in those 3,744. With the shared budget, and a later search for paths on both sides, it is 60 against 52. |
 | A hub gives priority to one retry of each machine at a time | The third row above took 72 s where it had taken 93. But the first senders, which were told a short gap before the root had met the others, ask for themselves, and were starved. |
 | No retries while earlier ones have not left the socket; dropping hellos that are queued twice | No gain. |
