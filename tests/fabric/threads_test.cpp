@@ -43,14 +43,17 @@ TEST(Threads, ACallerThatNearlyAlwaysHoldsTheLockAndMakesNoProgressStillServesIt
   const MemoryRegion region(busy.domain, bytes_of(word));
   const Peer to_busy = caller.peers.insert(busy.endpoint.address());
   for (int i = 0; i < 30'000; ++i) busy.endpoint.receive(kAnyPeer, 1, {}).check();
-  std::latch started(1);
-  const std::jthread inspecting([&](const std::stop_token& stop) {
-    busy.domain.progress();
-    started.count_down();
-    while (!stop.stop_requested()) busy.endpoint.inspect();  // Each call looks through all the receives.
-  });
-  started.wait();
-  EXPECT_EQ(caller.outcome(caller.endpoint.fetch_add(to_busy, region.remote(), 1, before)), Errc::ok);
+  // In about half of the rounds the progress thread would find the lock free in time by luck.
+  for (int round = 0; round < 5; ++round) {
+    std::latch started(1);
+    const std::jthread inspecting([&](const std::stop_token& stop) {
+      busy.domain.progress();
+      started.count_down();
+      while (!stop.stop_requested()) busy.endpoint.inspect();  // Each call looks through all the receives.
+    });
+    started.wait();
+    ASSERT_EQ(caller.outcome(caller.endpoint.fetch_add(to_busy, region.remote(), 1, before)), Errc::ok);
+  }
 }
 
 TEST(Threads, EveryFlushThatWaitsForALostInjectFails) {
