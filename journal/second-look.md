@@ -239,6 +239,10 @@ A ninth run failed, and nothing was changed for it. `--seed 911007` with `--byst
 Each bystander is a machine that never answers, and the pool of 64 relays held none but those. The same cut fails nothing without them. So an address vector whose machines are nearly all absent has no
 detours. Drawing relays from the peers that have answered would mend that, but it would also change every search of a large job, and was not tried.
 
+Of two later runs, one held, and `--seed 911011` over two adapters reported `P5-fresh` twice. The records show that the checker is wrong there, and it has not been changed. A peer was restarted while two senders had their first
+adapters unplugged, so [no session could open](../docs/paths.md#limits), and neither heard of that incarnation. Each posted a message just after its attempt had failed, and the incarnation after that one got it.
+The checker takes a session to be open 3 s after a restart, even during an `unplug`.
+
 ## A second look at the job
 
 Another reviewer read the newest changes to the job and its bindings, and then membership and the checkpoint's driver.
