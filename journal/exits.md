@@ -33,6 +33,8 @@ Shared memory holds no message back, so it needs no such read.
   still make a last barrier. The library's own finalizer runs after them all.
 - **Not while a call is pending,** and a pending send aborts its endpoint. Its buffer may have been on the stack of `main`, and lingering would deliver whatever is there now as a good message.
   For the same reason regions are closed and receives are canceled before any waiting. At first they were not, and a peer read a region a second after `main` had returned.
+- **A reply to a read may still be sent again** from its region. Aborting while one lacked its ACK lost a last inject in 14 of 200 correct runs at 30% loss, and
+  copying it would touch freed memory even when nothing is lost.
 - **Those cancellations are not reported.** A thread that waits for one would wake with an error, and might turn the exit into an abort.
 - **Not from a signal handler,** which may have interrupted the thread that makes progress. A handler that leaves its signal unblocked is not recognized. So the closing runs on a
   thread of its own, and the exit waits for it for at most 10 s.

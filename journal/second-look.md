@@ -263,4 +263,4 @@ These held:
 - The library's memory at 128 ranks, which the newest changes raised by less than 1%.
 - On reading alone: the collapsed notices, the watch on the bootstrap server, and the table's way round a dead rank.
 
-Endpoints that a program has opened itself still run while its job closes at exit.
+Endpoints that a program has opened itself still run while its job closes at exit, and a reply that had left a region by then may be sent again.

@@ -173,9 +173,10 @@ class SENNIT_API Endpoint {
   /// Cancels unmatched receives, lets everything else finish, and lingers until peers have our last
   /// acknowledgements: for at most `linger`, and never beyond 10 s.
   CloseReport close(Duration linger = std::chrono::seconds(10));
-  /// For a process that is exiting, whose buffers may have gone with `main`: from now on the endpoint touches none.
-  /// It begins to close, and all of the domain's regions close. If an operation is using a buffer, it aborts. What
-  /// fails of this is not reported, so no thread that waits for it wakes. Call `close` next.
+  /// For a process that is exiting, whose buffers may have gone with `main`. The endpoint begins to close, or aborts if
+  /// an operation of ours is using a buffer. All of the domain's regions close, though a reply that has been sent from
+  /// one may be sent again. What fails of this is not reported, so no thread that waits for it wakes. Call `close`
+  /// next.
   void disown_buffers();
   /// Closes at once, as a crash would. Everything that is pending fails with `reason`, and so does every later call.
   void abort(Status reason = Errc::closed);

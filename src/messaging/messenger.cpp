@@ -125,7 +125,7 @@ bool Messenger::settled() const {
 }
 
 bool Messenger::uses_callers_memory() const {
-  bool uses = parts_->matcher.receives().all().lent() != 0 || !parts_->responder.replies().idle();
+  bool uses = parts_->matcher.receives().all().lent() != 0;
   parts_->requests.all().for_each([&](const Request& request) { uses = uses || !(request.injected || request.ping); });
   return uses;
 }

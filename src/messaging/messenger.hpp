@@ -91,7 +91,7 @@ class Messenger final : public TransportClient {
   void begin_close();
   /// Whether every operation that was accepted has ended.
   bool settled() const;
-  /// Whether a receive, a peer's read, or any request but an inject may yet touch the application's memory.
+  /// Whether a receive, or any request but an inject, may yet touch the application's memory.
   bool uses_callers_memory() const;
   /// Completes every remaining operation as `canceled`, without waiting for the transport, which must never run again.
   /// Fills in all of the report but `unconfirmed_peers`.

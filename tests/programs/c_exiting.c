@@ -80,6 +80,20 @@ static void outlive_buffers(void) {
   if (sennit_send(job, 1, 0, in, 8, NULL) == SENNIT_OK && sennit_next(job, NULL, -1) == SENNIT_OK) _exit(1);
 }
 
+/* Rank 1 exits right after an inject, while it may still lack the acknowledgement of what rank 0 has read from it. */
+static void inject_after_a_read(void) {
+  const uint64_t key = 1;
+  sennit_region* region = NULL;
+  OK(sennit_register_with(job, in, 4096, SENNIT_READABLE, &key, NULL, &region));
+  last_barrier();
+  if (sennit_rank(job) == 0) OK(sennit_read(job, 1, (sennit_remote){key, 0}, out, 4096, NULL));
+  if (sennit_rank(job) == 0) OK(sennit_next(job, NULL, -1));
+  last_barrier();
+  if (sennit_rank(job) == 1) OK(sennit_inject(job, 0, 0, in, 8));
+  if (sennit_rank(job) == 0) OK(sennit_receive(job, 1, 0, 0, out, 8, NULL));
+  if (sennit_rank(job) == 0) OK(sennit_next(job, NULL, -1));
+}
+
 int main(int argc, char** argv) {
   if (argc != 5) return 2;
   const char* const ending = argv[4];
@@ -88,6 +102,7 @@ int main(int argc, char** argv) {
   if (is(ending, "after_child")) fork() == 0 ? exit(0) : (void)wait(NULL);
   for (int round = 0; round < atoi(argv[3]); ++round) OK(make(argv[1], strtoul(argv[2], NULL, 10)));
   if (is(ending, "open_buffers")) outlive_buffers();
+  if (is(ending, "after_read")) inject_after_a_read();
   if (is(ending, "flush")) sennit_group_flush(sennit_world(job));
   printf("ok %d of %d\n", sennit_rank(job), sennit_size(job));
   fflush(stdout);

@@ -34,8 +34,6 @@ class Replies {
   bool next_record(PeerState& peer_state, std::size_t room, OutRecord& record);
   void released(std::uint32_t id);
   void drop_all(PeerState& peer_state);
-  /// Whether no reply is queued, or lent to the transport.
-  bool idle() const { return slab_.lent() == 0; }
 
  private:
   Reply* add(PeerState& peer_state, std::uint32_t request, std::uint64_t size, const Buffer& result);
