@@ -518,7 +518,7 @@ went with their features. Three were weaker than before:
 
 Without any mending, 4 of 3,000 combined seeds wait for ever. In each a minority is left, and only ICMP could tell it that the others are gone. ICMP is read on
 one flow alone, which is broken. To that minority the machine is silent, and [recovery.md](../docs/recovery.md#what-is-promised) says that it then waits. So the old test asked
-for more than is promised. Reading ICMP on every flow would end the wait, and has not been built.
+for more than is promised. Reading ICMP on every flow would end the wait, and has not been built: [their sockets are sent none](crashes.md).
 
 Planted bugs could be missed by chance, since their runs lasted a fixed time. They now last for a number of operations, each worker's first send and write that can be huge is huge, and
 a brief stall no longer restarts the 10 s of `progress`. With ten trials and eight spinning processes on two cores, all 52 that were run were caught.

@@ -103,6 +103,9 @@ sennit chaos --calm --rate 200 --largest 524288 --network clean --hosts 4 --scri
   3:pause:1:3 3:pause:0.3:2 1:one-way:6.5:13 0:pause:6.7:13 2:pause:10.2:13
 ```
 
+The original trial then passed with its own seed and five fresh ones. The further trials take some of the few ICMP errors that a firewall returns ([crashes.md](crashes.md)). A job behind one took over 10 s
+to give up in 10 runs of 27, and 25 s at most, against 4 runs of 19 and 16 s before.
+
 ## The device's queue
 
 Ranks share their device's queue, so it overflows while each socket has room. The kernel says ENOBUFS to a socket with `IP_RECVERR`, and we took that for "sent". Two hosts of 32 ranks behind
@@ -125,5 +128,9 @@ device is full would give both, and was not tried.
 
 ## Not done
 
+- With a quarter of all pairs cut, the night of 2,048 ranks has a median step of over a second, because [only a broken flow](rate-contract.md#a-root-that-waits-for-strangers) now counts as a proof.
+  A winning detour could end the job's 25 µs for each process and the wait for a second probe, and leave the limit at one peer alone. Simulated, that gave 505 and 393 ms on two seeds, against 1,141 and 1,531.
+  Three cold starts of 2,048 ranks were no slower, with up to 8% more trials. It is not in, since the night of 8,000 that had led to the narrower rule was not run with it.
+- A direct path that passes the 61 bytes of a challenge and nothing larger is always preferred to a detour, so its session fails although a relay exists.
 - The legs of a detour use the flow that a session with the relay has, or the first. Where flows are broken, many relays therefore seem dead.
 - A further flow takes an ephemeral port, which may be that of a dead process that is about to restart. The chance is 15 in 28,000 for each process that has opened all of its flows.
