@@ -539,6 +539,10 @@ The simulated runs are of 0997f78, a few small fixes before the release. None ga
 The six are 910150552, 910169941, 920079173, 920116940, 920125849 and 920141107. In each, the first send after [a session has lapsed](restarts.md#sessions-that-lapse) fails needlessly with
 `session_reset`, on a network that replays 10 to 27% of its packets long after. Both causes are mended, and that page describes them.
 
+**In 230,000 further seeds, 1730035096 broke P4:** a write stayed pending in a black hole for 11.8 s. Six seconds into it, a late hello set off a handshake of small packets, the streams carried on in
+the new session, and the handshake counted as a proof of life. Operations that pass into a new session now keep their deadline until a padded probe is answered. Seed 1730043484 gave a live peer up at 30% loss,
+around a lull like the following one.
+
 **Seed 1500076342 was bad luck, which remains possible.** At 30% loss, two pauses of nearly 5 s left a lull of 2 s, and all seven tries in it failed. With every run forced to 30% loss and three such outages in a row,
 a live peer was given up in 9 of 40,000 runs with hubs. In those that were read, [the rate contract](rate-contract.md) had allowed only a few tries, and each was lost. Ignoring late ACKs in the second half of the deadline
 left 6, and presuming loss there made no difference (8 against 9 of 8,000, at 42% loss). Both would send more to a hub that is overloaded, so neither was kept.

@@ -52,6 +52,22 @@ TEST_P(Introduction, DataArrivesAfterHalfARoundTripAndCostsNoPacketMore) {
   EXPECT_EQ(b.statistics.packets_sent, 1U);
 }
 
+TEST_P(Introduction, TurningItDownLateInABlackHoleDoesNotRestartTheDeadline) {
+  Packet old_hello;
+  wire.state = [&](const Side&, Packet& packet) {
+    if (old_hello.empty()) old_hello = packet;
+    return std::nullopt;
+  };
+  b.send_to(a, 100);
+  wire.run(a, b, 10s);
+  a.send_to(b, 100'000);
+  wire.run(a, b, 6s);
+  wire.state = [](const Side&, Packet& packet) { return packet.size() <= 400 ? std::optional(20us) : std::nullopt; };
+  a.incoming.push_back(old_hello);
+  EXPECT_TRUE(wire.run(a, b, 4s, [&] { return !a.endings.empty(); }));
+  EXPECT_EQ(a.statistics.sessions_carried_on, 1U);
+}
+
 TEST_P(Introduction, SimultaneousZeroRttOpensGiveOneSessionWhateverIsLost) {
   for (unsigned lost = 0; lost < 256; ++lost) {
     Side c = side(1, "c"), d = side(2, "d");

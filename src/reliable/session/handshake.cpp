@@ -143,7 +143,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   ActiveSession& active = adopt(peer, hello, now);
   if (!carries_on) active_sessions_.rewind(active, now);
   // An introduction may be of any age, so it proves nothing about the peer or the path.
-  if (!hello.introduction) take_answer(active, hello, now);
+  if (!hello.introduction) take_answer(active, hello, carries_on || lapsed, now);
   if (!hello.holds_open() || carries_on) confirm(active);
   ++(carries_on ? statistics_.sessions_carried_on : statistics_.sessions_opened);
   if (!carries_on) client_.session_opened(peer, new_incarnation);
@@ -158,13 +158,15 @@ ActiveSession& Handshake::adopt(PeerIndex peer, const wire::Hello& hello, Time n
   return active;
 }
 
-void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, Time now) {
+void Handshake::take_answer(ActiveSession& active, const wire::Hello& hello, bool inherits_operations, Time now) {
   // The answer may have been on its way for seconds, and its sender dead for as long.
   const Time challenged = Sessions::challenged_at(hello, now);
   const bool padded = hellos_.padded_both_ways(active.peer, hello, now);
-  liveness_.answered(active.peer, challenged, padded, now);
+  // Operations that have long waited keep their deadline until data is shown to pass, as they would in the old session.
+  const bool in_doubt = inherits_operations && hellos_.long_silent(active.peer, now);
+  if (!in_doubt) liveness_.answered(active.peer, challenged, padded, now);
   // If this was a keepalive, the answer to our confirmation will bring the roll call that a hello has no place for.
-  if (padded) active.padding.owe_probe();
+  if (padded || in_doubt) active.padding.owe_probe();
   const Duration rtt = now - challenged;
   // When thousands make contact at once, only hellos may ever meet an empty queue.
   network_.lower_min_rtt(rtt);

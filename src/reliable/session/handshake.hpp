@@ -47,8 +47,9 @@ class Handshake {
   void introduce(PeerIndex peer, const wire::Hello& foreseen, Time now);
   /// Opens the session that the hello names, stops repeating our first hello, and queues the session for a turn.
   ActiveSession& adopt(PeerIndex peer, const wire::Hello& hello, Time now);
-  /// Takes a proof of life and a round trip from a hello that echoes our challenge.
-  void take_answer(ActiveSession& active, const wire::Hello& hello, Time now);
+  /// Takes a proof of life and a round trip from a hello that echoes our challenge. `inherits_operations` is true if
+  /// the session takes over those of the one before it.
+  void take_answer(ActiveSession& active, const wire::Hello& hello, bool inherits_operations, Time now);
   /// Makes the session send a packet at once, and attach our confirmation to every packet until the peer is heard.
   void confirm(ActiveSession& active);
 

@@ -39,6 +39,7 @@ class HelloSender {
   bool padded_both_ways(PeerIndex peer, const wire::Hello& answer, Time now) const {
     return answer.padded && proof_of_life_.long_silent(peer, Sessions::challenged_at(answer, now));
   }
+  bool long_silent(PeerIndex peer, Time now) const { return proof_of_life_.long_silent(peer, now); }
 
  private:
   void send_rejection(const Address& to, wire::Kind kind, std::uint64_t id, Time now);

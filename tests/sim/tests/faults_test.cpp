@@ -39,8 +39,8 @@ TEST(Faults, SeedsThatOnceFailedPass) {
 
 // Late packets in a dormant session, and others: journal/chaos.md.
 TEST(Faults, SeedsThatFailedBeforeTheReleasePass) {
-  for (const std::uint64_t seed : std::initializer_list<std::uint64_t>{910150552, 910169941, 920079173, 920116940,
-                                                                       920125849, 920141107, 1303070639, 1500076342}) {
+  for (const std::uint64_t seed : std::initializer_list<std::uint64_t>{
+           910150552, 910169941, 920079173, 920116940, 920125849, 920141107, 1303070639, 1500076342, 1730035096}) {
     expect_clean({.first_seed = seed});
   }
 }
