@@ -129,7 +129,7 @@ device is full would give both, and was not tried.
 ## Not done
 
 - With a quarter of all pairs cut, the night of 2,048 ranks has a median step of over a second, because [only a broken flow](rate-contract.md#a-root-that-waits-for-strangers) now counts as a proof.
-  A winning detour could end the job's 25 µs for each process and the wait for a second probe, and leave the limit at one peer alone. Simulated, that gave 505 and 393 ms on two seeds, against 1,141 and 1,531.
+  A winning detour could end the job's 25 µs for each process and the wait for a second probe, and leave the limit at one peer alone (388ab69). Simulated, that gave 505 and 393 ms on two seeds, against 1,141 and 1,531.
   Three cold starts of 2,048 ranks were no slower, with up to 8% more trials. It is not in, since the night of 8,000 that had led to the narrower rule was not run with it.
 - A direct path that passes the 61 bytes of a challenge and nothing larger is always preferred to a detour, so its session fails although a relay exists.
 - The legs of a detour use the flow that a session with the relay has, or the first. Where flows are broken, many relays therefore seem dead.

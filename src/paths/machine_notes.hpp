@@ -27,7 +27,6 @@ class MachineNotes {
     std::uint16_t relay = 0;  ///< The `short_name` of the relay that the answer came through, or 0 if it came directly.
   };
   enum class Turn : std::uint8_t { direct_trial = 1, detour_trial, forwarded_trial };
-  enum class Broken : std::uint8_t { path, flow };
 
   /// `open` is called when a note is first needed. It returns words that were zero at first, shared with processes that
   /// have the same clock. If it returns none, or is empty itself, this process keeps notes of its own.
@@ -46,11 +45,13 @@ class MachineNotes {
   /// fades steadily to zero.
   Duration patience(Time now);
   void set_patience(Duration patience, Time now);
-  /// Records that a process of this machine has just proved a path, or more narrowly a flow, broken.
-  void note_proof(Broken what, Time now) { write(~static_cast<std::uint64_t>(what), {.at = now}); }
-  std::optional<Answer> last_proof(Broken what, Time now) { return read(~static_cast<std::uint64_t>(what), now); }
+  /// Records that a process of this machine has just proved a path broken.
+  void note_proof(Time now) { write(kProof, {.at = now}); }
+  std::optional<Answer> last_proof(Time now) { return read(kProof, now); }
 
  private:
+  static constexpr std::uint64_t kProof = ~std::uint64_t{0};
+
   std::atomic_ref<std::uint64_t> word(std::size_t index);
   std::atomic_ref<std::uint64_t> word_for(std::uint64_t key);
   void write(std::uint64_t key, const Answer& note);

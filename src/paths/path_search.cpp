@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using Step = wire::Envelope::Step;
-using Broken = MachineNotes::Broken;
 using Guess = MachineNotes::Turn;
 
 // journal/paths.md has the reasons for these.
@@ -39,14 +38,13 @@ bool is_quick(const Search& search) { return search.at_risk || (search.hurried &
 
 }  // namespace
 
-bool PathSearch::lately_proved(Broken what, Time now) const {
-  const auto proof = notes_.last_proof(what, now);
+bool PathSearch::paths_are_breaking(Time now) const {
+  const auto proof = notes_.last_proof(now);
   return proof && now - proof->at < options_.deadline;
 }
 
 Duration PathSearch::patience(Time now) const {
-  const Duration for_job =
-      lately_proved(Broken::path, now) ? Duration::zero() : kPatiencePerProcess * options_.job_size();
+  const Duration for_job = paths_are_breaking(now) ? Duration::zero() : kPatiencePerProcess * options_.job_size();
   return std::min(std::max({notes_.patience(now), kLeastPatience, for_job}), options_.deadline / 4);
 }
 
@@ -149,9 +147,8 @@ bool PathSearch::responded(const Address& peer, const Path& path, Time sent, Tim
   if (++search->wins >= kWinsToMove) {
     for (const Guess turn : {Guess::direct_trial, Guess::detour_trial}) notes_.rest(turn, kAllPeers);
     notes_.set_patience(notes_.patience(now) / 2, now);
-    notes_.note_proof(Broken::path, now);
     // A detour also wins while a path is only slow to open, which is no reason to spare a hub less.
-    if (!path.relayed) notes_.note_proof(Broken::flow, now);
+    if (!path.relayed) notes_.note_proof(now);
     return true;
   }
   // A late response is a sign of overload, and the answer on the present path is then probably close behind it.
@@ -214,7 +211,7 @@ void PathSearch::race(const Address& peer, Search& search, Time now) {
 
 void PathSearch::guess(const Address& peer, Search& search, Time now) {
   // One lost probe says little about a path, however long ago it left.
-  if (search.probed_at == search.since && !search.hurried && !lately_proved(Broken::path, now)) return;
+  if (search.probed_at == search.since && !search.hurried && !paths_are_breaking(now)) return;
   const Time direct_from = search.hurried ? now : search.since + patience(now);
   const Time detour_from = detours_from(peer, search, now);
   search.due = std::max(search.due, std::min(direct_from, detour_from));
@@ -239,7 +236,7 @@ bool PathSearch::try_direct(const Address& peer, Search& search, Time now) {
   if (present == default_path && options_.flows == 1 && !peers_.has_several_pairs(peer)) return false;
   // The peer may be a hub that the whole job waits for, and nobody stands between to count these.
   Duration turn = kTrialGapPerProcess * options_.job_size();
-  if (lately_proved(Broken::flow, now)) turn = std::min(turn, (now - search.since) / kTrialsPerSilence);
+  if (paths_are_breaking(now)) turn = std::min(turn, (now - search.since) / kTrialsPerSilence);
   if (!may_guess(Guess::direct_trial, AddressHash{}(peer), turn, search, now)) return false;
   // Now and then a known path is tried again: loss may hide that a candidate works, and a firewall may pass no other
   // than the default one. The flow on which the peer is known to get through may have broken since.

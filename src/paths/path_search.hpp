@@ -50,9 +50,9 @@ class PathSearch {
   Time next_deadline() const { return peers_.has_searches() ? next_deadline_ : kNever; }
 
  private:
-  /// Whether a process of this machine has lately proved such a thing broken. The next silence is then likelier to be
+  /// Whether a process of this machine has lately proved a flow broken. The next silence is then likelier to be
   /// another.
-  bool lately_proved(MachineNotes::Broken what, Time now) const;
+  bool paths_are_breaking(Time now) const;
   Duration patience(Time now) const;
   /// How much longer the peer may be silent before patience with its path ends. Negative once it has.
   Duration until_hurry(const Address& peer, Time now) const;
