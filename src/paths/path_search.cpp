@@ -261,7 +261,7 @@ bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
   const bool again =
       search.candidate && search.candidate->path.relayed && search.candidate->path != present && random_.chance(0.5);
   const auto relay = again ? search.candidate->path.next_hop
-                           : relay_pool_->draw(peer, present.next_hop, search.next_relay++, notes_, now);
+                           : relay_pool_->draw(peer, present.next_hop, search.next_relay++, search.hurried, now);
   if (relay) challenge(peer, search, {.next_hop = *relay, .relayed = true}, Step::search, now);
   return relay.has_value();
 }

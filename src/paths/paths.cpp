@@ -13,9 +13,9 @@ constexpr Duration kExpiryPeriod = 3s;
 
 Departure bare(const Path& path) { return {path.next_hop, path.adapter, path.flow}; }
 
-std::unique_ptr<RelayPool> make_relay_pool(const Options& options, const Secret& job_key) {
+std::unique_ptr<RelayPool> make_relay_pool(const Options& options, MachineNotes& notes, const Secret& job_key) {
   if (!options.detours || options.directory == nullptr) return nullptr;
-  return std::make_unique<RelayPool>(*options.directory, options.own(), job_key.derive("relay pool"));
+  return std::make_unique<RelayPool>(*options.directory, notes, options.own(), job_key.derive("relay pool"));
 }
 
 }  // namespace
@@ -25,7 +25,7 @@ Paths::Paths(Client& client, Statistics& statistics, const Secret& job_key, cons
       statistics_(statistics),
       options_(options),
       key_(job_key),
-      relay_pool_(make_relay_pool(options, job_key)) {}
+      relay_pool_(make_relay_pool(options, notes_, job_key)) {}
 
 Departure Paths::choose_departure(const Address& peer, const Turn& turn, Time now) {
   if (turn.is_probe || (turn.is_first && search_.neighbours_take_detour(peer, now))) search_.probed(peer, now);

@@ -91,11 +91,11 @@ class Paths {
   Statistics& statistics_;
   const Options options_;
   const wire::EnvelopeKey key_;
+  MachineNotes notes_{options_.open_shared_notes};
   const std::unique_ptr<RelayPool>
       relay_pool_;  ///< The processes that may serve us as relays. Null if detours are off.
 
   PeerPaths peers_{options_.adapters, options_.deadline};
-  MachineNotes notes_{options_.open_shared_notes};
   EnvelopeSender sender_{client_, key_, peers_};
   PathSearch search_{options_, client_, peers_, notes_, relay_pool_.get(), sender_, statistics_};
   PathValidation validation_{options_.deadline, client_, peers_, sender_, search_, statistics_};

@@ -21,6 +21,7 @@ struct Datagram {
 };
 
 inline Address address_of(std::size_t machine) { return Address::ipv4(0x0a000001 + machine, 7000); }
+inline std::size_t number_of(const Address& address) { return 256U * address.ip[14] + address.ip[15] - 1U; }
 
 class Mesh final : public test::VirtualNetwork<Datagram>, Directory {
  public:
@@ -30,7 +31,7 @@ class Mesh final : public test::VirtualNetwork<Datagram>, Directory {
     Machine(Mesh& mesh, std::size_t number, const Settings& settings)
         : Mailbox({address_of(number)}, {.burst_packets = 44, .receive_bytes = 1 << 20, .flows = 8},
                   [&mesh, number](const Burst& burst, Packet packet) {
-                    mesh.carry({number, burst.to.ip[15] - 1U, burst.flow, std::move(packet)});
+                    mesh.carry({number, number_of(burst.to), burst.flow, std::move(packet)});
                   }),
           mesh_(mesh) {
       client.transport = reliable::make_transport(
@@ -103,6 +104,8 @@ class Mesh final : public test::VirtualNetwork<Datagram>, Directory {
 
   /// Says whether a packet gets through, and may alter it.
   std::function<bool(Datagram&)> passes = [](Datagram&) { return true; };
+  /// How many further machines every address vector names. Nothing runs there.
+  std::size_t absent = 0;
 
  private:
   static constexpr Duration kDelay = 20us;
@@ -110,12 +113,12 @@ class Mesh final : public test::VirtualNetwork<Datagram>, Directory {
   void carry(Datagram datagram) {
     if (passes(datagram)) inject(datagram);
   }
-  std::size_t count() const override { return machines_.size(); }
+  std::size_t count() const override { return machines_.size() + absent; }
   bool contains(const Address& address) const override {
-    return address.ip[15] <= machines_.size() && address == address_of(address.ip[15] - 1U);
+    return number_of(address) < count() && address == address_of(number_of(address));
   }
   void for_each(const std::function<void(const Address&)>& visit) const override {
-    for (std::size_t number = 0; number < machines_.size(); ++number) visit(address_of(number));
+    for (std::size_t number = 0; number < count(); ++number) visit(address_of(number));
   }
 
   std::deque<Machine> machines_;

@@ -8,7 +8,7 @@ namespace {
 
 using enum PeerPath::Kind;
 
-std::size_t relay_of(Mesh& mesh) { return mesh[0].path_to(1).next_hop.ip[15] - 1U; }
+std::size_t relay_of(Mesh& mesh) { return number_of(mesh[0].path_to(1).next_hop); }
 
 /// Five machines, of which the first two have a session and are then cut from each other.
 class CutPair : public ::testing::Test {
@@ -152,6 +152,20 @@ TEST(PatientMachine, FindsTheOnlyLiveRelayInTimeToOutlastAPauseAfterwards) {
     mesh[1].paused = false;
     mesh.run(1s);
     EXPECT_EQ(mesh[1].client.received, 5000U) << relay;
+    EXPECT_EQ(mesh[0].client.endings, std::vector<Errc>{}) << relay;
+  }
+}
+
+TEST(AddressVectorOfAbsentMachines, HasADetourByAnyMachineThatHasEverAnswered) {
+  constexpr std::size_t kMachines = 5;
+  for (std::size_t relay = 2; relay < kMachines; ++relay) {
+    Mesh mesh(kMachines);
+    mesh.absent = 8000;
+    for (std::size_t other = 1; other < kMachines; ++other) mesh[0].send_to(other, 1000);
+    mesh.run(30s);
+    mesh.passes = [&](Datagram& packet) { return !packet.between(0, 1) && (packet.to < 2 || packet.to == relay); };
+    EXPECT_TRUE(mesh.transfer(100'000, 4s)) << relay;
+    EXPECT_EQ(relay_of(mesh), relay);
     EXPECT_EQ(mesh[0].client.endings, std::vector<Errc>{}) << relay;
   }
 }
