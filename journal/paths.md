@@ -49,6 +49,21 @@ the pool's machines have 1,000 paths each, and carry all relayed traffic.
 Relays are drawn at random and simply tried. That replaced the queries, the filters, and a window that paced the opening of direct paths. The window needed detours to
 engage, and the night on 1,000 real machines took only one in 12 steps. The price is in a cold start, below.
 
+## Spares for a pool that is absent
+
+The pool is chosen among addresses, and nothing need run at those. With 1,100 bystanders, `sennit chaos` found it to hold [no live machine](second-look.md).
+
+| option | |
+|---|---|
+| Elect the pool among the machines that have answered | Each machine would have its own. Nearly all 1,000 would then relay, over paths that have yet to open, and a hub would get 1,500 trials a second where the pool passes 100. Not built. |
+| Fall back on any machine that has lately answered | The same flood, just when a hub is overloaded, and an idle machine would be missed. Not built. |
+| **Also try the first four, by the pool's hash, that have ever answered, once the search hurries** | A machine that knows 60 of 1,000 finds about four in the pool, and one that knows fewer takes the next after it. They take every other trial through a relay, and add none. |
+
+Simulated, before and after: `sennit sim night --ranks 2048 --steps 4 --step-bytes 50000` has the same times and packets, also with `--cut-pairs 5`. The `incast` of [overload.md](overload.md), with 7,999 senders,
+brings its root 7.54 and 7.55 packets for each, and takes 19.5 s. `recovery --ranks 2000 --silent --real-machines` takes 1.84 and 1.86 s.
+
+A live machine that has never answered ours is still not found among thousands of absent ones, and neither is the fifth if the first four have died.
+
 ## Results
 
 `bench/run broken-paths -n clean --steps 700 -r 2`: 8 hosts of 2 ranks on 8 cores. No operation failed. Speed is that of the later half of the steps, against the healthy night. The first

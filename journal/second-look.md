@@ -235,13 +235,13 @@ These held:
 - On reading alone: the search, validation, relays and stripes; the grant scheduler and the window; the rate contract and roll calls; hellos, envelopes and exit notices, with
   the room that each leaves in a packet; and requests, counters, regions and peer numbers across an epoch, a close or a fork.
 
-A ninth run failed, and nothing was changed for it. `--seed 911007` with `--bystanders 1100` cut one direction between two hosts for 13 s, and their sessions ended though a third host was there.
-Each bystander is a machine that never answers, and the pool of 64 relays held none but those. The same cut fails nothing without them. So an address vector whose machines are nearly all absent has no
-detours. Drawing relays from the peers that have answered would mend that, but it would also change every search of a large job, and was not tried.
+A ninth run failed. `--seed 911007` with `--bystanders 1100` cut one direction between two hosts for 13 s, and their sessions ended though a third host was there.
+Each bystander is a machine that never answers, and the pool of 64 relays held none but those. The same cut fails nothing without them. [Spare relays](paths.md#spares-for-a-pool-that-is-absent) have mended it.
 
-Of two later runs, one held, and `--seed 911011` over two adapters reported `P5-fresh` twice. The records show that the checker is wrong there, and it has not been changed. A peer was restarted while two senders had their first
+Of two later runs, one held, and `--seed 911011` over two adapters reported `P5-fresh` twice. The records show that the checker was wrong there. A peer was restarted while two senders had their first
 adapters unplugged, so [no session could open](../docs/paths.md#limits), and neither heard of that incarnation. Each posted a message just after its attempt had failed, and the incarnation after that one got it.
-The checker takes a session to be open 3 s after a restart, even during an `unplug`.
+The checker took a session to be open 3 s after a restart, even during an `unplug`. It now passes over an incarnation that the sender never had 3 s to meet for that reason, unless either
+received something from the other, and judges by the incarnation before. Counting `unplug` as a trouble would have been shorter, but would have excused real failures.
 
 ## A second look at the job
 
