@@ -286,7 +286,7 @@ void outlive_job_in_operation(Job& job, const Words& /*words*/) {
   });
   const std::jthread caller([&] {
     try {
-      first.all_reduce(1, slow);
+      (void)first.all_reduce(1, slow);
     } catch (const Error&) {
       return;  // The other rank may have gone first.
     }
