@@ -174,7 +174,7 @@ Another reviewer read all of `src/job`, `sennit run`, the C and Python bindings,
 
 | what met | what happened | the fix, and what it was chosen over |
 |---|---|---|
-| `refresh`, and another thread in `world` | The old world was destroyed under that thread's call, and the rank crashed. So did two threads that refreshed at once. | Old worlds are kept, at some 50 bytes a rank for each refresh that finds a restart. Counting references would cost every call, and a lock would not survive a fork. |
+| `refresh`, and another thread in `world` | The old world was destroyed under that thread's call, and the rank crashed. So did two threads that refreshed at once. | Old worlds were kept, at some 50 bytes a rank for each refresh that found a restart. Now a call holds a reference, but only in a world that has been refreshed, so no other pays for it. |
 | A large exchange, and a second group | 50,000 unmatched messages filled the send queue. Their receiver first waited in another group, for a message that could not be posted. With `SENNIT_RECEIVE_QUEUE=8`, joining and plain collectives hung too. | A job's own endpoints have the deepest queues. They only queued what was refused, so the limit saved nothing. |
 | The address table, and a dead rank 0 | If it died while it waited for the others, they got no table until their join timed out. | The server goes round it, as any rank goes round a dead child. |
 | torch's `recv`, and its timeout | A message that had begun to arrive went on landing in the tensor after the error. Its send succeeded, and nobody received it. | Such a receive goes on to its end, which P4 bounds. |

@@ -12,7 +12,8 @@ namespace sennit {
 
 namespace collectives {
 struct GroupState;
-}
+class Runtime;
+}  // namespace collectives
 
 /// One plain value, as opposed to an array of them.
 template <class T>
@@ -163,7 +164,9 @@ class SENNIT_API Group {
 
  private:
   friend class Job;
-  const collectives::GroupState& state() const;
+  friend class collectives::Runtime;
+  /// Where calls go, which in a job's world changes at a `refresh`. Hold it for as long as the call lasts.
+  std::shared_ptr<const collectives::GroupState> state() const;
   std::unique_ptr<collectives::GroupState> state_;
 };
 

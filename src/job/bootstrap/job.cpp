@@ -4,7 +4,6 @@
 #include "sennit/job.hpp"
 
 #include <atomic>
-#include <list>
 #include <mutex>
 
 #include "base/at_exit.hpp"
@@ -93,8 +92,6 @@ struct Job::State : JobState {
   /// The endpoint through which `refresh` asks the bootstrap server. It is opened by the first call.
   std::optional<Mailbox> inquiries;
   std::mutex refreshing;
-  /// The worlds that `refresh` has made, the latest last. Another thread may be in a call of any of them.
-  std::list<Group> later_worlds;
   std::atomic<std::uint32_t> restarts = 0;  ///< The epoch of the latest world.
   bool rejoined = false;
   std::optional<AtExit> at_exit;
@@ -166,7 +163,7 @@ Group Job::State::world_of(std::uint32_t epoch) const {
 
 /// Fails the old epoch's group of all ranks. Ranks that are still in it would otherwise wait for those that have left.
 void Job::State::abort_world(Group& old_world, Rank restarted) const {
-  collectives->fail(old_world.state().communicator,
+  collectives->fail(old_world.state()->communicator,
                     {.culprit = restarted, .code = Errc::peer_restarted, .cause = collectives::Failure::Cause::peer});
 }
 
@@ -218,11 +215,11 @@ AddressVector& Job::peers() { return state_->peers; }
 
 Group& Job::world() { return *state_->world; }
 
-void Job::barrier(const OnWait& on_wait) { world().state().run({}, {.confirmed = true}, on_wait); }
+void Job::barrier(const OnWait& on_wait) { world().state()->run({}, {.confirmed = true}, on_wait); }
 
 std::vector<std::byte> Job::all_gather_bytes(ConstBytes mine, const OnWait& on_wait) try {
   std::vector<std::byte> all(mine.size() * size());
-  world().state().run({Collective::Kind::all_gather, mine, all}, {.confirmed = true}, on_wait);
+  world().state()->run({Collective::Kind::all_gather, mine, all}, {.confirmed = true}, on_wait);
   return all;
 } catch (const std::bad_alloc&) {
   world().abort();  // Or the other ranks would take this one's next call for this one.
@@ -270,9 +267,9 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   }
   if (ranks.empty()) return ranks;
   job.abort_world(*job.world, ranks.back());
-  const Group& world = job.later_worlds.emplace_back(job.world_of(rejoined.epoch));
+  auto world = std::make_shared<const Group>(job.world_of(rejoined.epoch));
   job.restarts = rejoined.epoch;  // Only now, so that a call which has thrown can be repeated.
-  job.world->state_->latest = &world.state();
+  job.collectives->set_successor(*job.world, std::move(world));
   return ranks;
 }
 

@@ -45,33 +45,36 @@ Group::Group(Group&&) noexcept = default;
 Group& Group::operator=(Group&&) noexcept = default;
 Group::~Group() = default;
 
-const collectives::GroupState& Group::state() const { return *state_->latest; }
+std::shared_ptr<const collectives::GroupState> Group::state() const {
+  if (state_->has_successor) return state_->runtime->successor_of(*state_);
+  return {std::shared_ptr<void>(), state_.get()};  // It owns nothing, since this state lasts as long as the group.
+}
 
-int Group::rank() const { return static_cast<int>(state().communicator.rank()); }
-int Group::size() const { return static_cast<int>(state().communicator.layout().size()); }
+int Group::rank() const { return static_cast<int>(state_->communicator.rank()); }
+int Group::size() const { return static_cast<int>(state_->communicator.layout().size()); }
 
 int Group::job_rank(int member) const {
   if (member < 0 || member >= size()) throw Error(Errc::invalid_argument, "the group has no member of this rank");
-  return state().job_rank(static_cast<Rank>(member));
+  return state_->job_rank(static_cast<Rank>(member));
 }
 
 Group Group::split(int colour, int key, const OnWait& on_wait) try {
   struct Choice {
     int colour, key;
   };
-  const collectives::GroupState& parent = state();
+  const auto parent = state();
   const Choice own{colour, key};
   std::vector<Choice> choices(size());
-  const collectives::Sequence sequence = parent.run({Kind::all_gather, {&own, 1}, choices}, {}, on_wait);
+  const collectives::Sequence sequence = parent->run({Kind::all_gather, {&own, 1}, choices}, {}, on_wait);
 
   std::vector<Rank> members;
   for (Rank member = 0; member < choices.size(); ++member) {
     if (choices[member].colour == colour) members.push_back(member);
   }
   std::ranges::sort(members, {}, [&](Rank member) { return std::pair(choices[member].key, member); });
-  return parent.part(members, sequence, static_cast<std::uint32_t>(colour));
+  return parent->part(members, sequence, static_cast<std::uint32_t>(colour));
 } catch (const std::bad_alloc&) {
-  state().runtime->break_down();  // The others may be waiting already, in a group that this rank could not make.
+  state_->runtime->break_down();  // The others may be waiting already, in a group that this rank could not make.
   throw;
 }
 
@@ -85,32 +88,34 @@ Group Group::subgroup(std::span<const int> members, std::uint64_t label) {
   // Ranks that list the members differently must not meet, since nothing in a call would show them the difference.
   for (const int member : members) label = mix(label) + member;
   // No call has this sequence number, so no `split` derives the same context.
-  return state().part({members.begin(), members.end()}, ~collectives::Sequence{0}, label);
+  return state()->part({members.begin(), members.end()}, ~collectives::Sequence{0}, label);
 }
 
 Group Group::split_by_machine(const OnWait& on_wait) {
-  const collectives::Hierarchy& tree = state().communicator.layout().by_machine();
-  return split(static_cast<int>(tree.machine_of(tree.position_of(state().communicator.rank()))), 0, on_wait);
+  const auto group = state();
+  const collectives::Hierarchy& tree = group->communicator.layout().by_machine();
+  return split(static_cast<int>(tree.machine_of(tree.position_of(group->communicator.rank()))), 0, on_wait);
 }
 
-void Group::run(const Collective& collective) { state().run(collective); }
+void Group::run(const Collective& collective) { state()->run(collective); }
 
 // If it throws, the call has not been made, and the other members would take this rank's next one for it.
 Request Group::start(const Collective& collective) try {
-  return state().runtime->start(state().communicator, collective);
+  const auto group = state();
+  return group->runtime->start(group->communicator, collective);
 } catch (...) {
   abort();
   throw;
 }
 
-void Group::flush(const OnWait& on_wait) { state().runtime->flush(on_wait); }
+void Group::flush(const OnWait& on_wait) { state_->runtime->flush(on_wait); }
 
-void Group::abort() { state().runtime->abort(state().communicator); }
+void Group::abort() { state_->runtime->abort(state()->communicator); }
 
 void Group::check() const {
-  const collectives::GroupState& group = state();
-  const auto [failure, own_exception] = group.runtime->failure_of(group.communicator);
-  if (failure) group.raise(*failure, own_exception);
+  const auto group = state();
+  const auto [failure, own_exception] = group->runtime->failure_of(group->communicator);
+  if (failure) group->raise(*failure, own_exception);
 }
 
 }  // namespace sennit

@@ -211,6 +211,18 @@ void Runtime::remove(Communicator& group) {
   destroy_ended_operations(lock);
 }
 
+void Runtime::set_successor(Group& group, std::shared_ptr<const Group> successor) {
+  Lock lock = enter();
+  group.state_->successor.swap(successor);
+  group.state_->has_successor = true;
+  lock.unlock();  // Destroying the earlier one takes the mutex.
+}
+
+std::shared_ptr<const GroupState> Runtime::successor_of(const GroupState& group) {
+  const Lock lock = enter();
+  return {group.successor, group.successor->state_.get()};
+}
+
 Runtime::Lock Runtime::enter() {
   owner_.check();
   return Lock(mutex_);

@@ -63,6 +63,9 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// Why the group has failed, and what this rank threw if that is the cause.
   std::pair<std::optional<Failure>, std::exception_ptr> failure_of(const Communicator& group);
   void remove(Communicator& group);
+  /// Sends a group's later calls to another. The one that had them before goes when its last caller has left it.
+  void set_successor(Group& group, std::shared_ptr<const Group> successor);
+  std::shared_ptr<const GroupState> successor_of(const GroupState& group);
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -128,8 +131,9 @@ struct GroupState {
   std::shared_ptr<Runtime> runtime;
   Communicator& communicator;
   std::vector<int> job_ranks;
-  /// Where the group's calls go. `Job::refresh` points it at a new world, while other threads may be in the old one.
-  std::atomic<const GroupState*> latest = this;
+  /// The group of the same ranks that takes this one's calls, if any. It is guarded by the runtime's mutex.
+  std::shared_ptr<const Group> successor;
+  std::atomic<bool> has_successor = false;  ///< It spares all other groups the mutex and the counting of references.
 };
 
 }  // namespace sennit::collectives

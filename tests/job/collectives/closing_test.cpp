@@ -80,6 +80,32 @@ TEST(ClosingCollectives, AnOperationMayUseGroupsAsItIsCopiedAndDestroyed) {
   theirs->close();
 }
 
+TEST(ClosingCollectives, AReplacedWorldGoesWhenItsLastCallerHasLeftIt) {
+  const Settings settings = private_settings("udp");
+  Node node(settings), absent(settings);
+  const auto runtime = std::make_shared<collectives::Runtime>(
+      collectives::Runtime::Resources{node.domain, node.endpoint, node.peers, node.queue});
+  const std::vector members{node.endpoint.address(), absent.endpoint.address()};
+  Group world = runtime->make_group(collectives::Context{0}, members, 0);
+  const auto replace = [&](std::uint64_t epoch) {
+    const auto next = std::make_shared<const Group>(runtime->make_group(collectives::Context{epoch}, members, 0));
+    runtime->set_successor(world, next);
+    return std::weak_ptr(next);
+  };
+  const auto unused = replace(1), used = replace(2);
+  EXPECT_TRUE(unused.expired());
+  const auto replace_and_leave = [&] {
+    replace(3);
+    EXPECT_FALSE(used.expired());
+    throw std::logic_error("interrupted");
+  };
+  EXPECT_THROW(world.split(0, 0, replace_and_leave), std::logic_error);
+  EXPECT_TRUE(used.expired());
+  EXPECT_NO_THROW(world.check());
+  absent.endpoint.abort();
+  runtime->close();
+}
+
 TEST(ClosingCollectives, ARankThatLeavesAFailedGroupIsNotBlamedWhileItsReasonIsOnTheWay) {
   constexpr int kSize = 20, kLeaver = kSize - 1;
   const Settings settings = private_settings("udp");
