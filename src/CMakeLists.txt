@@ -21,6 +21,7 @@ target_link_libraries(sennit PRIVATE sennit_objects)
 target_include_directories(sennit PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_features(sennit PUBLIC cxx_std_20)
 configure_file(exports.map.in exports.map @ONLY)
-target_link_options(sennit PRIVATE LINKER:--version-script=${CMAKE_CURRENT_BINARY_DIR}/exports.map)
+# nodelete: a job that is left open is closed by an exit handler, which `dlclose` would not withdraw.
+target_link_options(sennit PRIVATE LINKER:--version-script=${CMAKE_CURRENT_BINARY_DIR}/exports.map LINKER:-z,nodelete)
 set_target_properties(sennit PROPERTIES SENNIT_WHOLE_PROGRAM ON VERSION ${PROJECT_VERSION} SOVERSION ${SENNIT_ABI}
                                         LINK_DEPENDS ${CMAKE_CURRENT_BINARY_DIR}/exports.map)

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cstdlib>
 #include <future>
 #include <vector>
 
@@ -53,8 +54,7 @@ void run_actions() {
   }
 }
 
-// Unlike a handler from `atexit`, this follows even those that the program has registered before its first `AtExit`.
-[[gnu::destructor]] void run_at_exit() try {
+void run_at_exit(int /*status*/, void* /*unused*/) try {
   if (process_with_entries != getpid() || in_signal_handler()) return;
   const auto task = std::make_shared<std::packaged_task<void()>>(run_actions);
   const std::future<void> done = task->get_future();
@@ -62,6 +62,12 @@ void run_actions() {
   if (done.wait_for(kLongestWait) == std::future_status::timeout) thread.detach();
 } catch (const std::exception&) {
   return;  // The exit is then as abrupt as a crash.
+}
+
+// A finalizer follows all of the program's handlers, but another library's static objects may be destroyed after it.
+// A handler that it registers follows those too. Not one from `atexit`, which runs as its own library is finalized.
+[[gnu::destructor]] void register_last_handler() {
+  if (process_with_entries == getpid()) (void)on_exit(run_at_exit, nullptr);
 }
 
 }  // namespace

@@ -1,7 +1,8 @@
 // Runs an action if the process exits normally, by `exit` or by returning from `main`, while its owner still exists.
 //
-// It runs after all of the program's own exit handlers and static destructors, which may still use the owner. It does
-// not run in a forked child, nor if `exit` is called by a signal handler, which may have interrupted anything.
+// It runs after all exit handlers and static destructors of the program and its libraries, which may still use the
+// owner. It does not run in a forked child, nor if `exit` is called by a signal handler, which may have interrupted
+// anything.
 #pragma once
 
 #include <functional>

@@ -14,6 +14,8 @@
 
 enum { kMostBytes = 8 << 20, kNeverSent = 9 };
 
+void call_when_finalized(void (*function)(void)); /* From late_finalizer.c. */
+
 static sennit_job* job;
 static char in[kMostBytes], out[kMostBytes];
 
@@ -98,6 +100,7 @@ int main(int argc, char** argv) {
   if (argc != 5) return 2;
   const char* const ending = argv[4];
   if (is(ending, "own_handler")) atexit(last_barrier);
+  if (is(ending, "other_library")) call_when_finalized(last_barrier);
   OK(sennit_join(&job, 60));
   if (is(ending, "after_child")) fork() == 0 ? exit(0) : (void)wait(NULL);
   for (int round = 0; round < atoi(argv[3]); ++round) OK(make(argv[1], strtoul(argv[2], NULL, 10)));

@@ -34,6 +34,8 @@ TEST(CExit, TheJobOutlastsTheProgramsOwnExitHandlersAndItsChildren) {
   for (const std::string ending : {"own_handler", "after_child"}) expect_no_harm(20, "all_reduce 8 3 " + ending);
 }
 
+TEST(CExit, TheJobOutlastsALibraryThatIsFinalizedLater) { expect_no_harm(20, "all_reduce 8 3 other_library"); }
+
 TEST(CExit, NoPeerReachesTheBuffersOfAMainThatHasReturned) {
   for (const std::string providers : {"shm,udp", "udp"})
     expect_all_ok(shell("sennit run -n 2 --providers " + providers + " -- c_exiting all_reduce 8 3 open_buffers"), 2);
