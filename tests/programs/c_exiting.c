@@ -17,6 +17,7 @@ enum { kMostBytes = 8 << 20, kNeverSent = 9 };
 void call_when_finalized(void (*function)(void)); /* From late_finalizer.c. */
 
 static sennit_job* job;
+static sennit_region* region; /* It is left open, and a leak checker must still find it. */
 static char in[kMostBytes], out[kMostBytes];
 
 static int is(const char* word, const char* wanted) { return strcmp(word, wanted) == 0; }
@@ -66,7 +67,6 @@ static void leave_waiting(void* (*wait)(void*)) {
 /* Rank 1 exits with a region open and a receive posted, and a message that nobody takes makes that slow. */
 static void outlive_buffers(void) {
   const uint64_t key = 1;
-  sennit_region* region = NULL;
   OK(sennit_register_with(job, in, 8, SENNIT_READABLE, &key, NULL, &region));
   if (sennit_rank(job) == 1) OK(sennit_receive(job, 0, 0, 0, out, 8, NULL));
   if (sennit_rank(job) == 1) OK(sennit_inject(job, 0, kNeverSent, "", 1));
@@ -85,7 +85,6 @@ static void outlive_buffers(void) {
 /* Rank 1 exits right after an inject, while it may still lack the acknowledgement of what rank 0 has read from it. */
 static void inject_after_a_read(void) {
   const uint64_t key = 1;
-  sennit_region* region = NULL;
   OK(sennit_register_with(job, in, 4096, SENNIT_READABLE, &key, NULL, &region));
   last_barrier();
   if (sennit_rank(job) == 0) OK(sennit_read(job, 1, (sennit_remote){key, 0}, out, 4096, NULL));
