@@ -19,7 +19,7 @@ struct MessageRun {
     succeeded,
     did_not_happen,
     taken,              ///< Found whole in the receiver's memory, or discarded by it.
-    perhaps_discarded,  ///< The discard was posted, and did not succeed.
+    perhaps_discarded,  ///< Its discard did not succeed, or it was put back whole and then lost with its session.
   };
 
   IncarnationId sender = 0;
