@@ -264,3 +264,19 @@ These held:
 - On reading alone: the collapsed notices, the watch on the bootstrap server, and the table's way round a dead rank.
 
 Endpoints that a program has opened itself still run while its job closes at exit, and a reply that had left a region by then may be sent again.
+
+## A third look below the job
+
+The last reviewer read the newest changes to the lock, the progress thread, `cancel`, claims, dormancy, the rate contract and the relays. It also read shared memory, the emulated adapter
+and most of the libfabric plug-in. It found no defect, and changed nothing. These held:
+
+- Nights of 100 ranks on four cores, one for each machine of 25, at 1% loss. They went on through cuts between two machines, and recovered from kills and from a machine that was cut off.
+- The same ranks all on one core, where three nights took 6.7 to 6.9 s, against 6.9 to 7.5 s before those changes. On four cores, four nights took 4.2 to 5.0 s against 3.7 to 4.9 s. Other work shared the cores.
+- A process whose one to three threads looped on `inspect`, `route` or `cancel`, on one core with 24 busy peers. No read of its memory failed, and the slowest took 0.58 s.
+- Open MPI programs with threads, matched probes, thousands of cancelled receives and one-sided calls, through pauses, cuts and 20% loss, half of them under the address sanitizer. A kill, and a pause or
+  cut beyond the deadline, ended the job with an error and left no rank behind.
+- Three runs of `sennit chaos` with 112 faults, two through the plug-in and two under the address sanitizer. The one with 1,100 bystanders drew no cut in one direction.
+- 36 runs of the first look's threaded program, each on one core and under the address sanitizer.
+
+With GCC 12, the leak checker itself crashes in the two tests of the plug-in whose process exits with an endpoint open. They pass with `ASAN_OPTIONS=intercept_tls_get_addr=0`.
+The table that `cancel` makes of many receives is kept until the next one replaces it, or the endpoint goes.
