@@ -65,6 +65,26 @@ Prefetching the destination for reading, as 0.2 did, and not for writing, gained
 
 **Splicing stays out.** It gains 37% on a bare stream between two processes of this processor, but it had to gain 5% on a realistic workload, and on the night it gained 1.9%, 4.6% and -1.5%.
 
+**Those runs were too few.** One run of the night at 3 x 8 differs from the next by 6%, so we took 34 rounds of five builds and a baseline, in shuffled order and with a fresh seed for each round, on an idle AMD machine
+(`bench/run compare -n clean -s 3x8 --steps 250`, with `sennit:build=FOLDER` for each build). The change is the mean over the rounds, with its standard error.
+
+| | seconds | change against 0.2 | median step, ms | 99th-percentile step, ms |
+|---|---|---|---|---|
+| 0.2 (029b97a) | 0.564 (0.495-0.672) | | 1.78 | 6.71 |
+| spliced (c32dbcc, the parent) | 0.564 (0.476-0.649) | -1.7% ± 1.1 | 1.78 | 6.52 |
+| copied (5b41343) | 0.589 (0.506-0.682) | +3.8% ± 1.2 | 1.91 | 6.58 |
+| with the short paths (c6f634c) | 0.596 (0.509-0.697) | +5.1% ± 1.1 | 1.91 | 6.68 |
+| 0.3 (162a2fe) | 0.591 (0.502-0.696) | +4.9% ± 1.2 | 1.90 | 7.00 |
+| `tcp;ofi_rxm` | 0.714 (0.594-0.885) | +22.7% ± 1.5 | 2.51 | 6.26 |
+
+So **0.3 is 5% slower than 0.2 at 3 x 8, and the removal is the whole cause.** A profile agrees: the kernel's copy when sending rose from 1,260 samples to 11,044, of about 160,000. We had suspected the new rules for
+grants and timers, wrongly. Every build sent the same 2.80 million packets and about 1,860 grants, with no retransmission, probe or reduction of the window.
+
+The gain thus reaches the 5% that we asked for, at this shape on this processor, and splicing still stays out, because nobody has found a safe way to know when a page is free. The copy is slow here because its pages
+were just read by a receiver on another die, which should not happen where the receiver is another machine. We did not measure that.
+
+The 99th-percentile step is the gather, and it is 4 to 12% longer than `tcp;ofi_rxm`'s in every build, spliced or not. Rank 0 is [never idle in it](#what-is-left), and verifies and places each byte, which TCP does not.
+
 ## Not built
 
 **Splicing from the application's own pages.** A packet cannot then have a header, since a burst would need 88 fragments, so a burst would be bare payload with one packet of checksums. Three things stopped it.

@@ -22,6 +22,28 @@ computes can wait 1 ms the first time; for the next 5 ms the progress thread loo
 
 **The wrong guess** was that a thread that never wakes is the cheapest. It is, if keeping it asleep is free.
 
+## What it costs GROMACS
+
+GROMACS has about 0.8 of the best baseline's speed on `clean`. Each of its steps computes for 1.1 to 1.4 ms and then makes some 17 blocking exchanges, so the progress thread takes over in every step, just before
+the caller comes back. That thread used 4% as much CPU as the ranks' wall time. We timed every `MPI_Sendrecv` and `MPI_Alltoall` from the moment when its last participant had entered it, in a scratch build with two switches.
+These are milliseconds for a rank in the median run of six (`bench/run mpi gromacs`), on an AMD machine whose speed varied.
+
+| | small exchanges | exchanges over 4 KB | all-to-alls | sum | whole runs, s |
+|---|---|---|---|---|---|
+| as it is | 311 | 168 | 203 | 682 | 2.97-3.91 |
+| no post is held back | 341 | 186 | 177 | 704 | 3.30-4.20 |
+| the takeover comes after 10 ms | 228 | 157 | 179 | 564 | 2.93-3.60 |
+| both | 229 | 156 | 150 | 535 | 3.00-4.06 |
+| Open MPI over TCP | 222 | 142 | 131 | 495 | 2.92-3.85 |
+| Open MPI over UCX | 198 | 134 | 134 | 466 | 2.92-3.66 |
+
+So the takeover is about 60% of what these calls lose against TCP. Holding back the posts of an all-to-all, which go to different peers and so share no packet, is perhaps another 15%. The whole runs were too noisy to
+confirm either, and the calls' loss of 0.2 s is only half of the 0.4 s that six steadier rounds showed: 2.84 s (2.76-2.97) against 2.43 (2.39-2.51). The rest is not explained.
+Our first guess was that a buffered send lay held while its caller computed. It was wrong: on an Intel machine, at most 64 of some 40,000 small exchanges were 150 µs late.
+
+**Nothing was changed.** A later takeover would delay every remote read of a process that computes, and every repair, and one of 4 ms did nothing measurable for the night at 4 x 2 (-1.6% ± 1.7 over 30 rounds).
+The thing to try is a cheaper return for the caller, which now waits for the lock and moves a kernel timer.
+
 ## Real-time ranks
 
 A thread inherits its creator's policy, priority and cores, so under `chrt -f` with `--pin` the progress thread never ran while its rank computed,

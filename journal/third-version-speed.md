@@ -27,8 +27,8 @@ cores, and gave no figure. Each row is one run, with the contenders taking turns
 So small messages gained, nothing became slower where packets are lost, and **every target for bulk on `clean` is missed**. Two things are slower than in 0.2.
 
 - **Long streams on this processor lost a third of their speed:** 2.28 GB/s (2.24-2.88), where 0.2 has 3.48 (3.31-3.57). The cause is the removal of splicing,
-  as [that commit against its parent](bulk.md#what-removing-it-cost) shows. The night at 3 x 8 was 9% slower too, with ranges that overlap. In two later sessions the removal
-  cost it 4.6% and nothing, so that loss is not explained.
+  as [that commit against its parent](bulk.md#what-removing-it-cost) shows. The night at 3 x 8 was 9% slower too, with ranges that overlap. Over 34 rounds that loss is 5%, and the
+  same commit is its cause.
 - **The encrypted night takes 21 to 25% longer with ipsec-mb** than with our own cipher, in all three sessions. On an Intel processor with AVX-512 it took 2% longer:
   0.619 s (0.520-0.647) against 0.605 (0.586-0.668). [A prefetch](encryption.md#prefetching-the-source), added after this table, brought the loss on AMD to 16%.
 
