@@ -1,4 +1,4 @@
-"""Results as a picture: bars for each network, and a line chart for a sweep of losses."""
+"""Results as a picture: bars for each network, a line chart for a sweep of losses, and an overview of all networks."""
 
 import matplotlib
 
@@ -10,6 +10,9 @@ from .runs import by_contender, grouped
 from .tables import number
 
 COLUMNS = 2
+OURS = {"sennit": ("Sennit", "#1f5fa8"), "sennit-plugin": ("Sennit through libfabric", "#7fb2e5")}
+BEST_BASELINE = ("best tuned baseline", "darkgray")
+CAPTIONS = {"clean": "no loss", "wire": "no offload", "lossy": "1% loss", "shallow": "1 Gbit/s"}
 
 
 def whiskers(spreads):
@@ -63,4 +66,33 @@ def draw(results, path):
         axes = figure.add_subplot(rows, columns, place)
         axes.spines[["top", "right"]].set_visible(False)
         draw_panel(axes, case)
+    figure.savefig(path, dpi=100)
+
+
+def draw_networks(axes, results):
+    cases = grouped(results, "network")
+    for place, case in enumerate(cases.values()):
+        everyone = [runs for runs in by_contender(case) if runs.good]
+        baselines = sorted((runs for runs in everyone if runs.is_fair_baseline), key=lambda runs: runs.spread("wall_s"))
+        bars = [(runs, *OURS[runs.label]) for runs in everyone if runs.label in OURS]
+        bars += [(runs, *BEST_BASELINE) for runs in baselines[:1]]
+        for slot, (runs, label, colour) in enumerate(bars):
+            step_ms = [1000 * wall / runs.good[0]["steps"] for wall in runs.spread("wall_s")]
+            bar = axes.bar(place + 0.27 * (slot - 1), step_ms[0], 0.26, yerr=whiskers([step_ms]), color=colour, capsize=2,
+                           label=None if place else label)
+            axes.bar_label(bar, fmt="%.1f" if step_ms[0] < 10 else "%.0f", fontsize=9)
+    axes.set_xticks(range(len(cases)), [f"{network}\n{CAPTIONS.get(network, '')}" for (network,) in cases])
+    axes.set_title("{} hosts of {} processes".format(*results[0]["shape"].split("x")))
+    axes.spines[["top", "right"]].set_visible(False)
+
+
+def draw_overview(results, path):
+    """The night's step on every network, for Sennit and the best baseline. This is docs/images/night.png."""
+    shapes = grouped([result for result in results if result["pattern"] == "night"], "shape")
+    figure, [panels] = pyplot.subplots(1, len(shapes), figsize=(5.5 * len(shapes), 4), layout="constrained", squeeze=False)
+    for axes, of_shape in zip(panels, shapes.values()):
+        draw_networks(axes, of_shape)
+    panels[0].set_ylabel("milliseconds a step (lower is better)")
+    panels[0].legend(frameon=False)
+    figure.suptitle("The imaging night: median and range of the runs")
     figure.savefig(path, dpi=100)

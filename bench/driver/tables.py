@@ -38,7 +38,7 @@ def progress_line(result):
 
 def packets_per_operation(runs):
     """At the switch, where an offloaded burst counts once on `clean`. Operations within a host count too."""
-    operations = sum(result[kind] for result in runs.good for kind in ("messages", "reads", "writes", "atomics"))
+    operations = sum(result.get(kind, 0) for result in runs.good for kind in ("messages", "reads", "writes", "atomics"))
     return number(sum(result["offered_packets"] for result in runs.good) / operations) if operations else ""
 
 

@@ -33,6 +33,7 @@ def define(add):
     add("--give-up", type=int, default=2, help="failures in a row after which a contender skips the case (2)")
     add("--show", nargs="+", default=[], metavar="FIELD", help="more columns, from the night's JSON")
     add("--out", type=Path, help="write OUT.json, OUT.md and OUT.png")
+    add("--overview", type=Path, metavar="PNG", help="draw the night's step on all networks side by side")
     add("--replay", type=Path, nargs="+", metavar="JSON", help="run nothing, and present these earlier results")
 
 
@@ -84,3 +85,7 @@ def run(options):
         Path(f"{options.out}.json").write_text("".join(json.dumps(result) + "\n" for result in results))
         Path(f"{options.out}.md").write_text(table + "\n")
         charts.draw(results, f"{options.out}.png")
+    if options.overview and results:
+        from .. import charts
+
+        charts.draw_overview(results, options.overview)
