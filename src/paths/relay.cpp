@@ -48,16 +48,9 @@ void Relay::forward(const wire::Envelope& envelope, ConstBytes bytes, Time now) 
     last_out_ = key_.seal(onward, destination);
   }
   Path path = peers_.direct_path_to(destination, now);
-  const auto send = [&] {
-    client_.send({path.next_hop, path.adapter, path.flow, last_out_}, bytes.subspan(sealed.size()));
-  };
-  // The destination's first adapter may be dead. But we may have learnt its other one from an earlier incarnation than
-  // this packet is for, so both get the packet.
-  if (path.next_hop != destination) {
-    if (budget_.allows(now)) send();
-    path = {.next_hop = destination};
-  }
-  send();
+  // We may have learnt the destination's other adapters from an earlier incarnation than this packet is for.
+  if (path.next_hop != destination) path = {.next_hop = destination};
+  client_.send({path.next_hop, path.adapter, path.flow, last_out_}, bytes.subspan(sealed.size()));
   ++statistics_.packets_relayed;
   if (envelope.step != wire::Envelope::Step::search) needed_until_ = std::min(now + kNeededAfterForwarding, leave_by_);
 }
