@@ -30,7 +30,8 @@ Shared memory holds no message back, so it needs no such read.
 ## Closing at exit
 
 - **Not `atexit`.** A handler that `join` registers would run before those that the program registered earlier, and before the destructors of its static objects, which may
-  still make a last barrier. The library's own finalizer runs after them all.
+  still make a last barrier. The library's own finalizer runs after them all. Another library's may still follow it, so it only registers a handler with `on_exit`,
+  which runs last.
 - **Not while a call is pending,** and a pending send aborts its endpoint. Its buffer may have been on the stack of `main`, and lingering would deliver whatever is there now as a good message.
   For the same reason regions are closed and receives are canceled before any waiting. At first they were not, and a peer read a region a second after `main` had returned.
 - **A reply to a read may still be sent again** from its region. Aborting while one lacked its ACK lost a last inject in 14 of 200 correct runs at 30% loss, and

@@ -280,3 +280,23 @@ and most of the libfabric plug-in. It found no defect, and changed nothing. Thes
 
 With GCC 12, the leak checker itself crashes in the two tests of the plug-in whose process exits with an endpoint open. They pass with `ASAN_OPTIONS=intercept_tls_get_addr=0`.
 The table that `cancel` makes of many receives is kept until the next one replaces it, or the endpoint goes.
+
+## A third look at the job
+
+The next reviewer read the closing at exit, `refresh`, the failure notices and the collectives' main algorithms.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| Closing at exit, and a job kept by another library's static object | If that library was finalized after Sennit, the job had already closed. Its last barrier failed, and destroying a pending receive waited for ever, since its cancellation is not reported. | Sennit's finalizer only registers a handler, which follows all finalizers. A finalizer's priority would order it only within its own library. |
+| `refresh`, and many restarts | Every old world was kept. At 24 ranks the heap grew by 850 KB from restart 50 to restart 300. | A world goes with its last caller, and the growth was 170 KB. The failure notices still keep the members of the last 64. |
+
+These held:
+
+- 4,350 random collectives in subgroups of up to 271 ranks on uneven machines, with shuffled members, uneven and empty blocks, calls in place, and operations that do not commute on elements of up to 280 KB.
+- Eighteen ways to end beside Open MPI 4.1, which was started before or after the job or not at all, and finalized early, late or by an exit handler.
+- A real rank that was stopped while 3,000 of its groups failed, so that its notices overflowed. All its calls failed, and the other ranks' own group went on.
+- Threads in `refresh`, nonblocking reductions, subgroups, regions and receives, through 180 restarts by a kill or an `exit`, under the address and thread sanitizers.
+- An encrypted job that closed at exit after the program itself had started OpenSSL, which then cleans up first.
+
+One run of `c_exiting all_reduce 8 3 after_child` under GCC 12's thread sanitizer printed nothing for 20 s on an overloaded machine. The cause is unknown:
+3,400 more runs with the sanitizer and 2,600 without all ended, and so did 19,000 children that were forked amid collectives.
