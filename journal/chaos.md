@@ -596,10 +596,10 @@ of a completion the sender or writer looks straight into its peer's buffer. Othe
 The earlier recorders of checkpoints and PyTorch gained the killing of a majority, the bound of one second on the news of a crash, a training that shrinks, and a comparison with a run without faults.
 None of these programs is in the repository.
 
-A round has 26 trials, takes five minutes, and judges about 14 million operations by the new judge. It also plants 13 errors in a true record, and five in live runs: buffered sends, double
-additions, short writes, and a timeout that is too long or too short. All were caught. The longest wait for an absent peer was 8.5 s, and survivors heard of a crash within 62 ms.
+A round has 24 trials, takes five minutes, and judges about 14 million operations by the new judge. It also plants 13 errors in a true record, and five in live runs: buffered sends, double
+additions, short writes, and a timeout that is too long or too short. All were caught. The longest wait for an absent peer was 8.7 s, and survivors heard of a crash within 62 ms.
 
-The first round was clean. In the second, the trial of all bindings with seed 711110316 reported `P1-delivered` once. A Python receive had been withdrawn just as its message landed, and the process was then paused for 11 s.
+Of three rounds, the first and the last were clean. In the second, the trial of all bindings with seed 711110316 reported `P1-delivered` once. A Python receive had been withdrawn just as its message landed, and the process was then paused for 11 s.
 The message went with its session and the receive failed, as [python.md](python.md) decided for the sake of P5. So the bytes had been in the buffer, but the worker wiped the buffer of a failed receive unread.
 It now looks first, for Python's withdrawn receive alone. With six long pauses of Python workers, the old checker raised this alarm twice in one run, and the new one not at all in two.
 It remains true that such a sender is told of success while the receiving program gets an error.
