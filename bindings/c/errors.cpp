@@ -1,4 +1,5 @@
-#include "base/try_allocating.hpp"
+#include <array>
+
 #include "bindings/c/handles.hpp"
 
 namespace sennit::c {
@@ -13,16 +14,15 @@ static_assert(SENNIT_READABLE == int(Rights::read) && SENNIT_WRITABLE == int(Rig
 static_assert(SENNIT_DROP == int(PeekAction::discard) && SENNIT_EVENT_CLOSED == int(PeerEvent::Kind::closed));
 static_assert(Peer(SENNIT_ANY_PEER) == kAnyPeer && Peer(SENNIT_UNLISTED_PEER) == kUnlistedPeer);
 
-thread_local std::string last_text;
-/// The thread's last error: `last_text`, or else the code's own explanation, if there was no memory for that.
-thread_local const char* last_error = "";
+/// The text of the thread's last error. It needs no memory, and has no destructor, which would precede exit handlers.
+thread_local std::array<char, 2048> last_error{};
 thread_local int last_failed_rank = -1;
 
 }  // namespace
 
 int fail(Errc code, std::string_view text, std::optional<int> failed_rank) {
   last_failed_rank = failed_rank.value_or(-1);
-  last_error = try_allocating([&] { last_text = text; }) ? last_text.c_str() : explain(code).data();
+  last_error[text.copy(last_error.data(), last_error.size() - 1)] = 0;
   return static_cast<int>(code);
 }
 
@@ -34,7 +34,7 @@ int fail(Status status) try {
 
 }  // namespace sennit::c
 
-const char* sennit_last_error() { return sennit::c::last_error; }
+const char* sennit_last_error() { return sennit::c::last_error.data(); }
 
 int sennit_last_failed_rank() { return sennit::c::last_failed_rank; }
 

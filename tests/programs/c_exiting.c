@@ -40,6 +40,14 @@ static int make(const char* call, size_t bytes) {
 }
 
 static void last_barrier(void) { OK(sennit_group_barrier(sennit_world(job), NULL)); }
+
+/* At exit, a thread's own objects are destroyed before any handler runs. */
+static void fail_again(void) {
+  char before[256];
+  snprintf(before, sizeof before, "%s", sennit_last_error());
+  if (sennit_revoke(job) == SENNIT_OK || !is(sennit_last_error(), before)) _exit(1);
+}
+
 static void exit_on_signal(int number) { exit(number == SIGALRM ? 0 : 1); }
 
 /* Each rank waits in a group of its own label, which the others never enter. */
@@ -103,6 +111,7 @@ int main(int argc, char** argv) {
   OK(sennit_join(&job, 60));
   if (is(ending, "after_child")) fork() == 0 ? exit(0) : (void)wait(NULL);
   for (int round = 0; round < atoi(argv[3]); ++round) OK(make(argv[1], strtoul(argv[2], NULL, 10)));
+  if (is(ending, "failing_handler") && sennit_revoke(job) != SENNIT_OK) atexit(fail_again);
   if (is(ending, "open_buffers")) outlive_buffers();
   if (is(ending, "after_read")) inject_after_a_read();
   if (is(ending, "flush")) sennit_group_flush(sennit_world(job));

@@ -36,6 +36,10 @@ TEST(CExit, TheJobOutlastsTheProgramsOwnExitHandlersAndItsChildren) {
 
 TEST(CExit, TheJobOutlastsALibraryThatIsFinalizedLater) { expect_no_harm(20, "all_reduce 8 3 other_library"); }
 
+TEST(CExit, TheLastErrorOutlastsMain) {
+  expect_all_ok(shell("sennit run -n 2 -- c_exiting all_reduce 8 3 failing_handler"), 2);
+}
+
 TEST(CExit, NoPeerReachesTheBuffersOfAMainThatHasReturned) {
   for (const std::string providers : {"shm,udp", "udp"})
     expect_all_ok(shell("sennit run -n 2 --providers " + providers + " -- c_exiting all_reduce 8 3 open_buffers"), 2);
