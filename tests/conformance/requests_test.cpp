@@ -111,6 +111,24 @@ Task<std::thread::id> thread_after(Request request) {
   co_return std::this_thread::get_id();
 }
 
+// At exit, a static object's destructor is in the same position.
+TEST_P(Conformance, CoroutinesResumeWhileTheirThreadsObjectsAreDestroyed) {
+  run(1, [](Rank& self) {
+    struct Finisher {
+      ~Finisher() {
+        promise.complete({});
+        EXPECT_EQ(resume_coroutines(), 1U);
+      }
+      RequestPromise promise;
+      std::optional<Task<std::thread::id>> task{};
+    };
+    std::jthread([&] {
+      thread_local Finisher finisher{RequestPromise(self.domain)};
+      finisher.task.emplace(thread_after(finisher.promise.request()));
+    });
+  });
+}
+
 TEST_P(Conformance, PromisesOfSeveralDomainsCanBeCompletedFromAnotherThread) {
   run(1, [](Rank& self) {
     Domain second(self.fabric);

@@ -1,5 +1,7 @@
 // Resumes coroutines on the thread that suspended them. Whichever thread finishes a request only moves its coroutines
 // to their own thread's queue, so application code never runs on the progress thread or under the domain's lock.
+#include <pthread.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -11,17 +13,32 @@ namespace {
 
 using fabric::ResumeQueue;
 
-/// This thread's queues of suspended coroutines, one for each domain. The pointers are weak, so that a thread keeps no
+/// A thread's queues of suspended coroutines, one for each domain. The pointers are weak, so that a thread keeps no
 /// domain alive.
-thread_local std::vector<std::weak_ptr<ResumeQueue>> queues_of_thread;
+using Queues = std::vector<std::weak_ptr<ResumeQueue>>;
+
+/// Unlike a `thread_local` object, a key's value outlasts the destructors of the thread's objects and of static ones.
+Queues& queues_of_thread() {
+  static const pthread_key_t key = [] {
+    pthread_key_t made{};
+    if (pthread_key_create(&made, [](void* queues) { delete static_cast<Queues*>(queues); }) != 0)
+      throw std::bad_alloc();
+    return made;
+  }();
+  if (void* const queues = pthread_getspecific(key)) return *static_cast<Queues*>(queues);
+  auto queues = std::make_unique<Queues>();
+  if (pthread_setspecific(key, queues.get()) != 0) throw std::bad_alloc();
+  return *queues.release();
+}
 
 std::shared_ptr<ResumeQueue> queue_of_thread_for(const fabric::InDomain& member) {
-  std::erase_if(queues_of_thread, [](const auto& queue) { return queue.expired(); });
-  for (const auto& weak : queues_of_thread) {
+  Queues& queues = queues_of_thread();
+  std::erase_if(queues, [](const auto& queue) { return queue.expired(); });
+  for (const auto& weak : queues) {
     if (auto queue = weak.lock(); queue && &queue->domain() == &member.domain()) return queue;
   }
   auto queue = std::make_shared<ResumeQueue>(member.shared_domain());
-  queues_of_thread.push_back(queue);
+  queues.push_back(queue);
   return queue;
 }
 
@@ -70,7 +87,7 @@ Completion Request::Awaiter::await_resume() const { return state_ ? state_->comp
 std::size_t resume_coroutines(Duration timeout) {
   const Time deadline = deadline_after(now(), timeout);
   std::vector<std::shared_ptr<ResumeQueue>> queues;
-  for (const auto& weak : queues_of_thread) {
+  for (const auto& weak : queues_of_thread()) {
     const std::shared_ptr<ResumeQueue> queue = weak.lock();
     if (!queue || queue->inherited()) continue;
     const auto locked = queue->lock();
