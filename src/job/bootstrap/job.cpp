@@ -4,6 +4,7 @@
 #include "sennit/job.hpp"
 
 #include <atomic>
+#include <list>
 #include <mutex>
 
 #include "base/at_exit.hpp"
@@ -80,6 +81,7 @@ struct Job::State : JobState {
   void adopt_address_table();
   Group world_of(std::uint32_t epoch) const;
   void abort_world(Group& old_world, Rank restarted) const;
+  Rejoined ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait);
   Member self() const { return {rank, size, rank_address()}; }
   Survival& surviving();
   void close_at_exit();
@@ -89,9 +91,9 @@ struct Job::State : JobState {
 
   // For a job without it.
   AddressTable address_table{.rank_addresses = {RankAddress{address}}};
-  /// The endpoint through which `refresh` asks the bootstrap server. It is opened by the first call.
-  std::optional<Mailbox> inquiries;
-  std::mutex refreshing;
+  /// The endpoints through which `refresh` asks the bootstrap server, but for those that calls are using.
+  std::list<Mailbox> idle_inquiries;
+  std::mutex refreshing;                    ///< It is never held during `on_wait`, which may refresh too.
   std::atomic<std::uint32_t> restarts = 0;  ///< The epoch of the latest world.
   bool rejoined = false;
   std::optional<AtExit> at_exit;
@@ -165,6 +167,22 @@ Group Job::State::world_of(std::uint32_t epoch) const {
 void Job::State::abort_world(Group& old_world, Rank restarted) const {
   collectives->fail(old_world.state()->communicator,
                     {.culprit = restarted, .code = Errc::peer_restarted, .cause = collectives::Failure::Cause::peer});
+}
+
+/// Returns who has rejoined since the latest world. It asks again if another call has made a new one meanwhile.
+Rejoined Job::State::ask_server(std::unique_lock<std::mutex>& lock, const OnWait& on_wait) {
+  while (true) {
+    if (idle_inquiries.empty()) idle_inquiries.emplace_back(domain, Address{address.ip});
+    std::list<Mailbox> own;  // An exception closes it, or the answer to this question would be taken for the next.
+    own.splice(own.end(), idle_inquiries, idle_inquiries.begin());
+    const std::uint32_t since = restarts;
+    const Member asker{rank, size, {address, own.front().address().port}};
+    lock.unlock();
+    Rejoined answer = ask_who_rejoined(own.front(), root, asker, since, on_wait);
+    lock.lock();
+    idle_inquiries.splice(idle_inquiries.begin(), own);
+    if (restarts == since) return answer;
+  }
 }
 
 /// Tries to reopen a restarted rank's endpoint at its old address, where it is reachable at once and nobody needs to be
@@ -247,16 +265,8 @@ std::vector<int> Job::refresh(const OnWait& on_wait) {
   if (job.survival)
     throw Error(Errc::invalid_argument, "a job that survives failures has `recover` in place of `refresh`");
   if (job.size == 1) return {};
-  const std::scoped_lock lock(job.refreshing);
-  if (!job.inquiries) job.inquiries.emplace(job.domain, Address{job.address.ip});
-  const Member asker{job.rank, job.size, {job.address, job.inquiries->address().port}};
-  Rejoined rejoined;
-  try {
-    rejoined = ask_who_rejoined(*job.inquiries, job.root, asker, job.restarts, on_wait);
-  } catch (...) {
-    job.inquiries.reset();  // Or the answer to this question would be taken for that to the next.
-    throw;
-  }
+  std::unique_lock lock(job.refreshing);
+  const Rejoined rejoined = job.ask_server(lock, on_wait);
   std::vector<int> ranks;
   for (const Member& member : rejoined.members) {
     RankAddress& rank_address = job.address_table.rank_addresses.at(member.rank);

@@ -61,10 +61,25 @@ def refresh():
     job.barrier()
 
 
+def refresh_in_handler():
+    def handle(*_):
+        os.kill(os.getppid(), signal.SIGCONT)
+        answers.append(job.refresh())
+
+    if job.rank == 1:
+        answers = []
+        faulthandler.dump_traceback_later(30, exit=True)
+        signal.signal(signal.SIGALRM, handle)
+        os.kill(os.getppid(), signal.SIGSTOP)
+        signal.alarm(1)
+        assert job.refresh() == [] and answers == [[]]
+    job.barrier()
+
+
 collectives = {"barrier": job.barrier, "all_gather": lambda: job.all_gather(0), "split": lambda: job.world.split(0),
                "split_by_machine": job.world.split_by_machine, "all_reduce": lambda: job.world.all_reduce(1)}
 if name in collectives:
     collective(collectives[name])
 else:
-    {"close": close, "refresh": refresh}[name]()
+    {"close": close, "refresh": refresh, "refresh_in_handler": refresh_in_handler}[name]()
 os.write(1, f"ok {job.rank} of {job.size}\n".encode())

@@ -138,6 +138,10 @@ TEST(Python, CtrlCEndsAClose) { expect_all_ok(python("-n 2", "tests/bindings/pyt
 
 TEST(Python, CtrlCEndsARefresh) { expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py refresh"), 2); }
 
+TEST(Python, ASignalHandlerMayRefreshAmidARefresh) {
+  expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py refresh_in_handler"), 2);
+}
+
 TEST(Python, TwoRanksCommunicateOverUdp) {
   const ShellResult result = python("-n 2 --providers udp", "tests/bindings/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;
