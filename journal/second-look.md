@@ -267,7 +267,7 @@ Endpoints that a program has opened itself still run while its job closes at exi
 
 ## A third look below the job
 
-The last reviewer read the newest changes to the lock, the progress thread, `cancel`, claims, dormancy, the rate contract and the relays. It also read shared memory, the emulated adapter
+Another reviewer read the newest changes to the lock, the progress thread, `cancel`, claims, dormancy, the rate contract and the relays. It also read shared memory, the emulated adapter
 and most of the libfabric plug-in. It found no defect, and changed nothing. These held:
 
 - Nights of 100 ranks on four cores, one for each machine of 25, at 1% loss. They went on through cuts between two machines, and recovered from kills and from a machine that was cut off.
@@ -275,7 +275,7 @@ and most of the libfabric plug-in. It found no defect, and changed nothing. Thes
 - A process whose one to three threads looped on `inspect`, `route` or `cancel`, on one core with 24 busy peers. No read of its memory failed, and the slowest took 0.58 s.
 - Open MPI programs with threads, matched probes, thousands of cancelled receives and one-sided calls, through pauses, cuts and 20% loss, half of them under the address sanitizer. A kill, and a pause or
   cut beyond the deadline, ended the job with an error and left no rank behind.
-- Three runs of `sennit chaos` with 112 faults, two through the plug-in and two under the address sanitizer. The one with 1,100 bystanders drew no cut in one direction.
+- Four runs of `sennit chaos` with 136 faults: two through the plug-in, two with 1,100 bystanders and broken paths, and three of the four under the address sanitizer.
 - 36 runs of the first look's threaded program, each on one core and under the address sanitizer.
 
 With GCC 12, the leak checker itself crashes in the two tests of the plug-in whose process exits with an endpoint open. They pass with `ASAN_OPTIONS=intercept_tls_get_addr=0`.
