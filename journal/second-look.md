@@ -298,5 +298,24 @@ These held:
 - Threads in `refresh`, nonblocking reductions, subgroups, regions and receives, through 180 restarts by a kill or an `exit`, under the address and thread sanitizers.
 - An encrypted job that closed at exit after the program itself had started OpenSSL, which then cleans up first.
 
-One run of `c_exiting all_reduce 8 3 after_child` under GCC 12's thread sanitizer printed nothing for 20 s on an overloaded machine. The cause is unknown:
+One run of `c_exiting all_reduce 8 3 after_child` under GCC 12's thread sanitizer printed nothing for 20 s on an overloaded machine. The cause was not found, but [the next look](#a-fourth-look-at-the-job) has a likely one.
 3,400 more runs with the sanitizer and 2,600 without all ended, and so did 19,000 children that were forked amid collectives.
+
+## A fourth look at the job
+
+The next reviewer read the newest changes to closing at exit and to `refresh`, and what Python and torch do at exit.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| C's last error, and an exit handler | `exit` destroys a thread's objects before any handler runs. If `main` had seen an error, `sennit_last_error` then returned freed memory, and a second failure wrote to it. | The text lies in 2 KB of the thread's own, with no destructor. It now needs no allocation either. |
+| Coroutines, and the destructor of a static or thread-local object | The thread's list of their queues had gone in the same way. `resume_coroutines` read freed memory, and resumed nothing. | The list is the value of a POSIX key, which outlasts those destructors. Leaking it would have cost every thread that ends. |
+| `refresh`, and a Python signal handler that refreshes | The inner call waited for ever for the outer one's mutex. | A call asks through an endpoint that only it is using, and holds the mutex only to apply the answer. Refusing the inner call would have ended the outer one too. |
+
+These held:
+
+- 27 Python jobs that exited amid collectives, custom operations, `split`, `refresh`, a checkpoint or `recover`, on daemon threads or left pending, and three whose job was never destroyed.
+- Six torch jobs at 10% loss that exited without `destroy_process_group`: after DistributedDataParallel, right after a send, or with futures and receives pending.
+- Two threads in `refresh` and a third in the world, through 120 restarts under the thread sanitizer.
+
+GCC 12's thread sanitizer can itself hang a forked child. In a program without Sennit, whose threads only allocate and lock mutexes of their own, 3 of 2,999 children hung.
+The two that were examined slept on a futex. Without the sanitizer, none of 13,817 did. That fits the one hang above, but does not prove its cause.
