@@ -310,11 +310,13 @@ The next reviewer read the newest changes to closing at exit and to `refresh`, a
 | C's last error, and an exit handler | `exit` destroys a thread's objects before any handler runs. If `main` had seen an error, `sennit_last_error` then returned freed memory, and a second failure wrote to it. | The text lies in 2 KB of the thread's own, with no destructor. It now needs no allocation either. |
 | Coroutines, and the destructor of a static or thread-local object | The thread's list of their queues had gone in the same way. `resume_coroutines` read freed memory, and resumed nothing. | The list is the value of a POSIX key, which outlasts those destructors. Leaking it would have cost every thread that ends. |
 | `refresh`, and a Python signal handler that refreshes | The inner call waited for ever for the outer one's mutex. | A call asks through an endpoint that only it is using, and holds the mutex only to apply the answer. Refusing the inner call would have ended the outer one too. |
+| `recover`, and a Python signal handler that calls it amid another call | Amid a `recover`, the outer one then waited for an epoch that had come already. Amid a barrier, by the source, it frees the world under that call. | It is refused, and the handler can call `revoke`. In C++ nothing checks that an `on_wait` does not recover. |
 
 These held:
 
 - 27 Python jobs that exited amid collectives, custom operations, `split`, `refresh`, a checkpoint or `recover`, on daemon threads or left pending, and three whose job was never destroyed.
 - Six torch jobs at 10% loss that exited without `destroy_process_group`: after DistributedDataParallel, right after a send, or with futures and receives pending.
+- Python signal handlers that closed or revoked the job amid a barrier, a reduction, a save, `recover` or `finish`.
 - Two threads in `refresh` and a third in the world, through 120 restarts under the thread sanitizer.
 
 GCC 12's thread sanitizer can itself hang a forked child. In a program without Sennit, whose threads only allocate and lock mutexes of their own, 3 of 2,999 children hung.

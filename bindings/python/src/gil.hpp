@@ -25,6 +25,9 @@ template <class Call>
   guard.returned = true;
 }
 
+/// How many of this thread's calls into the library are waiting for a signal's handler to return.
+inline thread_local int interrupted_calls = 0;
+
 /// In place of `py::gil_scoped_release`.
 class GilReleased {
  public:
@@ -36,7 +39,9 @@ class GilReleased {
   void check_signals() {
     restore();
     std::optional<py::error_already_set> raised;
+    ++interrupted_calls;
     if (PyErr_CheckSignals() != 0) raised.emplace();
+    --interrupted_calls;
     thread_ = PyEval_SaveThread();
     if (raised) throw py::error_already_set(*raised);
   }

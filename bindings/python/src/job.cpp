@@ -37,6 +37,11 @@ void revoke(EndpointHandle& self) {
 
 std::pair<std::vector<int>, std::vector<int>> recover(EndpointHandle& self, double wait_for_replacements,
                                                       double timeout) {
+  if (interrupted_calls != 0) {
+    throw Error(
+        Errc::invalid_argument,
+        "a signal's handler cannot recover amid another call of the job: call `revoke`, and recover outside it");
+  }
   if (!self.recovering) revoke(self);  // Otherwise the job may be in the next epoch already.
   self.recovering = true;
   GilReleased released;

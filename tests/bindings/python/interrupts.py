@@ -76,10 +76,23 @@ def refresh_in_handler():
     job.barrier()
 
 
+def recover_in_handler():
+    """It would destroy the world under the barrier."""
+    if job.rank == 0:
+        signal.signal(signal.SIGALRM, lambda *_: job.recover())
+        signal.alarm(1)
+        expect_raises(sennit.InvalidArgument, job.barrier)
+    else:
+        expect_raises(sennit.PeerFailed, lambda: job.next_write().wait())
+    job.recover()
+    job.finish()
+
+
 collectives = {"barrier": job.barrier, "all_gather": lambda: job.all_gather(0), "split": lambda: job.world.split(0),
                "split_by_machine": job.world.split_by_machine, "all_reduce": lambda: job.world.all_reduce(1)}
 if name in collectives:
     collective(collectives[name])
 else:
-    {"close": close, "refresh": refresh, "refresh_in_handler": refresh_in_handler}[name]()
+    {"close": close, "refresh": refresh, "refresh_in_handler": refresh_in_handler,
+     "recover_in_handler": recover_in_handler}[name]()
 os.write(1, f"ok {job.rank} of {job.size}\n".encode())

@@ -142,6 +142,10 @@ TEST(Python, ASignalHandlerMayRefreshAmidARefresh) {
   expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py refresh_in_handler"), 2);
 }
 
+TEST(Python, ASignalHandlerIsRefusedARecoveryAmidABarrier) {
+  expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py recover_in_handler survive"), 2);
+}
+
 TEST(Python, TwoRanksCommunicateOverUdp) {
   const ShellResult result = python("-n 2 --providers udp", "tests/bindings/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;
