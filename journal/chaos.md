@@ -604,5 +604,9 @@ The message went with its session and the receive failed, as [python.md](python.
 It now looks first, for Python's withdrawn receive alone. With six long pauses of Python workers, the old checker raised this alarm twice in one run, and the new one not at all in two.
 It remains true that such a sender is told of success while the receiving program gets an error.
 
+That first form excused too much, since it did not ask whether anything had been put back. When a planted bug failed receives that had their whole message and were never withdrawn, `P1-delivered` stayed silent.
+The worker now leaves a message's stamp in a failed receive's buffer only if a withdrawn attempt had it, and the planted bug is reported. Of two more runs with long pauses one was clean.
+The other (seed 1729) raised the alarm for a put-back message of 15 bytes, which is too short to carry a stamp. That false alarm remains.
+
 The changes to fault tests since the last check were read too. One had lost some of its edge: with the mend taken out, the test of a caller that always holds the lock failed 7 times in 10 before its change, and 6 in 13 after.
 It now runs five rounds, and failed 6 times in 6.
