@@ -321,3 +321,14 @@ These held:
 
 GCC 12's thread sanitizer can itself hang a forked child. In a program without Sennit, whose threads only allocate and lock mutexes of their own, 3 of 2,999 children hung.
 The two that were examined slept on a futex. Without the sanitizer, none of 13,817 did. That fits the one hang above, but does not prove its cause.
+
+## A fourth look below the job
+
+The last reviewer read the newest changes to the core, and the plug-in's queues, endpoints and posting calls. It found no defect, and changed nothing. These held:
+
+- 16,000 runs of `sennit sim faults`: 4,000 each from the seeds 815000001, 1815000001, 1000815000001 and 2000815000001.
+- On reading alone: spare relays and the hurried search; deadlines across a new session, dormancy and late resets; the lock's stepping aside; `cancel`'s table; long accesses to sparse regions;
+  and the order in which an endpoint lets go of its provider.
+
+Two things were seen in the source, and not tried. `disown_buffers` aborts for any unfinished operation but an inject, even a send with `copy`, which uses no buffer of the program's. And the plug-in
+does not call it, so an endpoint that is left open there still serves its regions while it lingers at exit.
