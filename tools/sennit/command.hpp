@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <map>
+#include <span>
 #include <string>
 
 namespace sennit::tool {
@@ -34,5 +35,8 @@ class Subcommand {
 
 /// A subcommand of `sennit`.
 using Command = Subcommand<struct Sennit>;
+
+/// The command line as it was given. `main` sets it before parsing.
+inline std::span<char* const> given_words;
 
 }  // namespace sennit::tool

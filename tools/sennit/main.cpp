@@ -30,6 +30,7 @@ int main(int argc, char** argv) try {
   CLI::App app("Sennit: reliable messages, remote memory and atomics for clusters", "sennit");
   app.failure_message(explain_failure);
   app.set_version_flag("--version", fmt::format("{} (wire version {})", SENNIT_VERSION, sennit::kWireVersion));
+  sennit::tool::given_words = {argv, argv + argc};
   sennit::tool::Command::add_all(app);
   CLI11_PARSE(app, argc, argv);
   return 0;

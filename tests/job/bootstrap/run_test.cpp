@@ -107,6 +107,10 @@ TEST(Run, GivesEachJobAFreshKey) {
 
 TEST(Run, PinsRanks) { EXPECT_EQ(shell("env -u OMP_NUM_THREADS sennit run -n 2 --pin -- nproc").output, "1\n1\n"); }
 
+TEST(Run, PassesTheProgramsArgumentsAsTheyAre) {
+  EXPECT_EQ(shell("sennit run -n 1 -- printf '<%s>' '[1,2]' '[]' '' -- -n '[a]'").output, "<[1,2]><[]><><--><-n><[a]>");
+}
+
 TEST(Run, SaysWhyAProgramCannotStart) {
   const ShellResult result = shell("sennit run -n 3 -- no-such-program");
   EXPECT_NE(result.status, 0);
@@ -121,6 +125,30 @@ TEST(Run, EndsTheOthersAfterAFailureUnlessToldToKeepGoing) {
   const ShellResult kept = shell("NAP=1 sennit run -n 2 --grace 0.1 --keep-going" + ranks);
   EXPECT_EQ(kept.status, 5);
   EXPECT_THAT(kept.output, HasSubstr("survived"));
+}
+
+TEST(Run, ThatKeepsGoingRestartsRanksAfterAnotherIsLostForGood) {
+  const ShellResult result = job_script(R"(
+    export dir
+    sennit run -n 2 --restart 1 --keep-going 2>$dir/log -- sh -c 'case $SENNIT_JOB_RANK,$SENNIT_JOB_RESTARTS in
+      0,*) exit 5;;
+      1,0) until grep -q "status 5$" $dir/log; do sleep 0.05; done; exit 6;;
+      1,1) echo restarted;; esac')");
+  EXPECT_EQ(result.status, 5) << result;
+  EXPECT_THAT(result.output, HasSubstr("restarted"));
+}
+
+TEST(Run, RestartsARankThoughItCannotSaySo) {
+  for (const char* log : {"exec 2>/dev/full", "exec 2>&-", "exec <&- 2>&-", "exec 2> >(true); wait $!"}) {
+    const ShellResult result = job_script(fmt::format(R"({}; export dir
+      sennit run -n 2 --restart 1 -- sh -c 'case $SENNIT_JOB_RANK,$SENNIT_JOB_RESTARTS in
+        0,0) exit 5;;
+        0,1) sleep 0.2; touch $dir/back;;
+        1,0) until test -e $dir/back; do sleep 0.05; done;;
+        1,1) exit 6;; esac')",
+                                                      log));
+    EXPECT_EQ(result.status, 0) << log << result;
+  }
 }
 
 class Signalled : public testing::TestWithParam<const char*> {};

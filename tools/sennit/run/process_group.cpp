@@ -19,7 +19,8 @@ namespace {
   sigprocmask(SIG_SETMASK, &all, nullptr);
   prctl(PR_SET_NAME, "sennit-guard");
   char byte = 0;
-  while (read(lifeline, &byte, 1) < 0 && errno == EINTR) {
+  // Bytes come only if the launcher was started without a standard error, and the pipe has taken its number.
+  for (ssize_t got = 0; (got = read(lifeline, &byte, 1)) > 0 || (got < 0 && errno == EINTR);) {
   }
   kill(-getpid(), SIGKILL);
   _exit(0);

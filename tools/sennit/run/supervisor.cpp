@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <cstring>
 
 #include "base/clock.hpp"
@@ -20,6 +21,9 @@ std::string describe(int wait_status) {
   return fmt::format("was ended by signal {} ({})", WTERMSIG(wait_status), strsignal(WTERMSIG(wait_status)));
 }
 
+// Unlike `fmt::print`, it does not throw. A log that is full, or whose reader has gone, is no reason to end the ranks.
+void say(const std::string& text) { (void)std::fprintf(stderr, "sennit run: %s\n", text.c_str()); }
+
 }  // namespace
 
 Supervisor::Supervisor(const FailurePolicy& policy) : policy_(policy) {
@@ -29,7 +33,9 @@ Supervisor::Supervisor(const FailurePolicy& policy) : policy_(policy) {
     std::signal(SIGHUP, SIG_DFL);
     sigaddset(&signals_, SIGHUP);
   }
-  pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  sigset_t blocked = signals_;
+  sigaddset(&blocked, SIGPIPE);  // If it were ignored instead, the ranks would inherit that.
+  pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
 }
 
 void Supervisor::start(int rank, ProcessSpec spec) { launch({rank, std::move(spec)}); }
@@ -44,7 +50,7 @@ int Supervisor::wait(const std::function<void()>& on_exit) {
   while (!running_.empty()) {
     const std::optional<int> signal = next_signal();
     if (!signal) {
-      if (!stopping_) fmt::print(stderr, "sennit run: ending the {} ranks that still run\n", running_.size());
+      if (!stopping_) say(fmt::format("ending the {} ranks that still run", running_.size()));
       stop(SIGTERM);
     } else if (*signal == SIGCHLD) {
       on_exit();
@@ -71,11 +77,10 @@ void Supervisor::linger(Duration time) {
 void Supervisor::ended(Running running, int wait_status) {
   saw_failure_ |= wait_status != 0;
   if (wait_status == 0 || stopping_) return;
-  const bool restart = status_ == 0 && running.restarts++ < policy_.restarts;
+  const bool restart = (status_ == 0 || policy_.keep_going) && running.restarts++ < policy_.restarts;
   // Once one has failed the rest follow, each with a message of its own.
   if (status_ == 0 || policy_.keep_going || WIFSIGNALED(wait_status)) {
-    fmt::print(stderr, "sennit run: rank {} {}{}\n", running.rank, describe(wait_status),
-               restart ? "; restarting it" : "");
+    say(fmt::format("rank {} {}{}", running.rank, describe(wait_status), restart ? "; restarting it" : ""));
   }
   if (restart) return launch(std::move(running));
   if (status_ != 0) return;
