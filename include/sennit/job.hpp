@@ -108,7 +108,7 @@ class SENNIT_API Job {
   /// a `PeerFailed`. Nothing posted before matches anything posted after. If the job shrinks, the
   /// ranks close up in order. `endpoint`, `peers` and `world` are new, but references to them stay good; `queue` is
   /// emptied; memory regions keep their keys; groups must be split again. No other thread may use the job meanwhile.
-  /// Throws `Errc::written_off` if the job has gone on without this process.
+  /// Throws `Errc::written_off` if the job has gone on without this process. An `OnWait` may not call it.
   Recovery recover(const RecoveryOptions& options = {});
   /// Ends the epoch for all, as a failure would. On return nothing is pending here, so buffers may be freed. `recover`
   /// begins with this. Any thread may call it, except during `recover`.

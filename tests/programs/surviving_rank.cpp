@@ -26,6 +26,7 @@ Peer next_of(Job& job) { return Peer((job.rank() + 1) % job.size()); }
 /// Leaves a message with the next rank that a later epoch must not see, and then waits for ever.
 void first_epoch(Job& job) {
   const std::uint32_t epoch = job.epoch();
+  if (std::getenv("NESTS") != nullptr) job.queue().next()->check();
   job.endpoint().inject(next_of(job), kTag, bytes_of(epoch)).check();
   job.barrier();
   if (job.rank() == 0) fmt::print(stderr, "joined\n");
@@ -52,10 +53,19 @@ void later_epoch(Job& job) {
   require(job.world().all_reduce(job.rank()) == job.size() * (job.size() - 1) / 2, "the sum of the ranks");
 }
 
+/// The other ranks never enter this barrier.
+void recover_amid_a_barrier(Job& job) try {
+  job.barrier([&] { job.recover(); });
+} catch (const Error& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  job.recover();
+}
+
 }  // namespace
 
 int main() try {
   Job job = Job::join({.timeout = std::chrono::seconds(number_in("JOIN_SECONDS", 60)), .survive = true});
+  if (job.rank() == number_in("NESTS", -1)) recover_amid_a_barrier(job);
   const int timeout = number_in("WAIT_SECONDS", -1);
   while (true) {
     try {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/on_wait.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/registration.hpp"
 
@@ -210,7 +211,7 @@ bool Survival::await_the_others(Time deadline, const std::function<void()>& on_w
   while ((status = all_entered_.wait(std::clamp(deadline - now(), Duration::zero(), kInterruptPeriod)).status) ==
          Errc::timed_out) {
     if (now() >= deadline) return false;
-    if (on_wait) on_wait();
+    InOnWait::call(on_wait);
   }
   if (!status.ok()) revoke();
   return true;
@@ -226,6 +227,8 @@ void Survival::revoke() {
 }
 
 Recovery Survival::recover(const RecoveryOptions& options) {
+  if (InOnWait::this_thread())  // The call that waits would return into a world that has been destroyed.
+    throw Error(Errc::invalid_argument, "an `on_wait` cannot recover: call `revoke`, and recover outside it");
   const Time deadline = deadline_after(now(), options.timeout);
   if (!called_) {
     called_ = now();
@@ -342,7 +345,7 @@ bool Survival::wait(const Monitor::Condition& condition, Time deadline, const st
   while (!monitor_.wait_until(condition, next_look())) {
     remind();
     if (now() >= deadline) return false;
-    if (on_wait) on_wait();
+    InOnWait::call(on_wait);
   }
   return true;
 }

@@ -7,6 +7,7 @@
 
 #include "base/fork.hpp"
 #include "base/log.hpp"
+#include "base/on_wait.hpp"
 #include "job/checkpoint/restore.hpp"
 #include "job/checkpoint/save.hpp"
 
@@ -68,7 +69,8 @@ class Epoch {
   void await_collectives(const OnWait& on_wait) {
     for (Request& request : requests_) {
       Status status;
-      while ((status = request.wait(on_wait ? kInterruptPeriod : kForever).status) == Errc::timed_out) on_wait();
+      while ((status = request.wait(on_wait ? kInterruptPeriod : kForever).status) == Errc::timed_out)
+        InOnWait::call(on_wait);
       if (!status.ok()) group_.check();
       status.check();
     }

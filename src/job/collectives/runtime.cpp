@@ -4,6 +4,7 @@
 
 #include "base/clock.hpp"
 #include "base/library_thread.hpp"
+#include "base/on_wait.hpp"
 #include "base/try_allocating.hpp"
 
 namespace sennit::collectives {
@@ -123,7 +124,7 @@ void Runtime::wait_interruptibly(Lock& lock, Communicator& group, const Call& ca
     if (call.done() || now() < due) continue;
     lock.unlock();
     try {
-      on_wait();
+      InOnWait::call(on_wait);
     } catch (...) {
       abort(group);
       lock.lock();
@@ -176,7 +177,7 @@ void Runtime::flush(const OnWait& on_wait) {
   while (!closed_ && resources_.endpoint.flush(kStandBy) == Errc::timed_out && now() < deadline) {
     advance(lock, Duration::zero());
     lock.unlock();
-    if (on_wait) on_wait();
+    InOnWait::call(on_wait);
     lock.lock();
   }
 }

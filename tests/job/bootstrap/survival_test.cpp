@@ -37,6 +37,12 @@ TEST(Survival, EverySurvivorIsToldWhichRankHasFailed) {
   EXPECT_EQ(occurrences(result, "rank 3 has failed"), 4) << result;
 }
 
+TEST(Survival, AnOnWaitIsRefusedARecovery) {
+  const ShellResult result = shell("NESTS=0 sennit run -n 2 -- surviving_rank");
+  expect_all_ok(result, 2);
+  EXPECT_THAT(result.output, HasSubstr("an `on_wait` cannot recover"));
+}
+
 TEST(Survival, TheCallersOwnMistakeEndsTheJobAndIsNotRecoveredFrom) {
   const ShellResult result =
       shell("UNEQUAL_SIZES=1 VICTIMS=2 WAIT_SECONDS=0 sennit run -n 3 --keep-going -- surviving_rank");
