@@ -310,7 +310,7 @@ The next reviewer read the newest changes to closing at exit and to `refresh`, a
 | C's last error, and an exit handler | `exit` destroys a thread's objects before any handler runs. If `main` had seen an error, `sennit_last_error` then returned freed memory, and a second failure wrote to it. | The text lies in 2 KB of the thread's own, with no destructor. It now needs no allocation either. |
 | Coroutines, and the destructor of a static or thread-local object | The thread's list of their queues had gone in the same way. `resume_coroutines` read freed memory, and resumed nothing. | The list is the value of a POSIX key, which outlasts those destructors. Leaking it would have cost every thread that ends. |
 | `refresh`, and a Python signal handler that refreshes | The inner call waited for ever for the outer one's mutex. | A call asks through an endpoint that only it is using, and holds the mutex only to apply the answer. Refusing the inner call would have ended the outer one too. |
-| `recover`, and a Python signal handler that calls it amid another call | Amid a `recover`, the outer one then waited for an epoch that had come already. Amid a barrier, by the source, it frees the world under that call. | It is refused, and the handler can call `revoke`. In C++ nothing checks that an `on_wait` does not recover. |
+| `recover`, and a Python signal handler that calls it amid another call | Amid a `recover`, the outer one then waited for an epoch that had come already. Amid a barrier, by the source, it frees the world under that call. | It is refused, and the handler can call `revoke`. C++ [now refuses it too](#a-look-at-the-launcher). |
 
 These held:
 
@@ -332,3 +332,17 @@ The last reviewer read the newest changes to the core, and the plug-in's queues,
 
 Two things were seen in the source, and not tried. `disown_buffers` aborts for any unfinished operation but an inject, even a send with `copy`, which uses no buffer of the program's. And the plug-in
 does not call it, so an endpoint that is left open there still serves its regions while it lingers at exit.
+
+## A look at the launcher
+
+The next reviewer read the newest changes to the job, `sennit run` and `sennit mpirun`, the C bindings, and most of the back end for PyTorch.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| `sennit run`, and an argument in square brackets | CLI11 took it for a list. The program got `[1,2]` as `1` and `2`, and `[]` not at all. | The words after `--` are taken from the command line itself. CLI11 has no setting that keeps a list of words and leaves brackets alone. |
+| A rank's failure, and a standard error that is full, closed or without a reader | The launcher died of its own message, and all its ranks with it. If the input was closed too, the message went to the guard, which killed them. | The message may fail, `SIGPIPE` is blocked, and the guard acts only at the pipe's end. Ignoring the signal would have passed to the ranks. |
+| `--restart` with `--keep-going` | Once one rank was lost for good, no other rank of its machine was restarted. | They are, since the job goes on. |
+| `recover`, and the `on_wait` of a barrier in C++ | The barrier returned into a world that had been destroyed, and threw a bare "Invalid argument". | It is refused, as in Python. |
+
+Jobs whose ranks had closed their standard streams before joining, and went on writing to them, ran correctly: the descriptors of `sennit stat` take those numbers.
+Left as it is, and not tried: set-up that runs out of memory in an exit handler may copy an `Error` that has been destroyed.
