@@ -158,7 +158,10 @@ ssize_t CompletionQueue::wait_and_read_from(void* entries, std::size_t count, fi
     auto* const out = static_cast<Entry*>(entries);
     const ssize_t result = holding_ ? deliver_held<Entry>({out, count}, sources)
                                     : deliver(batch.first(native_.wait(batch.room(count), left)), out, sources);
-    if (result != -FI_EAGAIN) return result;
+    if (result != -FI_EAGAIN) {
+      if (holding_) native_.interrupt();  // This reader may have used up the wake-up for entries that it leaves behind.
+      return result;
+    }
     if (timeout_ms > 0) left = start + to_timeout(timeout_ms) - std::chrono::steady_clock::now();
   }
   return read_from<Entry>(entries, count, sources);
