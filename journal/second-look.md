@@ -324,7 +324,7 @@ The two that were examined slept on a futex. Without the sanitizer, none of 13,8
 
 ## A fourth look below the job
 
-The last reviewer read the newest changes to the core, and the plug-in's queues, endpoints and posting calls. It found no defect, and changed nothing. These held:
+Another reviewer read the newest changes to the core, and the plug-in's queues, endpoints and posting calls. It found no defect, and changed nothing. These held:
 
 - 16,000 runs of `sennit sim faults`: 4,000 each from the seeds 815000001, 1815000001, 1000815000001 and 2000815000001.
 - On reading alone: spare relays and the hurried search; deadlines across a new session, dormancy and late resets; the lock's stepping aside; `cancel`'s table; long accesses to sparse regions;
@@ -332,6 +332,9 @@ The last reviewer read the newest changes to the core, and the plug-in's queues,
 
 Two things were seen in the source, and not tried. `disown_buffers` aborts for any unfinished operation but an inject, even a send with `copy`, which uses no buffer of the program's. And the plug-in
 does not call it, so an endpoint that is left open there still serves its regions while it lingers at exit.
+
+A third was mended on reading alone, and has no test, since it needs three threads to meet within a few instructions. A reader in `fi_cq_sread` could use up the
+wake-up for entries that a second thread held back, and return with others, while a third fell asleep. It now passes the wake-up on.
 
 ## A look at the launcher
 
