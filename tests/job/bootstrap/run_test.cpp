@@ -111,6 +111,11 @@ TEST(Run, PassesTheProgramsArgumentsAsTheyAre) {
   EXPECT_EQ(shell("sennit run -n 1 -- printf '<%s>' '[1,2]' '[]' '' -- -n '[a]'").output, "<[1,2]><[]><><--><-n><[a]>");
 }
 
+TEST(Run, TakesEverythingAfterTheProgramForItsArguments) {
+  EXPECT_EQ(shell("sennit run -n 1 printf '<%s>' '[1,2]' '[]' --restart 3 -- -h").output,
+            "<[1,2]><[]><--restart><3><--><-h>");
+}
+
 TEST(Run, SaysWhyAProgramCannotStart) {
   const ShellResult result = shell("sennit run -n 3 -- no-such-program");
   EXPECT_NE(result.status, 0);
@@ -136,6 +141,16 @@ TEST(Run, ThatKeepsGoingRestartsRanksAfterAnotherIsLostForGood) {
       1,1) echo restarted;; esac')");
   EXPECT_EQ(result.status, 5) << result;
   EXPECT_THAT(result.output, HasSubstr("restarted"));
+}
+
+TEST(Run, ARestartThatCannotBeginCostsOnlyThatRank) {
+  const ShellResult result = job_script(R"(
+    export dir; ln -s /bin/sh $dir/sh
+    sennit run -n 2 --restart 1 --keep-going 2>$dir/log -- $dir/sh -c 'case $SENNIT_JOB_RANK in
+      0) until test -e $dir/started; do sleep 0.05; done; rm $dir/sh; exit 5;;
+      1) touch $dir/started; until grep -q "cannot run" $dir/log; do sleep 0.05; done; echo survived;; esac')");
+  EXPECT_EQ(result.status, 5) << result;
+  EXPECT_THAT(result.output, HasSubstr("survived"));
 }
 
 TEST(Run, RestartsARankThoughItCannotSaySo) {

@@ -114,13 +114,6 @@ int run(const RunOptions& options) {
   return status;
 }
 
-/// The words after `--`. CLI11 would take one such as `[1,2]` for a list, and hand over its elements.
-std::vector<std::string> words_after_mark() {
-  const auto mark = std::find(given_words.begin(), given_words.end(), std::string_view("--"));
-  if (mark == given_words.end()) return {};
-  return {mark + 1, given_words.end()};
-}
-
 const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& app) {
   const auto options = std::make_shared<RunOptions>();
   app.add_option("-n,--ranks", options->ranks, "Ranks in the whole job, spread over the machines in blocks")
@@ -141,11 +134,13 @@ const Command kRun("run", "Start this machine's ranks of a job", [](CLI::App& ap
   app.add_option("--grace", options->policy.grace_seconds, "Seconds from a rank's failure until the others are ended")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 1e6));
+  app.positionals_at_end();  // The program's options are not ours, even without the `--`.
   const CLI::Option* const command =
       app.add_option("command", options->command, "The program and its arguments, after --")->required();
   app.callback([options, command, &app] {
-    if (auto words = words_after_mark(); std::ssize(words) == std::ranges::count(app.parse_order(), command))
-      options->command = std::move(words);
+    // CLI11 takes a word such as `[1,2]` for a list, and has handed over its elements.
+    const auto words = given_words.last(std::ranges::count(app.parse_order(), command));
+    options->command.assign(words.begin(), words.end());
     if (const int status = run(*options); status != 0) throw CLI::RuntimeError(status);
   });
 });

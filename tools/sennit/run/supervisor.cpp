@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/clock.hpp"
+#include "sennit/status.hpp"
 
 namespace sennit::tool {
 namespace {
@@ -46,6 +47,14 @@ void Supervisor::launch(Running running) {
   running_.emplace(group_.start(spec), std::move(running));
 }
 
+bool Supervisor::try_to_restart(const Running& running) try {
+  launch(running);
+  return true;
+} catch (const Error& error) {
+  say(fmt::format("rank {} has failed for good: {}", running.rank, error.what()));
+  return false;
+}
+
 int Supervisor::wait(const std::function<void()>& on_exit) {
   while (!running_.empty()) {
     const std::optional<int> signal = next_signal();
@@ -82,7 +91,7 @@ void Supervisor::ended(Running running, int wait_status) {
   if (status_ == 0 || policy_.keep_going || WIFSIGNALED(wait_status)) {
     say(fmt::format("rank {} {}{}", running.rank, describe(wait_status), restart ? "; restarting it" : ""));
   }
-  if (restart) return launch(std::move(running));
+  if (restart && try_to_restart(running)) return;
   if (status_ != 0) return;
   status_ = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : kSignalStatusBase + WTERMSIG(wait_status);
   if (!policy_.keep_going) deadline_ = deadline_after(now(), timeout_from_seconds(policy_.grace_seconds));

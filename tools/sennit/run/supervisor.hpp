@@ -38,6 +38,7 @@ class Supervisor {
   };
 
   void launch(Running running);
+  bool try_to_restart(const Running& running);
   void ended(Running running, int wait_status);
   void suspend();
   void stop(int signal);
