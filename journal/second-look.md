@@ -349,3 +349,16 @@ The next reviewer read the newest changes to the job, `sennit run` and `sennit m
 
 Jobs whose ranks had closed their standard streams before joining, and went on writing to them, ran correctly: the descriptors of `sennit stat` take those numbers.
 Left as it is, and not tried: set-up that runs out of memory in an exit handler may copy an `Error` that has been destroyed.
+
+## A second look at the launcher
+
+The next reviewer read those changes, `sennit run`, `sennit mpirun`, and most of joining a job.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| `--restart` with `--keep-going`, and a program that has been removed or is no longer executable | The launcher died of the failed start, and the healthy ranks with it. | That rank has failed for good, and the usual policy follows. Trying again at once would only use up its restarts. |
+| `sennit run` without `--`, and the program's arguments | Brackets were still taken apart, and the launcher silently took `--pin` or `--restart 3` for itself. | Everything from the program's name on is the command, as with `env`. Demanding the `--` would have broken lines that work. |
+| `sennit mpirun`, and a program's argument such as `osc` | It was taken for the user's own setting of that parameter, so the flag was left out. | A name counts only after `--mca` or `--gmca`. |
+
+400 random lists of awkward words reached the program unchanged through `sennit run`, with or without `--`. They also reached a stand-in for Open MPI unchanged through `sennit mpirun`.
+Left as it is: `sennit mpirun -- program`, with no count of ranks before the `--`, is refused with a message.

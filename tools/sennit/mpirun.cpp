@@ -58,11 +58,19 @@ std::vector<std::string> exports() {
   return flags;
 }
 
+/// Open MPI takes `--mca` and `--gmca`, also with one dash.
+bool sets_parameter(const std::vector<std::string>& arguments, std::string_view name) {
+  const auto sets = [&](const std::string& flag, const std::string& word) {
+    return flag.starts_with('-') && flag.ends_with("mca") && word == name;
+  };
+  return std::ranges::adjacent_find(arguments, sets) != arguments.end();
+}
+
 std::vector<std::string> command_line(const std::vector<std::string>& arguments) {
   std::vector<std::string> words{"mpirun"};
   for (const auto& [name, value] : kParameters) {
     // Open MPI refuses a parameter that is given twice. The user's stands, and the announcement shows what came of it.
-    if (std::ranges::count(arguments, name) == 0) words.insert(words.end(), {"--mca", name, value});
+    if (!sets_parameter(arguments, name)) words.insert(words.end(), {"--mca", name, value});
   }
   const std::vector<std::string> flags = exports();
   words.insert(words.end(), flags.begin(), flags.end());

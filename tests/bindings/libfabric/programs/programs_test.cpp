@@ -204,6 +204,12 @@ TEST_P(Programs, SennitMpirunBuffersStandardSendsUnlessToldNotToAndNeverSynchron
   EXPECT_EQ(confirmed.status, 0) << confirmed;
 }
 
+TEST(SennitMpirun, DoesNotTakeAProgramsArgumentForAParameter) {
+  const ShellResult result = shell(R"(sennit mpirun --allow-run-as-root -mca btl self -np 1 \
+    sh -c 'echo "<$OMPI_MCA_osc> <$OMPI_MCA_btl>"' sh --model osc)");
+  EXPECT_THAT(result.output, HasSubstr("<rdma,sm> <self>"));
+}
+
 TEST(SennitMpirun, DoesNotBlameAnotherTransportIfMpirunRefusesToStart) {
   const ShellResult result = shell(SENNIT_BUILD_DIR "/bin/sennit mpirun --no-such-flag -np 1 true");
   EXPECT_NE(result.status, 0);
