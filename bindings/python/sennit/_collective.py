@@ -87,7 +87,11 @@ class CollectiveRequest(Request[T]):
             try:
                 result, left, right = (np.frombuffer(view, dtype) for view in views)
                 # Copies, since a traceback may outlive the memory. NumPy refuses to cut fractions off.
-                np.copyto(result, function(left.copy(), right.copy()))
+                combined = function(left.copy(), right.copy())
+                if np.size(combined) != result.size:  # NumPy would repeat a single value.
+                    raise error_for("invalid_argument", "an operation gets flat pieces of the arrays, and must combine them "
+                                                        f"element by element: this one made {np.size(combined)} of {result.size}")
+                np.copyto(result, combined)
                 return True
             except BaseException as error:
                 raised.append(error)

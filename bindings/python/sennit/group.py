@@ -69,8 +69,8 @@ class Group:
     Each call blocks and returns its output, and has an `async_` form that returns a request to `wait()` for or `await`.
     The output is a new array unless `out` is given. Blocks are cut along the first axis: evenly, or with `counts[r]` rows
     for rank r. `op` is an `Op` from `sum` to `bit_xor`, the name of one, "average", or an associative function of two arrays
-    such as `np.hypot`. Unless that is `commutative`, its left operand comes from lower ranks. The result keeps the dtype, as with
-    `np.add`: small integers wrap around, and the sum of booleans is their "or".
+    such as `np.hypot`. That gets flat pieces, so it must work element by element. Unless it is `commutative`, its left operand comes
+    from lower ranks. The result keeps the dtype, as with `np.add`: small integers wrap around, and the sum of booleans is their "or".
 
     If ranks disagree about a call or one fails, that call and all later ones of the group raise `Error` on every rank.
     Ctrl-C in a blocking call aborts the group or, if the job survives failures, revokes the epoch.

@@ -159,6 +159,9 @@ class Failures(unittest.TestCase):
     def test_an_operation_may_not_have_its_fractions_cut_off(self):
         self.assertRaises((TypeError, sennit.Canceled), world.split(0).all_reduce, 3, np.hypot)
 
+    def test_an_operation_must_give_a_result_for_each_element(self):
+        self.assertRaises((sennit.InvalidArgument, sennit.Canceled), world.split(0).all_reduce, np.eye(2), np.matmul)
+
     def test_a_call_that_nobody_joins_times_out_and_does_not_keep_the_process_from_exiting(self):
         lonely = world.split(0)
         if rank == 0:
