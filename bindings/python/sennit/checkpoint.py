@@ -140,6 +140,8 @@ def _buffers_of(name: str, value: Any) -> list[tuple[str, Any]]:
     is_array = isinstance(value, np.ndarray)
     if not (value.flags if is_array else memoryview(value)).c_contiguous:
         raise InvalidArgument(f"the memory of {name!r} must be contiguous")
+    name.encode()  # The core would refuse a lone surrogate on this rank alone.
     if not is_array:
+        _core.start_of(value)  # And likewise a view of Python objects.
         return [(name, value)]
     return [(name, np.asarray(value).reshape(-1).view(np.uint8)), (f"{name} of {value.dtype} {value.shape}", bytearray())]

@@ -60,6 +60,10 @@ with sennit.join(survive=True) as job:
         assert raises(sennit.InvalidArgument, lambda: checkpoint.restore(weights=into)) and not into.any()
     unpicklable = (each for each in ()) if job.rank == 0 else 0
     assert raises(TypeError if job.rank == 0 else sennit.InvalidArgument, lambda: checkpoint.save(value=unpicklable))
+    for unusable in {"\udce9": np.ones(1)}, {"weights": memoryview(np.array([None]))}:
+        for call in checkpoint.save, checkpoint.restore:
+            assert raises((UnicodeError, TypeError) if job.rank == 0 else sennit.InvalidArgument,
+                          lambda: call(**(unusable if job.rank == 0 else {})))
     weights = np.empty(1 << 20, np.float32)
     restored = checkpoint.restore(weights=weights)
     assert (restored.version, restored.parts, restored.part) == (2, 3, job.rank * 2 if shrinks else job.rank)
