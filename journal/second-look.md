@@ -362,3 +362,18 @@ The next reviewer read those changes, `sennit run`, `sennit mpirun`, and most of
 
 400 random lists of awkward words reached the program unchanged through `sennit run`, with or without `--`. They also reached a stand-in for Open MPI unchanged through `sennit mpirun`.
 Left as it is: `sennit mpirun -- program`, with no count of ranks before the `--`, is refused with a message.
+
+## A fifth look at the job
+
+The next reviewer read the collectives' driver and notices, the checkpoint, the agreement, and the Python and torch packages. Both finds begin with a caller's bad argument.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| A reduction in Python, and `np.matmul` | The operation gets flat pieces, so it returned their dot product. NumPy repeated that number over the result, with success. | A result must have as many elements as its operands. Passing whole arrays would rule out reducing them in pieces. |
+| Python's `save`, and a name with a lone surrogate or a view of objects | That rank failed alone, and its next save joined the others' last. The version then held two different steps. | Both are found first, and every rank refuses the call. |
+
+These held:
+
+- Three ranks under `survive`, with DistributedDataParallel, a subgroup, futures and receives from any rank, while threads revoked the epoch at random moments. After some 800 recoveries
+  over each provider, the weights were those of a run without faults.
+- A C program whose own operation called `exit`, in a blocking and in a nonblocking reduction.
