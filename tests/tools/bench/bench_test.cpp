@@ -92,6 +92,13 @@ TEST(BenchAlone, RunsAnIncastOverTcp) {
   }
 }
 
+TEST(BenchAlone, RefusesEmptyMessagesOverTcp) {
+  const ShellResult result =
+      shell("sennit run -n 2 --grace 0.1 -- sennit bench incast --tcp --first-contact --sizes 0,1");
+  EXPECT_NE(result.status, 0);
+  EXPECT_THAT(result.output, HasSubstr("TCP has no empty messages"));
+}
+
 TEST(BenchAlone, SaysHowToStartIt) {
   const ShellResult result = shell("SENNIT_KEY=k sennit bench latency");
   EXPECT_EQ(result.status, 1);

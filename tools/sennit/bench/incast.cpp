@@ -161,7 +161,12 @@ const Benchmark kIncast("incast", "Many ranks send to one machine at the same in
   app.add_flag("--first-contact", options->first_contact, "Start each round without sessions");
   app.add_flag("--tcp", options->tcp, "Use the kernel's TCP instead, to compare");
   app.add_flag("--json", options->json, "Print one line of JSON");
-  app.callback([options] { Incast(*options).run(); });
+  app.callback([options] {
+    if (options->tcp && std::ranges::min(options->sizes) == 0) {
+      throw CLI::ValidationError("--sizes cannot hold 0 with --tcp, since TCP has no empty messages");
+    }
+    Incast(*options).run();
+  });
 });
 
 }  // namespace
