@@ -377,3 +377,20 @@ These held:
 - Three ranks under `survive`, with DistributedDataParallel, a subgroup, futures and receives from any rank, while threads revoked the epoch at random moments. After some 800 recoveries
   over each provider, the weights were those of a run without faults.
 - A C program whose own operation called `exit`, in a blocking and in a nonblocking reduction.
+
+## A look at the other tools
+
+The next reviewer read those changes, the monitor, `sennit bench`, `sennit info`, `sennit stat`, the night with its plans and checks, and the dissector. It found no wrong answer, hang or way in.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| `sennit bench incast --tcp --first-contact`, and a size of 0 | The receiver waited for nothing, so the next row met that row's closed connections and failed. | The size is refused. TCP has no empty messages, so the row would have timed nothing. |
+
+These held:
+
+- 120 short nights of all four patterns, on 1 to 9 ranks, with steps of 1 to 250,001 bytes. Half had `--flip-bit`, which was noticed wherever a rank received anything.
+- 32 surviving nights in which the first or last rank was killed, some in the first step or as the warm-up ended. A flipped bit still failed the run.
+- Every benchmark with odd sizes, and windows of 1 and 8,192.
+- The dissector, on 2,382 frames of a recovery, floods and a checkpoint under loss. A damaged copy raised no error in it either, though most of that stopped at the checksum.
+
+Left as it is: `sennit info --json` fails with a message if a setting, such as a path, is not UTF-8.
