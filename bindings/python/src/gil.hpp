@@ -28,6 +28,14 @@ template <class Call>
 /// How many of this thread's calls into the library are waiting for a signal's handler to return.
 inline thread_local int interrupted_calls = 0;
 
+/// Runs Python's signal handlers, and throws what they raise, such as Ctrl-C's `KeyboardInterrupt`.
+inline void check_signals() {
+  ++interrupted_calls;
+  const bool raised = PyErr_CheckSignals() != 0;
+  --interrupted_calls;
+  if (raised) throw py::error_already_set();
+}
+
 /// In place of `py::gil_scoped_release`.
 class GilReleased {
  public:
@@ -38,12 +46,13 @@ class GilReleased {
   /// Takes the GIL for long enough to do as `check_signals`.
   void check_signals() {
     restore();
-    std::optional<py::error_already_set> raised;
-    ++interrupted_calls;
-    if (PyErr_CheckSignals() != 0) raised.emplace();
-    --interrupted_calls;
+    try {
+      python::check_signals();
+    } catch (const py::error_already_set&) {
+      thread_ = PyEval_SaveThread();
+      throw;
+    }
     thread_ = PyEval_SaveThread();
-    if (raised) throw py::error_already_set(*raised);
   }
 
  private:
@@ -55,10 +64,5 @@ class GilReleased {
 };
 
 using WithoutGil = py::call_guard<GilReleased>;
-
-/// Runs Python's signal handlers, and throws what they raise, such as Ctrl-C's `KeyboardInterrupt`.
-inline void check_signals() {
-  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-}
 
 }  // namespace sennit::python

@@ -6,6 +6,7 @@ import signal
 import sys
 import threading
 import unittest
+from pathlib import Path
 
 import sennit
 
@@ -88,11 +89,35 @@ def recover_in_handler():
     job.finish()
 
 
+def recover_in_flush():
+    """The flush would go on in the next epoch, where nothing has been injected, and succeed."""
+    pids = job.all_gather(os.getpid())
+    if job.rank == 0:
+        def handle(*_):
+            job.revoke()
+            os.kill(pids[1], signal.SIGCONT)
+            job.recover()
+
+        signal.signal(signal.SIGALRM, handle)
+        job.receive(1, 1, bytearray()).wait()
+        os.kill(pids[1], signal.SIGSTOP)
+        while any(task.read_text().rsplit(") ")[-1][0] != "T" for task in Path(f"/proc/{pids[1]}/task").glob("*/stat")):
+            os.sched_yield()
+        job.inject(1, 2, b"lost")
+        signal.alarm(1)
+        expect_raises(sennit.InvalidArgument, job.flush)
+    else:
+        job.inject(0, 1, b"")
+        expect_raises(sennit.PeerFailed, lambda: job.next_write().wait())
+    job.recover()
+    job.finish()
+
+
 collectives = {"barrier": job.barrier, "all_gather": lambda: job.all_gather(0), "split": lambda: job.world.split(0),
                "split_by_machine": job.world.split_by_machine, "all_reduce": lambda: job.world.all_reduce(1)}
 if name in collectives:
     collective(collectives[name])
 else:
     {"close": close, "refresh": refresh, "refresh_in_handler": refresh_in_handler,
-     "recover_in_handler": recover_in_handler}[name]()
+     "recover_in_handler": recover_in_handler, "recover_in_flush": recover_in_flush}[name]()
 os.write(1, f"ok {job.rank} of {job.size}\n".encode())
