@@ -394,3 +394,16 @@ These held:
 - The dissector, on 2,382 frames of a recovery, floods and a checkpoint under loss. A damaged copy raised no error in it either, though most of that stopped at the checksum.
 
 Left as it is: `sennit info --json` fails with a message if a setting, such as a path, is not UTF-8.
+
+## A look at the algorithms, and at Python's flush
+
+The next reviewer read the collectives' algorithms, membership's overlay and contacts, and C's posting calls, and found nothing in them.
+Python's `flush` waits in slices of 100 ms, so that it sees signals. Both of these finds lie between two slices.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| `flush`, and a signal's handler that calls `recover` | The next slice flushed the new epoch's endpoint, and reported success for a message that was lost. | That `recover` is refused amid any call, and not only amid those that wait by `on_wait`. Comparing epochs would have mended `flush` alone. |
+| Threads that flush at once, and a peer's death | A thread that was waiting for the GIL missed the failure, which the others had taken, and reported success. Beside a busy thread, 4 of 20 trials showed it. | Slices take turns, and a failure is kept for the flushes under way. Without turns, a slice could succeed before another had recorded the failure. |
+
+These held: random collectives in random subgroups of jobs of 5 to 75 ranks on uneven machines, some at 2% loss. They had uneven and empty blocks, misaligned arrays,
+results in place, an operation that does not commute, and up to 80 calls at once. All 670,000 results were right.

@@ -1,6 +1,5 @@
 // The posting calls.
 #include "bindings.hpp"
-#include "interruptible.hpp"
 
 namespace sennit::python {
 namespace {
@@ -48,14 +47,7 @@ void inject(Self& self, int to, Tag tag, py::handle data) {
   (GilReleased(), self.endpoint().inject(Peer(to), tag, buffer.bytes())).check();
 }
 
-void flush(Self& self, double timeout) {
-  Status status;
-  interruptibly(timeout_from_seconds(timeout), [&](Duration slice) {
-    status = (GilReleased(), self.endpoint().flush(slice));
-    return status != Errc::timed_out;
-  });
-  status.check();
-}
+void flush(Self& self, double timeout) { self.flushes.flush(self.endpoint(), timeout_from_seconds(timeout)).check(); }
 
 auto read(Self& self, int from, Remote source, py::handle buffer, py::handle counter, bool fence) {
   return self.requests.start(buffer, Buffer::write, counter, [&](void* context, Bytes bytes, Counter* counted) {

@@ -3,6 +3,8 @@
 import ast
 import asyncio
 import pathlib
+import signal
+import socket
 import unittest
 
 import numpy as np
@@ -71,6 +73,18 @@ class Endpoints(unittest.IsolatedAsyncioTestCase):
         async for event in self.server.events():
             self.assertEqual((event.kind, event.address), ("closed", address))
             self.server.close()
+
+
+class Flushing(unittest.TestCase):
+    def test_a_flush_hears_of_a_failure_that_another_reports_meanwhile(self):
+        """The signal's handler stands for a second thread, which runs while the first is between two of its waits."""
+        with sennit.Endpoint(providers="udp", peer_timeout="3s") as endpoint, socket.socket(type=socket.SOCK_DGRAM) as silent:
+            silent.bind(("127.0.0.1", 0))
+            signal.signal(signal.SIGALRM, lambda *_: self.assertRaises(sennit.PeerFailed, endpoint.flush))
+            endpoint.inject(f"127.0.0.1:{silent.getsockname()[1]}", 1, b"lost")
+            signal.alarm(1)
+            self.assertRaises(sennit.PeerFailed, endpoint.flush)
+            endpoint.flush()
 
 
 class Stubs(unittest.TestCase):
