@@ -405,5 +405,8 @@ Python's `flush` waits in slices of 100 ms, so that it sees signals. Both of the
 | `flush`, and a signal's handler that calls `recover` | The next slice flushed the new epoch's endpoint, and reported success for a message that was lost. | That `recover` is refused amid any call, and not only amid those that wait by `on_wait`. Comparing epochs would have mended `flush` alone. |
 | Threads that flush at once, and a peer's death | A thread that was waiting for the GIL missed the failure, which the others had taken, and reported success. Beside a busy thread, 4 of 20 trials showed it. | Slices take turns, and a failure is kept for the flushes under way. Without turns, a slice could succeed before another had recorded the failure. |
 
+A reduction's own operation that threw `Error(timed_out)` gave that status to every member's request, where it means that the call goes on. So a Python rank
+of the same job waited for ever. That code, and `ok`, now become `canceled`. The thrower's blocking call still gets its own exception.
+
 These held: random collectives in random subgroups of jobs of 5 to 75 ranks on uneven machines, some at 2% loss. They had uneven and empty blocks, misaligned arrays,
 results in place, an operation that does not commute, and up to 80 calls at once. All 670,000 results were right.

@@ -175,6 +175,17 @@ void throwing_operation(Job& job, const Words& /*words*/) {
   expect_failure(job, [&](Group& group) { group.all_reduce(values, values, Reduction::of<int>(fussy)); });
 }
 
+/// Of a request, these two codes would say that the call goes on, and that it has succeeded.
+void operation_that_throws_a_code(Job& job, const Words& /*words*/) {
+  for (const Errc code : {Errc::timed_out, Errc::ok}) {
+    std::vector<int> values(1 << 20);
+    const auto fussy = [&](int a, int b) { return job.rank() == 0 ? throw Error(code, "no sums today") : a + b; };
+    Group group = job.world().split(0);
+    const Status status = group.async_all_reduce(values, values, Reduction::of<int>(fussy)).wait().status;
+    require(status == Errc::canceled, fmt::format("a request that ended with `{}`", name(status.code())));
+  }
+}
+
 void operation_that_frees_a_group(Job& job, const Words& /*words*/) {
   std::optional<Group> spare = job.world().split(0);
   std::vector<int> values(1 << 20, 1);
@@ -344,6 +355,7 @@ int main(int count, char** arguments) try {
                                                                       {"die", die},
                                                                       {"counts", disagree_on_counts},
                                                                       {"throw", throwing_operation},
+                                                                      {"code", operation_that_throws_a_code},
                                                                       {"free", operation_that_frees_a_group},
                                                                       {"own", exception_that_owns_a_group},
                                                                       {"mourn", wait_for_the_dead},

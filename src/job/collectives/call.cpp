@@ -19,7 +19,8 @@ Errc code_of(const std::exception_ptr& exception) try {
 } catch (const OperationThrew& threw) {
   return code_of(*threw.exception);
 } catch (const Error& error) {
-  return error.code();
+  // As the status of a request, these two would say that the call has succeeded, or that it goes on.
+  return error.code() == Errc::ok || error.code() == Errc::timed_out ? Errc::canceled : error.code();
 } catch (const std::bad_alloc&) {
   return Errc::out_of_resources;
 } catch (...) {

@@ -95,6 +95,8 @@ TEST(Groups, AnOperationThatThrowsFailsEveryRankAndReachesItsCaller) {
   expect_every_rank_to_fail("throw", "no sums today", 1);
 }
 
+TEST(Groups, ARequestWhoseOperationThrowsSeemsNeitherPendingNorSuccessful) { expect_all_ok(run_job("code"), kRanks); }
+
 TEST(Groups, AbortEndsTheCallsOfAllMembers) { expect_every_rank_to_fail("disagree 4 abort 200000", "rank 4 aborted"); }
 
 TEST(Groups, ARankThatDiesAmidLargeCallsFailsAllOthers) {
