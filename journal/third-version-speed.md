@@ -2,7 +2,7 @@
 
 **The problem.** Version 0.2 gave up speed where nothing is lost. The short paths ([over datagrams](short-path-udp.md), and over shared memory below) were
 meant to end that, and many rules of the protocol changed beside them. This page has what came of it. [docs/performance.md](../docs/performance.md) has the
-commands and the ranges.
+commands, and the figures of the final code, which are later than these and have [raw results](results/third-version/README.md).
 
 The figures are from three sessions on idle AMD EPYC machines of 32 cores, without AVX-512. Most are from the last, at fcf6c89. Those marked * are from the
 two before it, at most an hour of commits earlier. In the last session the night on `clean` at 3 x 8 ran out of time while the host was starving the virtual
