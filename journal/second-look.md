@@ -410,3 +410,18 @@ of the same job waited for ever. That code, and `ok`, now become `canceled`. The
 
 These held: random collectives in random subgroups of jobs of 5 to 75 ranks on uneven machines, some at 2% loss. They had uneven and empty blocks, misaligned arrays,
 results in place, an operation that does not commute, and up to 80 calls at once. All 670,000 results were right.
+
+## A look at the torch back end and the checkpoint
+
+The next reviewer read those changes, the torch back end, the checkpoint's save, restore and repair, and `exchange`. Both finds come of the slices of Python's `flush`.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| Python's `flush`, and another thread that keeps injecting to a slow receiver | Each slice began a new flush, which waited for the later messages too. With a backlog of over 100 ms none ever ended. | Open. Pause the injecting threads first, or give a timeout. |
+| Threads that call `flush(0)` at once | One that did not get its turn raised `TimedOut` with nothing pending, in 2 of 150,000 calls. | Open. The call may be made again. |
+
+These held:
+
+- Seven of torch's calls on three ranks, with six dtypes, empty and scalar shapes, layouts that differed between the ranks, and outputs that were the inputs.
+- Checkpoints of changing sizes under random revocations and kills: 243 recoveries with replacements, and 141 at 1% loss while the job shrank from seven ranks to one.
+  No version went back, every byte was right, and each part had exactly one reader.
