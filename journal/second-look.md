@@ -417,8 +417,8 @@ The next reviewer read those changes, the torch back end, the checkpoint's save,
 
 | what met | what happened | the fix, and what it was chosen over |
 |---|---|---|
-| Python's `flush`, and another thread that keeps injecting to a slow receiver | Each slice began a new flush, which waited for the later messages too. With a backlog of over 100 ms none ever ended. | Open. Pause the injecting threads first, or give a timeout. |
-| Threads that call `flush(0)` at once | One that did not get its turn raised `TimedOut` with nothing pending, in 2 of 150,000 calls. | Open. The call may be made again. |
+| Python's `flush`, and another thread that keeps injecting to a slow receiver | Each slice began a new flush, which waited for the later messages too. With a backlog of over 100 ms none ever ended. | `Endpoint::flush` takes an `on_wait`, so Python makes one call, which took 0.6 s there. Longer slices would have delayed Ctrl-C. |
+| Threads that call `flush(0)` at once | One that did not get its turn raised `TimedOut` with nothing pending, in 2 of 150,000 calls. | The same, which leaves no slices to take turns. |
 
 These held:
 

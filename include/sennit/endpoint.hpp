@@ -98,6 +98,8 @@ class SENNIT_API Endpoint {
   /// Waits until everything injected so far is delivered. Returns the first failure since the last flush, if any;
   /// threads that flush at the same time each get it.
   Status flush(Duration timeout = kForever);
+  /// The same, and calls `on_wait` while it waits. If that throws, any failure is left for the next flush.
+  Status flush(Duration timeout, const OnWait& on_wait);
 
   Status receive(Peer from, Tag tag, const IoVec& buffer, const ReceiveOptions& options = {});
   /// Completes with the message that such a receive would get now, or with `no_message`.

@@ -6,7 +6,6 @@
 #include <map>
 #include <string>
 
-#include "flushes.hpp"
 #include "process_bound.hpp"
 #include "requests.hpp"
 #include "sennit/sennit.hpp"
@@ -46,7 +45,6 @@ class EndpointHandle {
 
   Requests requests{*this};  ///< First, so that the buffers outlive the endpoint.
   bool recovering = false;   ///< `recover` has been called, and has yet to return.
-  Flushes flushes;
 
  private:
   struct Alone {

@@ -47,7 +47,10 @@ void inject(Self& self, int to, Tag tag, py::handle data) {
   (GilReleased(), self.endpoint().inject(Peer(to), tag, buffer.bytes())).check();
 }
 
-void flush(Self& self, double timeout) { self.flushes.flush(self.endpoint(), timeout_from_seconds(timeout)).check(); }
+void flush(Self& self, double timeout) {
+  GilReleased released;
+  self.endpoint().flush(timeout_from_seconds(timeout), [&] { released.check_signals(); }).check();
+}
 
 auto read(Self& self, int from, Remote source, py::handle buffer, py::handle counter, bool fence) {
   return self.requests.start(buffer, Buffer::write, counter, [&](void* context, Bytes bytes, Counter* counted) {

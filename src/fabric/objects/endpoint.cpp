@@ -42,7 +42,8 @@ void Endpoint::count_remote_accesses(Counter* reads, Counter* writes) { state_->
   });
 }
 
-Status Endpoint::flush(Duration timeout) { return state_->flush(timeout); }
+Status Endpoint::flush(Duration timeout) { return state_->flush(timeout, {}); }
+Status Endpoint::flush(Duration timeout, const OnWait& on_wait) { return state_->flush(timeout, on_wait); }
 
 [[gnu::flatten, gnu::hot]] Status Endpoint::receive(Peer from, Tag tag, const IoVec& buffer,
                                                     const ReceiveOptions& options) {

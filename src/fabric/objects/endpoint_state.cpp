@@ -1,5 +1,10 @@
 #include "fabric/objects/endpoint_state.hpp"
 
+#include <algorithm>
+#include <mutex>
+
+#include "base/on_wait.hpp"
+
 namespace sennit::fabric {
 
 EndpointState::EndpointState(std::shared_ptr<DomainState> owner, const EndpointOptions& options)
@@ -34,14 +39,24 @@ Status EndpointState::put_back(const Completion& received, ConstBytes bytes) {
   return post(ReceiveOptions{}, [&](messaging::Messenger&) { return stack_->put_back(received, bytes); });
 }
 
-Status EndpointState::flush(Duration timeout) {
+Status EndpointState::flush(Duration timeout, const OnWait& on_wait) {
+  constexpr Duration kInterruptPeriod = std::chrono::milliseconds(100);
   if (inherited()) return Errc::closed;
-  const auto locked = lock();
+  std::unique_lock locked(progress());
   if (health() != Errc::ok) return health();
   messaging::Messenger& messenger = stack_->messenger();
   const messaging::FlushMark mark = messenger.flush_mark();
   const auto flushed = [&] { return messenger.flushed(mark); };
   if (messenger.take_transmit_due()) progress().posted();
+  while (on_wait && timeout > kInterruptPeriod && !flushed()) {
+    const Time start = std::chrono::steady_clock::now();
+    if (progress().wait(flushed, kInterruptPeriod)) break;
+    locked.unlock();
+    InOnWait::call(on_wait);
+    if (inherited()) return Errc::closed;
+    locked.lock();
+    timeout = std::max<Duration>(timeout - (std::chrono::steady_clock::now() - start), Duration::zero());
+  }
   return flushed() || progress().wait(flushed, timeout) ? messenger.flush_result(mark) : Errc::timed_out;
 }
 

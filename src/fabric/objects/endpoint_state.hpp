@@ -75,7 +75,7 @@ class EndpointState : public InDomain {
   }
 
   Status put_back(const Completion& received, ConstBytes bytes);
-  Status flush(Duration timeout);
+  Status flush(Duration timeout, const OnWait& on_wait);
   std::optional<PeerEvent> next_event(Duration timeout);
   int event_descriptor();
   bool is_open() const;

@@ -89,6 +89,37 @@ def recover_in_handler():
     job.finish()
 
 
+def stop(pid):
+    os.kill(pid, signal.SIGSTOP)
+    while any(task.read_text().rsplit(") ")[-1][0] != "T" for task in Path(f"/proc/{pid}/task").glob("*/stat")):
+        os.sched_yield()
+
+
+def inject_in_flush():
+    """A flush that also waited for later messages would never end beside a steady stream with a slow receiver."""
+    pids = job.all_gather(os.getpid())
+    if job.rank == 0:
+        def handle(*_):
+            stop(pids[2])
+            job.inject(2, 2, b"later")
+            os.kill(pids[1], signal.SIGCONT)
+
+        signal.signal(signal.SIGALRM, handle)
+        for rank in 1, 2:
+            job.receive(rank, 1, bytearray()).wait()
+        stop(pids[1])
+        job.inject(1, 2, b"earlier")
+        signal.alarm(1)
+        try:
+            job.flush()
+        finally:
+            os.kill(pids[2], signal.SIGCONT)
+    else:
+        job.inject(0, 1, b"")
+        job.receive(0, 2, bytearray(8)).wait()
+    job.barrier()
+
+
 def recover_in_flush():
     """The flush would go on in the next epoch, where nothing has been injected, and succeed."""
     pids = job.all_gather(os.getpid())
@@ -100,9 +131,7 @@ def recover_in_flush():
 
         signal.signal(signal.SIGALRM, handle)
         job.receive(1, 1, bytearray()).wait()
-        os.kill(pids[1], signal.SIGSTOP)
-        while any(task.read_text().rsplit(") ")[-1][0] != "T" for task in Path(f"/proc/{pids[1]}/task").glob("*/stat")):
-            os.sched_yield()
+        stop(pids[1])
         job.inject(1, 2, b"lost")
         signal.alarm(1)
         expect_raises(sennit.InvalidArgument, job.flush)
@@ -119,5 +148,5 @@ if name in collectives:
     collective(collectives[name])
 else:
     {"close": close, "refresh": refresh, "refresh_in_handler": refresh_in_handler,
-     "recover_in_handler": recover_in_handler, "recover_in_flush": recover_in_flush}[name]()
+     "recover_in_handler": recover_in_handler, "recover_in_flush": recover_in_flush, "inject_in_flush": inject_in_flush}[name]()
 os.write(1, f"ok {job.rank} of {job.size}\n".encode())
