@@ -206,3 +206,23 @@ about 1,800 times in a run with 32 ranks, against 30,000 before. Only fewer pack
 A spare that is started beside it avoids that.
 
 **The surviving night on 320 machines took 132 detours.** The slice without faults took none.
+
+### The run for the release
+
+It is of `e6f6c135`, on 320 machines, and was made once. One script on every machine ran three slices, a surviving night and a chaos run in a row, after two rehearsals on four machines.
+Nothing failed and no machine was left out. Afterwards one line of the library changed, in the handling of a custom reduction that throws.
+
+| | `0f0d74b` | `e6f6c135` |
+|---|---|---|
+| the slice, s | 106 | 119, 107, 96 |
+| its median step, s | 1.46 | 2.02, 1.87, 1.69 |
+| its slowest step, s | 8.1 | 5.8, 5.9, 4.7 |
+| retransmissions, of 260 million packets | 8,067 | 20,938, 17,030, 15,756 |
+| cost of a crash, a pause, a partition, rank 0's machine and a replaced machine, s | 5.2, 18.8, 16.8, 11.7, 62.8 | 7.3, 17.2, 17.4, 8.4, 62.1 |
+| path trials and detours in the surviving night | 60,228 and 132 | 153,725 and none |
+
+The two columns are of different machines, so neither the longer median step nor the shorter gather can be put down to the code. On four machines the two rehearsals, of `162a2fe` and `cde8f585`,
+took 32.7 to 34.1 s and 30.0 to 31.4 s for a slice, again on different machines. The crash came 4.8 s into a step, which is most of its cost. The further trials are probably those of [the hurried search](paths.md).
+
+**Rank 0's machine exited 19, 12 and 10 s after the median one,** in the three slices. The others were within about 3 s of each other. In earlier runs on 250 machines the last was up to 9 s late, and was not
+always rank 0's. It looks like endpoints that linger for their whole 10 s, one after the other, but it was not looked into.
