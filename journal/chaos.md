@@ -610,3 +610,19 @@ The other (seed 1729) raised the alarm for a put-back message of 15 bytes, which
 
 The changes to fault tests since the last check were read too. One had lost some of its edge: with the mend taken out, the test of a caller that always holds the lock failed 7 times in 10 before its change, and 6 in 13 after.
 It now runs five rounds, and failed 6 times in 6.
+
+## A million seeds for the release
+
+These runs of `sennit sim` are of `d311c1e0`. None gave a wrong answer.
+
+| kind | first seed | runs | a live peer was given up in |
+|---|---|---|---|
+| `faults` | 641000001 | 400,000 | none |
+| `faults`, with hubs | 1641000001 | 200,000 | 1641193147 |
+| `faults`, with detours | 1000641000001 | 330,000 | none |
+| `faults`, with dead relays and a pause | 2000641000001 | 40,000 | 11, of which the first is 2000641002479 |
+| `survival` | 641000001 | 10,000 | none |
+| `survival`, combined | 1641000001 | 10,000 | none |
+| `checkpoints` | 641000001 | 10,000 | none |
+
+In all twelve the network, or one link of it, loses 30% of its packets. Their traces were not read further.
