@@ -425,3 +425,16 @@ These held:
 - Seven of torch's calls on three ranks, with six dtypes, empty and scalar shapes, layouts that differed between the ranks, and outputs that were the inputs.
 - Checkpoints of changing sizes under random revocations and kills: 243 recoveries with replacements, and 141 at 1% loss while the job shrank from seven ranks to one.
   No version went back, every byte was right, and each part had exactly one reader.
+
+## A look at what may happen amid Python's blocking calls
+
+The next reviewer read that change and the rest of Python's blocking calls. The change held. These three finds are older than it.
+
+| what met | what happened | the fix, and what it was chosen over |
+|---|---|---|
+| A `flush` that is waiting, and a revocation | It failed with `canceled`, where all else that is pending fails with `revoked`. So a survivor that recovers on `PeerFailed` did not recover. | Open. After `canceled`, a second `flush` gives the reason. |
+| Two of Python's waiters on one counter, and a failure | The first to look took the failure. The other was between two slices, as `reached` nearly always is, and waited for ever. Reading `errors` took it too. | Open. Give a counter one waiter, or a timeout. |
+| Python's `close`, and a signal's handler that forks | The child returned into the call, and waited for ever for the thread that lingers, which it does not have. | Open. Such a child should end by `os._exit` in the handler. |
+
+These held: nine blocking calls, each met by a `close` from a handler or from another thread, in jobs that survive and jobs that do not,
+and by a handler that forks, exits or refreshes. None crashed. A collective that is met by a `close` may take 19 s to raise `Closed`, since both endpoints linger.
