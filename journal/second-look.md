@@ -432,7 +432,7 @@ The next reviewer read that change and the rest of Python's blocking calls. The 
 
 | what met | what happened | the fix, and what it was chosen over |
 |---|---|---|
-| A `flush` that is waiting, and a revocation | It failed with `canceled`, where all else that is pending fails with `revoked`. So a survivor that recovers on `PeerFailed` did not recover. | Open. After `canceled`, a second `flush` gives the reason. |
+| A `flush` that is waiting, and a revocation | It failed with `canceled`, where all else that is pending fails with `revoked`. So a survivor that recovers on `PeerFailed` did not recover. | It gives the reason for which the endpoint stopped, as the completions do. |
 | Two of Python's waiters on one counter, and a failure | The first to look took the failure. The other was between two slices, as `reached` nearly always is, and waited for ever. Reading `errors` took it too. | Open. Give a counter one waiter, or a timeout. |
 | Python's `close`, and a signal's handler that forks | The child returned into the call, and waited for ever for the thread that lingers, which it does not have. | Open. Such a child should end by `os._exit` in the handler. |
 

@@ -57,7 +57,10 @@ Status EndpointState::flush(Duration timeout, const OnWait& on_wait) {
     locked.lock();
     timeout = std::max<Duration>(timeout - (std::chrono::steady_clock::now() - start), Duration::zero());
   }
-  return flushed() || progress().wait(flushed, timeout) ? messenger.flush_result(mark) : Errc::timed_out;
+  if (!flushed() && !progress().wait(flushed, timeout)) return Errc::timed_out;
+  const Status result = messenger.flush_result(mark);
+  // What a revocation or an abort has canceled fails with its reason, as the completions do.
+  return result == Errc::canceled && health() != Errc::ok && health() != Errc::closed ? health() : result;
 }
 
 std::optional<PeerEvent> EndpointState::next_event(Duration timeout) {

@@ -142,11 +142,34 @@ def recover_in_flush():
     job.finish()
 
 
+def revoke_in_flush():
+    """A survivor recovers on `PeerFailed`, and would not on `Canceled`."""
+    pids = job.all_gather(os.getpid())
+    if job.rank == 0:
+        signal.signal(signal.SIGALRM, lambda *_: job.revoke())
+        job.receive(1, 1, bytearray()).wait()
+        stop(pids[1])
+        job.inject(1, 2, b"lost")
+        signal.alarm(1)
+        try:
+            expect_raises(sennit.PeerFailed, job.flush)
+        finally:
+            os.kill(pids[1], signal.SIGCONT)
+    else:
+        job.inject(0, 1, b"")
+        expect_raises(sennit.PeerFailed, lambda: job.next_write().wait())
+    job.recover()
+    job.finish()
+
+
 collectives = {"barrier": job.barrier, "all_gather": lambda: job.all_gather(0), "split": lambda: job.world.split(0),
                "split_by_machine": job.world.split_by_machine, "all_reduce": lambda: job.world.all_reduce(1)}
 if name in collectives:
     collective(collectives[name])
 else:
     {"close": close, "refresh": refresh, "refresh_in_handler": refresh_in_handler,
-     "recover_in_handler": recover_in_handler, "recover_in_flush": recover_in_flush, "inject_in_flush": inject_in_flush}[name]()
+     "recover_in_handler": recover_in_handler, "recover_in_flush": recover_in_flush,
+     "inject_in_flush": inject_in_flush,
+     "revoke_in_flush": revoke_in_flush,
+     }[name]()
 os.write(1, f"ok {job.rank} of {job.size}\n".encode())

@@ -154,6 +154,10 @@ TEST(Python, AFlushDoesNotWaitForLaterMessages) {
   expect_all_ok(python("-n 3 --providers udp", "tests/bindings/python/interrupts.py inject_in_flush"), 3);
 }
 
+TEST(Python, AFlushThatARevocationEndsSaysSo) {
+  expect_all_ok(python("-n 2 --providers udp", "tests/bindings/python/interrupts.py revoke_in_flush survive"), 2);
+}
+
 TEST(Python, TwoRanksCommunicateOverUdp) {
   const ShellResult result = python("-n 2 --providers udp", "tests/bindings/python/two_ranks.py");
   EXPECT_EQ(result.status, 0) << result;
