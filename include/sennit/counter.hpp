@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <utility>
 
 #include "sennit/fabric.hpp"
 #include "sennit/status.hpp"
@@ -31,6 +32,9 @@ class SENNIT_API Counter {
   /// Waits until `value() >= threshold`. Returns `timed_out`, or the failure of an operation that was counted
   /// meanwhile, or earlier and not yet seen by `errors` or `wait`. Errors added by hand show as `canceled`.
   Status wait(std::uint64_t threshold, Duration timeout = kForever);
+  /// Returns how many errors have been counted, and the latest, without marking any as seen. A caller that waits in
+  /// slices learns from it of a failure that another has seen between two of them.
+  std::pair<std::uint64_t, Status> failures() const;
   /// A descriptor for epoll, readable from a change of the counts until the next `value`, `errors` or `wait`.
   int descriptor();
 

@@ -27,13 +27,14 @@ class Counter:
 
     def wait(self, threshold: int, timeout: float | None = None) -> None:
         """Blocks until `value >= threshold`. Raises `TimedOut`, or the error of an operation that was counted."""
-        self._core.wait(threshold, seconds(timeout))
+        self._core.wait(threshold, seconds(timeout), None)
 
     async def reached(self, threshold: int) -> None:
         """As `wait`, in an event loop."""
+        errors_before = self._core.peek_errors()
         while True:
             try:
-                return self.wait(threshold, 0)
+                return self._core.wait(threshold, 0.0, errors_before)
             except TimedOut:
                 pass
             await change_of(self._core.descriptor())

@@ -24,10 +24,17 @@ std::unique_ptr<Region> open_region(EndpointHandle& owner, py::handle memory, bo
   return opened;
 }
 
-void wait_for(CounterHandle& self, std::uint64_t threshold, double timeout) {
+/// `errors_before` is the count at the start of a wait that this call continues.
+void wait_for(CounterHandle& self, std::uint64_t threshold, double timeout,
+              std::optional<std::uint64_t> errors_before) {
   Status status;
   interruptibly(timeout_from_seconds(timeout), [&](Duration slice) {
-    status = (GilReleased(), self->wait(threshold, slice));
+    const GilReleased released;
+    const auto [errors, last_failure] = self->failures();
+    if (!errors_before) errors_before = errors;
+    const bool failed = errors > *errors_before;
+    status = self->wait(threshold, failed ? Duration::zero() : slice);
+    if (failed && status == Errc::timed_out) status = last_failure;  // Another waiter has seen it first.
     return status != Errc::timed_out;
   });
   status.check();
@@ -59,6 +66,8 @@ void define_memory(py::module_& module) {
           "value", [](CounterHandle& self) { return self->value(); }, WithoutGil())
       .def(
           "errors", [](CounterHandle& self) { return self->errors(); }, WithoutGil())
+      .def(
+          "peek_errors", [](CounterHandle& self) { return self->failures().first; }, WithoutGil())
       .def("add", [](CounterHandle& self, std::uint64_t count) { self->add(count); })
       .def("wait", &wait_for)
       .def("descriptor", [](CounterHandle& self) { return self->descriptor(); });

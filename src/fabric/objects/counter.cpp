@@ -70,6 +70,11 @@ Status Counter::wait(std::uint64_t threshold, Duration timeout) {
   return counter.last_failure;
 }
 
+std::pair<std::uint64_t, Status> Counter::failures() const {
+  const auto locked = state_->lock();
+  return {state_->errors, state_->last_failure};
+}
+
 int Counter::descriptor() {
   const auto locked = state_->lock();
   return state_->changed.descriptor();

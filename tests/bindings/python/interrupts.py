@@ -1,5 +1,6 @@
 """Rank 0 takes Ctrl-C in the call that the first argument names, which rank 1 never makes. A second makes the job survive."""
 
+import asyncio
 import faulthandler
 import os
 import signal
@@ -162,6 +163,27 @@ def revoke_in_flush():
     job.finish()
 
 
+def counter_seen_by_another():
+    """Each waiter must learn of a failure, although another has seen it between two of its slices."""
+    counter = job.counter()
+
+    def fail():
+        assert job.receive(sennit.ANY_PEER, 1, bytearray(), counter=counter).cancel()
+
+    async def two_tasks():
+        tasks = [asyncio.create_task(counter.reached(1)) for _ in range(2)]
+        await asyncio.sleep(0)
+        fail()
+        for result in await asyncio.wait_for(asyncio.gather(*tasks, return_exceptions=True), 20):
+            assert isinstance(result, sennit.Canceled)
+
+    asyncio.run(two_tasks())
+    signal.signal(signal.SIGALRM, lambda *_: (fail(), counter.errors))
+    signal.alarm(1)
+    expect_raises(sennit.Canceled, counter.wait, 1, 20)
+    expect_raises(sennit.TimedOut, counter.wait, 1, 0)
+
+
 collectives = {"barrier": job.barrier, "all_gather": lambda: job.all_gather(0), "split": lambda: job.world.split(0),
                "split_by_machine": job.world.split_by_machine, "all_reduce": lambda: job.world.all_reduce(1)}
 if name in collectives:
@@ -171,5 +193,6 @@ else:
      "recover_in_handler": recover_in_handler, "recover_in_flush": recover_in_flush,
      "inject_in_flush": inject_in_flush,
      "revoke_in_flush": revoke_in_flush,
+     "counter_seen_by_another": counter_seen_by_another,
      }[name]()
 os.write(1, f"ok {job.rank} of {job.size}\n".encode())
