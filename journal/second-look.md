@@ -434,7 +434,7 @@ The next reviewer read that change and the rest of Python's blocking calls. The 
 |---|---|---|
 | A `flush` that is waiting, and a revocation | It failed with `canceled`, where all else that is pending fails with `revoked`. So a survivor that recovers on `PeerFailed` did not recover. | It gives the reason for which the endpoint stopped, as the completions do. |
 | Two of Python's waiters on one counter, and a failure | The first to look took the failure. The other was between two slices, as `reached` nearly always is, and waited for ever. Reading `errors` took it too. | A wait remembers the count of errors at its start, from `Counter::failures`. An `on_wait` would not have served `reached`. |
-| Python's `close`, and a signal's handler that forks | The child returned into the call, and waited for ever for the thread that lingers, which it does not have. | Open. Such a child should end by `os._exit` in the handler. |
+| Python's `close`, and a signal's handler that forks | The child returned into the call, and waited for ever for the thread that lingers, which it does not have. | The child gets `Closed`. |
 
 These held: nine blocking calls, each met by a `close` from a handler or from another thread, in jobs that survive and jobs that do not,
 and by a handler that forks, exits or refreshes. None crashed. A collective that is met by a `close` may take 19 s to raise `Closed`, since both endpoints linger.

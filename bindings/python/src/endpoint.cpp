@@ -32,17 +32,18 @@ std::map<std::string, std::uint64_t> statistics(EndpointHandle& self) {
 // `Endpoint::close` cannot be called in slices, so it lingers on a thread of its own while this one watches for
 // signals.
 void linger(Endpoint& endpoint) {
-  const std::future<CloseReport> closing =
-      std::async(std::launch::async | std::launch::deferred, [&] { return endpoint.close(); });
+  // A child that a signal's handler forks does not have that thread, and must not wait for it.
+  const ProcessBound<std::future<CloseReport>> closing(
+      std::async(std::launch::async | std::launch::deferred, [&] { return endpoint.close(); }));
   try {
     interruptibly(kForever, [&](Duration slice) {
-      return (GilReleased(), closing.wait_for(slice)) != std::future_status::timeout;
+      return (GilReleased(), closing->wait_for(slice)) != std::future_status::timeout;
     });
   } catch (...) {
     (GilReleased(), endpoint.abort());
     throw;
   }
-  (GilReleased(), closing.wait());  // If no thread could be started, it runs now.
+  (GilReleased(), closing->wait());  // If no thread could be started, it runs now.
 }
 
 /// After Ctrl-C the endpoint is closed all the same, without lingering.

@@ -163,6 +163,26 @@ def revoke_in_flush():
     job.finish()
 
 
+def fork_in_close():
+    """The child does not have the thread that lingers."""
+    def handle(*_):
+        if child := os.fork():
+            assert os.waitpid(child, 0)[1] == 0
+            raise KeyboardInterrupt
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        signal.alarm(30)
+
+    closing, silent = sennit.Endpoint(), sennit.Endpoint()
+    closing.send(silent.address, 1, b"never matched")
+    signal.signal(signal.SIGALRM, handle)
+    signal.alarm(1)
+    with expect_raises(KeyboardInterrupt):
+        try:
+            closing.close()
+        except sennit.Closed:
+            os._exit(0)
+
+
 def counter_seen_by_another():
     """Each waiter must learn of a failure, although another has seen it between two of its slices."""
     counter = job.counter()
@@ -193,6 +213,7 @@ else:
      "recover_in_handler": recover_in_handler, "recover_in_flush": recover_in_flush,
      "inject_in_flush": inject_in_flush,
      "revoke_in_flush": revoke_in_flush,
+     "fork_in_close": fork_in_close,
      "counter_seen_by_another": counter_seen_by_another,
      }[name]()
 os.write(1, f"ok {job.rank} of {job.size}\n".encode())

@@ -158,6 +158,10 @@ TEST(Python, AFlushThatARevocationEndsSaysSo) {
   expect_all_ok(python("-n 2 --providers udp", "tests/bindings/python/interrupts.py revoke_in_flush survive"), 2);
 }
 
+TEST(Python, AChildThatIsForkedAmidACloseDoesNotHang) {
+  expect_all_ok(python("-n 1", "tests/bindings/python/interrupts.py fork_in_close"), 1);
+}
+
 TEST(Python, EveryWaiterOfACounterLearnsOfAFailure) {
   expect_all_ok(python("-n 1", "tests/bindings/python/interrupts.py counter_seen_by_another"), 1);
 }
