@@ -633,7 +633,7 @@ In all twelve the network, or one link of it, loses 30% of its packets. Their tr
 Nothing failed, and small sends went on, at about 100 ms each.
 
 **The cause.** The record holds no state of the transport, so this comes from runs that crawled nearly as much: `--hosts 3 --rate 2000 --script 2:narrower:1:11.9 0:pause:3.9:4.8 2:pause:15.8:0.4 0:loss:15.85:12.3`,
-in a build that printed each session's state and made large writes 25 times as often. The reordering that a receiver reports is lowered only by further late packets, and never by real losses. The fault injector
+in a build that printed each session's state and made large writes 25 times as often. The reordering that a receiver reports was lowered only by further late packets, and never by real losses. The fault injector
 delays or replays a packet now and then, which takes it to its limit of 20 ms, and there it stays. Every retransmission then waits 25 ms on a path whose round trip is 50 µs, while the lost bytes fill the congestion window.
 So a session moves about a window in that time: 2.6 MB/s in the median. The slowest, at 0.9 to 1.1 MB/s, had packets that `narrower` had left at 512 bytes, and in the one that we read the receiver's window was near 20 KB. Why
 the window is smaller then was not established. The RTT estimate and the allowance for late ACKs were sound, at about a millisecond or less.
@@ -649,4 +649,4 @@ With it, one run of the seed above was clean, and so were 60,000 simulated runs 
 Its price is needless retransmissions where heavy loss meets heavy reordering. Between two simulated transports, with 5% of packets up to 1 ms late, duplicates rose from 0.35% to 0.56% at 1% loss, and from 0.43% to 2.8% at 10%.
 No such transfer was slower.
 
-The mend is not in, since it came after the release's run on real machines. So the check can still report this.
+The mend is in. It came after the release's run on real machines, and has not run on any.

@@ -33,6 +33,30 @@ TEST_P(LongLossyPath, DuplicatesAndDamageAmidLossNeverYieldWrongBytes) {
   transfer();
 }
 
+// Found by `sennit chaos --seed 204954883 --hosts 3 --faults 42 --gap 5 --rate 2000`: after one very late packet, every
+// retransmission of the session waited out the longest reordering window.
+TEST_P(LongLossyPath, RealLossesUndoWhatOneLatePacketTaught) {
+  wire.state = [&](const Side&, Packet&) { return random.chance(0.3) ? std::nullopt : std::optional(200us); };
+  const auto time_to_send = [&] {
+    const Time began = wire.now;
+    const std::uint64_t goal = b.received + kBytes / 4;
+    a.send_to(b, kBytes / 4);
+    EXPECT_TRUE(wire.run(a, b, 60s, [&] { return b.received == goal; }));
+    return (wire.now - began) / 1us;
+  };
+  const auto before = time_to_send();
+
+  const auto lossy = wire.state;
+  wire.state = [held = false](const Side&, Packet& packet) mutable -> Duration {
+    return packet.size() > 1000 && !std::exchange(held, true) ? 50ms : 200us;
+  };
+  a.send_to(b, 10'000);
+  wire.run(a, b, 60ms);
+
+  wire.state = lossy;
+  EXPECT_LT(time_to_send(), 3 * before);
+}
+
 INSTANTIATE_TEST_SUITE_P(PlainAndEncrypted, LongLossyPath, ::testing::Bool());
 
 }  // namespace

@@ -51,6 +51,7 @@ void PacketInput::Run::take_data(const wire::SessionPacket& packet, wire::Timest
   } else if (packet.header.retransmission) {
     sample_.filled_gap = true;
     rx_.network_.saw_loss();
+    active_.in.saw_gap_repaired();
   } else if (offset < highest) {
     ++rx_.statistics_.packets_reordered;
     active_.in.saw_reordered(timestamp, arrived_);

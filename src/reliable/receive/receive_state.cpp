@@ -46,7 +46,8 @@ wire::Timestamp ReceiveState::saw_timestamp(wire::Timestamp short_timestamp, Tim
 void ReceiveState::saw_reordered(wire::Timestamp timestamp, Time arrived) {
   SENNIT_ASSERT(timestamp_ && timestamp <= *timestamp_);
   const Duration lateness = arrived - timestamp_arrived_ + age_behind_newest(timestamp);
-  reordering_ = std::clamp(std::max(reordering_ - reordering_ / 32, lateness), wire::kTick, kMostReordering);
+  reordering_ =
+      std::clamp(std::max(reordering_ - reordering_ / kGapsRemembered, lateness), wire::kTick, kMostReordering);
 }
 
 bool ReceiveState::is_newest_ack(wire::Timestamp timestamp) {

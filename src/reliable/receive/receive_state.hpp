@@ -41,6 +41,9 @@ class ReceiveState {
   }
   /// Call when a first transmission arrives after later packets. Raises the reordering that our ACKs report.
   void saw_reordered(wire::Timestamp timestamp, Time arrived);
+  /// Call when a retransmission fills a gap. Lowers the reordering that our ACKs report, since the sender has waited
+  /// for that packet in vain. Should it still come, it raises the reordering again.
+  void saw_gap_repaired() { reordering_ -= reordering_ / kGapsRemembered; }
   /// Resets the reordering that our ACKs report. Call it when a packet beyond a gap is dropped for lack of room, since
   /// the sender then gains nothing by waiting.
   void forget_reordering() { reordering_ = {}; }
@@ -91,6 +94,9 @@ class ReceiveState {
   }
 
  private:
+  /// The reported reordering decays over about this many gaps, whether late packets fill them or retransmissions.
+  static constexpr int kGapsRemembered = 32;
+
   std::span<const wire::Range> blocks_to_report(bool brief) const;
 
   const NetworkEstimates* network_ = nullptr;
