@@ -438,3 +438,19 @@ The next reviewer read that change and the rest of Python's blocking calls. The 
 
 These held: nine blocking calls, each met by a `close` from a handler or from another thread, in jobs that survive and jobs that do not,
 and by a handler that forks, exits or refreshes. None crashed. A collective that is met by a `close` may take 19 s to raise `Closed`, since both endpoints linger.
+
+## A look at those three mends
+
+The next reviewer read those changes, C's jobs, groups and checkpoints, and membership's agreement. The three mends held.
+Both finds need a signal's handler, or an `on_wait`, that forks amid a blocking call. They harm only the child, and are not mended yet.
+
+| what met | what happened | the fix |
+|---|---|---|
+| A child that returns into `finish`, `recover`, or Python's wait for a request while another thread is reading the queue | It waited for ever for a thread that it does not have. | These waits ask after each slice whether they are in a child, and then fail with `closed`. |
+| A child whose handler raises, as `sys.exit` does, amid `close` or a collective | Cleaning up threw `Closed`, which took the place of that exception. | A child has nothing to clean up, so the exception passes. |
+
+These held:
+
+- Six threads in `flush` through each of 12 revocations. All 72 got `PeerFailed`.
+- Four threads and three event loops that wait on one counter while another thread keeps reading `errors`, in 25 trials. Each learned of the failure, or of the success.
+- A child that returns into `join`, a collective, `split`, a checkpoint's `save` or `restore`, a counter's `wait`, or a lone wait for a request. It gets `Closed`.
