@@ -442,7 +442,7 @@ and by a handler that forks, exits or refreshes. None crashed. A collective that
 ## A look at those three mends
 
 The next reviewer read those changes, C's jobs, groups and checkpoints, and membership's agreement. The three mends held.
-Both finds need a signal's handler, or an `on_wait`, that forks amid a blocking call. They harm only the child, and are not mended yet.
+Both finds need a signal's handler, or an `on_wait`, that forks amid a blocking call. They harmed only the child.
 
 | what met | what happened | the fix |
 |---|---|---|

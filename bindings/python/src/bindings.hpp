@@ -37,7 +37,7 @@ class EndpointHandle {
       try {
         released.check_signals();
       } catch (...) {
-        give_up(group);
+        if (!inherited()) give_up(group);  // The handler may have forked.
         throw;
       }
     });

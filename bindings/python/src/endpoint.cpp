@@ -57,6 +57,7 @@ void close(EndpointHandle& self) {
     }
     linger(self.endpoint());
   } catch (const py::error_already_set&) {
+    if (self.inherited()) throw;  // The handler has forked, and this is the child.
     interruption = std::current_exception();
     (GilReleased(), self.endpoint().abort());
   }

@@ -21,6 +21,7 @@ Requests::Handle Requests::make(py::handle memory, Buffer::Access access, py::ha
 
 bool Requests::wait(const PendingOperation& operation, Duration timeout) {
   return operation.completion || interruptibly(timeout, [&](Duration slice) {
+           owner_.queue();  // Throws in a child that a signal's handler has forked, which would follow for ever.
            has_leader_ ? follow(slice) : lead(slice);
            return operation.completion.has_value();
          });

@@ -212,6 +212,7 @@ bool Survival::await_the_others(Time deadline, const std::function<void()>& on_w
          Errc::timed_out) {
     if (now() >= deadline) return false;
     InOnWait::call(on_wait);
+    job_.owner.check();  // It may have forked.
   }
   if (!status.ok()) revoke();
   return true;
@@ -346,6 +347,7 @@ bool Survival::wait(const Monitor::Condition& condition, Time deadline, const st
     remind();
     if (now() >= deadline) return false;
     InOnWait::call(on_wait);
+    job_.owner.check();  // It may have forked.
   }
   return true;
 }

@@ -125,7 +125,9 @@ void Runtime::wait_interruptibly(Lock& lock, Communicator& group, const Call& ca
     lock.unlock();
     try {
       InOnWait::call(on_wait);
+      owner_.check();  // It may have forked.
     } catch (...) {
+      if (owner_.inherited()) throw;
       abort(group);
       lock.lock();
       while (!call.done()) advance(lock, kForever);  // Until then its transfers use the caller's buffers.
@@ -178,7 +180,7 @@ void Runtime::flush(const OnWait& on_wait) {
     advance(lock, Duration::zero());
     lock.unlock();
     InOnWait::call(on_wait);
-    lock.lock();
+    lock = enter();
   }
 }
 

@@ -183,6 +183,67 @@ def fork_in_close():
             os._exit(0)
 
 
+def exit_of_a_child():
+    """What a handler raises in the child that it has forked must not turn into `Closed`."""
+    def handle(*_):
+        if child := os.fork():
+            assert os.waitpid(child, 0)[1] == 0
+            raise KeyboardInterrupt
+        sys.exit(0)
+
+    if job.rank != 0:
+        return expect_raises(sennit.PeerFailed, lambda: job.next_write().wait())
+    closing, silent = sennit.Endpoint(), sennit.Endpoint()
+    closing.send(silent.address, 1, b"never matched")
+    signal.signal(signal.SIGALRM, handle)
+    for call in (closing.close, job.barrier):
+        signal.alarm(1)
+        expect_raises(KeyboardInterrupt, call)
+
+
+def return_of_a_child():
+    """A child that returns from the handler into the call has none of the threads that the call waits for."""
+    def handle(*_):
+        if child := os.fork():
+            assert os.waitpid(child, 0)[1] == 0
+            raise KeyboardInterrupt
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        signal.alarm(10)
+
+    def fork_in(call):
+        signal.alarm(1)
+        with expect_raises(KeyboardInterrupt):
+            try:
+                call()
+            except sennit.Closed:
+                os._exit(0)
+
+    pids = job.all_gather(os.getpid())
+    if job.rank == 0:
+        signal.signal(signal.SIGALRM, handle)
+        alone = sennit.Endpoint()
+        leading, following = (alone.receive(sennit.ANY_PEER, 1, bytearray()) for _ in range(2))
+        leader = threading.Thread(target=expect_raises, args=(sennit.Canceled, leading.wait))
+        leader.start()
+        leader.join(0.2)
+        try:
+            fork_in(following.wait)
+        finally:
+            leading.cancel()
+        job.receive(1, 1, bytearray()).wait()
+        job.revoke()
+        fork_in(job.recover)
+        os.kill(pids[1], signal.SIGUSR1)
+    else:
+        signal.signal(signal.SIGUSR1, lambda *_: go_on.set())
+        go_on = threading.Event()
+        job.inject(0, 1, b"")
+        while not go_on.wait(0.1):
+            pass
+    job.recover()
+    job.finish()
+
+
 def counter_seen_by_another():
     """Each waiter must learn of a failure, although another has seen it between two of its slices."""
     counter = job.counter()
@@ -214,6 +275,8 @@ else:
      "inject_in_flush": inject_in_flush,
      "revoke_in_flush": revoke_in_flush,
      "fork_in_close": fork_in_close,
+     "exit_of_a_child": exit_of_a_child,
+     "return_of_a_child": return_of_a_child,
      "counter_seen_by_another": counter_seen_by_another,
      }[name]()
 os.write(1, f"ok {job.rank} of {job.size}\n".encode())

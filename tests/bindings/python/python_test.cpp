@@ -162,6 +162,14 @@ TEST(Python, AChildThatIsForkedAmidACloseDoesNotHang) {
   expect_all_ok(python("-n 1", "tests/bindings/python/interrupts.py fork_in_close"), 1);
 }
 
+TEST(Python, AChildThatIsForkedAmidACallMayExitFromTheHandler) {
+  expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py exit_of_a_child survive"), 2);
+}
+
+TEST(Python, AChildThatIsForkedAmidAWaitOrARecoveryDoesNotHang) {
+  expect_all_ok(python("-n 2", "tests/bindings/python/interrupts.py return_of_a_child survive"), 2);
+}
+
 TEST(Python, EveryWaiterOfACounterLearnsOfAFailure) {
   expect_all_ok(python("-n 1", "tests/bindings/python/interrupts.py counter_seen_by_another"), 1);
 }
