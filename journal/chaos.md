@@ -649,4 +649,4 @@ With it, one run of the seed above was clean, and so were 60,000 simulated runs 
 Its price is needless retransmissions where heavy loss meets heavy reordering. Between two simulated transports, with 5% of packets up to 1 ms late, duplicates rose from 0.35% to 0.56% at 1% loss, and from 0.43% to 2.8% at 10%.
 No such transfer was slower.
 
-The mend is in. It came after the release's run on real machines, and has not run on any.
+The mend is in. It came after the run on 320 machines, and has [run on 32](real-machines.md#the-run-for-the-release).

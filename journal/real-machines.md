@@ -210,7 +210,7 @@ A spare that is started beside it avoids that.
 ### The run for the release
 
 It is of `e6f6c135`, on 320 machines, and was made once. One script on every machine ran three slices, a surviving night and a chaos run in a row, after two rehearsals on four machines.
-Nothing failed and no machine was left out. Afterwards one line of the library changed, in the handling of a custom reduction that throws.
+Nothing failed and no machine was left out. A few mends came afterwards. All but one concern `flush`, counters, forks and custom reductions that throw.
 
 | | `0f0d74b` | `e6f6c135` |
 |---|---|---|
@@ -226,3 +226,7 @@ took 32.7 to 34.1 s and 30.0 to 31.4 s for a slice, again on different machines.
 
 **Rank 0's machine exited 19, 12 and 10 s after the median one,** in the three slices. The others were within about 3 s of each other. In earlier runs on 250 machines the last was up to 9 s late, and was not
 always rank 0's. It looks like endpoints that linger for their whole 10 s, one after the other, but it was not looked into.
+
+**The one later change to the protocol** lets real losses lower the reordering window. So `1028e231` ran on 32 machines with 25 ranks each. Two slices took 52.9 and 52.2 s. Then every machine lost 1% of its
+packets and held 1% back for 10 ms. The slice took 97.2 s, and half of its 418,000 retransmissions were needless; the code before the change was not run under those conditions. A surviving night under them went through a crash,
+a pause, a partition and the loss of rank 0's machine, which cost 4.1, 15.7, 16.0 and 5.1 s. Every night had `wrong` 0.

@@ -454,3 +454,15 @@ These held:
 - Six threads in `flush` through each of 12 revocations. All 72 got `PeerFailed`.
 - Four threads and three event loops that wait on one counter while another thread keeps reading `errors`, in 25 trials. Each learned of the failure, or of the success.
 - A child that returns into `join`, a collective, `split`, a checkpoint's `save` or `restore`, a counter's `wait`, or a lone wait for a request. It gets `Closed`.
+
+## Where the looks stand
+
+Sixteen reviewers came after the eighth look, each fresh, and each began with the mends of the one before.
+
+| area | defects of any class that each in turn reproduced | the last one found |
+|---|---|---|
+| below the job | 5, 4, 0, 0 | nothing, though one race that it read of was mended |
+| the job and its bindings | 9, 4, 3, 4, 4, 2, 3, 2, 3, 2 | no wrong answer, but a hang in a child that a signal's handler has forked |
+| the launcher and the tools | 3, 1 | no wrong answer, hang or way in |
+
+So the aim of a reviewer who finds nothing was not met for the bindings. The last finds there needed signal handlers, forks or several threads in one call, and nobody has reviewed the last mend.
