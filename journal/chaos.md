@@ -650,3 +650,21 @@ Its price is needless retransmissions where heavy loss meets heavy reordering. B
 No such transfer was slower.
 
 The mend is in. It came after the run on 320 machines, and has [run on 32](real-machines.md#the-run-for-the-release).
+
+## A restart into a black hole
+
+`sennit chaos --hosts 12 --per-host 3 --faults 1000 --rate 1000` was clean at `e6f6c135` with `--seed 29105`. At `1028e231`, with `--seed 29107` and on an overloaded machine, it checked 27 million operations
+and found no wrong answer, but **13 needless failures, which are open.** The two that the report shows are of one session, and come about as follows, in seconds.
+
+| time | what happened |
+|---|---|
+| -6.32 | Rank 34 posts a message for rank 40, at whose address nobody lives. |
+| 0 | A new incarnation of rank 40 starts, and within 0.1 s its packets of over 300 bytes are dropped, until 2.56. |
+| 0.06 to 0.09 | A session opens all the same. That message and a few atomics succeed. |
+| 2.19 | Rank 34 gives rank 40 up, 8.50 s after it began to wait. Rank 40's operations fail with `session_reset`, after only 2.2 s of trouble in its own life. |
+
+So rank 34 took neither the handshake nor the small answers for a proof of life. The second is by design: in doubt only padded answers count, so that one deadline covers any sequence of faults. Why the handshake
+did not count is not established. Its answer may have echoed a delayed first hello, and would then be dated at -6.32. Or the rule that [inherited operations keep their deadline](#fresh-seeds-before-the-release) applied,
+although that needs an incarnation which had been met before. Two scripted kills followed by `narrower` did not reproduce it, before or after that rule.
+
+A mend must let the deadline start anew once all operations that waited through the silence have ended, and keep it for those that have not.
