@@ -668,3 +668,9 @@ did not count is not established. Its answer may have echoed a delayed first hel
 although that needs an incarnation which had been met before. Two scripted kills followed by `narrower` did not reproduce it, before or after that rule.
 
 A mend must let the deadline start anew once all operations that waited through the silence have ended, and keep it for those that have not.
+
+## A second million seeds
+
+After the last change to the protocol, `1028e231` ran the same kinds from first seeds that are 1,000,000 higher: 414,000, 200,000, 330,000, 40,000, 3,000, 10,000 and 3,000 runs. None gave a wrong answer.
+A live peer was given up in 2000642001835 and 2000642011501, again at 30% loss. In 1000642163554, at 30% loss and 27% replay, the first send after the faults failed with `session_reset`. That has not been looked into.
+The independent check was repeated at `1028e231` and after the last mend, at `cf9cf2d5`, and both rounds of 24 trials were clean.

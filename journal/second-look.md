@@ -466,3 +466,8 @@ Sixteen reviewers came after the eighth look, each fresh, and each began with th
 | the launcher and the tools | 3, 1 | no wrong answer, hang or way in |
 
 So the aim of a reviewer who finds nothing was not met for the bindings. The last finds there needed signal handlers, forks or several threads in one call, and nobody has reviewed the last mend.
+
+**A rank that leaves after a failure can still be blamed for it.** The test of an operation that throws a code failed 11 times in 100, with `peer_closed` in place of `canceled`. Its ranks left the job as soon as their
+call had failed, and a slower rank met that before the notice came through the tree. The third look's mend covers only the tree exchange, and not the data. The call fails either way, but names the wrong rank, and that is open.
+So **`Groups.ARequestWhoseOperationThrowsSeemsNeitherPendingNorSuccessful` fails about one run in ten** until the library is mended. A version in which the ranks wait for each other passed 100 times of 100, but its
+reviewer rejected it, since the documents promise an error that names the rank which threw. A mend must hold the blame of a closed peer back until the tree can have brought a reason. The engine has no clock, so that needs an exchange over the tree.
