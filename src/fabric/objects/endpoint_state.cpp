@@ -40,7 +40,6 @@ Status EndpointState::put_back(const Completion& received, ConstBytes bytes) {
 }
 
 Status EndpointState::flush(Duration timeout, const OnWait& on_wait) {
-  constexpr Duration kInterruptPeriod = std::chrono::milliseconds(100);
   if (inherited()) return Errc::closed;
   std::unique_lock locked(progress());
   if (health() != Errc::ok) return health();
@@ -48,9 +47,9 @@ Status EndpointState::flush(Duration timeout, const OnWait& on_wait) {
   const messaging::FlushMark mark = messenger.flush_mark();
   const auto flushed = [&] { return messenger.flushed(mark); };
   if (messenger.take_transmit_due()) progress().posted();
-  while (on_wait && timeout > kInterruptPeriod && !flushed()) {
+  while (on_wait && timeout > kOnWaitPeriod && !flushed()) {
     const Time start = std::chrono::steady_clock::now();
-    if (progress().wait(flushed, kInterruptPeriod)) break;
+    if (progress().wait(flushed, kOnWaitPeriod)) break;
     locked.unlock();
     InOnWait::call(on_wait);
     if (inherited()) return Errc::closed;

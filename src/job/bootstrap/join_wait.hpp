@@ -37,10 +37,7 @@ class JoinWait {
 
   Time deadline() const { return deadline_; }
   /// The latest time at which to call `still_waiting` again.
-  Time next_check() const {
-    constexpr Duration kInterruptPeriod = std::chrono::milliseconds(100);
-    return on_wait_ ? now() + kInterruptPeriod : log_ ? reminder_.due() : kNever;
-  }
+  Time next_check() const { return on_wait_ ? now() + kOnWaitPeriod : log_ ? reminder_.due() : kNever; }
 
   /// Calls the application's `on_wait`, if there is one, and lets whatever it throws pass.
   void interrupt() const {

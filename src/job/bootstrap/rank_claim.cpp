@@ -7,7 +7,7 @@
 namespace sennit::bootstrap {
 namespace {
 
-constexpr Duration kLinger = std::chrono::seconds(1), kInterruptPeriod = std::chrono::milliseconds(100);
+constexpr Duration kLinger = std::chrono::seconds(1);
 
 /// Whether a live endpoint is at `other`. It is sent a read with a key that opens nothing, which it refuses without its
 /// application's help.
@@ -18,7 +18,7 @@ bool answers(Domain& domain, const Address& own, const Address& other, const Joi
   if (endpoint.address() == other || !endpoint.read(peers.insert(other), {}, {}).ok()) return false;
   std::optional<Completion> answer;
   try {
-    while (!(answer = queue.next(kInterruptPeriod))) wait.still_waiting("a sign of life from this rank's last process");
+    while (!(answer = queue.next(kOnWaitPeriod))) wait.still_waiting("a sign of life from this rank's last process");
   } catch (...) {
     endpoint.abort();
     throw;

@@ -14,8 +14,6 @@ using membership::View;
 using membership::Wish;
 using Standing = Membership::Standing;
 
-constexpr Duration kInterruptPeriod = std::chrono::milliseconds(100);
-
 View first_view(const std::vector<RankAddress>& rank_addresses) {
   std::vector<membership::Member> members;
   for (const RankAddress& rank_address : rank_addresses) {
@@ -112,7 +110,7 @@ void Survival::await_admission(const JoinWait& wait) {
       return membership.standing() != Standing::candidate ||
              (membership.view() && membership.view()->epoch != ready_in);
     };
-    monitor_.wait_until(has_news, std::min(wait.deadline(), now() + kInterruptPeriod));
+    monitor_.wait_until(has_news, std::min(wait.deadline(), now() + kOnWaitPeriod));
     const auto [standing, epoch] = monitor_.with_membership([](Membership& membership) {
       return std::pair(membership.standing(),
                        membership.view() ? std::optional(membership.view()->epoch) : std::nullopt);
@@ -208,7 +206,7 @@ void Survival::open_world() {
 bool Survival::await_the_others(Time deadline, const std::function<void()>& on_wait) {
   if (!entered_) open_world();
   Status status;
-  while ((status = all_entered_.wait(std::clamp(deadline - now(), Duration::zero(), kInterruptPeriod)).status) ==
+  while ((status = all_entered_.wait(std::clamp(deadline - now(), Duration::zero(), kOnWaitPeriod)).status) ==
          Errc::timed_out) {
     if (now() >= deadline) return false;
     InOnWait::call(on_wait);
@@ -341,7 +339,7 @@ void Survival::leave() noexcept try {
 
 bool Survival::wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait) {
   const auto next_look = [&] {
-    return std::min({deadline, on_wait ? now() + kInterruptPeriod : kNever, reminder_ ? reminder_->due() : kNever});
+    return std::min({deadline, on_wait ? now() + kOnWaitPeriod : kNever, reminder_ ? reminder_->due() : kNever});
   };
   while (!monitor_.wait_until(condition, next_look())) {
     remind();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/clock.hpp"
 #include "base/fork.hpp"
 #include "base/log.hpp"
 #include "base/on_wait.hpp"
@@ -16,8 +17,6 @@ namespace sennit {
 using namespace checkpoint;
 
 namespace {
-
-constexpr Duration kInterruptPeriod = std::chrono::milliseconds(100);
 
 Placement placement_of(Job& job, int copies) {
   std::vector<Address> addresses(job.size());
@@ -69,7 +68,7 @@ class Epoch {
   void await_collectives(const OnWait& on_wait) {
     for (Request& request : requests_) {
       Status status;
-      while ((status = request.wait(on_wait ? kInterruptPeriod : kForever).status) == Errc::timed_out)
+      while ((status = request.wait(on_wait ? kOnWaitPeriod : kForever).status) == Errc::timed_out)
         InOnWait::call(on_wait);
       if (!status.ok()) group_.check();
       status.check();
