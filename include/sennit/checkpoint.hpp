@@ -116,6 +116,10 @@ class SENNIT_API Checkpoint {
   /// buffer that it did not save or that does not fit. The checkpoint stays usable, and no buffer has been changed.
   [[nodiscard]] Restored restore(const NamedBuffers& buffers = {}, const OnWait& on_wait = {});
 
+  /// Fails, on every rank, a save that this rank has not ended, and all later calls until the next epoch. It is for a
+  /// rank that cannot go on and does not exit.
+  void abort();
+
   /// After `restore`: a buffer of this rank's part or of one that it has inherited, aligned for any type. It is valid
   /// until the next of the calls above. Throws `invalid_argument` if there is none such.
   ConstBytes read(int part, std::string_view name) const;

@@ -18,6 +18,9 @@ struct ManualLaunch {
   std::function<void(const Address& root)> announce{};
   /// For the other ranks: that address, as text. For rank 0 it may name a host, whose network the job then uses.
   std::string root{};
+  /// If given, it is mixed into the key, so that jobs with one key refuse each other. Every rank gives the same. It
+  /// need not be secret.
+  std::string nonce{};
 };
 
 struct JoinOptions {

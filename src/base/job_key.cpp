@@ -15,6 +15,12 @@ namespace {
 
 constexpr std::size_t kMaxKeyBytes = 4096;
 
+std::string hexadecimal(const Digest& digest) {
+  std::string text;
+  for (const std::byte byte : digest) text += fmt::format("{:02x}", static_cast<unsigned>(byte));
+  return text;
+}
+
 // Written in full under another name and then linked into place, so that nobody ever reads half a key.
 void make_key_file(const std::filesystem::path& path) {
   const std::string what = fmt::format("make the key file {} (or set SENNIT_KEY)", path.string());
@@ -92,11 +98,10 @@ std::string read_or_make_key_file(const std::filesystem::path& path) {
   return text;
 }
 
-std::string generate_key_text() {
-  const Secret secret = Secret::generate();
-  std::string text;
-  for (const std::byte byte : secret.bytes()) text += fmt::format("{:02x}", static_cast<unsigned>(byte));
-  return text;
+std::string key_text_with(const Settings& settings, std::string_view nonce) {
+  return hexadecimal(job_key(settings).sign("key of one job", {std::as_bytes(std::span(nonce))}));
 }
+
+std::string generate_key_text() { return hexadecimal(Secret::generate().bytes()); }
 
 }  // namespace sennit

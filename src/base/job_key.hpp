@@ -18,6 +18,9 @@ std::filesystem::path key_file_path();
 /// the file or its folder is another user's or open to others.
 std::string read_or_make_key_file(const std::filesystem::path& path);
 
+/// The text of a key that only holders of `job_key` can work out, and that differs for each nonce.
+std::string key_text_with(const Settings& settings, std::string_view nonce);
+
 /// 256 random bits in hexadecimal.
 std::string generate_key_text();
 

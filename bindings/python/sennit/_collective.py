@@ -101,8 +101,9 @@ class CollectiveRequest(Request[T]):
         return combine
 
     def _ended_within(self, timeout: float | None) -> bool:
-        self._code = self._code or self._call.wait(seconds(timeout))
-        if self._code is not None:
+        # Another thread may see the end while this one's wait runs out.
+        if self._code is None and (code := self._call.wait(seconds(timeout))) is not None:
+            self._code = code
             _under_way.discard(self)
         return self._code is not None
 
@@ -131,11 +132,18 @@ class CollectiveRequest(Request[T]):
         return self._out[()] if self._out is not None and self._out.ndim == 0 else self._out
 
 
+class BytesRequest(CollectiveRequest[bytes]):
+    """Its result is the output array's bytes."""
+
+    def _result(self) -> bytes:
+        return bytes(super()._result())
+
+
 @atexit.register
-def _abort_calls_under_way() -> None:
+def _give_up_calls_under_way() -> None:
     """The library must not call into Python, or touch its arrays, while the interpreter shuts down."""
     for request in list(_under_way):
         with contextlib.suppress(Error):
             if not request.done():
-                request._group.abort()
+                request._group.give_up()
                 request._ended_within(None)

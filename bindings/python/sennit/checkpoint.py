@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 import contextlib
-import pickle
 from typing import Any, Callable, Dict, Iterator, NamedTuple
 
 import numpy as np
 
-from . import _core
+from . import _core, _values
+from ._guard import guarded, mark_as_known
 from .errors import InvalidArgument
 from .job import Job
 
@@ -52,28 +52,33 @@ class Checkpoint:
                 job.recover()
 
     Saving and restoring are collectives of the whole job, and block. NumPy arrays, `bytes` and `bytearray`s are copied
-    straight from their memory. Any other value is pickled. See sennit/checkpoint.hpp for the rules.
+    straight from their memory. Any other value must be plain data, unless every rank gives `allow_pickle`, and so lets the
+    others run code in it. See sennit/checkpoint.hpp for the rules.
     """
 
-    def __init__(self, job: Job, copies: int = 1):
-        self._job = job
+    def __init__(self, job: Job, copies: int = 1, *, allow_pickle: bool = False):
+        self._job, self._allow_pickle = job, allow_pickle
         self._core = _core.Checkpoint(job._core, copies)
 
+    @guarded
     def save(self, /, **values: Any) -> int:
         """Saves every rank's values as the next version, and returns its number."""
         self.begin_save(**values)
         return self.end_save()
 
+    @guarded
     def begin_save(self, /, **values: Any) -> None:
         """The first half of `save`. On return the values may change, and their copies travel while you compute."""
         with _refused_on_all_ranks(self._core.begin_save):
-            buffers = _buffers_to_save(values)
+            buffers = _buffers_to_save(values, self._allow_pickle)
         self._core.begin_save(buffers)
 
+    @guarded
     def end_save(self) -> int:
         """Returns the version, which counts only from here, or 0 if no save was under way."""
         return self._core.end_save()
 
+    @guarded
     def restore(self, /, **into: Any) -> Restored:
         """The latest complete version. Arrays come back as new ones, except those that you give here under their names,
         which must be contiguous and of the saved dtype and shape.
@@ -94,15 +99,23 @@ class Checkpoint:
         """For the job as it is now. On one machine, `machines` is 0."""
         return Protection(*self._core.protection())
 
+    def _give_up(self) -> None:
+        self._job._give_up()
+        if not self._job._survives:
+            self._core.abort()  # It has a group of its own.
+
     def _values_of(self, part: int, filled: dict[str, Any]) -> dict[str, Any]:
         values = {}
-        for name, (kind, *details) in pickle.loads(self._core.read(part, _CONTENTS)).items():
+        for name, (kind, *details) in _values.loads(self._core.read(part, _CONTENTS), self._allow_pickle).items():
             if name in filled:
                 values[name] = filled[name]
             elif kind == "array":
-                values[name] = np.ndarray(details[1], details[0], self._core.read(part, name))
+                values[name] = _values.array_of(self._core.read(part, name), *details)
+            elif kind == "object":
+                values[name] = details[0]
             else:
-                values[name] = details[0](self._core.read(part, name)) if kind == "bytes" else details[0]
+                data = self._core.read(part, name)
+                values[name] = bytes(data) if kind == "bytes" else data
         return values
 
 
@@ -112,13 +125,14 @@ def _refused_on_all_ranks(call: Callable[[list[tuple[str, Any]]], object]) -> It
     otherwise take its next call for this one."""
     try:
         yield
-    except Exception:
+    except Exception as error:
         with contextlib.suppress(InvalidArgument):
             call([(_CONTENTS, bytearray())] * 2)
+        mark_as_known(error)
         raise
 
 
-def _buffers_to_save(values: dict[str, Any]) -> list[tuple[str, Any]]:
+def _buffers_to_save(values: dict[str, Any], allow_pickle: bool) -> list[tuple[str, Any]]:
     if _CONTENTS in values:
         raise InvalidArgument("a checkpoint's value needs a name")
     contents: dict[str, tuple[Any, ...]] = {}
@@ -128,11 +142,11 @@ def _buffers_to_save(values: dict[str, Any]) -> list[tuple[str, Any]]:
             contents[name] = ("array", value.dtype, value.shape)
             buffers += _buffers_of(name, np.asarray(value, order="C"))
         elif type(value) in (bytes, bytearray, memoryview):
-            contents[name] = ("bytes", bytearray if type(value) is bytearray else bytes)
+            contents[name] = ("bytearray" if type(value) is bytearray else "bytes",)
             buffers += _buffers_of(name, value)
         else:
             contents[name] = ("object", value)
-    return [(_CONTENTS, pickle.dumps(contents, pickle.HIGHEST_PROTOCOL)), *buffers]
+    return [(_CONTENTS, _values.dumps(contents, allow_pickle)), *buffers]
 
 
 def _buffers_of(name: str, value: Any) -> list[tuple[str, Any]]:

@@ -11,7 +11,8 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from . import _core
-from ._collective import CollectiveRequest, Operation
+from ._collective import BytesRequest, CollectiveRequest, Operation
+from ._guard import guarded
 from .errors import Error, error_for
 from .request import Request
 
@@ -20,39 +21,57 @@ _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 
-def _aborting(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[Concatenate[Group, _P], Request[_T]]:
-    """A call that cannot even start aborts the group, or the other ranks would wait for it."""
+def _starting(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[Concatenate[Group, _P], Request[_T]]:
+    """The other ranks know nothing of a call that cannot even start, so here the library's errors give the group up too."""
 
+    @guarded
     @functools.wraps(start)
-    def guarded(self: Group, /, *arguments: _P.args, **keywords: _P.kwargs) -> Request[_T]:
+    def run(self: Group, /, *arguments: _P.args, **keywords: _P.kwargs) -> Request[_T]:
         try:
             return start(self, *arguments, **keywords)
-        except Exception:
-            self.abort()
+        except Error:
+            with contextlib.suppress(Error):
+                self._core.check()  # One that has failed already may be of an earlier epoch.
+                self._give_up()
             raise
-    return guarded
+    return run
 
 
 def _blocking(start: Callable[Concatenate[Group, _P], Request[_T]]) -> Callable[Concatenate[Group, _P], _T]:
-    """After Ctrl-C nobody could wait for the call again, and repeating it would pair it with the others' next one."""
-
     @functools.wraps(start)
     def run(self: Group, /, *arguments: _P.args, **keywords: _P.kwargs) -> _T:
         request = start(self, *arguments, **keywords)
         try:
             return request.wait()
         except BaseException:
-            if not request.done():
-                self._core.give_up()
-                with contextlib.suppress(Error):
+            with contextlib.suppress(Error):
+                if not request.done():
+                    self._give_up()
                     request.wait()  # Until then the arrays are the library's.
             raise
     run.__name__ = start.__name__.removeprefix("async_")
-    return run
+    return guarded(run)
+
+
+def _view(data: Any) -> np.ndarray | None:
+    """The array over the memory of a buffer. Anything else, such as a number or a list, is a value and has none."""
+    if isinstance(data, np.ndarray):
+        return np.asarray(data)
+    if isinstance(data, np.generic) and not isinstance(data, bytes):
+        return None
+    try:
+        memory = memoryview(data)
+    except TypeError:
+        return None
+    return np.asarray(memory)
 
 
 def _array(data: ArrayLike) -> np.ndarray:
-    return np.asarray(data, order="C")
+    view = _view(data)
+    array = np.asarray(data if view is None else view, order="C")
+    if view is None and (array.dtype.kind == "S" or (isinstance(data, str) and data.endswith("\0"))):
+        raise error_for("invalid_argument", "NumPy would cut the zeros off the ends of these strings: give one buffer of bytes")
+    return array
 
 
 def _elements(counts: Counts, array: np.ndarray) -> list[int]:
@@ -67,13 +86,14 @@ class Group:
     """Ranks that make the same collective calls in the same order: `job.world`, or a part of it from `split`.
 
     Each call blocks and returns its output, and has an `async_` form that returns a request to `wait()` for or `await`.
-    The output is a new array unless `out` is given. Blocks are cut along the first axis: evenly, or with `counts[r]` rows
+    `bytes` and other buffers count as arrays of their items. The output is a new array unless `out` is given.
+    Blocks are cut along the first axis: evenly, or with `counts[r]` rows
     for rank r. `op` is an `Op` from `sum` to `bit_xor`, the name of one, "average", or an associative function of two arrays
     such as `np.hypot`. That gets flat pieces, so it must work element by element. Unless it is `commutative`, its left operand comes
     from lower ranks. The result keeps the dtype, as with `np.add`: small integers wrap around, and the sum of booleans is their "or".
 
     If ranks disagree about a call or one fails, that call and all later ones of the group raise `Error` on every rank.
-    Ctrl-C in a blocking call aborts the group or, if the job survives failures, revokes the epoch.
+    Ctrl-C in a blocking call, or a call that cannot start, aborts the group or, if the job survives failures, revokes the epoch.
     """
 
     def __init__(self, core: _core.Group):
@@ -91,14 +111,12 @@ class Group:
         """A member's rank in the job."""
         return self._core.job_rank(member)
 
+    @guarded
     def split(self, colour: int, key: int = 0) -> Group:
         """Members that give the same colour form a new group, in the order of their keys and then their ranks."""
-        try:
-            return Group(self._core.split(colour, key))
-        except TypeError:
-            self.abort()  # Or the other ranks would take this one's next call for this one.
-            raise
+        return Group(self._core.split(colour, key))
 
+    @guarded
     def split_by_machine(self) -> Group:
         """The members on this machine."""
         return Group(self._core.split_by_machine())
@@ -111,19 +129,30 @@ class Group:
         """Fails, on every member, the calls that this rank has not finished and all later ones."""
         self._core.abort()
 
-    @_aborting
+    def _give_up(self) -> None:
+        self._core.give_up()
+
+    @_starting
     def async_barrier(self) -> Request[None]:
         """Ends once every rank has called it."""
         return CollectiveRequest(self._core, "barrier", None, None)
 
-    @_aborting
+    @_starting
     def async_broadcast(self, data: ArrayLike, root: int = 0) -> Request[Any]:
-        """Overwrites each rank's `data` with the root's. A number, or an array that is read-only, is copied first."""
-        in_place = isinstance(data, np.ndarray) and data.flags.writeable
-        return CollectiveRequest(self._core, "broadcast", None, np.asarray(data) if in_place else np.array(data, order="C"),
-                                 root=root)
+        """Overwrites each rank's `data`, which may be any writable buffer, with the root's. A value, such as a number, a list
+        or `bytes`, stays as it is, and the result is the root's."""
+        if isinstance(data, bytes):
+            return BytesRequest(self._core, "broadcast", None, _array(data).copy(), root=root)
+        out = _view(data)
+        if out is None or not out.flags.writeable:
+            holds_memory = out is not None or (hasattr(data, "__array__") and not isinstance(data, np.generic))
+            if holds_memory and self.rank != root:
+                raise error_for("invalid_argument", f"a broadcast cannot overwrite this {type(data).__name__}: give a "
+                                                    "writable NumPy array or another buffer")
+            out = _array(data).copy()
+        return CollectiveRequest(self._core, "broadcast", None, out, root=root)
 
-    @_aborting
+    @_starting
     def async_reduce(self, data: ArrayLike, op: Operation = "sum", root: int = 0, *, out: np.ndarray | None = None,
                      commutative: bool = False) -> Request[Any]:
         """Combines all ranks' `data`, element by element. The root gets the result, and the others `None`."""
@@ -131,7 +160,7 @@ class Group:
         out = None if self.rank != root else np.empty_like(data) if out is None else out
         return CollectiveRequest(self._core, "reduce", data, out, op=op, commutative=commutative, root=root)
 
-    @_aborting
+    @_starting
     def async_all_reduce(self, data: ArrayLike, op: Operation = "sum", *, out: np.ndarray | None = None,
                          commutative: bool = False) -> Request[Any]:
         """As `reduce`, but every rank gets the result. `out` may be `data` itself."""
@@ -139,7 +168,7 @@ class Group:
         return CollectiveRequest(self._core, "all_reduce", data, np.empty_like(data) if out is None else out, op=op,
                                  commutative=commutative)
 
-    @_aborting
+    @_starting
     def async_gather(self, data: ArrayLike, root: int = 0, *, counts: Counts = None,
                      out: np.ndarray | None = None) -> Request[Any]:
         """The root gets all ranks' `data` stacked, or with `counts` concatenated. The others get `None`."""
@@ -147,20 +176,20 @@ class Group:
         out = self._gathered(data, counts, out) if self.rank == root else None
         return CollectiveRequest(self._core, "gather", data, out, root=root, counts=_elements(counts, data))
 
-    @_aborting
+    @_starting
     def async_all_gather(self, data: ArrayLike, *, counts: Counts = None, out: np.ndarray | None = None) -> Request[Any]:
         """As `gather`, but every rank gets the result."""
         data = _array(data)
         return CollectiveRequest(self._core, "all_gather", data, self._gathered(data, counts, out),
                                  counts=_elements(counts, data))
 
-    @_aborting
+    @_starting
     def async_scatter(self, data: ArrayLike | None, out: np.ndarray, root: int = 0, *, counts: Counts = None) -> Request[Any]:
         """Fills each rank's `out` with its block of the root's `data`. The others' `data` is not looked at."""
         whole = self._divisible(data, counts) if self.rank == root else None  # type: ignore[arg-type]
         return CollectiveRequest(self._core, "scatter", whole, out, root=root, counts=_elements(counts, out))
 
-    @_aborting
+    @_starting
     def async_reduce_scatter(self, data: ArrayLike, op: Operation = "sum", *, counts: Counts = None,
                              out: np.ndarray | None = None, commutative: bool = False) -> Request[Any]:
         """Combines all ranks' `data`, and gives block r of the result to rank r."""
@@ -169,7 +198,7 @@ class Group:
         return CollectiveRequest(self._core, "reduce_scatter", data, out, op=op, commutative=commutative,
                                  counts=_elements(counts, data))
 
-    @_aborting
+    @_starting
     def async_all_to_all(self, data: ArrayLike, *, send_counts: Counts = None, receive_counts: Counts = None,
                          out: np.ndarray | None = None) -> Request[Any]:
         """Block j of rank i's `data` becomes block i of rank j's result."""

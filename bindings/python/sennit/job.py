@@ -3,16 +3,16 @@
 from __future__ import annotations
 
 import contextlib
-import pickle
 import weakref
 from typing import Callable, NamedTuple, TypeVar
 
 import numpy as np
 
-from . import _core
+from . import _core, _values
+from ._guard import guarded
 from ._loop import seconds
 from .endpoint import Endpoint, setting_texts
-from .errors import Closed, Error, PeerFailed, WrittenOff
+from .errors import Closed, PeerFailed, WrittenOff
 from .group import Group
 
 T = TypeVar("T")
@@ -27,6 +27,8 @@ class ManualLaunch(NamedTuple):
     """For all but rank 0: the address that it has announced. For rank 0 it may name a host on the job's network."""
     announce: Callable[[str], object] | None = None
     """For rank 0: passes an address to the other ranks."""
+    nonce: str = ""
+    """Mixed into the key, to keep jobs apart. Every rank gives the same, and it need not be secret."""
 
 
 def join(timeout: float | None = 120.0, *, survive: bool = False, manual: ManualLaunch | None = None,
@@ -78,22 +80,22 @@ class Job(Endpoint):
     def size(self) -> int:
         return self._core.size
 
+    @guarded
     def barrier(self) -> None:
         """Blocks until every rank has called it. In an event loop, use `asyncio.to_thread`."""
         self._core.barrier()
 
-    def all_gather(self, value: T) -> list[T]:
-        """Every rank's value, in rank order. For set-up: it blocks, and the values are pickled."""
-        try:
-            mine = pickle.dumps(value)
-            longest = int(np.frombuffer(self._core.all_gather(np.array([len(mine)], np.int64)), np.int64).max())
-            gathered = memoryview(self._core.all_gather(mine.ljust(longest)))
-        except Error:
-            raise
-        except Exception:
-            self.world.abort()  # Or the other ranks would take this one's next call for this one.
-            raise
-        return [pickle.loads(gathered[rank * longest:]) for rank in range(self.size)]
+    @guarded
+    def all_gather(self, value: T, *, allow_pickle: bool = False) -> list[T]:
+        """Every rank's value, in rank order. For set-up: it blocks. The values must be plain data, unless every rank gives
+        `allow_pickle`, and so lets the others run code in it."""
+        mine = _values.dumps(value, allow_pickle)
+        longest = int(np.frombuffer(self._core.all_gather(np.array([len(mine)], np.int64)), np.int64).max())
+        gathered = memoryview(self._core.all_gather(mine.ljust(longest)))
+        return [_values.loads(gathered[rank * longest:], allow_pickle) for rank in range(self.size)]
+
+    def _give_up(self) -> None:
+        self.world._give_up()
 
     def refresh(self) -> list[int]:
         """The ranks that have restarted and rejoined since the last call: see `Job::refresh` in sennit/job.hpp."""

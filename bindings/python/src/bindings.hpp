@@ -33,14 +33,28 @@ class EndpointHandle {
   template <class Call>
   auto run_collective(Group& group, Call call) {
     GilReleased released;
-    return call([&] {
+    std::exception_ptr raised;
+    const OnWait on_wait = [&] {
       try {
         released.check_signals();
       } catch (...) {
-        if (!inherited()) give_up(group);  // The handler may have forked.
-        throw;
+        if (inherited()) throw;  // The handler has forked.
+        give_up(group);
+        if (!survives_) throw;
+        raised = std::current_exception();  // Throwing would abort the group. The revocation ends the call.
       }
-    });
+    };
+    try {
+      if constexpr (std::is_void_v<decltype(call(on_wait))>) {
+        call(on_wait);
+        if (!raised) return;
+      } else {
+        if (auto result = call(on_wait); !raised) return result;
+      }
+    } catch (const Error&) {
+      if (!raised) throw;
+    }
+    std::rethrow_exception(raised);
   }
 
   Requests requests{*this};  ///< First, so that the buffers outlive the endpoint.

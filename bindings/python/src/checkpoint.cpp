@@ -52,6 +52,10 @@ std::uint64_t end_save(CheckpointHandle& self) {
   });
 }
 
+void abort(CheckpointHandle& self) {
+  self.run({}, Buffer::read, [](Checkpoint& checkpoint, const NamedBuffers&, const OnWait&) { checkpoint.abort(); });
+}
+
 auto restore(CheckpointHandle& self, const Arrays& arrays) {
   const Restored restored = self.run(arrays, Buffer::write, std::mem_fn(&Checkpoint::restore));
   return std::tuple(restored.version, restored.parts, restored.part, restored.inherited);
@@ -75,6 +79,7 @@ void define_checkpoints(py::module_& module) {
       .def(py::init<EndpointHandle&, int>(), py::keep_alive<1, 2>())
       .def("begin_save", &begin_save)
       .def("end_save", &end_save)
+      .def("abort", &abort)
       .def("restore", &restore)
       .def("read", &read)
       .def("protection", &protection);

@@ -4,7 +4,7 @@
 namespace sennit::python {
 namespace {
 
-using LaunchTuple = std::tuple<int, int, std::string, py::object>;
+using LaunchTuple = std::tuple<int, int, std::string, py::object, std::string>;
 
 std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeout, bool survive,
                                      const std::optional<LaunchTuple>& place) {
@@ -14,8 +14,11 @@ std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeou
       const py::gil_scoped_acquire gil;
       std::get<3> (*place)(root.to_string());
     };
-    manual = {
-        .rank = std::get<0>(*place), .size = std::get<1>(*place), .announce = announce, .root = std::get<2>(*place)};
+    manual = {.rank = std::get<0>(*place),
+              .size = std::get<1>(*place),
+              .announce = announce,
+              .root = std::get<2>(*place),
+              .nonce = std::get<4>(*place)};
     if (std::get<3>(*place).is_none()) manual->announce = nullptr;
   }
   GilReleased released;

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/at_exit.hpp"
+#include "base/job_key.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/pmix.hpp"
@@ -202,7 +203,9 @@ Job Job::join(const JoinOptions& options) {
   const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
   Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
-  auto state = make_process_bound<State>(completed(options.settings, launch, wait), launch);
+  Settings settings = completed(options.settings, launch, wait);
+  if (options.manual && !options.manual->nonce.empty()) settings.key = key_text_with(settings, options.manual->nonce);
+  auto state = make_process_bound<State>(settings, launch);
   state->control = std::make_unique<Mailbox>(state->domain, Address{state->address.ip}, state->incarnation);
   if (launch.size > 1) state->find_root(launch, pmix, options, wait);
   if (options.survive) {

@@ -50,7 +50,6 @@ class Epoch {
     }
   } catch (...) {
     give_up();
-    save.reset();
     throw;
   }
 
@@ -58,6 +57,7 @@ class Epoch {
   void give_up() {
     group_.abort();
     requests_.clear();
+    save.reset();
   }
 
   const Seat seat;
@@ -98,7 +98,10 @@ struct Checkpoint::State {
   }
 
   /// Call when this rank cannot go on with a call. The others would otherwise take its next call for that one.
-  void give_up() { epoch ? epoch->give_up() : job.world().abort(); }
+  void give_up() {
+    if (epoch) epoch->give_up();
+    if (!epoch || epoch->seat.epoch != job.epoch()) job.world().abort();
+  }
 
   std::uint64_t end_save(const OnWait& on_wait) {
     owner.check();
@@ -193,6 +196,11 @@ Restored Checkpoint::restore(const NamedBuffers& buffers, const OnWait& on_wait)
 } catch (const std::bad_alloc&) {
   state_->give_up();
   throw;
+}
+
+void Checkpoint::abort() {
+  state_->owner.check();
+  state_->give_up();
 }
 
 ConstBytes Checkpoint::read(int part, std::string_view name) const {

@@ -1,8 +1,10 @@
 """Every rank of a job runs these tests, in step."""
 
+import array
 import asyncio
 import faulthandler
 import gc
+import threading
 import unittest
 
 import numpy as np
@@ -25,6 +27,28 @@ class Results(unittest.TestCase):
         self.assertEqual(world.reduce(rank, sennit.Op.max, root=1), size - 1 if rank == 1 else None)
         assert_array_equal(world.all_gather(rank), range(size))
         self.assertIsNone(world.barrier())
+
+    def test_a_broadcast_overwrites_any_writable_buffer(self):
+        for buffer in bytearray([rank, 0]), array.array("d", [rank, 0]), memoryview(bytearray([rank, 0])):
+            world.broadcast(buffer, root=2)
+            self.assertEqual(list(buffer), [2, 0])
+
+    def test_bytes_keep_their_zeros(self):
+        self.assertEqual(world.broadcast(bytes([rank, 0]), root=2), b"\2\0")
+        self.assertEqual(list(map(bytes, world.all_gather(bytes([rank, 0])))), [bytes([member, 0]) for member in range(size)])
+
+    def test_a_wait_that_runs_out_does_not_hide_the_end_that_another_has_seen(self):
+        request = world.async_all_reduce(1)
+        call = request._call
+
+        class Slow:
+            def wait(self, _):
+                request._call = call
+                (other := threading.Thread(target=request.wait)).start()
+                other.join()
+
+        request._call = Slow()
+        self.assertTrue(request.done())
 
     def test_even_blocks_of_every_type(self):
         for dtype in (np.int8, np.uint16, np.int64, np.float32, np.complex128):
@@ -139,6 +163,14 @@ class Failures(unittest.TestCase):
         data, refused = np.zeros((size + 1, size)), (sennit.InvalidArgument, sennit.Canceled)
         self.assertRaises(refused, world.split(0).all_to_all, data)
         self.assertRaises(refused, world.split(0).scatter, data, np.empty(size + 1))
+
+    def test_what_would_be_copied_or_cut_short_is_refused(self):
+        class Tensor:
+            def __array__(self):
+                return np.zeros(1)
+
+        for data in memoryview(b"read only"), Tensor(), [b"a\0"], "a\0":
+            self.assertRaises((sennit.InvalidArgument, sennit.Canceled), world.split(0).broadcast, data)
 
     def test_an_operation_must_exist_for_the_type(self):
         for value, op in ((1, "average"), (1.0, "mean"), (1.0, sennit.Op.read)):

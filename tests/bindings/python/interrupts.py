@@ -31,6 +31,7 @@ def interrupt(call):
 def collective(call):
     if job.rank == 0:
         interrupt(call)
+        expect_raises(sennit.PeerFailed if survive else sennit.Canceled, call)
     if survive:
         expect_raises(sennit.PeerFailed, lambda: job.next_write().wait())
         job.recover()

@@ -129,6 +129,15 @@ TEST(Python, CtrlCEndsACollectiveAndNoOtherRankWaitsForIt) {
   }
 }
 
+TEST(Python, CtrlCAtAnyLineOfACollectiveShiftsNoCall) {
+  expect_all_ok(python("-n 2", "tests/bindings/python/interrupted_lines.py"), 2);
+}
+
+TEST(Python, APeersValueIsOnlyDataUnlessPicklesAreAllowed) {
+  const ShellResult result = python("-n 1", "tests/bindings/python/values.py");
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST(Python, ARankThatClosesItsJobAndExitsAbruptlyFailsNoCallOfAnother) {
   for (int attempt = 0; attempt < 5; ++attempt)
     expect_all_ok(python("-n 2 --providers udp", "tests/bindings/python/abrupt_exit.py"), 2);

@@ -152,6 +152,26 @@ class Results(unittest.TestCase):
                 dist.all_reduce(tensor := torch.tensor(rank + 1), group=pair)
                 self.assertEqual(tensor.item(), 4)
 
+    def test_a_barrier_ends_the_earlier_collectives(self):
+        works = [dist.all_gather(tensors := [torch.zeros(1) for _ in range(size)], torch.ones(1), async_op=True),
+                 dist.all_reduce(large := torch.ones(1 << 22), async_op=True)]
+        dist.barrier()
+        self.assertEqual((sum(tensors), large.min()), (size, size))
+        del works
+
+    def test_the_store_goes_through_the_job(self):
+        store = dist.distributed_c10d._get_default_store()
+        store.set(f"from {rank}", bytes(100_000 * rank))
+        store.add("count", rank)
+        store.wait([f"from {member}" for member in range(size)])
+        self.assertEqual(store.get("from 2"), bytes(200_000))
+        dist.barrier()
+        self.assertEqual(store.add("count", 0), 3)
+        self.assertEqual(store.compare_set(f"own {rank}", "", "first"), b"first")
+        self.assertEqual(store.compare_set(f"own {rank}", "other", "second"), b"first")
+        self.assertTrue(store.delete_key(f"own {rank}") and store.num_keys() >= 4)
+        self.assertRaisesRegex(RuntimeError, "timeout", store.wait, [f"own {rank}"], timedelta(milliseconds=50))
+
 
 class Futures(unittest.TestCase):
     def test_a_future_ends_by_itself_and_its_callback_may_communicate(self):
@@ -252,6 +272,16 @@ class Errors(unittest.TestCase):
                 self.assertRaisesRegex(RuntimeError, r"ranks? (\d, )?1(, \d)? ha\w+ not made this call", call, group)
             dist.barrier()
             self.assertRaises(RuntimeError, dist.barrier, group)
+
+    def test_a_collective_that_is_only_polled_has_its_groups_timeout(self):
+        group = dist.new_group()
+        group._channel.timeout = 0.2
+        if rank == 0:
+            work = dist.barrier(group, async_op=True)
+            while not work.is_completed():
+                time.sleep(0.01)
+            self.assertRegex(str(work.exception()), "timeout of 0.2 s")
+        dist.barrier()
 
     def test_survive_refuses_a_job_that_has_begun(self):
         self.assertRaisesRegex(RuntimeError, "in place of", sennit.torch.survive, print, sennit.torch.State())

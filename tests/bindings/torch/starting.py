@@ -1,6 +1,5 @@
 """Makes the default group so many times. Given an init_method too, it forks two ranks itself, which exit abruptly."""
 
-import os
 import sys
 
 import torch
@@ -14,8 +13,6 @@ def run(*own_rank):
         options = dict(init_method=f"{sys.argv[2]}{attempt}", rank=own_rank[0], world_size=2) if own_rank else {}
         dist.init_process_group("sennit", **options)
         rank, size = dist.get_rank(), dist.get_world_size()
-        if own_rank:  # A file keeps all that was ever in the store, and so the key.
-            assert os.stat(options["init_method"].removeprefix("file://")).st_mode & 0o077 == 0
         dist.all_reduce(total := torch.ones(5000))
         assert (total == size).all()
         dist.destroy_process_group()

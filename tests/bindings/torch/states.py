@@ -38,7 +38,43 @@ class States(unittest.TestCase):
         with self.assertRaisesRegex(TypeError, "`trainer`"):
             survive(lambda state: None, State(trainer=Slotted(torch.nn.Linear(1, 1))))
 
-    def test_other_objects_are_pickled(self):
+    def test_other_objects_are_pickled_only_if_that_is_allowed(self):
+        self.assertRaisesRegex(TypeError, "allow_pickle", survive, print, State(log=Slotted(1)))
+        own, furthest = State(), State(log=Slotted(torch.ones(1)), model=torch.nn.Linear(1, 1))
+        own.model = torch.nn.Linear(1, 1)
+        self.assertRaises(ValueError, own._load, furthest._save(allow_pickle=True))
+        own._load(furthest._save(allow_pickle=True), allow_pickle=True)
+        self.assertEqual((own.log.held.item(), own.model.weight), (1, furthest.model.weight))
+
+    def test_an_object_that_comes_later_is_refused_before_any_failure(self):
+        (state := State())._check(allow_pickle=False)
+        self.assertRaisesRegex(TypeError, "allow_pickle", setattr, state, "log", Slotted(1))
+
+    def test_tensors_keep_their_types_and_layouts(self):
+        tensors = [torch.rand(2, 3, 4, 5).contiguous(memory_format=torch.channels_last), torch.rand(3, 2).T.bfloat16(),
+                   torch.tensor(True), torch.empty(0, 2), torch.rand(2, dtype=torch.complex64).conj()]
+        state = taken(State(), State(tensors=tensors, others=(torch.Size([1]), torch.int8, torch.device("cpu"))))
+        torch.testing.assert_close(state.tensors, tensors, rtol=0, atol=0, check_stride=True)
+        self.assertEqual(state.others, (torch.Size([1]), torch.int8, torch.device("cpu")))
+
+    def test_an_optimizers_state_is_not_cast_to_its_parameters_dtype(self):
+        own, given = (torch.optim.SGD([torch.nn.Parameter(torch.zeros(1).bfloat16())], lr=1) for _ in range(2))
+        given.state[given.param_groups[0]["params"][0]] = {"master": torch.tensor([1.001]), "count": torch.tensor(257)}
+        taken(State(optimizer=own), State(optimizer=given))
+        torch.testing.assert_close(list(own.state.values()), list(given.state.values()), rtol=0, atol=0)
+
+    def test_schedulers_go_on_from_the_furthest_ranks_also_in_a_list(self):
+        schedulers = torch.optim.lr_scheduler
+        for make in (lambda o: schedulers.LambdaLR(o, lambda step: 0.9**step), lambda o: schedulers.OneCycleLR(o, 1, 20),
+                     lambda o: schedulers.CyclicLR(o, 0.1, 1, 4), lambda o: schedulers.MultiStepLR(o, [2, 4]),
+                     lambda o: schedulers.SequentialLR(o, [schedulers.LinearLR(o), schedulers.OneCycleLR(o, 1, 20)], [2])):
+            optimizers = [torch.optim.SGD(torch.nn.Linear(1, 1).parameters(), lr=1, momentum=0.5) for _ in range(2)]
+            own, furthest = (State(optimizer=each, schedules=[make(each)]) for each in optimizers)
+            for state in furthest, furthest, furthest, None, own, furthest:
+                taken(own, furthest) if state is None else (state.optimizer.step(), state.schedules[0].step())
+            self.assertEqual(own.optimizer.param_groups[0]["lr"], furthest.optimizer.param_groups[0]["lr"])
+
+    def test_other_values_are_copied(self):
         state = taken(State(log=Pair(torch.zeros(1), 0)), State(log=Pair(torch.ones(1), 1)))
         self.assertEqual((state.log.held.item(), state.log.count), (1, 1))
 

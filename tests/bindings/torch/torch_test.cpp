@@ -29,31 +29,46 @@ TEST(Torch, DistributedDataParallelGivesGloosWeights) {
 TEST(Torch, StartsUnderSennitRun) { expect_all_ok(script("sennit run -n 2 -- $python $here/starting.py 2"), 2); }
 
 TEST(Torch, StartsUnderTorchrun) {
-  expect_all_ok(script(R"(unset SENNIT_KEY
+  expect_all_ok(script(R"(unset SENNIT_KEY; export HOME=$dir
       $python -m torch.distributed.run --nproc_per_node 2 --rdzv_backend c10d --rdzv_endpoint localhost:0 \
           --log_dir $dir --redirects 1 --tee 1 $here/starting.py 1)"),
                 2);
 }
 
-TEST(Torch, StartsFromTorchsVariablesWithoutASharedKey) {
-  expect_all_ok(script(R"(unset SENNIT_KEY
-      port=$($python -c 'import socket; s = socket.socket(); s.bind(("", 0)); print(s.getsockname()[1])')
-      for rank in 0 1; do
-        HOME=$dir/$rank RANK=$rank WORLD_SIZE=2 MASTER_ADDR=localhost MASTER_PORT=$port $python $here/starting.py 1 & started
-      done; wait_all)"),
-                2);
+TEST(Torch, StartsFromTorchsVariablesOnlyWithASharedKey) {
+  const auto start_with = [](const std::string& home) {
+    return script("home() { echo " + home + R"(; }; unset SENNIT_KEY
+        port=$($python -c 'import socket; s = socket.socket(); s.bind(("", 0)); print(s.getsockname()[1])')
+        export WORLD_SIZE=2 MASTER_ADDR=localhost MASTER_PORT=$port; mkdir -p $(home 0) $(home 1)
+        HOME=$(home 0) RANK=0 $python $here/starting.py 1 & first=$!
+        HOME=$(home 1) RANK=1 $python $here/starting.py 1 || kill $first
+        wait $first)");
+  };
+  expect_all_ok(start_with("$dir/home"), 2);
+  EXPECT_THAT(start_with("$dir/home$1").output, ContainsRegex("making a process group failed.*SENNIT_KEY"));
 }
 
 TEST(Torch, StartsInForkedProcessesWhoseLastMessagesOutliveThem) {
-  expect_all_ok(
-      script(
-          "unset SENNIT_KEY; SENNIT_PROVIDERS=udp SENNIT_INJECT_LOSS=10 $python $here/starting.py 2 file://$dir/store"),
-      2);
+  expect_all_ok(script("unset SENNIT_KEY; HOME=$dir SENNIT_PROVIDERS=udp SENNIT_INJECT_LOSS=10 $python "
+                       "$here/starting.py 2 file://$dir/store"),
+                2);
 }
 
 TEST(Torch, EveryWaitNamesARankThatWasKilled) {
   const ShellResult result = script("sennit run -n 4 --keep-going -- $python $here/dying.py");
   EXPECT_THAT(result.output, ContainsRegex("(was told: [^\n]*(rank|peer) 3.*){3}"));
+}
+
+TEST(Torch, EveryWayToWaitOrPollEndsWithTheTrueReason) {
+  expect_all_ok(script("sennit run -n 3 --keep-going -- $python $here/waits.py death || true"), 2);
+  expect_all_ok(script("sennit run -n 3 -- $python $here/waits.py revocation"), 3);
+}
+
+TEST(Torch, AFailureLeavesNoTraceInTheWeights) {
+  for (const std::string loop : {"unused-heads", "bucket-views", "bucket-views-cleared-last", "holder"}) {
+    SCOPED_TRACE(loop);
+    expect_all_ok(script("sennit run -n 3 --restart 2 -- $python $here/exactness.py " + loop), 3);
+  }
 }
 
 TEST(Torch, WithReplacementsTrainingEndsWithTheWeightsOfAFaultlessRun) {

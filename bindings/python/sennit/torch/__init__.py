@@ -7,7 +7,8 @@
 """
 
 from ._registration import register
-from ._survival import State, survive
+from ._state import State
+from ._survival import survive
 
 __all__ = ["State", "survive"]
 

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import contextlib
+import threading
 import time
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -14,8 +15,13 @@ from ..job import Job
 from ..memory import RemoteAddress
 from ..request import Request
 
+if TYPE_CHECKING:
+    from ._operation import Operation
+
 # A tag has the group's label in its upper half. Below that come this bit, which no message has, and torch's own tag.
 _UNMATCHED_TAG = 1 << 31
+# The other tags with that bit are the store's.
+STORE_TAGS = range(_UNMATCHED_TAG + 1, 1 << 32)
 # How long a rank that has timed out waits to hear how far the others have come.
 _INQUIRY_SECONDS = 1.0
 
@@ -28,7 +34,11 @@ class Channel:
         self.group = job.world.subgroup(ranks, label)
         self.closed = False
         self.has_lost_a_rank = False  # Whether an operation has failed with `PeerFailed`.
+        self.has_given_up = False  # Whether a collective could not start here, which has failed the others'.
+        self.unfinished: dict[int, Operation] = {}  # The collectives that have not ended, by their numbers.
         self._label = label
+        self._watches: dict[int, Request[Completion]] = {}
+        self._watching = threading.Lock()
         # How many collectives this rank has started. The others can read that even while its program is stuck.
         self._calls = np.zeros(1, np.int64)
         self._region = job.register(self._calls, writable=False, key=label)
@@ -60,19 +70,46 @@ class Channel:
                 read.wait(deadline - time.monotonic())
         return [rank for rank, started in zip(self.ranks, calls) if started < number]
 
-    def watch_others(self) -> list[Request[Completion]]:
-        """Receives that end only when their peers fail."""
-        tag = self.tag_for(0) | _UNMATCHED_TAG
-        return [self.job.receive(rank, tag, bytearray()) for rank in self.ranks if rank != self.job.rank]
+    def failure_of_a_sender(self) -> Error | None:
+        """Only a receive that names a peer fails when that peer dies. So this posts one for each that no message matches.
+        A rank that has merely finished is no failure, unless it was the last."""
+        failures = [failure for rank in self.ranks if rank != self.job.rank and (failure := self._failure_of(rank))]
+        if failures and len(failures) == len(self.ranks) - 1:
+            failures.sort(key=lambda failure: failure.code == "peer_closed")
+            return failures[0]
+        return next((failure for failure in failures if failure.code != "peer_closed"), None)
 
-    def abort(self, pending: Request[Any] | None = None) -> None:
+    def _failure_of(self, rank: int) -> Error | None:
+        try:
+            with self._watching:
+                if rank not in self._watches:
+                    self._watches[rank] = self.job.receive(rank, self.tag_for(0) | _UNMATCHED_TAG, bytearray())
+            if (watch := self._watches[rank]).done():
+                watch.wait()
+        except Error as failure:
+            # A peer that was only out of reach may be back for the next receive.
+            if failure.code != "peer_closed":
+                self._watches.pop(rank, None)
+            return failure
+        return None
+
+    def give_up(self) -> None:
+        """As `sennit.Group` does for a call that cannot start."""
+        with contextlib.suppress(Error):
+            if not self.closed:  # Or it might revoke a later epoch.
+                self.group._core.check()
+                self.has_given_up = True
+                self.group._give_up()
+
+    def abort(self, pending: Request[Any]) -> None:
         """Fails the group's collectives on every rank, and waits until the library lets go of that one's tensors."""
         with contextlib.suppress(Error):
             self.group.abort()
-            if pending is not None:
-                pending.wait()
+            pending.wait()
 
     def close(self) -> None:
         self.closed = True
         with contextlib.suppress(Error):
             self._region.close()
+            for watch in list(self._watches.values()):
+                watch.cancel()

@@ -18,7 +18,7 @@ from ..job import Job
 from ._channel import Channel
 from ._completer import Completer
 from ._errors import for_torch
-from ._operation import Collective, Operation, Receive, ReceiveFromAny
+from ._operation import Barrier, Collective, Operation, Receive, ReceiveFromAny
 from ._shapes import describe, identity_of, require_fit
 from ._tensors import Flat
 from ._work import Work
@@ -54,8 +54,8 @@ def _sizes(tensors: Sequence[Tensor]) -> list[int]:
     return [tensor.numel() for tensor in tensors]
 
 
-def _starting(aborts: bool) -> Callable[[Callable[..., Operation]], Callable[..., Work]]:
-    """Gives a call its `Work`. A collective that cannot even start `aborts` the group, or the others would wait for it."""
+def _starting(gives_up: bool) -> Callable[[Callable[..., Operation]], Callable[..., Work]]:
+    """Gives a call its `Work`. A collective that cannot even start `gives_up` the group, or the others would wait for it."""
 
     def decorate(start: Callable[..., Operation]) -> Callable[..., Work]:
         @functools.wraps(start)
@@ -64,10 +64,11 @@ def _starting(aborts: bool) -> Callable[[Callable[..., Operation]], Callable[...
                 if self._channel.closed:
                     raise error_for("closed", "the process group is one from before a recovery, or its job has ended")
                 return Work(start(self, *arguments, **keywords), self._completer, self)
-            except Exception as error:
-                self._channel.has_lost_a_rank |= isinstance(error, PeerFailed)
-                if aborts:
-                    self._channel.abort()
+            except BaseException as error:
+                if isinstance(error, PeerFailed):
+                    self._channel.has_lost_a_rank = True
+                elif gives_up:
+                    self._channel.give_up()
                 if isinstance(error, Error):
                     raise for_torch(error, start.__name__) from None
                 raise
@@ -75,7 +76,7 @@ def _starting(aborts: bool) -> Callable[[Callable[..., Operation]], Callable[...
     return decorate
 
 
-_collective, _message = _starting(aborts=True), _starting(aborts=False)
+_collective, _message = _starting(gives_up=True), _starting(gives_up=False)
 
 
 class ProcessGroup(dist.ProcessGroup):
@@ -87,9 +88,6 @@ class ProcessGroup(dist.ProcessGroup):
 
     def getBackendName(self) -> str:
         return "sennit"
-
-    def has_lost_a_rank(self) -> bool:
-        return self._channel.has_lost_a_rank
 
     def close(self) -> None:
         self._channel.close()
@@ -103,7 +101,7 @@ class ProcessGroup(dist.ProcessGroup):
             if np.may_share_memory(source, target):
                 source = source.copy()
         request: CollectiveRequest[Any] = CollectiveRequest(self._channel.group._core, kind, source, target, **arguments)
-        operation = Collective(self._channel, kind, request, out)
+        operation = (Barrier if kind == "barrier" else Collective)(self._channel, kind, request, out)
         if (timeout := getattr(options, "timeout", None)) is not None and (seconds := timeout.total_seconds()) > 0:
             operation.timeout = seconds
         return operation

@@ -1,12 +1,15 @@
 """The job behind torch's process groups, and the two ways to join it.
 
 If torch has found the ranks (env://, tcp://, file:// or a store), rank 0 passes the address of Sennit's bootstrap server
-through torch's store. If only a launcher knows them, Sennit joins first, and passes the address of a store.
+through torch's store. Anybody may read or write that, so the key never goes there. If only a launcher knows the ranks,
+Sennit joins first, and gives torch a store that goes through the job.
 """
 
 from __future__ import annotations
 
 import atexit
+import contextlib
+import itertools
 import multiprocessing.util
 import os
 import secrets
@@ -17,20 +20,25 @@ from typing import Any
 
 import torch.distributed as dist
 
-from ..errors import Error
+from ..errors import Error, error_for
 from ..job import Job, ManualLaunch, join
 from ._errors import for_torch
 from ._group import ProcessGroup
+from ._stores import JobStore
+
+# A torch program has no way to wait for room, so the queues are as deep as they can be.
+SETTINGS: dict[str, Any] = {"send_queue": 1 << 24, "receive_queue": 1 << 24}
 
 
 class JoinedJob:
     """A job, and the process groups that have been made from it."""
 
-    def __init__(self, job: Job, from_launcher: bool):
-        self.job = job
+    def __init__(self, job: Job, from_launcher: bool, survives: bool):
+        self.job, self._survives = job, survives
         self.from_launcher = from_launcher  # A launcher's job can be joined only once, so it serves every default group.
         self.groups: weakref.WeakSet[ProcessGroup] = weakref.WeakSet()
         self.default_groups = 0  # How many this epoch has had. torch numbers its groups afresh with each.
+        self.store: JobStore | None = None  # torch does not keep the Python half of a store alive.
         self.process = os.getpid()
         atexit.register(self.close)
         # A process that `multiprocessing` has forked runs no `atexit` handlers, and its last messages would be lost.
@@ -44,7 +52,13 @@ class JoinedJob:
         return group
 
     def has_lost_a_rank(self) -> bool:
-        return any(group.has_lost_a_rank() for group in self.groups)
+        """A rank that has revoked the epoch for an error of its own is told of a failure too, but has lost nobody."""
+        channels = [group._channel for group in self.groups]
+        return any(each.has_lost_a_rank for each in channels) and not any(each.has_given_up for each in channels)
+
+    def revoke(self) -> None:
+        with contextlib.suppress(Error):
+            self.job.revoke()
 
     def close_groups(self) -> None:
         for group in list(self.groups):
@@ -56,17 +70,20 @@ class JoinedJob:
         if os.getpid() == self.process:
             atexit.unregister(self.close)
             self._finalizer.cancel()
+            if self._survives:  # Closing a group amid a call aborts it, and the others would not outlive that.
+                self.revoke()
             self.close_groups()
             self.job.close()
 
 
 _current: JoinedJob | None = None
+_rendezvous_numbers = itertools.count()  # Each rendezvous gets keys of its own.
 
 
-def adopt(job: Job, from_launcher: bool) -> JoinedJob:
+def adopt(job: Job, from_launcher: bool, survives: bool = False) -> JoinedJob:
     """The process groups that are made from now on belong to this job."""
     global _current
-    _current = JoinedJob(job, from_launcher)
+    _current = JoinedJob(job, from_launcher, survives)
     return _current
 
 
@@ -80,11 +97,10 @@ def _launchers_job() -> JoinedJob | None:
 
 def store_under_launcher(timeout: timedelta) -> tuple[dist.Store, int, int]:
     """What torch's rendezvous gives: a store, the rank and the number of ranks."""
-    job = (_launchers_job() or adopt(join(timeout.total_seconds()), from_launcher=True)).job
-    host = str(job.peers.address_of(0)).rpartition(":")[0].strip("[]")
-    store = dist.TCPStore(host, 0, job.size, True, timeout, wait_for_workers=False) if job.rank == 0 else None
-    port = int(job.world.broadcast(0 if store is None else store.port))
-    return store or dist.TCPStore(host, port, job.size, False, timeout), job.rank, job.size
+    joined = _launchers_job() or adopt(join(timeout.total_seconds(), **SETTINGS), from_launcher=True)
+    joined.store = joined.store or JobStore(joined.job)
+    joined.store.set_timeout(timeout)
+    return dist.PrefixStore(str(next(_rendezvous_numbers)), joined.store), joined.job.rank, joined.job.size
 
 
 def _innermost(store: Any) -> Any:
@@ -97,29 +113,18 @@ def _host_of(store: Any) -> str:
     return str(inner.host) if isinstance(inner := _innermost(store), dist.TCPStore) else ""
 
 
-def _draw_key(store: Any) -> str:
-    """A store in a file keeps every value that it has ever had, so the file is closed to other users first."""
-    if isinstance(inner := _innermost(store), dist.FileStore):
-        os.chmod(inner.path, 0o600)  # type: ignore[attr-defined]
-    return secrets.token_hex(16)
-
-
 def _join_through(store: dist.Store, rank: int, size: int, timeout: timedelta) -> Job:
     # The store may outlive a default group, and still hold the entry of an earlier one.
     entry = f"sennit/root/{store.add(f'sennit/joins/{rank}', 1)}"
     if rank == 0:
-        # The store is not secret, so it carries no key that the user has chosen or that would encrypt.
-        own_key = "SENNIT_KEY" in os.environ or os.environ.get("SENNIT_ENCRYPT", "0") != "0"
-        key = "" if own_key else _draw_key(store)
-        manual = ManualLaunch(0, size, _host_of(store), lambda root: store.set(entry, f"{root} {key}"))
+        nonce = secrets.token_hex(16)
+        manual = ManualLaunch(0, size, _host_of(store), lambda root: store.set(entry, f"{root} {nonce}"), nonce)
     else:
-        root, key = store.get(entry).decode().split(" ")
-        manual = ManualLaunch(rank, size, root)
-    settings: dict[str, Any] = {"key": key} if key and "SENNIT_KEY" not in os.environ else {}
-    job = join(timeout.total_seconds(), manual=manual, **settings)
-    if rank == 0:
-        store.set(entry, "joined")  # Every rank has the key by now, and nobody who comes later shall find it.
-    return job
+        root, _, nonce = store.get(entry).decode().partition(" ")
+        if not nonce:  # The key itself would let this rank be led into any other job of the user's.
+            raise error_for("protocol_error", "torch's store holds an entry that no rank 0 has written")
+        manual = ManualLaunch(rank, size, root, nonce=nonce)
+    return join(timeout.total_seconds(), manual=manual, **SETTINGS)
 
 
 def create_group(options: Any, _: object) -> ProcessGroup:

@@ -27,6 +27,7 @@ class Operation:
     def __init__(self, channel: Channel, name: str, request: Request[Any], output: Flat | None = None):
         self.channel, self.name, self.request, self.output = channel, name, request, output
         self.timeout = channel.timeout  # Seconds from the start of a wait until the operation is given up.
+        self.began = time.monotonic()
         self.ended = False
         self.error: Error | None = None
         self._ending = threading.Lock()
@@ -40,6 +41,10 @@ class Operation:
             except Error as error:
                 self._end(None, error)
         return True
+
+    def poll(self, seconds: float) -> bool:
+        """As `ends_within`, for a caller that may never make a wait without a timeout of its own."""
+        return self.ends_within(seconds)
 
     def give_up(self, waited: float) -> None:
         """Ends it with `TimedOut`."""
@@ -76,6 +81,16 @@ class Collective(Operation):
     def __init__(self, channel: Channel, name: str, request: Request[Any], output: Flat | None):
         super().__init__(channel, name, request, output)
         self._number = channel.count_call()
+        channel.unfinished[self._number] = self
+
+    def poll(self, seconds: float) -> bool:
+        if not self.ends_within(seconds) and time.monotonic() - self.began >= self.timeout:
+            self.give_up(self.timeout)
+        return self.ended
+
+    def _end(self, outcome: Any, error: Error | None) -> None:
+        super()._end(outcome, error)
+        self.channel.unfinished.pop(self._number, None)
 
     def _remark_on(self, error: Error) -> str:
         """A rank that times out aborts the group, since the ranks' calls may no longer correspond. It is not the one at
@@ -89,6 +104,23 @@ class Collective(Operation):
             return ""
         listed = ", ".join(map(str, late))
         return f"; rank {listed} has not made this call" if len(late) == 1 else f"; ranks {listed} have not made this call"
+
+
+class Barrier(Collective):
+    """As with gloo, it ends only after the group's earlier collectives, and fails if one of them does."""
+
+    def __init__(self, channel: Channel, name: str, request: Request[Any], output: Flat | None):
+        self._earlier = list(channel.unfinished.values())
+        super().__init__(channel, name, request, output)
+
+    def ends_within(self, seconds: float) -> bool:
+        deadline = time.monotonic() + seconds
+        return (all(each.ends_within(max(deadline - time.monotonic(), 0)) for each in self._earlier) or self.ended) and \
+            super().ends_within(max(deadline - time.monotonic(), 0))
+
+    def _end(self, outcome: Any, error: Error | None) -> None:
+        super()._end(outcome, error or next((each.error for each in self._earlier if each.error is not None), None))
+        self._earlier = []
 
 
 class Receive(Operation):
@@ -112,46 +144,15 @@ class Receive(Operation):
 
 
 class ReceiveFromAny(Receive):
-    """Only a receive that names a peer fails when that peer dies. So this one posts some that no message matches."""
-
-    _watches: list[Request[Completion]] | None = None
-
     def ends_within(self, seconds: float) -> bool:
         deadline = time.monotonic() + seconds
         while not super().ends_within(min(deadline - time.monotonic(), _WATCH_PERIOD_SECONDS)):
-            if seconds > 0 and (failure := self._failure_of_a_sender()) is not None and self.request.cancel():
+            watches = time.monotonic() - self.began >= _WATCH_PERIOD_SECONDS
+            if watches and (failure := self.channel.failure_of_a_sender()) is not None and self.request.cancel():
                 self._end(None, failure)
             elif time.monotonic() >= deadline:
                 return False
         return True
-
-    def _failure_of_a_sender(self) -> Error | None:
-        """A rank that has merely finished is no failure, unless it was the last."""
-        with self._ending:
-            try:
-                if self._watches is None and not self.ended:
-                    self._watches = self.channel.watch_others()
-            except Error as error:
-                return error
-            failures = [failure for watch in self._watches or () if (failure := _failure_of(watch)) is not None]
-        if failures and len(failures) == len(self.channel.ranks) - 1:
-            return failures[0]
-        return next((failure for failure in failures if failure.code != "peer_closed"), None)
-
-    def _end(self, outcome: Any, error: Error | None) -> None:
-        super()._end(outcome, error)
-        for watch in self._watches or ():
-            watch.cancel()
-
-
-def _failure_of(watch: Request[Completion]) -> PeerFailed | None:
-    try:
-        watch.wait(0)
-    except PeerFailed as failure:
-        return failure
-    except (TimedOut, Canceled):
-        pass
-    return None
 
 
 def timed_out(seconds: float) -> Error:

@@ -52,7 +52,7 @@ class Work(TorchWork):
         """After a `timeout` of the caller's own, the operation goes on. After the group's, it is given up."""
         operation = self._operation
         if timeout:
-            if not operation.ends_within(timeout.total_seconds()):
+            if not operation.poll(timeout.total_seconds()):
                 raise for_torch(timed_out(timeout.total_seconds()), f"waiting for {operation.name}")
         elif not operation.ends_within(operation.timeout):
             operation.give_up(operation.timeout)
@@ -76,7 +76,7 @@ class Work(TorchWork):
         return self._future
 
     def is_completed(self) -> bool:
-        return self._operation.ends_within(0)
+        return self._operation.poll(0)
 
     def is_success(self) -> bool:
         return self._operation.error is None

@@ -1,0 +1,236 @@
+"""Python values as bytes for a peer, in a form that holds only data. Loading a pickle would run whatever its sender chose.
+
+The form is a JSON document, followed by the bytes of its arrays. Whatever is not a JSON scalar is a list that begins
+with its kind. A class is named only for a named tuple, a dataclass or an enumeration. It must have been imported
+already, and neither its `__init__` nor its `__setstate__` is called.
+"""
+
+from __future__ import annotations
+
+import collections
+import dataclasses
+import enum
+import json
+import math
+import pickle
+import struct
+import sys
+import types
+from typing import Any, Callable
+
+import numpy as np
+
+_PLAIN, _PICKLED = b"d", b"p"
+_HEADER = struct.Struct("<cQ")  # The form, and the length of the document.
+
+_SCALARS = (type(None), bool, float, str)
+_SEQUENCES: dict[str, Any] = {kind.__name__: kind for kind in (tuple, set, frozenset)}
+_MAPPINGS: dict[str, Any] = {kind.__name__: kind for kind in (dict, collections.OrderedDict, collections.Counter)}
+_FACTORIES: dict[str, Any] = {kind.__name__: kind for kind in (list, dict, set, int, float)}
+
+Translation = Callable[[Any], Any]
+
+
+def dumps(value: object, allow_pickle: bool = False, to_plain: Translation | None = None) -> bytearray:
+    """`to_plain` gives plain data in place of a value of another type, or else `None`. Raises `TypeError` for the rest."""
+    if allow_pickle:
+        return bytearray(_PICKLED) + pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
+    writer = _Writer(to_plain)
+    document = json.dumps(writer.write(value), separators=(",", ":")).encode()
+    return bytearray().join([_HEADER.pack(_PLAIN, len(document)), document, *writer.blobs])
+
+
+def loads(data: Any, allow_pickle: bool = False, from_plain: Translation | None = None) -> Any:
+    """`from_plain` undoes `to_plain`. Bytes after the value are ignored. Raises `ValueError`, which is none of the
+    library's errors, since the other ranks know nothing of it."""
+    view = memoryview(data)
+    if view[:1] == _PICKLED:
+        if not allow_pickle:
+            raise ValueError("another rank has sent a pickle: give every rank the same `allow_pickle`")
+        return pickle.loads(view[1:])
+    try:
+        end = _HEADER.size + _HEADER.unpack_from(view)[1]
+        return _Reader(view[end:], from_plain).read(json.loads(bytes(view[_HEADER.size:end])))
+    except (ValueError, TypeError, LookupError, AttributeError, ArithmeticError, RuntimeError, SyntaxError,
+            SystemError, struct.error) as error:
+        raise ValueError(f"another rank has sent a value that cannot be read here: {error}") from error
+
+
+def _is_record(kind: Any) -> bool:
+    if not isinstance(kind, type) or hasattr(kind, "__del__"):
+        return False
+    if issubclass(kind, tuple):
+        return hasattr(kind, "_fields")
+    return issubclass(kind, enum.Enum) or (dataclasses.is_dataclass(kind) and kind.__new__ is object.__new__)
+
+
+def _record_class(module: str, name: str) -> Any:
+    found: Any = sys.modules.get(module)
+    for part in name.split("."):
+        found = getattr(found, "__dict__", {}).get(part)
+    return found if _is_record(found) else None
+
+
+def _fields_of(record: Any) -> dict[str, Any]:
+    fields = dataclasses.fields(record) if dataclasses.is_dataclass(record) else ()
+    return {**{field.name: getattr(record, field.name) for field in fields}, **getattr(record, "__dict__", {})}
+
+
+class _Writer:
+    def __init__(self, to_plain: Translation | None):
+        self.blobs: list[Any] = []
+        self._to_plain = to_plain
+        self._seen: dict[int, tuple[int, object]] = {}  # By `id`: its number, and the object, so that the `id` stays its own.
+
+    def write(self, value: Any) -> Any:
+        kind = type(value)
+        if kind in _SCALARS:
+            return value
+        if kind is int:
+            return value if value.bit_length() <= 64 else ["int", hex(value)]
+        if id(value) in self._seen:
+            return ["same", self._seen[id(value)][0]]
+        if isinstance(value, tuple) or kind is frozenset:  # Hashing tuples that share their parts could take for ever.
+            return self._contents_of(value)
+        number = len(self._seen)
+        self._seen[id(value)] = number, value
+        return ["first", number, self._contents_of(value)]
+
+    def _contents_of(self, value: Any) -> list[Any]:
+        kind = type(value)
+        if kind is list or kind in _SEQUENCES.values():
+            return [kind.__name__, *map(self.write, value)]
+        if kind in _MAPPINGS.values():  # A `state_dict` of torch's is an `OrderedDict` with an attribute.
+            return [kind.__name__, self._items_of(value), self._items_of(getattr(value, "__dict__", {}))]
+        if kind is collections.defaultdict and value.default_factory in _FACTORIES.values():
+            return ["defaultdict", value.default_factory.__name__, self._items_of(value)]
+        if kind is collections.deque:
+            return ["deque", value.maxlen, *map(self.write, value)]
+        if kind in (bytes, bytearray):
+            return [kind.__name__, self._blob(value)]
+        if kind is complex:
+            return ["complex", value.real, value.imag]
+        if kind is range:
+            return ["range", value.start, value.stop, value.step]
+        if kind is types.SimpleNamespace:
+            return ["namespace", self._items_of(vars(value))]
+        if isinstance(value, np.dtype) and value.names is None and value.subdtype is None:
+            return ["dtype", value.str]
+        if isinstance(value, np.dtype):
+            return ["dtype", self.write(value.descr if value.names is not None else value.subdtype)]
+        if kind is np.ndarray and value.dtype == object:
+            return ["objects", value.shape, *map(self.write, value.flat)]
+        if (kind is np.ndarray or isinstance(value, np.generic)) and not value.dtype.hasobject:
+            array = np.asarray(value, order="C")
+            return ["array" if kind is np.ndarray else "scalar", self.write(array.dtype), array.shape,
+                    self._blob(array.reshape(-1).view(np.uint8).data if array.nbytes else b"")]
+        if self._to_plain is not None and (plain := self._to_plain(value)) is not None:
+            return ["translated", self.write(plain)]
+        if _record_class(kind.__module__, kind.__qualname__) is kind:
+            if isinstance(value, enum.Enum):
+                return ["record", kind.__module__, kind.__qualname__, self.write(value.value), []]
+            return ["record", kind.__module__, kind.__qualname__, self.write(tuple(value) if isinstance(value, tuple) else None),
+                    self._items_of(_fields_of(value))]
+        raise TypeError(f"a {kind.__qualname__} is not plain data, such as numbers, strings, arrays and containers of them. "
+                        "To pickle it, give every rank `allow_pickle=True`, which lets the ranks run code in each other")
+
+    def _items_of(self, mapping: Any) -> list[Any]:
+        return [[self.write(key), self.write(value)] for key, value in mapping.items()]
+
+    def _blob(self, data: Any) -> int:
+        self.blobs.append(data)
+        return len(data)
+
+
+class _Reader:
+    def __init__(self, blobs: memoryview, from_plain: Translation | None):
+        self._blobs, self._from_plain = blobs, from_plain
+        self._seen: dict[int, Any] = {}
+
+    def read(self, node: Any, number: int | None = None) -> Any:
+        """`number` is that by which later nodes refer to this one. So may its own parts, if it is a list or a mapping."""
+        def remember(value: Any) -> Any:
+            if number is not None:
+                self._seen[number] = value
+            return value
+
+        match node:
+            case None | bool() | int() | float() | str():
+                return node
+            case ["first", int(first), contents]:
+                value = self.read(contents, first)
+                if isinstance(value, tuple):
+                    raise ValueError("a tuple is shared")
+                self._seen[first] = value
+                return value
+            case ["same", int(first)]:
+                return self._seen[first]
+            case ["int", str(digits)]:
+                return int(digits, 16)
+            case ["list", *parts]:
+                (value := remember([])).extend(map(self.read, parts))
+                return value
+            case [_, *parts] if node[0] in _SEQUENCES:
+                return _SEQUENCES[node[0]](map(self.read, parts))
+            case [_, items, attributes] if node[0] in _MAPPINGS:
+                return self._set(self._fill(remember(_MAPPINGS[node[0]]()), items), attributes)
+            case ["defaultdict", factory, items]:
+                return self._fill(remember(collections.defaultdict(_FACTORIES[factory])), items)
+            case ["deque", longest, *parts]:
+                (value := remember(collections.deque(maxlen=longest))).extend(map(self.read, parts))
+                return value
+            case ["bytes", size]:
+                return bytes(self._blob(size))
+            case ["bytearray", size]:
+                return bytearray(self._blob(size))
+            case ["complex", float(real), float(imaginary)]:
+                return complex(real, imaginary)
+            case ["range", start, stop, step]:
+                return range(start, stop, step)
+            case ["namespace", attributes]:
+                return self._set(remember(types.SimpleNamespace()), attributes)
+            case ["dtype", description]:
+                description = self.read(description)
+                return np.lib.format.descr_to_dtype(description) if type(description) is list else np.dtype(description)
+            case ["objects", shape, *parts]:
+                return np.fromiter(map(self.read, parts), object, len(parts)).reshape(shape)
+            case ["array" | "scalar", dtype, shape, size]:
+                array = array_of(bytearray(self._blob(size)), self.read(dtype), shape)
+                return array if node[0] == "array" else array[()]
+            case ["translated", plain] if self._from_plain is not None:
+                return self._from_plain(self.read(plain))
+            case ["record", str(module), str(name), value, attributes]:
+                if (record := _record_class(module, name)) is None:
+                    raise LookupError(f"this rank has imported no named tuple, dataclass or enumeration {module}.{name}")
+                if issubclass(record, enum.Enum):
+                    return record(self.read(value))
+                made = tuple.__new__(record, self.read(value)) if issubclass(record, tuple) else object.__new__(record)
+                return self._set(remember(made), attributes)
+        raise ValueError("it is of no known kind")
+
+    def _fill(self, mapping: Any, items: Any) -> Any:
+        for key, value in items:
+            key = self.read(key)
+            mapping[key] = self.read(value)
+        return mapping
+
+    def _set(self, holder: Any, attributes: Any) -> Any:
+        for name, value in self._fill({}, attributes).items():
+            if hasattr(holder, "__dict__"):
+                vars(holder)[name] = value
+            else:
+                vars(type(holder))[name].__set__(holder, value)  # A slot.
+        return holder
+
+    def _blob(self, size: int) -> memoryview:
+        if not 0 <= size <= len(self._blobs):
+            raise ValueError("it is cut short")
+        blob, self._blobs = self._blobs[:size], self._blobs[size:]
+        return blob
+
+
+def array_of(data: bytearray, dtype: Any, shape: Any) -> np.ndarray:
+    """The array with these bytes, all three from a peer. NumPy would take them for pointers if the dtype said so."""
+    if not isinstance(dtype, np.dtype) or dtype.hasobject or math.prod(map(int, shape)) * dtype.itemsize != len(data):
+        raise ValueError("an array's bytes do not fit its dtype and shape")
+    return np.ndarray(shape, dtype, data)

@@ -1,0 +1,88 @@
+"""The parameters of a training state, and what an interrupted step leaves on them."""
+
+from __future__ import annotations
+
+import functools
+from typing import Any, Iterator
+
+import torch
+from torch.utils.hooks import unserializable_hook
+
+
+def is_in_place(value: object) -> bool:
+    return hasattr(value, "load_state_dict")
+
+
+def is_parameter(value: object) -> bool:
+    return isinstance(value, torch.nn.Parameter) or (isinstance(value, torch.Tensor) and value.requires_grad and value.is_leaf)
+
+
+def parameters_in(value: object) -> dict[str, torch.Tensor]:
+    """By their paths, which are the same on every rank. A parameter may have several."""
+    return {path: parameter for path, parameter in _found_in(value, "", ()) if not torch.nn.parameter.is_lazy(parameter)}
+
+
+def _found_in(value: Any, path: str, holders: tuple[int, ...]) -> Iterator[tuple[str, torch.Tensor]]:
+    parts: Any
+    if is_parameter(value):
+        yield path, value
+        return
+    if isinstance(value, torch.nn.Module):
+        parts = value.named_parameters()
+    elif isinstance(value, torch.optim.Optimizer):
+        parts = enumerate(group["params"] for group in value.param_groups)
+    elif isinstance(value, dict):
+        parts = value.items()
+    elif isinstance(value, (list, tuple)):
+        parts = enumerate(value)
+    else:
+        parts = getattr(value, "__dict__", {}).items() if is_in_place(value) else ()
+    for key, part in parts:
+        if type(part) not in (int, float, str) and id(part) not in holders:
+            yield from _found_in(part, f"{path}/{key}", (*holders, id(value)))
+
+
+def has_gradient(parameter: torch.Tensor) -> bool:
+    """A sparse one does not count: without entries it changes nothing."""
+    return parameter.grad is not None and not parameter.grad.is_sparse
+
+
+def set_gradient(parameter: torch.Tensor, has_one: bool) -> None:
+    """Zeros and `None` are different states: an optimizer applies momentum and decay only where there is a gradient."""
+    parameter.grad = torch.zeros_like(parameter) if has_one else None
+
+
+class StepUndoer:
+    """Notes which parameters a step has given their gradients, so that an interrupted one can be taken back."""
+
+    def __init__(self, state: Any):
+        self._state = state
+        self._first_step: dict[int, int] = {}  # By `id`: the latest step that found the parameter without a gradient.
+        self._hooks = [parameter.register_hook(unserializable_hook(functools.partial(self._note, parameter)))
+                       for parameter in self._parameters() if parameter.requires_grad]
+
+    def close(self) -> None:
+        for hook in self._hooks:
+            hook.remove()
+
+    def undo(self) -> None:
+        for parameter in self._parameters():
+            is_new = self._first_step.get(id(parameter)) == self._state.step
+            set_gradient(parameter, has_gradient(parameter) and not is_new)
+            _drop_reducers(parameter)
+
+    def _parameters(self) -> list[torch.Tensor]:
+        return list({id(each): each for each in parameters_in(vars(self._state)).values()}.values())
+
+    def _note(self, parameter: torch.Tensor, _: object) -> None:
+        if parameter.grad is None:
+            self._first_step[id(parameter)] = self._state.step
+
+
+def _drop_reducers(parameter: torch.Tensor) -> None:
+    """The old DistributedDataParallel has hooks on the parameter's gradient accumulator for as long as anything keeps it
+    alive, as a loss does. torch makes a new accumulator when the dtype changes."""
+    data = parameter.data
+    if data.layout is torch.strided and (data.is_floating_point() or data.is_complex()):
+        parameter.data = torch.empty(0, dtype=torch.float32 if data.dtype is torch.float64 else torch.float64)
+        parameter.data = data

@@ -1,0 +1,94 @@
+"""What `Job.all_gather` and checkpoints take, and what a peer cannot make them do."""
+
+import collections
+import dataclasses
+import enum
+import json
+import pickle
+import random
+import struct
+import types
+import unittest
+
+import numpy as np
+
+import sennit
+from sennit import _values
+
+Pair = collections.namedtuple("Pair", "left right")
+
+
+class Colour(enum.IntEnum):
+    red = 1
+
+
+@dataclasses.dataclass(slots=True)
+class Slotted:
+    held: object
+
+
+class Code:
+    def __reduce__(self):
+        return eval, ("'code has run'",)
+
+
+PLAIN = [None, True, -1, 1 << 20_000, -0.0, float("inf"), 1j, "é\udce9", b"\0", bytearray(2), (), {1}, frozenset([(1, 2)]),
+         {(1,): [2]}, range(3), collections.OrderedDict(a=1), collections.Counter("aab"), collections.deque([1], 3),
+         collections.defaultdict(list, a=[1]), types.SimpleNamespace(a=1), Pair(1, [2]), Colour.red, Slotted(1),
+         sennit.RemoteAddress(1 << 63, 8), np.float32(1), np.str_("a"), np.datetime64("2001-02-03"), np.dtype(">i2"),
+         np.arange(6).reshape(2, 3).T, np.zeros((0, 2)), np.array([[{}, None]]), np.ones(2, sennit.bfloat16),
+         np.ones(2, np.dtype([("a", "u1"), ("b", "f8", (2,))], align=True))]
+
+
+def forged(document, blobs=b""):
+    text = json.dumps(document).encode()
+    return struct.pack("<cQ", b"d", len(text)) + text + blobs
+
+
+class Values(unittest.TestCase):
+    def setUp(self):
+        self.job = self.enterContext(sennit.join(manual=sennit.ManualLaunch(0, 1)))
+
+    def test_plain_data_comes_back_as_it_was(self):
+        checkpoint = sennit.Checkpoint(self.job)
+        for value in PLAIN:
+            checkpoint.save(value=value)
+            for got in self.job.all_gather(value)[0], checkpoint.restore()["value"]:
+                self.assertIs(type(got), type(value))
+                self.assertEqual(getattr(got, "dtype", None), getattr(value, "dtype", None))
+                self.assertTrue(np.array_equal(got, value) if isinstance(value, np.ndarray) else got == value)
+
+    def test_what_is_shared_stays_shared(self):
+        value = [part := {}, part]
+        value.append(value)
+        got = self.job.all_gather(value)[0]
+        self.assertTrue(got[0] is got[1] and got[2] is got)
+
+    def test_a_pickle_must_be_asked_for_on_both_sides(self):
+        self.assertEqual(self.job.all_gather(Code(), allow_pickle=True), ["code has run"])
+        checkpoint = sennit.Checkpoint(self.job, allow_pickle=True)
+        checkpoint.save(value=Code())
+        self.assertEqual(checkpoint.restore()["value"], "code has run")
+        checkpoint._allow_pickle = False  # As on a rank that has not asked.
+        self.assertRaisesRegex(TypeError, "allow_pickle", checkpoint.save, value=Code())
+        self.assertRaisesRegex(ValueError, "allow_pickle", checkpoint.restore)
+
+    def test_forged_values_are_refused(self):
+        for data in (b"", pickle.dumps(Code()), forged(["array", ["dtype", "O"], [1], 8], b"pointer!"),
+                     forged(["array", ["dtype", "u1"], [1 << 40], 1], b"1"), forged(["bytes", 1 << 40]),
+                     forged(["record", "subprocess", "Popen", None, []]), forged(["record", "os", "system", "true", []]),
+                     forged(["defaultdict", "eval", []]), struct.pack("<cQ", b"d", 1 << 20) + b"[" * (1 << 20)):
+            self.assertRaises(ValueError, _values.loads, data)
+
+    def test_damaged_values_raise_nothing_else(self):
+        whole, draw = _values.dumps(PLAIN[4:]), random.Random(0)
+        for _ in range(3000):
+            data = bytearray(whole)
+            data[draw.randrange(len(data))] = draw.choice(b'0129-"[],aO')
+            try:
+                _values.loads(data)
+            except ValueError:
+                pass
+
+
+unittest.main()
