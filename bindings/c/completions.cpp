@@ -96,10 +96,15 @@ int sennit_request_wait(sennit_request** request, sennit_completion* completion,
 
 int sennit_request_wait_all(sennit_request** requests, int count, sennit_completion* completions, double timeout) {
   int first_error = guarded([&] { (void)wait_all(Borrowed(requests, count).list(), timeout_from_seconds(timeout)); });
+  bool all_ended = true;
   for (int i = count - 1; i >= 0; --i) {  // Backwards, so that the last error's text is that of the first in the list.
-    const int error = sennit_request_wait(&requests[i], completions != nullptr ? &completions[i] : nullptr, 0);
+    const Completion result = requests[i] != nullptr ? requests[i]->request.wait(Duration::zero()) : Completion{};
+    all_ended = all_ended && result.status != Errc::timed_out;
+    const int error = hand_out(result, completions != nullptr ? &completions[i] : nullptr);
     if (error != SENNIT_OK) first_error = error;
   }
+  if (!all_ended) return first_error == SENNIT_TIMED_OUT ? first_error : code_of(Errc::timed_out);
+  for (int i = 0; i < count; ++i) delete std::exchange(requests[i], nullptr);
   return first_error;
 }
 

@@ -34,8 +34,12 @@ struct EndpointOptions {
   /// packets, and reuse its encryption nonces.
   std::uint64_t incarnation = 0;
   /// Whether the queues are as deep as they can be, whatever `Settings::send_queue` and `receive_queue` say. It is for
-  /// a caller that would only queue what is refused, behind operations that may be waiting for it.
+  /// a caller that would only queue what is refused, behind operations that may be waiting for it. No send or receive
+  /// then gets `try_again` for the number that are pending. Beyond `Limits::queue_depth` it gets `out_of_resources`.
   bool deepest_queues = false;
+  /// Whether injects and sends with `copy` may take any amount of memory, and so never get `try_again` for the lack of
+  /// it. Nothing then holds back a program that injects faster than its peer receives.
+  bool unlimited_copies = false;
 };
 
 /// Where an endpoint reports. Completions for a null queue are dropped; counters still count them.
@@ -96,7 +100,8 @@ class SENNIT_API Endpoint {
     return inject(to, tag, ConstIoVec(data), options);
   }
   /// Waits until everything injected so far is delivered. Returns the first failure since the last flush, if any;
-  /// threads that flush at the same time each get it.
+  /// threads that flush at the same time each get it. The thread that posted a failed inject gets that failure from its
+  /// own next flush, whichever others have flushed meanwhile.
   Status flush(Duration timeout = kForever);
   /// The same, and calls `on_wait` while it waits. If that throws, any failure is left for the next flush.
   Status flush(Duration timeout, const OnWait& on_wait);

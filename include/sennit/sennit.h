@@ -321,7 +321,8 @@ int sennit_descriptor(sennit_endpoint* endpoint);
 
 /* Returns the operation's error, or SENNIT_TIMED_OUT while it goes on. With a timeout of 0 it only tests. */
 int sennit_request_wait(sennit_request** request, sennit_completion* completion, double timeout);
-/* Waits for all, even after a failure, and returns the first error in the list. `completions` has room for each. */
+/* Waits for all, even after a failure, and returns the first error in the list. `completions` has room for each.
+ * While any goes on, it frees none and returns SENNIT_TIMED_OUT; `completions` then shows how far each has come. */
 int sennit_request_wait_all(sennit_request** requests, int count, sennit_completion* completions, double timeout);
 /* Sets `index` to a request that has ended and returns its error. Sets it to -1 on timeout, or if all are null. */
 int sennit_request_wait_any(sennit_request** requests, int count, int* index, sennit_completion* completion,

@@ -33,7 +33,8 @@ struct SENNIT_API Settings {
 
   /// The most addresses that may call before the application has inserted them. Each is remembered for good.
   std::size_t unlisted_peers = 1 << 18;
-  std::size_t send_queue = 32768;       ///< The most sends, reads, writes and atomics that an endpoint holds at once.
+  /// The most sends that an endpoint holds at once. It holds as many reads, writes and atomics besides.
+  std::size_t send_queue = 32768;
   std::size_t receive_queue = 32768;    ///< The most receives that may be posted at once.
   std::size_t eager_bytes = 256 << 10;  ///< The most bytes of a message that may travel before it is matched.
   /// The most payload bytes that are kept of messages that came before their receives.

@@ -110,7 +110,8 @@ void for_each_setting(Row row) {
   row("encrypt", &S::encrypt, Switch{}, "AES-GCM on every packet, for networks where others can read or alter them");
   row("peer_timeout", &S::peer_timeout, Span{100ms, 24h}, "silence after which a peer is given up");
   row("unlisted_peers", &S::unlisted_peers, Count{0, 1 << 23}, "addresses that may call before they are inserted");
-  row("send_queue", &S::send_queue, Count{1, Limits::queue_depth}, "sends, reads, writes and atomics held at once");
+  row("send_queue", &S::send_queue, Count{1, Limits::queue_depth},
+      "sends held at once; also, apart from them, reads, writes and atomics");
   row("receive_queue", &S::receive_queue, Count{1, Limits::queue_depth}, "posted receives");
   row("eager_bytes", &S::eager_bytes, Size{{0, kGiB}}, "how much of a message may travel before it is matched");
   row("unexpected_bytes", &S::unexpected_bytes, Size{{0, 1024 * kGiB}},

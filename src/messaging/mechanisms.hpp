@@ -18,16 +18,16 @@ struct Mechanisms {
         completions(sink),
         buffers(std::max(settings.unexpected_bytes, settings.unexpected_bytes + kCopyBytes)),
         peer_states(most_expanded_peers),
-        control_messages(peer_states, std::max(kControlMessageBlocks, settings.receive_queue)),
+        control_messages(peer_states, kBlocksOfResponses + settings.receive_queue),
         requests(peer_states, control_messages, buffers, completions, sink, statistics, settings),
         sender(peer_states, control_messages, completions, statistics, requests, settings),
         initiator(peer_states, statistics, requests),
         matcher(peer_states, control_messages, buffers, completions, sink, statistics, settings),
         responder(peer_states, control_messages, buffers, completions, sink, statistics, regions) {}
 
-  /// The most blocks of control messages that may be queued for one peer. They hold two million delivery ACKs, so a
-  /// peer that lets more pile up is not reading.
-  static constexpr std::size_t kControlMessageBlocks = 1 << 17;
+  /// The most blocks that responses to one peer can fill: one response, at worst a `Failed`, for each of the requests
+  /// that it can have pending. Each of our receives may add a clear-to-send. A peer that causes more is not honest.
+  static constexpr std::size_t kBlocksOfResponses = kSlots / ((kMaxRecordHeader - 1) / (1 + sizeof(Failed))) + 1;
 
   Statistics& statistics;
   Sink& sink;

@@ -35,7 +35,7 @@ struct Messenger::Parts : Mechanisms {
     responder.session_ended(peer_state);
     control_messages.drop_all(peer_state);
     peer_state.arrival = {};
-    peer_state.owed_bytes = peer_state.window_used = 0;
+    peer_state.owed_bytes = peer_state.requests.reads_under_way = peer_state.window_used = 0;
     peer_state.aborted = false;
     const std::uint64_t lost_injects = peer_state.requests.lost_injects;
     peer_state.requests.lost_injects = peer_state.requests.closing_reported = 0;
@@ -51,6 +51,14 @@ Messenger::Messenger(const Settings& settings, Statistics& statistics, const Reg
 Messenger::~Messenger() = default;
 
 void Messenger::attach(TransportNotes& transport) { parts_->peer_states.attach(transport); }
+
+void Messenger::lift_limits(const EndpointOptions& options) {
+  if (options.deepest_queues) {
+    parts_->requests.lift_limit_on_messages();
+    parts_->matcher.receives().lift_limit();
+  }
+  if (options.unlimited_copies) parts_->requests.lift_limit_on_copies_of_messages();
+}
 
 [[gnu::flatten, gnu::hot]] Status Messenger::send(PeerIndex to, Tag tag, const ConstIoVec& data,
                                                   const SendOptions& options, Posting posting) {
@@ -105,9 +113,11 @@ bool Messenger::pinging() const { return parts_->requests.pings() != 0; }
 
 bool Messenger::take_transmit_due() { return parts_->peer_states.take_transmit_due(); }
 
-FlushMark Messenger::flush_mark() {
+void Messenger::set_poster(ThreadNumber thread) { parts_->requests.set_poster(thread); }
+
+FlushMark Messenger::flush_mark(ThreadNumber thread) {
   parts_->requests.await_all();
-  return parts_->requests.injects().mark();
+  return parts_->requests.injects().mark(thread);
 }
 
 bool Messenger::flushed(const FlushMark& mark) const { return parts_->requests.injects().flushed(mark); }
@@ -239,6 +249,7 @@ void Messenger::session_ended(PeerIndex peer, Errc reason) {
   PeerEvent event{.kind = reason == Errc::peer_closed ? PeerEvent::Kind::closed : PeerEvent::Kind::failed,
                   .reason = reason};
   if (reason != Errc::closed && reason != Errc::peer_closed) parts_->matcher.returned().session_failed(peer, reason);
+  if (reason != Errc::peer_closed) parts_->responder.replies().session_failed(peer);
   if (PeerState* peer_state = parts_->peer_states.find(peer)) {
     event.lost_injects = parts_->end_session(*peer_state, reason == Errc::closed ? Errc::canceled : reason);
   }

@@ -42,6 +42,8 @@ class Messenger final : public TransportClient {
   /// Connects the transport. Call it once, before all else. With several transports, pass a router that picks one by
   /// peer.
   void attach(TransportNotes& transport);
+  /// Applies `deepest_queues` and `unlimited_copies`. Call it before the first post, or never.
+  void lift_limits(const EndpointOptions& options);
 
   // Posting: as in `Endpoint`. `out_of_resources` means that memory ran out. If it does so while a compacted peer state
   // is needed, a receive, peek, discard or cancel throws `std::bad_alloc`: it was accepted, and `abandon` must follow.
@@ -77,11 +79,13 @@ class Messenger final : public TransportClient {
 
   // Flushing: take a mark, make progress until `flushed(mark)`, then return `flush_result(mark)`.
 
-  FlushMark flush_mark();
+  /// Says which thread posts the injects and buffered sends from now on.
+  void set_poster(ThreadNumber thread);
+  FlushMark flush_mark(ThreadNumber thread = {});
   /// Whether every inject that was posted before the mark was taken has succeeded or failed.
   bool flushed(const FlushMark& mark) const;
   /// The error of an inject that had not been reported when the mark was taken, or ok. So all flushes that wait
-  /// together learn of it, and no later one.
+  /// together learn of it. Of later ones, only the first by the thread that posted it does.
   Status flush_result(const FlushMark& mark);
 
   // Closing: `begin_close`; progress until `settled`; `Transport::begin_close`; progress until no peer lingers; destroy

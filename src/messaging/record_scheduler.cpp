@@ -9,6 +9,8 @@ enum Lane : std::uint8_t { kMessages, kRma, kRendezvousSmall, kReplies, kRendezv
 /// wait for a whole chunk of bulk.
 constexpr std::size_t kTurnBytes = 32 << 10;
 
+std::size_t size_of(const OutRecord& record) { return record.header_size + record.payload.size(); }
+
 std::size_t message_room(std::size_t room, const OutRecord& record) { return std::max(room, record.single_copy_room); }
 
 bool next_in_lane(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
@@ -33,13 +35,31 @@ void pass_turn(PeerState& peer_state) {
 [[gnu::noinline]] bool take_turns(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
   for (int tried = 0; tried < kLanes; ++tried) {
     if (next_in_lane(mechanisms, peer_state, room, record)) {
-      peer_state.lane_bytes += record.header_size + record.payload.size();
-      if (peer_state.lane_bytes >= kTurnBytes) pass_turn(peer_state);
+      const std::size_t sent = peer_state.lane_bytes + size_of(record);
+      peer_state.lane_bytes = static_cast<std::uint16_t>(sent);
+      if (sent >= kTurnBytes) pass_turn(peer_state);
       return true;
     }
     pass_turn(peer_state);
   }
   return false;
+}
+
+bool next_besides_control(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
+  if (peer_state.held && mechanisms.sender.next_candidate(peer_state, record)) return true;
+  if (room == 0) return Initiator::next_record(peer_state, 0, record);
+  if ((peer_state.requests.rma_bytes | peer_state.owed_bytes) != 0)
+    return take_turns(mechanisms, peer_state, room, record);
+  return peer_state.requests.queued_bytes != 0 &&
+         mechanisms.sender.next_message(peer_state, message_room(room, record), record);
+}
+
+// A peer that posts anew for each response that it reads can keep the queue of control messages from ever emptying.
+[[gnu::noinline]] bool pass_control_messages(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room,
+                                             OutRecord& record) {
+  if (!next_besides_control(mechanisms, peer_state, room, record)) return false;
+  peer_state.control_lead -= std::min(kTurnBytes, size_of(record));
+  return true;
 }
 
 Backlog backlog_with(const PeerState& peer_state, std::uint64_t control_messages, std::uint64_t rest) {
@@ -66,16 +86,12 @@ Backlog backlog_of(const PeerState& peer_state) {
 
 bool schedule_record(Mechanisms& mechanisms, PeerState& peer_state, std::size_t room, OutRecord& record) {
   if (peer_state.aborted) return false;
-  if (!peer_state.control_messages.blocks.empty()) {
-    mechanisms.control_messages.next_record(peer_state, record);
-    return true;
-  }
-  if (peer_state.held && mechanisms.sender.next_candidate(peer_state, record)) return true;
-  if (room == 0) return Initiator::next_record(peer_state, 0, record);
-  if ((peer_state.requests.rma_bytes | peer_state.owed_bytes) != 0)
-    return take_turns(mechanisms, peer_state, room, record);
-  return peer_state.requests.queued_bytes != 0 &&
-         mechanisms.sender.next_message(peer_state, message_room(room, record), record);
+  if (peer_state.control_messages.blocks.empty()) return next_besides_control(mechanisms, peer_state, room, record);
+  if (peer_state.control_lead == kTurnBytes && pass_control_messages(mechanisms, peer_state, room, record)) return true;
+  mechanisms.control_messages.next_record(peer_state, record);
+  const bool emptied = peer_state.control_messages.blocks.empty();
+  peer_state.control_lead = emptied ? 0 : std::min(kTurnBytes, peer_state.control_lead + record.header_size);
+  return true;
 }
 
 }  // namespace sennit::messaging

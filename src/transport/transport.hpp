@@ -42,7 +42,7 @@ struct OutRecord {
   /// only if there is no payload.
   std::uint64_t loan = 0;
   /// Whether the payload lies in a region that may be written meanwhile. The transport must then copy it before
-  /// checksumming, and never lend it to a device.
+  /// it asks for another record or returns, and never read it again.
   bool changing = false;
   /// Whether the peer's client will respond to this record at once, so that an ACK can be piggybacked on the response.
   bool draws_response = false;
@@ -203,7 +203,7 @@ class Transport : public TransportNotes {
   // The application's registered memory.
 
   virtual void memory_registered(ConstBytes range) = 0;
-  /// Call when the application closes a region. On return, no `changing` payload in this range is read again.
+  /// Call when the application closes a region.
   virtual void memory_deregistered(ConstBytes range) = 0;
 
   // Closing.

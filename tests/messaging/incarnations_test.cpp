@@ -69,6 +69,17 @@ TEST_F(Incarnations, AFlushWaitsOnlyForEarlierInjects) {
   ASSERT_OK(a()->flush_result(a()->flush_mark()));
 }
 
+TEST_F(Incarnations, AFailedInjectIsKeptForTheThreadThatPostedIt) {
+  constexpr ThreadNumber kPoster{1}, kOther{2};
+  a()->set_poster(kPoster);
+  ASSERT_OK(a()->send(kB, 1, payload, {}, Posting::inject));
+  world().cut(kA, kB);
+  EXPECT_EQ(a()->flush_result(a()->flush_mark(kOther)), Errc::peer_unreachable);
+  ASSERT_OK(a()->flush_result(a()->flush_mark(kOther)));
+  EXPECT_EQ(a()->flush_result(a()->flush_mark(kPoster)), Errc::peer_unreachable);
+  ASSERT_OK(a()->flush_result(a()->flush_mark(kPoster)));
+}
+
 TEST_F(Incarnations, ClosingRefusesUnmatchedMessagesEvenHeldOnes) {
   settings.unexpected_messages = 1;
   for (int i = 0; i < 3; ++i) ASSERT_OK(a()->send(kB, 1, payload, {}, Posting::inject));

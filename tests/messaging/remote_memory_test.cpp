@@ -129,6 +129,28 @@ TEST_F(RemoteMemory, ClosingARegionStopsRmaMidwayEvenIfItsKeyIsReused) {
   }
 }
 
+TEST_F(RemoteMemory, AFetchingAtomicSeesNoOlderStateThanAReadBeforeIt) {
+  std::uint64_t version = 0, read = 0, fetched = 0;
+  ASSERT_OK(b().regions.open(kKey, bytes_of(version), {}));
+  ASSERT_OK(a()->read(kB, kStart, bytes_of(read), {}));
+  ASSERT_OK(a()->atomic(kB, kStart, {.op = AtomicOp::read, .result = &fetched}, {.context = context(1)}));
+  world().drain(kA, kB);
+  version = 1;
+  ASSERT_OK(outcome(a(), 1).status);
+  EXPECT_LE(read, fetched);
+}
+
+TEST_F(RemoteMemory, AReadIsNotCountedIfItsSessionFailsWithTheReplyInFlight) {
+  ASSERT_OK(b().regions.open(kKey, memory, {}));
+  Data got(1000);
+  ASSERT_OK(a()->read(kB, kStart, got, {.context = context(1)}));
+  world().drain(kA, kB);
+  ASSERT_TRUE(world().pull_record(kB, kA, got.size()));
+  world().cut(kA, kB);
+  EXPECT_EQ(outcome(a(), 1).status, Errc::peer_unreachable);
+  EXPECT_EQ(b().remote_reads, 0U);
+}
+
 TEST_F(RemoteMemory, FetchAddsBeyondTheWindowApplyOnceAndInOrder) {
   std::uint64_t counter = 0;
   const std::uint64_t one = 1;

@@ -44,6 +44,8 @@ void be_honest_peer(const Settings& settings, const Channel& test) {
   while (test.get()) {
     node.finish(node.endpoint.read(victim, Victim::kGuessable, got));
     EXPECT_EQ(got, pattern(kRegionBytes, 1));
+    // This acknowledges the reply, of which the victim keeps a copy until then. So its heap is measured at rest.
+    node.finish(node.endpoint.read(victim, Victim::kGuessable, {}));
     EXPECT_EQ(node.endpoint.statistics().sessions_opened, 1U);
     test.put();
   }

@@ -2,6 +2,7 @@
 
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/endpoint_state.hpp"
+#include "fabric/objects/thread_number.hpp"
 
 namespace sennit {
 
@@ -31,13 +32,16 @@ Address Endpoint::address() const { return state_->address(); }
 void Endpoint::count_remote_accesses(Counter* reads, Counter* writes) { state_->count_remote_accesses(reads, writes); }
 
 [[gnu::flatten, gnu::hot]] Status Endpoint::send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options) {
-  return state_->post_to(
-      to, options, [&](Messenger& messenger, PeerIndex peer) { return messenger.send(peer, tag, data, options); });
+  return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
+    if (options.buffered) messenger.set_poster(fabric::this_thread_number());
+    return messenger.send(peer, tag, data, options);
+  });
 }
 
 [[gnu::flatten, gnu::hot]] Status Endpoint::inject(Peer to, Tag tag, const ConstIoVec& data,
                                                    const SendOptions& options) {
   return state_->post_to(to, options, [&](Messenger& messenger, PeerIndex peer) {
+    messenger.set_poster(fabric::this_thread_number());
     return messenger.send(peer, tag, data, options, messaging::Posting::inject);
   });
 }

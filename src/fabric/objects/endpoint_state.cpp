@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/on_wait.hpp"
+#include "fabric/objects/thread_number.hpp"
 
 namespace sennit::fabric {
 
@@ -44,7 +45,7 @@ Status EndpointState::flush(Duration timeout, const OnWait& on_wait) {
   std::unique_lock locked(progress());
   if (health() != Errc::ok) return health();
   messaging::Messenger& messenger = stack_->messenger();
-  const messaging::FlushMark mark = messenger.flush_mark();
+  const messaging::FlushMark mark = messenger.flush_mark(this_thread_number());
   const auto flushed = [&] { return messenger.flushed(mark); };
   if (messenger.take_transmit_due()) progress().posted();
   while (on_wait && timeout > kOnWaitPeriod && !flushed()) {

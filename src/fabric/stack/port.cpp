@@ -27,7 +27,7 @@ Secret key_of(const FabricState& fabric, std::uint32_t epoch) {
 
 Port::Port(const FabricState& fabric, const EndpointOptions& options)
     : selection_(fabric.select()),
-      peers_have_started_(options.peers_have_started),
+      options_(options),
       epoch_(options.epoch),
       key_(key_of(fabric, epoch_)),
       incarnation_(options.incarnation != 0 ? options.incarnation : draw_incarnation()),
@@ -42,7 +42,7 @@ Port::Port(const FabricState& fabric, const EndpointOptions& options)
 
 Port::Port(const FabricState& fabric, const Port& predecessor, std::uint32_t epoch)
     : selection_(predecessor.selection_),
-      peers_have_started_(predecessor.peers_have_started_),
+      options_(predecessor.options_),
       epoch_(epoch),
       key_(key_of(fabric, epoch_)),
       incarnation_(predecessor.incarnation_),

@@ -20,7 +20,9 @@ class Port {
   const Address& address() const { return address_; }
   /// The fabric's settings, with the endpoint's own options applied.
   const Settings& settings() const { return settings_; }
-  bool peers_have_started() const { return peers_have_started_; }
+  /// The options that the endpoint of the first epoch was made with.
+  const EndpointOptions& options() const { return options_; }
+  bool peers_have_started() const { return options_.peers_have_started; }
   std::uint32_t epoch() const { return epoch_; }
   std::uint64_t incarnation() const { return incarnation_; }
   /// Draws a fresh incarnation, once a successor runs under the present one. A second successor might take the same
@@ -47,7 +49,7 @@ class Port {
 
  private:
   const Selection selection_;
-  const bool peers_have_started_;
+  const EndpointOptions options_;
   const std::uint32_t epoch_;
   const Secret key_;
   std::uint64_t incarnation_;

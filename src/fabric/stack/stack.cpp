@@ -27,6 +27,7 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
       messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
       router_(messenger_, peers_->table(), port.address(), observer_) {
   messenger_.attach(router_);
+  messenger_.lift_limits(port.options());
   messenger_.observe(peers_->progress().poller().clock(), observer_.trace());
   if (port.allows_shm()) open_shm();
   if (port.provider() != nullptr) open_datagrams();

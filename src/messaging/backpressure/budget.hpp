@@ -37,8 +37,12 @@ class Quota {
   Quota(std::uint64_t limit, std::uint64_t reserve, std::uint64_t little)
       : limit_(limit), reserve_(reserve), little_(little) {}
 
-  bool admits(std::uint64_t held_by_peer, std::uint64_t amount) const {
+  bool fits(std::uint64_t held_by_peer, std::uint64_t amount) const {
     return used_ + amount <= limit_ || (held_by_peer + amount <= little_ && used_ + amount <= limit_ + reserve_);
+  }
+  /// Enough peers can use up any reserve, and for as long as they like. So one that holds nothing is never refused.
+  bool admits(std::uint64_t held_by_peer, std::uint64_t amount) const {
+    return fits(held_by_peer, amount) || held_by_peer == 0;
   }
   bool half_free() const { return 2 * used_ <= limit_; }
   void take(std::uint64_t amount) { used_ += amount; }

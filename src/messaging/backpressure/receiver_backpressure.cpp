@@ -8,19 +8,19 @@ void ReceiverBackpressure::hold(PeerState& peer_state, std::uint32_t message_id)
   SENNIT_ASSERT(peer_state.backpressure == nullptr);
   BackpressureState* backpressure = slab_.take();
   if (backpressure == nullptr) return peer_states_.abort(peer_state.peer, Errc::out_of_resources);
-  *backpressure = {
-      .watermark = receives_.posted().next_order(), .peer = peer_state.peer, .id = backpressure->id, .lent = true};
+  const std::uint64_t watermark = receives_.posted().next_order();
+  *backpressure = {.watermarks = {watermark, watermark}, .peer = peer_state.peer, .id = backpressure->id, .lent = true};
   backpressure->earliest_held = backpressure->places.add(receives_);
   peer_state.backpressure = backpressure;
   between_rounds_.push_back(*backpressure);
-  announced(peer_state, false);
+  announced(peer_state, {}, false);
   control_messages_.urgent(peer_state, HoldMessages{message_id});
 }
 
-void ReceiverBackpressure::announced(PeerState& peer_state, bool matched) {
+void ReceiverBackpressure::announced(PeerState& peer_state, const Envelope& envelope, bool matched) {
   if (matched) {
     ++statistics_.held_bypassed;
-    peer_state.backpressure->bypassed = true;
+    peer_state.backpressure->bypassed |= envelope.untagged == peer_state.backpressure->untagged;
   } else {
     ++statistics_.unexpected_held;
     ++peer_state.backpressure->forgotten;
@@ -47,14 +47,13 @@ void ReceiverBackpressure::wake_for(PeerIndex source) {
   }
 }
 
-// The room goes to the peer whose message has left, and to one other peer in turn. That is constant work, and yet no
-// peer is passed over for long.
+// The room goes to the peer whose turn it is, and then to the one whose message has left. That is constant work. In the
+// other order, peers that have room would keep all of it for as long as they have messages.
 void ReceiverBackpressure::share_room(PeerState& peer_state) {
+  if (BackpressureState* next = between_rounds_.pop_front(); !request_headers(*next)) between_rounds_.push_back(*next);
   if (peer_state.backpressure && peer_state.backpressure->hook.linked() &&
       headers_to_request(*peer_state.backpressure) != 0)
     wake(*peer_state.backpressure);
-  if (BackpressureState* other = between_rounds_.pop_front(); other && !request_headers(*other))
-    between_rounds_.push_back(*other);
 }
 
 void ReceiverBackpressure::wake(BackpressureState& backpressure) {
@@ -98,7 +97,7 @@ void ReceiverBackpressure::candidate_declined(PeerState& peer_state) {
 void ReceiverBackpressure::no_candidate(PeerState& peer_state) {
   BackpressureState& backpressure = *peer_state.backpressure;
   if (!backpressure.voided) {
-    backpressure.watermark = next_asked(backpressure).order + 1;
+    backpressure.watermarks[backpressure.untagged] = next_asked(backpressure).order + 1;
     returned_.offer_all(peer_state);
     if (Receive* receive = still_posted(next_asked(backpressure))) not_held_here(*receive);
   }
@@ -135,22 +134,32 @@ void ReceiverBackpressure::next_round(BackpressureState& backpressure) {
 }
 
 bool ReceiverBackpressure::ask(BackpressureState& backpressure) {
+  return ask_about(backpressure, !backpressure.untagged) || ask_about(backpressure, backpressure.untagged);
+}
+
+bool ReceiverBackpressure::ask_about(BackpressureState& backpressure, bool untagged) {
+  std::uint64_t& watermark = backpressure.watermarks[untagged];
   PeerState& peer_state = state_of(backpressure);
   std::vector<BackpressureState::Asked>& asked = backpressure.asked;
   asked.clear();
   const auto add = [&](Receive& receive) {
+    if (receive.pattern.untagged != untagged) {
+      if (asked.empty()) watermark = receive.order + 1;  // So that no later round walks past it again.
+      return true;
+    }
     // A multi-receive comes before later receives for as long as it lasts, so it has the rest of the round.
     asked.resize(receive.role == Role::multi_receive ? kMatchRequestsInRound : asked.size() + 1,
                  {&receive, receive.order});
     return asked.size() < kMatchRequestsInRound;
   };
-  if (!try_allocating([&] { receives_.posted().for_each_from(peer_state, backpressure.watermark, add); })) {
+  if (!try_allocating([&] { receives_.posted().for_each_from(peer_state, watermark, add); })) {
     peer_states_.abort(peer_state.peer, Errc::out_of_resources);
     return false;
   }
   if (asked.empty()) return false;
 
   backpressure.answers_due = asked.size();
+  backpressure.untagged = untagged;
   backpressure.resending = backpressure.bypassed = backpressure.voided = false;
   statistics_.match_requests_sent += asked.size();
   control_messages_.urgent(peer_state, MatchRound{static_cast<std::uint8_t>(asked.size())});
@@ -188,8 +197,9 @@ void ReceiverBackpressure::end(PeerState& peer_state) {
   if (backpressure->resending) unexpected_.release_headers(peer_state, backpressure->answers_due);
   returned_.offer_all(peer_state);
   if (receives_.any_peek_posted()) {
-    receives_.posted().for_each_from(peer_state, backpressure->watermark, [this](Receive& receive) {
-      not_held_here(receive);
+    const auto& watermarks = backpressure->watermarks;
+    receives_.posted().for_each_from(peer_state, std::min(watermarks[0], watermarks[1]), [&](Receive& receive) {
+      if (receive.order >= watermarks[receive.pattern.untagged]) not_held_here(receive);
       return true;
     });
   }

@@ -15,6 +15,10 @@
 // since it assumed otherwise, and we ask again. A round is void only when an older receive was matched or canceled, so
 // every receive is reached in the end.
 //
+// That would not hold behind a multi-receive, which can be matched without end. But it is always untagged, and tagged
+// and untagged messages never compete for a receive. So each of the two kinds has a watermark and rounds of its own,
+// and the kinds take turns.
+//
 // When there is room again, `ResendHeaders` asks for the headers of the earliest held messages, which are then treated
 // like new ones. That is only for speed: match requests alone would deliver everything. Once nothing is forgotten any
 // more, the sender is released.
@@ -23,6 +27,7 @@
 // watermark, or in place of a younger candidate.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -48,7 +53,7 @@ struct BackpressureState {
 
   /// The link in the list `between_rounds_`, which holds this peer while no answer is due from it.
   ListHook<BackpressureState> hook;
-  std::uint64_t watermark = 0;
+  std::array<std::uint64_t, 2> watermarks{};  ///< For tagged receives (index 0) and for untagged ones (index 1).
   std::uint64_t forgotten = 0;
   HeldPlaces places;
   Claim earliest_held{};  ///< No forgotten message has a place before this one. It rises as headers are resent.
@@ -59,7 +64,8 @@ struct BackpressureState {
   bool lent = false;
   /// Whether the present round, or else the last, asks for headers to be resent and not for matches.
   bool resending = false;
-  /// Whether a new message of the peer's has gone straight to a receive during this round, which voids its candidates.
+  bool untagged = false;  ///< Whether the latest round of match requests is for untagged receives.
+  /// Whether a new message of this round's kind has gone straight to a receive during it, which voids its candidates.
   bool bypassed = false;
   bool voided = false;
 };
@@ -80,7 +86,7 @@ class ReceiverBackpressure {
   /// Forgets a message for which there is neither a receive nor room, and tells its sender to hold it and later ones.
   void hold(PeerState& peer_state, std::uint32_t message_id);
   /// Call when a new message comes from a peer that is holding messages. Unless `matched`, it counts as forgotten.
-  void announced(PeerState& peer_state, bool matched);
+  void announced(PeerState& peer_state, const Envelope& envelope, bool matched);
 
   /// How many peers are holding messages that a receive from `source` might match.
   std::uint32_t holders(PeerIndex source) const;
@@ -124,6 +130,7 @@ class ReceiverBackpressure {
   void answered(BackpressureState& backpressure);
   void next_round(BackpressureState& backpressure);
   bool ask(BackpressureState& backpressure);
+  bool ask_about(BackpressureState& backpressure, bool untagged);
   bool request_headers(BackpressureState& backpressure);
   std::uint32_t headers_to_request(const BackpressureState& backpressure) const;
   void not_held_here(Receive& receive);

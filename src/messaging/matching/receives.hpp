@@ -26,6 +26,9 @@ class Receives {
   Receives(PeerStates& peer_states, BufferPool& buffers, Completions& completions, Sink& sink, Statistics& statistics,
            const Settings& settings);
 
+  /// Admits receives for as long as there are ids and memory for them.
+  void lift_limit() { limit_ = SIZE_MAX; }
+
   /// Allocates a receive, which has no pattern and is not posted yet. If `queued` is false it may use the reserve
   /// beyond a full queue.
   Errc admit(Role role, const IoVec& buffer, const ReceiveOptions& options, bool queued, Receive*& admitted);

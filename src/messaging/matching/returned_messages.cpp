@@ -80,7 +80,7 @@ void ReturnedMessages::offer_all(const PeerState& peer_state) {
 void ReturnedMessages::offer(const PeerState& peer_state, Messages::iterator entry) {
   const bool behind_held = is_behind_held(peer_state.peer, entry->first);
   while (Receive* receive = receives_.posted().earliest(peer_state, entry->second.header.envelope)) {
-    if ((behind_held && receive->order >= peer_state.backpressure->watermark) || give(*receive, entry)) return;
+    if ((behind_held && receive->order >= peer_state.backpressure->watermarks[0]) || give(*receive, entry)) return;
   }
 }
 

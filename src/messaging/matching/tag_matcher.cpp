@@ -136,7 +136,8 @@ bool TagMatcher::held_message_arrived(PeerState& peer_state, MessageHeader messa
   if (message.candidate)
     return ReceiverBackpressure::answer_due(peer_state) && candidate_arrived(peer_state, message, first);
   message.place = peer_state.backpressure->places.add(receives_);
-  backpressure_.announced(peer_state, match(peer_state, message, first, peer_state.backpressure->watermark));
+  const std::uint64_t watermark = peer_state.backpressure->watermarks[message.envelope.untagged];
+  backpressure_.announced(peer_state, message.envelope, match(peer_state, message, first, watermark));
   return true;
 }
 

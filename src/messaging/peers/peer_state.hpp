@@ -39,23 +39,21 @@ struct Reply {
   std::uint64_t serial = 0;
   std::uint64_t offset = 0;  ///< The offset of the next byte to send, in the region or in `result`.
   std::uint64_t left = 0;
+  PeerIndex peer{};
   std::uint32_t request = 0;  ///< The peer's id of the request that this replies to.
   std::uint32_t loans = 0;
   std::uint32_t id = 0;
   bool lent = false;
+  bool in_flight = false;  ///< Whether it has no more to send, and waits only for the transport to return its loans.
+  bool lost = false;       ///< Whether its session failed while it was in flight.
 };
 
 struct PeerState {
   struct Requests {
-    /// What one peer's pending requests use of the quotas. Messages and RMA operations are counted apart, so that a
-    /// flood of one kind does not shut out the other.
-    struct Usage {
-      std::uint32_t count = 0;
-      std::uint32_t copied_bytes = 0;
-    };
-
     std::array<RequestList, static_cast<std::size_t>(Stage::orphaned)> lists;
-    std::array<Usage, 2> usage;  ///< The use of the quotas by messages (index 0) and by RMA operations (index 1).
+    std::array<std::uint32_t, 2> pending{};  ///< How many messages (index 0) and RMA operations (index 1) are pending.
+    std::array<std::uint32_t, kCopyQuotas> copied_bytes{};  ///< What the requests use of each `CopyQuota`.
+    std::uint32_t reads_under_way = 0;  ///< How many reads of at least one byte have been sent, and have yet to end.
     /// The bytes of headers and eager parts that the messages in `Stage::queued` will send.
     std::uint64_t queued_bytes = 0;
     /// The bytes of headers and payloads that the operations in `Stage::rma` have yet to send.
@@ -68,7 +66,7 @@ struct PeerState {
 
     RequestList& operator[](Stage stage) { return lists[static_cast<std::size_t>(stage)]; }
     const RequestList& operator[](Stage stage) const { return lists[static_cast<std::size_t>(stage)]; }
-    bool any() const { return (usage[0].count | usage[1].count) != 0; }
+    bool any() const { return (pending[0] | pending[1]) != 0; }
   };
 
   struct ControlMessages {
@@ -106,7 +104,9 @@ struct PeerState {
   /// Whether the peer has asked us to send only the headers of new messages, because it was dropping their eager parts.
   bool header_only = false;
   std::uint8_t lane = 0;  ///< Which kind of traffic (a lane of record_scheduler.cpp) has the turn to send to this peer.
-  std::uint32_t lane_bytes = 0;   ///< The bytes that the present lane has sent since its turn began.
+  std::uint16_t lane_bytes = 0;  ///< The bytes that the present lane has sent since its turn began.
+  /// By how many bytes control messages have got ahead of all other records, since their queue was last empty.
+  std::uint16_t control_lead = 0;
   std::uint16_t window_used = 0;  ///< How much of `kRmaWindow` our unanswered RMA operations to the peer use.
   std::uint16_t reply_cost = 0;   ///< How much of the peer's `kRmaWindow` our unsent `replies` use.
   Arrival arrival;

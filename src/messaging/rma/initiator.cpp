@@ -34,6 +34,8 @@ Bytes result_at(const Request& request, std::uint64_t offset) {
   return piece.first(std::min<std::uint64_t>(piece.size(), request.size() - offset));
 }
 
+bool reads_bytes(const Request& request) { return request.operation == Operation::read && request.buffer.size != 0; }
+
 std::uint32_t cost_of(const Request& request) { return window_cost(fetches(request) ? request.size() : 0); }
 
 }  // namespace
@@ -89,7 +91,9 @@ Status Initiator::ping(PeerIndex peer) {
 
 Request* Initiator::sendable(const PeerState& peer_state) {
   Request* request = peer_state.requests[Stage::rma].front();
-  return request && (request->handed || peer_state.window_used + cost_of(*request) <= kRmaWindow) ? request : nullptr;
+  if (request == nullptr || request->handed) return request;
+  if (peer_state.requests.reads_under_way != 0 && fetches(*request)) return nullptr;
+  return peer_state.window_used + cost_of(*request) <= kRmaWindow ? request : nullptr;
 }
 
 std::uint32_t Initiator::next_read_bytes(const PeerState& peer_state) {
@@ -106,6 +110,7 @@ bool Initiator::next_record(PeerState& peer_state, std::size_t room, OutRecord& 
   } else {
     write_fields(*request, record);
     peer_state.window_used += cost_of(*request);
+    peer_state.requests.reads_under_way += reads_bytes(*request) ? 1 : 0;
   }
   const std::size_t size = Requests::next_size(*request, request->until, room);
   Requests::attach(*request, size, record);
@@ -172,6 +177,7 @@ void Initiator::finish(PeerState& peer_state, Request& request, Status status) {
   SENNIT_ASSERT(request.stage == Stage::awaiting && cost_of(request) <= peer_state.window_used);
   const bool was_blocked = !sendable(peer_state);
   peer_state.window_used -= cost_of(request);
+  peer_state.requests.reads_under_way -= reads_bytes(request) ? 1 : 0;
   if (was_blocked && sendable(peer_state)) {
     ++statistics_.rma_window_reopened;
     peer_states_.request_send(peer_state);

@@ -9,8 +9,10 @@
 
 namespace sennit::messaging {
 
-/// The initiator of RMA operations: reads, writes and atomics. Those to one peer go out strictly in order, which is all
-/// that it takes for them to take effect in order, and within a window, which bounds what that peer has to keep for us.
+/// The initiator of RMA operations: reads, writes and atomics. Those to one peer go out strictly in order, and within a
+/// window, which bounds what that peer has to keep for us. The peer applies an atomic as it arrives, but takes a read's
+/// bytes only when it can send them. So an atomic that fetches waits here until earlier reads have ended, or they could
+/// see a later state of the memory than it does.
 ///
 /// Methods that take a peer's response return false, or null, if it is malformed.
 class Initiator {

@@ -45,8 +45,7 @@ class RegionTable {
   /// Registers memory under `key`, ignoring `options.key`. Returns `invalid_argument` if the key is in use or the range
   /// passes 2^64. A sparse region needs `probe`.
   Status open(RegionKey key, IoVec memory, const RegionOptions& options, PageProbe probe = nullptr);
-  /// Removes the region. No messenger touches its memory afterwards, but the caller must still call
-  /// `Transport::memory_deregistered`, for payloads that a transport has borrowed.
+  /// Removes the region. No messenger or transport touches its memory afterwards.
   void close(RegionKey key);
   void close_all() { regions_.clear(); }
   void set_write_counter(RegionKey key, Counter* counter);

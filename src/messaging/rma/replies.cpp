@@ -1,5 +1,7 @@
 #include "messaging/rma/replies.hpp"
 
+#include <atomic>
+
 #include "base/assert.hpp"
 
 namespace sennit::messaging {
@@ -24,7 +26,7 @@ std::byte* Replies::add_result(PeerState& peer_state, std::uint32_t request, std
 Reply* Replies::add(PeerState& peer_state, std::uint32_t request, std::uint64_t size, const Buffer& result) {
   Reply* reply = slab_.take();
   if (reply == nullptr) return nullptr;
-  *reply = {.result = result, .left = size, .request = request, .id = reply->id, .lent = true};
+  *reply = {.result = result, .left = size, .peer = peer_state.peer, .request = request, .id = reply->id, .lent = true};
   peer_state.replies.push_back(*reply);
   peer_state.reply_cost += window_cost(result.size);
   peer_state.owed_bytes += size;
@@ -41,14 +43,12 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
 
   ConstBytes bytes = is_read ? region->at(reply->offset) : reply->result.at(reply->offset);
   bytes = bytes.first(std::min({bytes.size(), reply->left, room, kChunkBytes}));
-  Reply* lender = reply;
   if (is_read && region->probe != nullptr) [[unlikely]] {
     const Errc flaw = region->check(reply->offset, bytes.size(), Rights::read);
     if (flaw != Errc::ok) return cut_short(peer_state, *reply, flaw, record);
-    if (bytes.size() > kInlineBytes && (lender = snapshot(bytes)) == nullptr) {
-      return cut_short(peer_state, *reply, Errc::out_of_resources, record);
-    }
   }
+  // The region's owner may be writing on another core, so the processor too must take the reads in order.
+  std::atomic_thread_fence(std::memory_order_acquire);
   begin_header(record, RecordKind::reply);
   append(record, reply->request);
   if (bytes.size() <= kInlineBytes) {
@@ -56,9 +56,9 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
     record.header_size += bytes.size();
   } else {
     record.payload = bytes;
-    record.loan = make_loan(Lender::reply, lender->id);
-    record.changing = is_read && lender == reply;
-    ++lender->loans;
+    record.loan = make_loan(Lender::reply, reply->id);
+    record.changing = is_read;
+    ++reply->loans;
   }
   reply->offset += bytes.size();
   reply->left -= bytes.size();
@@ -76,29 +76,21 @@ bool Replies::cut_short(PeerState& peer_state, Reply& read, Errc reason, OutReco
   return true;
 }
 
-// The pages of a sparse region may be unmapped, without control message, once the initiator has its data. A
-// retransmission could come later still, so it must read a copy.
-Reply* Replies::snapshot(ConstBytes& bytes) {
-  Reply* holder = slab_.take();
-  if (holder == nullptr) return nullptr;
-  *holder = {.id = holder->id, .lent = true};
-  if (!buffers_.copy(holder->result, {&bytes, 1}, bytes.size())) {
-    slab_.give_back(*holder);
-    return nullptr;
-  }
-  bytes = holder->result.at(0);
-  return holder;
-}
-
 void Replies::released(std::uint32_t id) {
-  if (Reply* reply = slab_.find(id)) {
-    --reply->loans;
-    retire_if_done(*reply);
-  }
+  Reply* reply = slab_.find(id);
+  if (reply == nullptr || --reply->loans != 0 || !reply->in_flight) return;
+  in_flight_.remove(*reply);
+  retire(*reply);
 }
 
 void Replies::drop_all(PeerState& peer_state) {
   while (Reply* reply = peer_state.replies.front()) unlist(peer_state, *reply);
+}
+
+void Replies::session_failed(PeerIndex peer) {
+  for (Reply* reply = in_flight_.front(); reply != nullptr; reply = reply->hook.next) {
+    if (reply->peer == peer) reply->lost = true;
+  }
 }
 
 void Replies::unlist(PeerState& peer_state, Reply& reply) {
@@ -106,13 +98,14 @@ void Replies::unlist(PeerState& peer_state, Reply& reply) {
   peer_state.replies.remove(reply);
   peer_state.reply_cost -= window_cost(reply.result.size);
   peer_state.owed_bytes -= reply.left;
-  retire_if_done(reply);
+  if (reply.loans == 0) return retire(reply);
+  reply.in_flight = true;
+  in_flight_.push_back(reply);
 }
 
-// A read is counted only now, so that an application which waits for the count may then change the memory.
-void Replies::retire_if_done(Reply& reply) {
-  if (reply.loans != 0 || reply.hook.linked()) return;
-  if (reply.result.size == 0 && reply.left == 0) sink_.accessed(RemoteAccess::read, nullptr);
+// A read is counted only now, so that an application which waits for the count may then leave.
+void Replies::retire(Reply& reply) {
+  if (reply.result.size == 0 && reply.left == 0 && !reply.lost) sink_.accessed(RemoteAccess::read, nullptr);
   buffers_.release(reply.result);
   slab_.give_back(reply);
 }

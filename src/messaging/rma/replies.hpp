@@ -11,7 +11,8 @@
 
 namespace sennit::messaging {
 
-/// Sends what peers have read, straight from the region, and the results of their long fetching atomics.
+/// Sends what peers have read, straight from the region, and the results of their long fetching atomics. One
+/// peer's replies leave in order, and each byte is taken from the region once, so reads take effect in order.
 class Replies {
  public:
   Replies(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers, Sink& sink,
@@ -34,15 +35,14 @@ class Replies {
   bool next_record(PeerState& peer_state, std::size_t room, OutRecord& record);
   void released(std::uint32_t id);
   void drop_all(PeerState& peer_state);
+  /// Makes sure that no read is counted whose reply the transport has yet to return.
+  void session_failed(PeerIndex peer);
 
  private:
   Reply* add(PeerState& peer_state, std::uint32_t request, std::uint64_t size, const Buffer& result);
   bool cut_short(PeerState& peer_state, Reply& read, Errc reason, OutRecord& record);
-  /// Points `bytes` at a copy of them, owned by a reply that is in no list and lives until the transport returns it.
-  /// Null if memory has run out.
-  Reply* snapshot(ConstBytes& bytes);
   void unlist(PeerState& peer_state, Reply& reply);
-  void retire_if_done(Reply& reply);
+  void retire(Reply& reply);
 
   PeerStates& peer_states_;
   ControlMessages& control_messages_;
@@ -51,6 +51,7 @@ class Replies {
   Statistics& statistics_;
   const RegionTable& regions_;
   Slab<Reply> slab_;
+  IntrusiveList<Reply, &Reply::hook> in_flight_;
 };
 
 }  // namespace sennit::messaging

@@ -7,8 +7,8 @@
 
 namespace sennit::messaging {
 
-/// Each peer's queue of control messages: delivery ACKs, clear-to-sends, RMA responses and backpressure. They go before
-/// all other records, many to a record, and in the order in which they were queued, which backpressure relies on.
+/// Each peer's queue of control messages: delivery ACKs, clear-to-sends, RMA responses and backpressure. They go ahead
+/// of other records, many to a record, and in the order in which they were queued, which backpressure relies on.
 ///
 /// Queueing cannot fail: if there is no memory for a control message, the session is aborted instead.
 class ControlMessages {

@@ -3,11 +3,17 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
+#include "base/try_allocating.hpp"
 
 namespace sennit::messaging {
 
-void InjectLedger::ended(std::uint32_t epoch, Status status) {
-  if (!status.ok() && failures_++ == reported_) first_failure_ = status;
+void InjectLedger::note_failure(ThreadNumber poster, Status status) {
+  if (failures_++ == reported_) first_failure_ = status;
+  if (!try_allocating([&] { untold_.try_emplace(poster, status); })) failure_for_all_ = status;
+}
+
+void InjectLedger::ended(std::uint32_t epoch, ThreadNumber poster, Status status) {
+  if (!status.ok()) note_failure(poster, status);
   const auto is_it = [epoch](const Epoch& other) { return static_cast<std::uint32_t>(other.number) == epoch; };
   if (is_it(current_)) {
     SENNIT_ASSERT(current_.pending != 0);
@@ -17,12 +23,18 @@ void InjectLedger::ended(std::uint32_t epoch, Status status) {
   }
 }
 
-FlushMark InjectLedger::mark() {
+FlushMark InjectLedger::mark(ThreadNumber thread) {
   if (current_.pending != 0) {
     earlier_.push_back(current_);
     current_ = {current_.number + 1, 0};
   }
-  return {current_.number, reported_};
+  return {current_.number, reported_, thread};
+}
+
+Status InjectLedger::report(const FlushMark& mark) {
+  reported_ = failures_;
+  if (const auto own = untold_.extract(mark.thread)) return own.mapped();
+  return failures_ != mark.reported ? first_failure_ : failure_for_all_;
 }
 
 }  // namespace sennit::messaging

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -8,14 +9,19 @@
 
 namespace sennit::messaging {
 
+/// Tells the application's threads apart. No two ever have the same.
+enum class ThreadNumber : std::uint32_t {};
+
 /// The state of the ledger when a flush began, which decides what that flush waits for and reports.
 struct FlushMark {
   std::uint64_t epoch = 0;
   std::uint64_t reported = 0;  ///< How many failed injects had been reported by earlier flushes.
+  ThreadNumber thread{};       ///< The thread that flushes.
 };
 
 /// Counts injected operations for `flush`. Each mark ends an epoch, so that a flush does not wait for what another
-/// thread injects after it.
+/// thread injects after it. A failure goes to the next flush of any thread, and is also kept for the thread that posted
+/// the inject until that one flushes.
 class InjectLedger {
  public:
   /// Counts a new inject as pending. Returns its epoch, to be passed to `ended`.
@@ -23,18 +29,15 @@ class InjectLedger {
     ++current_.pending;
     return static_cast<std::uint32_t>(current_.number);
   }
-  void ended(std::uint32_t epoch, Status status);
+  void ended(std::uint32_t epoch, ThreadNumber poster, Status status);
 
-  FlushMark mark();
+  FlushMark mark(ThreadNumber thread);
   bool flushed(const FlushMark& mark) const {
     return (earlier_.empty() ? current_ : earlier_.front()).number >= mark.epoch;
   }
-  /// Returns the error of an inject that no flush had reported when the mark was taken, or ok. All count as reported
-  /// afterwards.
-  Status report(const FlushMark& mark) {
-    reported_ = failures_;
-    return failures_ != mark.reported ? first_failure_ : Status();
-  }
+  /// Returns the error of an inject that the mark's thread posted and has not been told of; or else of one that no
+  /// flush had reported when the mark was taken; or ok. All count as reported afterwards.
+  Status report(const FlushMark& mark);
   std::uint64_t unreported() const { return failures_ - reported_; }
 
  private:
@@ -43,12 +46,17 @@ class InjectLedger {
     std::uint64_t pending = 0;
   };
 
+  [[gnu::cold]] void note_failure(ThreadNumber poster, Status status);
+
   Epoch current_;
   std::vector<Epoch> earlier_;  ///< The past epochs that still have injects pending, oldest first.
   /// The error of the first inject that failed since the last report, or else the error that was last reported.
   Status first_failure_;
   std::uint64_t failures_ = 0;
   std::uint64_t reported_ = 0;
+  std::map<ThreadNumber, Status> untold_;  ///< Each thread's first failed inject since its own last flush.
+  /// A failure that there was no memory to keep in `untold_`, so that every flush must report it; or ok.
+  Status failure_for_all_;
 };
 
 }  // namespace sennit::messaging

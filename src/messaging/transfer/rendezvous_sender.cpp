@@ -88,7 +88,7 @@ std::optional<Status> RendezvousSender::send_buffered(PeerIndex to, Tag tag, con
                                                       const SendOptions& options) {
   std::size_t size = 0;
   for (const ConstBytes& piece : data.pieces()) size += piece.size();
-  if (size > Limits::buffered_bytes || options.fence || !requests_.has_room_for_copy(to, size)) return std::nullopt;
+  if (size > Limits::buffered_bytes || options.fence || !requests_.has_room_to_buffer(to, size)) return std::nullopt;
 
   SendOptions detached = options;
   detached.context = nullptr;
@@ -115,7 +115,7 @@ std::optional<Status> RendezvousSender::send_buffered(PeerIndex to, Tag tag, con
 std::uint64_t RendezvousSender::backlog(const PeerState& peer_state) {
   const std::uint64_t queued = peer_state.requests.queued_bytes;
   if (!peer_state.header_only && !peer_state.held) return queued;
-  return std::min(queued, kTypicalHeader * peer_state.requests.usage[0].count) +
+  return std::min(queued, kTypicalHeader * peer_state.requests.pending[0]) +
          kTypicalHeader * HeldSends::answers_due(peer_state);
 }
 

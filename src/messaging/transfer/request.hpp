@@ -6,6 +6,7 @@
 #include "messaging/matching/envelope.hpp"
 #include "messaging/memory/buffer.hpp"
 #include "messaging/records.hpp"
+#include "messaging/transfer/inject_ledger.hpp"
 
 namespace sennit::messaging {
 
@@ -23,6 +24,10 @@ enum class Stage : std::uint8_t {
   /// It has left its peer's lists. It is completing, or its session has ended and the transport still has its buffer.
   orphaned,
 };
+
+/// Which quota a request's copy counts against. A message keeps its copy until the peer's program matches it, so
+/// neither RMA operations, which end by themselves, nor injects may have to wait for copies that were optional.
+enum CopyQuota : std::uint8_t { kMessageCopies, kRmaCopies, kBufferedCopies, kCopyQuotas };
 
 /// A send, read, write or atomic of ours, from posting to completion.
 struct Request {
@@ -48,7 +53,8 @@ struct Request {
   bool ping = false;
   Status status;  ///< Its result. Valid once `answered` is set.
   PeerIndex peer{};
-  Tag tag = 0;  ///< The message's tag or, for an RMA operation, the region's key.
+  ThreadNumber poster{};  ///< For an inject, the thread that posted it.
+  Tag tag = 0;            ///< The message's tag or, for an RMA operation, the region's key.
   void* context = nullptr;
   Counter* counter = nullptr;
   /// The bytes to send or to read into. For an atomic: its operands, its compare values, and any list of result pieces.

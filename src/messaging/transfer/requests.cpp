@@ -7,14 +7,16 @@
 namespace sennit::messaging {
 namespace {
 
-// With the default queue: when it is full, 8,192 more are taken, up to 64 messages and 64 RMA operations for each peer.
-Quota place_quota(std::size_t send_queue) {
-  const std::uint64_t limit = std::min<std::uint64_t>(send_queue, kSlots / 2);
+// With the default queue: when it is full, 8,192 more are taken, up to 64 for each peer.
+Quota place_quota(std::uint64_t limit) {
   return {limit, std::max<std::uint64_t>(limit / 4, 64), std::clamp<std::uint64_t>(limit / 512, 1, 64)};
 }
 
-std::size_t copied_bytes(const Request& request) {
-  return request.buffer.copy ? BufferPool::cost(request.buffer.size) : 0;
+Quota copy_quota() { return {kCopyBytes, kCopyBytes / 2, 2 * Limits::inject_bytes}; }
+
+CopyQuota copy_quota_of(Operation operation, bool buffered) {
+  if (operation != Operation::send) return kRmaCopies;
+  return buffered ? kBufferedCopies : kMessageCopies;
 }
 
 }  // namespace
@@ -27,8 +29,22 @@ Requests::Requests(PeerStates& peer_states, ControlMessages& control_messages, B
       completions_(completions),
       sink_(sink),
       statistics_(statistics),
-      places_(place_quota(settings.send_queue)),
-      copies_(kCopyBytes, kCopyBytes / 2, 2 * Limits::inject_bytes) {}
+      // Together with their reserves, the two fit the slab.
+      places_{place_quota(std::min<std::uint64_t>(settings.send_queue, kSlots / 2)),
+              place_quota(std::min<std::uint64_t>(settings.send_queue, kSlots / 4))},
+      copies_{copy_quota(), copy_quota(), copy_quota()} {}
+
+void Requests::lift_limit_on_messages() { places_[0] = place_quota(2 * kSlots); }
+
+// An empty inject counts too, since nothing else need hold back a program that does not wait for its sends.
+inline std::size_t Requests::copy_cost(CopyQuota quota, bool injected, std::size_t copy_size) const {
+  if (quota == kMessageCopies && unlimited_copies_) return 0;
+  return BufferPool::cost(std::max<std::size_t>(copy_size, injected ? 1 : 0));
+}
+
+inline std::size_t Requests::copy_cost(CopyQuota quota, const Request& request) const {
+  return copy_cost(quota, request.injected, request.buffer.copy ? request.buffer.size : 0);
+}
 
 Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitted) {
   if (completions_.closing()) return Errc::closed;
@@ -40,9 +56,14 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
     return Errc::too_large;
   if (has_impossible_piece(draft.pieces)) return Errc::invalid_argument;
 
-  const std::size_t cost = BufferPool::cost(copy_size);
-  PeerState::Requests::Usage& usage = peer_state.requests.usage[draft.operation != Operation::send];
-  const bool has_room = places_.admits(usage.count, 1) && (cost == 0 || copies_.admits(usage.copied_bytes, cost));
+  const bool is_rma = draft.operation != Operation::send;
+  const CopyQuota quota = copy_quota_of(draft.operation, draft.buffered);
+  const std::size_t cost = copy_cost(quota, draft.injected, copy_size);
+  Quota& places = places_[is_rma];
+  Quota& copies = copies_[quota];
+  std::uint32_t& pending = peer_state.requests.pending[is_rma];
+  std::uint32_t& copied_bytes = peer_state.requests.copied_bytes[quota];
+  const bool has_room = places.admits(pending, 1) && (cost == 0 || copies.admits(copied_bytes, cost));
   if (!has_room && !draft.ping) [[unlikely]] {
     ++statistics_.posts_backpressured;
     return Errc::try_again;
@@ -56,10 +77,10 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
     slab_.give_back(*request);
     return Errc::out_of_resources;
   }
-  places_.take(1);
-  copies_.take(cost);
-  ++usage.count;
-  usage.copied_bytes += cost;
+  places.take(1);
+  copies.take(cost);
+  ++pending;
+  copied_bytes += cost;
 
   const SendOptions& options = draft.options;
   request->operation = draft.operation;
@@ -80,11 +101,14 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   request->moved = request->loans = 0;
   request->posted_at = completions_.stamp();
   completions_.note_beginning({false, slot_of(request->id)});
-  if (draft.injected) request->flush_epoch = injects_.began();
+  if (draft.injected) {
+    request->flush_epoch = injects_.began();
+    request->poster = poster_;
+  }
   // Once half of a limit is used, the application will soon be waiting for room.
   const bool unobserved = (draft.injected || options.quiet) && options.counter == nullptr;
-  if (draft.operation == Operation::send && unobserved && places_.half_free() && copies_.half_free() &&
-      !options.fence && peer_state.requests[Stage::fenced].empty()) {
+  if (!is_rma && unobserved && places.half_free() && copies.half_free() && !options.fence &&
+      peer_state.requests[Stage::fenced].empty()) {
     unawaited_.add(*request);
   }
   ++posts_;
@@ -103,9 +127,9 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
   await_all();
 }
 
-bool Requests::has_room_for_copy(PeerIndex peer, std::size_t size) const {
-  const auto copied = [](const PeerState& peer_state) { return peer_state.requests.usage[0].copied_bytes; };
-  return size == 0 || copies_.admits(peer_states_.inspect(peer, copied), BufferPool::cost(size));
+bool Requests::has_room_to_buffer(PeerIndex peer, std::size_t size) const {
+  const auto copied = [](const PeerState& peer_state) { return peer_state.requests.copied_bytes[kBufferedCopies]; };
+  return copies_[kBufferedCopies].fits(peer_states_.inspect(peer, copied), copy_cost(kBufferedCopies, true, size));
 }
 
 // If the peer state cannot be had for lack of memory, the ACKs still come, a little later.
@@ -202,15 +226,17 @@ inline void Requests::leave(PeerState& peer_state, Request& request) {
   peer_state.requests[request.stage].remove(request);
   if (request.stage != Stage::fenced) --peer_state.requests.started;
   request.stage = Stage::orphaned;
-  PeerState::Requests::Usage& usage = peer_state.requests.usage[request.is_rma()];
-  SENNIT_ASSERT(usage.count != 0 && copied_bytes(request) <= usage.copied_bytes);
-  --usage.count;
-  usage.copied_bytes -= copied_bytes(request);
+  const CopyQuota quota = copy_quota_of(request.operation, request.buffered);
+  std::uint32_t& pending = peer_state.requests.pending[request.is_rma()];
+  std::uint32_t& copied_bytes = peer_state.requests.copied_bytes[quota];
+  SENNIT_ASSERT(pending != 0 && copy_cost(quota, request) <= copied_bytes);
+  --pending;
+  copied_bytes -= copy_cost(quota, request);
 }
 
 void Requests::complete(Request& request) {
   SENNIT_ASSERT(request.lent && request.answered && request.stage == Stage::orphaned);
-  if (request.injected) injects_.ended(request.flush_epoch, request.status);
+  if (request.injected) injects_.ended(request.flush_epoch, request.poster, request.status);
   if (request.ping) [[unlikely]] {
     --pings_;
     completions_.note_end({false, slot_of(request.id)}, {.operation = request.operation}, request.peer);
@@ -233,8 +259,9 @@ void Requests::complete(Request& request) {
     }
   }
   if (request.is_signaled()) --signaled_;
-  places_.give_back(1);
-  copies_.give_back(copied_bytes(request));
+  const CopyQuota quota = copy_quota_of(request.operation, request.buffered);
+  places_[request.is_rma()].give_back(1);
+  copies_[quota].give_back(copy_cost(quota, request));
   buffers_.release(request.buffer);
   slab_.give_back(request);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 
@@ -17,8 +18,8 @@
 
 namespace sennit::messaging {
 
-/// The budget in bytes for the library's copies of outgoing data: injects, operations with `copy`, and atomics'
-/// operands.
+/// The bytes in each `CopyQuota`, for the library's copies of outgoing data: injects, buffered sends, operations with
+/// `copy`, and atomics' operands.
 inline constexpr std::size_t kCopyBytes = 2 << 20;
 
 /// The life cycle of our sends, reads, writes and atomics, apart from what they put on the wire: admission, fences and
@@ -42,6 +43,12 @@ class Requests {
 
   Requests(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers, Completions& completions,
            Sink& sink, Statistics& statistics, const Settings& settings);
+
+  // Call these before the first post, or never.
+
+  /// Admits messages for as long as there are ids and memory for them.
+  void lift_limit_on_messages();
+  void lift_limit_on_copies_of_messages() { unlimited_copies_ = true; }
 
   /// Admits a request, has `describe(request)` fill in what is special to its kind, and starts it.
   template <class Describe>
@@ -104,8 +111,8 @@ class Requests {
     request.handed = true;
   }
 
-  /// Whether the quota for copies has room now for `size` more bytes to this peer.
-  bool has_room_for_copy(PeerIndex peer, std::size_t size) const;
+  /// Whether the quota of buffered sends has room now for `size` more bytes to this peer.
+  bool has_room_to_buffer(PeerIndex peer, std::size_t size) const;
   /// Asks peers for all the delivery ACKs that they may be deferring. Call it when a flush, fence or close begins to
   /// wait.
   [[gnu::noinline]] void await_all();
@@ -126,8 +133,12 @@ class Requests {
   /// How many of the pending requests will put their success in a completion queue.
   std::uint32_t signaled() const { return signaled_; }
   InjectLedger& injects() { return injects_; }
+  void set_poster(ThreadNumber thread) { poster_ = thread; }
 
  private:
+  /// How many bytes of the quota a request takes.
+  std::size_t copy_cost(CopyQuota quota, bool injected, std::size_t copy_size) const;
+  std::size_t copy_cost(CopyQuota quota, const Request& request) const;
   Errc admit(PeerState& peer_state, const Draft& draft, Request*& admitted);
   [[gnu::noinline]] void start_or_fence(PeerState& peer_state, Request& request);
   void start(PeerState& peer_state, Request& request);
@@ -143,9 +154,11 @@ class Requests {
   Sink& sink_;
   Statistics& statistics_;
   Slab<Request> slab_;
-  Quota places_;
-  Quota copies_;
+  std::array<Quota, 2> places_;  ///< For messages (index 0) and for RMA operations (index 1).
+  std::array<Quota, kCopyQuotas> copies_;
+  bool unlimited_copies_ = false;
   InjectLedger injects_;
+  ThreadNumber poster_{};
   std::uint64_t posted_bytes_ = 0;
   std::uint32_t posts_ = 0;
   std::uint32_t signaled_ = 0;

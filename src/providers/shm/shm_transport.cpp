@@ -150,7 +150,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     return noted_.empty() && poll_set_.prepare_to_sleep(doorbell_);
   }
 
-  // A `changing` payload is copied the moment it is pulled, and there is no device.
+  // There is no device.
   void memory_registered(ConstBytes) override {}
   void memory_deregistered(ConstBytes) override {}
 

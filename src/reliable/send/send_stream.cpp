@@ -39,7 +39,11 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
   record.begin = end_;
   record.payload = out.payload;
   record.loan = out.loan;
-  record.changing = out.changing;
+  if (out.changing) {
+    record.snapshot = std::make_unique_for_overwrite<std::byte[]>(out.payload.size());
+    std::ranges::copy(out.payload, record.snapshot.get());
+    record.payload = {record.snapshot.get(), out.payload.size()};
+  }
   record.draws_response = out.draws_response;
   record.key.reset();
   record.lent = false;
@@ -50,13 +54,7 @@ void SendStream::append(SentRecord& record, const OutRecord& out) {
 
 void SendStream::detach(ConstBytes memory) {
   for (SentRecord* record = records_.front(); record; record = record->hook.next) {
-    if (!overlap(record->payload, memory)) continue;
-    record->key.reset();
-    if (!record->changing) continue;
-    record->snapshot = std::make_unique_for_overwrite<std::byte[]>(record->payload.size());
-    std::ranges::copy(record->payload, record->snapshot.get());
-    record->payload = {record->snapshot.get(), record->payload.size()};
-    record->changing = false;
+    if (overlap(record->payload, memory)) record->key.reset();
   }
 }
 

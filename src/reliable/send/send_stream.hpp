@@ -1,7 +1,7 @@
 // The bytes on their way to one peer: records end to end, from the oldest that is unacknowledged.
 //
 // Unlike TCP's send buffer it holds no payload. A send completes only on delivery, so the application's buffer stays
-// valid, and every transmission of a byte, first or repeated, reads it from there.
+// valid, and every transmission of a byte, first or repeated, reads it from there. Only replies to reads are copied.
 //
 // Invariant: the records are contiguous, and together cover every offset from `acknowledged()` to `end()`.
 #pragma once
@@ -27,14 +27,13 @@ struct SentRecord {
   wire::Offset begin = 0;
   ConstBytes payload;
   std::uint64_t loan = 0;
-  /// A private copy of the payload, made if its memory region is closed before the record is acknowledged.
+  /// A private copy of the payload, if that is `changing`, so that a retransmission has the same bytes.
   std::unique_ptr<std::byte[]> snapshot;
   /// The provider's key for the payload's memory, while the device may read the payload without a copy.
   std::optional<MemoryKey> key;
   /// Whether the payload was ever given to the device without a copy, so that the device may still be reading it.
   bool lent = false;
   bool draws_response = false;
-  bool changing = false;
   /// The bytes in use in `head`. It is not a single byte, because g++ would then copy heads with a slow loop.
   std::uint32_t head_size = 0;
   std::array<std::byte, wire::kRecordPrefixBytes + kMaxRecordHeader> head;
@@ -101,8 +100,7 @@ class SendStream {
     }
   }
 
-  /// Call when the application deregisters this memory. Payloads in it lose their keys, and those that it may now free
-  /// are copied.
+  /// Call when the application deregisters this memory. Payloads in it lose their keys.
   void detach(ConstBytes memory);
 
  private:

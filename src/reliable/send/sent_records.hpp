@@ -22,7 +22,7 @@ class SentRecords {
   }
   /// Lets the device read the record's payload in place, if that lies in registered memory and does not change.
   void lend_to_device(SentRecord& record) const {
-    if (record.changing) return;
+    if (record.snapshot) return;
     record.key = device_buffers_.key_for(record.payload);
     record.lent = record.key.has_value();
   }

@@ -33,6 +33,22 @@ class CEndpoints : public testing::TestWithParam<std::string> {
   sennit_completion done{};
 };
 
+TEST_P(CEndpoints, AWaitForAllThatTimesOutKeepsEveryResult) {
+  sennit_request* requests[2] = {};
+  for (sennit_request*& request : requests) {
+    const sennit_options options{.request = &request};
+    ASSERT_OK(sennit_receive_with(client, to_server, 1, nullptr, 0, &options));
+  }
+  sennit_completion both[2];
+  ASSERT_EQ(sennit_request_cancel(requests[1]), 1);
+  EXPECT_EQ(sennit_request_wait_all(requests, 2, both, 0), SENNIT_TIMED_OUT);
+  EXPECT_EQ(both[1].error, SENNIT_CANCELED);
+  ASSERT_EQ(sennit_request_cancel(requests[0]), 1);
+  EXPECT_EQ(sennit_request_wait_all(requests, 2, both, 0), SENNIT_CANCELED);
+  EXPECT_EQ(both[1].error, SENNIT_CANCELED);
+  EXPECT_TRUE(requests[0] == nullptr && requests[1] == nullptr);
+}
+
 TEST_P(CEndpoints, AServerClaimsAMessageAnswersItsUnlistedSenderAndHearsItLeave) {
   char first[] = "hel", second[] = "lo", got[8] = "", answer[8] = "";
   const sennit_piece pieces[] = {{first, 3}, {second, 3}};
