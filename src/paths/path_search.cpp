@@ -262,8 +262,10 @@ bool PathSearch::try_detour(const Address& peer, Search& search, Time now) {
       search.candidate && search.candidate->path.relayed && search.candidate->path != present && random_.chance(0.5);
   const auto relay = again ? search.candidate->path.next_hop
                            : relay_pool_->draw(peer, present.next_hop, search.next_relay++, search.hurried, now);
-  if (relay) challenge(peer, search, {.next_hop = *relay, .relayed = true}, Step::search, now);
-  return relay.has_value();
+  if (!relay) return false;
+  challenge(peer, search, {.next_hop = *relay, .relayed = true}, Step::search, now);
+  if (relay_pool_->needs_spares(now)) sender_.send_step(*relay, peers_.direct_path_to(*relay, now), now, Step::ping);
+  return true;
 }
 
 void PathSearch::challenge(const Address& peer, Search& search, const Path& path, Step step, Time now) {

@@ -45,6 +45,8 @@ class PathSearch {
   void answered(const Address& peer, Route* route, Time now);
   /// Call when the peer responds on `path` to a challenge sent at `sent`. Returns whether to move to that path.
   bool responded(const Address& peer, const Path& path, Time sent, Time now);
+  /// Call when any process answers a ping, which shows that its machine could serve as a relay.
+  void ponged(const Address& process, Time now) { notes_.note_answer(machine_of(process), {.at = now}); }
 
   void run(Time now);
   Time next_deadline() const { return peers_.has_searches() ? next_deadline_ : kNever; }

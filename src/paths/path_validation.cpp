@@ -37,6 +37,7 @@ void PathValidation::take(const wire::Envelope& envelope, const Path& path, Time
     case Step::ping:
       return sender_.send_step(peer, path, now, Step::pong, envelope.timestamp);
     case Step::pong:
+      if (recent) search_.ponged(peer, now);
       if (Route* route = peers_.route(peer); recent && route != nullptr && route->stripe) {
         route->stripe->take_pong(path, sent, arrived);
       }

@@ -1,6 +1,8 @@
 #include "paths/relay_pool.hpp"
 
+#include <algorithm>
 #include <map>
+#include <utility>
 
 namespace sennit::paths {
 namespace {
@@ -61,12 +63,20 @@ void RelayPool::elect(Time now) {
   for (auto& [rank, processes] : of_all.machines) members_.push_back(std::move(processes));
 }
 
+bool RelayPool::needs_spares(Time now) {
+  elect(now);
+  const auto has_answered = [&](const Processes& member) {
+    return notes_.last_answer(machine_of(member.front()), now).has_value();
+  };
+  return !spares_.empty() && std::cmp_less(std::ranges::count_if(members_, has_answered), kKnownMachines);
+}
+
 std::optional<Address> RelayPool::draw(const Address& peer, const Address& avoid, std::uint32_t number, bool hurried,
                                        Time now) {
-  elect(now);
+  const bool with_spares = needs_spares(now) && hurried;
   std::vector<const Processes*> spares, all, heard;
   for (const Processes& processes : spares_) {
-    if (hurried && can_serve(processes, peer, avoid)) spares.push_back(&processes);
+    if (with_spares && can_serve(processes, peer, avoid)) spares.push_back(&processes);
   }
   if (!spares.empty()) {
     if (number % 2 == 1) return in_turn(spares, number / 2, avoid);

@@ -6,8 +6,9 @@
 // serves.
 //
 // An address is no proof that anything runs there, so all 64 may be absent. The first few machines, by the same hash,
-// that have ever answered this one are therefore *spares*, unless they are in the pool already. The more machines have
-// answered, the closer those are to the pool, so a busy job still has few relays in all.
+// that have ever answered this one are therefore *spares*, unless they are in the pool already. Each machine has other
+// spares, and together they would flood a peer that is only late. So members are pinged while spares are needed, and as
+// many answers as there are spares put those out of use.
 #pragma once
 
 #include <cstdint>
@@ -29,6 +30,8 @@ class RelayPool {
   /// processes of each, so that a search meets every relay. Machines that have lately answered this one come more
   /// often. Once the search is `hurried`, every other draw is a spare, if there is one.
   std::optional<Address> draw(const Address& peer, const Address& avoid, std::uint32_t number, bool hurried, Time now);
+  /// Whether there are spares, and too few members of the pool have answered to do without them.
+  bool needs_spares(Time now);
   /// The address of the relay that has this `short_name`, if it is in the pool or a spare.
   std::optional<Address> find(std::uint16_t name, Time now);
   /// How many are in the pool.

@@ -1,6 +1,6 @@
 // How much of a span of time this process was awake for.
 //
-// Only time in which we could have asked a peer, and heard its answer, counts against that peer (P4). A process learns
+// A process that was stopped could neither ask a peer nor hear its answer, and must listen before it judges. It learns
 // that it was stopped from its own timers: one that fires late by more than a scheduler explains marks a pause.
 // Hadoop's JvmPauseMonitor finds pauses in the same way.
 //
@@ -9,6 +9,8 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "sennit/time.hpp"
@@ -25,10 +27,20 @@ class AwakeClock {
   /// recorded.
   void timers_ran(Time due, Time now) {
     const Time stopped = std::max(due, last_run_) + tolerance_;
-    last_run_ = now;
+    const Time last_run = std::exchange(last_run_, now);
     if (now <= stopped) return;
     if (pauses_.size() == kPausesKept) pauses_.erase(pauses_.begin());
-    pauses_.push_back({stopped, now});
+    pauses_.push_back({stopped, now, now - last_run});
+  }
+  /// Call when the process is running and no timer is due.
+  void running(Time now) { last_run_ = now; }
+
+  /// When the latest pause ended that may have lasted for `length` or longer, if that was after `then`.
+  std::optional<Time> woke_since(Time then, Duration length) const {
+    for (auto pause = pauses_.rbegin(); pause != pauses_.rend() && pause->ended > then; ++pause) {
+      if (pause->at_most >= length) return pause->ended;
+    }
+    return std::nullopt;
   }
 
   Duration awake_between(Time then, Time now) const {
@@ -44,7 +56,8 @@ class AwakeClock {
   static constexpr std::size_t kPausesKept = 64;
 
   struct Pause {
-    Time began, ended;
+    Time began, ended;  ///< The span in which the process was certainly not running.
+    Duration at_most;   ///< How long it had not been seen to run.
   };
 
   Duration tolerance_;

@@ -12,6 +12,13 @@ using std::chrono::milliseconds;
 // Ticks wrap, so a proof from 25 days ago would pass for one from the future. This is well beyond any deadline.
 constexpr Duration kOldestProof = std::chrono::days(7);
 
+// These go with the default deadline, and scale with any other. journal/bugs/own_pause_delays_error.md derives them.
+constexpr Duration kDefaultDeadline = milliseconds(8500);
+constexpr Duration kBound = milliseconds(10'000);  // Of promise P4.
+constexpr Duration kLatestError = milliseconds(9750);
+constexpr Duration kListenAfterShortPause = milliseconds(1500);
+constexpr Duration kListenAfterLongPause = milliseconds(5500);
+
 std::uint32_t ticks(Time time) {
   return static_cast<std::uint32_t>(std::chrono::duration_cast<milliseconds>(time.time_since_epoch()).count()) | 1U;
 }
@@ -31,6 +38,7 @@ Time time_of(std::uint32_t then, Time now) {
 void Liveness::watch(PeerIndex peer, Time now) {
   if (watching(peer)) return;
   now_ = now;
+  if (watched_ == 0) clock_.running(now);
   proofs_[peer] = ticks(now);
   checks_.schedule(jittered(now + contract_.shortest_interval(), now), peer);
   ++watched_;
@@ -73,12 +81,29 @@ Duration Liveness::silence(PeerIndex peer, Time now) const {
 
 Duration Liveness::time_against(PeerIndex peer, Time now) {
   if (!watching(peer)) return Duration::zero();
-  return clock_.awake_between(best_proof(peer, time_of(proofs_[peer], now), now), now) - unread_;
+  return deadline_ - time_left(best_proof(peer, time_of(proofs_[peer], now), now), now);
+}
+
+// Our own pauses put the error off only as far as the promised bound allows, but a process that has just woken listens
+// first. One that slept beyond the bound listens for longer, since its whole job may have been suspended, and wake
+// raggedly. Listening never takes the time awake beyond the bound, so a process that only runs briefly gets errors too.
+Duration Liveness::time_left(Time then, Time now) const {
+  const auto scaled = [this](Duration span) {
+    return std::chrono::duration_cast<Duration>(span * (1.0 * deadline_ / kDefaultDeadline));
+  };
+  const Duration awake = clock_.awake_between(then, now);
+  const auto listening = [&](Duration pause, Duration span, Duration in_all) {
+    const std::optional<Time> woke = clock_.woke_since(then, pause);
+    return woke ? std::min(*woke + span - now, in_all - awake) : Duration::min();
+  };
+  return unread_ + std::max({std::min(deadline_ - awake, scaled(kLatestError) - (now - then)),
+                             listening(Duration::zero(), scaled(kListenAfterShortPause), deadline_),
+                             listening(scaled(kBound), scaled(kListenAfterLongPause), scaled(kLatestError))});
 }
 
 void Liveness::run(Time now, Subject& subject) {
   contract_.mark_awake(now);
-  if (now < checks_.next_deadline()) return;
+  if (now < checks_.next_deadline()) return clock_.running(now);
   now_ = now;
   contract_.note_activity(now);
   clock_.timers_ran(checks_.next_deadline(), now);
@@ -94,17 +119,17 @@ void Liveness::check(PeerIndex peer, Time now, Subject& subject) {
   if (!subject.needs(peer)) return unwatch(peer);
   const Time own_proof = time_of(proofs_[peer], now);
   const Time proof = best_proof(peer, own_proof, now);
-  if (past_deadline(proof, now)) {
+  const Duration left = time_left(proof, now);
+  if (left <= Duration::zero()) {
     unwatch(peer);
     return subject.give_up(peer, now);
   }
-  const RateContract::Evidence evidence{own_proof, proof, clock_.awake_between(proof, now) - unread_, unread_};
+  const RateContract::Evidence evidence{own_proof, proof, deadline_ - left, unread_};
   contract_.join_roll_call(peer, now);
   Time due = contract_.keepalive_due(peer, evidence, now);
   const bool probes = due <= now && contract_.admit_keepalive(peer, evidence, now);
   if (due <= now) due = contract_.keepalive_due(peer, evidence, now);
-  checks_.schedule(std::min(jittered(std::max(due, now + milliseconds(1)), now), now + deadline_ - evidence.silence),
-                   peer);
+  checks_.schedule(std::min(jittered(std::max(due, now + milliseconds(1)), now), now + left), peer);
   if (probes) subject.probe(peer, now);
 }
 

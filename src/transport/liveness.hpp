@@ -2,7 +2,8 @@
 //
 // A peer is watched for as long as something depends on it. Only an answer to something that we sent proves that it is
 // alive, and only as of when we sent that, so a path that fails in one direction is found too. The `RateContract` says
-// when a keepalive is due. The peer is given up once we have been awake for a whole deadline since the last proof.
+// when a keepalive is due. The peer is given up once a whole deadline has passed since the last proof, and this process
+// has listened for long enough since its own last pause: see `time_left`.
 // This is a timeout detector, as TCP's keepalive and QUIC's idle timeout are. It does not ask third machines to vouch,
 // as SWIM does, because that would hide a partition between one pair of machines.
 //
@@ -67,8 +68,8 @@ class Liveness {
   /// arrivals.
   void run(Time now, Subject& subject);
   Time next_deadline() const { return std::min(checks_.next_deadline(), contract_.next_mark()); }
-  /// Whether we have been awake for a whole deadline since `then`.
-  bool past_deadline(Time then, Time now) const { return clock_.awake_between(then, now) - unread_ >= deadline_; }
+  /// What is left of a deadline that began at `then`, if this process runs on undisturbed.
+  Duration time_left(Time then, Time now) const;
 
  private:
   static constexpr std::uint32_t kUnwatched = 0;

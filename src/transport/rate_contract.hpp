@@ -53,7 +53,7 @@ class RateContract {
     /// The latest time at which the peer is known to have been alive: `own_proof`, or a later proof that another
     /// process, on the peer's machine or on ours, has passed on, while such proofs still count as ours.
     Time proof;
-    Duration silence;  ///< How long we have been awake since `proof`.
+    Duration silence;  ///< How much of the deadline has been used up since `proof`.
     Duration unread;   ///< How long the oldest packet that we have yet to read has been waiting.
   };
 
@@ -145,6 +145,8 @@ class RateContract {
     std::uint32_t retrying : 1 = 0;
     /// Whether a keepalive has come due while `retrying`, since the peer's last padded answer.
     std::uint32_t retried : 1 = 0;
+    /// Whether the latest keepalive came due just short of the deadline.
+    std::uint32_t last_resort : 1 = 0;
     /// Until when retries to the peer are put off because its answers come late, in ticks of 512 µs that wrap after 25
     /// days.
     std::uint32_t patient = 0;

@@ -125,9 +125,52 @@ TEST_F(Watch, APeerThatNothingWaitsForCostsNoTime) {
   EXPECT_EQ(liveness.next_deadline(), kNever);
 }
 
-TEST_F(Watch, OnlyTimeThatWeWereAwakeCountsAgainstAPeer) {
+TEST_F(Watch, AShortPauseOfOursDoesNotPutTheErrorBeyondTenSeconds) {
+  run_for(1s);
+  now += 4s;
+  run_for(4s);
+  EXPECT_FALSE(given_up);
+  run_for(1s);
+  EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, AfterAPauseOfAlmostTenSecondsWeListenForOneToTwo) {
+  run_for(1s);
+  now += 9500ms;
+  run_for(1s);
+  EXPECT_FALSE(given_up);
+  run_for(1s);
+  EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, TwoPausesOfFourAndAHalfSecondsInTurnFailNothing) {
+  for (int i = 0; i < 200; ++i) {
+    answers = true;
+    run_for(4s + i * 13ms);
+    answers = false;
+    if (i % 2 == 0) run_for(4500ms);
+    now += 4500ms;
+    if (i % 2 != 0) run_for(4500ms);
+  }
+  EXPECT_FALSE(given_up);
+}
+
+TEST_F(Watch, WhatIsPostedJustAfterALongPauseGetsAWholeDeadline) {
   now += 1min;
-  run_for(7s);
+  liveness.alive_at(kPeer, now);
+  run_for(8s);
+  EXPECT_FALSE(given_up);
+}
+
+TEST_F(Watch, AProcessThatOnlyRunsBrieflyBetweenLongPausesStillGivesUp) {
+  for (int i = 0; i < 20; ++i, now += 1min) run_for(1s);
+  EXPECT_TRUE(given_up);
+}
+
+TEST_F(Watch, AfterALongPauseOfOursWeListenForFiveToSixSeconds) {
+  run_for(4s);
+  now += 1min;
+  run_for(5s);
   EXPECT_FALSE(given_up);
   EXPECT_GT(probes, 0);
   run_for(1s);

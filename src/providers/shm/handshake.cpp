@@ -28,12 +28,16 @@ HandshakeResult HandshakeResult::to_self(const Identity& self) {
 }
 
 Handshake::Handshake(const Identity& self, UntrustedSocket socket)
-    : self_(self), socket_(std::move(socket)), server_(self.address), expected_(Kind::hello) {
+    : self_(self),
+      socket_(std::move(socket)),
+      server_(self.address),
+      expected_(Kind::hello),
+      user_(self.listening_user) {
   result_.ours = 1;
 }
 
 Handshake::Handshake(const Identity& self, UntrustedSocket socket, const Address& server)
-    : self_(self), socket_(std::move(socket)), server_(server), expected_(Kind::challenge) {
+    : self_(self), socket_(std::move(socket)), server_(server), expected_(Kind::challenge), user_(geteuid()) {
   result_.theirs = 1;
   send_message(Kind::hello);  // If it fails, the socket soon reads as broken.
 }
@@ -124,7 +128,7 @@ Handshake::Step Handshake::send_message(Kind kind, std::initializer_list<int> fi
   Message message{.kind = kind,
                   .from = self_.address,
                   .epoch = static_cast<std::uint16_t>(self_.epoch),
-                  .user = geteuid(),
+                  .user = user_,
                   .incarnation = self_.incarnation,
                   .nonce = Secret::generate().bytes()};
   if (files.size() != 0 && self_.may_attach)

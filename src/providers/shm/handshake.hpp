@@ -12,6 +12,8 @@
 // the memory.
 #pragma once
 
+#include <unistd.h>
+
 #include <cstdint>
 
 #include "base/wire_version.hpp"
@@ -33,6 +35,7 @@ struct Identity {
   bool may_attach;
   const FileDescriptor& bitmap_file;
   const FileDescriptor& bounce_pool_file;
+  uid_t listening_user = geteuid();  ///< See `Listener::user`.
 };
 
 /// What a handshake yields. If it is dropped unused, the peer finds the session reset.
@@ -127,6 +130,7 @@ class Handshake {
   UntrustedSocket socket_;
   Address server_;
   Kind expected_;
+  uid_t user_;  ///< Who the kernel tells the other side that we are.
   Digest last_signature_{};
   bool held_up_ = false;
   /// The client's descriptor of the session's memory, kept until it has been sent with the offer.

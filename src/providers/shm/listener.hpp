@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <optional>
 
 #include "providers/shm/local_socket.hpp"
@@ -16,12 +18,15 @@ class Listener {
 
   const Address& address() const { return address_; }
   const FileDescriptor& socket() const { return socket_; }
+  /// The user that the kernel shows to clients: whoever the process was when it began to listen.
+  uid_t user() const { return user_; }
 
  private:
   Listener(const Address& address, FileDescriptor socket) : address_(address), socket_(std::move(socket)) {}
 
   Address address_;
   UntrustedSocket socket_;
+  uid_t user_ = geteuid();
 };
 
 }  // namespace sennit::shm

@@ -51,8 +51,8 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
         sweep_interval_(std::min(kSweepInterval, settings.peer_timeout / 2)),
         marker_key_(marker_key(key)),
         doorbell_(incarnation, doorbell_token(key, incarnation)),
-        self_{listener.address(),      incarnation,        key, epoch, settings.attach,
-              doorbell_.bitmap_file(), bounce_pool_.file()},
+        self_{listener.address(),  incarnation,    key, epoch, settings.attach, doorbell_.bitmap_file(),
+              bounce_pool_.file(), listener.user()},
         connections_(self_, listener.socket(), doorbell_.socket(), peers, *this),
         marker_(make_marker(SocketName::marker(listener.address(), marker_key_, in_user_namespace_))),
         liveness_(settings.peer_timeout, static_cast<std::uint64_t>(incarnation), {.lossless = true}) {}
@@ -298,13 +298,15 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
 
   [[gnu::noinline, gnu::flatten, gnu::hot]] void take_in(PolledSession& session, Time now) {
     const bool was_stalled = session.writer().stalled();
+    // Room in the ring proves nothing: the peer may have made it long before we looked.
+    const bool proves_life = session.has_news();
     session.receive();
     session.writer().expect_reply();
     if (session.take_peer_waited_for_ack()) hold_.missed();
     session.writer().release_read_loans();
     poll_set_.announce(session);
     Record& record = records_[session.peer()];
-    if (now >= record.next_proof) [[unlikely]] {
+    if (proves_life && now >= record.next_proof) [[unlikely]] {
       note_liveness(record, now);
     }
     if (was_stalled || (record.deferred && !record.noted) || session.close_reason() != Errc::ok) note(session.peer());

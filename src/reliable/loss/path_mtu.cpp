@@ -9,21 +9,25 @@ namespace {
 // When the same data is lost this often, for this long, the path's MTU is the suspect.
 constexpr int kFailedRetransmissions = 8;
 constexpr Duration kBlackHoleAfter = std::chrono::milliseconds(300);
+// Retransmissions are counted as they leave, so this many show that one has failed.
+constexpr int kLeastFailures = 2;
 constexpr std::size_t kSafePacketBytes = 1200;
 constexpr std::size_t kSmallestPacketBytes = ProviderLimits::least_packet_bytes;
 constexpr Duration kShrunkFor = std::chrono::seconds(30);
 
 }  // namespace
 
-PathMtu::Verdict PathMtu::judge(int failures, Duration stuck, std::uint16_t agreed_bytes, Time now) {
+PathMtu::Verdict PathMtu::judge(int failures, Duration stuck, bool running_out, std::uint16_t agreed_bytes, Time now) {
   if (failures < failures_at_last_shrink_) failures_at_last_shrink_ = 0;
   const int at_this_size = failures - failures_at_last_shrink_;
-  if (at_this_size < kFailedRetransmissions || stuck < kBlackHoleAfter) {
+  const bool vanishes =
+      running_out ? at_this_size >= kLeastFailures : at_this_size >= kFailedRetransmissions && stuck >= kBlackHoleAfter;
+  if (!vanishes) {
     if (now >= shrunk_until_) packet_bytes_ = agreed_bytes;
     return Verdict::keep;
   }
   if (packet_bytes_ > kSmallestPacketBytes) return Verdict::shrink;
-  return at_this_size >= 4 * kFailedRetransmissions ? Verdict::hopeless : Verdict::keep;
+  return running_out ? Verdict::hopeless : Verdict::keep;
 }
 
 void PathMtu::shrink(int failures, std::optional<std::size_t> known_bytes, Time now) {

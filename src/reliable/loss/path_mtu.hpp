@@ -33,8 +33,9 @@ class PathMtu {
 
   /// Call whenever a timer of the session is due. Its oldest unacknowledged byte has been so for `stuck`, and has been
   /// retransmitted `failures` times. Packets that have been small for long enough grow back to `agreed_bytes`.
-  Verdict judge(int failures, Duration stuck, std::uint16_t agreed_bytes, Time now);
-  /// Makes packets smaller: as small as `known_bytes` if the kernel knows the path's MTU, and else by one step.
+  /// Each failure takes an answer, and those may be rare. So once that byte's time is `running_out`, one is enough.
+  Verdict judge(int failures, Duration stuck, bool running_out, std::uint16_t agreed_bytes, Time now);
+  /// Makes packets smaller: as near to `known_bytes` as they can be, if that is given, and else by one step.
   void shrink(int failures, std::optional<std::size_t> known_bytes, Time now);
 
   /// The size of a full packet: what the two ends agreed on, or less while larger packets have been vanishing.

@@ -98,8 +98,15 @@ void PacketInput::Run::take_ack(const wire::AckFrame& ack, wire::Timestamp times
   rx_.records_.acknowledge(active_.out.stream, ack.cumulative_ack);
   const bool new_echo = active_.out.highest_echo() != echoed;
   if (new_echo) learnt_all_ = proves_life;
+  const bool nothing_waits =
+      !proves_life && active_.out.idle() && !active_.in.expects_bytes() && !rx_.client_.waiting_on(active_.peer);
   rx_.proof_of_life_.take(active_, ack,
-                          {.proves_life = proves_life, .newest = newest, .new_echo = new_echo, .alone = alone}, now_);
+                          {.proves_life = proves_life,
+                           .newest = newest,
+                           .new_echo = new_echo,
+                           .alone = alone,
+                           .nothing_waits = nothing_waits},
+                          now_);
   if (ack.padded_probe) {
     schedule_ack(AckUrgency::soon);
     if (ack.retry) rx_.ready_list_.mark_first(active_);
@@ -155,7 +162,7 @@ void PacketInput::Run::finish() {
   reader_.finish();
   if (sample_.packets == 0 || !active_.session->usable()) return;
   active_.note_packet(now_);
-  const bool is_awake = sample_.new_bytes != 0 || !rx_.active_sessions_.stays_dormant(active_, now_);
+  const bool is_awake = sample_.new_bytes != 0 || rx_.active_sessions_.has_recent_echo(active_, now_);
   if (is_awake) active_.note_peer_heard();
   active_.confirmation.peer_heard();
 

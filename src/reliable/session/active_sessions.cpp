@@ -56,9 +56,13 @@ bool ActiveSessions::dormant(PeerIndex peer, Time now) const {
   return heard != nullptr && Ticks(ticks_of(now) - *heard) > dormant_after();
 }
 
-bool ActiveSessions::stays_dormant(const ActiveSession& active, Time now) const {
+bool ActiveSessions::has_recent_echo(const ActiveSession& active, Time now) const {
   const wire::Timestamp echo = active.out.highest_echo();
-  return dormant(active.peer, now) && (echo == 0 || now - wire::time_of(echo) >= liveness_.deadline());
+  return echo != 0 && now - wire::time_of(echo) < dormant_after();
+}
+
+bool ActiveSessions::stays_dormant(const ActiveSession& active, Time now) const {
+  return dormant(active.peer, now) && !has_recent_echo(active, now);
 }
 
 void ActiveSessions::rewind(ActiveSession& active, Time now) {

@@ -46,9 +46,11 @@ class ActiveSessions {
   /// Whether the peer has been silent in an open session for so long that it may have given the session up during a
   /// partition. Such a session carries nothing new until the peer answers in it (journal/restarts.md).
   bool dormant(PeerIndex peer, Time now) const;
-  /// Whether the session is dormant, and the peer has echoed nothing that we sent within the timeout. What came from it
-  /// may then be a late copy from before it gave the session up.
+  /// Whether the session is dormant, and the peer has echoed nothing recent.
   bool stays_dormant(const ActiveSession& active, Time now) const;
+  /// Whether the peer has answered a packet so recent that it cannot have given the session up since. Without that, or
+  /// new data, a packet shows nothing: it may be a late copy, or come from a peer that does not hear us.
+  bool has_recent_echo(const ActiveSession& active, Time now) const;
   /// Whether the peer has been watched, without an answer, for as long as it takes a session to become dormant.
   bool watched_through_silence(PeerIndex peer, Time now) const {
     return liveness_.silence(peer, now) >= dormant_after();

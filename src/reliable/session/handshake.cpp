@@ -124,6 +124,7 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   const Session& session = sessions_[peer];
   const bool new_incarnation = session.peer_incarnation != 0 && session.peer_incarnation != hello.incarnation;
   const bool same_incarnation = session.peer_incarnation == hello.incarnation;
+  const bool attempted = session.state == Session::State::connecting;
   // The peer has turned our introduction down, or gave the nonce of our session to our predecessor too and opened with
   // that one. Neither side has taken anything from the other, so the streams carry on in the new session.
   const bool carries_on = session.state == Session::State::open && same_incarnation && hello.nothing_taken &&
@@ -143,7 +144,10 @@ void Handshake::open(PeerIndex peer, const wire::Hello& hello, Time now) {
   ActiveSession& active = adopt(peer, hello, now);
   if (!carries_on) active_sessions_.rewind(active, now);
   // An introduction may be of any age, so it proves nothing about the peer or the path.
-  if (!hello.introduction) take_answer(active, hello, carries_on || lapsed, now);
+  if (!hello.introduction) {
+    const bool small_answer = attempted && !hellos_.padded_both_ways(peer, hello, now);
+    take_answer(active, hello, carries_on || lapsed || small_answer, now);
+  }
   if (!hello.holds_open() || carries_on) confirm(active);
   ++(carries_on ? statistics_.sessions_carried_on : statistics_.sessions_opened);
   if (!carries_on) client_.session_opened(peer, new_incarnation);

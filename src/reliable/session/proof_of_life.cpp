@@ -51,6 +51,8 @@ void ProofOfLife::take_echo(PeerIndex peer, const wire::AckFrame& ack, Findings 
     liveness_.answered(peer, asked, ack.padded_answer, now);
   } else {
     liveness_.contract().answered(peer, asked, false, now);
+    // All that waited through the silence has ended, so what is posted next does not inherit it.
+    if (findings.nothing_waits) liveness_.alive_at(peer, asked);
   }
   if (ack.padded_answer && findings.alone) roll_call_.take(peer, ack.padding, asked, now);
 }

@@ -6,8 +6,9 @@
 // pads its answers to them, and only such an answer proves liveness. QUIC pads its Initial and PATH_CHALLENGE packets
 // for the same reason (RFC 9000, sections 8.2 and 14.1). New data carries probes and answers for free.
 //
-// Invariant: a session whose path cannot carry data both ways gains no proof later than a second into the trouble,
-// whatever else happens meanwhile. So one deadline covers death, partitions, black holes and any sequence of them.
+// Invariant: while anything waits for it, a session whose path cannot carry data both ways gains no proof later than a
+// second into the trouble, whatever else happens meanwhile. So one deadline covers death, partitions, black holes and
+// any sequence of them.
 #pragma once
 
 #include "paths/paths.hpp"
@@ -25,6 +26,8 @@ class ProofOfLife {
     bool newest = false;    ///< Whether the frame was sent later than every other that has come from the peer.
     bool new_echo = false;  ///< Whether the frame echoes a timestamp of ours that had not been echoed before.
     bool alone = false;     ///< Whether the frame's packet holds no stream bytes.
+    /// Whether, with this frame taken, the client waits for nothing of the peer's.
+    bool nothing_waits = false;
   };
 
   ProofOfLife(Liveness& liveness, paths::Paths& paths, const Sessions& sessions, Random& random)

@@ -61,12 +61,20 @@ void Path::add_faults(const History& history, const Digest& from, const Neighbou
   }
 }
 
-// Either end may give the session up, but only for a silence that it was awake to see.
+// Either end may give the session up, but only for a silence that it was awake to see. Its own pauses add to that only
+// where the deadline demands it: beyond 8 s, if it has then listened for a second, and unless they outlast the
+// deadline.
 void Path::find_long_silences(const Spans& observer_frozen) {
-  Instant silence = 0, last_end = 0;
+  constexpr Instant kHarmlessInTurn = 8 * kSecond;
+  Instant silence = 0, began = 0, last_end = 0;
   for (const auto& [begin, end] : troubled) {
-    if (begin - last_end >= kRespite) silence = 0;
-    const Instant harmful_from = silence >= kHarmless ? begin : observer_frozen.advance(begin, kHarmless - silence);
+    if (begin - last_end >= kRespite) silence = 0, began = begin;
+    for (const auto& [stopped, woke] : observer_frozen) {
+      if (woke - stopped >= kDeadline && stopped < end) began = std::max(began, woke);
+    }
+    const Instant harmful_from =
+        std::min(silence >= kHarmless ? begin : observer_frozen.advance(begin, kHarmless - silence),
+                 observer_frozen.advance(std::max(began + kHarmlessInTurn - kSecond, begin), kSecond));
     if (harmful_from <= end) after_silences_.add({harmful_from, troubled.advance(end, kSettling)});
     silence += end - begin - observer_frozen.overlap({begin, end});
     last_end = end;

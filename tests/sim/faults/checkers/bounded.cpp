@@ -1,5 +1,5 @@
-// P4. No operation stays pending for 10 s while its peer is dead, paused or cut off. Its owner's own pauses restart
-// the count, since a stopped process can report nothing. Within the same time, whatever a dead peer had left here is
+// P4. No operation stays pending for 10 s while its peer is dead, paused or cut off. An owner that was itself paused
+// may first listen for 2 s, or for 6 s after a long pause. Within the same time, whatever a dead peer had left here is
 // gone, so that no later receive meets it.
 #include <algorithm>
 
@@ -9,6 +9,9 @@ namespace sennit::sim {
 namespace {
 
 constexpr Duration kBound = std::chrono::seconds(10);
+constexpr Duration kListening = std::chrono::seconds(2), kListeningAfterLongPause = std::chrono::seconds(6);
+// A process knows the length of its pause only to within the gap between two of its keepalives.
+constexpr Duration kLongPause = kBound - std::chrono::milliseconds(1750);
 constexpr Duration kMoment = std::chrono::milliseconds(10);
 
 class Bounded final : public Checker {
@@ -49,11 +52,12 @@ class Bounded final : public Checker {
                     to_seconds(op.posted - sender->died));
   }
 
-  /// When the operation's owner began to have 10 s of running time to notice something that happened at `begin`.
+  /// When the 10 s began in which the operation's owner must notice something that happened at `begin`.
   Time counts_from(const Op& op, Time begin) const {
     for (const Fault& fault : ledger_.plan.faults) {
       if (fault.kind == Fault::Kind::pause && fault.node == op.owner->node && fault.begin <= begin + kBound) {
-        begin = std::max(begin, fault.end);
+        const Duration listening = fault.end - fault.begin >= kLongPause ? kListeningAfterLongPause : kListening;
+        begin = std::max(begin, fault.end + listening - kBound);
       }
     }
     return begin;

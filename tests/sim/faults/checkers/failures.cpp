@@ -1,6 +1,7 @@
 // A library could keep every promise by failing everything. So each failure needs a cause: the end of the peer's
 // incarnation, or 5 s of pause or cut, that the pair has not got over since. Loss and other network faults are no
-// excuse. One of the two must have been awake for those 5 s: pauses in turn, or together, do not add up.
+// excuse. One of the two must have been awake for those 5 s. Pauses in turn, or together, add up only where the bound
+// on errors demands it: beyond 8 s, and never with a pause of the one that judges that is itself beyond the bound.
 #include <algorithm>
 
 #include "sim/faults/checkers/checker.hpp"
@@ -11,6 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHarmless = 5s;
+constexpr Duration kHarmlessInTurn = 8s;
+constexpr Duration kBound = 10s;
 // Under heavy loss a pair needs this long to be sure of each other again. Faults closer together count as one.
 constexpr Duration kRecovery = 2s;
 
@@ -79,6 +82,16 @@ class Failures final : public Checker {
     return awake;
   }
 
+  /// Whether an outage was too long by the clock, and was not over when `node` last woke.
+  bool outlasts_own_pauses(Node node, Time begin, Time end) const {
+    for (const Fault& fault : ledger_.plan.faults) {
+      if (fault.kind != Fault::Kind::pause || fault.node != node || fault.begin >= end) continue;
+      if (fault.end >= end) return false;
+      if (fault.end - fault.begin >= kBound) begin = std::max(begin, fault.end);
+    }
+    return end - begin > kHarmlessInTurn;
+  }
+
   /// As `node` saw it.
   bool had_long_outage(Node node, Node peer, Time proved, Time now) const {
     Time begin{}, end{};
@@ -86,7 +99,9 @@ class Failures final : public Checker {
       if (!fault.touches(node, peer) || fault.has_detour || fault.begin > now) continue;
       if (fault.begin - kRecovery >= end) begin = fault.begin;
       end = std::max(end, fault.end);
-      if (awake_between(node, begin, std::min(end, now)) >= kHarmless && proved - kRecovery < end) return true;
+      const Time until = std::min(end, now);
+      const bool is_long = awake_between(node, begin, until) >= kHarmless || outlasts_own_pauses(node, begin, until);
+      if (is_long && proved - kRecovery < end) return true;
     }
     return false;
   }
