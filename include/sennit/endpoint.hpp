@@ -162,6 +162,9 @@ class SENNIT_API Endpoint {
   std::optional<PeerEvent> next_event(Duration timeout = Duration::zero());
   /// A descriptor for epoll, readable while there is an unread event. Do not read it; call `next_event`.
   int event_descriptor();
+  /// Ends the session with a peer as if its timeout had passed: all that is pending with it fails with
+  /// `peer_unreachable`. This is the one way to take back a send, or a receive that has matched.
+  void give_up(Peer peer);
   /// The name of the provider that reaches the peer, or nothing if no allowed one does.
   std::optional<std::string> route(Peer peer);
   /// How a peer with an open session over the network is reached. For any other peer it is `direct`.

@@ -96,6 +96,8 @@ int Endpoint::event_descriptor() { return state_->event_descriptor(); }
 
 bool Endpoint::is_open() const { return state_->is_open(); }
 
+void Endpoint::give_up(Peer peer) { state_->give_up(peer); }
+
 std::optional<std::string> Endpoint::route(Peer peer) { return state_->route(peer); }
 
 PeerPath Endpoint::path(Peer peer) { return state_->path(peer); }

@@ -83,6 +83,14 @@ bool EndpointState::is_open() const {
   return health() == Errc::ok;
 }
 
+void EndpointState::give_up(Peer peer) {
+  const auto locked = lock();
+  const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().index_of(peer) : std::nullopt;
+  if (!index) return;
+  stack_->give_up(*index);
+  progress().posted();
+}
+
 std::optional<std::string> EndpointState::route(Peer peer) {
   const auto locked = lock();
   const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().index_of(peer) : std::nullopt;

@@ -79,6 +79,7 @@ class EndpointState : public InDomain {
   std::optional<PeerEvent> next_event(Duration timeout);
   int event_descriptor();
   bool is_open() const;
+  void give_up(Peer peer);
   std::optional<std::string> route(Peer peer);
   PeerPath path(Peer peer);
   void leave_last_words(std::uint64_t words);

@@ -42,6 +42,7 @@ class Stack {
 
   // As on `Endpoint`.
   Status put_back(const Completion& received, ConstBytes bytes);
+  void give_up(PeerIndex peer) { router_.abort(peer, Errc::peer_unreachable); }
   void leave_last_words(std::uint64_t words);
   std::optional<std::uint64_t> last_words_of(PeerIndex peer);
 

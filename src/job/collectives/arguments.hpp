@@ -13,6 +13,11 @@ struct Arguments {
   /// wrong.
   Arguments(const Collective& call, Rank rank, std::uint32_t group_size);
 
+  /// Whether each rank gives sizes of its own, which the signature cannot compare.
+  bool has_own_counts() const {
+    return kind == Collective::Kind::exchange || (kind == Collective::Kind::all_to_all && !blocks.is_even());
+  }
+
   Collective::Kind kind = Collective::Kind::barrier;
   ConstBytes in;
   Bytes out;

@@ -10,6 +10,8 @@ namespace {
 
 // A transfer's label holds its batch above its peer.
 constexpr std::uint32_t kLabelsPerBatch = Layout::kMostRanks;
+// The batch of a send that only the call waits for, and no coroutine.
+constexpr std::uint32_t kNoBatch = ~std::uint32_t{0} / kLabelsPerBatch;
 
 // What one call may copy. Beyond this the copies fall out of the cache, and cost more than they save.
 constexpr std::size_t kMostBufferedBytes = 512 << 10;
@@ -19,8 +21,7 @@ Errc code_of(const std::exception_ptr& exception) try {
 } catch (const OperationThrew& threw) {
   return code_of(*threw.exception);
 } catch (const Error& error) {
-  // As the status of a request, these two would say that the call has succeeded, or that it goes on.
-  return error.code() == Errc::ok || error.code() == Errc::timed_out ? Errc::canceled : error.code();
+  return is_failure(error.code()) ? error.code() : Errc::canceled;
 } catch (const std::bad_alloc&) {
   return Errc::out_of_resources;
 } catch (...) {
@@ -58,9 +59,15 @@ void Call::fail_with(std::exception_ptr exception) {
 }
 
 void Call::abort(const Failure& failure) {
-  if (done_ || std::exchange(aborted_, true)) return;
+  if (done_ || (task_.done() && !stopped()) || std::exchange(aborted_, true)) return;
   failure_ = failure;
   if (pending_ != 0) communicator_.posts().cancel(*this);
+}
+
+void Call::forget_transfers() {
+  pending_ = computations_;
+  transfers_.clear();
+  if (!done_) fail({.culprit = rank(), .code = Errc::out_of_resources, .cause = Failure::Cause::local});
 }
 
 void Call::finish_if_idle() {
@@ -87,8 +94,14 @@ Transfer::Kind Call::kind_of_send(Lane lane, Rank peer, std::size_t size_bytes) 
 }
 
 void Call::post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, Bytes bytes) {
-  SENNIT_ASSERT(peer != rank() && batch < (std::uint64_t{1} << 32) / kLabelsPerBatch);
+  SENNIT_ASSERT(peer != rank() && batch < kNoBatch);
   if (stopped() || (bytes.empty() && lane >= kFirstDataLane)) return;
+  // A peer that has finished may exit with its acknowledgement, and the ranks below must not wait for that.
+  if (kind == Transfer::Kind::send && lane < kFirstDataLane) {
+    batch = kNoBatch;
+    bytes = sent_copies_.emplace_back(bytes.begin(), bytes.end());
+  }
+  transfers_.add({bytes.size(), peer, lane, kind == Transfer::Kind::receive});
   const bool completes = communicator_.posts().post({.kind = kind,
                                                      .peer = &layout().address_of(peer),
                                                      .tag = tag_of(communicator_.context(), sequence_, lane),
@@ -97,24 +110,24 @@ void Call::post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, 
                                                      .listener = this,
                                                      .label = batch * kLabelsPerBatch + peer,
                                                      .background = options_.background});
-  pending_ += completes;
-  pending_in_tree_ += completes && lane < kFirstDataLane;
-  batches_[batch].pending += completes;
+  if (!completes) return transfers_.remove_newest();
+  ++pending_;
+  if (batch != kNoBatch) ++batches_[batch].pending;
 }
 
 Rank Call::peer_of(const Completion& completion) { return completion.label % kLabelsPerBatch; }
 
-// A rank that leaves a failed group tells only its neighbours in the tree why. So that any other peer has closed is
-// blamed only when the tree exchange is over, and has brought no better reason. Until then its batch stays unfinished.
 void Call::completed(const Completion& completion) {
-  if (lane_of(completion.tag) < kFirstDataLane) {
-    --pending_in_tree_;
-  } else if (!stopped() && completion.status == Errc::peer_closed && pending_in_tree_ != 0) {
-    closed_peer_ = peer_of(completion);
-    --pending_;
-    return;
+  const Rank peer = peer_of(completion);
+  const bool is_receive = completion.operation != Operation::send;
+  const bool expected_size = transfers_.remove({completion.size, peer, lane_of(completion.tag), is_receive});
+  std::optional<Failure> failure;
+  if (!stopped()) failure = is_receive ? check_receive(completion, peer, expected_size) : check_send(completion, peer);
+  if (failure && means_departure(failure->code) && lane_of(completion.tag) >= kFirstDataLane) {
+    --pending_;  // The batch stays unfinished, so the call waits until the group has failed.
+    return communicator_.watchdog().accuse(*failure);
   }
-  if (!stopped()) check(completion, peer_of(completion));
+  if (failure) fail(*failure);
   one_ended(completion.label / kLabelsPerBatch);
 }
 
@@ -127,38 +140,48 @@ void Call::computed(std::uint32_t batch, std::exception_ptr exception) {
 void Call::one_ended(std::uint32_t batch) {
   SENNIT_ASSERT(pending_ != 0);
   --pending_;
-  if (!stopped()) {
+  if (!stopped() && batch != kNoBatch) {
     BatchState& state = batches_[batch];
     if (--state.pending == 0 && state.waiter) std::exchange(state.waiter, {}).resume();
   }
-  if (closed_peer_ && pending_in_tree_ == 0)
-    fail({.culprit = *closed_peer_, .reporter = rank(), .code = Errc::peer_closed, .cause = Failure::Cause::peer});
   if (stopped() || task_.done()) communicator_.settle();  // This may destroy the call.
 }
 
-void Call::check(const Completion& completion, Rank peer) {
+// A receiver that truncates a message has failed the group, and says why. And a peer that lacks a message of the tree
+// exchange has a receive posted for it, which fails too.
+// A peer that has exited waits for nothing. It may have finished the call, and taken its acknowledgement with it.
+std::optional<Failure> Call::check_send(const Completion& completion, Rank peer) {
   const Errc code = completion.status.code();
-  const bool arrived = code == Errc::ok || code == Errc::truncated;
-  if (completion.operation == Operation::send) {
-    // A receiver that truncates a message has failed the group, and says why. And a peer that lacks a message of the
-    // tree exchange has a receive posted for it, which fails too.
-    // A peer that has exited waits for nothing. It may have finished the call, and taken its acknowledgement with it.
-    const bool needs_no_proof = lane_of(completion.tag) < kFirstDataLane || code == Errc::peer_exited;
-    if (arrived || (needs_no_proof && completion.status.outcome() != Outcome::did_not_happen)) return;
-  } else if (arrived) {
-    if (code == Errc::ok && completion.data == arguments_.signature.bits()) return;
-    const bool same_call = completion.data == arguments_.signature.bits();
-    return fail({.culprit_call = Signature(completion.data),
+  if (code == Errc::ok || code == Errc::truncated) return std::nullopt;
+  Failure failure = failure_of_transfer(completion.status, peer);
+  const bool needs_no_proof = lane_of(completion.tag) < kFirstDataLane || code == Errc::peer_exited;
+  if (!needs_no_proof || completion.status.outcome() == Outcome::did_not_happen) return failure;
+  ++failure.sequence;
+  if (means_silence(code)) communicator_.watchdog().note_given_up(failure);
+  return std::nullopt;
+}
+
+std::optional<Failure> Call::check_receive(const Completion& completion, Rank peer, bool expected_size) const {
+  const Errc code = completion.status.code();
+  if (code != Errc::ok && code != Errc::truncated) return failure_of_transfer(completion.status, peer);
+  const bool same_call = completion.data == arguments_.signature.bits();
+  if (same_call && code == Errc::ok && expected_size) return std::nullopt;
+  if (same_call && !(arguments_.has_own_counts() && lane_of(completion.tag) >= kFirstDataLane))
+    return failure_of_transfer(Errc::protocol_error, peer);
+  return Failure{.culprit_call = Signature(completion.data),
                  .reporter_call = arguments_.signature,
                  .culprit = peer,
                  .reporter = rank(),
                  .code = Errc::invalid_argument,
-                 .cause = same_call ? Failure::Cause::uneven_counts : Failure::Cause::disagreement});
-  }
-  if (code == Errc::canceled || code == Errc::closed) return fail({.culprit = rank(), .code = Errc::closed});
-  if (code == Errc::revoked) return fail({.culprit = rank(), .code = code, .revocation = completion.status});
-  if (code == Errc::out_of_resources) return fail({.culprit = rank(), .code = code, .cause = Failure::Cause::local});
-  fail({.culprit = peer, .reporter = rank(), .code = code, .cause = Failure::Cause::peer});
+                 .cause = same_call ? Failure::Cause::uneven_counts : Failure::Cause::disagreement};
+}
+
+Failure Call::failure_of_transfer(Status status, Rank peer) const {
+  const Errc code = status.code();
+  if (code == Errc::canceled || code == Errc::closed) return {.culprit = rank(), .code = Errc::closed};
+  if (code == Errc::revoked) return {.culprit = rank(), .code = code, .revocation = status};
+  if (code == Errc::out_of_resources) return {.culprit = rank(), .code = code, .cause = Failure::Cause::local};
+  return {.sequence = sequence_, .culprit = peer, .reporter = rank(), .code = code, .cause = Failure::Cause::peer};
 }
 
 Batch::Batch(Call& call, Lane lane) : call_(call), lane_(lane), index_(call.first_free_batch_) {

@@ -14,6 +14,7 @@
 #include "job/collectives/exchange_role.hpp"
 #include "job/collectives/failure.hpp"
 #include "job/collectives/layout.hpp"
+#include "job/collectives/pending_transfers.hpp"
 #include "job/collectives/post_queue.hpp"
 #include "job/collectives/scratch.hpp"
 
@@ -93,14 +94,16 @@ class Call final : public Listener {
   Sequence sequence() const { return sequence_; }
   bool begun() const { return begun_; }
   void begin();
+  const PendingTransfers& transfers() const { return transfers_; }
   /// Stops the call, and cancels its unmatched receives. Its other transfers end when their peers learn of the failure.
+  /// A call that has its result, and waits only to hear that its messages were delivered, goes on and succeeds.
   void abort(const Failure& failure);
   /// Marks the call as done, if its algorithm has finished or failed and no transfer is left.
   void finish_if_idle();
   /// Destroys the coroutines of a call that will never end, because its engine is going.
   void abandon() { task_ = {}; }
   /// Stops waiting for the call's transfers, which have all ended unreported. The call must be aborted next.
-  void forget_transfers() { pending_ = computations_; }
+  void forget_transfers();
 
   // For the algorithms.
 
@@ -133,7 +136,9 @@ class Call final : public Listener {
   void post(Transfer::Kind kind, std::uint32_t batch, Lane lane, Rank peer, Bytes bytes);
   void completed(const Completion& completion) override;
   void one_ended(std::uint32_t batch);
-  void check(const Completion& completion, Rank peer);
+  std::optional<Failure> check_send(const Completion& completion, Rank peer);
+  std::optional<Failure> check_receive(const Completion& completion, Rank peer, bool expected_size) const;
+  Failure failure_of_transfer(Status status, Rank peer) const;
 
   Communicator& communicator_;
   Sequence sequence_;
@@ -141,9 +146,10 @@ class Call final : public Listener {
   CallOptions options_;
   bool begun_ = false, aborted_ = false, done_ = false;
   std::size_t pending_ = 0, buffered_bytes_ = 0;
-  std::size_t computations_ = 0;     ///< How many of `pending_` are deferred computations, and not transfers.
-  std::size_t pending_in_tree_ = 0;  ///< How many of the pending transfers belong to the tree exchange.
-  std::optional<Rank> closed_peer_;  ///< A peer that has closed under a transfer of data, and has yet to be blamed.
+  std::size_t computations_ = 0;  ///< How many of `pending_` are deferred computations, and not transfers.
+  PendingTransfers transfers_;
+  /// What a confirmed call has sent in the tree exchange. The algorithm goes on while those sends are pending.
+  std::vector<std::vector<std::byte>> sent_copies_;
   std::optional<Failure> failure_;
   std::exception_ptr exception_;
   std::vector<BatchState> batches_;

@@ -45,6 +45,9 @@ class Channel {
  public:
   virtual Status post(const Transfer& transfer) = 0;
   virtual bool cancel(Listener& listener) = 0;
+  virtual void give_up(const Address& peer) = 0;
+  /// Who sent the message that a receive from anyone has got. Nothing if the sender is to be ignored.
+  virtual std::optional<Address> sender_of(const Completion& received) = 0;
   virtual void leave_last_words(std::uint64_t /*words*/) {}
   virtual std::optional<std::uint64_t> last_words_of(const Address& /*peer*/) { return std::nullopt; }
 

@@ -5,6 +5,14 @@
 
 namespace sennit::collectives {
 
+Communicator::Communicator(Engine& engine, Context context, std::shared_ptr<const Layout> layout, Rank rank)
+    : engine_(engine),
+      context_(context),
+      layout_(std::move(layout)),
+      rank_(rank),
+      exchange_role_(layout_->by_machine(), rank),
+      watchdog_(*this, engine.notices_) {}
+
 Communicator::~Communicator() {
   for (const std::shared_ptr<Call>& call : calls_) call->abandon();
 }
@@ -47,6 +55,7 @@ void Communicator::send_was_lost(const Completion& completion) {
 
 void Communicator::forget_transfers() {
   for (const std::shared_ptr<Call>& call : calls_) call->forget_transfers();
+  watchdog_.forget_transfers();
   fail({.sequence = oldest_sequence(),
         .culprit = rank_,
         .code = Errc::out_of_resources,
@@ -88,6 +97,7 @@ void Communicator::settle() {
       ++i;
     }
   }
+  watchdog_.stop_watching_if_done();
   if (!failure_) return;
   for (const std::shared_ptr<Call>& call : calls_) call->finish_if_idle();
   if (oldest_sequence() >= failure_->sequence) engine_.notices_.refuse_messages(context_);

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "job/collectives/call.hpp"
+#include "job/collectives/watchdog.hpp"
 
 namespace sennit::collectives {
 
@@ -14,12 +15,7 @@ class Engine;
 
 class Communicator {
  public:
-  Communicator(Engine& engine, Context context, std::shared_ptr<const Layout> layout, Rank rank)
-      : engine_(engine),
-        context_(context),
-        layout_(std::move(layout)),
-        rank_(rank),
-        exchange_role_(layout_->by_machine(), rank) {}
+  Communicator(Engine& engine, Context context, std::shared_ptr<const Layout> layout, Rank rank);
   Communicator(const Communicator&) = delete;
   ~Communicator();
 
@@ -30,12 +26,15 @@ class Communicator {
   const ExchangeRole& exchange_role() const { return exchange_role_; }
   PostQueue& posts();
   ScratchPool& scratch();
+  Watchdog& watchdog() { return watchdog_; }
 
   /// The sequence number of the first call that this rank has not finished, which it may not have made yet.
   Sequence oldest_sequence() const { return calls_.empty() ? next_sequence_ : calls_.front()->sequence(); }
   const std::optional<Failure>& failure() const { return failure_; }
   /// What a call of this rank threw, if that is why the group failed.
   const std::exception_ptr& exception() const { return exception_; }
+  const std::vector<std::shared_ptr<Call>>& calls() const { return calls_; }
+  bool has_made(Sequence sequence) const { return sequence < next_sequence_; }
   bool idle() const { return calls_.empty(); }
 
   /// Makes the group's next call. If its arguments are wrong the group fails too, or the other members would wait for
@@ -65,6 +64,7 @@ class Communicator {
   std::vector<std::shared_ptr<Call>> calls_;
   std::optional<Failure> failure_;
   std::exception_ptr exception_;
+  Watchdog watchdog_;
 };
 
 }  // namespace sennit::collectives

@@ -1,6 +1,13 @@
 #include "job/collectives/endpoint_channel.hpp"
 
 namespace sennit::collectives {
+namespace {
+
+// A rank that has restarted sends notices from an address that nobody has listed yet. To be answered it must be listed,
+// and then no longer counts against `Settings::unlisted_peers`.
+constexpr std::size_t kMostStrangers = 1 << 16;
+
+}  // namespace
 
 Status EndpointChannel::post(const Transfer& transfer) try {
   if (endpoint_ == nullptr) return Errc::closed;
@@ -29,6 +36,24 @@ Status EndpointChannel::post(const Transfer& transfer) try {
       {.context = transfer.listener, .ignore = transfer.ignore, .counter = counter, .label = transfer.label});
 } catch (const Error& error) {
   return error.code();
+}
+
+void EndpointChannel::give_up(const Address& peer) {
+  if (endpoint_ == nullptr) return;
+  if (const std::optional<Peer> number = peers_.find(peer)) endpoint_->give_up(*number);
+}
+
+std::optional<Address> EndpointChannel::sender_of(const Completion& received) try {
+  if (endpoint_ == nullptr) return std::nullopt;
+  if (received.address == Address{}) return peers_.address_of(received.peer);
+  if (!peers_.find(received.address)) {
+    if (strangers_ == kMostStrangers) return std::nullopt;
+    peers_.insert(received.address);
+    ++strangers_;
+  }
+  return received.address;
+} catch (const Error&) {
+  throw std::bad_alloc();
 }
 
 bool EndpointChannel::shares_memory_with(Peer peer) {

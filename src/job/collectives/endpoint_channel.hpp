@@ -16,6 +16,8 @@ class EndpointChannel final : public Channel {
 
   Status post(const Transfer& transfer) override;
   bool cancel(Listener& listener) override { return endpoint_ != nullptr && endpoint_->cancel(&listener); }
+  void give_up(const Address& peer) override;
+  std::optional<Address> sender_of(const Completion& received) override;
   void leave_last_words(std::uint64_t words) override {
     if (endpoint_ != nullptr) endpoint_->leave_last_words(words);
   }
@@ -38,6 +40,7 @@ class EndpointChannel final : public Channel {
   AddressVector& peers_;
   Counter& background_;
   bool has_buffered_ = false, may_hold_sends_ = false;
+  std::size_t strangers_ = 0;  ///< How many senders `sender_of` has added to the peers.
   /// For each peer's number, whether its route was shared memory when it was first sent something.
   std::vector<std::optional<bool>> shares_memory_;
 };

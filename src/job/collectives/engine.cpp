@@ -22,7 +22,8 @@ Communicator& Engine::add_group(Context context, std::shared_ptr<const Layout> l
                 "two groups drew the same context: split again, or give the subgroup a new label");
   if (std::optional<Failure> failure = notices_.heard_about(context)) {
     failure->sequence = 0;  // The messages of earlier calls have been refused meanwhile.
-    if (std::max(failure->culprit, failure->reporter) >= entry->second.layout().size()) failure = {.culprit = rank};
+    if (!failure->is_valid(entry->second.layout().size()))
+      failure = {.culprit = rank, .code = Errc::protocol_error, .cause = Failure::Cause::local};
     fail(entry->second, *failure);
   }
   if (notices_.missed_some()) fail(entry->second, missed_notices(entry->second));
@@ -44,6 +45,7 @@ Communicator* Engine::find(Context context) {
 }
 
 std::shared_ptr<Call> Engine::start(Communicator& group, const Collective& collective, CallOptions options) {
+  wants_looks_ = true;
   std::shared_ptr<Call> call = group.start(collective, std::move(options));
   tidy();
   return call;
@@ -89,11 +91,21 @@ void Engine::retry_notices() {
   tidy();
 }
 
+void Engine::look() {
+  wants_looks_ = notices_.look();
+  for (auto& [context, group] : groups_) {
+    if (group.idle()) continue;
+    wants_looks_ = true;
+    group.watchdog().look();
+  }
+  tidy();
+}
+
 void Engine::tidy() {
   posts_.advance();
   if (removed_.empty()) return;
   std::erase_if(removed_, [&](Context context) {
-    if (!groups_.at(context).idle()) return false;
+    if (Communicator& group = groups_.at(context); !group.idle() || group.watchdog().busy()) return false;
     notices_.refuse_messages(context);
     return groups_.erase(context) != 0;
   });

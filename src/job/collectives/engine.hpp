@@ -14,10 +14,12 @@ class Engine {
  public:
   /// How often the driver should call `retry_notices` while `has_undelivered_notices`.
   static constexpr Duration kNoticeRetryPeriod = std::chrono::seconds(1);
+  /// How often the driver should call `look` while `wants_looks`. Two looks are never closer together than this.
+  static constexpr Duration kLookPeriod = std::chrono::milliseconds(200);
 
   /// Posts a few receives for notices of failure. When the engine is destroyed, the channel must have ended all
   /// transfers, or never run again.
-  explicit Engine(Channel& channel) : posts_(channel), notices_(*this, posts_) {}
+  explicit Engine(Channel& channel) : posts_(channel), notices_(*this, channel, posts_) {}
 
   /// Makes this rank's state for a group, without sending anything. Every member gives the same context and layout, and
   /// its own rank. Throws `Error` if the context is in use.
@@ -48,6 +50,11 @@ class Engine {
   std::size_t notice_backlog() const { return notices_.backlog(); }
   void retry_notices();
 
+  /// Whether a call or a notice may be under way. Only `look` makes it false.
+  bool wants_looks() const { return wants_looks_; }
+  /// Acts on calls and notices that are taking long. This is how the engine tells the time.
+  void look();
+
  private:
   friend Communicator;
   friend FailureNotices;
@@ -60,6 +67,7 @@ class Engine {
   ScratchPool scratch_;
   FailureNotices notices_;
   std::map<Context, Communicator> groups_;
+  bool wants_looks_ = false;
   std::vector<Context> recently_removed_;
   std::vector<Context> removed_;  ///< The groups that have been removed, and are destroyed once their calls have ended.
 };

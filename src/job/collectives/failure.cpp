@@ -4,6 +4,12 @@
 
 namespace sennit::collectives {
 
+// A rank whose epoch is revoked can send nothing.
+bool Failure::is_valid(std::size_t group_size) const {
+  return is_failure(code) && cause <= Cause::missed_notices && culprit < group_size && reporter < group_size &&
+         !revocation.failed_rank();
+}
+
 std::string Failure::describe(const std::function<int(Rank)>& number_of) const {
   const int blamed = number_of(culprit);
   switch (cause) {

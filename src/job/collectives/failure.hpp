@@ -31,6 +31,8 @@ struct Failure {
   /// If the code is `revoked`, the status of the revocation. It names a rank of the job, who need not be a member.
   Status revocation{};
 
+  /// Whether a rank could have sent this to another, in a group of so many.
+  bool is_valid(std::size_t group_size) const;
   /// Explains the failure for people. `number_of` gives the number by which they know a member.
   std::string describe(const std::function<int(Rank)>& number_of) const;
   std::optional<int> failed_rank(const std::function<int(Rank)>& number_of) const {
@@ -43,9 +45,16 @@ struct OperationThrew {
   std::shared_ptr<const std::exception_ptr> exception;
 };
 
+/// Whether a transfer that failed with this code has waited for its peer for a whole timeout.
+constexpr bool means_silence(Errc code) { return code == Errc::peer_unreachable || code == Errc::path_drops_data; }
 /// Whether a peer whose transfer failed with this code may still be alive, and waiting for us.
-constexpr bool may_come_back(Errc code) {
-  return code == Errc::peer_unreachable || code == Errc::session_reset || code == Errc::path_drops_data;
+constexpr bool may_come_back(Errc code) { return means_silence(code) || code == Errc::session_reset; }
+/// Whether a peer whose transfer failed with this code is gone, perhaps of its own accord.
+constexpr bool means_departure(Errc code) {
+  return code == Errc::peer_closed || code == Errc::peer_exited || code == Errc::no_route;
 }
+/// Whether a call can fail with this code. As the status of a request, `ok` and `timed_out` would say that the call has
+/// succeeded, or that it goes on.
+constexpr bool is_failure(Errc code) { return code != Errc::ok && code != Errc::timed_out && code <= Errc::data_lost; }
 
 }  // namespace sennit::collectives

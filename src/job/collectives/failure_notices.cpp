@@ -11,6 +11,12 @@ namespace {
 constexpr std::size_t kMostRemembered = 64;
 // Only the oldest notices to a member are repeated at once, or a dead one could fill the send queue.
 constexpr std::size_t kMostRepeated = 64;
+// Failures of groups that this rank may yet make are remembered up to this many. Beyond that, all that it makes fail.
+constexpr std::size_t kMostHeardEarly = 1 << 16;
+// A member is slow if two looks find a notice on its way to it. Where all are slow, as on overloaded machines, going
+// round them must not end with everybody telling everybody.
+constexpr unsigned kLooksUntilSlow = 2;
+constexpr std::size_t kMostToldInHaste = 64;
 
 bool endpoint_has_stopped(Status status) {
   return status == Errc::canceled || status == Errc::closed || status == Errc::revoked ||
@@ -19,39 +25,114 @@ bool endpoint_has_stopped(Status status) {
 
 }  // namespace
 
-FailureNotices::FailureNotices(Engine& engine, PostQueue& posts) : engine_(engine), posts_(posts) {
+FailureNotices::FailureNotices(Engine& engine, Channel& channel, PostQueue& posts)
+    : engine_(engine), channel_(channel), posts_(posts) {
   for (NoticeReceive& notice_receive : receives_) {
     notice_receive.owner = this;
     notice_receive.post();
   }
 }
 
-void FailureNotices::spread(const Communicator& communicator, const Failure& failure) {
+FailureNotices::FailedGroup& FailureNotices::begin_telling(const Communicator& communicator, const Failure& failure) {
   FailedGroup& group = remember(communicator.context());
   group.failure = failure;
   group.layout = communicator.shared_layout();
   group.rank = communicator.rank();
   group.told = {group.rank};
   group.bypassed.clear();
-  bypass(group, group.rank);
+  group.only_accused = !communicator.failure();
+  return group;
+}
+
+void FailureNotices::spread(const Communicator& communicator, const Failure& failure) {
+  bypass(begin_telling(communicator, failure), communicator.rank());
+}
+
+void FailureNotices::accuse(const Communicator& communicator, const Failure& failure) {
+  bypass(begin_telling(communicator, failure), failure.culprit);
 }
 
 void FailureNotices::bypass(FailedGroup& group, Rank member) {
   if (!group.bypassed.insert(member).second) return;
-  for (const Rank neighbour : ExchangeRole(group.layout->by_machine(), member).neighbours()) tell(group, neighbour);
+  const std::vector<Rank> neighbours = ExchangeRole(group.layout->by_machine(), member).neighbours();
+  if (group.only_accused && std::ranges::count(neighbours, group.rank) != 0) {
+    if (Communicator* accuser = engine_.find(group.context)) accuser->fail(Failure(group.failure));
+    return;
+  }
+  for (const Rank neighbour : neighbours) tell(group, neighbour);
+}
+
+void FailureNotices::tell(const Communicator& communicator, Rank member) {
+  if (FailedGroup* group = find(communicator.context()); group != nullptr && group->layout) tell(*group, member);
 }
 
 void FailureNotices::tell(FailedGroup& group, Rank member) {
-  if (!group.told.insert(member).second) return;
-  const Address& own = group.layout->address_of(group.rank);
-  const Address& address = group.layout->address_of(member);
   const Failure& failure = group.failure;
-  Outgoing& outgoing = outgoing_.emplace_back(*this, Notice{group.context, failure, member, own}, address);
+  if ((group.only_accused && member == failure.culprit) || !group.told.insert(member).second) return;
+  const Address& address = group.layout->address_of(member);
   // When a rank falls silent, its whole machine has often done so, and waiting to find that out would take long.
-  const bool beside_culprit = address.ip == group.layout->address_of(failure.culprit).ip && address.ip != own.ip;
-  outgoing.suspect = failure.cause == Failure::Cause::peer && (member == failure.culprit || beside_culprit);
+  const bool beside_culprit = address.ip == group.layout->address_of(failure.culprit).ip &&
+                              address.ip != group.layout->address_of(group.rank).ip;
+  const bool suspect = failure.cause == Failure::Cause::peer && (member == failure.culprit || beside_culprit);
+  send({group.context, failure, member}, address, suspect);
+  if (suspect && !group.only_accused) bypass(group, member);
+}
+
+void FailureNotices::report_departure(const Communicator& communicator, const Failure& failure) {
+  const Layout& layout = communicator.layout();
+  const Rank neighbour = ExchangeRole(layout.by_machine(), failure.culprit).neighbours().front();
+  if (neighbour == communicator.rank()) return;
+  send({.context = communicator.context(), .failure = failure, .kind = Notice::Kind::departure},
+       layout.address_of(neighbour), true);
+}
+
+void FailureNotices::ask(const Communicator& communicator, Rank member) {
+  if (looks_unanswered(communicator, member)) return;
+  const Rank own = communicator.rank();
+  send({.context = communicator.context(), .failure = {.reporter = own}, .kind = Notice::Kind::question},
+       communicator.layout().address_of(member), true);
+}
+
+std::optional<unsigned> FailureNotices::looks_unanswered(const Communicator& communicator, Rank member) {
+  const Outgoing* question =
+      find_outgoing(Notice::Kind::question, communicator.context(), communicator.layout().address_of(member));
+  return question != nullptr ? std::optional(question->looks) : std::nullopt;
+}
+
+FailureNotices::Outgoing* FailureNotices::find_outgoing(Notice::Kind kind, Context context, const Address& peer) {
+  const auto found = std::ranges::find_if(outgoing_, [&](const Outgoing& each) {
+    return each.notice.context == context && each.notice.kind == kind && each.peer == peer;
+  });
+  return found != outgoing_.end() ? &*found : nullptr;
+}
+
+void FailureNotices::send(const Notice& notice, const Address& peer, bool suspect) {
+  if (Outgoing* earlier = find_outgoing(notice.kind, notice.context, peer)) {
+    earlier->successor = notice;
+    earlier->looks = std::min(earlier->looks, kLooksUntilSlow - 1);
+    earlier->suspect = suspect || !earlier->in_flight;
+    return;
+  }
+  Outgoing& outgoing = outgoing_.emplace_back(*this, notice, peer);
+  outgoing.suspect = suspect;
   outgoing.post();
-  if (outgoing.suspect) bypass(group, member);
+  engine_.wants_looks_ = true;
+}
+
+bool FailureNotices::look() {
+  std::vector<std::pair<Context, Rank>> slow;
+  bool more_to_do = false;
+  for (Outgoing& outgoing : outgoing_) {
+    more_to_do |= outgoing.looks < kLooksUntilSlow;
+    if (++outgoing.looks == kLooksUntilSlow && outgoing.notice.kind == Notice::Kind::failure)
+      slow.emplace_back(outgoing.notice.context, outgoing.notice.to);
+  }
+  for (const auto& [context, member] : slow) {
+    FailedGroup* group = find(context);
+    if (group != nullptr && group->has_member(member) && !group->only_accused && group->told.size() < kMostToldInHaste)
+      bypass(*group, member);
+  }
+  return more_to_do;
 }
 
 void FailureNotices::received(const Notice& notice) {
@@ -60,19 +141,51 @@ void FailureNotices::received(const Notice& notice) {
     missed_some_ = true;
     engine_.fail_all();
   } else if (notice.kind == Notice::Kind::bounce) {
-    if (known != nullptr && known->layout && notice.to < known->layout->size()) bypass(*known, notice.to);
+    if (known == nullptr || !known->has_member(notice.to)) return;
+    const bool may_know_better = known->only_accused && notice.failure.sequence <= known->failure.sequence;
+    if (may_know_better && notice.failure.is_valid(known->layout->size())) known->failure = notice.failure;
+    bypass(*known, notice.to);
+  } else if (notice.kind == Notice::Kind::question) {
+    const Rank asker = notice.failure.reporter;
+    if (known != nullptr && !known->only_accused && known->has_member(asker))
+      send({notice.context, known->failure, asker}, known->layout->address_of(asker), true);
   } else if (Communicator* communicator = engine_.find(notice.context)) {
-    if (std::max(notice.failure.culprit, notice.failure.reporter) < communicator->layout().size()) {
-      communicator->fail(notice.failure);
-    }
-  } else {
-    if (known == nullptr) remember(notice.context).failure = notice.failure;
-    refuse_messages(notice.context);
-    if (known != nullptr && known->layout && known->failure.sequence <= notice.failure.sequence) return;
-    Outgoing& bounce = outgoing_.emplace_back(*this, notice, notice.from);
-    bounce.notice.kind = Notice::Kind::bounce;
-    bounce.post();
+    received_for(*communicator, notice);
+  } else if (notice.kind == Notice::Kind::failure && notice.failure.is_valid(Layout::kMostRanks)) {
+    received_for_unknown_group(notice);
   }
+}
+
+// A stranger may tell of a failure, since a rank that has restarted is one. But only a member can be blamed.
+void FailureNotices::received_for(Communicator& communicator, const Notice& notice) {
+  const Layout& layout = communicator.layout();
+  if (notice.kind <= Notice::Kind::departure && notice.failure.is_valid(layout.size())) {
+    if (notice.kind == Notice::Kind::failure || !communicator.has_made(notice.failure.sequence))
+      communicator.fail(notice.failure);
+    return;
+  }
+  for (Rank member = 0; member < layout.size(); ++member) {
+    if (layout.address_of(member) != notice.from) continue;
+    return communicator.fail({.sequence = communicator.oldest_sequence(),
+                              .culprit = member,
+                              .reporter = communicator.rank(),
+                              .code = Errc::protocol_error,
+                              .cause = Failure::Cause::peer});
+  }
+}
+
+void FailureNotices::received_for_unknown_group(const Notice& notice) {
+  const FailedGroup* known = find(notice.context);
+  if (known == nullptr) remember(notice.context).failure = notice.failure;
+  refuse_messages(notice.context);
+  if (known != nullptr && known->layout && known->failure.sequence <= notice.failure.sequence) return;
+  const auto is_bounce_to_sender = [&](const Outgoing& each) {
+    return each.notice.kind == Notice::Kind::bounce && each.peer == notice.from;
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(outgoing_, is_bounce_to_sender), kMostUndelivered)) return;
+  const Failure& first_heard = known != nullptr ? known->failure : notice.failure;
+  send({.context = notice.context, .failure = first_heard, .to = notice.to, .kind = Notice::Kind::bounce}, notice.from,
+       false);
 }
 
 void FailureNotices::refuse_messages(Context context) {
@@ -99,7 +212,8 @@ FailureNotices::FailedGroup& FailureNotices::remember(Context context) {
   const auto is_gone = [&](const FailedGroup& group) { return !group.forgotten && !engine_.find(group.context); };
   if (static_cast<std::size_t>(std::ranges::count_if(groups_, is_gone)) >= kMostRemembered) {
     FailedGroup& oldest = *std::ranges::find_if(groups_, is_gone);
-    if (!oldest.layout) heard_early_.emplace(oldest.context, oldest.failure);
+    missed_some_ = missed_some_ || (!oldest.layout && heard_early_.size() == kMostHeardEarly);
+    if (!oldest.layout && !missed_some_) heard_early_.emplace(oldest.context, oldest.failure);
     oldest.forgotten = true;
     posts_.cancel(oldest);
   }
@@ -148,9 +262,13 @@ void FailureNotices::NoticeReceive::post() {
 
 void FailureNotices::NoticeReceive::completed(const Completion& completion) {
   if (endpoint_has_stopped(completion.status)) return;
-  const Notice copy = notice;
+  Notice copy = notice;
   post();
-  if (completion.status.ok() && completion.size == sizeof(Notice)) owner->received(copy);
+  if (!completion.status.ok() || completion.size != sizeof(Notice)) return;
+  const std::optional<Address> sender = owner->channel_.sender_of(completion);
+  if (!sender) return;
+  copy.from = *sender;
+  owner->received(copy);
 }
 
 void FailureNotices::FailedGroup::post_refusal() {
@@ -169,16 +287,19 @@ void FailureNotices::FailedGroup::completed(const Completion& completion) {
 
 void FailureNotices::Outgoing::post() {
   in_flight = true;
+  if (successor) notice = *std::exchange(successor, std::nullopt);
   owner.posts_.post(
       {.peer = &peer, .tag = kFailureNoticeTag, .bytes = bytes_of(notice), .listener = this, .background = true});
 }
 
 void FailureNotices::Outgoing::completed(const Completion& completion) {
   in_flight = false;
-  if (!completion.status.ok() && !endpoint_has_stopped(completion.status) && notice.kind != Notice::Kind::bounce) {
+  if (completion.status.ok() && successor) return post();
+  const bool must_arrive = notice.kind == Notice::Kind::failure || notice.kind == Notice::Kind::overflow;
+  if (!completion.status.ok() && !endpoint_has_stopped(completion.status) && must_arrive) {
     suspect = true;
     FailedGroup* group = notice.kind == Notice::Kind::failure ? owner.find(notice.context) : nullptr;
-    if (group != nullptr && group->layout) owner.bypass(*group, notice.to);
+    if (group != nullptr && group->has_member(notice.to)) owner.bypass(*group, notice.to);
     if (may_come_back(completion.status.code())) return;
   }
   owner.outgoing_.remove_if([self = this](const Outgoing& each) { return &each == self; });

@@ -1,9 +1,13 @@
 // Tells every member of a group that its calls have failed, and lets their pending sends end.
 //
 // A notice is flooded along the edges of the tree exchange: each member passes it to its neighbours once. Where a
-// neighbour is the culprit, cannot be reached, or no longer has the group, the sender also tells that neighbour's
+// neighbour is the culprit, is slow to answer, or no longer has the group, the sender also tells that neighbour's
 // neighbours, so the flood survives any number of failures. It does what MPI_Comm_revoke does in ULFM, except that it
 // names the first call to fail, and so lets slower members finish the calls before that one.
+//
+// A member that closes first waits until its neighbours have its notices. So the members nearest to one that has left
+// know whether it left a failed group, and an accusation is a notice that is sent to them alone. They ignore it if they
+// know better, and otherwise flood it. Either way the accuser gets its verdict from the flood.
 //
 // A send cannot be canceled. So a member that is done with a failed group keeps an empty receive posted for all of the
 // group's tags, which ends the sends of the others with `truncated` and gives them their buffers back.
@@ -31,9 +35,23 @@ class FailureNotices {
   /// The most notices that `retry` keeps for one member.
   static constexpr std::size_t kMostUndelivered = 1024;
 
-  FailureNotices(Engine& engine, PostQueue& posts);
+  FailureNotices(Engine& engine, Channel& channel, PostQueue& posts);
 
   void spread(const Communicator& group, const Failure& failure);
+  /// Tells one more member of the group's failure, unless it has been told.
+  void tell(const Communicator& group, Rank member);
+  /// Sends the failure to the members nearest to its culprit, which has left. If this rank is one, the group fails.
+  void accuse(const Communicator& group, const Failure& failure);
+  /// Tells a neighbour of the culprit that it has left. That fails the group if the neighbour has yet to make the call,
+  /// since the culprit cannot then have finished it.
+  void report_departure(const Communicator& group, const Failure& failure);
+  /// Asks the member for a notice if the group has failed, unless an earlier question is still on its way.
+  void ask(const Communicator& group, Rank member);
+  /// For how many looks a question to the member has been on its way, if one is.
+  std::optional<unsigned> looks_unanswered(const Communicator& group, Rank member);
+  /// Goes round members that are slow to take a notice. Returns whether a later look may find more to do.
+  bool look();
+
   void refuse_messages(Context context);
   /// The failure of a group, if a notice of it came before this rank made the group.
   std::optional<Failure> heard_about(Context context);
@@ -54,14 +72,16 @@ class FailureNotices {
   struct Notice {
     enum class Kind : std::uint16_t {
       failure,
-      bounce,    ///< The addressee has no such group, and is sending the notice back.
-      overflow,  ///< It stands for all the notices that the sender has dropped, and names no group.
+      bounce,     ///< The addressee has no such group, and sends back the first failure that it heard of.
+      overflow,   ///< It stands for all the notices that the sender has dropped, and names no group.
+      question,   ///< Its sender, who is the `reporter`, wants a notice if the group has failed.
+      departure,  ///< See `report_departure`.
     };
 
     Context context{};
     Failure failure;
     Rank to = 0;
-    Address from;
+    Address from;  ///< Who sent it. The receiver fills this in, and does not take the sender's word.
     Kind kind = Kind::failure;
   };
 
@@ -76,6 +96,7 @@ class FailureNotices {
 
   struct FailedGroup final : Listener {
     FailedGroup(FailureNotices& notices, Context id) : owner(notices), context(id) {}
+    bool has_member(Rank member) const { return layout && member < layout->size(); }
     void post_refusal();
     void completed(const Completion& completion) override;
 
@@ -86,6 +107,7 @@ class FailureNotices {
     std::shared_ptr<const Layout> layout;
     Rank rank = 0;
     std::set<Rank> told, bypassed;
+    bool only_accused = false;  ///< Whether `failure` is an accusation, and the group has yet to fail here.
     bool refusing = false, refusal_posted = false, forgotten = false;
   };
 
@@ -97,17 +119,28 @@ class FailureNotices {
     FailureNotices& owner;
     Notice notice;
     Address peer;
+    /// A notice that replaces this one, whose bytes must not change while it is in flight.
+    std::optional<Notice> successor;
+    unsigned looks = 0;  ///< How many looks have found it in flight.
     bool in_flight = false, suspect = false;
   };
 
   FailedGroup* find(Context context);
   FailedGroup& remember(Context context);
+  FailedGroup& begin_telling(const Communicator& communicator, const Failure& failure);
   void received(const Notice& notice);
+  void received_for(Communicator& communicator, const Notice& notice);
+  void received_for_unknown_group(const Notice& notice);
+  /// The notice of this kind and group that is on its way to the peer, or null.
+  Outgoing* find_outgoing(Notice::Kind kind, Context context, const Address& peer);
+  /// Sends the notice, or lets it replace a like one that is on its way.
+  void send(const Notice& notice, const Address& peer, bool suspect);
   void bound_backlogs();
   void tell(FailedGroup& group, Rank member);
   void bypass(FailedGroup& group, Rank member);
 
   Engine& engine_;
+  Channel& channel_;
   PostQueue& posts_;
   std::array<NoticeReceive, 4> receives_;
   std::list<FailedGroup> groups_;  ///< The groups that are known to have failed, the oldest first.

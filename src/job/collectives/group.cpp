@@ -66,6 +66,11 @@ Group Group::split(int colour, int key, const OnWait& on_wait) try {
   const Choice own{colour, key};
   std::vector<Choice> choices(size());
   const collectives::Sequence sequence = parent->run({Kind::all_gather, {&own, 1}, choices}, {}, on_wait);
+  if (choices[rank()].colour != colour) {
+    parent->runtime->abort(
+        parent->communicator);  // The others may be waiting in a group that they think has this rank.
+    throw_error(Errc::protocol_error, "split: a peer changed this rank's colour", std::nullopt);
+  }
 
   std::vector<Rank> members;
   for (Rank member = 0; member < choices.size(); ++member) {

@@ -17,6 +17,8 @@ class PostQueue {
   bool post(Transfer transfer);
   /// Cancels the listener's unmatched receives, and all that it has waiting here.
   void cancel(Listener& listener);
+  /// Ends all transfers that have been posted with the peer, as if its timeout had passed.
+  void give_up(const Address& peer) { channel_.give_up(peer); }
   /// Drops all that waits here, without completions.
   void clear() {
     waiting_.clear();

@@ -101,6 +101,7 @@ std::shared_ptr<Call> Runtime::run(Communicator& group, const Collective& collec
   options.deferred = &computations_;
   std::shared_ptr<Call> call =
       start_call(group, referring_to(collective.reduction.combine, collective), std::move(options));
+  if (driving_) hand_looks_over();
   if (on_wait) wait_interruptibly(lock, group, *call, on_wait);
   while (!call->done()) advance(lock, kForever);
   // The process may exit at once, and its last messages must have left by then.
@@ -167,6 +168,7 @@ Request Runtime::start(Communicator& group, const Collective& collective) {
     request.detach();
     throw;
   }
+  hand_looks_over();
   if (group.failure()) wake_waiters();
   destroy_ended_operations(lock);
   return request;
@@ -238,6 +240,7 @@ void Runtime::advance(Lock& lock, Duration timeout) {
     --followers_;
     return;
   }
+  timeout = std::min(timeout, look_if_due());
   driving_ = true;
   channel_.reading_queue();
   lock.unlock();
@@ -261,9 +264,23 @@ void Runtime::dispatch(Lock& lock, std::span<const Completion> completions) {
       resources_.endpoint.close(Duration::zero());
     }
   }
-  if (channel_.has_buffered() && !std::exchange(looking_regularly_, true)) background_counter_.add(1);
+  if (channel_.has_buffered() && !std::exchange(checking_sends_, true)) background_counter_.add(1);
   if (!computations_.empty() && !computing_) run_computations(lock);
   destroy_ended_operations(lock);
+}
+
+Duration Runtime::look_if_due() {
+  if (!engine_.wants_looks() || has_lost_completions_) return kForever;
+  const Time time = now();
+  if (time < next_look_) return next_look_ - time;
+  next_look_ = time + Engine::kLookPeriod;
+  if (!try_allocating([&] { engine_.look(); })) resources_.endpoint.close(Duration::zero());
+  wake_waiters();
+  return Duration::zero();  // The call that the caller waits for may have ended.
+}
+
+void Runtime::hand_looks_over() {
+  if (!closed_ && !std::exchange(background_takes_looks_, true)) background_counter_.add(1);
 }
 
 // Nothing says which transfer the completion was for, so its call would wait for ever.
@@ -324,34 +341,41 @@ void Runtime::drain_queue(Lock& lock) {
     dispatch(lock, {completions_.data(), count});
 }
 
-// A call that another thread waits for may have ended without a completion.
+// A call that another thread waits for may have ended without a completion, and notices may be on their way.
 void Runtime::wake_waiters() {
+  if (engine_.notice_backlog() != 0) hand_looks_over();
   if (driving_) resources_.queue.interrupt();
   driver_left_.notify_all();
 }
 
 void Runtime::run_background() {
   std::array<pollfd, 2> watched{{{stop_.descriptor(), POLLIN, 0}, {background_counter_.descriptor(), POLLIN, 0}}};
-  Time next_look = kNever;
+  Time next_retry = kNever;
+  Duration sleep = kForever;
   for (bool standing_by = false;;) {
-    const auto retry_period = std::chrono::duration_cast<milliseconds>(Engine::kNoticeRetryPeriod);
-    const milliseconds timeout = standing_by ? kStandBy : next_look == kNever ? milliseconds(-1) : retry_period;
+    const milliseconds timeout = sleep == kForever ? milliseconds(-1) : std::chrono::ceil<milliseconds>(sleep);
     ::poll(watched.data(), standing_by ? 1 : 2, static_cast<int>(timeout.count()));
     Lock lock(mutex_);
     if (closed_) return;
-    if (now() >= next_look) {
-      next_look = kNever;
-      looking_regularly_ = channel_.recheck_buffered();
+    if (now() >= next_retry) {
+      next_retry = kNever;
+      checking_sends_ = channel_.recheck_buffered();
       try_allocating([&] { engine_.retry_notices(); });
     }
-    standing_by = driving_;
-    if (!standing_by) {
+    standing_by = driving_ && (standing_by || watched[1].revents != 0);
+    if (!driving_) {
       background_counter_.value();  // Makes its descriptor unreadable again.
       drain_queue(lock);
+      destroy_ended_operations(lock);
       resources_.queue.prepare_to_sleep();
     }
-    const bool must_look = looking_regularly_ || engine_.has_undelivered_notices();
-    if (must_look && next_look == kNever) next_look = now() + Engine::kNoticeRetryPeriod;
+    if (closed_) return;
+    sleep = look_if_due();
+    background_takes_looks_ = sleep != kForever;
+    const bool must_retry = checking_sends_ || engine_.has_undelivered_notices();
+    if (must_retry && next_retry == kNever) next_retry = now() + Engine::kNoticeRetryPeriod;
+    if (next_retry != kNever) sleep = std::min(sleep, std::max(next_retry - now(), Duration::zero()));
+    if (standing_by) sleep = kStandBy;
   }
 }
 

@@ -79,6 +79,10 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   /// closed, the queue may go at any time: `close` takes its last completions, and others only wait for computations.
   void advance(Lock& lock, Duration timeout);
   void dispatch(Lock& lock, std::span<const Completion> completions);
+  /// Lets the engine look at its calls, if that is due. Returns for how long the caller may then sleep.
+  Duration look_if_due();
+  /// Has the background thread take the looks, for a caller that may not be there to.
+  void hand_looks_over();
   void forget_transfers();
   void run_computations(Lock& lock);
   /// Returns what stands for its exception, if any, and leaves the exception itself in `thrown`.
@@ -106,8 +110,10 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   bool closed_ = false;
   bool exiting_ = false;  ///< Whether the process is exiting, so that the application's objects must be left alone.
   bool has_lost_completions_ = false;  ///< Whether the queue has dropped one. All that come later are ignored.
-  /// Whether the background thread is looking each second for buffered sends that have failed.
-  bool looking_regularly_ = false;
+  /// Whether the background thread checks each second for buffered sends that have failed.
+  bool checking_sends_ = false;
+  bool background_takes_looks_ = false;  ///< Whether that thread will wake in time for the engine's next look.
+  Time next_look_{};                     ///< The engine gets no look before this.
   std::array<Completion, 32> completions_;
 
   /// It posts receives into itself as it is made, so no member that can throw comes after it.

@@ -335,7 +335,8 @@ Membership::Links Membership::links() const {
     links[*sponsor_] = {true, false, digest_of(news_.digest(), is_ready(wish_))};
   if (standing_ != Standing::member) return links;
 
-  for (const Member* member : neighbours_.second_ahead) links[*member].watched = true;
+  // News enters a machine by two members, so that one that is paused keeps it from nobody.
+  for (const Member* member : neighbours_.second_ahead) links[*member] = {true, true};
   for (const Member* member : neighbours_.behind) links[*member].gets_news = true;
   for (const Member* member : neighbours_.ahead) links[*member] = {true, true};
   // Every view begins with its first ballot open, which the children need not be told.

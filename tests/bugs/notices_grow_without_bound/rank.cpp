@@ -15,7 +15,9 @@ using namespace std::chrono_literals;
 
 struct Notice {  // FailureNotices::Notice
   std::uint64_t context;
-  std::byte failure[40];
+  std::byte call_and_ranks[32];
+  Errc code = Errc::canceled;
+  std::byte rest[7];
   std::uint32_t to;
   Address from;
   std::uint16_t kind;

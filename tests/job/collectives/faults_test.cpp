@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <set>
 
 #include "sim/scenarios/checked_collective.hpp"
 #include "sim/scenarios/cluster.hpp"
@@ -24,8 +25,14 @@ struct Participant {
       next_retry = member.now() + collectives::Engine::kNoticeRetryPeriod;
       engine->retry_notices();
     }
-    member.process().wake(next_retry);
-    for (channel.deliver_to(*engine); !finished && (!call || call->done()); channel.deliver_to(*engine)) {
+    if (member.now() >= next_look) {
+      next_look = member.now() + collectives::Engine::kLookPeriod;
+      engine->look();
+    }
+    member.process().wake(std::min(next_retry, next_look));
+    if (std::exchange(aborts, false)) engine->abort(*world);
+    for (channel.deliver_to(*engine); !holds_back && !finished && (!call || call->done());
+         channel.deliver_to(*engine)) {
       failed = call && call->failure();
       wrong |= call && !failed && !arrays->right();
       finished = failed || calls == plans.size();
@@ -40,8 +47,11 @@ struct Participant {
   collectives::Communicator* world = nullptr;
   std::shared_ptr<collectives::Call> call;
   std::size_t calls = 0;
-  Time next_retry{};
+  Time next_retry{}, next_look{};
   bool finished = false, failed = false, wrong = false;
+  bool holds_back = false;          ///< It has the group, and makes no call.
+  bool aborts = false;              ///< It aborts the group in its next turn.
+  std::size_t notices_to_lose = 0;  ///< It takes so many notices, and then acts as if they had never come.
 };
 
 /// Every rank makes the same calls.
@@ -53,7 +63,13 @@ class SimulatedJob {
     layout_ = std::make_shared<const collectives::Layout>(addresses);
     for (Node rank = 0; rank < cluster.size(); ++rank) {
       Participant& each = all_.emplace_back(cluster[rank], cluster.topology());
-      each.member.on_completion = [&each](const Completion& completion, Node) { each.channel.completed(completion); };
+      each.member.on_completion = [&each](const Completion& completion, Node) {
+        const bool is_notice =
+            completion.tag == collectives::kFailureNoticeTag && completion.operation == Operation::receive;
+        Completion seen = completion;
+        if (is_notice && each.notices_to_lose != 0) --each.notices_to_lose, seen.size = 0;
+        each.channel.completed(seen);
+      };
     }
   }
 
@@ -62,6 +78,21 @@ class SimulatedJob {
   }
   bool finishes_within(Duration limit) {
     return cluster_.run_until(limit, [&] { return std::ranges::all_of(all_, &Participant::finished); });
+  }
+  /// Whether all ranks but the absent ones have failed by then, and have their buffers back.
+  bool fails_by(Time limit, const std::set<Node>& absent) {
+    return cluster_.run_until(limit - cluster_.now(), [&] {
+      return std::ranges::all_of(std::views::iota(Node{0}, cluster_.size()),
+                                 [&](Node rank) { return all_[rank].failed || absent.contains(rank); });
+    });
+  }
+  bool is_past_exchange() const {
+    return std::ranges::all_of(
+        all_, [](const Participant& each) { return each.call && !each.call->transfers().await_exchange(); });
+  }
+  Participant& operator[](Node rank) { return all_[rank]; }
+  std::vector<Node> neighbours_of(Node rank) const {
+    return collectives::ExchangeRole(layout_->by_machine(), rank).neighbours();
   }
   /// As a program does that catches the error outside the group's scope.
   void destroy_failed_groups() {
@@ -202,6 +233,71 @@ TEST(CollectivesUnderFaults, NoticesForASilentRankAreBoundedAndItStillWaitsForNo
   for (std::uint64_t number = 0; number < kBursts * kBound / 4; number += 100)
     ASSERT_TRUE(job.further_group_is_born_failed(kLate, number)) << "group " << number;
   EXPECT_FALSE(job.further_group_is_born_failed(0, kBursts * kBound));
+}
+
+/// The last rank never calls, and is silent. The others are stopped 8 s later, and the late ones never call either.
+void expect_one_deadline(Node ranks, const CollectivePlan& plan, std::set<Node> stopped, const std::set<Node>& late) {
+  Cluster cluster({.topology = {.nodes_per_host = 1}}, ranks);
+  SimulatedJob job(cluster, {plan});
+  const Time start = cluster.now();
+  for (Node rank = 0; rank < ranks; ++rank) job.start(rank, start + (late.contains(rank) ? 100s : 0s));
+  cluster[ranks - 1].process().pause_until(start + 100s);
+  cluster.run_for(8s);
+  for (const Node rank : stopped) cluster[rank].process().pause_until(start + 100s);
+  stopped.insert(ranks - 1);
+  stopped.insert(late.begin(), late.end());
+  EXPECT_TRUE(job.fails_by(start + 10s, stopped));
+}
+
+TEST(CollectivesUnderFaults, OneDeadlineCoversACallWhicheverOtherRankStops) {
+  for (const Node ranks : {12, 70}) {
+    for (Node second = 0; second + 1 < ranks; second += 1 + ranks / 20) {
+      SCOPED_TRACE(testing::Message() << "rank " << second << " of " << ranks);
+      expect_one_deadline(ranks, {}, {second}, {});
+    }
+  }
+}
+
+TEST(CollectivesUnderFaults, OneDeadlineCoversACallThoughHalfOfItsRanksStop) {
+  Random random(1);
+  for (int trial = 0; trial < 20; ++trial) {
+    std::set<Node> stopped;
+    while (stopped.size() < 12) stopped.insert(static_cast<Node>(random.below(23)));
+    expect_one_deadline(24, {}, stopped, {});
+  }
+}
+
+TEST(CollectivesUnderFaults, ASecondSilentRankDoesNotKeepTheBuffersOfAFailedCall) {
+  for (Node second = 0; second < 4; ++second)
+    expect_one_deadline(5, {.kind = Collective::Kind::all_to_all, .bytes = 400'000}, {second}, {second});
+}
+
+TEST(CollectivesUnderFaults, ASilentRankIsFoundThoughItsOnlyNeighbourIsLate) { expect_one_deadline(12, {}, {}, {6}); }
+
+TEST(CollectivesUnderFaults, ARankThatHasClosedIsFoundThoughItsOnlyNeighbourIsLate) {
+  constexpr Node kRanks = 12, kLeaver = 11, kLate = 6;
+  Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
+  SimulatedJob job(cluster, {CollectivePlan{}});
+  ASSERT_EQ(job.neighbours_of(kLeaver), std::vector{kLate});
+  job[kLate].holds_back = job[kLeaver].holds_back = true;
+  for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now());
+  cluster.run_for(1s);
+  cluster[kLeaver].start(cluster.now(), [&] { return cluster[kLeaver].process().close(1s), true; });
+  EXPECT_TRUE(job.fails_by(cluster.now() + 10s, {kLeaver, kLate}));
+}
+
+// The tree exchange is over by then, so nobody is waiting for those neighbours.
+TEST(CollectivesUnderFaults, ANoticeThatIsLostWithItsCarriersStillEndsEveryCall) {
+  constexpr Node kRanks = 12;
+  for (Node aborter = 0; aborter < kRanks; ++aborter) {
+    Cluster cluster({.topology = {.nodes_per_host = 1}}, kRanks);
+    SimulatedJob job(cluster, {{.kind = Collective::Kind::all_reduce, .bytes = 4 << 20}});
+    for (const Node carrier : job.neighbours_of(aborter)) job[carrier].notices_to_lose = 1;
+    for (Node rank = 0; rank < kRanks; ++rank) job.start(rank, cluster.now());
+    ASSERT_TRUE(cluster.run_until(1s, [&] { return job.is_past_exchange(); }));
+    job[aborter].aborts = true;
+    EXPECT_TRUE(job.fails_by(cluster.now() + 10s, {})) << "rank " << aborter;
+  }
 }
 
 TEST(CollectivesUnderFaults, LongPausesFailCallsButNeverHangOrCorruptThem) {

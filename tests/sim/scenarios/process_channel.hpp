@@ -13,6 +13,8 @@ class ProcessChannel final : public collectives::Channel {
 
   Status post(const collectives::Transfer& transfer) override;
   bool cancel(collectives::Listener& listener) override { return process_.messenger().cancel(&listener); }
+  void give_up(const Address& peer) override { process_.give_up(process_.peer(topology_.node_at(peer))); }
+  std::optional<Address> sender_of(const Completion& received) override { return received.address; }
   void leave_last_words(std::uint64_t words) override { process_.leave_last_words(words); }
   std::optional<std::uint64_t> last_words_of(const Address& peer) override {
     return process_.last_words_of(process_.peer(topology_.node_at(peer)));

@@ -180,6 +180,7 @@ Duration Process::charge_turn(Time now, bool busy) {
 
 void Process::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
   has_news_ = true;
+  if (peer != messaging::kAnySource) completion.address = peers_.address_of(peer);
   program_.completed(completion, peer, counter, enqueue);
 }
 

@@ -52,6 +52,7 @@ class Process final : private Event, private Socket::Owner, private messaging::S
   messaging::Messenger& messenger() { return messenger_; }
   /// Follows each posting call, unless more posts follow at once.
   void posted();
+  void give_up(PeerIndex peer) { transport_->abort(peer, Errc::peer_unreachable); }
   void leave_last_words(std::uint64_t words) { world_.witnesses.leave_last_words(node_, words); }
   std::optional<std::uint64_t> last_words_of(PeerIndex peer) const;
   void open_region(RegionKey key, Bytes memory, const RegionOptions& options = {});

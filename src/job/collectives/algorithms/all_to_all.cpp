@@ -89,6 +89,15 @@ void for_each_block(const Call& call, const std::optional<Scratch>& bundles, Vis
   }
 }
 
+/// The most bytes that one partner can have to forward: every block of the call. The sizes of other ranks' uneven
+/// blocks are unknown, and no more than fits in a machine. Either way the sum over all partners cannot wrap.
+std::uint64_t largest_bundle(const Call& call) {
+  constexpr std::uint64_t kMoreThanAnyMemory = std::uint64_t{1} << 44;
+  const Blocks& blocks = call.arguments().blocks;
+  const std::uint64_t ranks = call.layout().size(), from_each = ranks * sizeof(BlockHeader) + blocks.total();
+  return blocks.is_even() && from_each < kMoreThanAnyMemory / ranks ? ranks * from_each : kMoreThanAnyMemory;
+}
+
 /// Runs one stage of forwarding, which replaces the blocks in `held` by those that its partners send. Each bundle is
 /// preceded by a message with its size.
 Task run_stage(Call& call, const Stage& stage, std::optional<Scratch>& held) {
@@ -123,6 +132,14 @@ Task run_stage(Call& call, const Stage& stage, std::optional<Scratch>& held) {
   }
   co_await sizes;
 
+  for (std::size_t i = 1; i < partners; ++i) {
+    if (sizes_in[i] <= largest_bundle(call)) continue;
+    call.fail({.culprit = tree.rank_at(stage.from[i]),
+               .reporter = call.rank(),
+               .code = Errc::protocol_error,
+               .cause = Failure::Cause::peer});
+    co_await bundles;  // It never resumes, and keeps the bytes of the sends until they have ended.
+  }
   sizes_in[0] = sizes_out[0];
   const Blocks incoming = Blocks::uneven(sizes_in.size(), [&](std::size_t i) { return sizes_in[i]; });
   held.emplace(call, incoming.total());
@@ -163,10 +180,21 @@ Task all_to_all_forwarded(Call& call) {
   const std::vector<Stage> stages = gateways_suit(tree) ? gateway_stages(tree, self) : bruck_stages(tree.size(), self);
   std::optional<Scratch> held;
   for (const Stage& stage : stages) co_await run_stage(call, stage, held);
+  std::vector<bool> arrived(tree.size());
+  std::size_t arrived_bytes = 0;
+  bool sizes_agree = true;
   for_each_block(call, held, [&](const BlockHeader& header, ConstBytes block) {
+    if (header.destination != self || arrived[header.source])
+      throw Error(Errc::protocol_error, "all_to_all: a peer forwarded a block twice, or to the wrong rank");
+    arrived[header.source] = true;
+    arrived_bytes += block.size();
     const Bytes place = arguments.receive_blocks.block(arguments.out, header.source);
-    block.size() == place.size() ? copy_bytes(block, place) : fail_on_counts(call);
+    sizes_agree = sizes_agree && block.size() == place.size();
+    if (sizes_agree) copy_bytes(block, place);
   });
+  if (sizes_agree && arrived_bytes == arguments.receive_blocks.total()) co_return;
+  if (!arguments.has_own_counts()) throw Error(Errc::protocol_error, "all_to_all: a peer left out or changed a block");
+  fail_on_counts(call);
 }
 
 Task compare_all_to_all_counts(Call& call) {

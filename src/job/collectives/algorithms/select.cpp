@@ -169,8 +169,7 @@ Task move_large_data(Call& call) {
 }
 
 Task run_beside_exchange(Call& call) {
-  const bool own_counts = call.arguments().kind == Kind::all_to_all && !call.arguments().blocks.is_even();
-  const Task exchange = own_counts ? compare_all_to_all_counts(call) : exchange_signatures(call);
+  const Task exchange = call.arguments().has_own_counts() ? compare_all_to_all_counts(call) : exchange_signatures(call);
   co_await move_large_data(call);
   co_await exchange;
 }

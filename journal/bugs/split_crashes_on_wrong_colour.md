@@ -1,0 +1,11 @@
+# What happened
+
+A parent in the tree changed a rank's own colour in the result of `split`, and the rank crashed in a group that it was not in.
+
+**Cause.** The rank trusted its own entry.
+
+**Fix.** A changed colour aborts the parent group and throws `protocol_error`.
+
+**Test.** `tests/bugs/split_crashes_on_wrong_colour`.
+
+**Cost.** None.

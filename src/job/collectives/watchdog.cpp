@@ -1,0 +1,136 @@
+#include "job/collectives/watchdog.hpp"
+
+#include <set>
+
+#include "job/collectives/engine.hpp"
+
+namespace sennit::collectives {
+namespace {
+
+// How many members a waiting call watches, and so by how many each is watched. Each costs a session and its keepalives.
+constexpr std::uint32_t kMostWatched = 8;
+// Times, in looks. A watch begins at the second look, so the default peer timeout of 8.5 s ends after 8.9 s at most.
+// The next look asks, and `kLooksToAnswer` more bring that to 9.7 s.
+constexpr unsigned kLooksBeforeWatching = 2, kLooksToAnswer = 3;
+constexpr unsigned kLooksInSecond = std::chrono::seconds(1) / Engine::kLookPeriod;
+
+}  // namespace
+
+void Watchdog::accuse(const Failure& failure) {
+  if (group_.failure()) return group_.fail(failure);
+  if (accusation_ && accusation_->failure.sequence <= failure.sequence) return;
+  accusation_ = {failure};
+  notices_.accuse(group_, failure);
+}
+
+void Watchdog::look() {
+  ++looks_;
+  decide_accusation();
+  recheck_given_up();
+  take_buffers_back();
+  watch_more_members();
+  if (looks_ % kLooksInSecond == 0) ask_senders();
+}
+
+// If the verdict has come, the group has failed from this call or an earlier one, and this changes nothing.
+void Watchdog::decide_accusation() {
+  if (accusation_ && ++accusation_->looks > kLooksInSecond) group_.fail(std::exchange(accusation_, {})->failure);
+}
+
+void Watchdog::recheck_given_up() {
+  if (!given_up_ || !group_.has_made(given_up_->failure.sequence)) return;
+  const Failure failure = given_up_->failure;
+  const bool still_matters = group_.oldest_sequence() <= failure.sequence;
+  if (still_matters && given_up_->looks++ == 0) return notices_.ask(group_, failure.culprit);
+  const std::optional<unsigned> unanswered = notices_.looks_unanswered(group_, failure.culprit);
+  if (still_matters && unanswered && *unanswered < kLooksToAnswer) return;
+  given_up_.reset();
+  if (still_matters && unanswered) group_.fail(failure);
+}
+
+// A send cannot be withdrawn, nor a matched receive, except by ending the session.
+void Watchdog::take_buffers_back() {
+  const std::optional<Failure>& failure = group_.failure();
+  if (!failure || failure->cause != Failure::Cause::peer || !means_silence(failure->code)) return;
+  std::set<Rank> holders;
+  for (const std::shared_ptr<Call>& call : group_.calls()) {
+    if (!call->stopped()) continue;
+    for (const PendingTransfers::Entry& transfer : call->transfers().all()) holders.insert(transfer.peer);
+  }
+  for (const Rank holder : holders) {
+    notices_.tell(group_, holder);
+    notices_.ask(group_, holder);
+    if (notices_.looks_unanswered(group_, holder) >= kLooksToAnswer)
+      group_.posts().give_up(group_.layout().address_of(holder));
+  }
+}
+
+const Call* Watchdog::call_in_exchange() const {
+  for (const std::shared_ptr<Call>& call : group_.calls()) {
+    if (!call->stopped() && call->transfers().await_exchange()) return call.get();
+  }
+  return nullptr;
+}
+
+// Once the exchange is over, members may finish and leave without a word, so their silence would prove nothing.
+void Watchdog::watch_more_members() {
+  stop_watching_if_done();
+  const Call* const call = call_in_exchange();
+  const std::optional<Sequence> sequence = call != nullptr ? std::optional(call->sequence()) : std::nullopt;
+  looks_in_exchange_ = std::exchange(in_exchange_, sequence) == sequence ? looks_in_exchange_ + 1 : 1;
+  if (!sequence || looks_in_exchange_ < kLooksBeforeWatching) return;
+  if (departed_ && looks_in_exchange_ % kLooksInSecond == 0) {
+    departed_->sequence = *sequence;
+    notices_.report_departure(group_, *departed_);
+  }
+  if (std::exchange(watching_, true)) return;
+
+  const Hierarchy& tree = group_.layout().by_machine();
+  const std::uint32_t others = tree.size() - 1, count = std::min(others, kMostWatched);
+  for (std::uint32_t i = 0; i < count; ++i) {
+    const Rank member = tree.rank_at((tree.position_of(group_.rank()) + 1 + i * others / count) % tree.size());
+    group_.posts().post({.kind = Transfer::Kind::receive,
+                         .peer = &group_.layout().address_of(member),
+                         .tag = kNeverSentTag,
+                         .listener = this,
+                         .label = member,
+                         .background = true});
+    ++watches_;
+  }
+}
+
+void Watchdog::stop_watching_if_done() {
+  if (!watching_ || call_in_exchange() != nullptr) return;
+  watching_ = false;
+  departed_.reset();
+  if (watches_ != 0) group_.posts().cancel(*this);
+}
+
+void Watchdog::completed(const Completion& completion) {
+  --watches_;
+  const Call* const call = call_in_exchange();
+  if (call == nullptr || !watching_) return;
+  const Failure failure{.sequence = call->sequence(),
+                        .culprit = completion.label,
+                        .reporter = group_.rank(),
+                        .code = completion.status.code(),
+                        .cause = Failure::Cause::peer};
+  if (means_departure(failure.code)) departed_ = failure;
+  if (means_silence(failure.code)) group_.fail(failure);
+}
+
+// One each time is enough. A sender that does not know either is waiting too, and asks in its turn.
+void Watchdog::ask_senders() {
+  if (group_.idle()) return;
+  const Call& call = *group_.calls().front();
+  if (call.stopped() || call.transfers().await_exchange()) return;
+  std::set<Rank> senders;
+  for (const PendingTransfers::Entry& transfer : call.transfers().all()) {
+    if (transfer.is_receive) senders.insert(transfer.peer);
+  }
+  if (senders.empty()) return;
+  const std::size_t turn = (looks_ / kLooksInSecond + group_.rank()) % senders.size();
+  notices_.ask(group_, *std::next(senders.begin(), static_cast<std::ptrdiff_t>(turn)));
+}
+
+}  // namespace sennit::collectives
