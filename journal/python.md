@@ -48,6 +48,30 @@ receives that run at once, a later one may have shown its message before an earl
 `wait_for` with a timeout of 0 cancels its task before the first step, so the request never saw it. A request is therefore a
 coroutine itself, and asyncio throws the cancellation straight into it. `tests/bindings/python/cancellation.py` cancels at random moments, in mid-message too.
 
+### Withdrawing at once
+
+The two rules above guessed from reference counts, earlier looks and buffer addresses that a receive had been abandoned, and mended the guess in Python, without a
+lock. Nine bugs came of that ([the list](bugs/README.md)), and both rules are gone. A wait that gives up now withdraws its receive there and then, which is the first
+option of the table, and its price is accepted: a program that polls once and goes on to a barrier must say `keep_posted`. `done` does not withdraw, since
+it stands for `MPI_Test`, and a window of receives that is polled must keep its order.
+
+All state is in C++, and changes under the GIL with no Python code in between (`bindings/python/src/receives.hpp`). What is left to a finalizer is a receive that nobody
+waited for, and the finalizer only marks it: whichever thread takes its completion puts the message back. Two mechanisms make that exact, and neither decides that
+anything was abandoned. Later receives that could have had the message start over, if the program has not seen their results. And a receive into a buffer
+that holds another's unseen message lands in spare memory.
+
+| option | verdict |
+|---|---|
+| A stand-in receive with a buffer of its own stays posted after a timeout | No program would hang. But a send would succeed although the program had stopped asking for good. |
+| `done` withdraws too | `if not request.done(): compute()`, followed by a wait for a send, would deadlock two peers, and a window of receives would lose its order. |
+| A second receive into a buffer withdraws the first | It is the old guess. It deadlocks a program that receives from all peers into one scratch buffer. |
+| A finalizer cancels, and leaves a matched message in the buffer | The sender's success would be false whenever the message came before the exception. |
+
+A message that was put back now outlives its sender. It was delivered while that sender lived, so P5 has no claim on it.
+
+Receives still match in the order of posting. If the program has been given the result of a later receive, and only then gives up on an earlier one, the earlier
+message is the next that it gets. No design can prevent that without making `second.wait()` wait for `first`.
+
 ## The collector inside a reduction
 
 A reduction's own operation ran under the groups' mutex, and the collector may free a group at any allocation. Deferring the removal of groups

@@ -113,11 +113,13 @@ class SENNIT_API Endpoint {
   Status discard(Claim claim, const ReceiveOptions& options = {});
   /// Completes the earliest unmatched receive with this context as `canceled`. Returns false if there is none.
   bool cancel(void* context);
-  /// For a tagged receive that succeeded although you wanted to cancel it: copies its message back, to its
-  /// place in the order of arrival, for a receive or peek to match again. The message is dropped once its sender is
-  /// known to have restarted, and refused if that is known already or if it came to another endpoint or epoch,
-  /// or if its peer has been removed or replaced since. If its session fails, so does the receive that would have had
-  /// it.
+  /// As `cancel`, but as if the receive had never been posted: it gets no completion, and its counter does not count
+  /// it. It does not apply to a multi-receive.
+  bool withdraw(void* context);
+  /// For a tagged receive that succeeded although you wanted to withdraw it: copies its message back, to its place in
+  /// the order of arrival, for a receive or peek to match again. The message stays whatever becomes of its sender,
+  /// until you call `AddressVector::restarted` for that. After that call it is refused, as it is if it came to another
+  /// endpoint or epoch, or if the completion has no address and its peer has been removed or replaced since.
   Status put_back(const Completion& received, ConstBytes bytes);
 
   Status read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options = {});

@@ -22,7 +22,8 @@ struct Messenger::Parts : Mechanisms {
     const bool was_pinged = requests.fail_all(peer_state, reason) != 0;
     const PeerIndex peer = peer_state.peer;
     matcher.session_ended(peer_state, reason);
-    if (was_pinged || reason == Errc::peer_restarted) matcher.returned().fence(peer);
+    if (was_pinged || reason == Errc::peer_restarted) matcher.returned().note_restart(peer);
+    if (was_pinged) matcher.returned().fence(peer);
     const std::uint64_t lost_injects = forget_session(peer_state);
     // The next session may be with an incarnation that has died too, if its handshake was delayed.
     if (was_pinged && (reason == Errc::peer_restarted || reason == Errc::session_reset)) (void)initiator.ping(peer);
@@ -85,13 +86,18 @@ Status Messenger::discard(Claim claim, const ReceiveOptions& options) {
 
 bool Messenger::cancel(void* context) { return parts_->matcher.receives().cancel(context); }
 
+bool Messenger::withdraw(void* context) { return parts_->matcher.receives().withdraw(context); }
+
 Status Messenger::put_back(PeerIndex from, const Completion& received, ConstBytes bytes) {
   return parts_->matcher.returned().put_back(from, received, bytes);
 }
 
 Claim Messenger::next_claim() const { return parts_->matcher.receives().next_claim(); }
 
-void Messenger::fence_returned_messages(PeerIndex peer) { parts_->matcher.returned().fence(peer); }
+void Messenger::fence_returned_messages(PeerIndex peer, bool may_have_met_successor) {
+  if (!may_have_met_successor) parts_->matcher.returned().note_restart(peer);
+  parts_->matcher.returned().fence(peer);
+}
 
 Status Messenger::read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
   return parts_->initiator.read(from, source, buffer, options);
@@ -226,7 +232,6 @@ bool Messenger::session_lapsed(PeerIndex peer, bool was_awaited) {
   PeerState* peer_state = parts_->peer_states.find(peer);
   if (peer_state == nullptr || peer_state->aborted || !Requests::all_unsent(*peer_state)) return false;
   parts_->sender.session_ended(*peer_state);
-  parts_->matcher.returned().session_failed(peer, Errc::session_reset);
   if (was_awaited) {
     parts_->matcher.session_ended(*peer_state, Errc::session_reset);
   } else {
@@ -240,7 +245,8 @@ bool Messenger::session_lapsed(PeerIndex peer, bool was_awaited) {
 
 void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
   if (!new_incarnation) return;
-  fence_returned_messages(peer);
+  parts_->matcher.returned().note_restart(peer);
+  if (parts_->requests.is_pinging(peer)) parts_->matcher.returned().fence(peer);
   PeerEvent event{.kind = PeerEvent::Kind::restarted};
   parts_->sink.peer_changed(event, peer);
 }
@@ -248,7 +254,6 @@ void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
 void Messenger::session_ended(PeerIndex peer, Errc reason) {
   PeerEvent event{.kind = reason == Errc::peer_closed ? PeerEvent::Kind::closed : PeerEvent::Kind::failed,
                   .reason = reason};
-  if (reason != Errc::closed && reason != Errc::peer_closed) parts_->matcher.returned().session_failed(peer, reason);
   if (reason != Errc::peer_closed) parts_->responder.replies().session_failed(peer);
   if (PeerState* peer_state = parts_->peer_states.find(peer)) {
     event.lost_injects = parts_->end_session(*peer_state, reason == Errc::closed ? Errc::canceled : reason);

@@ -57,12 +57,13 @@ class Messenger final : public TransportClient {
   Status receive_claimed(Claim claim, const IoVec& buffer, const ReceiveOptions& options);
   Status discard(Claim claim, const ReceiveOptions& options);
   bool cancel(void* context);
+  bool withdraw(void* context);
   Status put_back(PeerIndex from, const Completion& received, ConstBytes bytes);
   /// A claim that is higher than that of every message that has arrived so far.
   Claim next_claim() const;
-  /// Call when a peer with no session is known to have restarted. No message that came from it can be put back
-  /// afterwards.
-  void fence_returned_messages(PeerIndex peer);
+  /// Call when the application says that the peer has restarted. No message of its earlier incarnations is given back
+  /// afterwards. If the endpoint may have met the new one, whose messages must stay, `ping` has to follow.
+  void fence_returned_messages(PeerIndex peer, bool may_have_met_successor);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);

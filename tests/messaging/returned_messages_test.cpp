@@ -169,23 +169,46 @@ TEST_F(PutBack, AMessageOutlivesItsSendersClosing) {
   EXPECT_EQ(receive().data, 1);
 }
 
-TEST_F(PutBack, AMessageThatIsLostWithItsSessionFailsTheReceiveThatItWouldHaveHad) {
-  for (const std::uint64_t value : {1, 2}) send(value);
-  const Completion early = receive(), late = receive();
-  ASSERT_OK(put_back(early));
+TEST_F(PutBack, AMessageOutlivesItsSendersFailureAndRestart) {
+  for (const std::uint64_t value : {1, 2, 3}) send(value);
+  const Completion first = receive(), second = receive(), third = receive();
+  ASSERT_OK(put_back(first));
   world().cut(kA, kB, Errc::peer_exited);
-  ASSERT_OK(put_back(late));
-  got = 0;
-  for (int i = 0; i < 2; ++i) {
-    const Completion lost = receive();
-    EXPECT_EQ(lost.status, Errc::peer_exited);
-    EXPECT_EQ(lost.size, 0);
+  ASSERT_OK(put_back(second));
+  b()->session_opened(kA, true);
+  ASSERT_OK(put_back(third));
+  for (const std::uint64_t value : {1, 2, 3}) {
+    EXPECT_TRUE(receive(kA).status.ok());
+    EXPECT_EQ(got, value);
   }
-  EXPECT_EQ(got, 0);
   EXPECT_TRUE(nothing_is_left());
 }
 
-TEST_F(PutBack, NothingOutlivesItsSendersIncarnation) {
+TEST_F(PutBack, AWithdrawnReceiveHasNoCompletionAndTakesNoMessage) {
+  ASSERT_OK(b()->receive(kA, 1, bytes_of(got), {.context = context(1)}));
+  EXPECT_TRUE(b()->withdraw(context(1)));
+  EXPECT_FALSE(b()->withdraw(context(1)));
+  EXPECT_FALSE(b()->waiting_on(kA));
+  send(1);
+  EXPECT_TRUE(receive().status.ok());
+  EXPECT_EQ(got, 1);
+}
+
+TEST_F(PutBack, AFenceKeepsTheMessagesOfAnIncarnationThatWasMetBeforeIt) {
+  send(1);
+  ASSERT_OK(put_back(receive()));
+  world().cut(kA, kB, Errc::peer_exited);
+  b()->session_opened(kA, true);
+  send(2);
+  const Completion old_message = receive(), new_message = receive();
+  ASSERT_OK(put_back(old_message));
+  ASSERT_OK(put_back(new_message));
+  b()->fence_returned_messages(kA, true);
+  EXPECT_EQ(receive().data, 2);
+  EXPECT_TRUE(nothing_is_left());
+}
+
+TEST_F(PutBack, NothingOutlivesTheApplicationsWordThatItsSenderHasRestarted) {
   for (const std::uint64_t value : {1, 2, 3}) send(value);
   const Completion claimed = receive(), waiting = receive(), late = receive();
   ASSERT_OK(put_back(claimed));
@@ -193,7 +216,7 @@ TEST_F(PutBack, NothingOutlivesItsSendersIncarnation) {
   ASSERT_OK(b()->peek(kA, 1, PeekAction::claim, {.context = context(2)}));
   const Claim claim = outcome(b(), 2).claim;
   world().cut(kA, kB, Errc::peer_exited);
-  b()->session_opened(kA, true);
+  b()->fence_returned_messages(kA, false);
 
   EXPECT_EQ(put_back(late), Errc::peer_restarted);
   ASSERT_OK(b()->receive_claimed(claim, bytes_of(got), {.context = context(3)}));

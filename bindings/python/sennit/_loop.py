@@ -4,7 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
+import weakref
 from typing import Callable, Iterator
+
+from . import _core
 
 # Another thread may clear a descriptor before the loop has seen it, so `change_of` also wakes this often.
 _RECHECK_SECONDS = 0.1
@@ -39,6 +43,40 @@ def watching(descriptor: int, callback: Callable[[], object]) -> Iterator[None]:
         if not users:
             del _watchers[loop, descriptor]
             loop.remove_reader(descriptor)
+
+
+class _Sleepers:
+    """One loop's tasks that wait for requests. Whichever thread takes a completion rings the alarm, and the loop does the rest."""
+
+    def __init__(self) -> None:
+        self.alarm = _core.Alarm()
+        self.futures: dict[int, asyncio.Future[None]] = {}
+
+    def wake(self) -> None:
+        while (token := self.alarm.first()) is not None:
+            if (future := self.futures.get(token)) is not None and not future.done():
+                future.set_result(None)
+            self.alarm.pop()
+
+
+_sleepers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Sleepers] = weakref.WeakKeyDictionary()
+_tokens = itertools.count()
+
+
+@contextlib.contextmanager
+def change_in(request: _core.Request) -> Iterator[asyncio.Future[None]]:
+    """A future of the running loop, which ends once the request is worth another look."""
+    loop, token = asyncio.get_running_loop(), next(_tokens)
+    if (sleepers := _sleepers.get(loop)) is None:
+        sleepers = _sleepers[loop] = _Sleepers()
+    try:
+        sleepers.futures[token] = loop.create_future()
+        request.subscribe(sleepers.alarm, token)
+        with watching(sleepers.alarm.descriptor(), sleepers.wake):
+            yield sleepers.futures[token]
+    finally:
+        request.unsubscribe(token)
+        sleepers.futures.pop(token, None)
 
 
 async def change_of(descriptor: int) -> None:

@@ -10,8 +10,8 @@ from .errors import TimedOut
 class Counter:
     """From `Endpoint.counter`. Give it to operations as `counter=`, or to `Endpoint.register`."""
 
-    def __init__(self, core: _core.Counter):
-        self._core = core
+    def __init__(self, endpoint: _core.Endpoint):
+        self._endpoint, self._core = endpoint, _core.Counter(endpoint)
 
     @property
     def value(self) -> int:
@@ -28,13 +28,15 @@ class Counter:
     def wait(self, threshold: int, timeout: float | None = None) -> None:
         """Blocks until `value >= threshold`. Raises `TimedOut`, or the error of an operation that was counted."""
         self._core.wait(threshold, seconds(timeout), None)
+        self._endpoint.collect()  # Lets go of the buffers of what was counted.
 
     async def reached(self, threshold: int) -> None:
         """As `wait`, in an event loop."""
         errors_before = self._core.peek_errors()
         while True:
             try:
-                return self._core.wait(threshold, 0.0, errors_before)
+                self._core.wait(threshold, 0.0, errors_before)
+                return self._endpoint.collect()
             except TimedOut:
                 pass
             await change_of(self._core.descriptor())

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import weakref
 from typing import Any, AsyncIterator, TypeVar
 
@@ -10,12 +11,11 @@ import numpy as np
 from . import _core
 from ._core import Completion, Op, PeerEvent
 from ._loop import change_of, seconds
-from ._receive import ClaimingPeek, Receive, Unattended
 from .counter import Counter, core_of
 from .errors import Closed, error_for
 from .memory import Region, RemoteAddress
 from .peers import Peer, Peers, resolve
-from .request import Request
+from .request import Receive, Request
 
 Buffer = Any
 """Any C-contiguous object with the buffer protocol, such as a NumPy array, `bytes` or a `bytearray`."""
@@ -55,7 +55,6 @@ class Endpoint:
     def _adopt(self, core: _core.Endpoint) -> None:
         self._core = core
         self._close = weakref.finalize(self, core.close)  # also runs at exit
-        self._unattended: Unattended = {}
         self.peers = Peers(core)
 
     def _number(self, peer: Peer) -> int:
@@ -78,34 +77,24 @@ class Endpoint:
         """Blocks until all that was injected is delivered."""
         self._core.flush(seconds(timeout))
 
-    def receive(self, source: Peer, tag: int, buffer: Buffer, ignore: int = 0, *,
-                counter: Counter | None = None) -> Request[Completion]:
-        """`source` may be ANY_PEER. Tag bits that are set in `ignore` need not match. No message is lost if you cancel
-        the task that awaits the request, as `asyncio.wait_for` does, or drop the request after a `wait` has timed out."""
-        core, number = self._core, self._number(source)
+    def receive(self, source: Peer, tag: int, buffer: Buffer, ignore: int = 0, *, counter: Counter | None = None,
+                keep_posted: bool = False) -> Request[Completion]:
+        """`source` may be ANY_PEER. Tag bits that are set in `ignore` need not match.
 
-        def post() -> _core.Request:
-            return core.receive(number, tag, ignore, buffer, core_of(counter))
-
-        return Receive(core, post, buffer, self._unattended, (number, tag, ignore) if counter is None else None)
+        A wait that gives up *withdraws* the receive: by a timeout, by Ctrl-C, or because its task is cancelled, as by
+        `asyncio.wait_for`. No message is lost, and the buffer is yours again. The next wait posts it again, behind those
+        that were posted meanwhile; with `keep_posted` it stays posted and keeps its place instead. Closing or dropping
+        the request withdraws it too, but a dropped one with a `counter` goes on.
+        """
+        return Receive(self._core, self._core.receive(self._number(source), tag, ignore, buffer, core_of(counter), keep_posted))
 
     def peek(self, source: Peer, tag: int, ignore: int = 0, *, claim: bool = False) -> Request[Completion | None]:
         """Gives the message that such a receive would get now, with its `message_size`, or None. With `claim`, the
         message is reserved for `receive_claimed` or `discard`."""
-        core, number = self._core, self._number(source)
-
-        def post() -> _core.Request:
-            return core.peek(number, tag, ignore, claim)
-
-        if claim:
-            return ClaimingPeek(core, post)
-        return Request(core, post())
+        return Receive(self._core, self._core.peek(self._number(source), tag, ignore, claim))
 
     def receive_claimed(self, claimed: Completion, buffer: Buffer) -> Request[Completion]:
-        core, number = self._core, self._number
-        request: Receive[Completion] = Receive(core, lambda: core.receive_claimed(claimed, buffer), buffer, self._unattended)
-        request._post = lambda: core.receive(number(claimed.peer), claimed.tag, 0, buffer, None)  # The claim is used up.
-        return request
+        return Receive(self._core, self._core.receive_claimed(claimed, buffer))
 
     def discard(self, claimed: Completion) -> Request[Completion]:
         """Drops a claimed message. Its send succeeds."""
@@ -130,7 +119,7 @@ class Endpoint:
 
     def next_write(self) -> Request[Completion]:
         """Ends when a peer's write with `immediate` has landed here. Those that nobody has asked for yet are kept."""
-        return Receive(self._core, self._core.expect_write)
+        return Receive(self._core, self._core.next_write())
 
     def atomic(self, to: Peer, remote: RemoteAddress, op: Op, operand: Any, compare: Any = None, fetch: bool = True, *,
                counter: Counter | None = None, fence: bool = False) -> Request[Any]:
@@ -150,7 +139,7 @@ class Endpoint:
         return self.atomic(to, remote, Op.sum, _as_type(addend, np.dtype(dtype)))
 
     def counter(self) -> Counter:
-        return Counter(_core.Counter(self._core))
+        return Counter(self._core)
 
     def count_remote_accesses(self, reads: Counter | None = None, writes: Counter | None = None) -> None:
         """From now on, these count peers' reads and fetching atomics, and their writes and other atomics."""
@@ -161,16 +150,20 @@ class Endpoint:
         return self._core.next_event(seconds(timeout))
 
     async def events(self) -> AsyncIterator[PeerEvent]:
-        """`async for event in endpoint.events()` goes on until the endpoint is closed."""
+        """`async for event in endpoint.events()` goes on until the endpoint is closed. A revoked epoch raises `PeerFailed`."""
         while True:
             try:
                 event = self.next_event()
             except Closed:
                 return
-            if event is None:
-                await change_of(self._core.event_descriptor())
-            else:
+            if event is not None:
                 yield event
+                continue
+            descriptor = self._core.copy_of_event_descriptor()
+            try:
+                await change_of(descriptor)
+            finally:
+                os.close(descriptor)
 
     def route(self, peer: Peer) -> str | None:
         """The name of the provider that reaches the peer."""

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import asyncio
-from typing import Any, Coroutine, Generator, TypeVar
+import contextlib
+from typing import Any, Callable, Coroutine, Generator, TypeVar
 
 from . import _core
-from ._loop import seconds, watching
+from ._loop import change_in, seconds, watching
 from .errors import error_for
 
 T = TypeVar("T")
@@ -16,7 +17,7 @@ class Request(Coroutine[Any, Any, T]):
     """An operation under way. Its buffer is kept alive until it ends, even if the request is dropped.
 
     `wait()` and `await` give its result, which for most is a `Completion`, or raise its `Error`. A send, read, write or
-    atomic goes on when whoever waits for it gives up.
+    atomic goes on when whoever waits for it gives up. A receive is withdrawn then: see `Endpoint.receive`.
     """
 
     def __init__(self, endpoint: _core.Endpoint, core: _core.Request, fetched: Any = None):
@@ -24,18 +25,24 @@ class Request(Coroutine[Any, Any, T]):
         self._tasks: dict[object, Generator[Any, Any, T]] = {}
 
     def done(self) -> bool:
-        """Whether it has ended. Does not block."""
-        return self._endpoint.wait(self._core, 0.0)
+        """Whether it has ended. Does not block, and withdraws nothing."""
+        return self._core.done()
 
     def wait(self, timeout: float | None = None) -> T:
-        """Blocks without the GIL. After `TimedOut` or Ctrl-C the operation goes on, and can be waited for again."""
-        if not self._endpoint.wait(self._core, seconds(timeout)):
-            raise error_for("timed_out", f"the operation has not ended after {timeout} s")
-        return self._result()
+        """Blocks without the GIL. After `TimedOut` or Ctrl-C it can be waited for again."""
+        unseen = self._core.completion is None
+        try:
+            if self._core.wait(seconds(timeout)):
+                return self._result()
+        except BaseException:
+            if unseen:
+                self._core.unsee()  # A signal's handler runs as the core's wait returns, so the result may be lost.
+            raise
+        raise error_for("timed_out", f"the operation has not ended after {timeout} s")
 
     def cancel(self) -> bool:
         """Ends a receive that has not matched yet with `Canceled`. Returns whether it did."""
-        return self._endpoint.cancel(self._core)
+        return self._core.cancel()
 
     def __await__(self) -> Generator[Any, Any, T]:
         return self._wait_in_loop().__await__()
@@ -68,20 +75,16 @@ class Request(Coroutine[Any, Any, T]):
         return self._result()
 
     async def _end(self) -> None:
-        loop = asyncio.get_running_loop()
-        core, ended = self._core, asyncio.Event()
+        await self._until(self._core.look)
+
+    async def _until(self, over: Callable[[], bool]) -> None:
         self._endpoint.drain()
-
-        def wake() -> None:  # called by whichever thread takes the completion
-            loop.call_soon_threadsafe(ended.set)
-
-        core.callbacks.append(wake)
-        try:
-            if core.completion is None:
+        while not over():
+            with change_in(self._core) as changed:
+                if over():  # Another thread may have taken the completion meanwhile.
+                    return
                 with watching(self._endpoint.descriptor(), self._endpoint.drain):
-                    await ended.wait()
-        finally:
-            core.callbacks.remove(wake)
+                    await changed
 
     def _result(self) -> Any:
         completion = self._core.completion
@@ -91,3 +94,29 @@ class Request(Coroutine[Any, Any, T]):
         if completion.code == "no_message":
             return None
         raise error_for(completion.code, str(completion), completion.failed_rank, completion)
+
+
+class Receive(Request[T]):
+    """A request that takes something that has arrived, and so must leave it for the next if its waiter gives up."""
+
+    def close(self) -> None:
+        """Withdraws it, unless the program has had its result."""
+        super().close()
+        self._core.close()
+
+    async def _wait_in_loop(self, thrown: BaseException | None = None) -> T:
+        core = self._core
+        unseen = core.completion is None
+        try:
+            core.begin_wait()
+            try:
+                return await super()._wait_in_loop(thrown)
+            finally:
+                core.end_wait()
+        except BaseException as error:
+            if unseen and not isinstance(error, (asyncio.CancelledError, GeneratorExit)):
+                core.unsee()  # As in `wait`.
+            while isinstance(error, asyncio.CancelledError) and core.is_landing():
+                with contextlib.suppress(asyncio.CancelledError):  # The caller will take the buffer to be its own again.
+                    await self._until(lambda: not core.is_landing())
+            raise

@@ -3,16 +3,32 @@
 
 #include <pybind11/stl.h>
 
+#include <atomic>
 #include <map>
 #include <string>
 
 #include "process_bound.hpp"
-#include "requests.hpp"
+#include "receives.hpp"
 #include "sennit/sennit.hpp"
 
 namespace sennit::python {
 
 using SettingTexts = std::map<std::string, std::string>;
+
+/// `recover` frees the job's endpoint, address vector and world. Whatever uses those, or the job itself, holds one of
+/// these meanwhile, and `recover` waits until none is left. It needs no GIL.
+class InUse {
+ public:
+  enum Admission { unless_in_recover, even_in_recover };
+
+  /// Throws `Error` with `revoked` if it is not admitted.
+  explicit InUse(EndpointHandle& handle, Admission admission = unless_in_recover);
+  InUse(const InUse&) = delete;
+  ~InUse();
+
+ private:
+  EndpointHandle& handle_;
+};
 
 /// An endpoint with its domain, queue and address vector: either a job's, or one that stands alone.
 class EndpointHandle {
@@ -27,11 +43,17 @@ class EndpointHandle {
   CompletionQueue& queue() { return job_ ? job().queue() : (*alone_)->queue; }
   Endpoint& endpoint() { return job_ ? job().endpoint() : (*alone_)->endpoint; }
   bool inherited() const { return job_ ? job_->inherited() : alone_->inherited(); }
+  /// `ok`, or the reason why the endpoint has stopped.
+  Status health() { return endpoint().is_open() ? Status() : endpoint().flush(Duration::zero()); }
   /// For a rank that will not finish a collective: revokes the epoch if the job survives, and else aborts the group.
-  void give_up(Group& group) { survives_ ? job().revoke() : group.abort(); }
+  void give_up(Group& group) {
+    const InUse use(*this, InUse::even_in_recover);
+    if (!in_recover) survives_ ? job().revoke() : group.abort();
+  }
   /// Returns `call(on_wait)`, run without the GIL. If a signal's handler raises meanwhile, it gives the group up.
   template <class Call>
   auto run_collective(Group& group, Call call) {
+    const InUse use(*this);
     GilReleased released;
     std::exception_ptr raised;
     const OnWait on_wait = [&] {
@@ -58,7 +80,23 @@ class EndpointHandle {
   }
 
   Requests requests{*this};  ///< First, so that the buffers outlive the endpoint.
-  bool recovering = false;   ///< `recover` has been called, and has yet to return.
+  Receives receives{*this};
+  PolledPeers polled_peers{*this};
+
+  /// The job's rank, size and epoch.
+  struct Place {
+    int rank = 0, size = 0;
+    std::uint32_t epoch = 0;
+  };
+  std::atomic<int> users = 0;            ///< How many `InUse` there are.
+  std::atomic<bool> in_recover = false;  ///< Whether a thread is in `recover` now. It changes only under the GIL.
+  Place place_before_recover;            ///< What other threads are told meanwhile.
+  bool recovering = false;               ///< `recover` has been called, and has yet to succeed.
+
+  // What a call has learned just before a signal's handler raised. The next such call returns it.
+  std::optional<Recovery> unreported_recovery;
+  std::set<int> unreported_restarts;
+  std::deque<PeerEvent> unreported_events;
 
  private:
   struct Alone {
@@ -85,6 +123,7 @@ Settings settings_from(const SettingTexts& texts);
 Address address_from(const std::string& text);
 
 void define_results(py::module_& module);
+void define_requests(py::module_& module);
 void define_groups(py::module_& module);
 void define_checkpoints(py::module_& module);
 void define_memory(py::module_& module);

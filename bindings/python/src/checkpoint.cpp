@@ -10,11 +10,12 @@ using Arrays = std::vector<std::pair<std::string, py::object>>;
 class CheckpointHandle {
  public:
   CheckpointHandle(EndpointHandle& job, int copies)
-      : job_(job), checkpoint_(std::in_place, job.job(), CheckpointOptions{.copies = copies}) {}
+      : job_(job), checkpoint_(std::in_place, (InUse(job), job.job()), CheckpointOptions{.copies = copies}) {}
   ~CheckpointHandle() { GilReleased(), checkpoint_.reset(); }
 
-  /// Throws `Error` if another thread is in a call.
+  /// Throws `Error` if another thread is in a call, or in `recover`.
   Checkpoint& get() {
+    const InUse use(job_);
     Checkpoint& checkpoint = **checkpoint_;
     if (in_call_) throw Error(Errc::invalid_argument, "only one thread at a time may use a checkpoint");
     return checkpoint;

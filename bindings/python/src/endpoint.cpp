@@ -1,4 +1,6 @@
 // Opening and closing an endpoint, its address vector, and its events.
+#include <fcntl.h>
+
 #include <future>
 
 #include "bindings.hpp"
@@ -14,17 +16,45 @@ std::unique_ptr<EndpointHandle> open(const SettingTexts& settings, const std::op
 }
 
 std::optional<PeerEvent> next_event(EndpointHandle& self, double timeout) {
-  std::optional<PeerEvent> event;
+  std::deque<PeerEvent>& events = self.unreported_events;
+  const std::uint32_t epoch = self.requests.epoch();
   interruptibly(timeout_from_seconds(timeout), [&](Duration slice) {
-    event = (GilReleased(), self.endpoint().next_event(slice));
-    if (!event && !self.endpoint().is_open()) Status(Errc::closed).check();
-    return event.has_value();
+    if (self.requests.epoch() != epoch) self.requests.revocation().check();
+    const InUse use(self);
+    if (!events.empty()) return true;
+    if (const std::optional<PeerEvent> event = (GilReleased(), self.endpoint().next_event(slice))) {
+      events.push_back(*event);
+    } else {
+      self.health().check();
+    }
+    return !events.empty();
   });
+  check_signals();
+  if (events.empty()) return std::nullopt;
+  const PeerEvent event = events.front();
+  events.pop_front();
   return event;
+}
+
+/// The caller closes it. The endpoint's own goes with its epoch, and its number may then be given to another file.
+int copy_of_event_descriptor(EndpointHandle& self) {
+  const int copy = (InUse(self), fcntl(self.endpoint().event_descriptor(), F_DUPFD_CLOEXEC, 0));
+  if (copy < 0) throw Error(Errc::out_of_resources, "no descriptor is left for the event loop to sleep on");
+  return copy;
+}
+
+/// Completions name their peers by number, so those that have come are recorded before the number changes hands.
+template <class Change>
+void renumber(EndpointHandle& self, Peer peer, Change change) {
+  self.requests.catch_up();
+  const InUse use(self);
+  change().check();
+  self.polled_peers.forget(peer);
 }
 
 std::map<std::string, std::uint64_t> statistics(EndpointHandle& self) {
   std::map<std::string, std::uint64_t> values;
+  const InUse use(self);
   self.endpoint().statistics().for_each([&](const char* name, const char*, auto value) { values[name] = value; });
   return values;
 }
@@ -61,8 +91,8 @@ void close(EndpointHandle& self) {
     interruption = std::current_exception();
     (GilReleased(), self.endpoint().abort());
   }
-  self.requests.drain();
-  self.requests.end_expected_writes(Errc::canceled);
+  self.requests.catch_up();
+  self.requests.wake_all();
   if (interruption) std::rethrow_exception(interruption);
 }
 
@@ -73,6 +103,16 @@ void close_groups(EndpointHandle& self) {
 }
 
 }  // namespace
+
+// The count comes first, and `recover` sets its flag before it reads the count, so one of the two sees the other.
+InUse::InUse(EndpointHandle& handle, Admission admission) : handle_(handle) {
+  ++handle_.users;
+  if (admission == even_in_recover || !handle_.in_recover) return;
+  --handle_.users;
+  throw PeerFailed(Errc::revoked, "the job's epoch was revoked, and `recover` has yet to return", std::nullopt);
+}
+
+InUse::~InUse() { --handle_.users; }
 
 Settings settings_from(const SettingTexts& texts) {
   Settings settings = Settings::from_environment();
@@ -88,31 +128,37 @@ Address address_from(const std::string& text) {
 void define_endpoint(py::class_<EndpointHandle>& endpoint) {
   using Self = EndpointHandle;
   endpoint.def(py::init(&open))
-      .def("address", [](Self& self) { return self.endpoint().address().to_string(); })
-      .def("insert", [](Self& self, const std::string& at) { return int(self.peers().insert(address_from(at))); })
-      .def("replace", [](Self& self, int peer,
-                         const std::string& at) { self.peers().replace(Peer(peer), address_from(at)).check(); })
-      .def("remove", [](Self& self, int peer) { self.peers().remove(Peer(peer)).check(); })
+      .def("address", [](Self& self) { return InUse(self), self.endpoint().address().to_string(); })
+      .def("insert",
+           [](Self& self, const std::string& at) { return InUse(self), int(self.peers().insert(address_from(at))); })
+      .def("replace",
+           [](Self& self, int peer, const std::string& at) {
+             renumber(self, Peer(peer), [&] { return self.peers().replace(Peer(peer), address_from(at)); });
+           })
+      .def("remove",
+           [](Self& self, int peer) { renumber(self, Peer(peer), [&] { return self.peers().remove(Peer(peer)); }); })
       .def("address_of",
            [](Self& self, int peer) {
+             const InUse use(self);
              const std::optional<Address> address = self.peers().address_of(Peer(peer));
              return address ? std::optional(address->to_string()) : std::nullopt;
            })
       .def("find",
            [](Self& self, const std::string& at) {
+             const InUse use(self);
              const std::optional<Peer> peer = self.peers().find(address_from(at));
              return peer ? std::optional(int(*peer)) : std::nullopt;
            })
-      .def("peer_count", [](Self& self) { return self.peers().size(); })
-      .def("route", [](Self& self, int peer) { return self.endpoint().route(Peer(peer)); })
+      .def("peer_count", [](Self& self) { return InUse(self), self.peers().size(); })
+      .def("route", [](Self& self, int peer) { return InUse(self), self.endpoint().route(Peer(peer)); })
       .def("count_remote_accesses",
            [](Self& self, py::handle reads, py::handle writes) {
+             const InUse use(self);
              self.endpoint().count_remote_accesses(counter_from(reads), counter_from(writes));
            })
       .def("next_event", &next_event)
-      .def("event_descriptor", [](Self& self) { return self.endpoint().event_descriptor(); })
-      .def("wait", [](Self& self, const PendingOperation& operation,
-                      double timeout) { return self.requests.wait(operation, timeout_from_seconds(timeout)); })
+      .def("copy_of_event_descriptor", &copy_of_event_descriptor)
+      .def("collect", [](Self& self) { self.requests.collect(); })
       .def("drain", [](Self& self) { self.requests.drain(); })
       .def("descriptor", [](Self& self) { return self.queue().descriptor(); })
       .def("statistics", &statistics)

@@ -79,7 +79,7 @@ std::unique_ptr<PendingCall> start(GroupHandle& self, int kind, py::handle in, p
     call->combine = op;
     collective.reduction = {calling(op, element.size_bytes), element, Commutative{commutative}};
   }
-  call->request.emplace((GilReleased(), self.get().start(collective)));
+  call->request.emplace((InUse(self.job()), GilReleased(), self.get().start(collective)));
   return call;
 }
 
@@ -94,9 +94,9 @@ void define_groups(py::module_& module) {
   py::class_<PendingCall>(module, "Call").def("wait", &PendingCall::wait);
   py::class_<GroupHandle>(module, "Group")
       .def(py::init<EndpointHandle&>(), py::keep_alive<1, 2>())
-      .def_property_readonly("rank", [](GroupHandle& self) { return self.get().rank(); })
-      .def_property_readonly("size", [](GroupHandle& self) { return self.get().size(); })
-      .def("job_rank", [](GroupHandle& self, int member) { return self.get().job_rank(member); })
+      .def_property_readonly("rank", [](GroupHandle& self) { return InUse(self.job()), self.get().rank(); })
+      .def_property_readonly("size", [](GroupHandle& self) { return InUse(self.job()), self.get().size(); })
+      .def("job_rank", [](GroupHandle& self, int member) { return InUse(self.job()), self.get().job_rank(member); })
       .def(
           "split",
           [](GroupHandle& self, int colour, int key) {
@@ -117,10 +117,10 @@ void define_groups(py::module_& module) {
           py::keep_alive<0, 1>())
       .def("start", &start, py::keep_alive<0, 1>())
       .def(
-          "abort", [](GroupHandle& self) { self.get().abort(); }, WithoutGil())
+          "abort", [](GroupHandle& self) { (InUse(self.job()), self.get().abort()); }, WithoutGil())
       .def(
           "give_up", [](GroupHandle& self) { self.job().give_up(self.get()); }, WithoutGil())
-      .def("check", [](GroupHandle& self) { self.get().check(); }, WithoutGil());
+      .def("check", [](GroupHandle& self) { (InUse(self.job()), self.get().check()); }, WithoutGil());
 }
 
 }  // namespace sennit::python

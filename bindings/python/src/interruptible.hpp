@@ -7,11 +7,13 @@
 
 namespace sennit::python {
 
+/// The longest that a blocking call sleeps before Python's signal handlers get their turn.
+inline constexpr Duration kSignalCheckPeriod = std::chrono::milliseconds(100);
+
 /// Repeats `attempt(slice)` until it returns true or the time is up, and returns which. Python's signal handlers run
 /// between the attempts, and may throw. Needs the GIL, which the attempt releases.
 template <class Attempt>
 bool interruptibly(Duration timeout, Attempt attempt) {
-  constexpr Duration kSignalCheckPeriod = std::chrono::milliseconds(100);
   const Time start = std::chrono::steady_clock::now();
   for (Duration left = timeout; !attempt(std::min(left, kSignalCheckPeriod));) {
     check_signals();

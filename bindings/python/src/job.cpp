@@ -1,4 +1,6 @@
 // What only the endpoint of a job can do.
+#include <thread>
+
 #include "bindings.hpp"
 
 namespace sennit::python {
@@ -30,12 +32,63 @@ std::unique_ptr<EndpointHandle> join(const SettingTexts& settings, double timeou
                                           survive);
 }
 
-// Requests must have their errors before `recover` empties the queue.
+EndpointHandle::Place place_of(EndpointHandle& self) {
+  const Job& job = self.job();
+  return self.in_recover ? self.place_before_recover : EndpointHandle::Place{job.rank(), job.size(), job.epoch()};
+}
+
+/// A `recover` that is under way has revoked the epoch already.
 void revoke(EndpointHandle& self) {
-  if (self.inherited()) return;
-  (GilReleased(), self.job().revoke());
-  self.requests.drain();
-  self.requests.forget_epoch();
+  if (self.inherited() || self.in_recover) return;
+  const std::uint32_t epoch = self.requests.epoch();
+  (InUse(self, InUse::even_in_recover), GilReleased(), self.job().revoke());
+  self.requests.catch_up();
+  if (self.in_recover || self.requests.epoch() != epoch) return;
+  self.requests.end_epoch();
+  self.requests.release_garbage();
+}
+
+/// While this exists, other threads' calls are refused, and they take no completions.
+class SoleUse {
+ public:
+  explicit SoleUse(EndpointHandle& handle) : handle_(handle) {
+    if (handle.in_recover) throw Error(Errc::invalid_argument, "another thread is in `recover`: leave it to that one");
+    handle.place_before_recover = place_of(handle);
+    handle.in_recover = true;
+  }
+  SoleUse(const SoleUse&) = delete;
+  ~SoleUse() { handle_.in_recover = false; }
+
+  /// Waits for the calls that began earlier, which the revocation ends. Returns false on timeout.
+  bool await_others(Duration timeout) {
+    return handle_.users == 0 || interruptibly(timeout, [&](Duration) {
+             handle_.queue().interrupt();
+             (GilReleased(), std::this_thread::sleep_for(std::chrono::microseconds(100)));
+             return handle_.users == 0;
+           });
+  }
+
+ private:
+  EndpointHandle& handle_;
+};
+
+Recovery enter_next_epoch(EndpointHandle& self, Duration wait_for_replacements, Duration timeout) {
+  // If it is recovering, the job may be in the next epoch already.
+  if (!self.recovering && !self.in_recover) (InUse(self), GilReleased(), self.job().revoke());
+  SoleUse sole(self);
+  const Time start = std::chrono::steady_clock::now();
+  if (!sole.await_others(std::max(timeout, kSignalCheckPeriod))) {
+    throw Error(Errc::timed_out, "the job has not recovered in time: another thread's call has yet to end");
+  }
+  if (!self.recovering) self.requests.end_epoch();  // Requests must have their errors before the queue is emptied.
+  self.recovering = true;
+  self.requests.release_garbage();
+  self.unreported_events.clear();
+  if (timeout != kForever) timeout -= std::min(timeout, std::chrono::steady_clock::now() - start);
+  GilReleased released;
+  return self.job().recover({.wait_for_replacements = wait_for_replacements, .timeout = timeout, .on_wait = [&] {
+                               released.check_signals();
+                             }});
 }
 
 std::pair<std::vector<int>, std::vector<int>> recover(EndpointHandle& self, double wait_for_replacements,
@@ -45,17 +98,19 @@ std::pair<std::vector<int>, std::vector<int>> recover(EndpointHandle& self, doub
         Errc::invalid_argument,
         "a signal's handler cannot recover amid another call of the job: call `revoke`, and recover outside it");
   }
-  if (!self.recovering) revoke(self);  // Otherwise the job may be in the next epoch already.
-  self.recovering = true;
-  GilReleased released;
-  const Recovery recovery = self.job().recover({.wait_for_replacements = timeout_from_seconds(wait_for_replacements),
-                                                .timeout = timeout_from_seconds(timeout),
-                                                .on_wait = [&] { released.check_signals(); }});
-  self.recovering = false;
+  if (!self.unreported_recovery) {
+    self.unreported_recovery =
+        enter_next_epoch(self, timeout_from_seconds(wait_for_replacements), timeout_from_seconds(timeout));
+    self.recovering = false;
+  }
+  const Recovery recovery = *self.unreported_recovery;
+  check_signals();  // Or they would run as this returns, and an exception would take the report with it.
+  self.unreported_recovery.reset();
   return {recovery.lost, recovery.replacements};
 }
 
 void finish(EndpointHandle& self) {
+  const InUse use(self);
   GilReleased released;
   self.job().finish([&] { released.check_signals(); });
 }
@@ -65,8 +120,19 @@ void barrier(EndpointHandle& self) {
 }
 
 std::vector<int> refresh(EndpointHandle& self) {
-  GilReleased released;
-  return self.job().refresh([&] { released.check_signals(); });
+  self.requests.catch_up();  // While the ranks' numbers still stand for their old addresses.
+  const auto ask = [&] {
+    const InUse use(self);
+    GilReleased released;
+    return self.job().refresh([&] { released.check_signals(); });
+  };
+  for (const int rank : ask()) {
+    self.unreported_restarts.insert(rank);
+    self.polled_peers.forget(Peer(rank));
+  }
+  check_signals();  // As in `recover`.
+  const std::set<int> ranks = std::exchange(self.unreported_restarts, {});
+  return {ranks.begin(), ranks.end()};
 }
 
 py::bytes all_gather(EndpointHandle& self, py::handle mine) {
@@ -80,10 +146,10 @@ py::bytes all_gather(EndpointHandle& self, py::handle mine) {
 
 void define_job(py::class_<EndpointHandle>& endpoint) {
   endpoint.def_static("join", &join)
-      .def_property_readonly("rank", [](EndpointHandle& self) { return self.job().rank(); })
-      .def_property_readonly("size", [](EndpointHandle& self) { return self.job().size(); })
+      .def_property_readonly("rank", [](EndpointHandle& self) { return place_of(self).rank; })
+      .def_property_readonly("size", [](EndpointHandle& self) { return place_of(self).size; })
       .def("barrier", &barrier)
-      .def_property_readonly("epoch", [](EndpointHandle& self) { return self.job().epoch(); })
+      .def_property_readonly("epoch", [](EndpointHandle& self) { return place_of(self).epoch; })
       .def("revoke", &revoke)
       .def("recover", &recover)
       .def("finish", &finish)

@@ -38,6 +38,7 @@ PYBIND11_MODULE(_core, module) {
   module.attr("ANY_PEER") = static_cast<int>(kAnyPeer);
   module.def("bypassing_lists", &bypassing_lists);
   define_results(module);
+  define_requests(module);
   py::class_<EndpointHandle> endpoint(module, "Endpoint");
   define_memory(module);
   define_endpoint(endpoint);

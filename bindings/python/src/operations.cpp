@@ -1,4 +1,5 @@
 // The posting calls.
+#include "awaitable.hpp"
 #include "bindings.hpp"
 
 namespace sennit::python {
@@ -10,57 +11,88 @@ using Immediate = std::optional<std::uint64_t>;
 
 RemoteAddress from_python(Remote remote) { return {RegionKey{remote.first}, remote.second}; }
 
+/// Calls `post(context, bytes, counter)` without the GIL, and throws `Error` if that refuses.
+template <class Post>
+std::unique_ptr<Awaitable> start(Self& self, py::handle memory, Buffer::Access access, py::handle counter, Post post) {
+  const auto operation = std::make_shared<PendingOperation>();
+  if (memory) operation->buffer = std::make_shared<Buffer>(memory, access);
+  operation->counter = py::reinterpret_borrow<py::object>(counter);
+  Counter* const counted = counter_from(counter);
+  const Bytes bytes = memory ? operation->buffer->bytes() : Bytes{};
+  self.requests.prepare_to_post();
+  const InUse use(self);
+  self.requests.expect(operation);
+  try {
+    (GilReleased(), post(operation.get(), bytes, counted)).check();
+  } catch (const Error&) {
+    self.requests.forget(*operation);
+    operation->buffer.reset();
+    throw;
+  }
+  return await_operation(self, operation);
+}
+
+std::shared_ptr<Receive> make_receive(Receive::Kind kind, Pattern pattern, py::object memory, py::object counter) {
+  auto receive = std::make_shared<Receive>();
+  receive->kind = kind;
+  receive->pattern = pattern;
+  receive->memory = std::move(memory);
+  counter_from(counter);  // Throws unless it is a counter or `None`.
+  receive->counter = std::move(counter);
+  return receive;
+}
+
 auto send(Self& self, int to, Tag tag, py::handle data, Immediate immediate, py::handle counter, bool fence) {
-  return self.requests.start(data, Buffer::read, counter, [&](void* context, Bytes bytes, Counter* counted) {
+  return start(self, data, Buffer::read, counter, [&](void* context, Bytes bytes, Counter* counted) {
     return self.endpoint().send(Peer(to), tag, bytes,
                                 {.context = context, .data = immediate, .counter = counted, .fence = fence});
   });
 }
 
-auto receive(Self& self, int from, Tag tag, Tag ignore, py::handle buffer, py::handle counter) {
-  return self.requests.start(buffer, Buffer::write, counter, [&](void* context, Bytes bytes, Counter* counted) {
-    return self.endpoint().receive(Peer(from), tag, bytes, {.context = context, .ignore = ignore, .counter = counted});
-  });
+auto receive(Self& self, int from, Tag tag, Tag ignore, py::object buffer, py::object counter, bool keep_posted) {
+  const Pattern pattern{Peer(from), tag, ignore};
+  return await_receive(self, make_receive(Receive::Kind::plain, pattern, std::move(buffer), std::move(counter)),
+                       keep_posted);
 }
 
 auto peek(Self& self, int from, Tag tag, Tag ignore, bool claim) {
-  return self.requests.start({}, Buffer::read, py::none(), [&](void* context, Bytes, Counter*) {
-    return self.endpoint().peek(Peer(from), tag, claim ? PeekAction::claim : PeekAction::look,
-                                {.context = context, .ignore = ignore});
-  });
+  const Receive::Kind kind = claim ? Receive::Kind::claiming_peek : Receive::Kind::looking_peek;
+  return await_receive(self, make_receive(kind, {Peer(from), tag, ignore}, {}, py::none()), !claim);
 }
 
-auto receive_claimed(Self& self, const Completion& claimed, py::handle buffer) {
-  return self.requests.start(buffer, Buffer::write, py::none(), [&](void* context, Bytes bytes, Counter*) {
-    return self.endpoint().receive_claimed(claimed.claim, bytes, {.context = context});
-  });
+auto receive_claimed(Self& self, const Completion& claimed, py::object buffer) {
+  auto receive = make_receive(Receive::Kind::of_claimed, {claimed.peer, claimed.tag}, std::move(buffer), py::none());
+  receive->claimed = claimed;
+  return await_receive(self, std::move(receive), false);
 }
 
 auto discard(Self& self, const Completion& claimed) {
-  return self.requests.start({}, Buffer::read, py::none(), [&](void* context, Bytes, Counter*) {
+  return start(self, {}, Buffer::read, py::none(), [&](void* context, Bytes, Counter*) {
     return self.endpoint().discard(claimed.claim, {.context = context});
   });
 }
 
 void inject(Self& self, int to, Tag tag, py::handle data) {
   const Buffer buffer(data, Buffer::read);
-  (GilReleased(), self.endpoint().inject(Peer(to), tag, buffer.bytes())).check();
+  self.requests.prepare_to_post();
+  (InUse(self), GilReleased(), self.endpoint().inject(Peer(to), tag, buffer.bytes())).check();
 }
 
 void flush(Self& self, double timeout) {
+  const InUse use(self);
   GilReleased released;
   self.endpoint().flush(timeout_from_seconds(timeout), [&] { released.check_signals(); }).check();
 }
 
 auto read(Self& self, int from, Remote source, py::handle buffer, py::handle counter, bool fence) {
-  return self.requests.start(buffer, Buffer::write, counter, [&](void* context, Bytes bytes, Counter* counted) {
+  return start(self, buffer, Buffer::write, counter, [&](void* context, Bytes bytes, Counter* counted) {
     return self.endpoint().read(Peer(from), from_python(source), bytes,
                                 {.context = context, .counter = counted, .fence = fence});
   });
 }
 
 auto write(Self& self, int to, Remote target, py::handle data, Immediate immediate, py::handle counter, bool fence) {
-  return self.requests.start(data, Buffer::read, counter, [&](void* context, Bytes bytes, Counter* counted) {
+  return start(self, data, Buffer::read, counter, [&](void* context, Bytes bytes, Counter* counted) {
     return self.endpoint().write(Peer(to), from_python(target), bytes,
                                  {.context = context, .data = immediate, .counter = counted, .fence = fence});
   });
@@ -73,7 +105,7 @@ auto atomic(Self& self, int to, Remote target, AtomicOp op, AtomicType type, py:
   const Buffer compared(compare, Buffer::read);
   const std::size_t size = operands.bytes().size();
   const auto unless_empty = [](Bytes bytes) { return bytes.empty() ? nullptr : bytes.data(); };
-  return self.requests.start(result, Buffer::write, counter, [&](void* context, Bytes results, Counter* counted) {
+  return start(self, result, Buffer::write, counter, [&](void* context, Bytes results, Counter* counted) {
     for (const Bytes other : {compared.bytes(), results}) {
       if (!other.empty() && other.size() != size) return Status(Errc::invalid_argument);
     }
@@ -87,22 +119,18 @@ auto atomic(Self& self, int to, Remote target, AtomicOp op, AtomicType type, py:
 }  // namespace
 
 void define_operations(py::class_<EndpointHandle>& endpoint) {
-  endpoint.def("send", &send)
+  const py::keep_alive<0, 1> of_endpoint;
+  endpoint.def("send", &send, of_endpoint)
       .def("inject", &inject)
       .def("flush", &flush)
-      .def("receive", &receive)
-      .def("peek", &peek)
-      .def("receive_claimed", &receive_claimed)
-      .def("discard", &discard)
-      .def("is_of_this_epoch",
-           [](Self& self, const PendingOperation& operation) { return self.requests.is_of_this_epoch(operation); })
-      .def("expect_write", [](Self& self) { return self.requests.expect_write(); })
-      .def("cancel", [](Self& self, PendingOperation& operation) { return self.requests.cancel(operation); })
-      .def("put_back", [](Self& self, const PendingOperation& operation,
-                          py::handle buffer) { self.requests.put_back(operation, buffer); })
-      .def("read", &read)
-      .def("write", &write)
-      .def("atomic", &atomic);
+      .def("receive", &receive, of_endpoint)
+      .def("peek", &peek, of_endpoint)
+      .def("receive_claimed", &receive_claimed, of_endpoint)
+      .def("discard", &discard, of_endpoint)
+      .def("next_write", &await_write, of_endpoint)
+      .def("read", &read, of_endpoint)
+      .def("write", &write, of_endpoint)
+      .def("atomic", &atomic, of_endpoint);
 }
 
 }  // namespace sennit::python

@@ -1,49 +1,64 @@
-// Waiting for operations and finishing them. receiving.cpp has the rest of `Requests`.
 #include <array>
 
 #include "bindings.hpp"
-#include "interruptible.hpp"
 
 namespace sennit::python {
 namespace {
 
-using Batch = std::array<Completion, 16>;
+constexpr std::size_t kBatch = 16;
 
 }  // namespace
 
-Requests::Handle Requests::make(py::handle memory, Buffer::Access access, py::handle counter) {
-  auto operation = std::make_shared<PendingOperation>();
-  if (memory) operation->buffer.emplace(memory, access);
-  operation->counter = py::reinterpret_borrow<py::object>(counter);
-  operation->revocations = revocations_;
-  return operation;
+void PendingOperation::ended(EndpointHandle& owner) { owner.requests.let_go(std::move(buffer)); }
+
+void Requests::prepare_to_post() {
+  if (pending_.size() >= collect_at_) collect();
+  if (owner_.recovering) revocation_.check();
 }
 
-bool Requests::wait(const PendingOperation& operation, Duration timeout) {
-  return operation.completion || interruptibly(timeout, [&](Duration slice) {
-           owner_.queue();  // Throws in a child that a signal's handler has forked, which would follow for ever.
-           has_leader_ ? follow(slice) : lead(slice);
-           return operation.completion.has_value();
-         });
+bool Requests::may_take() const { return !taking_ && !owner_.in_recover; }
+
+void Requests::take_or_follow(Duration timeout) {
+  owner_.queue();  // Throws in a child that a signal's handler has forked, which would follow for ever.
+  if (!may_take()) return follow(timeout);
+  if (!take(timeout)) collect();
+  release_garbage();
+}
+
+bool Requests::collect() {
+  bool emptied = false;
+  while (!emptied && may_take()) emptied = take(Duration::zero());
+  release_garbage();
+  return emptied;
 }
 
 void Requests::drain() {
   CompletionQueue& queue = owner_.queue();
-  Batch batch;
-  do {
-    const std::size_t count = (GilReleased(), queue.poll(batch));
-    finish({batch.data(), count});
-    if (count > 0 && has_leader_) queue.interrupt();  // One of these may have been the leader's.
-  } while (!(GilReleased(), queue.prepare_to_sleep()));
+  while (collect() && !(GilReleased(), queue.prepare_to_sleep())) continue;
 }
 
-void Requests::lead(Duration timeout) {
+void Requests::catch_up() {
+  for (const std::uint64_t before = takes_; emptied_by_take_ <= before && !owner_.in_recover;) {
+    if (taking_) owner_.queue().interrupt();
+    take_or_follow(taking_ ? kSignalCheckPeriod : Duration::zero());
+  }
+}
+
+bool Requests::take(Duration timeout) {
   CompletionQueue& queue = owner_.queue();
-  Batch batch;
-  has_leader_ = true;
-  const std::size_t count = (GilReleased(), queue.wait(batch, timeout));
-  has_leader_ = false;
-  finish({batch.data(), count});
+  std::array<Completion, kBatch> batch;
+  const InUse use(owner_, InUse::even_in_recover);
+  taking_ = true;
+  ++takes_;
+  const std::size_t count =
+      (GilReleased(), timeout > Duration::zero() ? queue.wait(batch, timeout) : queue.poll(batch));
+  taking_ = false;
+  for (Completion& completion : std::span(batch).first(count)) record(completion);
+  if (count < kBatch) emptied_by_take_ = takes_;
+  collect_at_ = 2 * pending_.size() + kBatch;
+  const bool posted_again = owner_.receives.return_messages();
+  wake_threads();
+  return count < kBatch && !posted_again;
 }
 
 void Requests::follow(Duration timeout) {
@@ -53,40 +68,67 @@ void Requests::follow(Duration timeout) {
   turn_changed_.wait_for(lock, timeout, [&] { return turn_ != seen; });
 }
 
-void Requests::finish(std::span<Completion> completions) {
-  for (Completion& completion : completions) {
-    if (completion.address == Address{} && completion.peer != kAnyPeer) {
-      completion.address = owner_.peers().address_of(completion.peer).value_or(Address{});
-    }
-    if (completion.operation == Operation::remote_write) {
-      completion.claim = Claim{++writes_seen_};
-      writes_.emplace(completion.claim, completion);
-      match_writes();
-    } else if (const auto entry = pending_.extract(completion.context)) {
-      finish(*entry.mapped(), completion);
-    }
-    if (completion.status == Errc::revoked) end_expected_writes(completion.status);
+void Requests::record(Completion& completion) {
+  if (completion.address == Address{} && completion.peer != kAnyPeer) {
+    completion.address = owner_.peers().address_of(completion.peer).value_or(Address{});
   }
-  wake_waiters();
-}
-
-void Requests::finish(PendingOperation& operation, const Completion& completion) {
-  operation.completion = completion;
-  operation.buffer.reset();
-  // A copy: a callback may release the GIL, and the task that it wakes then takes it off the list.
-  for (const py::handle callback : py::tuple(operation.callbacks)) {
-    call_or_park([&] {
-      PyObject* result = PyObject_CallNoArgs(callback.ptr());
-      if (result == nullptr) PyErr_WriteUnraisable(callback.ptr());
-      Py_XDECREF(result);
-    });
+  if (completion.operation == Operation::remote_write) {
+    writes_.push_back(completion);
+    wake(&writes_);
+  } else if (auto entry = pending_.extract(completion.context)) {
+    entry.mapped()->completion = completion;
+    entry.mapped()->ended(owner_);
+    wake(completion.context);
+    let_go(std::move(entry.mapped()));
+  }
+  if (completion.status.ok()) owner_.polled_peers.forget(completion.peer);
+  if (completion.status == Errc::revoked) {
+    revocation_ = Status(Errc::revoked).caused_by(completion.status.failed_rank());
+    wake(&writes_);
   }
 }
 
-void Requests::wake_waiters() {
+void Requests::subscribe(Topic topic, std::shared_ptr<Alarm> alarm, Alarm::Token token) {
+  sleepers_.emplace(topic, Sleeper{std::move(alarm), token});
+}
+
+void Requests::unsubscribe(Topic topic, Alarm::Token token) {
+  const auto [first, last] = sleepers_.equal_range(topic);
+  const auto entry = std::find_if(first, last, [&](const auto& each) { return each.second.token == token; });
+  if (entry != last) sleepers_.erase(entry);
+}
+
+void Requests::wake(Topic topic) {
+  const auto [first, last] = sleepers_.equal_range(topic);
+  for (auto entry = first; entry != last; ++entry) entry->second.alarm->ring(entry->second.token);
+  sleepers_.erase(first, last);
+  if (taking_) owner_.queue().interrupt();  // That thread wakes the others.
+}
+
+void Requests::wake_all() {
+  while (!sleepers_.empty()) wake(sleepers_.begin()->first);
+  if (taking_) owner_.queue().interrupt();
+}
+
+void Requests::wake_threads() {
   const std::lock_guard lock(turn_mutex_);
   ++turn_;
   turn_changed_.notify_all();
+}
+
+void Requests::release_garbage() {
+  while (!garbage_.empty()) {
+    const std::shared_ptr<void> reference = std::move(garbage_.back());
+    garbage_.pop_back();
+  }
+}
+
+void Requests::end_epoch() {
+  while (!taking_ && !take(Duration::zero())) continue;
+  owner_.polled_peers.forget_all();
+  writes_.clear();
+  ++epoch_;
+  wake_all();
 }
 
 }  // namespace sennit::python

@@ -1,5 +1,8 @@
-// Joins completions to the Python objects that wait for them. Any thread may take completions off the queue, its own
-// or not. Every method is called with the GIL, which guards the state; it is released wherever the library may wait.
+// Takes an endpoint's completions off its queue, and wakes the threads and tasks that wait for them.
+//
+// Any thread may take completions, its own or not, but only one at a time, so they are recorded in the queue's order.
+// The GIL guards all state here and in `Receives`. Python code could give the GIL up, or start the collector, so none
+// runs while that state changes: references to Python objects go to `let_go`, and are dropped only afterwards.
 #pragma once
 
 #include <condition_variable>
@@ -8,8 +11,11 @@
 #include <memory>
 #include <mutex>
 #include <unordered_map>
+#include <vector>
 
+#include "alarm.hpp"
 #include "buffer.hpp"
+#include "interruptible.hpp"
 #include "sennit/completion.hpp"
 #include "sennit/counter.hpp"
 
@@ -20,74 +26,97 @@ class EndpointHandle;
 /// Null for `None`.
 Counter* counter_from(py::handle counter);
 
+/// An operation that the library may have accepted. Its address is its context.
 struct PendingOperation {
-  std::optional<Buffer> buffer;  ///< Held until the completion, as the counter is, even if Python drops the request.
+  PendingOperation() = default;
+  PendingOperation(const PendingOperation&) = delete;
+  virtual ~PendingOperation() = default;
+  /// Called once `completion` is set. It must run no Python code.
+  virtual void ended(EndpointHandle& owner);
+
+  std::shared_ptr<Buffer> buffer;  ///< Held until the completion, as the counter is, even if Python drops the request.
   py::object counter;
   std::optional<Completion> completion;
-  py::list callbacks;
-  std::uint32_t revocations = 0;  ///< How many there had been when it was posted.
 };
 
 class Requests {
  public:
   using Handle = std::shared_ptr<PendingOperation>;
+  /// What a sleeping task waits for: the address of its operation, or of the unread writes.
+  using Topic = const void*;
 
   explicit Requests(EndpointHandle& owner) : owner_(owner) {}
 
-  /// Calls `post(context, bytes, counter)`, and throws `Error` if that refuses.
-  template <class Post>
-  Handle start(py::handle memory, Buffer::Access access, py::handle counter, Post post) {
-    Handle operation = make(memory, access, counter);
-    Counter* const counted = counter_from(counter);
-    const Bytes bytes = operation->buffer ? operation->buffer->bytes() : Bytes{};
-    track(operation, [&] { return (GilReleased(), post(operation.get(), bytes, counted)); });
-    return operation;
+  /// Call before posting. Throws `Error` from a job's first `recover` until one has succeeded. Now and then it takes
+  /// completions, or a program that waits for no request would keep every buffer.
+  void prepare_to_post();
+  /// From here on the operation is kept alive until its completion, or until `forget`.
+  void expect(const Handle& operation) { pending_.emplace(operation.get(), operation); }
+  /// Call when the library has refused or withdrawn the operation.
+  void forget(PendingOperation& operation) { let_go(std::move(pending_.extract(&operation).mapped())); }
+
+  /// Takes completions until `over()`. Returns false on timeout. A signal's handler, such as Ctrl-C's, may throw.
+  template <class Over>
+  bool wait(Duration timeout, Over over) {
+    return over() || interruptibly(timeout, [&](Duration slice) {
+             take_or_follow(slice);
+             return over();
+           });
   }
-
-  /// Ends with the next remote write that carries immediate data.
-  Handle expect_write();
-  bool cancel(PendingOperation& operation);
-  void end_expected_writes(Status reason);
-  /// Drops the news of remote writes that nobody has asked for.
-  void forget_epoch();
-  bool is_of_this_epoch(const PendingOperation& operation) const { return operation.revocations == revocations_; }
-  /// Undoes an operation that has succeeded unseen by the application, unless its epoch or its sender's life is over.
-  void put_back(const PendingOperation& operation, py::handle buffer);
-
-  /// Returns false on timeout. A signal's handler, such as Ctrl-C's, may throw.
-  bool wait(const PendingOperation& operation, Duration timeout);
-  /// Finishes every operation whose completion has come, and leaves the queue ready for an event loop's sleep.
+  /// Waits for the thread that is taking completions, or else takes those that come.
+  void take_or_follow(Duration timeout);
+  /// Records the completions that have come, unless another thread is taking them. Returns whether it did.
+  bool collect();
+  /// As `collect`, and leaves the queue ready for an event loop's sleep.
   void drain();
+  /// Returns once all completions that have come so far are recorded, by whichever thread, or `recover` has taken over.
+  void catch_up();
+
+  /// Makes the alarm ring at the topic's next `wake`.
+  void subscribe(Topic topic, std::shared_ptr<Alarm> alarm, Alarm::Token token);
+  void unsubscribe(Topic topic, Alarm::Token token);
+  void wake(Topic topic);
+  void wake_all();
+
+  void let_go(std::shared_ptr<void> reference) { garbage_.push_back(std::move(reference)); }
+  /// Drops what was given to `let_go`. This may run any Python code.
+  void release_garbage();
+
+  /// The completions of remote writes with immediate data that no `next_write` has given to the program yet.
+  std::deque<Completion>& writes() { return writes_; }
+
+  /// How often `end_epoch` has been called. A request of an earlier epoch never touches the endpoint.
+  std::uint32_t epoch() const { return epoch_; }
+  /// Call once the job is revoked, and `catch_up` has returned or no other thread can take completions.
+  void end_epoch();
+  /// The error of the latest revocation.
+  Status revocation() const { return revocation_; }
 
  private:
-  Handle make(py::handle memory, Buffer::Access access, py::handle counter);
-  template <class Post>
-  void track(const Handle& operation, Post post) {
-    pending_.emplace(operation.get(), operation);
-    try {
-      post().check();
-    } catch (const Error&) {
-      pending_.erase(operation.get());
-      throw;
-    }
-  }
-  void match_writes();
+  struct Sleeper {
+    std::shared_ptr<Alarm> alarm;
+    Alarm::Token token;
+  };
 
-  void lead(Duration timeout);
+  bool may_take() const;
+  /// Returns whether the queue is empty now.
+  bool take(Duration timeout);
   void follow(Duration timeout);
-  void finish(std::span<Completion> completions);
-  static void finish(PendingOperation& operation, const Completion& completion);
-  void wake_waiters();
+  void record(Completion& completion);
+  void wake_threads();
 
   EndpointHandle& owner_;
   std::unordered_map<const void*, Handle> pending_;
-  std::uint32_t revocations_ = 0;
-  /// Unread completions of remote writes, numbered as they left the queue. Each has its number as its claim.
-  std::map<Claim, Completion> writes_;
-  std::uint64_t writes_seen_ = 0;
-  std::deque<Handle> expected_writes_;
+  std::size_t collect_at_ = 0;  ///< The size of `pending_` at which a posting call takes completions.
+  std::deque<Completion> writes_;
+  std::multimap<Topic, Sleeper> sleepers_;
+  std::vector<std::shared_ptr<void>> garbage_;
+  std::uint32_t epoch_ = 0;
+  Status revocation_ = Errc::revoked;
 
-  bool has_leader_ = false;  ///< One thread sleeps in the queue. The others sleep until `turn_` changes.
+  bool taking_ = false;                ///< One thread sleeps in the queue. The others sleep until `turn_` changes.
+  std::uint64_t takes_ = 0;            ///< How many batches have been asked for.
+  std::uint64_t emptied_by_take_ = 0;  ///< The number of the latest that left the queue empty.
   std::uint64_t turn_ = 0;
   std::mutex turn_mutex_;
   std::condition_variable turn_changed_;

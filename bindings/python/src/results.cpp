@@ -68,9 +68,6 @@ void define_results(py::module_& module) {
       .def_property_readonly("address", &address_of<PeerEvent>)
       .def_readonly("lost_injects", &PeerEvent::lost_injects)
       .def("__repr__", &PeerEvent::describe);
-  py::class_<PendingOperation, std::shared_ptr<PendingOperation>>(module, "Request")
-      .def_property_readonly("completion", [](const PendingOperation& self) { return self.completion; })
-      .def_readonly("callbacks", &PendingOperation::callbacks);
 }
 
 }  // namespace sennit::python

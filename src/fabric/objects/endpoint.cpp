@@ -71,6 +71,15 @@ Status Endpoint::discard(Claim claim, const ReceiveOptions& options) {
 
 bool Endpoint::cancel(void* context) { return state_->cancel(context); }
 
+bool Endpoint::withdraw(void* context) {
+  bool withdrawn = false;
+  (void)state_->post(ReceiveOptions{}, [&](Messenger& messenger) {
+    withdrawn = messenger.withdraw(context);
+    return Status();
+  });
+  return withdrawn;
+}
+
 Status Endpoint::put_back(const Completion& received, ConstBytes bytes) { return state_->put_back(received, bytes); }
 
 Status Endpoint::read(Peer from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {

@@ -159,7 +159,7 @@ void Stack::fence_old_incarnation(PeerIndex was_at, PeerIndex now_at) {
   if (was_at != now_at) router_.abort(was_at, Errc::peer_restarted);
   for (const PeerIndex peer : {was_at, now_at}) {
     if (!router_.in_contact(peer)) router_.void_handshakes(peer, now());
-    if (!router_.in_contact(peer) || peer != now_at) messenger_.fence_returned_messages(peer);
+    messenger_.fence_returned_messages(peer, peer == now_at && router_.in_contact(peer));
   }
   if (router_.in_contact(now_at) && messenger_.ping(now_at) == Errc::out_of_resources) throw std::bad_alloc();
 }

@@ -151,6 +151,18 @@ bool Receives::cancel(void* context) {
   return true;
 }
 
+bool Receives::withdraw(void* context) {
+  Receive* earliest = by_context_.earliest(context, posted_.next_order());
+  if (earliest == nullptr || earliest->role == Role::multi_receive) return false;
+  PeerState* source = peer_states_.find(earliest->pattern.source);
+  stop_accepting(*earliest);
+  completions_.note_end({true, slot_of(earliest->id)}, {.status = Errc::canceled, .operation = operation_of(*earliest)},
+                        earliest->pattern.source);
+  retire(*earliest);
+  if (source) peer_states_.tidy(*source);
+  return true;
+}
+
 void Receives::cancel_all() {
   slab_.for_each([this](Receive& receive) {
     if (receive.accepting) fail(receive, Errc::canceled);

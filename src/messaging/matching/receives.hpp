@@ -45,6 +45,8 @@ class Receives {
   void fail(Receive& receive, Errc reason);
 
   bool cancel(void* context);
+  /// As `cancel`, with no completion and no count.
+  bool withdraw(void* context);
   void cancel_all();
 
   /// The claim that the next message to arrive will get. Claims count up, and identify a message that is put back.

@@ -42,27 +42,24 @@ void ReturnedMessages::give_claimed(Receive& receive, Claim claim) {
   receives_.fail(receive, Errc::peer_restarted);
 }
 
+void ReturnedMessages::note_restart(PeerIndex peer) {
+  const Claim next = receives_.next_claim();
+  if (!try_allocating([&] { restarts_[peer].first_after = next; })) restart_of_all_.first_after = next;
+}
+
 void ReturnedMessages::fence(PeerIndex peer) {
-  if (!try_allocating([&] { fences_[peer] = receives_.next_claim(); })) fence_for_all_ = receives_.next_claim();
+  if (const auto entry = restarts_.find(peer); entry != restarts_.end()) {
+    entry->second.fence = entry->second.first_after;
+  }
+  restart_of_all_.fence = restart_of_all_.first_after;
   std::erase_if(messages_, [this](const auto& entry) {
     return !entry.second.claimed && is_fenced(entry.second.header.envelope.peer, entry.first);
   });
 }
 
-void ReturnedMessages::session_failed(PeerIndex peer, Errc reason) {
-  const Failure failure{receives_.next_claim(), reason};
-  if (!try_allocating([&] { failures_[peer] = failure; })) failure_of_all_ = failure;
-}
-
-Errc ReturnedMessages::loss_of(PeerIndex peer, Claim claim) const {
-  const auto failure = failures_.find(peer);
-  if (failure != failures_.end() && claim < failure->second.first_after) return failure->second.reason;
-  return claim < failure_of_all_.first_after ? failure_of_all_.reason : Errc::ok;
-}
-
 bool ReturnedMessages::is_fenced(PeerIndex peer, Claim claim) const {
-  const auto fence = fences_.find(peer);
-  return claim < fence_for_all_ || (fence != fences_.end() && claim < fence->second);
+  const auto entry = restarts_.find(peer);
+  return claim < restart_of_all_.fence || (entry != restarts_.end() && claim < entry->second.fence);
 }
 
 bool ReturnedMessages::is_behind_held(PeerIndex peer, Claim place) const {
@@ -88,11 +85,6 @@ bool ReturnedMessages::give(Receive& receive, Messages::iterator entry) {
   auto& [claim, message] = *entry;
   const Role role = receive.role;
   const Receives::Share share = receives_.assign(receive, message.header);
-  if (const Errc loss = loss_of(message.header.envelope.peer, claim); loss != Errc::ok) {
-    receives_.conclude(receive, message.header, {}, loss);
-    messages_.erase(entry);
-    return true;
-  }
   receive.buffer.write(0, ConstBytes(message.bytes).first(share.size));
   const bool truncated = role == Role::receive && share.size < message.bytes.size();
   receives_.conclude(receive, message.header, share, truncated ? Status(Errc::truncated, Outcome::happened) : Status(),

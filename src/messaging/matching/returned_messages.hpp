@@ -2,9 +2,8 @@
 //
 // Their senders have been told of success, so each is kept whole, outside every budget. Each goes back to its
 // place in the order of arrival, among the others and the unexpected messages: the application sees what it would have
-// seen had it never given up. One outlives its sender's closing, but not the failure of its session (P5). Its sender
-// was told of success, so the loss must not be silent: the receive that would have had it fails, as with a
-// half-received message. Nothing at all is left of it once its sender is known to have restarted.
+// seen had it never given up. It was delivered while its sender lived, so it outlives that sender's closing, failure
+// or restart. Only the application's own word that the sender has restarted drops it.
 #pragma once
 
 #include <algorithm>
@@ -46,11 +45,10 @@ class ReturnedMessages {
   /// Completes a receive or discard with a returned message that a peek has claimed. `is_claimed` must hold.
   void give_claimed(Receive& receive, Claim claim);
 
-  /// Call when the peer has restarted. Its returned messages are dropped, and older ones are refused if put back later.
+  /// Call when the peer is found to have restarted, so that all messages so far are of its earlier incarnations.
+  void note_restart(PeerIndex peer);
+  /// Drops the returned messages of the peer's earlier incarnations, and refuses those that are put back later.
   void fence(PeerIndex peer);
-  /// Call when the peer's session fails. Its returned messages, and older ones that are put back later, then fail their
-  /// receives with `reason`.
-  void session_failed(PeerIndex peer, Errc reason);
 
  private:
   struct Message {
@@ -60,13 +58,12 @@ class ReturnedMessages {
   };
   using Messages = std::map<Claim, Message>;
 
-  struct Failure {
-    Claim first_after{};
-    Errc reason = Errc::ok;
+  /// Of a peer that has restarted.
+  struct Restart {
+    Claim first_after{};  ///< The first claim that can belong to its latest incarnation.
+    Claim fence{};        ///< What `first_after` was at the last `fence`.
   };
 
-  /// The error with which the session of the message with this claim has failed, or `ok` if it has not.
-  Errc loss_of(PeerIndex peer, Claim claim) const;
   bool is_fenced(PeerIndex peer, Claim claim) const;
   /// Gives the message to the earliest posted receive that matches, unless its sender may hold an older match.
   void offer(const PeerState& peer_state, Messages::iterator entry);
@@ -77,14 +74,9 @@ class ReturnedMessages {
   Completions& completions_;
   Receives& receives_;
   Messages messages_;
-  std::map<PeerIndex, Claim>
-      fences_;  ///< For each peer that has restarted, the first claim that can belong to its new incarnation.
-  /// A fence that applies to every peer. It is raised when there is no memory for an entry in `fences_`.
-  Claim fence_for_all_{};
-  /// For each peer, the latest failure of its session, and the first claim that was issued after it.
-  std::map<PeerIndex, Failure> failures_;
-  /// A failure that applies to every peer. It is set when there is no memory for an entry in `failures_`.
-  Failure failure_of_all_;
+  std::map<PeerIndex, Restart> restarts_;
+  /// Applies to every peer. It is raised when there is no memory for an entry in `restarts_`.
+  Restart restart_of_all_;
 };
 
 }  // namespace sennit::messaging

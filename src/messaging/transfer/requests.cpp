@@ -218,6 +218,12 @@ std::size_t Requests::fail_all(PeerState& peer_state, Errc reason) {
   return pings_before - pings_;
 }
 
+bool Requests::is_pinging(PeerIndex peer) const {
+  bool found = false;
+  if (pings_ != 0) all().for_each([&](const Request& request) { found |= request.ping && request.peer == peer; });
+  return found;
+}
+
 void Requests::abandon() {
   slab_.for_each([this](Request& request) { complete(request); });
 }

@@ -127,6 +127,7 @@ class Requests {
   void abandon();
 
   std::size_t pings() const { return pings_; }
+  bool is_pinging(PeerIndex peer) const;
   const Slab<Request>& all() const { return slab_; }
   std::uint64_t posted_bytes() const { return posted_bytes_; }
   std::uint32_t posts() const { return posts_; }

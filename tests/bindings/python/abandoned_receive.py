@@ -1,4 +1,4 @@
-"""The message of a receive that was given up crosses neither a recovery ("epoch") nor its sender's restart ("restart").
+"""The message of a receive that was given up crosses neither a recovery ("epoch") nor a `refresh` ("restart").
 
 It is tried with a request that is dropped before that, with one that is dropped after, and with one whose buffer is reused.
 """
@@ -20,8 +20,7 @@ if job.rank == 0:
     buffers = [bytearray(3) for _ in TAGS]
     requests = [job.receive(1, tag, buffers[tag]) for tag in TAGS]
     for tag in TAGS:
-        with contextlib.suppress(sennit.TimedOut):
-            requests[tag].wait(0)
+        assert not requests[tag].done()
     job.barrier()
     job.receive(1, 8, bytearray()).wait()
     requests[0] = None

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import gc
 import random
+import signal
 import threading
 import time
 import unittest
@@ -103,17 +105,35 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
             while len(got) < 30:
                 buffer = next_buffer()
                 request = self.receiver.receive(ANY_PEER, 1, buffer)
-                try:
-                    request.wait(0 if len(got) % 3 == 0 else 30)
+                if request.done() if len(got) % 3 == 0 else request.wait(30):
                     got.append(buffer[0])
-                except sennit.TimedOut:  # Three come: one for the receive that was given up, and two more.
+                else:  # Three come: one for the receive that is about to be dropped, and two more.
                     first, *_ = [self.send(bytes([len(got) + number])) for number in range(3)]
                     first.wait(30)
                     while not self.receiver.peek(ANY_PEER, 1).wait():
                         pass
             self.assertEqual(got, list(range(30)))
 
+    def test_a_wait_that_times_out_withdraws_its_receive_though_the_request_lives_on(self):
+        shared, kept = bytearray(1), []
+        for number in range(0, 30, 3):
+            kept.append(self.receiver.receive(ANY_PEER, 1, shared))
+            self.assertRaises(sennit.TimedOut, kept[-1].wait, 0)
+            sends = [self.send(bytes([number + i])) for i in range(3)]
+            while not self.receiver.peek(ANY_PEER, 1).wait():
+                pass
+            self.assertFalse(sends[0].done())
+            for i in range(3):
+                (kept[-1] if i == 1 else self.receiver.receive(ANY_PEER, 1, shared)).wait(30)
+                self.assertEqual(shared[0], number + i)
+
     def test_polling_with_random_timeouts_and_buffers_while_another_thread_sends(self):
+        self.poll_at_random(lambda request: request.wait(random.choice((0, 0, 1e-5))))
+
+    def test_polling_by_done_with_a_new_request_each_time(self):
+        self.poll_at_random(lambda request: request.wait() if request.done() else None)
+
+    def poll_at_random(self, poll):
         count, shared = 600, np.empty(200_000, np.int32)
 
         def send_all():
@@ -129,16 +149,16 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
                 buffer = random.choice((shared, np.empty_like(shared)))
                 request = self.receiver.receive(ANY_PEER, 1, buffer)
                 with contextlib.suppress(sennit.TimedOut):
-                    done = request.wait(random.choice((0, 0, 1e-5)))
+                    done = poll(request)
                 time.sleep(random.choice((0, 1e-4)))
                 if random.random() < 0.3:
                     del request
             self.assertTrue((buffer[:done.size // 4] == expected).all())
         sending.join()
 
-    def test_a_receive_that_is_kept_after_a_timeout_keeps_its_place(self):
+    def test_a_receive_that_is_kept_posted_after_a_timeout_keeps_its_place(self):
         buffers = bytearray(1), bytearray(1)
-        first = self.receiver.receive(ANY_PEER, 1, buffers[0])
+        first = self.receiver.receive(ANY_PEER, 1, buffers[0], keep_posted=True)
         self.assertRaises(sennit.TimedOut, first.wait, 0)
         second = self.receiver.receive(ANY_PEER, 1, buffers[1])
         for data in (b"1", b"2"):
@@ -155,6 +175,108 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         self.assertFalse(canceled.cancel())
         del canceled, polled
         self.assertEqual([await self.next_message(), await self.next_message()], [b"first", b"second"])
+
+    async def test_a_receive_that_is_dropped_without_a_look_takes_no_message(self):
+        self.receiver.receive(ANY_PEER, 1, bytearray(9))
+        matched = self.receiver.receive(ANY_PEER, 1, bytearray(9))
+        self.send(b"first").wait(30)
+        del matched
+        self.send(b"second")
+        self.assertEqual([await self.next_message(), await self.next_message()], [b"first", b"second"])
+
+    async def test_later_receives_move_up_when_an_earlier_one_is_given_up(self):
+        for size in (1, 2_000_000):
+            buffers = [np.zeros(size, np.uint8) for _ in range(4)]
+            first, *others = [self.receiver.receive(ANY_PEER, 1, buffer) for buffer in buffers]
+            self.send(np.full(size, 1, np.uint8)).wait(30)
+            for number in (2, 3):
+                self.send(np.full(size, number, np.uint8))
+            first.close()
+            await asyncio.wait_for(asyncio.gather(*others), 30)
+            self.assertEqual([set(np.unique(buffer)) for buffer in buffers[1:]], [{1}, {2}, {3}])
+
+    async def test_a_message_outlives_its_sender_and_the_next_at_that_address(self):
+        address = self.sender.address
+        await self.cancel_after_matching(self.receiver.receive(ANY_PEER, 1, bytearray(9)), b"first")
+        self.sender.close()
+        self.sender = self.enterContext(sennit.Endpoint(address))
+        self.send(b"", tag=2)
+        await self.receiver.receive(ANY_PEER, 2, bytearray())
+        self.send(b"second")
+        self.assertEqual([await self.next_message(address), await self.next_message()], [b"first", b"second"])
+
+    async def test_a_counter_counts_each_message_once_and_no_withdrawal(self):
+        counter = self.receiver.counter()
+        self.assertRaises(sennit.TimedOut, self.receiver.receive(ANY_PEER, 1, bytearray(9), counter=counter).wait, 0)
+        await self.cancel_after_matching(self.receiver.receive(ANY_PEER, 1, bytearray(9), counter=counter), b"first")
+        buffers = bytearray(5), bytearray(5)
+        for buffer in buffers:
+            self.receiver.receive(ANY_PEER, 1, buffer, counter=counter)  # It goes on though it is dropped.
+        self.assertEqual(counter.value, 1)
+        self.send(b"later")
+        counter.wait(2, 30)
+        self.assertEqual((buffers, counter.value, counter.errors), ((b"first", b"later"), 2, 0))
+        buffers[1].extend(b"The library has let go of it.")
+
+    def test_threads_that_poll_for_the_same_messages_get_each_once(self):
+        count, got = 3000, []
+
+        def work():
+            buffer, mine = np.zeros(1, np.int64), []
+            got.append(mine)
+            while sum(map(len, got)) < count and time.monotonic() < deadline:
+                request = self.receiver.receive(ANY_PEER, 1, buffer)
+                with contextlib.suppress(sennit.TimedOut):
+                    request.wait(1e-4)
+                    mine.append(int(buffer[0]))
+
+        deadline, threads = time.monotonic() + 100, [threading.Thread(target=work, daemon=True) for _ in range(8)]
+        for thread in threads:
+            thread.start()
+        for first in range(0, count, 10):
+            for send in [self.send(np.full(1, first + i)) for i in range(10)]:
+                send.wait(30)
+        for thread in threads:
+            thread.join()
+        self.assertEqual(sorted(sum(got, [])), list(range(count)))
+        self.assertEqual(got, [sorted(mine) for mine in got])
+
+    def test_a_handler_that_raises_as_the_message_comes_loses_nothing(self):
+        def handle(*_):
+            self.send(b"first").wait(30)
+            raise KeyboardInterrupt
+
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, handle))
+        request, buffer = self.receiver.receive(ANY_PEER, 1, bytearray(9)), bytearray(5)
+        with self.assertRaises(KeyboardInterrupt):
+            signal.setitimer(signal.ITIMER_REAL, 0.2)
+            request.wait()
+        self.receiver.receive(ANY_PEER, 1, buffer).wait(30)
+        self.assertEqual(buffer, b"first")
+
+    async def test_the_collector_may_free_a_receive_amid_a_batch_of_completions(self):
+        self.addCleanup(gc.set_threshold, *gc.get_threshold())
+        gc.set_threshold(1, 1, 1)
+        for _ in range(20):
+            arrival = asyncio.ensure_future(self.receiver.receive(ANY_PEER, 2, bytearray()))
+            await asyncio.sleep(0)
+            cycle = [self.receiver.receive(ANY_PEER, 1, bytearray(9))]
+            cycle.append(cycle)
+            cycle[0].done()
+            self.send(b"", tag=2).wait(30), self.send(b"news").wait(30)
+            del cycle
+            await arrival
+            gc.collect()
+            self.assertEqual(await self.next_message(), b"news")
+
+    def test_a_write_is_taken_only_by_the_request_that_reports_it(self):
+        with self.receiver.register(bytearray(1)) as region:
+            given_up, never_waited_for = self.receiver.next_write(), self.receiver.next_write()
+            self.assertRaises(sennit.TimedOut, given_up.wait, 0)
+            for number in range(4):
+                self.sender.write(self.receiver.address, region.remote, b"x", immediate=number).wait(30)
+            requests = [self.receiver.next_write(), self.receiver.next_write(), never_waited_for, given_up]
+            self.assertEqual([request.wait(30).immediate for request in requests], [0, 1, 2, 3])
 
 
 unittest.main(failfast=True)

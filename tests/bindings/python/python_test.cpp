@@ -84,11 +84,31 @@ TEST(Python, TheMessageOfAnAbandonedReceiveDoesNotCrossARecovery) {
   expect_all_ok(python("-n 2", "tests/bindings/python/abandoned_receive.py epoch"), 2);
 }
 
-TEST(Python, TheMessageOfAnAbandonedReceiveDoesNotOutliveItsSender) {
+TEST(Python, TheMessageOfAnAbandonedReceiveDoesNotOutliveARefresh) {
   for (const std::string providers : {"shm", "udp"}) {
     expect_all_ok(
         python("-n 2 --restart 1 --providers " + providers, "tests/bindings/python/abandoned_receive.py restart"), 2);
   }
+}
+
+TEST(Python, EveryWaitEndsWhenItsPeerIsKilled) {
+  for (const std::string providers : {"shm", "udp"}) {
+    expect_all_ok(python("-n 2 --keep-going --providers " + providers, "tests/bindings/python/waits.py killed || true"),
+                  1);
+  }
+}
+
+TEST(Python, EveryWaitEndsWhenItsPeerFallsSilent) {
+  expect_all_ok(python("-n 2 --keep-going --providers udp", "tests/bindings/python/waits.py silent || true"), 1);
+}
+
+TEST(Python, EveryWaitEndsWhenItsEpochIsRevoked) {
+  expect_all_ok(python("-n 2", "tests/bindings/python/waits.py revoked"), 2);
+  expect_all_ok(python("-n 2 --keep-going", "tests/bindings/python/waits.py survived || true"), 1);
+}
+
+TEST(Python, OtherThreadsAndSignalsDoNotHarmARecovery) {
+  expect_all_ok(python("-n 2", "tests/bindings/python/beside_recover.py"), 2);
 }
 
 TEST(Python, ExitsCleanlyWhileDaemonThreadsAreInTheLibrary) {

@@ -70,25 +70,17 @@ class Library:
         patient_from, done, stamps = time.monotonic() + IMPATIENT_S, None, set()
         events_before = self.events_seen
 
-        async def outcome_of(attempt):
-            try:
-                return await attempt
-            except sennit.Error:
-                if bytes(buffer[:STAMP_BYTES]) not in stamps:
-                    buffer[:STAMP_BYTES] = 0  # No withdrawn attempt had it, so it must not pass for one put back.
-                raise
-
         self.impatient += 1
         try:
             while done is None and time.monotonic() < patient_from and not self.closing:
                 try:
-                    done = await outcome_of(asyncio.wait_for(post(), random.choice([0, 1e-4, 1e-3, 0.02])))
+                    done = await asyncio.wait_for(post(), random.choice([0, 1e-4, 1e-3, 0.02]))
                 except asyncio.TimeoutError:
                     stamps.add(bytes(buffer[:STAMP_BYTES]))
         finally:
             self.impatient -= 1
         if done is None:
-            done = await outcome_of(post())
+            done = await post()
         # An empty message overwrites no stamp, so only a peer's failure meanwhile tells that the stamp is another's.
         if stamps - {bytes(STAMP_BYTES), bytes(buffer[:STAMP_BYTES])} or (
                 done.size == 0 and stamps - {bytes(STAMP_BYTES)} and self.events_seen != events_before):

@@ -33,7 +33,7 @@ class PythonLibrary final : public Library {
     library_ = py::globals()["Library"](roster, seat.self, view(seat.region.data(), seat.region.size()));
   }
 
-  Features features() const override { return {.events = true, .withdraws_receives = true}; }
+  Features features() const override { return {.events = true}; }
   RegionKey key() const override { return RegionKey(library_.attr("key").cast<std::uint64_t>()); }
 
   Status send(Peer to, Tag tag, ConstIoVec data, const SendOptions& options) override {

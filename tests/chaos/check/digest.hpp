@@ -19,7 +19,7 @@ struct MessageRun {
     succeeded,
     did_not_happen,
     taken,              ///< Found whole in the receiver's memory, or discarded by it.
-    perhaps_discarded,  ///< Its discard did not succeed, or it was put back whole and then lost with its session.
+    perhaps_discarded,  ///< Its discard did not succeed.
   };
 
   IncarnationId sender = 0;

@@ -19,8 +19,7 @@ class MessageDigester {
   /// In the order of posting.
   void add(const Entry& entry) {
     if (is_send(entry.kind) && entry.kind != Kind::oversized) sent(entry);
-    const bool was_put_back = entry.kind == Kind::receive && entry.slot == kEitherSideSlot && entry.incarnation != 0;
-    if ((entry.kind == Kind::discard || was_put_back) && !entry.succeeded())
+    if (entry.kind == Kind::discard && !entry.succeeded())
       mark(entry.incarnation, own_rank(), Fate::perhaps_discarded, entry);
     if ((is_receive(entry.kind) || entry.kind == Kind::discard) && entry.succeeded() && entry.incarnation != 0)
       taken(entry);

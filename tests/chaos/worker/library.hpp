@@ -19,7 +19,6 @@ struct Features {
   bool overlapping_receives = false;  ///< Several receives that match the same message keep the order of their posting.
   bool events = false;
   bool hears_of_restarts = false;
-  bool withdraws_receives = false;  ///< The receive for either side may put a message back, and then fail in its place.
 };
 
 /// How many operations have ended, other than injects.

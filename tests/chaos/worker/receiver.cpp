@@ -83,9 +83,6 @@ void Receiver::complete(Entry& entry, const Completion& done) {
     entry.sequence = done.tag & kSequenceBits;
   }
   const Instant message_posted = is_receive(entry.kind) && done.status.ok() ? inspect(entry, done) : 0;
-  if (shop_.features.withdraws_receives && entry.slot == kEitherSideSlot && blames_peer(done.status.code())) {
-    name_lost_message(entry);
-  }
   shop_.end(entry, done.status);
   if (is_receive(entry.kind)) {
     entry.value = message_posted;
@@ -121,15 +118,6 @@ Instant Receiver::inspect(Entry& entry, const Completion& done) const {
   entry.size = stamp->size;
   entry.lane = stamp->lane;
   return stamp->posted;
-}
-
-// Its send has rightly succeeded if a withdrawn attempt had all of it.
-void Receiver::name_lost_message(Entry& entry) const {
-  const Bytes bytes = buffer(entry.slot, slots_[entry.slot].turn);
-  if (const std::optional<Stamp> stamp = whole_payload(bytes, rank_of(shop_.incarnation()))) {
-    entry.incarnation = stamp->incarnation;
-    entry.sequence = stamp->sequence;
-  }
 }
 
 void Receiver::retire_buffer(Entry& entry) {

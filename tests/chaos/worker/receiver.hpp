@@ -27,7 +27,6 @@ class Receiver {
   Bytes buffer(std::uint8_t index, bool turn) const;
   /// Returns when the message was posted, or 0 if it does not say.
   Instant inspect(Entry& entry, const Completion& done) const;
-  void name_lost_message(Entry& entry) const;
   void retire_buffer(Entry& entry);
 
   Workshop& shop_;

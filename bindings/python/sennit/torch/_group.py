@@ -245,4 +245,4 @@ class ProcessGroup(dist.ProcessGroup):
 
     def _receive(self, kind: type[Receive], name: str, tensors: Any, peer: int, tag: int) -> Operation:
         channel, out = self._channel, Flat(_one(tensors), read=False)
-        return kind(channel, name, channel.job.receive(peer, channel.tag_for(tag), out.array.view("u1")), out)
+        return kind(channel, name, channel.job.receive(peer, channel.tag_for(tag), out.array.view("u1"), keep_posted=True), out)

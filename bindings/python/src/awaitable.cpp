@@ -1,0 +1,188 @@
+#include "awaitable.hpp"
+
+#include "bindings.hpp"
+
+namespace sennit::python {
+namespace {
+
+class AwaitedOperation final : public Awaitable {
+ public:
+  AwaitedOperation(EndpointHandle& owner, Requests::Handle operation)
+      : Awaitable(owner), operation_(std::move(operation)) {}
+
+  bool look() override { return operation_->completion.has_value(); }
+  const std::optional<Completion>& result() const override { return operation_->completion; }
+  Requests::Topic topic() const override { return operation_.get(); }
+
+ private:
+  Requests::Handle operation_;
+};
+
+class AwaitedReceive final : public Awaitable {
+ public:
+  AwaitedReceive(EndpointHandle& owner, std::shared_ptr<Receive> receive, bool keep_posted)
+      : Awaitable(owner), receive_(std::move(receive)), keep_posted_(keep_posted) {}
+  ~AwaitedReceive() override {
+    if (owner().inherited()) return;
+    owner().receives.drop(*receive_);
+    owner().requests.release_garbage();
+  }
+
+  bool look() override {
+    if (!receive_->result) owner().queue();  // Throws in a forked child.
+    const bool ended = owner().receives.look(*receive_);
+    owner().requests.release_garbage();
+    return ended;
+  }
+  const std::optional<Completion>& result() const override { return receive_->result; }
+  void unsee() override {
+    if (waiters_ == 0 && !keep_posted_ && !owner().inherited()) owner().receives.unsee(*receive_);
+  }
+  bool cancel() override {
+    owner().queue();
+    const bool canceled = owner().receives.cancel(*receive_);
+    owner().requests.release_garbage();
+    return canceled;
+  }
+  Requests::Topic topic() const override { return static_cast<PendingOperation*>(receive_.get()); }
+
+  bool wait(Duration timeout) override {
+    begin_wait();
+    bool ended = false;
+    try {
+      ended = poll(timeout) || is_too_late_to_give_up();
+    } catch (const std::exception&) {
+      end_wait();
+      await_landing();
+      throw;
+    }
+    end_wait();
+    await_landing();
+    return ended;
+  }
+  void begin_wait() override { ++waiters_; }
+  void end_wait() override {
+    if (--waiters_ == 0 && !keep_posted_) give_up();
+  }
+  bool is_landing() const override {
+    return receive_->returning && receive_->stage == Receive::Stage::landing && !receive_->spare && receive_->buffer &&
+           !owner().inherited();
+  }
+  void close() override {
+    if (waiters_ == 0) give_up();
+    await_landing();
+  }
+
+ private:
+  /// For a wait that has timed out. If the receive has matched, this waits for the rest of its message, and shows it.
+  bool is_too_late_to_give_up() {
+    if (waiters_ != 1 || keep_posted_ || receive_->returning) return false;
+    owner().receives.stop_matching(*receive_);
+    owner().requests.wait(kForever, [&] { return receive_->stage != Receive::Stage::landing; });
+    return look();
+  }
+  void give_up() {
+    if (owner().inherited()) return;
+    owner().receives.give_up(*receive_);
+    owner().requests.release_garbage();
+  }
+  /// No signal ends this: the caller will take the buffer to be its own again.
+  void await_landing() {
+    while (is_landing()) owner().requests.take_or_follow(kSignalCheckPeriod);
+  }
+
+  std::shared_ptr<Receive> receive_;
+  bool keep_posted_;
+  int waiters_ = 0;
+};
+
+class AwaitedWrite final : public Awaitable {
+ public:
+  using Awaitable::Awaitable;
+
+  bool look() override {
+    if (result_) return true;
+    std::deque<Completion>& writes = owner().requests.writes();
+    if (epoch_ != owner().requests.epoch()) {
+      fail(owner().requests.revocation());
+    } else if (!writes.empty()) {
+      result_ = writes.front();
+      writes.pop_front();
+    } else if (const Status health = owner().health(); !health.ok()) {
+      fail(health == Errc::closed ? Errc::canceled : health);
+    }
+    return result_.has_value();
+  }
+  const std::optional<Completion>& result() const override { return result_; }
+  void unsee() override {
+    if (!result_ || !result_->status.ok() || epoch_ != owner().requests.epoch() || owner().inherited()) return;
+    owner().requests.writes().push_front(*result_);
+    result_.reset();
+    owner().requests.wake(topic());
+  }
+  bool cancel() override {
+    if (result_) return false;
+    fail(Errc::canceled);
+    owner().requests.wake(topic());
+    return true;
+  }
+  Requests::Topic topic() const override { return &owner().requests.writes(); }
+
+ private:
+  void fail(Status status) { result_ = {.status = status, .operation = Operation::remote_write}; }
+
+  std::uint32_t epoch_ = owner().requests.epoch();
+  std::optional<Completion> result_;
+};
+
+}  // namespace
+
+bool Awaitable::poll(Duration timeout) {
+  return owner_.requests.wait(timeout, [this] { return look(); });
+}
+
+std::unique_ptr<Awaitable> await_operation(EndpointHandle& owner, Requests::Handle operation) {
+  return std::make_unique<AwaitedOperation>(owner, std::move(operation));
+}
+
+std::unique_ptr<Awaitable> await_receive(EndpointHandle& owner, std::shared_ptr<Receive> receive, bool keep_posted) {
+  owner.requests.prepare_to_post();
+  receive->epoch = owner.requests.epoch();
+  auto awaited = std::make_unique<AwaitedReceive>(owner, receive, keep_posted);
+  owner.receives.enter(*receive);
+  return awaited;
+}
+
+std::unique_ptr<Awaitable> await_write(EndpointHandle& owner) {
+  owner.requests.prepare_to_post();
+  const InUse use(owner);
+  if (owner.requests.writes().empty()) owner.health().check();
+  return std::make_unique<AwaitedWrite>(owner);
+}
+
+void define_requests(py::module_& module) {
+  py::class_<Alarm, std::shared_ptr<Alarm>>(module, "Alarm")
+      .def(py::init<>())
+      .def("descriptor", &Alarm::descriptor)
+      .def("first", &Alarm::first)
+      .def("pop", &Alarm::pop);
+  py::class_<Awaitable>(module, "Request")
+      .def_property_readonly("completion", [](const Awaitable& self) { return self.result(); })
+      .def("look", &Awaitable::look)
+      .def("done", [](Awaitable& self) { return self.poll(Duration::zero()); })
+      .def("wait", [](Awaitable& self, double timeout) { return self.wait(timeout_from_seconds(timeout)); })
+      .def("unsee", &Awaitable::unsee)
+      .def("cancel", &Awaitable::cancel)
+      .def("close", &Awaitable::close)
+      .def("begin_wait", &Awaitable::begin_wait)
+      .def("end_wait", &Awaitable::end_wait)
+      .def("is_landing", &Awaitable::is_landing)
+      .def("subscribe",
+           [](Awaitable& self, std::shared_ptr<Alarm> alarm, Alarm::Token token) {
+             self.owner().requests.subscribe(self.topic(), std::move(alarm), token);
+           })
+      .def("unsubscribe",
+           [](Awaitable& self, Alarm::Token token) { self.owner().requests.unsubscribe(self.topic(), token); });
+}
+
+}  // namespace sennit::python

@@ -1,0 +1,48 @@
+// What Python holds of an operation, and waits for. There is one class for each way in which a wait can give up.
+#pragma once
+
+#include "receives.hpp"
+
+namespace sennit::python {
+
+class Awaitable {
+ public:
+  /// `owner` must outlive it.
+  explicit Awaitable(EndpointHandle& owner) : owner_(owner) {}
+  Awaitable(const Awaitable&) = delete;
+  virtual ~Awaitable() = default;
+
+  /// Whether it has ended. If so, `result` is the program's from now on.
+  virtual bool look() = 0;
+  virtual const std::optional<Completion>& result() const = 0;
+  /// Undoes the look that gave the result.
+  virtual void unsee() {}
+  virtual bool cancel() { return false; }
+  virtual Requests::Topic topic() const = 0;
+
+  /// Looks until it has ended, and gives up after the timeout or an exception. Returns whether it has ended.
+  virtual bool wait(Duration timeout) { return poll(timeout); }
+  /// The same, and never gives up.
+  bool poll(Duration timeout);
+  /// These surround a wait in an event loop, which must then go on for as long as `is_landing`.
+  virtual void begin_wait() {}
+  virtual void end_wait() {}
+  /// Whether a message is still landing in the buffer of a receive that was given up.
+  virtual bool is_landing() const { return false; }
+  /// Gives up at once, unless somebody is waiting for it.
+  virtual void close() {}
+
+  EndpointHandle& owner() const { return owner_; }
+
+ private:
+  EndpointHandle& owner_;
+};
+
+/// A send, discard, read, write or atomic, which goes on whoever gives up.
+std::unique_ptr<Awaitable> await_operation(EndpointHandle& owner, Requests::Handle operation);
+/// Posts a receive or peek. Unless `keep_posted`, the last wait that ends without its result withdraws it.
+std::unique_ptr<Awaitable> await_receive(EndpointHandle& owner, std::shared_ptr<Receive> receive, bool keep_posted);
+/// The next remote write with immediate data. Nothing is posted, and the write is taken only as it is shown.
+std::unique_ptr<Awaitable> await_write(EndpointHandle& owner);
+
+}  // namespace sennit::python

@@ -1,0 +1,327 @@
+#include "bindings.hpp"
+
+namespace sennit::python {
+namespace {
+
+using Kind = Receive::Kind;
+
+// Pages that no message reaches are never touched.
+void use_spare(Receive& receive, std::size_t size) {
+  receive.spare = std::make_unique_for_overwrite<std::byte[]>(size);
+  receive.room = {receive.spare.get(), size};
+}
+
+ConstBytes message_of(const Receive& receive) {
+  return receive.room.first(std::min(receive.completion.value().size, receive.room.size()));
+}
+
+bool has_message(const Receive& receive) {
+  return receive.completion && receive.completion->status.ok() && receive.kind != Kind::looking_peek;
+}
+
+bool has_lost_peer(const Receive& receive) {
+  return receive.completion && is_peer_failure(receive.completion->status.code());
+}
+
+std::shared_ptr<Buffer> view_for(const Receive& receive) {
+  return receive.memory ? std::make_shared<Buffer>(receive.memory, Buffer::write) : nullptr;
+}
+
+}  // namespace
+
+void Receives::enter(Receive& receive) {
+  std::shared_ptr<Buffer> view = view_for(receive);
+  const InUse use(owner_);
+  if (receive.stage != Stage::withdrawn || receive.result) return;
+  if (receive.epoch != owner_.requests.epoch()) owner_.requests.revocation().check();
+  if (receive.kind == Kind::of_claimed && receive.order != 0) {  // The claim is used up.
+    if (!receive.pattern.names_peer()) receive.pattern.source = owner_.peers().insert(receive.claimed.value().address);
+    receive.kind = Kind::plain;
+  }
+  receive.room = view ? view->bytes() : Bytes{};
+  if (!receive.room.empty() && receive.counter.is_none()) {
+    if (occupants_of(receive.room).empty()) {
+      occupants_.emplace(receive.room.data(), &receive);
+    } else {
+      use_spare(receive, receive.room.size());
+    }
+  }
+  receive.buffer = std::move(view);
+  receive.order = ++entered_;
+  receive.stage = Stage::unposted;
+  unseen_.emplace(receive.order, &receive);
+  if (!must_wait(receive)) post(receive).check();
+}
+
+/// If the library refuses, the receive is withdrawn, so that the next look is refused in the same way.
+Status Receives::post(Receive& receive) {
+  Endpoint& endpoint = owner_.endpoint();
+  const auto [source, tag, ignore] = receive.pattern;
+  const ReceiveOptions options{.context = &receive, .ignore = ignore, .counter = counter_from(receive.counter)};
+  const PeekAction action = receive.kind == Kind::claiming_peek ? PeekAction::claim : PeekAction::look;
+  owner_.requests.expect(receive.shared_from_this());
+  const Status status = receive.is_peek() ? endpoint.peek(source, tag, action, options)
+                        : receive.kind == Kind::plain
+                            ? endpoint.receive(source, tag, receive.room, options)
+                            : endpoint.receive_claimed(receive.claimed.value().claim, receive.room, options);
+  receive.stage = Stage::posted;
+  if (!status.ok()) {
+    owner_.requests.forget(receive);
+    leave(receive);
+  }
+  return status;
+}
+
+bool Receives::unpost(Receive& receive) {
+  const bool withdrawn = owner_.endpoint().withdraw(&receive);
+  if (withdrawn) owner_.requests.forget(receive);
+  receive.stage = withdrawn ? Stage::unposted : Stage::landing;
+  return withdrawn;
+}
+
+/// Takes a receive that the library does not have out of all tables. It is withdrawn, unless it keeps a completion.
+void Receives::leave(Receive& receive) {
+  unseen_.erase(receive.order);
+  vacate(receive);
+  receive.room = {};
+  receive.spare.reset();
+  receive.stage = receive.completion ? Stage::ended : Stage::withdrawn;
+  if (receive.buffer) owner_.requests.let_go(std::move(receive.buffer));
+}
+
+bool Receives::look(Receive& receive) {
+  if (!receive.result && receive.stage == Stage::withdrawn) enter(receive);
+  if (receive.result || receive.returning) return receive.result.has_value();
+  const bool of_this_epoch = receive.epoch == owner_.requests.epoch();
+  if (!of_this_epoch && receive.stage != Stage::ended) owner_.requests.revocation().check();
+  if (receive.stage == Stage::unposted && receive.is_peek() && !must_wait(receive)) post(receive).check();
+  if (is_withheld(receive)) return false;
+
+  PolledPeers& polled_peers = owner_.polled_peers;
+  const bool found_nothing = receive.completion && receive.completion->status == Errc::no_message;
+  const Completion* failure = of_this_epoch ? polled_peers.failure_for(receive.pattern, receive.is_peek()) : nullptr;
+  if (failure != nullptr && (found_nothing || (receive.stage == Stage::posted && unpost(receive)))) {
+    show_failure(receive, failure->status, failure->address);
+  } else if (receive.stage == Stage::ended && copy_from_spare(receive)) {
+    if (found_nothing && of_this_epoch) polled_peers.polled_in_vain(receive.pattern, true);
+    show(receive, receive.completion.value());
+  }
+  if (receive.result && of_this_epoch && is_peer_failure(receive.result->status.code())) {
+    polled_peers.told(receive.pattern);
+  }
+  return receive.result.has_value();
+}
+
+void Receives::show(Receive& receive, Completion completion) {
+  receive.result = completion;
+  if (!receive.returning) leave(receive);
+}
+
+void Receives::show_failure(Receive& receive, Status status, const Address& address) {
+  if (Counter* counter = counter_from(receive.counter)) counter->add(0, 1);
+  show(receive, {.tag = receive.pattern.tag,
+                 .peer = receive.pattern.source,
+                 .address = address,
+                 .status = status,
+                 .operation = receive.is_peek() ? Operation::peek : Operation::receive});
+  owner_.requests.wake(&receive);
+}
+
+void Receives::unsee(Receive& receive) {
+  std::shared_ptr<Buffer> view = view_for(receive);
+  if (!receive.result || !receive.result->status.ok() || receive.epoch != owner_.requests.epoch()) return;
+  receive.result.reset();
+  receive.room = view ? view->bytes() : Bytes{};
+  receive.buffer = std::move(view);
+  give_up(receive);
+}
+
+bool Receives::cancel(Receive& receive) {
+  if (receive.result || receive.epoch != owner_.requests.epoch()) return false;
+  if (receive.stage == Stage::posted) unpost(receive);
+  if (!receive.returning && (receive.stage == Stage::landing || receive.stage == Stage::ended)) return false;
+  show_failure(receive, Errc::canceled, owner_.peers().address_of(receive.pattern.source).value_or(Address{}));
+  return true;
+}
+
+void Receives::stop_matching(Receive& receive) {
+  if (receive.stage != Stage::posted || receive.epoch != owner_.requests.epoch()) return;
+  // First, so that the peer's silence is never forgotten.
+  if (receive.kind == Kind::plain) owner_.polled_peers.polled_in_vain(receive.pattern, false);
+  unpost(receive);
+}
+
+void Receives::give_up(Receive& receive) {
+  if (receive.result || receive.returning || receive.epoch != owner_.requests.epoch()) return;
+  stop_matching(receive);
+  if (receive.stage == Stage::withdrawn || receive.stage == Stage::unposted) return leave(receive);
+  returning_.push_back(receive.shared_from_this());
+  receive.returning = true;
+  return_messages();
+}
+
+// The counter of a counted receive tells the program of its message, so that receive goes on.
+void Receives::drop(Receive& receive) noexcept {
+  try {
+    if (receive.counter.is_none()) give_up(receive);
+  } catch (const std::exception&) {
+    owner_.endpoint().abort(Errc::out_of_resources);  // As in `put_back`.
+  }
+  if (receive.returning) return;
+  unseen_.erase(receive.order);
+  vacate(receive);
+}
+
+/// Whether the receive is to stay unposted for now. A plain one does so only if a message that is on its way back is
+/// due to it. Otherwise a peer's send could wait for it while no thread takes completions.
+bool Receives::must_wait(const Receive& receive) const {
+  if (returning_.empty()) return false;
+  if (receive.is_peek()) {
+    return std::ranges::any_of(returning_, [&](const auto& each) { return each->pattern.overlaps(receive.pattern); });
+  }
+  const auto due = std::ranges::count_if(returning_, [&](const auto& each) {
+    return each->pattern == receive.pattern && each->kind != Kind::looking_peek;
+  });
+  const auto waiting = std::ranges::count_if(unseen_, [&](const auto& each) {
+    return each.second->stage == Stage::unposted && each.second->pattern == receive.pattern;
+  });
+  return receive.may_start_over() && waiting <= due;
+}
+
+bool Receives::is_withheld(const Receive& receive) const {
+  return std::ranges::any_of(
+      returning_, [&](const auto& given_up) { return std::ranges::count(affected_by(*given_up), &receive) != 0; });
+}
+
+/// The later receives that could match its message, or one that those would give back in turn. They are in order.
+std::vector<Receive*> Receives::affected_by(const Receive& given_up) const {
+  std::vector<Receive*> affected;
+  std::set<Pattern> patterns{given_up.pattern};
+  for (auto entry = unseen_.upper_bound(given_up.order); entry != unseen_.end(); ++entry) {
+    Receive& later = *entry->second;
+    const auto overlaps = [&](const Pattern& pattern) { return pattern.overlaps(later.pattern); };
+    if (!later.may_start_over() || std::ranges::none_of(patterns, overlaps)) continue;
+    patterns.insert(later.pattern);
+    affected.push_back(&later);
+  }
+  return affected;
+}
+
+bool Receives::return_messages() {
+  const std::size_t before = returning_.size();
+  for (auto entry = returning_.begin(); entry != returning_.end();) {
+    if (try_to_return(**entry)) {
+      owner_.requests.let_go(std::move(*entry));
+      entry = returning_.erase(entry);
+      owner_.requests.wake_all();
+    } else {
+      ++entry;
+    }
+  }
+  return returning_.size() != before;
+}
+
+/// Returns false if it has to wait for a completion.
+bool Receives::try_to_return(Receive& given_up) {
+  if (given_up.stage != Stage::ended || start_unclaiming(given_up)) return false;
+  if (given_up.buffer && !given_up.spare) {  // The program may use its buffer from here on.
+    set_aside(given_up);
+    owner_.requests.wake_all();
+  }
+  const std::vector<Receive*> affected = affected_by(given_up);
+  bool settled = true;
+  if (has_message(given_up)) {
+    if (std::ranges::count(affected, Stage::landing, &Receive::stage) != 0) return false;
+    // The last first, so that none takes a message that arrives meanwhile in place of an earlier one.
+    for (auto later = affected.rbegin(); later != affected.rend(); ++later) {
+      if ((*later)->stage == Stage::posted) settled &= unpost(**later);
+    }
+    if (settled && put_back(given_up)) {
+      for (Receive* later : affected) start_over(*later);
+    }
+  } else if (has_lost_peer(given_up)) {
+    owner_.polled_peers.polled_in_vain(given_up.pattern, given_up.is_peek(), &given_up.completion.value());
+  }
+  for (Receive* later : affected) {
+    if (later->stage == Stage::unposted && !post(*later).ok()) owner_.requests.wake(later);
+  }
+  if (!settled) return false;
+  if (has_message(given_up)) given_up.completion.reset();  // The program has had the library discard it.
+  given_up.returning = false;
+  leave(given_up);
+  return true;
+}
+
+/// A claim cannot be undone, so its message is received, and then put back like any other.
+bool Receives::start_unclaiming(Receive& peek) {
+  if (!has_message(peek) || peek.completion.value().operation != Operation::peek) return false;
+  use_spare(peek, peek.completion.value().message_size);
+  const Claim claim = peek.completion.value().claim;
+  peek.completion.reset();
+  owner_.requests.expect(peek.shared_from_this());
+  if (owner_.endpoint().receive_claimed(claim, peek.room, {.context = &peek}).ok()) {
+    peek.stage = Stage::landing;
+    return true;
+  }
+  owner_.requests.forget(peek);
+  return false;
+}
+
+bool Receives::put_back(Receive& receive) {
+  const Status status = owner_.endpoint().put_back(receive.completion.value(), message_of(receive));
+  // No message may vanish in silence. This is what the library does when a pass runs out of memory.
+  if (status == Errc::out_of_resources) owner_.endpoint().abort(status);
+  if (!status.ok()) return false;
+  if (Counter* counter = counter_from(receive.counter)) counter->add(~std::uint64_t{0});  // It takes its count back.
+  receive.completion.reset();
+  return true;
+}
+
+/// Makes an affected receive that has ended `unposted`, unless it has a result that cannot be had again.
+void Receives::start_over(Receive& receive) {
+  if (has_lost_peer(receive) && receive.pattern.names_peer()) {
+    owner_.polled_peers.polled_in_vain(receive.pattern, false, &receive.completion.value());
+    receive.completion.reset();
+  } else if (!has_message(receive) || !put_back(receive)) {
+    return;
+  }
+  receive.stage = Stage::unposted;
+}
+
+std::vector<Receive*> Receives::occupants_of(ConstBytes bytes) const {
+  std::vector<Receive*> found;
+  for (auto entry = std::reverse_iterator(occupants_.lower_bound(bytes.data() + bytes.size()));
+       entry != occupants_.rend() && std::greater()(entry->first + entry->second->room.size(), bytes.data()); ++entry) {
+    found.push_back(entry->second);
+  }
+  return found;
+}
+
+void Receives::vacate(Receive& receive) {
+  const auto entry = occupants_.find(receive.room.data());
+  if (entry != occupants_.end() && entry->second == &receive) occupants_.erase(entry);
+}
+
+void Receives::set_aside(Receive& receive) {
+  const ConstBytes message = message_of(receive);
+  vacate(receive);
+  use_spare(receive, receive.room.size());
+  std::ranges::copy(message, receive.room.begin());
+}
+
+/// Returns false if a withdrawn receive's message is still landing in the buffer.
+bool Receives::copy_from_spare(Receive& receive) {
+  if (!receive.spare || !receive.buffer) return true;
+  const Bytes target = receive.buffer->bytes();
+  for (Receive* occupant : occupants_of(target)) {
+    if (occupant->stage == Stage::ended) {
+      set_aside(*occupant);
+    } else if (occupant->returning) {
+      return false;
+    }
+  }
+  std::ranges::copy(message_of(receive), target.begin());
+  return true;
+}
+
+}  // namespace sennit::python

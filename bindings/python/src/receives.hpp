@@ -1,0 +1,99 @@
+// Receives and peeks, which must not swallow a message when the program gives up on them.
+//
+// A result is the program's once `look` has shown it. Until then `give_up` *withdraws* the receive: the library forgets
+// it or, if it has matched, takes its message back (`Endpoint::put_back`). Nothing here keeps or matches a message for
+// another receive. Two rules hide that the withdrawn receive was ever posted:
+//
+// - Later receives that could have had its message show nothing until that is back. Then they give back what they have
+//   matched, and are posted again, in their order.
+// - A receive whose buffer holds, or may come to hold, another's unseen message lands in spare memory. It is copied
+//   when it is shown, once the other's message has been set aside.
+//
+// No method blocks or gives up the GIL, and only `enter` and `unsee` may run Python code, before they change anything.
+#pragma once
+
+#include "polled_peers.hpp"
+
+namespace sennit::python {
+
+struct Receive : PendingOperation, std::enable_shared_from_this<Receive> {
+  enum class Kind : std::uint8_t { plain, of_claimed, looking_peek, claiming_peek };
+  enum class Stage : std::uint8_t {
+    withdrawn,
+    unposted,  ///< It has its place among the unseen receives, and the library is yet to have it, or to have it again.
+    posted,
+    landing,  ///< The library has refused to withdraw it, so its completion is on the way.
+    ended,
+  };
+
+  void ended(EndpointHandle&) override { stage = Stage::ended; }
+  bool is_peek() const { return kind == Kind::looking_peek || kind == Kind::claiming_peek; }
+  /// Whether nothing of its message can be known to the program before it is shown, so that it may swap it for another.
+  bool may_start_over() const { return kind == Kind::plain && counter.is_none() && !returning; }
+
+  Kind kind = Kind::plain;
+  Pattern pattern;
+  std::optional<Completion> claimed;  ///< The peek whose message it receives.
+  py::object memory;                  ///< What `buffer` is a view of. It is null for a peek.
+  std::uint32_t epoch = 0;
+
+  Stage stage = Stage::withdrawn;
+  std::uint64_t order = 0;  ///< Counts up with each `enter`.
+  bool returning = false;   ///< It was given up too late, and its message has yet to go back.
+  Bytes room;               ///< Where its message lands: `buffer` or `spare`.
+  std::unique_ptr<std::byte[]> spare;
+  std::optional<Completion> result;  ///< What the program has been shown.
+};
+
+class Receives {
+ public:
+  explicit Receives(EndpointHandle& owner) : owner_(owner) {}
+
+  /// Posts a receive that is new or withdrawn. Throws `Error` if that is refused.
+  void enter(Receive& receive);
+  /// Returns whether the receive has a `result`, and gives it one if it can. Posts it again if it was withdrawn.
+  bool look(Receive& receive);
+  /// Takes back a message that `look` has shown, but which an exception has kept from the program.
+  void unsee(Receive& receive);
+  /// Gives it the result `canceled`, and returns true, unless it has matched.
+  bool cancel(Receive& receive);
+  /// The first step of `give_up`. Afterwards the receive is `landing` if it is too late for that.
+  void stop_matching(Receive& receive);
+  void give_up(Receive& receive);
+  /// Call when nobody can look at the receive any more.
+  void drop(Receive& receive) noexcept;
+  /// Puts back the messages of withdrawn receives, as far as they have landed. Call it after each batch of completions.
+  /// Returns whether it has done with any receive, which may have brought new completions.
+  bool return_messages();
+
+ private:
+  using Stage = Receive::Stage;
+
+  Status post(Receive& receive);
+  bool unpost(Receive& receive);
+  void leave(Receive& receive);
+  void show(Receive& receive, Completion completion);
+  void show_failure(Receive& receive, Status status, const Address& address);
+
+  bool must_wait(const Receive& receive) const;
+  bool is_withheld(const Receive& receive) const;
+  std::vector<Receive*> affected_by(const Receive& given_up) const;
+  bool try_to_return(Receive& given_up);
+  bool start_unclaiming(Receive& peek);
+  bool put_back(Receive& receive);
+  void start_over(Receive& receive);
+
+  std::vector<Receive*> occupants_of(ConstBytes bytes) const;
+  void vacate(Receive& receive);
+  void set_aside(Receive& receive);
+  bool copy_from_spare(Receive& receive);
+
+  EndpointHandle& owner_;
+  std::uint64_t entered_ = 0;
+  std::map<std::uint64_t, Receive*> unseen_;  ///< By `order`.
+  std::vector<std::shared_ptr<Receive>> returning_;
+  /// The unseen receives that land in the program's own buffers, by where those start. None overlaps another.
+  std::map<const std::byte*, Receive*> occupants_;
+};
+
+}  // namespace sennit::python
