@@ -36,7 +36,7 @@ RECIPES = {
     "sennit": (["sennit", "night"], {}),
     "sennit-plugin": (["night-libfabric", "--provider=sennit"], PLUGIN),
     "sennit-mpi": (["night-mpi"], MPI_SENNIT),
-    "sennit-mpirun": (["night-mpi"], {**MPI_SENNIT, "FI_SENNIT_COMPLETION": "inject"}),  # as `sennit mpirun` sets it
+    "sennit-mpirun": (["night-mpi"], {**MPI_SENNIT, "FI_SENNIT_COMPLETION": "inject"}),  # as with --buffered-sends
     "mpi-tcp": (["night-mpi"], MPI_TCP),
     "mpi-ucx": (["night-mpi", "--flush-fetches"], MPI_UCX),
     "mpi-net": (["night-mpi"], {**MPI_OFI, **NET, "OMPI_MCA_opal_common_ofi_provider_include": "net"}),

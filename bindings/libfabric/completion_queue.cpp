@@ -4,7 +4,7 @@
 
 #include "bindings/libfabric/address_vector.hpp"
 #include "bindings/libfabric/entry.hpp"
-#include "bindings/libfabric/open_mpi.hpp"
+#include "bindings/libfabric/mpi.hpp"
 #include "bindings/libfabric/provider.hpp"
 #include "bindings/libfabric/waiting.hpp"
 
@@ -32,10 +32,15 @@ bool is_inject(const Completion& completion) {
   return (completion.label & label::kInjected) != 0 || completion.buffered;
 }
 
-/// An inject claims nothing, so it need not report what its receiver chose to do. No other provider can report that,
-/// and clients written for them crash on an error entry without a context.
+/// Whether the client cannot tell which of its operations this is. Open MPI answers a synchronous send with such a one.
+bool is_anonymous(const Completion& completion, bool of_mpi) {
+  return is_inject(completion) || (of_mpi && completion.context == nullptr);
+}
+
+/// Whether a send failed by what its receiver chose to do. An inject claims nothing, so it need not report that. No
+/// other provider can, and clients written for them crash on an error entry without a context.
 bool is_receivers_affair(const Completion& completion) {
-  return is_inject(completion) && completion.operation == Operation::send &&
+  return completion.operation == Operation::send &&
          (completion.status == Errc::truncated || completion.status == Errc::peer_closed);
 }
 
@@ -197,10 +202,20 @@ ssize_t CompletionQueue::deliver_held(std::span<Entry> entries, fi_addr_t* sourc
 void CompletionQueue::hold(std::span<const Completion> polled) {
   const std::lock_guard lock(mutex_);
   for (const Completion& completion : polled) {
-    if (!completion.status.ok() && !is_routine(completion)) log(FI_LOG_WARN, completion.describe());
-    if (!is_receivers_affair(completion)) held_.push_back(completion);
+    if (!completion.status.ok() && !is_routine(completion)) tell_of(completion);
+    if (!is_receivers_affair(completion) || !is_anonymous(completion, domain_->serves_mpi()))
+      held_.push_back(completion);
   }
   held_changed();
+}
+
+void CompletionQueue::tell_of(const Completion& failure) const {
+  const std::string text = failure.describe();
+  log(FI_LOG_WARN, text);
+  if (is_receivers_affair(failure) || failure.status == Errc::truncated) return;
+  if (domain_->serves_mpi() && failure.operation == Operation::send) end_mpi_job(text);
+  // Few clients expect an inject to fail, or look for that as they close. MPI shows no more than a number.
+  if (is_inject(failure) || domain_->serves_mpi()) show_once(text);
 }
 
 std::size_t CompletionQueue::hold_a_batch() {
@@ -223,10 +238,9 @@ ssize_t CompletionQueue::read_error(fi_cq_err_entry* entry, std::uint64_t /*flag
   const Completion failure = held_.front();
   held_.pop_front();
   held_changed();
-  if (is_inject(failure)) {
-    show_once(failure.describe());  // Few clients expect this entry, and so explain it.
-    if (open_mpi_is_client()) return -to_fi_errno(failure.status.code());  // It ends the job in good order for this.
-  }
+  // Open MPI would crash on the entry, and ends the job in good order for this.
+  if (failure.context == nullptr && domain_->serves_mpi() && open_mpi_is_client())
+    return -to_fi_errno(failure.status.code());
   fill(*entry, failure);
   entry->olen = failure.status == Errc::truncated ? std::max(failure.message_size, failure.size) - failure.size : 0;
   entry->err = to_fi_errno(failure.status.code());

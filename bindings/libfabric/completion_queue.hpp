@@ -55,6 +55,8 @@ class CompletionQueue : public Object<CompletionQueue, fid_cq, FI_CLASS_CQ> {
   template <class Entry>
   ssize_t deliver_held(std::span<Entry> entries, fi_addr_t* sources);
   void hold(std::span<const Completion> polled);
+  /// Logs a failure, and prints it or ends the job where the client would pass it over.
+  void tell_of(const Completion& failure) const;
   std::size_t hold_a_batch();
   /// Tells every kind of reader whether entries are held now. Call it with the lock, after changing `held_`.
   void held_changed();

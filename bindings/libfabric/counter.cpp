@@ -5,9 +5,6 @@
 namespace sennit::plugin {
 namespace {
 
-std::uint64_t read_value(Counter& counter) { return counter.native().value(); }
-std::uint64_t read_errors(Counter& counter) { return counter.native().errors(); }
-
 int add_value(Counter& counter, std::uint64_t count) {
   counter.native().add(count);
   return 0;
@@ -32,8 +29,8 @@ int wait_for(Counter& counter, std::uint64_t threshold, int timeout_ms) {
 
 fi_ops_cntr table = {
     .size = sizeof(fi_ops_cntr),
-    .read = Call<&read_value>::from_c,
-    .readerr = Call<&read_errors>::from_c,
+    .read = Call<&Counter::read_value>::from_c,
+    .readerr = Call<&Counter::read_errors>::from_c,
     .add = Call<&add_value>::from_c,
     .set = Call<&set<&sennit::Counter::set_value>>::from_c,
     .wait = Call<&wait_for>::from_c,
@@ -47,6 +44,12 @@ Counter::Counter(Domain& domain, const fi_cntr_attr& attributes, void* context)
     : Object(context), domain_(domain), native_(domain.native()) {
   ops = &table;
   check_wait_object(attributes.wait_obj);
+}
+
+bool Counter::prepare_to_sleep() {
+  const std::uint64_t value = native_.value(), errors = native_.failures().first;
+  const bool same_value = value_seen_.exchange(value) == value;
+  return errors_seen_.exchange(errors) == errors && same_value;
 }
 
 int Counter::control(int command, void* argument) { return describe_wait_object(native_, command, argument); }

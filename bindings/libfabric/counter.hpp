@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "bindings/libfabric/domain.hpp"
 #include "sennit/counter.hpp"
 
@@ -14,9 +16,15 @@ class Counter : public Object<Counter, fid_cntr, FI_CLASS_CNTR> {
   const Domain& domain() const { return *domain_.get(); }
   sennit::Counter& native() { return native_; }
 
+  std::uint64_t read_value() { return value_seen_ = native_.value(); }
+  std::uint64_t read_errors() { return errors_seen_ = native_.errors(); }
+  /// Returns false, once, if a count has changed since the client read it. Any later change wakes the descriptor.
+  bool prepare_to_sleep();
+
  private:
   Use<Domain> domain_;
   sennit::Counter native_;
+  std::atomic<std::uint64_t> value_seen_ = 0, errors_seen_ = 0;
 };
 
 }  // namespace sennit::plugin

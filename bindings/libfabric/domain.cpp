@@ -6,6 +6,7 @@
 #include "bindings/libfabric/counter.hpp"
 #include "bindings/libfabric/endpoint.hpp"
 #include "bindings/libfabric/memory_region.hpp"
+#include "bindings/libfabric/mpi.hpp"
 #include "bindings/libfabric/poll_set.hpp"
 #include "bindings/libfabric/socket_address.hpp"
 
@@ -54,7 +55,8 @@ Domain::Domain(Fabric& fabric, const fi_info& info, void* context)
       fabric_(fabric),
       native_(fabric.native()),
       address_format_(format_for(info, fabric.native())),
-      mr_mode_(info.domain_attr != nullptr ? info.domain_attr->mr_mode : 0) {
+      mr_mode_(info.domain_attr != nullptr ? info.domain_attr->mr_mode : 0),
+      serves_mpi_(is_called_by_mpi()) {
   ops = &table;
   mr = &registration_table;
 }

@@ -21,12 +21,15 @@ class Domain : public Object<Domain, fid_domain, FI_CLASS_DOMAIN> {
   bool virtual_addresses() const { return mr_mode_ == kBasicRegistration || (mr_mode_ & FI_MR_VIRT_ADDR) != 0; }
   /// Sennit draws the regions' keys; the client does not choose them.
   bool provider_keys() const { return mr_mode_ == kBasicRegistration || (mr_mode_ & FI_MR_PROV_KEY) != 0; }
+  /// Whether an MPI library opened the domain.
+  bool serves_mpi() const { return serves_mpi_; }
 
  private:
   Use<Fabric> fabric_;
   sennit::Domain native_;
   std::uint32_t address_format_;
   int mr_mode_;
+  bool serves_mpi_;
 };
 
 }  // namespace sennit::plugin

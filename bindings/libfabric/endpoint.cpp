@@ -7,6 +7,7 @@
 
 #include "bindings/libfabric/atomics.hpp"
 #include "bindings/libfabric/messages.hpp"
+#include "bindings/libfabric/mpi.hpp"
 #include "bindings/libfabric/offer.hpp"
 #include "bindings/libfabric/open_endpoints.hpp"
 #include "bindings/libfabric/provider.hpp"
@@ -25,8 +26,15 @@ std::uint32_t next_label() {
 }
 
 /// A client may have put any address in its `fi_info`; the wildcard leaves the choice to the settings.
-EndpointOptions options_for(const void* name, std::size_t size, Domain& domain) {
-  EndpointOptions options{.address = read_address(name, size)};
+EndpointOptions options_for(const void* name, std::size_t size, Domain& domain, bool tagged) {
+  // MPI retries what is refused for ever, while the room may be held by operations that wait for its later calls. Only
+  // Open MPI 4 injects no nonblocking send, so its injects may wait for room.
+  EndpointOptions options{.address = read_address(name, size),
+                          .deepest_queues = tagged,
+                          .unlimited_copies = tagged && !open_mpi_is_client(),
+                          .halts_at_lost_message = domain.serves_mpi(),
+                          .receives_outlast_closing = domain.serves_mpi(),
+                          .reads_no_events = true};
   require(options.address || name == nullptr, FI_EINVAL, "the endpoint's name is no IP socket address");
   if (options.address && is_wildcard(*options.address)) options.address->ip = domain.default_address().ip;
   // A port that the client chose may see many incarnations, and its name must read back as it was given.
@@ -80,7 +88,8 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
       domain_(domain),
       transmit_{.default_flags = info.tx_attr != nullptr ? info.tx_attr->op_flags : 0},
       receive_{.default_flags = info.rx_attr != nullptr ? info.rx_attr->op_flags : 0},
-      native_(domain.native(), options_for(info.src_addr, info.src_addrlen, domain)),
+      tagged_((info.caps & FI_TAGGED) != 0),
+      native_(domain.native(), options_for(info.src_addr, info.src_addrlen, domain, tagged_)),
       label_(next_label()),
       multi_min_free_(kDefaultMultiMinFree),
       directed_receives_((info.caps & FI_DIRECTED_RECV) != 0),
@@ -92,22 +101,27 @@ Endpoint::Endpoint(Domain& domain, const fi_info& info, void* context)
   tagged = &tagged_table;
   rma = &remote_memory_table;
   atomic = &atomic_table;
-  if ((info.caps & FI_TAGGED) != 0) announce();
+  if (tagged_) announce();
 }
 
 Endpoint::~Endpoint() {
   if (!enabled_ || !OpenEndpoints::of_process().remove(*this)) return;
+  // MPI lets a rank finalize while a send whose request it has freed is pending.
+  native_.hand_over(domain_->serves_mpi() ? sennit::Sends::all : sennit::Sends::copied);
   finish(kLinger);
-  for (const Side* side : {&transmit_, &receive_}) {
-    if (side->queue) side->queue->forget_canceled(label_);
-  }
 }
 
 void Endpoint::finish(Duration linger) {
   if (finished_.test_and_set()) return;
   const Address address = native_.address();
-  native_.close(linger);
+  const Time deadline = std::chrono::steady_clock::now() + linger;
+  if (!native_.hand_over(sennit::Sends::copied, linger))
+    show_once("this process exits with injected messages that their receivers have not taken; fi_close would wait");
+  native_.close(deadline - std::chrono::steady_clock::now());
   if (is_on(kReport)) print_report(address, native_.statistics());
+  for (const Side* side : {&transmit_, &receive_}) {
+    if (side->queue) side->queue->forget_canceled(label_);
+  }
 }
 
 int Endpoint::bind(::fid* other, std::uint64_t flags) {
@@ -148,7 +162,9 @@ void Endpoint::bind_counter(Counter& counter, std::uint64_t flags) {
   for (const auto& [flag, bound] : slots) {
     if ((flags & flag) != 0) *bound = counter;
   }
-  if (enabled_) native_.count_remote_accesses(native_of(remote_reads_), native_of(remote_writes_));
+  if (!enabled_) return;
+  native_.count_remote_accesses(native_of(remote_reads_), native_of(remote_writes_));
+  native_.count_late_failures(native_of(sends_));
 }
 
 int Endpoint::control(int command, void* argument) {
@@ -173,6 +189,7 @@ void Endpoint::enable() {
                                     .receive_queue = native_of(receive_.queue),
                                     .remote_reads = native_of(remote_reads_),
                                     .remote_writes = native_of(remote_writes_)});
+  native_.count_late_failures(native_of(sends_));
   enabled_ = true;
   OpenEndpoints::of_process().add(*this);
 }
@@ -209,7 +226,7 @@ int Endpoint::get_name(void* name, std::size_t* size) {
 
 int Endpoint::set_name(void* name, std::size_t size) {
   require(!enabled_, FI_EOPBADSTATE, "an endpoint cannot be renamed once it is enabled");
-  const EndpointOptions options = options_for(name, size, *domain_.get());
+  const EndpointOptions options = options_for(name, size, *domain_.get(), tagged_);
   if (options.address != native_.address()) native_ = sennit::Endpoint(domain_->native(), options);
   return 0;
 }

@@ -19,7 +19,8 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
 
   int bind(::fid* other, std::uint64_t flags);
   int control(int command, void* argument);
-  /// How long closing or exiting may take. Any less, and an outage that must fail nothing could lose the last messages.
+  /// How long exiting may take, and closing once its last injects are safe. Any less, and an outage that must fail
+  /// nothing could lose the last messages.
   static constexpr Duration kLinger = std::chrono::seconds(10);
 
   /// Lets what was sent arrive, for at most `linger`. Only the first call does anything.
@@ -111,6 +112,7 @@ class Endpoint : public Object<Endpoint, fid_ep, FI_CLASS_EP> {
   Use<AddressVector> peers_;
   Side transmit_, receive_;
   Use<Counter> sends_, receives_, reads_, writes_, remote_reads_, remote_writes_;
+  bool tagged_;  ///< Whether it has FI_TAGGED, as every MPI's endpoint for messages has.
   sennit::Endpoint native_;
   std::uint32_t label_;
   std::size_t multi_min_free_;

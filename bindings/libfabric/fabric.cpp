@@ -4,6 +4,7 @@
 #include <span>
 
 #include "bindings/libfabric/completion_queue.hpp"
+#include "bindings/libfabric/counter.hpp"
 #include "bindings/libfabric/domain.hpp"
 #include "bindings/libfabric/event_queue.hpp"
 #include "sennit/job.hpp"
@@ -22,8 +23,7 @@ int open_event_queue(Fabric& fabric, fi_eq_attr* attributes, fid_eq** opened, vo
 }
 
 bool may_sleep_on(fid* object) {
-  // A counter's descriptor stays readable until the counter is read, so no change can be slept through.
-  if (object->fclass == FI_CLASS_CNTR) return true;
+  if (object->fclass == FI_CLASS_CNTR) return Counter::from(object).prepare_to_sleep();
   if (object->fclass == FI_CLASS_EQ) return EventQueue::from(object).empty();
   return CompletionQueue::from(object).prepare_to_sleep();
 }

@@ -35,7 +35,8 @@ class SENNIT_API Counter {
   /// Returns how many errors have been counted, and the latest, without marking any as seen. A caller that waits in
   /// slices learns from it of a failure that another has seen between two of them.
   std::pair<std::uint64_t, Status> failures() const;
-  /// A descriptor for epoll, readable from a change of the counts until the next `value`, `errors` or `wait`.
+  /// A descriptor for epoll, readable from a change of the counts until the next `value`, `errors` or `wait`. If that
+  /// reads only the other count, it stays readable until the next but one, so both can be read before sleeping.
   int descriptor();
 
  private:

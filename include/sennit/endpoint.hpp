@@ -40,6 +40,14 @@ struct EndpointOptions {
   /// Whether injects and sends with `copy` may take any amount of memory, and so never get `try_again` for the lack of
   /// it. Nothing then holds back a program that injects faster than its peer receives.
   bool unlimited_copies = false;
+  /// Whether every send is refused, with `try_again`, once one has failed with its session for any reason but
+  /// `peer_closed`. It is for a caller that ends when it reads that failure, and must send nothing past the gap.
+  bool halts_at_lost_message = false;
+  /// Whether an unmatched receive that names a peer stays posted when that peer closes in good order, as in MPI.
+  bool receives_outlast_closing = false;
+  /// Whether the caller never reads `next_event`. If a peer then restarts and no operation has failed to say so, the
+  /// reads, writes and atomics that find its new incarnation fail, since that may have chosen the old keys again.
+  bool reads_no_events = false;
 };
 
 /// Where an endpoint reports. Completions for a null queue are dropped; counters still count them.
@@ -85,6 +93,8 @@ class SENNIT_API Endpoint {
   bool is_open() const;
   /// Replaces the two counters of `Bindings` on an enabled endpoint. Throws `Error` if one is of another domain.
   void count_remote_accesses(Counter* reads, Counter* writes);
+  /// Has an enabled endpoint count, as an error, each buffered send that fails after its success. Throws likewise.
+  void count_late_failures(Counter* counter);
 
   Status send(Peer to, Tag tag, const ConstIoVec& data, const SendOptions& options = {});
   template <OwningTemporary Range>
@@ -183,8 +193,13 @@ class SENNIT_API Endpoint {
   Inspection inspect() const;
 
   /// Cancels unmatched receives, lets everything else finish, and lingers until peers have our last
-  /// acknowledgements: for at most `linger`, and never beyond 10 s.
+  /// acknowledgements: for at most `linger`, and never beyond 10 s. A peer *adopts* each inject, buffered or `quiet`
+  /// send that it has whole and has not matched: that waits there for its receive, unless the peer's program says that
+  /// we have restarted. It is not known to be delivered, so the report counts it.
   CloseReport close(Duration linger = std::chrono::seconds(10));
+  /// Begins to close, and waits until each of `which` has ended or been adopted: for as long as a live peer has no room
+  /// for one. Returns false if the time ran out. Call `close` next, which then waits for no adopted message.
+  bool hand_over(Sends which, Duration timeout = kForever);
   /// For a process that is exiting, whose buffers may have gone with `main`. The endpoint begins to close, or aborts if
   /// an operation of ours is using a buffer. All of the domain's regions close, though a reply that has been sent from
   /// one may be sent again. What fails of this is not reported, so no thread that waits for it wakes. Call `close`

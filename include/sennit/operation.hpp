@@ -25,6 +25,12 @@ struct RemoteAddress {
 /// A message that a peek has reserved.
 enum class Claim : std::uint64_t {};
 
+/// Which of the pending sends `Endpoint::hand_over` waits for.
+enum class Sends : std::uint8_t {
+  copied,  ///< Injects, buffered sends, and those with both `copy` and `quiet`: their caller counts them as sent.
+  all,
+};
+
 /// The options of sends, reads, writes and atomics. Write `SendOptions`, or just the fields: `{.context = &x}`.
 template <class CopyFlag>
 struct BasicSendOptions {
@@ -40,7 +46,7 @@ struct BasicSendOptions {
   /// Lets a send of at most `Limits::buffered_bytes` succeed as soon as it is copied, as MPI's ordinary send may.
   /// **This gives up the promise that success means delivery.** If it fails later, it gets a second completion, without
   /// its context; `flush` waits for it as for an inject. If it is longer, has `fence`, or finds no room for the copy,
-  /// it is an ordinary send.
+  /// it is an ordinary send. `counter` counts it once; see `Endpoint::count_late_failures`.
   bool buffered = false;
 };
 

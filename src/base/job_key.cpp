@@ -71,8 +71,12 @@ const char* key_from_mpirun() {
 
 Secret job_key(const Settings& settings) {
   if (!settings.key.empty()) return Secret::from_text(settings.key);
-  if (const char* key = key_from_mpirun()) return Secret::from_text(key);
-  return Secret::from_text(read_or_make_key_file(key_file_path()));
+  const char* const of_mpirun = key_from_mpirun();
+  if (of_mpirun != nullptr && !settings.encrypt) return Secret::from_text(of_mpirun);
+  const Secret of_user = Secret::from_text(read_or_make_key_file(key_file_path()));
+  if (of_mpirun == nullptr) return of_user;
+  // mpirun has sent its key in the clear, so against those who can read packets it serves only to keep jobs apart.
+  return Secret(of_user.sign("sennit mpirun job 1", {Secret::from_text(of_mpirun).bytes()}));
 }
 
 std::filesystem::path key_file_path() {

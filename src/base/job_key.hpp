@@ -8,8 +8,8 @@
 
 namespace sennit {
 
-/// The job's secret: `Settings::key`, else the key that mpirun drew for the job, else the user's key file. Throws
-/// `Error`.
+/// The job's secret: `Settings::key`, else the key that mpirun drew for the job, else the user's key file. With
+/// encryption mpirun's key is not enough, and is mixed with the file's. Throws `Error`.
 Secret job_key(const Settings& settings);
 
 /// ~/.sennit/key, which a shared home makes the same on every machine. Without a home, a place in /tmp.

@@ -1,5 +1,7 @@
 #include "messaging/messenger.hpp"
 
+#include <set>
+
 #include "messaging/mechanisms.hpp"
 #include "messaging/record_input.hpp"
 #include "messaging/record_scheduler.hpp"
@@ -21,7 +23,12 @@ struct Messenger::Parts : Mechanisms {
     sender.session_ended(peer_state);
     const bool was_pinged = requests.fail_all(peer_state, reason) != 0;
     const PeerIndex peer = peer_state.peer;
-    matcher.session_ended(peer_state, reason);
+    if (reason == Errc::peer_closed && receives_outlast_closing) {
+      matcher.drop_messages(peer_state, reason);
+    } else {
+      matcher.session_ended(peer_state, reason);
+    }
+    if (was_pinged) matcher.drop_orphans(peer_state);
     if (was_pinged || reason == Errc::peer_restarted) matcher.returned().note_restart(peer);
     if (was_pinged) matcher.returned().fence(peer);
     const std::uint64_t lost_injects = forget_session(peer_state);
@@ -39,10 +46,25 @@ struct Messenger::Parts : Mechanisms {
     peer_state.owed_bytes = peer_state.requests.reads_under_way = peer_state.window_used = 0;
     peer_state.aborted = false;
     const std::uint64_t lost_injects = peer_state.requests.lost_injects;
-    peer_state.requests.lost_injects = peer_state.requests.closing_reported = 0;
+    peer_state.requests.lost_injects = peer_state.requests.closing_reported = peer_state.requests.peer_is_closing = 0;
     peer_states.tidy(peer_state);
     return lost_injects;
   }
+
+  /// Fails what is pending for a peer whose new incarnation has just answered, if any of it names a region.
+  void fail_accesses_to_old_incarnation(PeerIndex peer) {
+    PeerState* peer_state = peer_states.find(peer);
+    if (peer_state == nullptr || peer_state->requests.pending[1] == 0 || !Requests::all_unsent(*peer_state)) return;
+    requests.fail_all(*peer_state, Errc::peer_restarted);
+    peer_states.tidy(*peer_state);
+  }
+
+  bool receives_outlast_closing = false;
+  bool reads_no_events = false;
+  /// With `reads_no_events`, the peers whose last session ended without failing anything, so that nobody knows.
+  std::set<PeerIndex> ended_unseen;
+  /// How many peers, that may be alive, have been lost since closing began. They may lack our last acknowledgements.
+  std::uint64_t lost_while_closing = 0;
 };
 
 Messenger::Messenger(const Settings& settings, Statistics& statistics, const RegionTable& regions, Sink& sink,
@@ -53,12 +75,15 @@ Messenger::~Messenger() = default;
 
 void Messenger::attach(TransportNotes& transport) { parts_->peer_states.attach(transport); }
 
-void Messenger::lift_limits(const EndpointOptions& options) {
+void Messenger::apply(const EndpointOptions& options) {
   if (options.deepest_queues) {
     parts_->requests.lift_limit_on_messages();
     parts_->matcher.receives().lift_limit();
   }
   if (options.unlimited_copies) parts_->requests.lift_limit_on_copies_of_messages();
+  if (options.halts_at_lost_message) parts_->requests.halt_at_lost_message();
+  parts_->receives_outlast_closing = options.receives_outlast_closing;
+  parts_->reads_no_events = options.reads_no_events;
 }
 
 [[gnu::flatten, gnu::hot]] Status Messenger::send(PeerIndex to, Tag tag, const ConstIoVec& data,
@@ -99,6 +124,15 @@ void Messenger::fence_returned_messages(PeerIndex peer, bool may_have_met_succes
   parts_->matcher.returned().fence(peer);
 }
 
+void Messenger::told_of_restart(PeerIndex peer, bool of_this_session_too) {
+  parts_->ended_unseen.erase(peer);
+  PeerState* peer_state = parts_->peer_states.find(peer);
+  if (peer_state == nullptr) return;
+  parts_->matcher.drop_orphans(*peer_state);
+  if (of_this_session_too) UnexpectedMessages::disown(*peer_state);
+  parts_->peer_states.tidy(*peer_state);
+}
+
 Status Messenger::read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options) {
   return parts_->initiator.read(from, source, buffer, options);
 }
@@ -134,11 +168,17 @@ void Messenger::begin_close() {
   if (!parts_->completions.begin_close()) return;
   parts_->requests.await_all();
   parts_->matcher.begin_close();
+  parts_->requests.announce_closing();
 }
 
-bool Messenger::settled() const {
-  return parts_->requests.all().lent() == 0 && parts_->matcher.receives().all().lent() == 0;
+void Messenger::begin_hand_over(Sends which) {
+  begin_close();
+  parts_->requests.begin_hand_over(which);
 }
+
+bool Messenger::handed_over() const { return parts_->requests.handed_over(); }
+
+bool Messenger::settled() const { return parts_->requests.settled() && parts_->matcher.receives().all().lent() == 0; }
 
 bool Messenger::uses_callers_memory() const {
   bool uses = parts_->matcher.receives().all().lent() != 0;
@@ -153,7 +193,8 @@ CloseReport Messenger::abandon() {
   if (!begun) parts_->matcher.receives().cancel_all();
   parts_->requests.abandon();
   return {.undelivered_injects = parts_->requests.injects().unreported(),
-          .canceled = parts_->completions.canceled_by_closing()};
+          .canceled = parts_->completions.canceled_by_closing(),
+          .unconfirmed_peers = parts_->lost_while_closing};
 }
 
 void Messenger::observe(const Time& clock, OperationObserver* observer) {
@@ -240,11 +281,15 @@ bool Messenger::session_lapsed(PeerIndex peer, bool was_awaited) {
   PeerEvent event{.reason = Errc::session_reset, .lost_injects = parts_->forget_session(*peer_state)};
   parts_->sink.peer_changed(event, peer);
   parts_->sink.operations_moved(peer);
+  if (PeerState* moved = parts_->peer_states.find(peer); moved && parts_->completions.closing())
+    parts_->control_messages.urgent(*moved, Closing{});
   return true;
 }
 
 void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
+  const bool was_unseen = parts_->ended_unseen.erase(peer) != 0;
   if (!new_incarnation) return;
+  if (was_unseen) parts_->fail_accesses_to_old_incarnation(peer);
   parts_->matcher.returned().note_restart(peer);
   if (parts_->requests.is_pinging(peer)) parts_->matcher.returned().fence(peer);
   PeerEvent event{.kind = PeerEvent::Kind::restarted};
@@ -254,6 +299,19 @@ void Messenger::session_opened(PeerIndex peer, bool new_incarnation) {
 void Messenger::session_ended(PeerIndex peer, Errc reason) {
   PeerEvent event{.kind = reason == Errc::peer_closed ? PeerEvent::Kind::closed : PeerEvent::Kind::failed,
                   .reason = reason};
+  if (parts_->reads_no_events) {
+    const auto fails_something = [](const PeerState& peer_state) {
+      return peer_state.requests.any() || TagMatcher::waiting_on(peer_state);
+    };
+    if (parts_->peer_states.inspect(peer, fails_something)) {
+      parts_->ended_unseen.erase(peer);
+    } else {
+      parts_->ended_unseen.insert(peer);
+    }
+  }
+  const bool needs_nothing = reason == Errc::closed || reason == Errc::peer_closed || reason == Errc::peer_exited ||
+                             reason == Errc::peer_restarted;
+  if (parts_->completions.closing() && !needs_nothing) ++parts_->lost_while_closing;
   if (reason != Errc::peer_closed) parts_->responder.replies().session_failed(peer);
   if (PeerState* peer_state = parts_->peer_states.find(peer)) {
     event.lost_injects = parts_->end_session(*peer_state, reason == Errc::closed ? Errc::canceled : reason);

@@ -42,8 +42,8 @@ class Messenger final : public TransportClient {
   /// Connects the transport. Call it once, before all else. With several transports, pass a router that picks one by
   /// peer.
   void attach(TransportNotes& transport);
-  /// Applies `deepest_queues` and `unlimited_copies`. Call it before the first post, or never.
-  void lift_limits(const EndpointOptions& options);
+  /// Applies the options that concern messaging. Call it before the first post, or never.
+  void apply(const EndpointOptions& options);
 
   // Posting: as in `Endpoint`. `out_of_resources` means that memory ran out. If it does so while a compacted peer state
   // is needed, a receive, peek, discard or cancel throws `std::bad_alloc`: it was accepted, and `abandon` must follow.
@@ -64,6 +64,9 @@ class Messenger final : public TransportClient {
   /// Call when the application says that the peer has restarted. No message of its earlier incarnations is given back
   /// afterwards. If the endpoint may have met the new one, whose messages must stay, `ping` has to follow.
   void fence_returned_messages(PeerIndex peer, bool may_have_met_successor);
+  /// Call when the application says that the peer has restarted. Drops the messages that were adopted in earlier
+  /// sessions. The present session's go with it if that is asked for, or if it fails a `ping`.
+  void told_of_restart(PeerIndex peer, bool of_this_session_too);
   Status read(PeerIndex from, RemoteAddress source, const IoVec& buffer, const SendOptions& options);
   Status write(PeerIndex to, RemoteAddress target, const ConstIoVec& data, const SendOptions& options,
                Posting posting = Posting::normal);
@@ -94,12 +97,15 @@ class Messenger final : public TransportClient {
 
   /// Cancels unmatched receives and peeks. From here on posts get `closed`, and peers' unmatched sends `peer_closed`.
   void begin_close();
-  /// Whether every operation that was accepted has ended.
+  /// Begins to close, as `Endpoint::hand_over` does. Make progress until `handed_over`, and then close as usual.
+  void begin_hand_over(Sends which);
+  bool handed_over() const;
+  /// Whether every operation that was accepted has ended or, after a hand-over, been adopted.
   bool settled() const;
   /// Whether a receive, or any request but an inject, may yet touch the application's memory.
   bool uses_callers_memory() const;
   /// Completes every remaining operation as `canceled`, without waiting for the transport, which must never run again.
-  /// Fills in all of the report but `unconfirmed_peers`.
+  /// The caller adds the peers that still linger to the report's `unconfirmed_peers`.
   CloseReport abandon();
 
   // Looking inside.

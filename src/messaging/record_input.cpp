@@ -5,7 +5,9 @@ namespace {
 
 RecordKind kind_of(std::uint8_t first_byte) { return static_cast<RecordKind>(first_byte & kKindMask); }
 
-bool is_whole_message(RecordKind kind) { return kind == RecordKind::message || kind == RecordKind::unawaited_message; }
+bool is_whole_message(RecordKind kind) {
+  return kind == RecordKind::message || kind == RecordKind::unawaited_message || kind == RecordKind::quiet_message;
+}
 
 Awaited awaited_of(std::uint8_t first_byte) {
   return kind_of(first_byte) >= RecordKind::unawaited_message ? Awaited::no : Awaited::yes;
@@ -99,6 +101,8 @@ void RecordInput::take_any(ConstBytes bytes, std::size_t payload_size, ConstByte
       return header.ok() && payload.size == 0;
     case RecordKind::message:
     case RecordKind::message_head:
+    case RecordKind::quiet_message:
+    case RecordKind::quiet_message_head:
     case RecordKind::unawaited_message:
     case RecordKind::unawaited_message_head:
       return take_message(first_byte, header, payload);
@@ -136,7 +140,8 @@ bool RecordInput::take_message(std::uint8_t first_byte, HeaderReader& header, Pa
                         .has_data = (first_byte & kHasData) != 0,
                         .awaited = awaited_of(first_byte),
                         .candidate = (first_byte & kCandidate) != 0,
-                        .header_only = (first_byte & kHeaderOnly) != 0};
+                        .header_only = (first_byte & kHeaderOnly) != 0,
+                        .quiet = kind_of(first_byte) >= RecordKind::quiet_message};
   if (message.has_data) message.data = header.take<std::uint64_t>();
   const bool whole = is_whole_message(kind_of(first_byte));
   const auto head = whole ? HeadFields{} : header.take<HeadFields>();
@@ -217,6 +222,14 @@ void RecordInput::prefetch_acknowledged(HeaderReader header) const {
       header.take<Flush>();
       mechanisms_.matcher.flush_arrived(peer_state_);
       return header.ok();
+    case ControlMessageKind::closing:
+      header.take<Closing>();
+      mechanisms_.matcher.closing_arrived(peer_state_);
+      return header.ok();
+    case ControlMessageKind::adopted: {
+      const auto control_message = header.take<Adopted>();
+      return header.ok() && mechanisms_.requests.take(peer_state_, control_message);
+    }
   }
   return false;
 }

@@ -45,7 +45,10 @@ enum class RecordKind : std::uint8_t {
   atomic,
   rma_more,  ///< The next bytes of the write or atomic that began last.
   reply,     ///< The next bytes that a read or a fetching atomic asked for. The header has the id of that request.
-  // As `message` and `message_head`, but the sender is not waiting for the delivery ACK, which may be deferred.
+  // As `message` and `message_head`, but no completion will tell the sender's program of the delivery. See `Closing`.
+  quiet_message,
+  quiet_message_head,
+  // The same, and the sender is not even waiting for the delivery ACK, which may be deferred.
   unawaited_message,
   unawaited_message_head,
 };
@@ -73,7 +76,9 @@ enum class ControlMessageKind : std::uint8_t {
   match_request,
   request_headers,
   release,
-  flush
+  flush,
+  closing,
+  adopted
 };
 
 #pragma pack(push, 1)
@@ -186,11 +191,26 @@ struct Flush {
   std::uint8_t unused = 0;
 };
 
+/// Tells a receiver that the sender has begun to close, and asks it to adopt each quiet message that it has whole, now
+/// or later.
+struct Closing {
+  static constexpr ControlMessageKind kKind = ControlMessageKind::closing;
+  std::uint8_t unused = 0;
+};
+
+/// Tells a closing sender that message `id` will wait for its receive however the session ends. If it is matched before
+/// that, its delivery ACK still follows.
+struct Adopted {
+  static constexpr ControlMessageKind kKind = ControlMessageKind::adopted;
+  std::uint32_t id;
+};
+
 #pragma pack(pop)
 
 constexpr bool draws_response(RecordKind kind) {
   using enum RecordKind;
-  return kind == message || kind == message_head || (kind >= read && kind <= rma_more);
+  return kind == message || kind == message_head || kind == quiet_message || kind == quiet_message_head ||
+         (kind >= read && kind <= rma_more);
 }
 
 inline void begin_header(OutRecord& record, RecordKind kind, std::uint8_t flags = 0) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "sennit/status.hpp"
+#include "support/process.hpp"
 
 namespace sennit {
 namespace {
@@ -50,6 +51,22 @@ TEST_F(KeyFile, IsRefusedIfTheGroupCanWriteToItsFolder) {
 
 TEST(JobKey, TheSettingTakesPrecedenceOverTheKeyFile) {
   EXPECT_EQ(job_key({.key = "abc"}).bytes(), Secret::from_text("abc").bytes());
+}
+
+TEST_F(KeyFile, IsNeededUnderMpirunIfTheJobIsEncrypted) {
+  const auto key_with = [&](const char* home, const char* of_mpirun, bool encrypt) {
+    fs::create_directories(path.parent_path() / home);
+    setenv("HOME", (path.parent_path() / home).c_str(), 1);
+    setenv("OMPI_MCA_orte_precondition_transports", of_mpirun, 1);
+    return job_key({.encrypt = encrypt}).bytes();
+  };
+  test::Process([&](const test::Channel&) {
+    setenv("OMPI_COMM_WORLD_SIZE", "2", 1);
+    EXPECT_EQ(key_with("a", "job 1", false), key_with("b", "job 1", false));
+    EXPECT_EQ(key_with("a", "job 1", true), key_with("a", "job 1", true));
+    EXPECT_NE(key_with("a", "job 1", true), key_with("b", "job 1", true));
+    EXPECT_NE(key_with("a", "job 1", true), key_with("a", "job 2", true));
+  }).join();
 }
 
 }  // namespace

@@ -82,7 +82,8 @@ class BindingLifetimes : public testing::TestWithParam<std::tuple<Ending, std::s
     if (ending == Ending::close) start_peer("new");
     if (ending == Ending::failure) peer_->resume(), order("await the end");
     if (ending == Ending::failure || ending == Ending::suspend) order("send anew");
-    EXPECT_EQ(channel.get_bytes(), ending == Ending::fork ? "old" : "new");
+    // The inject of a peer that closed in good order is the one thing that does outlive its session.
+    EXPECT_EQ(channel.get_bytes(), ending == Ending::fork || ending == Ending::close ? "old" : "new");
   }
 
  private:

@@ -37,7 +37,7 @@ TEST_F(Room, BufferedSendsLeaveInjectsTheirRoom) {
 }
 
 TEST_F(Room, TheDeepestQueueStillHoldsBackEvenEmptyInjects) {
-  a()->lift_limits({.deepest_queues = true});
+  a()->apply({.deepest_queues = true});
   for (int i = 0; i < 100'000; ++i) ASSERT_OK(a()->send(kB, 1, largest, {}));
   std::size_t injects = 0;
   while (injects < kCopyBytes && a()->send(kB, 2, {}, {}, Posting::inject).ok()) ++injects;
@@ -45,7 +45,7 @@ TEST_F(Room, TheDeepestQueueStillHoldsBackEvenEmptyInjects) {
 }
 
 TEST_F(Room, UnlimitedCopiesFollowWhatWasPostedAndAllArrive) {
-  a()->lift_limits({.unlimited_copies = true});
+  a()->apply({.unlimited_copies = true});
   for (Tag tag = 0; tag < 1000; ++tag) ASSERT_OK(a()->send(kB, tag, largest, {}, Posting::inject));
   Data got(largest.size());
   for (Tag tag = 0; tag < 1000; ++tag) ASSERT_OK(b()->receive(kA, tag, got, {}));

@@ -11,10 +11,12 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 
 #include "base/file_descriptor.hpp"
 #include "command.hpp"
+#include "sennit/settings.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::tool {
@@ -23,14 +25,13 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kAnnouncement[] = "sennit: this rank's messages go through the plug-in";
-constexpr char kConfirmedSends[] = "--confirmed-sends";
+constexpr char kKeyVariable[] = "SENNIT_KEY";
 constexpr int kUnfinishedLineMs = 100;
 
 constexpr std::pair<const char*, const char*> kParameters[] = {
     {"pml", "cm"},
     {"mtl", "ofi"},
     {"opal_common_ofi_provider_include", "sennit"},
-    {"osc", "rdma,sm"},  // `sm` serves MPI_Win_allocate_shared.
     {"btl", "ofi,self"},
     // Otherwise Open MPI 4.1 asks btl/ofi for a one-element MPI_MAX, which that component cannot do, and aborts.
     {"osc_rdma_acc_use_amo", "0"},
@@ -47,13 +48,44 @@ std::string provider_path() {
               "cannot find libsennit-fi.so: build and install it, or set FI_PROVIDER_PATH to its folder");
 }
 
+/// The major version of the Open MPI whose mpirun is on the path, or 0 if it does not say.
+int open_mpi_version() {
+  FILE* const output = popen("mpirun --version 2>/dev/null", "r");
+  if (output == nullptr) return 0;
+  std::array<char, 256> line{};
+  const char* const digits =
+      std::fgets(line.data(), line.size(), output) ? std::strpbrk(line.data(), "123456789") : nullptr;
+  pclose(output);
+  return digits != nullptr ? static_cast<int>(std::strtol(digits, nullptr, 10)) : 0;
+}
+
+// In Open MPI 4, `rdma` can put data into the wrong rank's window, and hangs on a dynamic one. Version 5 has no
+// `pt2pt`. `sm` serves MPI_Win_allocate_shared.
+const char* one_sided_components() { return open_mpi_version() >= 5 ? "rdma,sm" : "pt2pt,sm"; }
+
+/// Whether SENNIT_KEY must stay here: Open MPI sends the variables that it exports in the clear.
+bool withholds_key(const std::vector<std::string>& arguments) {
+  const auto names_encryption = [](const std::string& word) { return word.find("SENNIT_ENCRYPT=") != word.npos; };
+  if (!Settings::from_environment().encrypt && std::ranges::none_of(arguments, names_encryption)) return false;
+  constexpr char kRemedy[] =
+      "with encryption, mpirun must not pass SENNIT_KEY on, since it sends it in the clear. Set it on each machine by "
+      "other means, or unset it and give all machines the same ~/.sennit/key";
+  const auto exports_key = [](const std::string& flag, const std::string& word) {
+    return (flag == "-x" || flag == "--x") && word.substr(0, word.find('=')) == kKeyVariable;
+  };
+  if (std::ranges::adjacent_find(arguments, exports_key) != arguments.end()) throw Error(Errc::bad_setting, kRemedy);
+  if (std::getenv(kKeyVariable) != nullptr) fmt::print(stderr, "sennit: {}.\n", kRemedy);
+  return true;
+}
+
 /// The flags that pass our variables and libfabric's on to the ranks.
-std::vector<std::string> exports() {
+std::vector<std::string> exports(bool without_key) {
   std::vector<std::string> flags;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view variable = *entry;
     if (!variable.starts_with("SENNIT_") && !variable.starts_with("FI_")) continue;
-    flags.insert(flags.end(), {"-x", std::string(variable.substr(0, variable.find('=')))});
+    const std::string name(variable.substr(0, variable.find('=')));
+    if (!without_key || name != kKeyVariable) flags.insert(flags.end(), {"-x", name});
   }
   return flags;
 }
@@ -72,7 +104,8 @@ std::vector<std::string> command_line(const std::vector<std::string>& arguments)
     // Open MPI refuses a parameter that is given twice. The user's stands, and the announcement shows what came of it.
     if (!sets_parameter(arguments, name)) words.insert(words.end(), {"--mca", name, value});
   }
-  const std::vector<std::string> flags = exports();
+  if (!sets_parameter(arguments, "osc")) words.insert(words.end(), {"--mca", "osc", one_sided_components()});
+  const std::vector<std::string> flags = exports(withholds_key(arguments));
   words.insert(words.end(), flags.begin(), flags.end());
   for (const std::string& argument : arguments) {
     words.push_back(argument);
@@ -153,17 +186,18 @@ bool relay(const FileDescriptor& errors) {
 }
 
 int run(std::vector<std::string> arguments) {
-  // MPI promises no more of a standard send than that its buffer is free again, and Open MPI has its own confirmation
-  // for a synchronous one.
-  const bool confirmed = arguments.front() == kConfirmedSends;
-  if (confirmed) arguments.erase(arguments.begin());
-  setenv("FI_SENNIT_COMPLETION", confirmed ? "delivery" : "inject", confirmed ? 1 : 0);
+  if (const bool buffered = arguments.front() == "--buffered-sends";
+      buffered || arguments.front() == "--confirmed-sends") {
+    setenv("FI_SENNIT_COMPLETION", buffered ? "inject" : "delivery", 1);
+    arguments.erase(arguments.begin());
+  }
   setenv("FI_PROVIDER_PATH", provider_path().c_str(), 1);
   setenv("FI_SENNIT_ANNOUNCE", kAnnouncement, 1);
+  std::vector<std::string> words = command_line(arguments);
   int ends[2];
   if (pipe2(ends, O_CLOEXEC) != 0) throw_system_error("open a pipe");
   const FileDescriptor errors(ends[0]);
-  const pid_t child = start(command_line(arguments), FileDescriptor(ends[1]));
+  const pid_t child = start(std::move(words), FileDescriptor(ends[1]));
   forward_signals(child);
   const bool announced = relay(errors);
 
@@ -184,23 +218,22 @@ int run(std::vector<std::string> arguments) {
   return 1;
 }
 
-const Command kMpirun("mpirun", "Start an Open MPI job on Sennit, and fail if it takes another transport",
-                      [](CLI::App& app) {
-                        app.footer(
-                            "All arguments go to Open MPI's mpirun, after the flags that select Sennit:\n"
-                            "  sennit mpirun -np 4 --host a.example.org:2,b.example.org:2 PROGRAM\n"
-                            "Every SENNIT_* and FI_* variable is passed on to the ranks.\n"
-                            "A standard send of up to 64 KiB completes once it is copied, as MPI allows. With\n"
-                            "--confirmed-sends as the first argument, it completes only once it is delivered.");
-                        app.prefix_command();
-                        app.set_help_flag();  // The program's own -h must reach it.
-                        app.callback([&app] {
-                          const std::vector<std::string> arguments = app.remaining();
-                          if (arguments.empty() || arguments.front() == "--help" || arguments.front() == "-h")
-                            throw CLI::CallForHelp();
-                          if (const int status = run(arguments); status != 0) throw CLI::RuntimeError(status);
-                        });
-                      });
+const Command kMpirun(
+    "mpirun", "Start an Open MPI job on Sennit, and fail if it takes another transport", [](CLI::App& app) {
+      app.footer(
+          "All arguments go to Open MPI's mpirun, after the flags that select Sennit:\n"
+          "  sennit mpirun -np 4 --host a.example.org:2,b.example.org:2 PROGRAM\n"
+          "Every SENNIT_* and FI_* variable is passed on to the ranks, but with encryption not the key.\n"
+          "A send completes only once it is delivered, unless Open MPI injects it. With\n"
+          "--buffered-sends as the first argument, one of up to 64 KiB completes once it is copied.");
+      app.prefix_command();
+      app.set_help_flag();  // The program's own -h must reach it.
+      app.callback([&app] {
+        const std::vector<std::string> arguments = app.remaining();
+        if (arguments.empty() || arguments.front() == "--help" || arguments.front() == "-h") throw CLI::CallForHelp();
+        if (const int status = run(arguments); status != 0) throw CLI::RuntimeError(status);
+      });
+    });
 
 }  // namespace
 }  // namespace sennit::tool

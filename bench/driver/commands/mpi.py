@@ -7,7 +7,7 @@ Prints medians, ranges and Sennit's speed against the best baseline as Markdown 
   bench/run mpi lammps gromacs hpcc
 
 Contenders and networks are written as for bench/run compare. `mpi-tcp` uses Open MPI's shared memory within a host.
-`sennit-mpi` completes a send on delivery, as the plug-in does by default. `sennit-mpirun` buffers it, as `sennit mpirun` does.
+`sennit-mpi` completes a send on delivery, as the plug-in does by default. `sennit-mpirun` buffers it, as `--buffered-sends` does.
 """
 
 import contextlib

@@ -6,10 +6,12 @@
 namespace sennit {
 namespace {
 
-void refresh(fabric::CounterState& counter) {
+// A caller reads the two counts in turn and then sleeps. So reading one must not swallow the news of the other.
+void refresh(fabric::CounterState& counter, std::uint64_t fabric::CounterState::Counts::* other) {
   const std::uint64_t before = counter.successes + counter.errors;
   counter.progress().poll([&] { return counter.successes + counter.errors != before; });
-  counter.changed.lower();
+  const fabric::CounterState::Counts now{counter.successes, counter.errors};
+  if (std::exchange(counter.at_last_read, now).*other == now.*other) counter.changed.lower();
 }
 
 }  // namespace
@@ -21,13 +23,13 @@ Counter::~Counter() = default;
 
 std::uint64_t Counter::value() {
   const auto locked = state_->lock();
-  refresh(*state_);
+  refresh(*state_, &fabric::CounterState::Counts::errors);
   return state_->successes;
 }
 
 std::uint64_t Counter::errors() {
   const auto locked = state_->lock();
-  refresh(*state_);
+  refresh(*state_, &fabric::CounterState::Counts::successes);
   state_->failure_unseen = false;
   return state_->errors;
 }
@@ -63,6 +65,7 @@ Status Counter::wait(std::uint64_t threshold, Duration timeout) {
     return counter.successes >= threshold || counter.failure_unseen || counter.errors > errors_before;
   };
   const bool in_time = over() || counter.progress().wait(over, timeout);
+  counter.at_last_read = {counter.successes, counter.errors};
   counter.changed.lower();
   if (!in_time) return Errc::timed_out;
   if (counter.successes >= threshold) return {};

@@ -8,6 +8,10 @@ namespace sennit::fabric {
 /// The state behind a `Counter`. Use it only under the domain's lock.
 class CounterState : public InDomain {
  public:
+  struct Counts {
+    std::uint64_t successes = 0, errors = 0;
+  };
+
   using InDomain::InDomain;
 
   void count(Status status) {
@@ -23,6 +27,7 @@ class CounterState : public InDomain {
 
   std::uint64_t successes = 0;
   std::uint64_t errors = 0;
+  Counts at_last_read;  ///< The counts when `value`, `errors` or `wait` last returned.
   Status last_failure;
   /// Whether a failure has been counted that neither `errors` nor `wait` has reported yet. It ends the next wait at
   /// once.

@@ -138,6 +138,10 @@ Endpoint Endpoint::successor(AddressVector& peers, CompletionQueue& queue, std::
       [&] { return state_->successor(Access::state(peers), {.send_queue = &queue, .receive_queue = &queue}, epoch); }));
 }
 
+void Endpoint::count_late_failures(Counter* counter) { state_->count_late_failures(counter); }
+
+bool Endpoint::hand_over(Sends which, Duration timeout) { return state_->hand_over(which, timeout); }
+
 CloseReport Endpoint::close(Duration linger) { return state_->close(linger); }
 
 }  // namespace sennit

@@ -36,6 +36,12 @@ void EndpointState::count_remote_accesses(const Counter* reads, const Counter* w
   stack_->reporter().count_remote_accesses(reads, writes);
 }
 
+void EndpointState::count_late_failures(const Counter* counter) {
+  const auto locked = lock();
+  if (!stack_) throw Error(Errc::invalid_argument, "the endpoint is not enabled");
+  stack_->reporter().count_late_failures(counter);
+}
+
 Status EndpointState::put_back(const Completion& received, ConstBytes bytes) {
   return post(ReceiveOptions{}, [&](messaging::Messenger&) { return stack_->put_back(received, bytes); });
 }
@@ -173,6 +179,12 @@ std::shared_ptr<EndpointState> EndpointState::successor(const std::shared_ptr<Ad
   }
   port_.give_up_incarnation();
   return next;
+}
+
+bool EndpointState::hand_over(Sends which, Duration timeout) {
+  if (inherited()) return true;
+  const auto locked = lock();
+  return !stack_ || stack_->hand_over(which, timeout);
 }
 
 CloseReport EndpointState::close(Duration linger) {

@@ -22,6 +22,7 @@ class EndpointState : public InDomain {
 
   void enable(std::shared_ptr<AddressVectorState> peers, const Bindings& bindings);
   void count_remote_accesses(const Counter* reads, const Counter* writes);
+  void count_late_failures(const Counter* counter);
   const Address& address() const { return port_.address(); }
   std::uint64_t incarnation() const {
     const auto locked = lock();
@@ -87,6 +88,7 @@ class EndpointState : public InDomain {
   Statistics statistics();
   Inspection inspect();
   CloseReport close(Duration linger);
+  bool hand_over(Sends which, Duration timeout);
   void disown_buffers();
   void abort(Status reason);
   void end_epoch(Status reason);

@@ -40,6 +40,8 @@ void Reporter::count_remote_accesses(const Counter* reads, const Counter* writes
   std::tie(remote_reads_, remote_writes_) = std::pair(bound(reads, peers_), bound(writes, peers_));
 }
 
+void Reporter::count_late_failures(const Counter* counter) { late_failures_ = bound(counter, peers_); }
+
 // The first branch is a shortcut for the commonest completion, and does just what `report` would.
 [[gnu::hot]] void Reporter::completed(Completion& completion, PeerIndex peer, Counter* counter, bool enqueue) {
   QueueState* queue = queue_for(completion);
@@ -60,6 +62,7 @@ void Reporter::report(Completion& completion, PeerIndex peer, Counter* counter, 
   if (!completion.status.ok()) {
     if (withholds_failures_) return;
     note_failure(completion, peer);
+    if (completion.buffered && late_failures_) late_failures_->count(completion.status);
   }
   if (counter != nullptr) {
     if (counter == RequestState::marker()) return finish_request(completion, peer);

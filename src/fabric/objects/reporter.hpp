@@ -35,6 +35,7 @@ class Reporter final : public messaging::Sink {
 
   /// Sets the counters of peers' reads and writes. Throws `Error` if one belongs to another domain.
   void count_remote_accesses(const Counter* reads, const Counter* writes);
+  void count_late_failures(const Counter* counter);
 
   const Log& log() const { return log_; }
   bool has_event() const { return !events_.empty(); }
@@ -54,7 +55,7 @@ class Reporter final : public messaging::Sink {
   AddressVectorState& peers_;
   const Log log_;
   const std::shared_ptr<QueueState> send_queue_, receive_queue_;
-  std::shared_ptr<CounterState> remote_reads_, remote_writes_;
+  std::shared_ptr<CounterState> remote_reads_, remote_writes_, late_failures_;
   std::deque<PeerEvent> events_;
   ReadyFlag event_ready_;
   Claim renumbered_before_{};

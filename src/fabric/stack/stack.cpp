@@ -27,7 +27,7 @@ Stack::Stack(Port& port, std::shared_ptr<AddressVectorState> peers, const Bindin
       messenger_(port.settings(), statistics_, peers_->domain().regions, reporter_),
       router_(messenger_, peers_->table(), port.address(), observer_) {
   messenger_.attach(router_);
-  messenger_.lift_limits(port.options());
+  messenger_.apply(port.options());
   messenger_.observe(peers_->progress().poller().clock(), observer_.trace());
   if (port.allows_shm()) open_shm();
   if (port.provider() != nullptr) open_datagrams();
@@ -160,8 +160,22 @@ void Stack::fence_old_incarnation(PeerIndex was_at, PeerIndex now_at) {
   for (const PeerIndex peer : {was_at, now_at}) {
     if (!router_.in_contact(peer)) router_.void_handshakes(peer, now());
     messenger_.fence_returned_messages(peer, peer == now_at && router_.in_contact(peer));
+    messenger_.told_of_restart(peer, peer != now_at);
   }
   if (router_.in_contact(now_at) && messenger_.ping(now_at) == Errc::out_of_resources) throw std::bad_alloc();
+}
+
+bool Stack::hand_over(Sends which, Duration timeout) {
+  if (!running()) return true;
+  Progress& progress = peers_->progress();
+  try {
+    messenger_.begin_hand_over(which);
+    progress.posted();
+    return progress.wait([this] { return messenger_.handed_over(); }, timeout);
+  } catch (const std::bad_alloc&) {
+    stop(Errc::out_of_resources);
+    return true;
+  }
 }
 
 CloseReport Stack::close(Duration linger) {
@@ -211,7 +225,7 @@ void Stack::stop(Status cause) {
   registration_.reset();
   if (cause != Errc::closed) reporter_.blame(cause);
   report_ = messenger_.abandon();
-  report_.unconfirmed_peers = unconfirmed;
+  report_.unconfirmed_peers += unconfirmed;
   if (const observe::Trace* trace = observer_.trace()) trace->write();
 }
 

@@ -59,6 +59,7 @@ class Stack {
   /// Closes gracefully within `linger`, as `Endpoint::close` does. If it is closed or stopped already, returns the
   /// earlier report.
   CloseReport close(Duration linger);
+  bool hand_over(Sends which, Duration timeout);
 
  private:
   void open_shm();

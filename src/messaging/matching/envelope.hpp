@@ -33,6 +33,9 @@ struct MessageHeader {
   Awaited awaited = Awaited::yes;
   bool candidate = false;
   bool header_only = false;
+  bool quiet = false;     ///< Whether it is an inject, or another send whose delivery no completion shows.
+  bool adopted = false;   ///< Whether its closing sender has been told that it will outlive the session.
+  bool orphaned = false;  ///< Whether it has outlived its session, so that nothing more is said of it to anybody.
   Claim place{};  ///< In the order of arrival, once it has had to wait. Otherwise it gets its place as it matches.
 };
 

@@ -67,7 +67,9 @@ struct UnexpectedMessage {
   std::uint32_t arrived_at = 0;
   std::uint32_t id = 0;
   bool lent = false;
-  Errc lost = Errc::ok;  ///< The error with which its session ended after a peek had claimed it, or `ok`.
+  /// The error with which its session ended, if it was not adopted and yet has to stay: a peek had claimed it, or a
+  /// later message was adopted. Otherwise `ok`.
+  Errc lost = Errc::ok;
   /// Room for a tiny payload. `payload` points here if it fits, and then counts against no budget.
   std::array<std::byte, 18> tiny;
 

@@ -95,9 +95,13 @@ Status TagMatcher::take_claimed(Claim claim, Role role, const IoVec& buffer, con
 }
 
 void TagMatcher::give_unexpected(Receive& receive, UnexpectedMessage& unexpected) {
-  if (receive.role == Role::peek_look) return show(receive, unexpected.message, {});
+  if (receive.role == Role::peek_look && unexpected.lost == Errc::ok) return show(receive, unexpected.message, {});
   PeerState& peer_state = *peer_states_.find(unexpected.envelope().peer);
-  if (receive.role == Role::peek_claim) {
+  if (unexpected.lost != Errc::ok) [[unlikely]] {
+    receives_.conclude(receive, unexpected.message, {receives_.assign(receive, unexpected.message).start, 0},
+                       unexpected.lost);
+    unexpected_.remove(peer_state, unexpected);
+  } else if (receive.role == Role::peek_claim) {
     show(receive, unexpected.message, {}, unexpected_.claim(peer_state, unexpected));
   } else {
     statistics_.unexpected_matched_in_flight += peer_state.unexpected.arriving == &unexpected;
@@ -105,6 +109,7 @@ void TagMatcher::give_unexpected(Receive& receive, UnexpectedMessage& unexpected
     unexpected_.remove(peer_state, unexpected);
   }
   backpressure_.header_freed(peer_state);
+  peer_states_.tidy(peer_state);
 }
 
 bool TagMatcher::message_arrived(PeerState& peer_state, const MessageHeader& message, ConstBytes first) {
@@ -247,7 +252,7 @@ void TagMatcher::eager_landed(PeerState& peer_state, std::size_t size) {
   if (peer_state.eager_delivery) {
     receiver_.landed(peer_state, *peer_state.eager_delivery, size);
   } else if (peer_state.unexpected.arriving) {
-    UnexpectedMessages::landed(peer_state, size);
+    unexpected_.landed(peer_state, size);
   }
 }
 
@@ -261,7 +266,7 @@ void TagMatcher::session_ended(PeerState& peer_state, Errc reason) {
 void TagMatcher::drop_messages(PeerState& peer_state, Errc reason) {
   receiver_.fail_all(peer_state, reason);
   backpressure_.end(peer_state);
-  unexpected_.purge(peer_state, reason);
+  unexpected_.session_ended(peer_state, reason);
 }
 
 // Refusing, rather than ignoring, spares two peers that close with unmatched sends to each other the whole linger.
@@ -270,7 +275,7 @@ void TagMatcher::begin_close() {
   peer_states_.for_each([this](PeerState& peer_state) {
     for (PeerUnexpectedList* list : {&peer_state.unexpected.unclaimed, &peer_state.unexpected.claimed}) {
       while (UnexpectedMessage* unexpected = list->front()) {
-        refuse(peer_state, unexpected->message);
+        if (!unexpected->message.orphaned) refuse(peer_state, unexpected->message);
         unexpected_.remove(peer_state, *unexpected);
       }
     }

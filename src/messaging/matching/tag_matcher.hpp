@@ -49,6 +49,7 @@ class TagMatcher {
   bool no_candidate_arrived(PeerState& peer_state);
   /// Call when the peer flushes: it then waits for the delivery ACK of every message that it has sent.
   void flush_arrived(PeerState& peer_state);
+  void closing_arrived(PeerState& peer_state) { unexpected_.adopt_all(peer_state); }
 
   /// Where to copy the next eager bytes that come from the peer. Empty if they are to be discarded.
   static Bytes eager_landing(const PeerState& peer_state);
@@ -60,6 +61,8 @@ class TagMatcher {
   void session_ended(PeerState& peer_state, Errc reason);
   /// As `session_ended`, but unmatched receives that name the peer stay posted for its next session.
   void drop_messages(PeerState& peer_state, Errc reason);
+  /// Drops the peer's messages that have outlived their sessions.
+  void drop_orphans(PeerState& peer_state) { unexpected_.drop_orphans(peer_state); }
   void begin_close();
 
   Receives& receives() { return receives_; }

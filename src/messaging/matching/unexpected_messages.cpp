@@ -15,6 +15,15 @@ Claim new_claim(std::uint32_t slot) {
   return Claim{(claims++ % kSerials + 1) * kSlots + slot};
 }
 
+/// Visits the peer's messages, claimed or not. A visit may remove its own.
+template <class Visit>
+void for_each_of(PeerState& peer_state, Visit visit) {
+  for (const PeerUnexpectedList* list : {&peer_state.unexpected.unclaimed, &peer_state.unexpected.claimed}) {
+    for (UnexpectedMessage* next = list->front(); next != nullptr;)
+      visit(*std::exchange(next, PeerUnexpectedList::next(*next)));
+  }
+}
+
 }  // namespace
 
 UnexpectedMessages::UnexpectedMessages(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers,
@@ -59,6 +68,7 @@ UnexpectedMessage* UnexpectedMessages::keep(PeerState& peer_state, const Message
   }
   ++(unexpected->payload || message.size == 0 ? statistics_.unexpected_with_payload
                                               : statistics_.unexpected_header_only);
+  adopt_if_due(peer_state, *unexpected);
   return unexpected;
 }
 
@@ -95,7 +105,9 @@ void UnexpectedMessages::landed(PeerState& peer_state, std::size_t size) {
   UnexpectedMessage& unexpected = *peer_state.unexpected.arriving;
   unexpected.filled += size;
   SENNIT_ASSERT(unexpected.filled <= unexpected.message.eager);
-  if (unexpected.filled == unexpected.message.eager) peer_state.unexpected.arriving = nullptr;
+  if (unexpected.filled != unexpected.message.eager) return;
+  peer_state.unexpected.arriving = nullptr;
+  adopt_if_due(peer_state, unexpected);
 }
 
 void UnexpectedMessages::remove(PeerState& peer_state, UnexpectedMessage& unexpected) {
@@ -120,15 +132,49 @@ UnexpectedMessage* UnexpectedMessages::find_claimed(Claim claim) const {
   return unexpected && claim != Claim{} && unexpected->claim == claim ? unexpected : nullptr;
 }
 
-void UnexpectedMessages::purge(PeerState& peer_state, Errc reason) {
-  while (UnexpectedMessage* unexpected = peer_state.unexpected.unclaimed.front()) {
+void UnexpectedMessages::adopt_all(PeerState& peer_state) {
+  if (peer_state.requests.peer_is_closing) return;
+  peer_state.requests.peer_is_closing = 1;
+  for_each_of(peer_state, [&](UnexpectedMessage& unexpected) { adopt_if_due(peer_state, unexpected); });
+}
+
+void UnexpectedMessages::adopt_if_due(PeerState& peer_state, UnexpectedMessage& unexpected) {
+  MessageHeader& message = unexpected.message;
+  if (!peer_state.requests.peer_is_closing || !message.quiet || message.orphaned || unexpected.filled != message.size)
+    return;
+  message.adopted = true;
+  control_messages_.urgent(peer_state, Adopted{message.id});
+}
+
+void UnexpectedMessages::session_ended(PeerState& peer_state, Errc reason) {
+  while (UnexpectedMessage* last = peer_state.unexpected.unclaimed.back()) {
+    if (last->message.adopted || last->message.orphaned) break;
     ++statistics_.unexpected_purged;
-    remove(peer_state, *unexpected);
+    remove(peer_state, *last);
   }
-  while (UnexpectedMessage* unexpected = peer_state.unexpected.claimed.pop_front()) {
-    drop_payload(peer_state, *unexpected);
-    unexpected->lost = reason;
-  }
+  for_each_of(peer_state, [&](UnexpectedMessage& unexpected) {
+    if (!std::exchange(unexpected.message.orphaned, true) && !unexpected.message.adopted)
+      lose(peer_state, unexpected, reason);
+  });
+}
+
+void UnexpectedMessages::drop_orphans(PeerState& peer_state) {
+  for_each_of(peer_state, [&](UnexpectedMessage& unexpected) {
+    if (!unexpected.message.orphaned) return;
+    if (!unexpected.arrival_hook.linked()) return lose(peer_state, unexpected, Errc::peer_restarted);
+    ++statistics_.unexpected_purged;
+    remove(peer_state, unexpected);
+  });
+}
+
+void UnexpectedMessages::disown(PeerState& peer_state) {
+  for_each_of(peer_state, [](UnexpectedMessage& unexpected) { unexpected.message.adopted = false; });
+}
+
+void UnexpectedMessages::lose(PeerState& peer_state, UnexpectedMessage& unexpected, Errc reason) {
+  if (!unexpected.arrival_hook.linked()) peer_state.unexpected.claimed.remove(unexpected);
+  drop_payload(peer_state, unexpected);
+  unexpected.lost = reason;
 }
 
 void UnexpectedMessages::drop_payload(PeerState& peer_state, UnexpectedMessage& unexpected) {

@@ -16,6 +16,9 @@ namespace sennit::messaging {
 /// The unexpected queue: messages that came before their receives, kept within two budgets. While the budget for bytes
 /// lasts, a message is kept with its eager part. After that only its header is kept, and the sender is advised to send
 /// only headers. receiver_backpressure.hpp says what happens when the budget for headers is spent too.
+///
+/// Messages go when their session ends. But the sender of a quiet message, such as an inject, has nothing to wait for
+/// and may close. It then asks us to *adopt* those that are here whole, and these stay, within the same budgets.
 class UnexpectedMessages {
  public:
   UnexpectedMessages(PeerStates& peer_states, ControlMessages& control_messages, BufferPool& buffers,
@@ -38,7 +41,7 @@ class UnexpectedMessages {
   static Bytes landing(const UnexpectedMessage& unexpected) {
     return {unexpected.payload + unexpected.filled, unexpected.message.eager - unexpected.filled};
   }
-  static void landed(PeerState& peer_state, std::size_t size);
+  void landed(PeerState& peer_state, std::size_t size);
 
   /// The earliest unclaimed message that matches.
   UnexpectedMessage* find(const Pattern& pattern) {
@@ -54,16 +57,25 @@ class UnexpectedMessages {
 
   Claim claim(PeerState& peer_state, UnexpectedMessage& unexpected);
   UnexpectedMessage* find_claimed(Claim claim) const;
-  /// Frees a claimed message whose session has ended, so that it is no longer in any peer's lists.
+  /// Frees a claimed message that is `lost`, and so is no longer in any peer's lists.
   void forget(UnexpectedMessage& unexpected) { slab_.give_back(unexpected); }
 
-  /// Drops all of a peer's unexpected messages. A claim on one stays valid, and its receive fails with `reason`.
-  void purge(PeerState& peer_state, Errc reason);
+  /// Call when the peer has begun to close. Adopts its quiet messages that are whole, and later ones as they become so.
+  void adopt_all(PeerState& peer_state);
+  /// Drops the messages of a session that has ended, except those adopted. No loss passes unseen: a claim stays valid,
+  /// a message that came before an adopted one keeps its place, and the receives of both fail with `reason`.
+  void session_ended(PeerState& peer_state, Errc reason);
+  /// Drops the peer's messages that have outlived their sessions. A claim on one fails with `peer_restarted`.
+  void drop_orphans(PeerState& peer_state);
+  /// Lets the peer's messages of this session go with it, although they were adopted.
+  static void disown(PeerState& peer_state);
   const Slab<UnexpectedMessage>& all() const { return slab_; }
 
  private:
   bool keep_payload(PeerState& peer_state, UnexpectedMessage& unexpected, ConstBytes first);
   std::byte* take_block(PeerState& peer_state, std::size_t size);
+  void adopt_if_due(PeerState& peer_state, UnexpectedMessage& unexpected);
+  void lose(PeerState& peer_state, UnexpectedMessage& unexpected, Errc reason);
   void drop_payload(PeerState& peer_state, UnexpectedMessage& unexpected);
   void unlist(PeerState& peer_state, UnexpectedMessage& unexpected);
 

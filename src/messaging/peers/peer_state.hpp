@@ -60,9 +60,11 @@ struct PeerState {
     std::uint64_t rma_bytes = 0;
     std::uint32_t started = 0;  ///< How many requests to the peer are pending and not held behind a fence.
     /// How many injects to the peer have been lost. The event at the end of the session reports it.
-    std::uint32_t lost_injects : 31 = 0;
+    std::uint32_t lost_injects : 30 = 0;
     /// Whether the event `closing` has been raised. Set at the peer's first refusal, and cleared when the session ends.
     std::uint32_t closing_reported : 1 = 0;
+    /// Whether the peer has sent `Closing` in this session, so that its quiet messages are adopted.
+    std::uint32_t peer_is_closing : 1 = 0;
 
     RequestList& operator[](Stage stage) { return lists[static_cast<std::size_t>(stage)]; }
     const RequestList& operator[](Stage stage) const { return lists[static_cast<std::size_t>(stage)]; }
@@ -86,6 +88,14 @@ struct PeerState {
     std::uint64_t bytes = 0;
     /// The peer's use of the budget for headers: its unclaimed messages, and room set aside for a `ResendHeaders`.
     std::uint64_t headers = 0;
+
+    /// Messages that have outlived their session come first among the unclaimed.
+    bool any_of_this_session() const {
+      for (const UnexpectedMessage* each = claimed.front(); each != nullptr; each = PeerUnexpectedList::next(*each)) {
+        if (!each->message.orphaned) return true;
+      }
+      return !unclaimed.empty() && !unclaimed.back()->message.orphaned;
+    }
   };
 
   /// The record whose payload is coming in.
@@ -133,13 +143,13 @@ struct PeerState {
 
   /// Whether we keep something for the peer that only the peer, or the end of its session, is sure to release.
   bool keeps_for_peer() const {
-    return !unexpected.unclaimed.empty() || !unexpected.claimed.empty() || backpressure || incoming ||
-           !replies.empty() || arrival.left != 0;
+    return unexpected.any_of_this_session() || backpressure || incoming || !replies.empty() || arrival.left != 0;
   }
   bool idle() const {
     return !requests.any() && control_messages.blocks.empty() && posted.empty() && unexpected.unclaimed.empty() &&
            deliveries.empty() && arrival.left == 0 && unexpected.claimed.empty() && replies.empty() && !incoming &&
-           !backpressure && !held && requests.lost_injects == 0 && !aborted && !requests.closing_reported;
+           !backpressure && !held && requests.lost_injects == 0 && !aborted && !requests.closing_reported &&
+           !requests.peer_is_closing;
   }
 };
 

@@ -65,11 +65,11 @@ void RendezvousReceiver::finish(PeerState& peer_state, Receive& receive, const M
   const bool keeps = receive.role <= Role::multi_receive;
   if (keeps && share.size < message.size) [[unlikely]] {
     ++statistics_.messages_truncated;
-    control_messages_.urgent(peer_state, Failed{message.id, Errc::truncated, Outcome::happened});
+    if (!message.orphaned) control_messages_.urgent(peer_state, Failed{message.id, Errc::truncated, Outcome::happened});
     return receives_.conclude(receive, message, share, {Errc::truncated, Outcome::happened});
   }
   statistics_.messages_received += keeps;
-  control_messages_.delivery_ack(peer_state, message);
+  if (!message.orphaned) control_messages_.delivery_ack(peer_state, message);
   receives_.conclude(receive, message, share, {});
 }
 

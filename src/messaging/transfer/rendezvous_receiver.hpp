@@ -30,7 +30,7 @@ class RendezvousReceiver {
   void deliver_whole(PeerState& peer_state, Receive& receive, const MessageHeader& message, ConstBytes bytes) {
     receive.buffer.write(0, bytes);
     ++statistics_.messages_received;
-    control_messages_.delivery_ack(peer_state, message);
+    if (!message.orphaned) control_messages_.delivery_ack(peer_state, message);
     receives_.succeed(peer_state, receive, message);
   }
 

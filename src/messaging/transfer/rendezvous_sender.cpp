@@ -13,7 +13,8 @@ static_assert(1 + sizeof(MessageFields) + 2 * sizeof(std::uint64_t) + std::max(s
               kMaxRecordHeader);
 
 RecordKind kind_for(const Request& request, bool whole) {
-  if (request.awaited) return whole ? RecordKind::message : RecordKind::message_head;
+  if (request.is_signaled()) return whole ? RecordKind::message : RecordKind::message_head;
+  if (request.awaited) return whole ? RecordKind::quiet_message : RecordKind::quiet_message_head;
   return whole ? RecordKind::unawaited_message : RecordKind::unawaited_message_head;
 }
 

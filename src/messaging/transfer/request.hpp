@@ -51,7 +51,9 @@ struct Request {
   bool untagged = false;
   /// Whether it is the library's own test that the peer is alive, which has no completion: see `Initiator::ping`.
   bool ping = false;
-  Status status;  ///< Its result. Valid once `answered` is set.
+  bool adopted = false;  ///< Whether its receiver keeps it whole, and will when we have closed: see `Closing`.
+  bool owed = false;     ///< Whether a hand-over waits for it to be delivered or adopted.
+  Status status;         ///< Its result. Valid once `answered` is set.
   PeerIndex peer{};
   ThreadNumber poster{};  ///< For an inject, the thread that posted it.
   Tag tag = 0;            ///< The message's tag or, for an RMA operation, the region's key.

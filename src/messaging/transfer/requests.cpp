@@ -1,5 +1,8 @@
 #include "messaging/transfer/requests.hpp"
 
+#include <algorithm>
+#include <vector>
+
 #include "base/assert.hpp"
 #include "base/memory_range.hpp"
 #include "sennit/limits.hpp"
@@ -48,6 +51,7 @@ inline std::size_t Requests::copy_cost(CopyQuota quota, const Request& request) 
 
 Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitted) {
   if (completions_.closing()) return Errc::closed;
+  if (halted_ && draft.operation == Operation::send) return Errc::try_again;
   std::size_t copy_size = 0;
   if (draft.copy) {
     for (const ConstBytes& piece : draft.pieces) copy_size += piece.size();
@@ -84,7 +88,7 @@ Errc Requests::admit(PeerState& peer_state, const Draft& draft, Request*& admitt
 
   const SendOptions& options = draft.options;
   request->operation = draft.operation;
-  request->handed = request->answered = request->untagged = false;
+  request->handed = request->answered = request->untagged = request->adopted = request->owed = false;
   request->injected = draft.injected;
   request->buffered = draft.buffered;
   request->awaited = true;
@@ -139,6 +143,33 @@ void Requests::await_all() {
       PeerState& peer_state = *peer_states_.find(request.peer);
       control_messages_.flush(peer_state);
     });
+  });
+}
+
+void Requests::announce_closing() {
+  std::vector<PeerIndex> peers;
+  slab_.for_each([&](const Request& request) {
+    if (!request.is_rma() && !request.is_signaled() && !request.answered) peers.push_back(request.peer);
+  });
+  std::ranges::sort(peers);
+  peers.erase(std::ranges::unique(peers).begin(), peers.end());
+  for (const PeerIndex peer : peers) control_messages_.urgent(*peer_states_.find(peer), Closing{});
+}
+
+bool Requests::take(const PeerState& peer_state, const Adopted& control_message) {
+  Request* request = find(peer_state, control_message.id);
+  if (request == nullptr || request->is_rma() || request->is_signaled() || request->adopted) return false;
+  request->adopted = true;
+  ++adopted_;
+  owed_ -= std::exchange(request->owed, false);
+  return true;
+}
+
+void Requests::begin_hand_over(Sends which) {
+  handing_over_ = true;
+  slab_.for_each([&](Request& request) {
+    const bool is_meant = which == Sends::all || (!request.is_signaled() && request.buffer.copy);
+    if (is_meant && !request.is_rma() && !request.adopted && !std::exchange(request.owed, true)) ++owed_;
   });
 }
 
@@ -209,6 +240,8 @@ std::size_t Requests::fail_all(PeerState& peer_state, Errc reason) {
       if (!std::exchange(request->answered, true)) {
         request->status = {reason, request->handed ? Outcome::may_have_happened : Outcome::did_not_happen};
       }
+      if (!request->is_rma() && request->status == reason && reason != Errc::peer_closed)
+        halted_ = halts_at_lost_message_;
       if (request->injected && !request->status.ok()) ++peer_state.requests.lost_injects;
       leave(peer_state, *request);
       if (request->loans == 0) complete(*request);
@@ -265,6 +298,8 @@ void Requests::complete(Request& request) {
     }
   }
   if (request.is_signaled()) --signaled_;
+  adopted_ -= request.adopted;
+  owed_ -= request.owed;
   const CopyQuota quota = copy_quota_of(request.operation, request.buffered);
   places_[request.is_rma()].give_back(1);
   copies_[quota].give_back(copy_cost(quota, request));

@@ -117,6 +117,17 @@ class Requests {
   /// wait.
   [[gnu::noinline]] void await_all();
 
+  /// Asks each peer that may have quiet messages of ours to adopt them. Call it once, when closing begins.
+  void announce_closing();
+  bool take(const PeerState& peer_state, const Adopted& control_message);
+  /// Marks the pending sends that are `which` as owed. From here on, an adopted send counts as settled.
+  void begin_hand_over(Sends which);
+  /// Whether every send that is owed has ended or been adopted.
+  bool handed_over() const { return owed_ == 0; }
+  bool settled() const { return slab_.lent() == (handing_over_ ? adopted_ : 0); }
+  /// See `EndpointOptions::halts_at_lost_message`.
+  void halt_at_lost_message() { halts_at_lost_message_ = true; }
+
   void released(std::uint32_t id);
   void answer(PeerState& peer_state, Request& request, Status status);
   /// Fails the peer's requests that have no response yet, and removes all from its lists. Returns how many were pings.
@@ -165,6 +176,11 @@ class Requests {
   std::uint32_t signaled_ = 0;
   UnawaitedSends unawaited_{slab_};
   std::size_t pings_ = 0;
+  std::size_t adopted_ = 0;  ///< How many pending requests are `adopted`.
+  std::size_t owed_ = 0;     ///< How many pending requests are `owed`.
+  bool handing_over_ = false;
+  bool halts_at_lost_message_ = false;
+  bool halted_ = false;  ///< Whether a message has been lost, and every later one is refused.
 };
 
 }  // namespace sennit::messaging

@@ -13,7 +13,7 @@ using Fate = MessageRun::Fate;
 struct Stream {
   Spans& operator[](Fate fate) { return fates[static_cast<std::size_t>(fate)]; }
 
-  std::array<Spans, 5> fates;
+  std::array<Spans, 6> fates;
 };
 
 /// What killed incarnations left in their pending receives. Each accounts for at most one tiny message.

@@ -46,6 +46,7 @@ class PathChecker {
     check_traffic(true);
     check_reclaimed();
     check_old_senders();
+    check_order_of_senders();
     check_old_receivers();
     for (const Note& note : digest_.notes) {
       if (note.topic == Note::Topic::told && note.rank == rank_) check_told(note);
@@ -154,13 +155,40 @@ class PathChecker {
                        seconds(untroubled), time_text(from));
   }
 
+  /// What was delivered from the rank, less the injects of incarnations that closed in good order: those may wait.
+  std::vector<Source> sources_less_adopted() const {
+    std::vector<Source> sources;
+    for (Source source : digest_.sources) {
+      if (rank_of(source.incarnation) != rank_) continue;
+      const Digest* sender = history_.incarnation(source.incarnation).digest;
+      if (sender != nullptr && sender->totals.facts.closing != 0) leave_out_injects(*sender, source);
+      sources.push_back(source);
+    }
+    return sources;
+  }
+
+  void leave_out_injects(const Digest& sender, Source& source) const {
+    Spans injected;
+    for (const MessageRun& run : sender.runs) {
+      if (run.fate == MessageRun::Fate::injected && run.to == rank_of(digest_.incarnation())) injected.add(run.numbers);
+    }
+    source.delivered.end = source.last_sought = source.given_up = 0;
+    for (const auto& [part, sequence] : digest_.last_deliveries) {
+      if (part.incarnation != source.incarnation || (sequence && injected.overlap({*sequence, *sequence + 1LL}) != 0))
+        continue;
+      source.delivered.end = std::max(source.delivered.end, part.delivered.end);
+      source.last_sought = std::max(source.last_sought, part.last_sought);
+      source.given_up = std::max(source.given_up, part.given_up);
+    }
+  }
+
   // What a dead incarnation has left with us is gone within the deadline, even if nothing waited for it and we were
   // computing.
   void check_reclaimed() {
     const Spans stopped = digest_.noted({Note::Topic::frozen, Note::Topic::starved});
-    for (const Source& source : digest_.sources) {
+    for (const Source& source : sources_less_adopted()) {
       const Instant gone_by = history_.incarnation(source.incarnation).gone_by;
-      if (rank_of(source.incarnation) != rank_ || source.last_sought <= gone_by) continue;
+      if (source.last_sought <= gone_by) continue;
       if (source.last_sought <= stopped.advance(gone_by, kDeadline) + history_.skew) continue;
       verdict_.violation(Check::bounded, "incarnation {} still kept a message of {} (dead since {}) at {}",
                          incarnation_text(digest_.incarnation()), incarnation_text(source.incarnation),
@@ -170,12 +198,28 @@ class PathChecker {
 
   // A dead incarnation opens no new session, so what comes from it after its rank was given up is of the old one.
   void check_old_senders() {
-    for (const Source& source : digest_.sources) {
+    for (const Source& source : sources_less_adopted()) {
       const Instant gone_by = history_.incarnation(source.incarnation).gone_by;
-      if (rank_of(source.incarnation) != rank_ || source.given_up <= gone_by + kSecond + history_.skew) continue;
+      if (source.given_up <= gone_by + kSecond + history_.skew) continue;
       verdict_.violation(Check::fresh, "incarnation {} gave up {} (dead since {}) at {}, and heard from it at {}",
                          incarnation_text(digest_.incarnation()), incarnation_text(source.incarnation),
                          time_text(gone_by), time_text(source.given_up), time_text(source.delivered.end));
+    }
+  }
+
+  // Nothing may come from an incarnation after its successor was met.
+  void check_order_of_senders() {
+    const std::vector<Source> sources = sources_less_adopted();
+    for (const Source& source : sources) {
+      for (const Source& older : sources) {
+        // Where completions come in no order, only a receive that was posted later is known to have matched later.
+        const Instant last_heard = digest_.totals.facts.completions_in_order ? older.delivered.end : older.last_sought;
+        if (older.incarnation >= source.incarnation || last_heard < source.delivered.begin) continue;
+        verdict_.violation(Check::fresh, "incarnation {} heard from {} at {}, and from the older {} at {}",
+                           incarnation_text(digest_.incarnation()), incarnation_text(source.incarnation),
+                           time_text(source.delivered.begin), incarnation_text(older.incarnation),
+                           time_text(older.delivered.end));
+      }
     }
   }
 

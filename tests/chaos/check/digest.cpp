@@ -53,7 +53,7 @@ template <class AnyDigest, class Visit>
 void for_each_table(AnyDigest& digest, Visit visit) {
   std::apply([&](auto&... tables) { (visit(tables), ...); },
              std::tie(digest.verdict.examples, digest.notes, digest.runs, digest.scraps, digest.times, digest.waits,
-                      digest.sources, digest.targets, digest.remains, digest.traffic));
+                      digest.sources, digest.last_deliveries, digest.targets, digest.remains, digest.traffic));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "chaos/check/spans.hpp"
@@ -16,6 +17,7 @@ namespace sennit::chaos {
 struct MessageRun {
   enum class Fate : std::uint8_t {
     posted,
+    injected,
     succeeded,
     did_not_happen,
     taken,              ///< Found whole in the receiver's memory, or discarded by it.
@@ -63,6 +65,12 @@ struct Source {
   Span delivered;
   Instant last_sought = 0;  ///< When the last receive or peek was posted that found one of its messages.
   Instant given_up = 0;     ///< The last time, before the last delivery, that its rank was reported unreachable.
+};
+
+/// One of the last deliveries from an incarnation. The earliest that is listed stands for all before it.
+struct LastDelivery {
+  Source as_source;                       ///< What the source would be, had it only this.
+  std::optional<std::uint32_t> sequence;  ///< If it is one message.
 };
 
 /// Bounds on how many additions were applied.
@@ -128,6 +136,7 @@ struct Digest {
   std::vector<MessageTime> times;
   std::vector<Wait> waits;
   std::vector<Source> sources;
+  std::vector<LastDelivery> last_deliveries;
   std::vector<Target> targets;
   std::vector<Remains> remains;
   std::vector<Traffic> traffic;

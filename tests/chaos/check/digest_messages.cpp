@@ -50,6 +50,7 @@ class MessageDigester {
 
   void sent(const Entry& entry) {
     mark(digest_.incarnation(), entry.rank, Fate::posted, entry);
+    if (entry.kind == Kind::inject) mark(digest_.incarnation(), entry.rank, Fate::injected, entry);
     if (entry.did_not_happen()) mark(digest_.incarnation(), entry.rank, Fate::did_not_happen, entry);
     if (!entry.succeeded()) return;
     mark(digest_.incarnation(), entry.rank, Fate::succeeded, entry);

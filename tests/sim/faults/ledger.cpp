@@ -4,6 +4,9 @@
 
 #include <array>
 
+#include <algorithm>
+#include <ranges>
+
 namespace sennit::sim {
 
 std::string Incarnation::name() const { return fmt::format("n{}.{}", node, number); }
@@ -54,6 +57,17 @@ Op* Ledger::origin_of(const Completion& completion) {
   const std::uint64_t id = completion.has_data ? completion.data : completion.tag >> 32;
   const Operation expected = completion.operation == Operation::remote_write ? Operation::write : Operation::send;
   return id < ops.size() && ops[id].kind == expected ? &ops[id] : nullptr;
+}
+
+bool Ledger::may_meet_gap(const Op& seeker, Node sender) const {
+  std::vector<const Op*> adopted;
+  for (const Op& op : std::views::reverse(ops)) {
+    if (!op.is_message() || op.owner->node != sender || op.peer != seeker.owner->node) continue;
+    const auto follows = [&](const Op* later) { return same_stream(op, *later); };
+    if (op.taker == nullptr && seeker.matches(op) && std::ranges::any_of(adopted, follows)) return true;
+    if (op.may_be_adopted()) adopted.push_back(&op);
+  }
+  return false;
 }
 
 }  // namespace sennit::sim

@@ -60,6 +60,8 @@ struct Op {
   bool done() const { return ended != kNever; }
   bool succeeded() const { return done() && status.ok(); }
   bool is_message() const { return kind == Operation::send; }
+  /// Whether this is an inject whose sender has begun to close, so that its receiver may keep it beyond their session.
+  bool may_be_adopted() const { return is_message() && injected && owner->closing; }
   /// A receive or peek that takes part in matching.
   bool seeks() const { return (kind == Operation::receive || kind == Operation::peek) && claim == nullptr; }
   /// Whether this receive or peek could match the message.
@@ -105,6 +107,9 @@ struct Ledger {
   Op& add_op(Operation kind, Incarnation& owner, Node peer, Time now);
   /// The message or write that a completion at the receiver names, or null.
   Op* origin_of(const Completion& completion);
+
+  /// Whether the receive or peek could match a message from this node that was lost ahead of an adopted one.
+  bool may_meet_gap(const Op& seeker, Node sender) const;
 
   const Plan& plan;
   std::deque<Incarnation> incarnations;

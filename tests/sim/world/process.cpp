@@ -155,7 +155,7 @@ void Process::continue_closing(Time now) {
     socket_.reset();
     world_.witnesses.closed(node_, true);
     close_report_ = messenger_.abandon();
-    close_report_->unconfirmed_peers = unconfirmed;
+    close_report_->unconfirmed_peers += unconfirmed;
     world_.scheduler.cancel(*this);
     program_.run(now);
   }

@@ -1,9 +1,11 @@
 // Peers that die, restart or exit without closing. Each is a real process.
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <array>
 #include <chrono>
+#include <deque>
 #include <thread>
 
 #include "bindings/libfabric/api/client.hpp"
@@ -69,6 +71,149 @@ TEST_P(Incarnations, ADeadPeerFailsEverythingPendingWithinTenSeconds) {
   }
   EXPECT_LT(std::chrono::steady_clock::now() - died, 10s);
   EXPECT_THAT(contexts, testing::UnorderedElementsAre(&other, &received, &read, nullptr));
+}
+
+/// One way for a client to learn that its receive has ended. It returns once the client has been told of an error.
+using Wait = std::function<void(const Client&)>;
+
+void sleep_on(const Client& client, fid* object, const std::function<bool()>& has_failed) {
+  pollfd readable{.events = POLLIN};
+  must(fi_control(object, FI_GETWAIT, &readable.fd));
+  while (!has_failed()) {
+    if (fi_trywait(client.fabric.get(), &object, 1) == 0) {
+      ASSERT_EQ(poll(&readable, 1, kPatienceMs), 1);
+    }
+  }
+}
+
+void poll_a_set_with(const Client& client, fid* object) {
+  fi_poll_attr attributes{};
+  const auto set = opened<fid_poll>([&](auto out) { return fi_poll_open(client.domain.get(), &attributes, out); });
+  must(fi_poll_add(set.get(), object, 0));
+  for (void* context = nullptr; fi_poll(set.get(), &context, 1) == 0;) std::this_thread::sleep_for(1ms);
+  must(fi_poll_del(set.get(), object, 0));
+}
+
+TEST_P(Incarnations, EveryWayToWaitOrPollEndsWithTheTrueReasonWhenThePeerDies) {
+  const auto reads_error = [](const Client& client) {
+    fi_cq_tagged_entry entry{};
+    return fi_cq_read(client.queue.get(), &entry, 1) == -FI_EAVAIL;
+  };
+  const auto counts_error = [](const Client& client) { return fi_cntr_readerr(client.counter.get()) != 0; };
+  const auto polling = [](auto has_failed) {
+    return [has_failed](const Client& client) {
+      while (!has_failed(client)) std::this_thread::sleep_for(1ms);
+    };
+  };
+  const std::vector<Wait> ways{
+      polling(reads_error),
+      polling(counts_error),
+      polling([](const Client& client) { return fi_cq_read(client.queue.get(), nullptr, 0) == -FI_EAVAIL; }),
+      [](const Client& client) {
+        fi_cq_tagged_entry entry{};
+        EXPECT_EQ(fi_cq_sread(client.queue.get(), &entry, 1, nullptr, -1), -FI_EAVAIL);
+      },
+      [](const Client& client) { EXPECT_EQ(fi_cntr_wait(client.counter.get(), 1, -1), -FI_EAVAIL); },
+      [&](const Client& client) { sleep_on(client, &client.queue->fid, [&] { return reads_error(client); }); },
+      [&](const Client& client) {
+        sleep_on(client, &client.counter->fid,
+                 [&] { return counts_error(client) || fi_cntr_read(client.counter.get()); });
+      },
+      [](const Client& client) { poll_a_set_with(client, &client.queue->fid); },
+      [](const Client& client) { poll_a_set_with(client, &client.counter->fid); },
+  };
+  OtherProcess other([&](const Client& client) {
+    for (std::size_t i = 1; i < ways.size(); ++i)
+      must(fi_recv(client.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+    take_one_message_and_idle(client);
+  });
+  std::deque<Client> clients;
+  std::vector<std::jthread> threads;
+  for (const Wait& wait : ways) {
+    const Client& client = clients.emplace_back(ClientOptions{.counter_flags = FI_RECV});
+    const fi_addr_t peer = client.insert(other.name());
+    send_and_wait(client, peer);
+    must(fi_trecv(client.ep(), nullptr, 0, nullptr, peer, 1, 0, nullptr));
+    threads.emplace_back(wait, std::cref(client));
+  }
+  other.kill();
+  const auto died = std::chrono::steady_clock::now();
+  threads.clear();
+  EXPECT_LT(std::chrono::steady_clock::now() - died, 10s);
+  for (const Client& client : clients) EXPECT_EQ(client.next_failure().err, FI_EHOSTUNREACH);
+}
+
+TEST_P(Incarnations, ABufferedSendThatFailsLaterIsCountedAsAnError) {
+  OtherProcess other(take_one_message_and_idle);
+  setenv("FI_SENNIT_COMPLETION", "inject", 1);
+  const Client client({.counter_flags = FI_SEND});
+  unsetenv("FI_SENNIT_COMPLETION");
+  must(fi_tsend(client.ep(), "x", 1, nullptr, client.insert(other.name()), 1, nullptr));
+  client.next();
+  other.kill();
+  client.next_failure();
+  EXPECT_EQ(fi_cntr_read(client.counter.get()), 1U);
+  EXPECT_EQ(fi_cntr_readerr(client.counter.get()), 1U);
+}
+
+TEST_P(Incarnations, InjectsWaitForTheirReceivesAfterTheirSenderHasClosed) {
+  Pair pair;
+  const std::string sent(16 << 10, 'x');
+  for (const std::size_t size : {std::size_t{0}, sent.size()}) must(fi_tinject(pair.a.ep(), sent.data(), size, 0, 1));
+  pair.a.endpoint.reset();
+  std::string got(sent.size(), '.');
+  for (const std::size_t size : {std::size_t{0}, sent.size()}) {
+    must(fi_trecv(pair.b.ep(), got.data(), got.size(), nullptr, 0, 1, 0, nullptr));
+    EXPECT_EQ(pair.b.next().len, size);
+  }
+  EXPECT_EQ(got, sent);
+  EXPECT_TRUE(pair.a.stays_quiet());
+}
+
+TEST_P(Incarnations, ClosingWaitsForAsLongAsALiveReceiverHasNoRoom) {
+  setenv("SENNIT_UNEXPECTED_BYTES", "65536", 1);
+  Pair pair;
+  unsetenv("SENNIT_UNEXPECTED_BYTES");
+  constexpr int kCount = 100;
+  std::array<int, 1000> message{};
+  for (; message[0] < kCount; ++message[0]) must(fi_tinject(pair.a.ep(), message.data(), sizeof(message), 0, 1));
+  const std::jthread closer([&] { pair.a.endpoint.reset(); });
+  std::this_thread::sleep_for(11s);
+  for (int i = 0; i < kCount; ++i) {
+    must(fi_trecv(pair.b.ep(), message.data(), sizeof(message), nullptr, FI_ADDR_UNSPEC, 1, 0, nullptr));
+    pair.b.next();
+    EXPECT_EQ(message[0], i);
+  }
+}
+
+TEST_P(Incarnations, AWriteForAnOldIncarnationDoesNotLandInANewOneThatChoseTheSameKey) {
+  for (const bool closes : {false, true}) {
+    constexpr std::uint64_t kKey = 7;
+    OtherProcess other([&](const Client& client) {
+      must(fi_recv(client.ep(), nullptr, 0, nullptr, FI_ADDR_UNSPEC, nullptr));
+      client.next();
+      while (!closes) pause();
+    });
+    const Client client;
+    sockaddr_in name = other.name();
+    std::memset(name.sin_zero, 0, sizeof(name.sin_zero));  // As at a fixed port, it tells of no incarnation.
+    const fi_addr_t peer = client.insert(name);
+    const std::uint64_t one = 1;
+    send_and_wait(client, peer);
+    closes ? void(other.join()) : other.kill();
+    EXPECT_TRUE(client.stays_quiet(500));
+
+    const Client successor({.port = ntohs(name.sin_port)});
+    successor.insert(client.name());
+    std::uint64_t memory = 0;
+    const auto region = successor.expose(&memory, sizeof(memory), kKey);
+    must(fi_write(client.ep(), &one, sizeof(one), nullptr, peer, 0, kKey, nullptr));
+    EXPECT_NO_THROW(client.next_failure()) << "closes: " << closes;
+    EXPECT_EQ(successor.settled(memory), 0U);
+    must(fi_write(client.ep(), &one, sizeof(one), nullptr, peer, 0, kKey, nullptr));
+    client.next();
+    EXPECT_EQ(successor.settled(memory), 1U);
+  }
 }
 
 TEST_P(Incarnations, TryingAgainForADeadPeerEndsInAnError) {

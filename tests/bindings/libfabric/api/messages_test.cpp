@@ -100,6 +100,22 @@ TEST_P(Messages, InjectsKeepTheirOrderAndAreCountedButNotReported) {
   EXPECT_TRUE(pair.a.stays_quiet());
 }
 
+TEST(Counters, TrywaitRefusesOnceForEachChangeThatTheClientHasNotRead) {
+  const Client client;
+  fid_cntr* const counter = client.counter.get();
+  fid* object = &counter->fid;
+  const auto try_wait = [&] { return fi_trywait(client.fabric.get(), &object, 1); };
+  EXPECT_EQ(fi_cntr_read(counter), 0U);
+  must(fi_cntr_add(counter, 1));
+  EXPECT_EQ(fi_cntr_readerr(counter) + fi_cntr_readerr(counter), 0U);
+  EXPECT_EQ(try_wait(), -FI_EAGAIN);
+  EXPECT_EQ(try_wait(), 0);
+  must(fi_cntr_adderr(counter, 1));
+  EXPECT_EQ(fi_cntr_read(counter), 1U);
+  EXPECT_EQ(try_wait(), -FI_EAGAIN);
+  EXPECT_EQ(try_wait(), 0);
+}
+
 TEST_P(Messages, ListsAreGatheredAndScattered) {
   const Pair pair;
   std::string sent = "abcdef", got = "......";

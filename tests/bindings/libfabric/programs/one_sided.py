@@ -2,6 +2,9 @@
 
 from array import array
 
+import mpi4py
+
+mpi4py.rc.thread_level = "serialized"  # Open MPI 4's osc/pt2pt refuses MPI_THREAD_MULTIPLE.
 from mpi4py import MPI
 
 COUNT = 100_000

@@ -146,6 +146,14 @@ TEST_P(Programs, TwentyThousandUnmatchedSendsDoNotBlockABarrier) {
   expect_carried(result, 2, 400'000'000);
 }
 
+TEST_P(Programs, ASafeProgramRunsHoweverManyOperationsItHasPending) {
+  const ShellResult result = run(R"(for level in delivery inject; do
+    mpi 2 -x FI_SENNIT_COMPLETION=$level /usr/bin/python3 -m mpi4py "$source/tests/bindings/libfabric/programs/many_pending.py"
+  done)");
+  EXPECT_THAT(result.output, testing::ContainsRegex("passed.*passed"));
+  EXPECT_EQ(result.status, 0) << result;
+}
+
 TEST_P(Programs, AJobWithASilentRankEndsAndSaysWhy) {
   const ShellResult result = run(R"(mpi 2 /usr/bin/python3 -c '
 import os, signal
@@ -191,23 +199,65 @@ TEST_P(Programs, SennitMpirunFailsIfTheRanksTakeAnotherTransport) {
   EXPECT_THAT(result.output, HasSubstr("DID NOT RUN ON SENNIT"));
 }
 
-TEST_P(Programs, SennitMpirunBuffersStandardSendsUnlessToldNotToAndNeverSynchronousOnes) {
+TEST_P(Programs, SennitMpirunBuffersStandardSendsOnlyIfToldToAndNeverSynchronousOnes) {
   const auto run_with = [&](const char* flag) {
     return run(fmt::format(R"(MPIRUN='sennit mpirun {}' launch --mca mpi_yield_when_idle 1 -np 2 \
       /usr/bin/python3 -m mpi4py "$source/tests/bindings/libfabric/programs/synchronous.py")",
                            flag));
   };
-  const ShellResult buffered = run_with(""), confirmed = run_with("--confirmed-sends");
+  const ShellResult buffered = run_with("--buffered-sends");
   EXPECT_THAT(buffered.output, HasSubstr("standard True, synchronous False"));
-  EXPECT_THAT(confirmed.output, HasSubstr("standard False, synchronous False"));
   EXPECT_EQ(buffered.status, 0) << buffered;
-  EXPECT_EQ(confirmed.status, 0) << confirmed;
+  for (const char* flag : {"", "--confirmed-sends"}) {
+    const ShellResult confirmed = run_with(flag);
+    EXPECT_THAT(confirmed.output, HasSubstr("standard False, synchronous False"));
+    EXPECT_EQ(confirmed.status, 0) << confirmed;
+  }
+}
+
+TEST(SennitMpirun, AJobNeitherGoesOnNorSucceedsAfterALostMessage) {
+  const ShellResult result = shell(R"(
+    for flag in --confirmed-sends --buffered-sends; do
+      for how in send "send more" "bsend more"; do
+        { sennit mpirun $flag --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 -np 2 \
+            /usr/bin/python3 ')" SENNIT_SOURCE_DIR R"(/tests/bindings/libfabric/programs/lost_message.py' $how
+          echo "status $?"; } 2>&1 | grep -aoE 'got 2|past a lost message|^status .*' | uniq | paste -sd, &
+      done
+    done
+    wait)");
+  EXPECT_THAT(result.output, testing::MatchesRegex("(past a lost message,status 1\n){6}"));
 }
 
 TEST(SennitMpirun, DoesNotTakeAProgramsArgumentForAParameter) {
   const ShellResult result = shell(R"(sennit mpirun --allow-run-as-root -mca btl self -np 1 \
     sh -c 'echo "<$OMPI_MCA_osc> <$OMPI_MCA_btl>"' sh --model osc)");
-  EXPECT_THAT(result.output, HasSubstr("<rdma,sm> <self>"));
+  EXPECT_THAT(result.output, HasSubstr(",sm> <self>"));
+}
+
+/// The arguments that `sennit mpirun` gives to an mpirun of this version, followed by what it says itself.
+ShellResult passed_to_mpirun(const std::string& version, const std::string& variables, const std::string& flags = "") {
+  return shell(fmt::format(R"(scratch=$(mktemp -d); trap 'rm -rf "$scratch"' EXIT
+    echo '#!/bin/sh
+      if [ "$1" = --version ]; then echo "mpirun (Open MPI) {}"; else echo "$@"; fi' >"$scratch/mpirun"
+    chmod +x "$scratch/mpirun"
+    PATH=$scratch:$PATH {} sennit mpirun {} program)",
+                           version, variables, flags));
+}
+
+TEST(SennitMpirun, TakesOscRdmaOnlyFromOpenMpi5) {
+  for (const char* version : {"4.1.4", "4.1.8", "unknown"})
+    EXPECT_THAT(passed_to_mpirun(version, "").output, HasSubstr("--mca osc pt2pt,sm "));
+  EXPECT_THAT(passed_to_mpirun("5.0.7", "").output, HasSubstr("--mca osc rdma,sm "));
+}
+
+TEST(SennitMpirun, NeverExportsTheKeyOfAnEncryptedJob) {
+  EXPECT_THAT(passed_to_mpirun("4.1.4", "SENNIT_KEY=k").output, HasSubstr("-x SENNIT_KEY"));
+  for (const ShellResult& result : {passed_to_mpirun("4.1.4", "SENNIT_KEY=k SENNIT_ENCRYPT=1"),
+                                    passed_to_mpirun("4.1.4", "SENNIT_KEY=k", "-x SENNIT_ENCRYPT=1"),
+                                    passed_to_mpirun("4.1.4", "SENNIT_KEY=k SENNIT_ENCRYPT=1", "-x SENNIT_KEY")}) {
+    EXPECT_THAT(result.output, Not(HasSubstr("-x SENNIT_KEY")));
+    EXPECT_THAT(result.output, HasSubstr("~/.sennit/key"));
+  }
 }
 
 TEST(SennitMpirun, DoesNotBlameAnotherTransportIfMpirunRefusesToStart) {

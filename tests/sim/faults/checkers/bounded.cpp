@@ -1,6 +1,6 @@
 // P4. No operation stays pending for 10 s while its peer is dead, paused or cut off. An owner that was itself paused
 // may first listen for 2 s, or for 6 s after a long pause. Within the same time, whatever a dead peer had left here is
-// gone, so that no later receive meets it.
+// gone, so that no later receive meets it, unless it was adopted when that peer closed.
 #include <algorithm>
 
 #include "sim/faults/checkers/checker.hpp"
@@ -48,6 +48,7 @@ class Bounded final : public Checker {
         sender = incarnation.node == report.peer ? &incarnation : sender;
     }
     if (sender == nullptr || sender->died == kNever || op.posted - counts_from(op, sender->died) <= kBound) return;
+    if (report.origin != nullptr ? report.origin->may_be_adopted() : ledger_.may_meet_gap(op, report.peer)) return;
     throw Violation(kBounded, "{} met a message of {}, dead for {:.3f} s", op.name(), sender->name(),
                     to_seconds(op.posted - sender->died));
   }

@@ -25,6 +25,7 @@ class Failures final : public Checker {
     const Errc code = report.completion.status.code();
     if (report.op != nullptr && code == Errc::peer_closed) check_closed_in_order(*report.op, report.now);
     if (report.op == nullptr || is_asked_for(*report.op, code) || has_cause(report.at, report.peer, report.now)) return;
+    if (report.op->seeks() && ledger_.may_meet_gap(*report.op, report.peer)) return;
     throw Violation(kNoNeedlessFailure, "{} failed with {}", report.op->name(), name(code));
   }
 

@@ -1,6 +1,7 @@
 // P5. What was meant for one incarnation never reaches the next; and once a process has given a dead incarnation up, or
 // has heard from or been told of a later one, nothing more of the old one is delivered or applied. Nor is any message
-// of a session that it has failed, though that incarnation goes on.
+// of a session that it has failed, though that incarnation goes on. An inject that was adopted when its sender closed
+// is exempt until the application itself tells of a later incarnation.
 #include <algorithm>
 #include <map>
 #include <set>
@@ -21,6 +22,7 @@ class Fresh final : public Checker {
       throw Violation(kFresh, "{} was meant for {}, but reached {}", origin.name(), origin.meant_for->name(),
                       report.at.name());
     }
+    if (origin.may_be_adopted() && origin.owner->born >= told_[{report.at.number, origin.owner->node}]) return;
     if (fenced_.contains({report.at.number, origin.owner->number})) {
       throw Violation(kFresh, "{} reached {}, which had seen that incarnation end", origin.name(), report.at.name());
     }
@@ -43,7 +45,11 @@ class Fresh final : public Checker {
     }
   }
 
-  void told(const Incarnation& at, const Incarnation& of) override { fence_incarnations(at, of.node, of.born); }
+  void told(const Incarnation& at, const Incarnation& of) override {
+    fence_incarnations(at, of.node, of.born);
+    Time& latest = told_[{at.number, of.node}];
+    latest = std::max(latest, of.born);
+  }
 
  private:
   /// How many of a sender's sessions, by its own count, an incarnation has heard from and has failed.
@@ -74,6 +80,8 @@ class Fresh final : public Checker {
   std::set<std::pair<std::uint32_t, std::uint32_t>>
       fenced_;  ///< The numbers of an incarnation and of one that it has fenced.
   std::map<std::pair<std::uint32_t, std::uint32_t>, Sessions> sessions_;  ///< By receiving and sending incarnation.
+  /// By incarnation and node: the birth of the latest incarnation there that it has been told of.
+  std::map<std::pair<std::uint32_t, Node>, Time> told_;
 };
 
 }  // namespace

@@ -1,0 +1,19 @@
+// What the plug-in must know of a client that is an MPI library.
+#pragma once
+
+#include <string_view>
+
+namespace sennit::plugin {
+
+/// Whether an MPI library is among the callers of this function. Another client in an MPI process is not taken for it.
+bool is_called_by_mpi();
+
+/// Whether Open MPI 4 carries this process's messages over libfabric. It follows the context of every error entry,
+/// though libfabric gives an inject's none.
+bool open_mpi_is_client();
+
+/// Ends the process with status 1, and so the job. MPI cannot go on past a lost message, and has no way to be told of
+/// one: it ignores the failure of a send that it has called complete, and whatever `fi_close` returns.
+[[noreturn]] void end_mpi_job(std::string_view loss);
+
+}  // namespace sennit::plugin

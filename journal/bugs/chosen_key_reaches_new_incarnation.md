@@ -1,0 +1,15 @@
+# What happened
+
+A libfabric client wrote to a peer that had crashed and restarted, and had chosen its old key again. The write succeeded in the new incarnation's memory, and nothing had told the client of the restart.
+
+**Cause.** The old session had ended while nothing was pending. The library tells of that by an event, which libfabric has no way to pass on.
+
+**Fix.** For an endpoint that `reads_no_events`, the messenger remembers the peers whose session ended unseen. If the next session is with a new incarnation and a read, write or atomic is waiting for it,
+all that waits fails with `peer_restarted`, just as if the old session had still been open.
+
+Two cases remain, in which nothing says which incarnation the client means: it had no contact with the old one and knows only a fixed port, or the new one made contact before the access was posted.
+Keys that Sennit draws are safe in both.
+
+**Tests.** `Incarnations.AWriteForAnOldIncarnationDoesNotLandInANewOneThatChoseTheSameKey`.
+
+**Cost.** A client that learnt the new key by other means, and did not insert the address again, sees one failure.
