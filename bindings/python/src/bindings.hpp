@@ -126,6 +126,7 @@ void define_results(py::module_& module);
 void define_requests(py::module_& module);
 void define_groups(py::module_& module);
 void define_checkpoints(py::module_& module);
+void define_signals(py::module_& module);
 void define_memory(py::module_& module);
 void define_endpoint(py::class_<EndpointHandle>& endpoint);
 void define_operations(py::class_<EndpointHandle>& endpoint);

@@ -19,24 +19,11 @@ void translate(std::exception_ptr thrown) try {
   });
 }
 
-/// Does as `function`, but returns a list whose items are all `element`s as it is. For such a list no Python code runs,
-/// and so no signal's handler either.
-py::cpp_function bypassing_lists(const py::function& function, const py::type& element) {
-  return {[function, element](const py::object& value) -> py::object {
-    if (!PyList_CheckExact(value.ptr())) return function(value);
-    for (const py::handle item : value) {
-      if (!py::isinstance(item, element)) return function(value);
-    }
-    return value;
-  }};
-}
-
 }  // namespace
 
 PYBIND11_MODULE(_core, module) {
   module.attr("version") = SENNIT_VERSION;
   module.attr("ANY_PEER") = static_cast<int>(kAnyPeer);
-  module.def("bypassing_lists", &bypassing_lists);
   define_results(module);
   define_requests(module);
   py::class_<EndpointHandle> endpoint(module, "Endpoint");
@@ -46,6 +33,7 @@ PYBIND11_MODULE(_core, module) {
   define_job(endpoint);
   define_groups(module);
   define_checkpoints(module);
+  define_signals(module);
   py::register_local_exception_translator(translate);
 }
 

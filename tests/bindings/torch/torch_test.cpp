@@ -64,6 +64,10 @@ TEST(Torch, EveryWayToWaitOrPollEndsWithTheTrueReason) {
   expect_all_ok(script("sennit run -n 3 -- $python $here/waits.py revocation"), 3);
 }
 
+TEST(Torch, WhatASignalsHandlerRaisesComesOutAsItIs) {
+  expect_all_ok(script("sennit run -n 1 -- $python $here/signals.py"), 1);
+}
+
 TEST(Torch, AFailureLeavesNoTraceInTheWeights) {
   for (const std::string loop : {"unused-heads", "bucket-views", "bucket-views-cleared-last", "holder"}) {
     SCOPED_TRACE(loop);

@@ -6,12 +6,10 @@ import functools
 import os
 from typing import Any, Iterator
 
-import torch
 import torch.distributed as dist
 from torch.distributed.rendezvous import _rendezvous_handlers
 
-from .._core import bypassing_lists
-from . import _joining
+from . import _joining, _signals
 from ._group import ProcessGroup
 
 _LAUNCHER_VARIABLES = ("SENNIT_JOB_RANK", "PMIX_NAMESPACE", "SLURM_STEP_NUM_TASKS")
@@ -25,7 +23,7 @@ def register() -> None:
             os.environ.setdefault(theirs, os.environ.get(ours, "0"))
     _extend_env_rendezvous()
     _extend_monitored_barrier()
-    _keep_signals_out_of_futures()
+    _signals.put_off_handlers_in_backward(_joining.has_joined)
 
 
 def _extend_env_rendezvous() -> None:
@@ -38,13 +36,6 @@ def _extend_env_rendezvous() -> None:
         return original(url, timeout=timeout, **options)  # type: ignore[no-any-return]
 
     _rendezvous_handlers["env"] = rendezvous
-
-
-def _keep_signals_out_of_futures() -> None:
-    """Straight after waiting for gradients, torch's C++ calls this function of its own to unpack the future's value. If
-    a signal's handler ran there, what it raised would become a `RuntimeError`."""
-    internals = torch._jit_internal
-    internals._extract_tensors = bypassing_lists(internals._extract_tensors, torch.Tensor)
 
 
 def _extend_monitored_barrier() -> None:

@@ -10,6 +10,7 @@ from typing import Any
 import torch
 from torch._C._distributed_c10d import Work as TorchWork
 
+from .._core import uninterrupted_finalizer
 from ._completer import Completer
 from ._errors import for_torch
 from ._operation import Operation, Receive, timed_out
@@ -39,8 +40,9 @@ class Work(TorchWork):
         if _held_by_torch:
             _held_by_torch.difference_update([work for work in list(_held_by_torch) if _references(work) == 1])
 
+    @uninterrupted_finalizer
     def __del__(self, finalizing: Any = sys.is_finalizing) -> None:
-        if finalizing():
+        if finalizing() or "_future" not in vars(self):  # Ctrl-C may have ended `__init__`.
             return
         operation = self._operation
         if _references(self) > 1:
@@ -64,7 +66,7 @@ class Work(TorchWork):
             operation = self._operation
             ended: torch.futures.Future[None] = torch.futures.Future()
             # Only an exception in a callback makes a future fail in a way that torch's C++ sees.
-            self._future = ended.then(lambda _: operation.result())
+            future = ended.then(lambda _: operation.result())
             caller = sys._getframe().f_back
             chains = caller is not None and caller.f_globals.get("__name__") in _CHAINING_HOOKS
             if (chains or self._completer.is_current_thread()) and not operation.ends_within(operation.timeout):
@@ -73,6 +75,7 @@ class Work(TorchWork):
                 ended.set_result(None)
             else:
                 self._completer.add(operation, ended)
+            self._future = future  # Only now, since after Ctrl-C nothing might end it.
         return self._future
 
     def is_completed(self) -> bool:
