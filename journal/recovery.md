@@ -54,7 +54,7 @@ eight watches and gossiped along sixteen edges. Now only heads speak between mac
 A watcher that accused a whole machine for its head's silence would let one paused process endanger its neighbours. One that waited for each rank would take
 8.5 s for each. So it watches two, and the second accuses all. With 30% of 250 machines lost at random, some had no watcher left, and the recovery took 9.2 s from the first detection.
 
-A silent member is written off only after a grace, in which it may refute. That was 1.7 s while a minority's right to go on depended on it. Over the same 4,000 survival seeds:
+Until 0.3 a silent member was written off after a grace, in which it could refute. [A quorum's own finding](bugs/sick_leader_expels_healthy_machines.md) has replaced it. The grace was 1.7 s while a minority's right to go on depended on it. Over the same 4,000 survival seeds:
 
 | grace | ranks written off |
 |---|---|
@@ -176,5 +176,4 @@ Both differences are within the noise, which is 2 to 3% for such a mean.
 
 - A job that loses its majority to silence stops, and is not started again from a checkpoint on disk.
 - A lasting cut between two neighbours in the tree, which no detour mends, slows the agreement to the pace of its repeats, and revokes each epoch after one timeout.
-- A head that is killed in the moment between the decision to finish and passing it on leaves its machine to the second rank that other machines tell. If both die, the rest need proof of all exits.
 - A witness tells up to 64 peers of each dead endpoint, twice. With 32 ranks a machine that alone is thousands of packets on the victim.

@@ -181,6 +181,8 @@ class SENNIT_API Endpoint {
   std::optional<std::string> route(Peer peer);
   /// How a peer with an open session over the network is reached. For any other peer it is `direct`.
   PeerPath path(Peer peer);
+  /// How much of `Settings::peer_timeout` a peer has used up since it last proved alive. 0 if nothing waits for it.
+  Duration silence_of(Peer peer);
   /// Leaves a value with this machine, to be passed on with the proof that this endpoint is gone. It is safe there on
   /// return, even if the process is killed at once. It is signed and not encrypted.
   void leave_last_words(std::uint64_t words);

@@ -125,6 +125,12 @@ class SENNIT_API Job {
   std::uint32_t epoch() const;
 
  private:
+  friend class Checkpoint;
+  /// Whether this process has been in the job since its start.
+  bool is_founder() const;
+  /// The size that the job began with.
+  int first_size() const;
+
   struct __attribute__((visibility("hidden"))) State;
   explicit Job(std::shared_ptr<State> state);
   std::shared_ptr<State> state_;

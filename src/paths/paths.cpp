@@ -99,6 +99,12 @@ const wire::Envelope* Paths::open(ConstBytes bytes) {
   return &*last_opened_;
 }
 
+bool Paths::is_own_envelope(Bytes quoted, const Address& peer) const {
+  if (wire::claimed_source(quoted) != options_.own()) return false;
+  const std::optional<wire::Envelope> envelope = key_.open(quoted.first(wire::Envelope::kBytes), peer);
+  return envelope && envelope->purpose == Purpose::deliver;
+}
+
 Path Paths::path_back(const wire::Envelope& envelope, std::uint8_t adapter) const {
   if (envelope.purpose == Purpose::relayed) return {.next_hop = envelope.via, .relayed = true};
   return {.next_hop = envelope.via,

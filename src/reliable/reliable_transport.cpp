@@ -113,6 +113,7 @@ class ReliableTransport final : public Transport {
     return exit_proofs_.last_words_of(peer, now);
   }
 
+  Duration silence_of(PeerIndex peer, Time now) override { return liveness_.time_against(peer, now); }
   PathState path_to(PeerIndex peer, Time now) const override {
     const Session* session = sessions_.find(peer);
     if (session == nullptr || !session->usable()) return {session && session->state == Session::State::connecting};

@@ -180,6 +180,8 @@ class Transport : public TransportNotes {
  public:
   /// Whether `watch` would change nothing, so that the transport need not be run for it.
   virtual bool watching(PeerIndex /*peer*/) const { return false; }
+  /// How much of its deadline a watched peer has used up. See `Endpoint::silence_of`.
+  virtual Duration silence_of(PeerIndex /*peer*/, Time /*now*/) { return {}; }
 
   // Work. Each call does a bounded slice. Repeat with a fresh time for as long as it returns true.
 

@@ -42,7 +42,10 @@ class Job {
       const Member other = member_for(input.below(kProcesses));
       if (other != process.self()) process.contact_failed(other, kReasons[input.below(3)]);
     } else if (deed == 2) {
-      now_ += input.get() * 20ms;
+      // A member's count of silence advances only while it runs.
+      for (const Time end = now_ + input.get() * 40ms; now_ < end; now_ += 400ms) {
+        for (Membership& each : processes_) run(each);
+      }
     } else if (deed == 3) {
       for (Membership& sender : processes_) tell_contacts(sender);
     } else if (deed == 4) {
@@ -66,7 +69,7 @@ class Job {
   }
 
   void deliver(const Data& bytes) {
-    const std::optional<Report> report = decode_report(bytes);
+    const std::optional<Report> report = decode_report(bytes, kSlots);
     require(garbled_ || (report && bytes.size() <= max_report_bytes(kSlots)), "a true report can be received");
     if (!report) return;
     Membership& receiver = processes_[report->receiver.monitor.port % kProcesses];

@@ -111,6 +111,8 @@ std::optional<std::string> Endpoint::route(Peer peer) { return state_->route(pee
 
 PeerPath Endpoint::path(Peer peer) { return state_->path(peer); }
 
+Duration Endpoint::silence_of(Peer peer) { return state_->silence_of(peer); }
+
 void Endpoint::leave_last_words(std::uint64_t words) {
   fabric::setting_up([&] { state_->leave_last_words(words); });
 }

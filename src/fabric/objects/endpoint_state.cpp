@@ -112,6 +112,12 @@ PeerPath EndpointState::path(Peer peer) {
   return stack_->datagrams()->path_to(*index, progress().poller().read_clock()).path;
 }
 
+Duration EndpointState::silence_of(Peer peer) {
+  const auto locked = lock();
+  const std::optional<PeerIndex> index = health() == Errc::ok ? stack_->peers().index_of(peer) : std::nullopt;
+  return index ? stack_->silence_of(*index) : Duration::zero();
+}
+
 void EndpointState::leave_last_words(std::uint64_t words) {
   const auto locked = lock();
   if (health() == Errc::ok) stack_->leave_last_words(words);

@@ -83,6 +83,7 @@ class EndpointState : public InDomain {
   void give_up(Peer peer);
   std::optional<std::string> route(Peer peer);
   PeerPath path(Peer peer);
+  Duration silence_of(Peer peer);
   void leave_last_words(std::uint64_t words);
   std::optional<std::uint64_t> last_words_of(Peer peer);
   Statistics statistics();

@@ -135,6 +135,11 @@ std::optional<std::uint64_t> Stack::last_words_of(PeerIndex peer) {
   return datagrams_ ? datagrams_->last_words_of(peer, now()) : std::nullopt;
 }
 
+Duration Stack::silence_of(PeerIndex peer) {
+  const auto over = [&](const auto& transport) { return transport ? transport->silence_of(peer, now()) : Duration(); };
+  return std::max(over(datagrams_), over(shm_));
+}
+
 std::span<std::uint64_t> Stack::open_path_notes() {
   const std::uint64_t topic = peers_->domain().fabric->key().derive("path notes 1", {bytes_of(port_.address().ip)});
   return path_notes_.emplace(topic, paths::MachineNotes::kSharedWords).words();

@@ -6,9 +6,9 @@ void EpochEndpoints::prepare(std::uint32_t epoch, Status reason) {
   const std::scoped_lock lock(mutex_);
   Mailbox& control = control_ ? *control_ : *job_.control;
   if (endpoint_epoch_ < epoch) {
-    // So that a thread that waits on the queue with nothing pending, as for remote writes, is told too.
-    (void)job_.endpoint.receive(kAnyPeer, ~Tag{0}, {});
     Endpoint& endpoint = endpoint_ ? *endpoint_ : job_.endpoint;
+    // So that a thread that waits on the queue with nothing pending, as for remote writes, is told too.
+    (void)endpoint.receive(kAnyPeer, ~Tag{0}, {});
     endpoint.end_epoch(reason);
     control.endpoint().end_epoch(reason);
     AddressVector peers(job_.domain);

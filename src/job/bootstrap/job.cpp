@@ -88,6 +88,8 @@ struct Job::State : JobState {
   void close_at_exit();
 
   const int exceptions_in_flight = std::uncaught_exceptions();
+  const std::uint32_t first_size = size;
+  bool is_founder = false;
   std::optional<Survival> survival;
 
   // For a job without it.
@@ -218,7 +220,9 @@ Job Job::join(const JoinOptions& options) {
   if (state->peers.size() != state->size) {
     throw Error(Errc::bad_setting, "two ranks have one address: set SENNIT_INTERFACE to one that joins the machines");
   }
-  return Job(std::move(state));
+  Job job(std::move(state));
+  job.state_->is_founder = job.epoch() == 0;
+  return job;
 }
 
 Job::Job(std::shared_ptr<State> state) : state_(std::move(state)) {}
@@ -228,6 +232,8 @@ Job::~Job() = default;
 
 int Job::rank() const { return static_cast<int>(state_->rank); }
 int Job::size() const { return static_cast<int>(state_->size); }
+bool Job::is_founder() const { return state_->is_founder; }
+int Job::first_size() const { return static_cast<int>(state_->first_size); }
 const Settings& Job::settings() const { return state_->fabric.settings(); }
 Domain& Job::domain() { return state_->domain; }
 Endpoint& Job::endpoint() { return state_->endpoint; }

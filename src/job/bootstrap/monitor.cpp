@@ -70,7 +70,7 @@ std::optional<Refusal> Monitor::refusal() {
   return contact_points_ ? contact_points_->refusal() : std::nullopt;
 }
 
-void Monitor::run() {
+void Monitor::run() try {
   std::array<Completion, 64> completions;
   for (std::size_t count = 0;;) {
     std::unique_lock lock(mutex_);
@@ -85,6 +85,18 @@ void Monitor::run() {
     sleep_until(next);
     count = mailbox_.queue().poll(completions);
   }
+} catch (const std::exception&) {
+  break_down();
+}
+
+void Monitor::break_down() noexcept {
+  std::unique_lock lock(mutex_);
+  membership_.break_down();
+  const std::shared_ptr<const membership::View> view = membership_.last_running_view();
+  lock.unlock();
+  mailbox_.endpoint().abort(Errc::out_of_resources);
+  if (view) options_.on_revoked(view->epoch);
+  changed_.notify_all();
 }
 
 void Monitor::keep_record() {

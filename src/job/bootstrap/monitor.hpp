@@ -55,6 +55,8 @@ class Monitor {
 
  private:
   void run();
+  /// Leaves the job, since the membership may be in any state. The others are told as of a crash.
+  void break_down() noexcept;
   void sleep_until(Time deadline);
   /// Acts on these completions and on the time, and sends what is due. Returns when it must next run.
   Time take_turn(std::span<const Completion> completions);

@@ -26,17 +26,6 @@ View first_view(const std::vector<RankAddress>& rank_addresses) {
   return View::found(std::move(members));
 }
 
-/// The ranks, in `view`, of its members that are not in `other`.
-std::vector<int> ranks_not_in(const View& other, const View& view) {
-  std::vector<int> ranks;
-  auto next = other.members.begin();
-  for (std::size_t rank = 0; rank < view.members.size(); ++rank) {
-    while (next != other.members.end() && next->slot < view.members[rank].slot) ++next;
-    if (next == other.members.end() || *next != view.members[rank]) ranks.push_back(static_cast<int>(rank));
-  }
-  return ranks;
-}
-
 std::string what_recovery_awaits(const View& view, const membership::SlotSet& suspected) {
   const auto ranks = [](membership::Slot first, std::size_t count) {
     return count == 1 ? fmt::format("rank {}", first) : fmt::format("rank {} and {} more", first, count - 1);
@@ -70,6 +59,7 @@ Survival::Survival(JobState& job)
 void Survival::join(const JoinWait& wait) {
   const bool founder = register_rank(wait);
   joined_ = true;
+  throw_if_broken();
   if (!founder) await_admission(wait);
   enter_epoch(last_running_view());
   if (!await_the_others(wait.deadline(), [&] { wait.still_waiting("the other ranks to return to `recover`"); }))
@@ -117,6 +107,7 @@ void Survival::await_admission(const JoinWait& wait) {
     });
     if (standing == Standing::member) return;
     if (standing != Standing::candidate) {
+      throw_if_broken();
       throw Error(Errc::written_off,
                   fmt::format("cannot join the job: it has finished, or has gone on without rank {}", job_.rank));
     }
@@ -235,7 +226,7 @@ Recovery Survival::recover(const RecoveryOptions& options) {
   }
   if (!unreported_ && agree_on_next_epoch(options, deadline)) {
     const std::shared_ptr<const View> next = last_running_view();
-    Recovery recovery{.lost = ranks_not_in(*next, *view_), .replacements = ranks_not_in(*view_, *next)};
+    Recovery recovery{.lost = next->ranks_lost_since(*view_), .replacements = next->ranks_admitted()};
     enter_epoch(next);
     unreported_ = std::move(recovery);
   }
@@ -292,7 +283,8 @@ bool Survival::agree_on_next_epoch(const RecoveryOptions& options, Time deadline
   };
   if (monitor_.wait_until(&Membership::finished, began)) throw Error(Errc::closed, "the job has finished");
   revoke();
-  discard_completions();
+  // Once we have said that we are ready, a completion may be the news that the next epoch is over too.
+  if (std::exchange(emptied_in_, view_->epoch) != view_->epoch) discard_completions();
 
   const Time waiting_ends = deadline_after(*called_, options.wait_for_replacements);
   wish_for(options.wait_for_replacements <= Duration::zero() ? Wish::shrink : Wish::replace_all);
@@ -350,7 +342,15 @@ bool Survival::wait(const Monitor::Condition& condition, Time deadline, const st
   return true;
 }
 
+void Survival::throw_if_broken() {
+  if (monitor_.with_membership([](Membership& membership) { return membership.standing(); }) != Standing::broken)
+    return;
+  throw Error(Errc::out_of_resources,
+              fmt::format("rank {} ran out of memory while it watched the job, and has left it", job_.rank));
+}
+
 void Survival::throw_unless_member() {
+  throw_if_broken();
   const Standing standing = monitor_.with_membership([](Membership& membership) { return membership.standing(); });
   if (standing == Standing::member) return;
   throw Error(

@@ -59,6 +59,7 @@ class Survival {
   /// Says in the log what a long recovery is waiting for.
   void remind();
   bool wait(const Monitor::Condition& condition, Time deadline, const std::function<void()>& on_wait);
+  void throw_if_broken();
   void throw_unless_member();
 
   JobState& job_;
@@ -71,6 +72,8 @@ class Survival {
   sennit::Request all_entered_;  ///< The barrier with which each epoch after the first begins.
   /// What `recover` will return. It is set from entering an epoch until `recover` has returned.
   std::optional<Recovery> unreported_;
+  /// The latest epoch whose completions `recover` has taken off the queue.
+  std::optional<std::uint32_t> emptied_in_;
   std::optional<Time> called_;        ///< When `recover` was first called for the recovery that is under way.
   std::optional<Reminder> reminder_;  ///< Set while `called_` is.
   std::optional<Time> entered_;       ///< When the group of all ranks was opened for the present epoch.

@@ -28,8 +28,9 @@ Placement placement_of(Job& job, int copies) {
 /// All that a checkpoint holds for one epoch, and that goes with it.
 class Epoch {
  public:
-  Epoch(Job& job, int copies, const OnWait& on_wait)
-      : seat(job.epoch(), job.rank(), placement_of(job, copies)), group_(job.world().split(0, 0, on_wait)) {}
+  Epoch(Job& job, int first_size, int copies, const OnWait& on_wait)
+      : seat(job.epoch(), job.rank(), placement_of(job, copies), first_size),
+        group_(job.world().split(0, 0, on_wait)) {}
   Epoch(const Epoch&) = delete;
   ~Epoch() {
     if (save) give_up();
@@ -87,13 +88,14 @@ void throw_if_refused(const Procedure& procedure) {
 }  // namespace
 
 struct Checkpoint::State {
-  State(Job& its_job, int its_copies) : job(its_job), copies(its_copies), store(its_job.epoch()) {}
+  State(Job& its_job, int its_copies)
+      : job(its_job), copies(its_copies), store(its_job.epoch(), its_job.is_founder()) {}
 
   /// Returns the state for the job's present epoch, after ending any save that has been begun in it.
   Epoch& enter(const OnWait& on_wait) {
     end_save(on_wait);
     readable.clear();
-    if (!epoch) epoch.emplace(job, copies, on_wait);
+    if (!epoch) epoch.emplace(job, job.first_size(), copies, on_wait);
     return *epoch;
   }
 

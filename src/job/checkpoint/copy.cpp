@@ -38,6 +38,7 @@ Copy::Copy(std::size_t size_bytes) { resize(size_bytes); }
 void Copy::resize(std::size_t size_bytes) {
   if (size_bytes > capacity_bytes_ || size_bytes < capacity_bytes_ / 2) {
     *this = {};
+    if (size_bytes > kMostCopyBytes) throw std::bad_alloc();
     // The room to grow costs nothing until it is touched.
     const std::size_t capacity = size_bytes + size_bytes / 8;
     void* memory = nullptr;

@@ -16,6 +16,14 @@ namespace sennit::checkpoint {
 using Rank = std::uint32_t;
 using Part = std::uint32_t;
 
+/// No process has the addresses for a larger copy. Sums of such sizes do not overflow.
+inline constexpr std::uint64_t kMostCopyBytes = std::uint64_t{1} << 47;
+
+/// Throws `protocol_error` unless what other ranks have said holds together.
+inline void require_of_peers(bool holds) {
+  if (!holds) throw Error(Errc::protocol_error, "what the ranks say about the checkpoint does not fit together");
+}
+
 struct SavedBuffer {
   std::string_view name;
   ConstBytes bytes;

@@ -3,14 +3,16 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <set>
 
 #include "base/memory_range.hpp"
 
 namespace sennit::checkpoint {
 
-Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement)
-    : epoch(epoch_number), rank(own_rank), placement(std::move(job_placement)) {
+Seat::Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, std::uint32_t jobs_first_size)
+    : epoch(epoch_number), rank(own_rank), placement(std::move(job_placement)), first_size(jobs_first_size) {
   const Holders all = placement.holders();
   holders.assign(all[rank].begin() + 1, all[rank].end());
   for (Rank owner = 0; owner < all.size(); ++owner) {
@@ -28,11 +30,17 @@ void Procedure::start_opening(Opening own, const NamedBuffers& buffers) {
   opening_.copies = seat_.placement.copies();
   opening_.inverted_copies = ~opening_.copies;
   opening_.has_a_bad_list = names.size() != buffers.size() ? seat_.rank + 1 : 0;
+  own_opening_ = opening_;
   const Values fields(&opening_, sizeof opening_ / sizeof(std::uint64_t), element_type_of<std::uint64_t>());
   start_({Collective::Kind::all_reduce, fields, fields, ReduceOp::max});
 }
 
 bool Procedure::end_opening() {
+  using Fields = std::array<std::uint64_t, sizeof(Opening) / sizeof(std::uint64_t)>;
+  require_of_peers(
+      std::ranges::equal(std::bit_cast<Fields>(opening_), std::bit_cast<Fields>(own_opening_), std::greater_equal()) &&
+      opening_.size_bytes <= kMostCopyBytes && opening_.has_a_bad_list <= seat_.placement.size() &&
+      store_.is_possible(opening_.vote, seat_.placement.size(), seat_.first_size));
   store_.follow(opening_.vote);
   if (opening_.saves != 0 && opening_.restores != 0) {
     refuse(Errc::invalid_argument,

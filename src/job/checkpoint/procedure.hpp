@@ -10,11 +10,12 @@ namespace sennit::checkpoint {
 
 /// One rank's place in one epoch.
 struct Seat {
-  Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement);
+  Seat(std::uint32_t epoch_number, Rank own_rank, Placement job_placement, std::uint32_t jobs_first_size);
 
   std::uint32_t epoch;
   Rank rank;
   Placement placement;
+  std::uint32_t first_size;   ///< The size that the job began with. No version has more parts.
   std::vector<Rank> holders;  ///< The other ranks that get a copy of what this one saves.
   std::vector<Rank> owners;   ///< The other ranks whose copies this one gets.
 };
@@ -51,7 +52,7 @@ class Procedure {
 
   void start_opening(Opening own, const NamedBuffers& buffers);
   /// Acts on the result of the opening vote. Returns false if it has refused the procedure, because the ranks' calls do
-  /// not fit.
+  /// not fit. Like every step, it throws `protocol_error` if the result is one that true ranks cannot give.
   bool end_opening();
   void finish() { done_ = true; }
   void refuse(Errc code, const std::string& message);
@@ -62,6 +63,7 @@ class Procedure {
   Opening opening_;
 
  private:
+  Opening own_opening_;
   bool done_ = false;
   std::optional<Error> refusal_;
 };

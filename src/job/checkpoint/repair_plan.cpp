@@ -7,11 +7,6 @@ namespace {
 
 constexpr Rank kNobody = UINT32_MAX;
 
-void require(bool holds) {
-  if (!holds)
-    throw Error(Errc::protocol_error, "the ranks' lists of their copies of the checkpoint do not fit together");
-}
-
 /// For each rank, the part that is its own. A replacement takes the part after that of the rank before it, which is its
 /// predecessor's unless the job has shrunk.
 std::vector<Part> own_parts(std::uint32_t ranks, std::uint32_t parts, std::span<const Holding> holdings) {
@@ -23,7 +18,7 @@ std::vector<Part> own_parts(std::uint32_t ranks, std::uint32_t parts, std::span<
   for (const std::optional<Part>& claim : claims) {
     const Part first_free = own.empty() ? 0 : own.back() + 1;
     own.push_back(claim.value_or(first_free));
-    require(own.back() >= first_free && own.back() < parts);
+    require_of_peers(own.back() >= first_free && own.back() < parts);
   }
   return own;
 }
@@ -46,10 +41,10 @@ std::vector<Rank> readers(std::span<const Part> own_part, const Holders& holders
 RepairPlan::RepairPlan(const Placement& placement, std::uint32_t parts, std::span<const Holding> holdings) {
   Holders sources(parts);
   for (const Holding& holding : holdings) {
-    require(holding.rank < placement.size() && holding.part < parts);
+    require_of_peers(holding.rank < placement.size() && holding.part < parts);
     if (!holding.is_intact) continue;
     std::vector<Rank>& ranks = sources[holding.part];
-    require(ranks.empty() || ranks.back() < holding.rank);
+    require_of_peers(ranks.empty() || ranks.back() < holding.rank);
     ranks.push_back(holding.rank);
   }
   for (Part part = 0; part < parts; ++part) {

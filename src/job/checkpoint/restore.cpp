@@ -43,8 +43,9 @@ void Restore::count_holdings() {
 void Restore::gather_holdings() {
   const std::vector<std::size_t> counts(counts_.begin(), counts_.end());
   std::size_t total = 0;
-  for (const std::size_t count : counts) total += std::min<std::size_t>(count, store_.committed().parts);
-  all_words_.resize(total);  // If a count was absurd, the collective refuses this size.
+  require_of_peers(counts[seat_.rank] == own_words_.size() && std::ranges::max(counts) <= store_.committed().parts);
+  for (const std::size_t count : counts) total += count;
+  all_words_.resize(total);
   next_step_ = &Restore::exchange_sizes;
   start_({.kind = Kind::all_gather, .in = own_words_, .out = all_words_, .counts = counts});
 }
@@ -52,7 +53,9 @@ void Restore::gather_holdings() {
 std::vector<Holding> Restore::all_holdings() const {
   std::vector<Holding> holdings;
   for (Rank rank = 0; rank < counts_.size(); ++rank) {
-    for (const std::uint32_t word : std::span(all_words_).subspan(holdings.size(), counts_[rank]))
+    const auto words = std::span(all_words_).subspan(holdings.size(), counts_[rank]);
+    require_of_peers(rank != seat_.rank || std::ranges::equal(words, own_words_));
+    for (const std::uint32_t word : words)
       holdings.push_back({rank, word & ~(kIntact | kOwn), (word & kIntact) != 0, (word & kOwn) != 0});
   }
   return holdings;
@@ -95,6 +98,7 @@ void Restore::move_copies() {
     if (from == seat_.rank) {
       sends.push_back({static_cast<int>(to), store_.committed().copies.at(part).bytes()});
     } else {
+      require_of_peers(move_sizes_[i] <= kMostCopyBytes);
       receives.push_back({static_cast<int>(from), (arriving_[part] = Copy(move_sizes_[i])).bytes()});
     }
   }
@@ -104,7 +108,7 @@ void Restore::move_copies() {
 
 void Restore::check_arrivals() {
   Version& version = store_.committed();
-  auto& [corrupt_at, misfit_at] = complaints_;
+  auto& [corrupt_at, misfit_at] = own_complaints_;
   const auto intact = [&](const auto& entry) { return is_intact(entry.second.bytes(), version.number, entry.first); };
   if (std::ranges::all_of(arriving_, intact)) {
     version.copies.merge(arriving_);
@@ -113,11 +117,13 @@ void Restore::check_arrivals() {
     corrupt_at = seat_.rank + 1;
   }
   next_step_ = &Restore::fill_buffers;
-  start_({Kind::all_reduce, complaints_, complaints_, ReduceOp::max});
+  start_({Kind::all_reduce, own_complaints_, complaints_, ReduceOp::max});
 }
 
 void Restore::fill_buffers() {
   const auto [corrupt_at, misfit_at] = complaints_;
+  require_of_peers(std::ranges::equal(complaints_, own_complaints_, std::greater_equal()) &&
+                   std::ranges::max(complaints_) <= seat_.placement.size());
   if (corrupt_at != 0) {
     // Its holder had verified it a moment before. This is a peer's failure, so the caller recovers and restores again.
     return refuse(Errc::protocol_error,

@@ -49,7 +49,7 @@ class Restore final : public Procedure {
   /// The copies that other ranks are sending to this one. They join the store once they are whole.
   std::map<Part, Copy> arriving_;
   /// For the last vote: the numbers, plus one, of a rank that got a corrupt copy and of one whose buffers do not fit.
-  std::array<Rank, 2> complaints_{};
+  std::array<Rank, 2> own_complaints_{}, complaints_{};
   std::size_t corrupt_copies_ = 0;
   Restored restored_;
 };

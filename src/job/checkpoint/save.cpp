@@ -30,6 +30,7 @@ void Save::exchange_sizes() {
 }
 
 void Save::send_copies() {
+  for (const std::uint64_t size_bytes : owners_sizes_) require_of_peers(size_bytes <= opening_.size_bytes);
   Version& version = store_.new_candidate(seat_.placement.size(), seat_.rank);
   const auto add_copy = [&](Part part, std::size_t size_bytes) {
     return (version.copies[part] = store_.allocate(part, size_bytes)).bytes();

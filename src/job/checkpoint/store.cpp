@@ -9,12 +9,23 @@ namespace {
 
 constexpr unsigned kPartsBits = 24;
 
+std::uint64_t name_of(const Version& version) { return version.number << kPartsBits | version.parts; }
+
 }  // namespace
 
 Vote Store::vote(std::uint32_t epoch) const {
-  return {.latest = committed_.number << kPartsBits | committed_.parts,
+  return {.latest = name_of(committed_),
           .knows_history = knows_history_,
           .has_missed_history = !knows_history_ && epoch != first_epoch_};
+}
+
+bool Store::is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const {
+  if (result.latest == name_of(committed_) || (candidate_.number != 0 && result.latest == name_of(candidate_)))
+    return true;
+  // Only a rank that has no version can be without the latest.
+  const std::uint64_t number = result.latest >> kPartsBits, parts = result.latest % (1U << kPartsBits);
+  return committed_.number == 0 && number != 0 && number != candidate_.number && number < UINT64_MAX >> kPartsBits &&
+         parts >= ranks && parts <= most_parts;
 }
 
 // Some rank survives each recovery. So if every store is of this epoch, they were all made for a new checkpoint.

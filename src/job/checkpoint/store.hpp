@@ -32,10 +32,13 @@ struct Vote {
 
 class Store {
  public:
-  /// `epoch` is the job's epoch at the time when the store is made.
-  explicit Store(std::uint32_t epoch) : first_epoch_(epoch), knows_history_(epoch == 0) {}
+  /// `epoch` is the job's epoch at the time when the store is made. A process that has been in the job since its start
+  /// has taken part in every save, so if it has only now made its store, there has been none.
+  Store(std::uint32_t epoch, bool is_founder) : first_epoch_(epoch), knows_history_(is_founder) {}
 
   Vote vote(std::uint32_t epoch) const;
+  /// Whether true votes can have this result, in a job that has shrunk to `ranks` from `most_parts`.
+  bool is_possible(const Vote& result, std::uint32_t ranks, std::uint32_t most_parts) const;
   void follow(const Vote& result);
   /// Whether version 0 really means that nothing was saved, and not that all ranks which would know are gone. Valid
   /// after `follow`.

@@ -7,6 +7,7 @@
 #include "sennit/address.hpp"
 #include "sennit/buffers.hpp"
 #include "sennit/completion.hpp"
+#include "sennit/time.hpp"
 
 namespace sennit::collectives {
 
@@ -50,6 +51,7 @@ class Channel {
   virtual std::optional<Address> sender_of(const Completion& received) = 0;
   virtual void leave_last_words(std::uint64_t /*words*/) {}
   virtual std::optional<std::uint64_t> last_words_of(const Address& /*peer*/) { return std::nullopt; }
+  virtual Duration silence_of(const Address& /*peer*/) { return {}; }
 
  protected:
   ~Channel() = default;

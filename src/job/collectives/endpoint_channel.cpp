@@ -69,6 +69,12 @@ std::optional<std::uint64_t> EndpointChannel::last_words_of(const Address& peer)
   return std::nullopt;
 }
 
+Duration EndpointChannel::silence_of(const Address& peer) try {
+  return endpoint_ != nullptr ? endpoint_->silence_of(peers_.insert(peer)) : Duration::zero();
+} catch (const Error&) {
+  return Duration::zero();
+}
+
 bool EndpointChannel::recheck_buffered() {
   if (has_buffered_ && endpoint_ != nullptr) has_buffered_ = !endpoint_->flush(Duration::zero()).ok();
   return has_buffered_;

@@ -5,7 +5,8 @@
 //
 // The leader proposes once every member has promised or is suspected: the highest earlier proposal if there is one, and
 // otherwise what the members' wishes call for. The change is decided once every member has accepted it or is suspected.
-// Suspicion may be wrong, and then costs a member its place, but never makes two members decide differently.
+// Suspicion may be wrong, but never makes two members decide differently. A fresh proposal waits until each suspect has
+// refuted, has exited, or has been found silent by a quorum (see silences.hpp).
 //
 // Both steps need a quorum: a majority of the view, or exactly half if that includes its first member, as in
 // dynamic-linear voting (Jajodia and Mutchler, 1990). So of the sides of a partition at most one goes on. A minority
@@ -44,6 +45,7 @@ struct Situation {
   const SlotSet& present;  ///< The members that are not suspected.
   const Minority& minority;
   bool revoked;
+  bool suspects_may_go;  ///< Whether the members that are not `present` may be written off.
   /// The replacements that are ready to be admitted: at most one for a slot, and in the order of slots.
   std::vector<Member> candidates;
 };

@@ -11,11 +11,13 @@ constexpr Tag kReportTag = Contacts::kFirstTag, kNeverSentTag = Contacts::kFirst
 constexpr Duration kRetryGap = 100ms;
 // When a rack is lost, hundreds of accusations are made within a second. They are flooded in batches.
 constexpr Duration kFloodGap = 50ms;
+// A slot has a member and a few candidates. Further strangers are not heard until some of those have gone.
+constexpr std::size_t kMostContactsPerSlot = 4;
 
 }  // namespace
 
 Contacts::Contacts(collectives::Channel& channel, Membership& membership, std::size_t slots)
-    : channel_(channel), membership_(membership), report_bytes_(max_report_bytes(slots)) {
+    : channel_(channel), membership_(membership), slots_(slots), report_bytes_(max_report_bytes(slots)) {
   leave_last_words();
 }
 
@@ -31,8 +33,12 @@ void Contacts::completed(const Completion& completion, Time now) {
 
 void Contacts::ReportReceive::completed(const Completion& completion) {
   posted = false;
-  const auto report = completion.status.ok() ? decode_report({buffer.get(), completion.size}) : std::nullopt;
+  if (!completion.status.ok()) return;
+  const auto report = decode_report({buffer.get(), completion.size}, owner->slots_);
   if (!report) return;
+  const auto& view = owner->membership_.view();
+  const bool is_known = owner->contacts_.contains(report->sender) || (view && view->contains(report->sender));
+  if (!is_known && owner->contacts_.size() >= kMostContactsPerSlot * owner->slots_) return;
   owner->membership_.take(*report);
   Contact& sender = owner->contact_for(report->sender);
   sender.met = true;
@@ -62,9 +68,21 @@ void Contacts::Contact::failed(Errc reason) {
   owner.membership_.contact_failed(member, reason, owner.channel_.last_words_of(member.monitor));
 }
 
+void Contacts::look_for_silence() {
+  Duration wait = membership_.patience();
+  for (const auto& [member, contact] : contacts_) {
+    if (!contact.watching) continue;
+    const Duration left = membership_.patience() - channel_.silence_of(member.monitor);
+    if (left <= Duration::zero()) membership_.contact_overdue(member);
+    if (left > Duration::zero()) wait = std::min(wait, std::max(left, kFloodGap));
+  }
+  next_look_ = now_ + wait;
+}
+
 Time Contacts::run(Time now) {
   now_ = now;
-  Time next = membership_.run(now);
+  if (now >= next_look_) look_for_silence();
+  Time next = std::min(membership_.run(now), next_look_);
   leave_last_words();
   listen();
   if (const std::uint64_t news = membership_.news().digest(); news != flooded_) {
@@ -126,7 +144,9 @@ void Contacts::listen() {
                            .tag = kReportTag,
                            .bytes = {slot.buffer.get(), report_bytes_},
                            .listener = &slot};
-    slot.posted = channel_.post(receive).ok();
+    const Status status = channel_.post(receive);
+    if (status == Errc::out_of_resources) throw std::bad_alloc();  // The endpoint has stopped, and will hear no more.
+    slot.posted = status.ok();
   }
 }
 

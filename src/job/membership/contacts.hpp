@@ -24,7 +24,8 @@ class Contacts {
 
   /// Takes the completion of a transfer that was posted on the channel.
   void completed(const Completion& completion, Time now);
-  /// Runs the membership, and sends what is due. Returns when to call it again if nothing completes.
+  /// Runs the membership, and sends what is due. Returns when to call it again if nothing completes. After
+  /// `std::bad_alloc`, from this or from `completed`, neither may be called again.
   Time run(Time now);
   /// Whether the job has finished, and each contact has heard of that or has failed since.
   bool all_told() const { return all_told_; }
@@ -59,17 +60,19 @@ class Contacts {
   Contact& contact_for(const Member& member) { return contacts_.try_emplace(member, *this, member).first->second; }
   /// Watches one contact, and sends it a report if it lacks one. Returns when to call it again if nothing completes.
   Time serve(Contact& contact, const Membership::Link& link);
+  /// Tells the membership of the watched contacts that are overdue.
+  void look_for_silence();
   void listen();
   void leave_last_words();
 
   collectives::Channel& channel_;
   Membership& membership_;
-  const std::size_t report_bytes_;
+  const std::size_t slots_, report_bytes_;
   std::array<ReportReceive, 8> receives_;
   std::map<Member, Contact> contacts_;
   /// The last words as we last left them with the machine, and the digest of the latest news that we flooded.
   std::uint64_t last_words_ = 0, flooded_ = 0;
-  Time now_{}, next_flood_{};
+  Time now_{}, next_flood_{}, next_look_{};
   bool all_told_ = false;
 };
 

@@ -7,9 +7,6 @@
 namespace sennit::membership {
 namespace {
 
-// A silent member is written off only when nobody has been accused or has refuted for this part of the peer timeout, so
-// that one who is alive has the time to refute. See journal/recovery.md.
-constexpr int kGracesInTimeout = 16;
 // A candidate without a parent asks one more member after so long.
 constexpr Duration kAttemptGap = std::chrono::milliseconds(100);
 
@@ -36,7 +33,7 @@ bool is_among(const std::vector<const Member*>& list, const Member& member) {
 }  // namespace
 
 void Membership::found(View view) {
-  if (!view_) enter(std::move(view), {});
+  if (!view_ && participates()) enter(std::move(view), {});
   next_repeat_ = kNever;
 }
 
@@ -61,14 +58,19 @@ void Membership::revoke(Slot failed) {
 
 Slot Membership::failed_slot() const {
   if (view_ && !view_->vacant.empty()) return view_->vacant.front();
-  const SlotSet suspected = news_.suspicions.suspected();
-  return suspected.empty() ? reported_failure_ : suspected.bounds.front();
+  const SlotSet exited = news_.suspicions.exited();
+  return exited.empty() ? reported_failure_ : exited.bounds.front();
 }
 
 void Membership::set_wish(Wish wish, std::uint32_t epoch) {
   if (!view_ || view_->epoch != epoch || (wish == Wish::finish && view_->phase != Phase::running)) return;
   if (is_ready(wish)) revoke();
   wish_ = wish;
+}
+
+void Membership::break_down() noexcept {
+  standing_ = Standing::broken;
+  news_.revoked = true;
 }
 
 void Membership::take(const Report& report) {
@@ -84,7 +86,7 @@ void Membership::take(const Report& report) {
   if (sponsor_ && sponsor_->monitor == sender.monitor && (sponsor_ != sender || !report.is_member)) sponsor_.reset();
   if (!view_ && sponsor_ == sender && !report.candidates.empty())
     replies_.try_emplace(report.candidates.front(), false);
-  if (!view_) early_[sender] = report;
+  if (!view_) early_[{sender.slot, report.is_member}] = report;
   if (!view_) return;
   minority_.heard_from(sender, *view_);
   if (report.receiver != self_) replies_.try_emplace(sender, false);  // It must learn that the port has a new owner.
@@ -106,6 +108,8 @@ void Membership::take(const Report& report) {
     if (is_member || sponsor_ == sender) replies_.try_emplace(sender, false);
   } else if (is_member && !finished() && view_->contains(sender)) {
     take_from_member(report);
+  } else if (standing_ == Standing::stranded && report.is_member) {
+    replies_.try_emplace(sender, false);
   }
 }
 
@@ -118,13 +122,17 @@ void Membership::tell(const Member& member) {
 
 void Membership::catch_up(const Report& report) {
   if (view_ && report.news.view_number == view_->number + 1) {
-    View next = *view_;
-    next.apply(report.last_change);
-    if (!next.members.empty()) enter(std::move(next), report.last_change);
+    if (view_->allows(report.last_change)) apply(report.last_change);
   } else if (report.view && (view_ ? report.view->number > view_->number : !introducers_.empty())) {
     // Every member sees every view, so a report that would have us skip one as a member is false.
     if (!view_ || !report.view->contains(self_)) enter(*report.view, report.last_change);
   }
+}
+
+void Membership::apply(Change change) {
+  View next = *view_;
+  next.apply(change);
+  enter(std::move(next), std::move(change));
 }
 
 void Membership::enter(View view, Change change) {
@@ -167,7 +175,7 @@ void Membership::enter(View view, Change change) {
     const bool closed = view_->find(self_.slot) == nullptr && !view_->is_vacant(self_.slot);
     closed || view_->phase == Phase::finished ? end_as(Standing::not_needed) : look_for_predecessor(self_);
   }
-  for (const auto& [sender, report] : std::exchange(early_, {})) take(report);
+  for (const auto& [key, report] : std::exchange(early_, {})) take(report);
 }
 
 // A member's neighbours may be on its side of a partition, and have nobody else to hear this from.
@@ -177,16 +185,23 @@ void Membership::end_as(Standing standing) {
   }
   standing_ = standing;
   news_.revoked = true;
-  news_.stranded = standing == Standing::stranded;
+}
+
+void Membership::strand(const SlotSet& side) {
+  end_as(Standing::stranded);
+  news_.stranded = side;
 }
 
 void Membership::take_from_member(const Report& report) {
   const Member& sender = report.sender;
   news_.suspicions.merge(report.news.suspicions, members_);
-  if (report.news.stranded) return end_as(Standing::stranded);
+  if (report.news.stranded.contains(self_.slot)) return strand(report.news.stranded & members_);
+  // A firewall can make a minority take us for gone. It has left for good, and we have not.
+  if (!report.news.stranded.empty()) news_.suspicions.note_exit(sender.slot);
   if (!report.is_member) return;
   if (report.news.revoked) revoke(report.failed);
-  tally_.merge(report.tally);
+  if (report.tally.latest_proposal() == nullptr || view_->allows(report.tally.proposal)) tally_.merge(report.tally);
+  silences_.merge(report.finders & members_, report.news.suspicions, news_.suspicions);
   ready_below_[sender] = report.candidates;
   if (report.news != news_) tell(sender);
 }
@@ -213,7 +228,24 @@ void Membership::look_for_predecessor(const Member& candidate) {
   if (predecessor != nullptr && predecessor->monitor != self_.monitor) replies_.try_emplace(*predecessor, false);
 }
 
+// Those who have heard of the end may exit at once, so it must get round one that exited while passing it on.
+void Membership::follow_last_words(const Member& contact, std::uint64_t last_words) {
+  const Change finish{.phase = Phase::finished};
+  if (finished()) {
+    if (last_words == Minority::last_words(contact, view_.get(), finish)) return;
+    for (const Member* other : others_on_machine_of(contact)) questioned_.insert(*other);
+  } else if (view_->allows(finish) && Minority::says_entered(contact, last_words, *view_, finish)) {
+    apply(finish);
+  }
+}
+
+void Membership::contact_overdue(const Member& contact) {
+  if (standing_ == Standing::member && !finished() && view_->contains(contact)) accuse(contact, true);
+}
+
 void Membership::contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words) {
+  if (standing_ == Standing::member && last_words.value_or(0) != 0 && view_->contains(contact))
+    follow_last_words(contact, *last_words);
   const bool in_view = participates() && view_ && view_->phase != Phase::finished && view_->contains(contact);
   // The contact has given us up, and under a one-way cut its accusation cannot reach us in any other form.
   if (reason == Errc::session_reset && in_view) revoke();
@@ -226,72 +258,103 @@ void Membership::contact_failed(const Member& contact, Errc reason, std::optiona
   if (reason == Errc::peer_restarted || (means_silence(reason) && news_.suspicions.exited().contains(contact.slot)))
     last_words = last_words.value_or(0);
   if (last_words) minority_.note(contact, *last_words);
-  if (means_exit(reason) || standing_ == Standing::member) accuse(contact, reason);
+  const bool silent = means_silence(reason);
+  if (silent && standing_ != Standing::member) return;
+
+  const SlotSet exited = news_.suspicions.exited();
+  const bool first = !revoked() || news_.suspicions.suspected().empty();
+  accuse(contact, silent);
+  if (silent) revoke(contact.slot);
+  questioned_.erase(contact);
+  const std::vector<const Member*> others = silent ? others_on_machine_of(contact) : std::vector<const Member*>{};
+  const auto is_suspected = [this](const Member* other) { return news_.suspicions.suspected(other->slot); };
+  if (!exited.contains(contact.slot))
+    accusations_.push_back({contact, reason, !others.empty() && std::ranges::all_of(others, is_suspected), first});
 }
 
-// Other machines watch only two of a machine's members. When a second one fails there, they must not wait for the rest
-// to time out in turn. So they accuse all of them at once, as Rapid does (Suresh et al., 2018), and the machines that
-// watch it in the ring ask each: the living refute, and of those that have exited there is proof.
-void Membership::accuse(const Member& member, Errc reason) {
-  Suspicions& suspicions = news_.suspicions;
-  const SlotSet before = suspicions.suspected();
-  const bool silent = means_silence(reason);
-  const bool asks = is_among(neighbours_.ahead, member) || is_among(neighbours_.second_ahead, member);
+std::vector<const Member*> Membership::others_on_machine_of(const Member& member) const {
   std::vector<const Member*> others;
   for (const Member& other : view_->members) {
     if (other.shares_machine(member) && !other.shares_machine(self_) && other != member) others.push_back(&other);
   }
-  if (std::ranges::none_of(others, [&](const Member* other) { return before.contains(other->slot); })) others = {};
+  return others;
+}
 
-  silent ? suspicions.note_silence(member.slot) : suspicions.note_exit(member.slot);
+// Other machines watch only two of a machine's members. When a second one is missed there, they must not wait for the
+// rest in turn. So they accuse all of them at once, as Rapid does (Suresh et al., 2018), and the machines that watch it
+// in the ring ask each: the living refute, and of those that have exited there is proof.
+void Membership::accuse(const Member& member, bool of_silence) {
+  Suspicions& suspicions = news_.suspicions;
+  const SlotSet before = suspicions.suspected();
+  if (of_silence && before.contains(member.slot) && accused_.contains(member.slot)) return;
+  if (of_silence) accused_ |= SlotSet::of(member.slot);
+  of_silence ? suspicions.note_silence(member.slot) : suspicions.note_exit(member.slot);
+
+  const std::vector<const Member*> others = others_on_machine_of(member);
+  if (std::ranges::none_of(others, [&](const Member* other) { return before.contains(other->slot); })) return;
+  const bool asks =
+      is_among(neighbours_.ahead, member) || is_among(neighbours_.second_ahead, member) || questioned_.contains(member);
   for (const Member* other : others) {
     if (asks && !before.contains(other->slot)) replies_.try_emplace(*other, false);
-    if (silent) suspicions.note_silence(other->slot);
+    if (of_silence) suspicions.note_silence(other->slot);
   }
-  if (suspicions.suspected() != before)
-    accusations_.push_back({member, reason, silent && !others.empty(), before.empty()});
 }
 
 Time Membership::run(Time now) {
+  silences_.count(now);
   for (std::shared_ptr<const View> before; standing_ == Standing::member && before != view_;) {
     before = view_;
-    follow_suspicions(now);
-    if (deciding()) decide(now);
+    follow_suspicions();
+    silences_.vote(self_.slot);
+    if (silences_.found_any()) revoke(silent_.bounds.front());
+    if (deciding()) decide();
   }
-  if (!deciding() && standing_ != Standing::candidate) return next_repeat_ = kNever;
+  const Time next_count = standing_ == Standing::member && !finished() ? silences_.next_count() : kNever;
+  if (!deciding() && standing_ != Standing::candidate) {
+    next_repeat_ = kNever;
+    return next_count;
+  }
   const bool seeks_parent = standing_ == Standing::candidate && !sponsor_;
   if (seeks_parent && introducers_.empty()) return kNever;
   const Duration gap = seeks_parent ? kAttemptGap : peer_timeout_ / 2;
   if (now >= next_repeat_) repeat();
   next_repeat_ = now >= next_repeat_ ? now + gap : std::min(next_repeat_, now + gap);
-  return std::min(next_repeat_, grace_ends_ > now ? grace_ends_ : kNever);
+  return std::min(next_repeat_, next_count);
 }
 
-void Membership::follow_suspicions(Time now) {
+void Membership::follow_suspicions() {
   Suspicions& suspicions = news_.suspicions;
   if (followed_ == suspicions || finished()) return;
   const SlotSet exited = suspicions.exited();
   if (exited.contains(self_.slot)) return end_as(Standing::written_off);
   if (suspicions.suspected(self_.slot)) suspicions.raise(SlotSet::of(self_.slot), suspicions.counter(self_.slot) + 1);
+  if (!exited.empty()) revoke();
   const SlotSet suspected = suspicions.suspected();
-  if (!suspected.empty()) revoke();
-  const SlotSet silent_before = std::exchange(silent_, suspected - exited);
-  if (silent_ != silent_before - exited) grace_ends_ = now + peer_timeout_ / kGracesInTimeout;
+  silent_ = suspected - exited;
   present_ = members_ - suspected;
-  neighbours_ = overlay_->neighbours(present_, members_ - exited);
+  accused_ = accused_ & silent_;
+
+  const SlotSet fresh = silences_.follow(suspicions, is_quorum(*view_, present_));
+  std::erase_if(questioned_, [this](const Member& member) { return !silent_.contains(member.slot); });
+  const Overlay::Neighbours last = std::exchange(neighbours_, overlay_->neighbours(present_, members_ - exited));
+  for (const auto& list : {{last.parent}, last.children, last.ahead, last.behind, last.second_ahead}) {
+    for (const Member* member : list) {
+      if (member != nullptr && fresh.contains(member->slot)) questioned_.insert(*member);
+    }
+  }
   followed_ = suspicions;
 }
 
-void Membership::decide(Time now) {
+// Without a quorum nobody is found silent. `Minority` then demands proof that all the absent have exited.
+void Membership::decide() {
   tally_.vote(self_.slot, wish_, view_->phase);
-  if (neighbours_.parent != nullptr || (!silent_.empty() && now < grace_ends_)) return;
-  const Situation situation{*view_, present_, minority_, revoked(), ready_candidates()};
+  if (neighbours_.parent != nullptr) return;
+  const bool may_go =
+      silent_.empty() || !is_quorum(*view_, present_) || is_quorum(*view_, silences_.finders() & present_);
+  const Situation situation{*view_, present_, minority_, revoked(), may_go, ready_candidates()};
   std::optional<Change> change = tally_.lead(self_.slot, situation);
-  if (!change && tally_.hopeless(situation)) end_as(Standing::stranded);
-  if (!change) return;
-  View next = *view_;
-  next.apply(*change);
-  enter(std::move(next), std::move(*change));
+  if (!change && tally_.hopeless(situation)) strand(present_);
+  if (change) apply(std::move(*change));
 }
 
 // A member repeats its report to all its neighbours, so that votes find a way round an edge of the tree that stays cut
@@ -324,6 +387,7 @@ std::uint64_t Membership::votes_for_parent() const {
   const bool accepted = tally_.proposed == tally_.promised && tally_.acceptors.includes(subtree);
   std::uint64_t digest = digest_of(view_->number, tally_.promised.round, tally_.promised.leader, accepted);
   for (const Slot bound : subtree.bounds) digest = digest_of(digest, bound);
+  if (silences_.finders().includes(subtree)) digest = digest_of(digest, news_.digest({}));
   if (!tally_.waiting.includes(subtree)) return digest;
   for (const Member& candidate : ready_candidates()) digest = digest_of(digest, candidate.slot, candidate.incarnation);
   return digest_of(digest, tally_.may_shrink.includes(subtree), tally_.wants_replacements);
@@ -339,6 +403,7 @@ Membership::Links Membership::links() const {
   for (const Member* member : neighbours_.second_ahead) links[*member] = {true, true};
   for (const Member* member : neighbours_.behind) links[*member].gets_news = true;
   for (const Member* member : neighbours_.ahead) links[*member] = {true, true};
+  for (const Member& member : questioned_) links[member] = {true, true};
   // Every view begins with its first ballot open, which the children need not be told.
   const auto [promised, proposed] = std::pair(tally_.promised, tally_.proposed);
   const std::uint64_t ballots =
@@ -359,7 +424,7 @@ Membership::Links Membership::links() const {
   return links;
 }
 
-// Who is suspected elsewhere matters only to a machine's head. Its other members hear of that in the proposal.
+// Who has exited elsewhere matters only to a machine's head. Its other members hear of that in the proposal.
 std::uint64_t Membership::news_for(const Member& contact) const {
   const bool inwards = overlay_ && contact.shares_machine(self_) && !is_parent(contact);
   return inwards ? news_.digest(overlay_->local()) : news_.digest();
@@ -376,6 +441,7 @@ Report Membership::report_for(const Member& receiver, bool with_view) const {
           .failed = failed_slot(),
           .news = news_,
           .tally = tally_,
+          .finders = silences_.finders(),
           .candidates = to_parent ? ready_candidates()
                         : refers  ? std::vector{holder->second}
                                   : std::vector<Member>{},

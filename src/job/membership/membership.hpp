@@ -1,8 +1,9 @@
 // One process's part in keeping the job's view. It is a pure state machine: reports and the failures of contacts go in,
 // and out come its own reports and the contacts that should have them. docs/recovery.md has the whole picture.
 //
-// While all is well a member only watches its neighbours in the `Overlay`. A failure, or the application's own word,
-// *revokes* the epoch, and that news is flooded. Then ballots and proposals go down the tree, and each member sends its
+// While all is well a member only watches its neighbours in the `Overlay`. One that is overdue is *suspected*: the
+// overlay goes round it, and all begin to time its silence, until it refutes. A failure, or the application's own word,
+// *revokes* the epoch. All that news is flooded. Then ballots and proposals go down the tree, and each member sends its
 // parent the `Tally` once all below it have voted. The decision is news again. A replacement takes part as a
 // *candidate*: it makes some member its parent, and has no vote until a change admits it.
 //
@@ -15,6 +16,7 @@
 
 #include "job/membership/overlay.hpp"
 #include "job/membership/report.hpp"
+#include "job/membership/silences.hpp"
 #include "sennit/status.hpp"
 #include "sennit/time.hpp"
 
@@ -29,6 +31,7 @@ class Membership {
     written_off,  ///< The job has gone on without this member.
     stranded,     ///< A majority is gone, and may have gone on without this member first.
     not_needed,   ///< This candidate's slot is closed, or the job has finished.
+    broken,       ///< This process ran out of memory in the middle of a step.
   };
 
   /// What a contact is owed.
@@ -40,13 +43,12 @@ class Membership {
   };
   using Links = std::map<Member, Link>;
 
-  /// A failure that this process has seen for itself, before it heard of it.
+  /// A failure that this process has seen for itself.
   struct Accusation {
     Member member;
     Errc reason;
-    /// Whether the member is the second of its machine to fall silent, so that the others there are accused with it.
-    bool whole_machine;
-    bool first;  ///< Whether this process suspected nobody before.
+    bool whole_machine;  ///< Whether the member is silent, and the others of its machine are suspected too.
+    bool first;          ///< Whether this process had not heard of a failure that the job has yet to agree on.
   };
 
   Membership(const Member& self, Duration peer_timeout, std::uint32_t radix = Overlay::kRadix)
@@ -61,7 +63,13 @@ class Membership {
   /// Says what the application is waiting for. It is ignored unless the present view is of this epoch.
   void set_wish(Wish wish, std::uint32_t epoch);
 
+  /// Ends this process's part, after an exception from any call. It allocates nothing.
+  void break_down() noexcept;
+
   void take(const Report& report);
+  /// The silence after which a watched contact is overdue. It outlasts the longest wait for a keepalive.
+  Duration patience() const { return peer_timeout_ / 4; }
+  void contact_overdue(const Member& contact);
   void contact_failed(const Member& contact, Errc reason, std::optional<std::uint64_t> last_words = {});
   /// Acts on all reports, failures and wishes that have come in. Call it after each batch. Returns when to call it
   /// again at the latest.
@@ -107,14 +115,18 @@ class Membership {
 
   void tell(const Member& member);
   void catch_up(const Report& report);
+  void apply(Change change);
   void enter(View view, Change change);
   void end_as(Standing standing);
+  void strand(const SlotSet& side);
   void take_from_member(const Report& report);
   void take_from_candidate(const Report& report, bool far_behind);
+  void follow_last_words(const Member& contact, std::uint64_t last_words);
   void look_for_predecessor(const Member& candidate);
-  void accuse(const Member& member, Errc reason);
-  void follow_suspicions(Time now);
-  void decide(Time now);
+  std::vector<const Member*> others_on_machine_of(const Member& member) const;
+  void accuse(const Member& member, bool of_silence);
+  void follow_suspicions();
+  void decide();
   void repeat();
 
   const Member self_;
@@ -129,13 +141,18 @@ class Membership {
   News news_;
   Tally tally_;
   Minority minority_;
+  Silences silences_{peer_timeout_};
 
   // A member's place, which follows the view and the suspicions in `run`.
   std::optional<Overlay> overlay_;
   Overlay::Neighbours neighbours_;
   SlotSet members_, present_, silent_;
   std::optional<Suspicions> followed_;
-  Time grace_ends_{}, next_repeat_{};
+  /// Neighbours that the overlay has gone round because they are suspected. They stay linked until they refute or fail.
+  /// At the end of the job, also those whom a neighbour that has exited should have told.
+  std::set<Member> questioned_;
+  SlotSet accused_;  ///< The suspects that this member has accused of silence itself.
+  Time next_repeat_{};
 
   std::map<Member, std::vector<Member>>
       ready_below_;  ///< For each child and candidate, the ready replacements that it last reported in this view.
@@ -146,8 +163,8 @@ class Membership {
   std::optional<Member> sponsor_;    ///< While this process is a candidate, the member that it reports to.
   std::vector<Member> introducers_;  ///< The members that this candidate asks, in turn, to be its sponsor.
   std::size_t attempts_ = 0;
-  /// The latest report from each sender that came before this process had a view, kept until it has.
-  std::map<Member, Report> early_;
+  /// The latest reports that came before this process had a view, kept until it has: by slot and `is_member`.
+  std::map<std::pair<Slot, bool>, Report> early_;
 
   std::map<Member, bool> replies_;
   std::vector<Accusation> accusations_;

@@ -31,13 +31,17 @@ bool went_elsewhere(const Member& member, std::uint64_t last_words, const View& 
   if (last_words == 0) return true;
   const auto views = static_cast<std::uint32_t>(hash_of(member) ^ last_words >> kHalf);
   if (views <= view.number + 1) return false;
-  return change == nullptr || last_words != encode(member, view.number + 2, *change);
+  return change == nullptr || !Minority::says_entered(member, last_words, view, *change);
 }
 
 }  // namespace
 
 std::uint64_t Minority::last_words(const Member& self, const View* view, const Change& last_change) {
   return encode(self, view != nullptr ? view->number + 1 : 0, last_change);
+}
+
+bool Minority::says_entered(const Member& member, std::uint64_t last_words, const View& view, const Change& change) {
+  return last_words == encode(member, view.number + 2, change);
 }
 
 bool Minority::note(const Member& member, std::uint64_t last_words) {

@@ -31,13 +31,15 @@ struct Stream {
     }
   }
   void transfer(bool& value) { value = through(std::uint8_t{value}) != 0; }
-  void transfer(std::vector<Slot>& slots) {
-    slots.resize(count(slots.size()));
-    for (Slot& slot : slots) transfer(slot);
-    sound = sound && std::ranges::adjacent_find(slots, std::greater_equal()) == slots.end();
+  void transfer(std::vector<Slot>& list) { transfer_ascending(list, slots); }
+  void transfer_ascending(std::vector<Slot>& list, std::size_t end) {
+    list.resize(count(list.size()));
+    for (Slot& slot : list) transfer(slot);
+    sound = sound && std::ranges::adjacent_find(list, std::greater_equal()) == list.end() &&
+            (list.empty() || list.back() < end);
   }
   void transfer(SlotSet& set) {
-    transfer(set.bounds);
+    transfer_ascending(set.bounds, slots + 1);
     sound = sound && set.bounds.size() % 2 == 0;
   }
   void transfer(Suspicions& suspicions) {
@@ -50,8 +52,12 @@ struct Stream {
   void transfer(Member& member, const Member* previous = nullptr) {
     bool follows = previous != nullptr && member.slot == previous->slot + 1 && member.shares_machine(*previous);
     (*this)(follows, member.monitor.port, member.application_port, member.collectives_port, member.incarnation);
-    if (!follows || previous == nullptr) return (*this)(member.slot, member.monitor.ip);
-    std::tie(member.slot, member.monitor.ip) = std::pair(previous->slot + 1, previous->monitor.ip);
+    if (follows && previous != nullptr) {
+      std::tie(member.slot, member.monitor.ip) = std::pair(previous->slot + 1, previous->monitor.ip);
+    } else {
+      (*this)(member.slot, member.monitor.ip);
+    }
+    sound = sound && member.slot < slots;
   }
   void transfer(std::vector<Member>& members) {
     members.resize(count(members.size()));
@@ -68,10 +74,10 @@ struct Stream {
     (*this)(report.sender, report.receiver, report.is_member, report.to_parent, report.failed, report.candidates,
             report.last_change, news.job, news.view_number, news.revoked, news.stranded, news.suspicions,
             tally.promised, tally.proposed, tally.proposal, tally.promisers, tally.acceptors, tally.waiting,
-            tally.may_shrink, tally.wants_replacements);
+            tally.may_shrink, tally.wants_replacements, report.finders);
     if (count(report.view ? 1 : 0) == 0) return;
     View& view = report.view ? *report.view : report.view.emplace();
-    (*this)(view.job, view.number, view.epoch, view.phase, view.members, view.vacant);
+    (*this)(view.job, view.number, view.epoch, view.phase, view.members, view.vacant, view.admitted);
     sound = sound && view.phase <= Phase::finished && !view.members.empty();
   }
 
@@ -84,15 +90,16 @@ struct Stream {
   }
 
   Bytes bytes{};
+  std::size_t slots = kNoSlot;
   bool sound = true;
 };
 
 }  // namespace
 
 std::uint64_t News::digest(const SlotSet& scope) const {
-  std::uint64_t digest = mix(mix(job + view_number) + (revoked ? 1 : 0) + (stranded ? 2 : 0));
+  std::uint64_t digest = mix(mix(job + view_number) + (revoked ? 1 : 0) + (stranded.empty() ? 0 : 2));
   for (const auto& [counter, slots] : suspicions.by_counter) {
-    const SlotSet covered = slots & scope;
+    const SlotSet covered = counter == Suspicions::kExited ? slots & scope : slots;
     for (const Slot bound : covered.bounds) digest = mix(digest + (std::uint64_t{bound} << 32 | counter));
   }
   return digest | 1;
@@ -104,8 +111,8 @@ std::vector<std::byte> encode(Report report) {
   return std::move(writer.bytes);
 }
 
-std::optional<Report> decode_report(ConstBytes bytes) {
-  Stream<ConstBytes> reader{bytes};
+std::optional<Report> decode_report(ConstBytes bytes, std::size_t slots) {
+  Stream<ConstBytes> reader{bytes, slots};
   Report report;
   reader(report);
   return reader.sound && reader.bytes.empty() ? std::optional(std::move(report)) : std::nullopt;

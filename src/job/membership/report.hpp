@@ -10,14 +10,15 @@ namespace sennit::membership {
 
 /// What every member should hear at once, and so is flooded.
 struct News {
-  /// A hash of the news that covers only the suspicions of the slots in `scope`. It is never 0.
+  /// A hash of the news that covers only the exits of the slots in `scope`. It is never 0.
   std::uint64_t digest(const SlotSet& scope = {{0, kNoSlot}}) const;
   bool operator==(const News&) const = default;
 
   std::uint64_t job = 0;  ///< The id of the job that the sender's view belongs to, or 0 if it has no view yet.
   std::uint32_t view_number = 0;
   bool revoked = false;
-  bool stranded = false;  ///< Whether the leader has found that there will never be a quorum.
+  /// If a leader has found that there will never be a quorum: the members that were on its side.
+  SlotSet stranded;
   Suspicions suspicions;
 };
 
@@ -30,6 +31,7 @@ struct Report {
   Slot failed = kNoSlot;  ///< A member whose failure has ended the epoch, or `kNoSlot`. It serves only error messages.
   News news;
   Tally tally;
+  SlotSet finders;  ///< The members that have found silent all who are suspected of that in `news`.
   /// In a report to a parent, the ready replacements at and below the sender. In one to a candidate, another candidate
   /// on its machine that has the view.
   std::vector<Member> candidates;
@@ -42,8 +44,8 @@ struct Report {
 
 std::vector<std::byte> encode(Report report);
 /// Decodes a report, or returns nothing if it is malformed. It trusts nothing, though only holders of the job's key can
-/// send one.
-std::optional<Report> decode_report(ConstBytes bytes);
+/// send one. `slots` is the size that the job began with, and no higher slot may occur.
+std::optional<Report> decode_report(ConstBytes bytes, std::size_t slots);
 
 /// The most bytes that a report can have, in a job that began with this many ranks.
 constexpr std::size_t max_report_bytes(std::size_t slots) { return 512 + 6 * sizeof(Member) * slots; }

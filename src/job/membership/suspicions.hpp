@@ -26,6 +26,12 @@ struct Suspicions {
     for (const auto& [value, slots] : by_counter) all |= value % 2 == 1 ? slots : SlotSet{};
     return all;
   }
+  /// Only the standing suspicions of silence: neither refutations nor exits.
+  Suspicions of_silence() const {
+    Suspicions silent = *this;
+    std::erase_if(silent.by_counter, [](const auto& entry) { return entry.first % 2 == 0 || entry.first == kExited; });
+    return silent;
+  }
 
   void raise(SlotSet slots, std::uint32_t to) {
     for (auto& [value, others] : by_counter | std::views::reverse) value >= to ? slots -= others : others -= slots;

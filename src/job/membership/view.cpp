@@ -12,6 +12,17 @@ View View::found(std::vector<Member> members) {
   return {.job = job | 1, .members = std::move(members)};
 }
 
+bool View::allows(const Change& change) const {
+  if (phase == Phase::finished) return false;
+  if (change.phase == Phase::halted) {
+    return change.admitted.empty() && change.lost.size() < members.size() &&
+           std::ranges::all_of(change.lost, [this](Slot slot) { return find(slot) != nullptr; });
+  }
+  const auto fills_vacancy = [this](const Member& member) { return is_vacant(member.slot) && !find(member.slot); };
+  if (change.phase == Phase::finished) return phase == Phase::running && change == Change{.phase = Phase::finished};
+  return phase == Phase::halted && change.lost.empty() && std::ranges::all_of(change.admitted, fills_vacancy);
+}
+
 void View::apply(const Change& change) {
   ++number;
   phase = change.phase;
@@ -21,6 +32,8 @@ void View::apply(const Change& change) {
   if (phase != Phase::running) return;
   ++epoch;
   vacant.clear();
+  admitted.clear();
+  for (const Member& member : change.admitted) admitted.push_back(member.slot);
   std::ranges::inplace_merge(members, members.insert(members.end(), change.admitted.begin(), change.admitted.end()));
 }
 
@@ -39,5 +52,20 @@ bool View::contains(const Member& member) const {
 }
 
 bool View::is_vacant(Slot slot) const { return std::ranges::binary_search(vacant, slot); }
+
+std::vector<int> View::ranks_lost_since(const View& before) const {
+  std::vector<int> ranks;
+  for (std::size_t rank = 0; rank < before.members.size(); ++rank) {
+    const Slot slot = before.members[rank].slot;
+    if (find(slot) == nullptr || std::ranges::binary_search(admitted, slot)) ranks.push_back(static_cast<int>(rank));
+  }
+  return ranks;
+}
+
+std::vector<int> View::ranks_admitted() const {
+  std::vector<int> ranks;
+  for (const Slot slot : admitted) ranks.push_back(static_cast<int>(position_of(slot)));
+  return ranks;
+}
 
 }  // namespace sennit::membership

@@ -49,12 +49,18 @@ struct View {
   /// The first view of a job. `members` is in the order of slots, from 0.
   static View found(std::vector<Member> members);
 
+  /// Whether the change is one that could follow this view. No other may be applied.
+  bool allows(const Change& change) const;
   void apply(const Change& change);
   /// Where the slot's member is in `members`, or where it would be.
   std::size_t position_of(Slot slot) const;
   const Member* find(Slot slot) const;
   bool contains(const Member& member) const;
   bool is_vacant(Slot slot) const;
+  /// The ranks, in the running view before this one, of the members that have been lost since.
+  std::vector<int> ranks_lost_since(const View& before) const;
+  /// The ranks of the `admitted`, in a running view.
+  std::vector<int> ranks_admitted() const;
 
   std::uint64_t job = 0;  ///< A number that tells this job from others that hold the same key. Never 0.
   std::uint32_t number = 0;
@@ -63,6 +69,9 @@ struct View {
   /// The members, in ascending order of slot. While the job runs, a member's position is its rank.
   std::vector<Member> members;
   std::vector<Slot> vacant;  ///< The slots whose members have been lost since the job last ran, in ascending order.
+  /// The slots of the replacements with which the epoch began. One of them may be the very process that had the slot
+  /// in the epoch before: if it was written off before it heard of its admission, it is still a candidate.
+  std::vector<Slot> admitted;
 
   bool operator==(const View&) const = default;
 };

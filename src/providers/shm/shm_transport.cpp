@@ -109,6 +109,7 @@ class ShmTransport final : public LocalTransport, Liveness::Subject, ConnectionM
     const Record* record = records_.find(peer);
     return record != nullptr && record->session && liveness_.watching(peer);
   }
+  Duration silence_of(PeerIndex peer, Time now) override { return liveness_.time_against(peer, now); }
   void watch(PeerIndex peer) override {
     if (!watching(peer)) note(peer);
   }

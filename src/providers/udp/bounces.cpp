@@ -42,12 +42,19 @@ void Bounces::enable(int descriptor, const Address& local) {
 }
 
 std::optional<Arrival> Bounces::next(int descriptor, Bytes space) {
+  suspected_.store(false, std::memory_order_relaxed);  // Before looking, or another thread's suspicion could be lost.
+  std::optional<Arrival> bounce = next_of(descriptor, space);
+  for (std::size_t i = 0; !bounce && i < flow_count_.load(std::memory_order_acquire); ++i)
+    bounce = next_of(flows_[i], space);
+  return bounce;
+}
+
+std::optional<Arrival> Bounces::next_of(int descriptor, Bytes space) {
   for (int i = 0; i < kMostErrorsInCall; ++i) {
     SocketAddress destination{};
     iovec quoted{space.data(), space.size()};
     alignas(cmsghdr) std::byte control[4 * CMSG_SPACE(sizeof(ErrorReport))]{};
     msghdr message{&destination, sizeof destination, &quoted, 1, control, sizeof control, 0};
-    suspected_.store(false, std::memory_order_relaxed);  // Before looking, or another thread's suspicion could be lost.
     const ssize_t size = ::recvmsg(descriptor, &message, MSG_ERRQUEUE);
     if (size < 0) break;
     suspect();

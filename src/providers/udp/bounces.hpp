@@ -4,6 +4,7 @@
 // reader then empties the queue: a socket without errors costs no system call.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <optional>
 
@@ -11,10 +12,19 @@
 
 namespace sennit::udp {
 
+/// How many source ports an endpoint may send from. With 30% of all flows broken, all of them fail towards one peer in
+/// 15,000.
+inline constexpr std::size_t kFlows = 16;
+
 class Bounces {
  public:
   /// Asks the kernel to queue ICMP errors for this socket. Without this call no bounces are seen.
   static void enable(int descriptor, const Address& local);
+  /// Has the errors of a further flow's socket read too. Only the thread that sends may call it, once for each flow.
+  void add_flow(int descriptor) {
+    flows_[flow_count_.load(std::memory_order_relaxed)] = descriptor;
+    flow_count_.fetch_add(1, std::memory_order_release);
+  }
 
   /// Call when a call on the socket has failed or stopped short, perhaps because of an ICMP message. Any thread may.
   void suspect() { suspected_.store(true, std::memory_order_relaxed); }
@@ -23,6 +33,10 @@ class Bounces {
   [[gnu::cold]] std::optional<Arrival> next(int descriptor, Bytes space);
 
  private:
+  std::optional<Arrival> next_of(int descriptor, Bytes space);
+
+  std::array<int, kFlows> flows_{};
+  std::atomic<std::size_t> flow_count_ = 0;
   std::atomic<bool> suspected_ = false;
 };
 

@@ -26,7 +26,7 @@ bool is_lack_of_room(int error) { return error == EAGAIN || error == ENOBUFS; }
 }  // namespace
 
 BurstSender::BurstSender(const Socket& socket)
-    : tx_socket_(socket), flows_(socket), bounces_(socket.bounces()), segments_(socket.segments()) {
+    : tx_socket_(socket), socket_(socket), bounces_(socket.bounces()), segments_(socket.segments()) {
   messages_.reserve(kBatchMessages);
   storage_.reserve(kBatchMessages);
   pieces_.reserve(kBatchPieces + kBatchMessages);

@@ -6,7 +6,6 @@
 
 #include "base/socket_address.hpp"
 #include "providers/udp/device_queue.hpp"
-#include "providers/udp/flow_sockets.hpp"
 #include "providers/udp/tx_socket.hpp"
 
 namespace sennit::udp {
@@ -43,12 +42,12 @@ class BurstSender {
   msghdr& begin_message(const Address& to);
   void add_piece(msghdr& message, ConstBytes bytes);
   void ask_to_segment(msghdr& message, std::size_t packet_bytes);
-  int descriptor_of(std::uint8_t flow) { return flow == 0 ? tx_socket_.descriptor() : flows_.descriptor(flow); }
+  int descriptor_of(std::uint8_t flow) { return flow == 0 ? tx_socket_.descriptor() : socket_.flow_descriptor(flow); }
   int flush(std::uint8_t flow);
 
   TxSocket tx_socket_;
   DeviceQueue device_queue_;
-  FlowSockets flows_;
+  const Socket& socket_;
   Bounces& bounces_;
   bool segments_;
   bool cut_burst_went_whole_ = false;

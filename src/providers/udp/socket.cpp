@@ -1,6 +1,7 @@
 #include "providers/udp/socket.hpp"
 
 #include <fmt/core.h>
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/ip.h>
 #include <netinet/udp.h>
@@ -140,12 +141,19 @@ FileDescriptor Socket::open_on_same_port() const {
   return opened && forbid_fragments(second.get(), address_) ? std::move(second) : FileDescriptor();
 }
 
+int Socket::flow_descriptor(std::uint8_t flow) const {
+  FileDescriptor& socket = flows_[flow % kFlows];
+  if (!socket && (socket = open_flow())) bounces_.add_flow(socket.get());
+  return socket.get();
+}
+
 FileDescriptor Socket::open_flow() const {
   FileDescriptor flow(open_socket(address_));
-  const SocketAddress nobody = SocketAddress::from({address_.ip, kDiscardPort});
-  // Being connected keeps arrivals out. It does not limit where the socket sends.
-  const bool opened =
-      bind_to_free_port(flow.get(), address_) && ::connect(flow.get(), &nobody.generic, nobody.size()) == 0;
+  // A filter keeps arrivals out. Being connected would too, but the kernel would then withhold the flow's bounces.
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_all};
+  const bool opened = ::setsockopt(flow.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0 &&
+                      bind_to_free_port(flow.get(), address_);
   set_option(flow.get(), SOL_SOCKET, SO_SNDBUF, read_option(descriptor(), SOL_SOCKET, SO_SNDBUF) / 2);
   return opened && forbid_fragments(flow.get(), address_) ? std::move(flow) : FileDescriptor();
 }

@@ -12,10 +12,6 @@ namespace sennit::udp {
 /// The most bytes that one read returns, once the kernel has merged packets.
 inline constexpr std::size_t kLargestArrival = 64 << 10;
 
-/// How many source ports an endpoint may send from. With 30% of all flows broken, all of them fail towards one peer in
-/// 15,000.
-inline constexpr std::size_t kFlows = 16;
-
 /// What IP and UDP take of the MTU.
 inline std::size_t header_bytes(const Address& address) { return address.is_ipv4() ? 28 : 48; }
 
@@ -42,6 +38,9 @@ class Socket {
   /// Opens another socket that sends from the same address, with a buffer of its own, and receives nothing. Empty if
   /// the kernel refuses.
   FileDescriptor open_on_same_port() const;
+  /// The socket of a flow after the first, for the one thread that sends. It is opened when it is first used, so an
+  /// endpoint on a healthy network has none. Negative if the kernel has none to spare.
+  int flow_descriptor(std::uint8_t flow) const;
   /// Opens a socket that sends from another port of the same interface, and receives nothing. Empty if the kernel
   /// refuses.
   FileDescriptor open_flow() const;
@@ -58,6 +57,7 @@ class Socket {
   ProviderLimits limits_;
   bool segments_ = false;
   bool merges_ = false;
+  mutable std::array<FileDescriptor, kFlows> flows_;
   mutable Bounces bounces_;
 };
 

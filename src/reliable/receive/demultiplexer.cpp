@@ -4,7 +4,8 @@ namespace sennit::reliable {
 
 void Demultiplexer::take(const Arrival& arrival, Time now) {
   if (arrival.bounced) [[unlikely]] {
-    return exit_proofs_.take_bounce(arrival.from, wire::without_envelope(arrival.bytes), now);
+    const bool in_own_envelope = paths_.is_own_envelope(arrival.bytes, arrival.from);
+    return exit_proofs_.take_bounce(arrival.from, wire::without_envelope(arrival.bytes), in_own_envelope, now);
   }
   const Time arrived = std::min(arrival.at.value_or(now), now);
   const std::size_t packet_bytes = arrival.packet_bytes != 0 ? arrival.packet_bytes : arrival.bytes.size();

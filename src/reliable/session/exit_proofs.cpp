@@ -40,14 +40,15 @@ void ExitProofs::query(PeerIndex peer, const Session& session) {
                                wire::make_exit_query(challenge_for(peer, session), sessions_.own_address().port));
 }
 
-void ExitProofs::take_bounce(const Address& to, ConstBytes quoted, Time now) {
+void ExitProofs::take_bounce(const Address& to, ConstBytes quoted, bool in_own_envelope, Time now) {
   const auto peer = sessions_.peer_at(to);
   const Session* session = peer ? sessions_.find(*peer) : nullptr;
-  if (session == nullptr || quoted.size() < wire::kPrefixBytes || !has_started(*peer, *session)) return;
-  const std::uint64_t id = wire::id_of(quoted);
-  const bool is_ours = session->usable() ? id == session->nonce || id == sessions_.ids_of(*session).outgoing
-                                         : sessions_.connecting_with(id) == peer;
-  if (!is_ours) return;
+  if (session == nullptr || !has_started(*peer, *session)) return;
+  const auto is_ours = [&](std::uint64_t id) {
+    return session->usable() ? id == session->nonce || id == sessions_.ids_of(*session).outgoing
+                             : sessions_.connecting_with(id) == peer;
+  };
+  if (!in_own_envelope && (quoted.size() < wire::kPrefixBytes || !is_ours(wire::id_of(quoted)))) return;
   if (outlasts_outage(*peer, *session, now)) bounced_at_[*peer] = now;
   if (options_.on_bounce) options_.on_bounce(to, session->peer_incarnation);
 }

@@ -33,7 +33,8 @@ class ExitProofs {
   /// Takes in an exit notice, and aborts the session or the attempt that it proves to be over. A query is ignored.
   [[gnu::noinline]] void take(ConstBytes packet);
   /// Call when ICMP reports the port of `to` unreachable. `quoted` is the start of the packet of ours that it returns.
-  [[gnu::noinline]] void take_bounce(const Address& to, ConstBytes quoted, Time now);
+  /// That must bear the session's id, or else have been in an envelope that we sealed, as a path trial is.
+  [[gnu::noinline]] void take_bounce(const Address& to, ConstBytes quoted, bool in_own_envelope, Time now);
   /// Call when the peer is given up for its silence.
   void note_given_up(PeerIndex peer, Time now);
   /// Changes our challenges, so that an exit notice which answers an earlier one ends no attempt at a session.

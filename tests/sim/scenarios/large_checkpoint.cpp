@@ -33,7 +33,7 @@ struct SimulatedRank {
   Member& member;
   ProcessChannel channel;
   Seat seat;
-  Store store{0};
+  Store store{0, true};
   std::vector<std::uint32_t> data;
   std::unique_ptr<Procedure> procedure;
   std::optional<collectives::Engine> engine;
@@ -49,7 +49,8 @@ class LargeCheckpoint {
     for (Node node = 0; node < options.ranks; ++node) addresses.push_back(cluster_.topology().address_of(node));
     const Placement placement(addresses, 1);
     for (Node node = 0; node < options.ranks; ++node) {
-      SimulatedRank& rank = ranks_.emplace_back(cluster_[node], cluster_.topology(), Seat(0, node, placement));
+      SimulatedRank& rank =
+          ranks_.emplace_back(cluster_[node], cluster_.topology(), Seat(0, node, placement, placement.size()));
       rank.member.on_completion = [&rank](const Completion& completion, Node) { rank.channel.completed(completion); };
       rank.data.assign(values_, node);
     }
@@ -62,7 +63,7 @@ class LargeCheckpoint {
     measure<Save>("save");
     for (SimulatedRank& rank : ranks_) {
       rank.data.clear();
-      if (cluster_.topology().host_of(rank.seat.rank) == 0) rank.store = Store(1);
+      if (cluster_.topology().host_of(rank.seat.rank) == 0) rank.store = Store(1, false);
     }
     measure<Restore>("restore");
     const auto is_wrong = [this](const SimulatedRank& rank) {

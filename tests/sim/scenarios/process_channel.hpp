@@ -19,6 +19,9 @@ class ProcessChannel final : public collectives::Channel {
   std::optional<std::uint64_t> last_words_of(const Address& peer) override {
     return process_.last_words_of(process_.peer(topology_.node_at(peer)));
   }
+  Duration silence_of(const Address& peer) override {
+    return process_.silence_of(process_.peer(topology_.node_at(peer)));
+  }
 
   void completed(const Completion& completion) { completions_.push_back(completion); }
   void deliver_to(collectives::Engine& engine);

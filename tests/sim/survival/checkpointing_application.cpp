@@ -32,8 +32,8 @@ void CheckpointingApplication::begin_epoch(const membership::View& view, std::ui
 
   std::vector<Address> addresses;
   for (const membership::Member& member : view.members) addresses.push_back(member.monitor);
-  if (!store_) store_.emplace(view.epoch);
-  seat_.emplace(view.epoch, rank, Placement(addresses, job_.copies));
+  if (!store_) store_.emplace(view.epoch, view.epoch == 0);
+  seat_.emplace(view.epoch, rank, Placement(addresses, job_.copies), program_.slots);
   start_ = std::move(start);
   saves_begun_ = 0;
   computes_until_ = {};

@@ -183,8 +183,9 @@ class LargeRecovery {
   void observe(Rank& rank) {
     const Membership& membership = rank.membership;
     if (membership.standing() != Membership::Standing::member) return;
-    const auto suspected = [&](Slot slot) { return membership.news().suspicions.suspected(slot); };
-    if (membership.revoked() && std::ranges::any_of(undetected_, suspected)) undetected_.clear();
+    for (const Membership::Accusation& accusation : rank.membership.take_accusations()) {
+      if (undetected_.contains(accusation.member.slot)) undetected_.clear();
+    }
     const membership::View& view = *membership.view();
     halts_ = std::max(halts_, view.number - view.epoch);
     if (rank.resumed || view.phase != Phase::running || view.epoch == 0) return;

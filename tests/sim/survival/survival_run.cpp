@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <list>
 #include <map>
+#include <set>
 
 #include "sim/faults/plan.hpp"
 #include "sim/survival/checkpointing_application.hpp"
 #include "sim/survival/combined_plan.hpp"
 #include "sim/survival/simulated_rank.hpp"
+#include "sim/survival/write_off_checker.hpp"
 #include "sim/world/violation.hpp"
 
 namespace sennit::sim {
@@ -24,6 +26,7 @@ constexpr Duration kInquiryGap = 300ms;
 constexpr std::uint32_t kNodesForRank = 8;  // Room for a few processes, with two endpoints each.
 
 bool is_wide(std::uint64_t seed) { return seed / kFirstWideSurvivalSeed == 1; }
+bool is_lossy(std::uint64_t seed) { return seed / kFirstLossySurvivalSeed == 1; }
 
 Topology draw_topology(Random& random, std::uint32_t ranks_per_host, bool wide) {
   return {.hosts = wide ? pick(random, {6U, 10U, 14U, 20U, 28U}) : pick(random, {1U, 2U, 3U, 3U, 4U, 5U, 8U}),
@@ -112,6 +115,8 @@ class SurvivalRun {
                           .reordering = pick(random_, {0.0, 0.05}),
                           .reorder_delay = 5ms};
     world_.network.network_faults().set_climate(combined_ ? combined_->worsen(climate) : climate);
+    if (is_lossy(program_.seed))
+      later(any_magnitude(random_, program_.most_computing), [this, climate] { spoil_a_link(climate); });
     if (combined_) world_.trace.say("{}", combined_->describe());
     std::vector<membership::Member> founders;
     for (membership::Slot slot = 0; slot < program_.slots; ++slot) {
@@ -167,6 +172,7 @@ class SurvivalRun {
   }
 
   void remove(Rank& rank) {
+    gone_.insert(rank.process->membership().self());
     marks_.operations += rank.process->calls_done();
     ranks_.remove_if([&](const Rank& other) { return &other == &rank; });
   }
@@ -206,6 +212,7 @@ class SurvivalRun {
   void observe(Rank& rank) {
     const Membership& membership = rank.process->membership();
     const membership::Member self = membership.self();
+    if (membership.standing() == Standing::stranded && gone_.insert(self).second) check_stranded(membership);
     if (membership.view() && std::exchange(rank.view_seen, membership.view()->number) != membership.view()->number) {
       check_view(rank, *membership.view());
     }
@@ -218,6 +225,8 @@ class SurvivalRun {
     const Standing standing = membership.standing();
     marks_.ranks_written_off += standing == Standing::written_off;
     marks_.ranks_stranded += standing == Standing::stranded;
+    if (standing == Standing::written_off && !gone_.contains(self) && views_.rbegin()->second.contains(self))
+      throw Violation("survival-write-off", "{} takes itself for written off", rank.process->name());
     if (standing != Standing::member && harmless_)
       throw Violation("survival-no-needless-failure", "{} was written off", rank.process->name());
     later({}, [this, self, standing] {
@@ -239,6 +248,17 @@ class SurvivalRun {
     marks_.jobs_finished += view.phase == membership::Phase::finished;
     if (harmless_ && view.phase != membership::Phase::finished)
       throw Violation("survival-no-needless-failure", "the job halted");
+    const View& before = known == views_.begin() ? view : std::prev(known)->second;
+    for (const membership::Member& member : before.members) {
+      if (!view.contains(member) && !gone_.contains(member)) write_offs_.check(before, member, world_.now());
+    }
+  }
+
+  /// Nobody gives up for want of a quorum that it has.
+  void check_stranded(const Membership& membership) const {
+    const membership::SlotSet& side = membership.news().stranded;
+    if (membership::is_quorum(*membership.view(), side) || !side.contains(membership.self().slot))
+      throw Violation("survival-write-off", "slot {} is stranded in a quorum", membership.self().slot);
   }
 
   /// Ten seconds after the only fault, every other member knows.
@@ -296,6 +316,7 @@ class SurvivalRun {
         world_.trace.say("{} is paused for {:.3f} s", victim->process->name(), to_seconds(length));
         victim->process->pause_until(world_.now() + length);
         asleep.push_back(victim->process->membership().self());
+        write_offs_.paused(asleep.back(), world_.now(), world_.now() + length);
         break;
       case 3:
         harmless_ = false;
@@ -315,6 +336,21 @@ class SurvivalRun {
     if (random_.chance(0.5)) later(any_magnitude(random_, kLongestFault), [this] { strike(nullptr); });
   }
 
+  void spoil_a_link(const Climate& healthy) {
+    Climate climate = healthy;
+    climate.bad_host = random_.chance(0.5) ? 0 : random_.below(world_.topology().hosts);
+    climate.bad_link_loss = pick(random_, {0.6, 0.8, 0.85, 0.88, 0.9, 0.95});
+    const Duration length = random_.between(kHarmless, 2 * kLongestFault);
+    world_.trace.say("host {} loses {} of its packets for {:.3f} s", climate.bad_host, climate.bad_link_loss,
+                     to_seconds(length));
+    world_.network.network_faults().set_climate(climate);
+    later(length, [this, healthy] { world_.network.network_faults().set_climate(healthy); });
+    write_offs_.lossy(climate.bad_host, world_.now(), world_.now() + length);
+    healed_ = std::max(healed_, world_.now() + length);
+    harmless_ = false;
+    ++struck_;
+  }
+
   /// While it is off, nothing says that its ports are closed.
   void kill_host(std::uint32_t host, Duration off_for) {
     if (off_for > Duration::zero()) partition(1U << host, off_for, false);
@@ -323,27 +359,6 @@ class SurvivalRun {
     }
     if (off_for == Duration::zero()) return;
     world_.witnesses.forget(host);
-    if (combined_) later(off_for + kTimeout / 2, [this] { mend_flows_of_a_minority(); });
-  }
-
-  // Only ICMP can tell the ranks of a machine that was off from the far side of a partition. Where that takes a broken
-  // flow, a minority is right to wait, so it is held to an answer only once the flows are mended. A quorum gets no
-  // help.
-  void mend_flows_of_a_minority() {
-    if (std::ranges::any_of(ranks_, [this](const Rank& rank) { return has_live_quorum(rank.process->membership()); })) {
-      return later(5s, [this] { mend_flows_of_a_minority(); });
-    }
-    world_.network.broken_paths().heal_by(world_.now());
-  }
-
-  bool has_live_quorum(const Membership& of) const {
-    if (of.standing() != Standing::member) return false;
-    membership::SlotSet live;
-    for (const Rank& rank : ranks_) {
-      const membership::Member& self = rank.process->membership().self();
-      if (of.view()->contains(self)) live |= membership::SlotSet::of(self.slot);
-    }
-    return membership::is_quorum(*of.view(), live);
   }
 
   void partition(std::uint32_t side, Duration length, bool one_way) {
@@ -357,6 +372,7 @@ class SurvivalRun {
   void cut(std::uint32_t from, std::uint32_t to, Duration length) {
     const Node width = world_.topology().nodes_per_host;
     world_.trace.say("host {} cannot reach host {} for {:.3f} s", from, to, to_seconds(length));
+    write_offs_.cut(from, to, world_.now(), world_.now() + length);
     world_.network.network_faults().add_cut(
         {.from = from * width, .to = to * width, .begin = world_.now(), .end = world_.now() + length, .width = width});
   }
@@ -378,6 +394,8 @@ class SurvivalRun {
   bool harmless_ = true;  ///< So far there has been at most one fault, and that a short one.
   Time healed_{};
   std::map<std::uint32_t, View> views_;
+  std::set<membership::Member> gone_;  ///< The processes that have exited, or have given up for want of a quorum.
+  WriteOffChecker write_offs_{world_.topology()};
   Marks marks_;
 };
 

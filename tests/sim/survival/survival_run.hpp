@@ -7,10 +7,13 @@ namespace sennit::sim {
 /// The seeds from here to twice this have jobs of up to 28 machines and 140 ranks, with trees of up to eight levels,
 /// and lose several neighbouring machines at once.
 inline constexpr std::uint64_t kFirstWideSurvivalSeed = 500'000'000;
+/// The seeds from here to twice this also have a host, often the leader's, whose link loses most packets for a while.
+inline constexpr std::uint64_t kFirstLossySurvivalSeed = 200'000'000;
 
 /// One job that runs collectives and recovers, while its ranks are killed, paused and cut off, also in the middle of an
 /// agreement. It checks that all see the same views, that every survivor learns of a failure within 10 s, that short
-/// faults cost nothing, that every answer is right, and that in the end nobody is left waiting. `trace` may be null.
+/// faults cost nothing, that only those are written off whom a quorum has missed for long, that every answer is right,
+/// and that in the end nobody is left waiting. `trace` may be null.
 RunResult run_survival(std::uint64_t seed, std::FILE* trace = nullptr);
 
 /// The same job and faults, but the job saves and restores a checkpoint, and faults seek out those moments. It also

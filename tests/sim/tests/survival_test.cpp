@@ -32,8 +32,21 @@ TEST(Survival, SurvivorsNeitherDisagreeNorHangWithHubsDetoursAndSeveralAdapters)
   result.marks.for_each_of_combined(expect_reached);
 }
 
+TEST(Survival, AVeryLossyLinkCostsNoOtherMachineItsPlace) {
+  const SeedSweepResult result =
+      run_seed_sweep({.first_seed = kFirstLossySurvivalSeed, .runs = 150, .run = run_survival});
+  for (const Finding& finding : result.findings) ADD_FAILURE() << "seed " << finding.seed << ": " << finding.violation;
+  EXPECT_NE(result.marks.ranks_written_off, 0U);
+}
+
 TEST(Survival, AMinorityHearsOfExitsThoughFlowsAreBroken) {
   for (const std::uint64_t seed : {24, 347, 407, 410, 446, 603, 643, 734, 980, 982, 1005}) {
+    EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
+  }
+}
+
+TEST(Survival, AMinorityHearsBouncesThoughFlowsAreBroken) {
+  for (const std::uint64_t seed : {439, 1344}) {
     EXPECT_EQ(run_survival(kFirstCombinedSeed + seed).violation, "") << "seed " << kFirstCombinedSeed + seed;
   }
 }

@@ -32,8 +32,6 @@ class BrokenPaths {
 
   /// `flow` is any number that differs between the flows from one host to the other.
   bool drops(std::uint32_t from_host, std::uint32_t to_host, std::uint8_t rail, std::uint64_t flow, Time now) const;
-  /// The faults end by then, if they would have lasted longer.
-  void heal_by(Time when) { faults_.last_for = std::min(faults_.last_for, when - begin_); }
   /// `host` sends to `other` or receives from it. Returns when the path between them is open.
   Time use(std::uint32_t host, std::uint32_t other, Time now);
 

@@ -168,7 +168,7 @@ void Network::enter_socket(Packet& packet) {
   packet.arrived = scheduler_.now();
   // They are about to be read, and were written long ago, mostly by another core.
   for (std::size_t at = 0; at < packet.bytes.size(); at += 64) prefetch(&packet.bytes[at]);
-  const bool may_bounce = bounces_ && !packet.bounced && packet.flow == 0;
+  const bool may_bounce = bounces_ && !packet.bounced;
   if (!(packet.bounced && cuts_reject_) &&
       network_faults_.is_cut(packet.from, packet.to, packet.bytes.size(), packet.arrived)) {
     return may_bounce && cuts_reject_ ? turn_back(packet) : drop(packet, traffic_.lost, "cut");

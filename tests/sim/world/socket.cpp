@@ -88,7 +88,7 @@ Arrival Socket::next_arrival() {
            taken_ - start < options_.limits.burst_packets;
   };
   while (options_.merges && has_waiting() && continues(*packets_[taken_])) take();
-  return {.from = world_.topology().address_of(first.from, first.flow, first.rail),
+  return {.from = world_.topology().address_of(first.from, first.bounced ? 0 : first.flow, first.rail),
           .bytes = taken_ - start == 1 ? first.bytes : merge(std::span(packets_).subspan(start, taken_ - start)),
           .packet_bytes = packet_bytes,
           .at = options_.stamps ? std::optional(options_.clock.read(first.arrived)) : std::nullopt,

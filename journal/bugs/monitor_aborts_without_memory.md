@@ -1,0 +1,10 @@
+# What happened
+
+`std::bad_alloc` on the monitor's thread aborted the process.
+
+**Cause.** Nothing caught it.
+
+**Fix.** The membership may be in any state then, so the rank leaves the job. The monitor's endpoint is aborted, the epoch ends, and `join`, `recover` and `finish` throw `out_of_resources`.
+The same follows if the monitor's endpoint has itself stopped for lack of memory, which would have left `recover` waiting for ever.
+
+**Test.** The reproduction. **Cost.** None.

@@ -1,0 +1,10 @@
+# What happened
+
+A checkpoint that was made after a recovery, and never saved, was `data_lost` after the next crash.
+
+**Cause.** A store knew its history only if it was made in epoch 0.
+
+**Fix.** It does if its process has been in the job since the start, since no save can have happened without that process. If every founder has been replaced, the answer is still `data_lost`: a replacement
+cannot tell a new checkpoint from one whose keepers have all died, and a false "nothing was saved" would be worse.
+
+**Tests.** `Procedure.FoundersKnowThatACheckpointWhichTheyMadeLateWasNeverSaved`, and the reproduction. **Cost.** None.

@@ -1,0 +1,47 @@
+#include "job/membership/silences.hpp"
+
+#include <utility>
+
+namespace sennit::membership {
+
+void Silences::count(Time now) {
+  const Duration passed = now - std::exchange(last_count_, now);
+  if (has_quorum_ && !questions_.empty()) counted_ += std::min(passed, 2 * tick());
+}
+
+SlotSet Silences::follow(const Suspicions& suspicions, bool has_quorum) {
+  const Suspicions before = std::exchange(followed_, suspicions.of_silence());
+  SlotSet standing;
+  for (const auto& [counter, slots] : before.by_counter) {
+    if (followed_.by_counter.contains(counter)) standing |= slots & followed_.by_counter.at(counter);
+  }
+  for (Question& question : questions_) question.slots = question.slots & standing;
+  const SlotSet fresh = followed_.suspected() - standing;
+  questions_.push_back({fresh, counted_});
+  std::erase_if(questions_, [](const Question& question) { return question.slots.empty(); });
+  has_quorum_ = has_quorum;
+  vote_on(followed_);
+  return fresh;
+}
+
+void Silences::vote_on(const Suspicions& silent) {
+  if (std::exchange(voted_on_, silent) != silent) finders_ = {};
+}
+
+void Silences::vote(Slot self) {
+  if (!questions_.empty() && left_of(questions_.back()) <= Duration::zero()) finders_ |= SlotSet::of(self);
+}
+
+void Silences::merge(const SlotSet& finders, const Suspicions& theirs, const Suspicions& ours) {
+  if (finders.empty() || theirs.of_silence() != ours.of_silence()) return;
+  vote_on(ours.of_silence());
+  finders_ |= finders;
+}
+
+Time Silences::next_count() const {
+  const auto open =
+      std::ranges::find_if(questions_, [this](const Question& q) { return left_of(q) > Duration::zero(); });
+  return has_quorum_ && open != questions_.end() ? last_count_ + std::min(tick(), left_of(*open)) : kNever;
+}
+
+}  // namespace sennit::membership

@@ -1,0 +1,58 @@
+// When a suspected member may be written off: once a quorum has found it silent, each member for itself.
+//
+// An accusation is only a question, which the accused answers by refuting it. Who asked, and how long ago, counts for
+// nothing, so no one machine's bad link can cost another its place. Each member times the question from when it heard
+// it, on a clock that runs only while it is awake and in touch with a quorum. When all its questions have stood for the
+// whole peer timeout, it joins the *finders*. That vote holds for exactly those suspicions, at those counters.
+#pragma once
+
+#include <vector>
+
+#include "job/membership/suspicions.hpp"
+#include "sennit/time.hpp"
+
+namespace sennit::membership {
+
+class Silences {
+ public:
+  explicit Silences(Duration peer_timeout) : timeout_(peer_timeout) {}
+
+  /// Counts the time since the last call against the suspects. Call it before the others, whenever time has passed.
+  void count(Time now);
+  /// Takes the present suspicions, and whether the members that are not suspected are a quorum. Returns the slots whose
+  /// suspicion is new.
+  SlotSet follow(const Suspicions& suspicions, bool has_quorum);
+  /// Adds this member to the finders, if it has found all the suspects silent.
+  void vote(Slot self);
+  /// Takes in another member's finders, which are for `theirs`, unless `ours` has moved on from that.
+  void merge(const SlotSet& finders, const Suspicions& theirs, const Suspicions& ours);
+
+  /// Whether this member has found any of the suspects silent.
+  bool found_any() const { return !questions_.empty() && left_of(questions_.front()) <= Duration::zero(); }
+  const SlotSet& finders() const { return finders_; }
+  /// When `count` must next be called.
+  Time next_count() const;
+
+ private:
+  /// Members that came under suspicion together, and the reading of `counted_` then.
+  struct Question {
+    SlotSet slots;
+    Duration asked;
+  };
+
+  Duration left_of(const Question& question) const { return question.asked + timeout_ - counted_; }
+  /// The clock is read this often. Of a much longer gap, in which this process was paused, only two ticks count.
+  Duration tick() const { return timeout_ / 32; }
+  void vote_on(const Suspicions& silent);
+
+  const Duration timeout_;
+  Duration counted_{};  ///< For how long this member has been awake and in touch with a quorum, while it had suspects.
+  Time last_count_{};
+  bool has_quorum_ = true;
+  std::vector<Question> questions_;  ///< Oldest first.
+  /// The suspicions of silence that `questions_` follows, and those that `finders_` have voted on.
+  Suspicions followed_, voted_on_;
+  SlotSet finders_;
+};
+
+}  // namespace sennit::membership

@@ -1,0 +1,80 @@
+// Saves and restores whose collectives are plain copies.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "job/checkpoint/lock_step.hpp"
+#include "job/checkpoint/restore.hpp"
+#include "job/checkpoint/save.hpp"
+
+namespace sennit::checkpoint {
+namespace {
+
+using test::LockStep;
+
+constexpr Rank kRanks = 3;
+
+struct SmallJob {
+  /// Returns the code of the first error or refusal. Calls that do not fit together count as a protocol error.
+  template <class Kind>
+  Errc call(const LockStep::Liar& liar = [](Rank, Bytes) {}) try {
+    const std::vector addresses{Address::ipv4(1, 1), Address::ipv4(2, 1), Address::ipv4(3, 1)};
+    LockStep collectives(kRanks);
+    std::deque<Seat> seats;
+    std::vector<std::unique_ptr<Procedure>> procedures;
+    for (Rank rank = 0; rank < kRanks; ++rank) {
+      const Seat& seat = seats.emplace_back(epoch, rank, Placement(addresses, 1), kRanks);
+      procedures.push_back(
+          std::make_unique<Kind>(stores[rank], seat, collectives.starter(rank), NamedBuffers{{"step", steps[rank]}}));
+    }
+    if (!collectives.run(procedures, liar)) return Errc::protocol_error;
+    const std::optional<Error>& refusal = procedures[0]->refusal();
+    return refusal ? refusal->code() : Errc::ok;
+  } catch (const Error& error) {
+    return error.code();
+  }
+
+  std::uint32_t epoch = 0;
+  std::array<Store, kRanks> stores{Store(0, true), Store(0, true), Store(0, true)};
+  std::array<int, kRanks> steps{1, 2, 3};
+};
+
+/// Overwrites the word of that number, among all that rank 0 is sent.
+LockStep::Liar overwrite_word(std::ptrdiff_t& words_to_skip, std::uint64_t value) {
+  return [&words_to_skip, value](Rank rank, Bytes result) {
+    for (std::size_t at = 0; rank == 0 && at < result.size(); at += sizeof value) {
+      if (words_to_skip-- == 0) std::memcpy(&result[at], &value, std::min(sizeof value, result.size() - at));
+    }
+  };
+}
+
+TEST(Procedure, NoAbsurdWordFromAPeerDoesMoreThanFailASaveOrARestore) {
+  for (const std::uint64_t absurd : {UINT64_MAX, UINT64_MAX / 9 * 8 + 64, std::uint64_t{1} << 56, std::uint64_t{0}}) {
+    for (std::ptrdiff_t word = 0, left = -1; left < 0; ++word) {
+      SmallJob job;
+      left = word;
+      const LockStep::Liar liar = overwrite_word(left, absurd);
+      Errc code = job.call<Save>(liar);
+      job.stores[0] = Store(job.epoch = 1, false);
+      if (code == Errc::ok) code = job.call<Restore>(liar);
+      EXPECT_TRUE(code == Errc::ok || code == Errc::protocol_error || code == Errc::data_lost) << word;
+    }
+  }
+}
+
+TEST(Procedure, AVoteForAVersionThatCannotExistCostsNoCopy) {
+  SmallJob job;
+  ASSERT_EQ(job.call<Save>(), Errc::ok);
+  std::ptrdiff_t left = 0;
+  EXPECT_EQ(job.call<Restore>(overwrite_word(left, std::uint64_t{9} << 24 | kRanks)), Errc::protocol_error);
+  EXPECT_EQ(job.stores[0].committed().number, 1U);
+  EXPECT_EQ(job.call<Restore>(), Errc::ok);
+}
+
+TEST(Procedure, FoundersKnowThatACheckpointWhichTheyMadeLateWasNeverSaved) {
+  SmallJob job{.epoch = 2, .stores = {Store(1, true), Store(2, false), Store(1, false)}};
+  EXPECT_EQ(job.call<Restore>(), Errc::ok);
+}
+
+}  // namespace
+}  // namespace sennit::checkpoint

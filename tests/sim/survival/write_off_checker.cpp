@@ -1,0 +1,85 @@
+#include "sim/survival/write_off_checker.hpp"
+
+#include <utility>
+
+#include "job/membership/agreement.hpp"
+#include "sennit/settings.hpp"
+#include "sim/world/violation.hpp"
+
+namespace sennit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using membership::Member;
+
+constexpr Duration kStep = 50ms, kHarmless = 5s;
+constexpr Duration kReconnection = 2s;  // Outages that are closer than this count as one.
+
+}  // namespace
+
+void WriteOffChecker::cut(std::uint32_t from_host, std::uint32_t to_host, Time begin, Time end) {
+  cuts_.emplace_back(Span{begin, end}, from_host, to_host);
+  first_fault_ = std::min(first_fault_, begin);
+}
+
+void WriteOffChecker::paused(const Member& member, Time begin, Time end) {
+  pauses_.emplace_back(Span{begin, end}, member);
+  first_fault_ = std::min(first_fault_, begin);
+}
+
+void WriteOffChecker::lossy(std::uint32_t host, Time begin, Time end) {
+  lossy_.emplace_back(Span{begin, end}, host);
+  first_fault_ = std::min(first_fault_, begin);
+}
+
+WriteOffChecker::Quorum WriteOffChecker::quorum_at(Time time, const membership::View& view, const Member& lost,
+                                                   bool lossy_is_cut) const {
+  const std::uint32_t hosts = topology_.hosts;
+  std::vector<membership::SlotSet> awake(hosts);
+  for (const Member& member : view.members) {
+    const auto stops_it = [&](const auto& pause) { return pause.first.holds(time) && pause.second == member; };
+    if (std::ranges::none_of(pauses_, stops_it))
+      awake[topology_.host_of(topology_.node_at(member.monitor))].append(member.slot);
+  }
+  std::vector<std::vector<bool>> apart(hosts, std::vector<bool>(hosts));
+  for (const auto& [span, from, to] : cuts_) {
+    if (span.holds(time)) apart[from][to] = apart[to][from] = true;
+  }
+  for (const auto& [span, host] : lossy_) {
+    for (std::uint32_t other = 0; lossy_is_cut && span.holds(time) && other < hosts; ++other)
+      apart[host][other] = apart[other][host] = true;
+  }
+  for (std::uint32_t first = 0; first < hosts; ++first) {
+    membership::SlotSet side = std::exchange(awake[first], {});
+    for (std::vector<std::uint32_t> reached(side.empty() ? 0 : 1, first); !reached.empty();) {
+      const std::uint32_t host = reached.back();
+      reached.pop_back();
+      for (std::uint32_t other = 0; other < hosts; ++other) {
+        if (apart[host][other] || awake[other].empty()) continue;
+        side |= std::exchange(awake[other], {});
+        reached.push_back(other);
+      }
+    }
+    if (membership::is_quorum(view, side)) return side.contains(lost.slot) ? Quorum::with_it : Quorum::without_it;
+  }
+  return Quorum::none;
+}
+
+void WriteOffChecker::check(const membership::View& view, const Member& lost, Time now) const {
+  Time outage_began{}, last_away{};
+  Duration missed{};
+  for (Time time = first_fault_; time <= now; time += kStep) {
+    const Quorum at_best = quorum_at(time, view, lost, false);
+    const Quorum at_worst = lossy_.empty() ? at_best : quorum_at(time, view, lost, true);
+    if (at_worst == Quorum::with_it) continue;
+    if (time - last_away > kReconnection) std::tie(outage_began, missed) = std::pair(time, Duration::zero());
+    last_away = time;
+    // With a lossy link in a quorum's only way to it, there may or may not be one.
+    if (at_worst == Quorum::without_it || at_best != Quorum::none) missed += kStep;
+    if (time + kStep - outage_began >= Settings().peer_timeout && missed > kHarmless) return;
+  }
+  throw Violation("survival-write-off", "slot {}.{} was written off, though no quorum has missed it for long",
+                  lost.slot, lost.incarnation);
+}
+
+}  // namespace sennit::sim

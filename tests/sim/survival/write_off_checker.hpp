@@ -1,0 +1,42 @@
+// Judges, from the faults that really struck, whether a living member deserved to be written off.
+#pragma once
+
+#include <vector>
+
+#include "job/membership/view.hpp"
+#include "sim/world/topology.hpp"
+
+namespace sennit::sim {
+
+class WriteOffChecker {
+ public:
+  explicit WriteOffChecker(const Topology& topology) : topology_(topology) {}
+
+  void cut(std::uint32_t from_host, std::uint32_t to_host, Time begin, Time end);
+  void paused(const membership::Member& member, Time begin, Time end);
+  /// The host's link loses so many packets that it may count as cut, or as whole.
+  void lossy(std::uint32_t host, Time begin, Time end);
+
+  /// Throws a `Violation` unless `lost` has been away from every quorum of `view` for the whole peer timeout, and for
+  /// longer than a harmless outage while there was a quorum without it.
+  void check(const membership::View& view, const membership::Member& lost, Time now) const;
+
+ private:
+  struct Span {
+    bool holds(Time time) const { return begin <= time && time < end; }
+
+    Time begin, end;
+  };
+  enum class Quorum : std::uint8_t { none, with_it, without_it };
+
+  /// Whether members that are awake and reach each other, if only through others, are a quorum at that time.
+  Quorum quorum_at(Time time, const membership::View& view, const membership::Member& lost, bool lossy_is_cut) const;
+
+  const Topology& topology_;
+  std::vector<std::tuple<Span, std::uint32_t, std::uint32_t>> cuts_;
+  std::vector<std::pair<Span, membership::Member>> pauses_;
+  std::vector<std::pair<Span, std::uint32_t>> lossy_;
+  Time first_fault_ = kNever;
+};
+
+}  // namespace sennit::sim
