@@ -1,4 +1,4 @@
-"""Ranks are killed in `backward`, in the first step and in a later one. The weights must have the bits of a run in one piece."""
+"""Ranks are killed amid the first `backward`, and just after a later one. The weights must have the bits of a run in one piece."""
 
 import os
 import signal
@@ -12,7 +12,7 @@ import sennit.torch
 
 loop = sys.argv[1]
 fatal_step = {"1": 0, "2": 7}.get(os.environ["RANK"]) if os.environ["SENNIT_JOB_RESTARTS"] == "0" else None
-heads, clears_last = 3 if loop == "unused-heads" else 1, loop in ("bucket-views-cleared-last", "holder")
+heads, clears_last = 3 if "unused-heads" in loop else 1, "cleared-last" in loop or loop == "holder"
 losses = []  # Each keeps its DistributedDataParallel's reducer alive.
 torch.set_num_threads(1)
 
@@ -45,19 +45,22 @@ def state_of(trainer):
 
 
 def run_steps(trainer, state, fatal_step=None):
-    def die(_):
+    def die(_=None):
         if state.step == fatal_step:
             os.kill(os.getpid(), signal.SIGKILL)
 
-    trainer.model.trunk.weight.register_hook(die)
+    if fatal_step == 0:
+        trainer.model.trunk.weight.register_hook(die)
     ddp = nn.parallel.DistributedDataParallel(trainer.model, find_unused_parameters=heads > 1,
-                                              gradient_as_bucket_view=loop.startswith("bucket-views"))
+                                              gradient_as_bucket_view="bucket-views" in loop)
     while state.step < 12:
         inputs = torch.randn(4, 8, generator=torch.Generator().manual_seed(10 * state.step + dist.get_rank()))
         if not clears_last:
             trainer.optimizer.zero_grad()
-        losses.append((ddp(inputs, state.step % heads) - 1).square().mean())
+        losses.append((ddp(inputs, (state.step + dist.get_rank() // 2) % heads) - 1).square().mean())
         losses[-1].backward()
+        die()
+        dist.barrier()
         trainer.optimizer.step()
         state.step += 1
         if clears_last:

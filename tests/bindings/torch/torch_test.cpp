@@ -69,7 +69,7 @@ TEST(Torch, WhatASignalsHandlerRaisesComesOutAsItIs) {
 }
 
 TEST(Torch, AFailureLeavesNoTraceInTheWeights) {
-  for (const std::string loop : {"unused-heads", "bucket-views", "bucket-views-cleared-last", "holder"}) {
+  for (const std::string loop : {"unused-heads", "bucket-views", "unused-heads,bucket-views,cleared-last", "holder"}) {
     SCOPED_TRACE(loop);
     expect_all_ok(script("sennit run -n 3 --restart 2 -- $python $here/exactness.py " + loop), 3);
   }

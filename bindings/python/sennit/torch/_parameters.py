@@ -53,30 +53,34 @@ def set_gradient(parameter: torch.Tensor, has_one: bool) -> None:
 
 
 class StepUndoer:
-    """Notes which parameters a step has given their gradients, so that an interrupted one can be taken back."""
+    """Notes which parameters have no gradient as a step begins its `backward`, so that an interrupted step can be taken back."""
 
     def __init__(self, state: Any):
         self._state = state
-        self._first_step: dict[int, int] = {}  # By `id`: the latest step that found the parameter without a gradient.
-        self._hooks = [parameter.register_hook(unserializable_hook(functools.partial(self._note, parameter)))
-                       for parameter in self._parameters() if parameter.requires_grad]
+        self._watched = self._parameters()
+        self._noted_step: int | None = None
+        self._without_gradient: set[int] = set()  # By `id`, as of that step.
+        note = unserializable_hook(functools.partial(self._note))
+        self._hooks = [parameter.register_hook(note) for parameter in self._watched if parameter.requires_grad]
 
     def close(self) -> None:
         for hook in self._hooks:
             hook.remove()
 
     def undo(self) -> None:
+        new = self._without_gradient if self._noted_step == self._state.step else ()
         for parameter in self._parameters():
-            is_new = self._first_step.get(id(parameter)) == self._state.step
-            set_gradient(parameter, has_gradient(parameter) and not is_new)
+            set_gradient(parameter, has_gradient(parameter) and id(parameter) not in new)
             _drop_reducers(parameter)
 
     def _parameters(self) -> list[torch.Tensor]:
         return list({id(each): each for each in parameters_in(vars(self._state)).values()}.values())
 
-    def _note(self, parameter: torch.Tensor, _: object) -> None:
-        if parameter.grad is None:
-            self._first_step[id(parameter)] = self._state.step
+    def _note(self, _: object) -> None:
+        """It looks at all, since DistributedDataParallel also gives a gradient to what only other ranks have used."""
+        if self._noted_step != self._state.step:
+            self._without_gradient = {id(parameter) for parameter in self._watched if parameter.grad is None}
+            self._noted_step = int(self._state.step)
 
 
 def _drop_reducers(parameter: torch.Tensor) -> None:
