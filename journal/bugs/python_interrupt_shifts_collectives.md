@@ -6,7 +6,6 @@ Ctrl-C in the last 100 ms of a blocking collective was raised after the call had
 
 **Fix.** `_guard.py` surrounds every blocking call, and the start of every other. After any exception that the other ranks have not been told of, it aborts the group, or revokes in a surviving job.
 A checkpoint has a group of its own, so `Checkpoint::abort` is new. In a surviving job the wait now ends by the revocation: throwing from `on_wait` also aborted the group, and the rank's own next call got `Canceled`.
+For the same reason an exception inside an operation of the program's own revokes before the library hears of it.
 
 **Test.** `Python.CtrlCAtAnyLineOfACollectiveShiftsNoCall` interrupts each call at each of its lines. **Cost.** One more Python call for each collective.
-
-**Limits.** A handler that itself raises a `sennit.Error` just after the call has ended is taken for the library. An exception inside an operation of the program's own fails the group in the core, so the others get `Canceled` even in a surviving job.

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import traceback
 from typing import Callable, Concatenate, ParamSpec, Protocol, TypeVar
 
 from .errors import Error
@@ -28,6 +29,12 @@ def mark_as_known(error: BaseException) -> None:
     vars(error)["_known_to_all_ranks"] = True
 
 
+def _is_known(error: BaseException) -> bool:
+    """An `Error` that has come through the program's own code, such as a signal's handler, is not this call's."""
+    modules = (frame.f_globals.get("__package__") for frame, _ in traceback.walk_tb(error.__traceback__))
+    return "_known_to_all_ranks" in vars(error) or (isinstance(error, Error) and all(each == __package__ for each in modules))
+
+
 def guarded(call: Callable[Concatenate[_M, _P], _T]) -> Callable[Concatenate[_M, _P], _T]:
     """Gives up after any exception but the library's own, of which the other ranks are told anyway."""
 
@@ -36,7 +43,7 @@ def guarded(call: Callable[Concatenate[_M, _P], _T]) -> Callable[Concatenate[_M,
         try:
             return call(self, *arguments, **keywords)
         except BaseException as error:
-            if not isinstance(error, Error) and "_known_to_all_ranks" not in vars(error):
+            if not _is_known(error):
                 with contextlib.suppress(Error):  # The job has ended, or a handler has forked and this is the child.
                     self._give_up()
             raise

@@ -45,6 +45,7 @@ class EndpointHandle {
   bool inherited() const { return job_ ? job_->inherited() : alone_->inherited(); }
   /// `ok`, or the reason why the endpoint has stopped.
   Status health() { return endpoint().is_open() ? Status() : endpoint().flush(Duration::zero()); }
+  bool survives() const { return survives_; }
   /// For a rank that will not finish a collective: revokes the epoch if the job survives, and else aborts the group.
   void give_up(Group& group) {
     const InUse use(*this, InUse::even_in_recover);

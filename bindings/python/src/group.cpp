@@ -48,14 +48,20 @@ struct PendingCall {
 };
 
 /// `function(result, left, right)` takes memory views, and returns whether it succeeded.
-Reduction::Combine calling(py::handle function, std::size_t element_bytes) {
-  return [function, element_bytes](void* result, const void* left, const void* right, std::size_t count) {
-    const py::gil_scoped_acquire gil;
-    const auto size = static_cast<py::ssize_t>(count * element_bytes);
-    const py::object succeeded =
-        function(py::memoryview::from_memory(result, size), py::memoryview::from_memory(left, size),
-                 py::memoryview::from_memory(right, size));
-    if (!succeeded.cast<bool>()) throw Error(Errc::canceled, "the operation of a reduction raised an exception");
+Reduction::Combine calling(py::handle function, std::size_t element_bytes, GroupHandle& group) {
+  return [function, element_bytes, &group](void* result, const void* left, const void* right, std::size_t count) {
+    try {
+      const py::gil_scoped_acquire gil;
+      const auto size = static_cast<py::ssize_t>(count * element_bytes);
+      const py::object succeeded =
+          function(py::memoryview::from_memory(result, size), py::memoryview::from_memory(left, size),
+                   py::memoryview::from_memory(right, size));
+      if (!succeeded.cast<bool>()) throw Error(Errc::canceled, "the operation of a reduction raised an exception");
+    } catch (const std::exception&) {
+      // The library would abort the group, which the other ranks of a surviving job would not outlive.
+      if (group.job().survives()) group.job().give_up(group.get());
+      throw;
+    }
   };
 }
 
@@ -77,7 +83,7 @@ std::unique_ptr<PendingCall> start(GroupHandle& self, int kind, py::handle in, p
     collective.reduction = static_cast<ReduceOp>(op.cast<int>());
   } else {
     call->combine = op;
-    collective.reduction = {calling(op, element.size_bytes), element, Commutative{commutative}};
+    collective.reduction = {calling(op, element.size_bytes, self), element, Commutative{commutative}};
   }
   call->request.emplace((InUse(self.job()), GilReleased(), self.get().start(collective)));
   return call;

@@ -11,20 +11,25 @@ job = sennit.join(survive=True, log="off")
 checkpoint = sennit.Checkpoint(job)
 
 
+def interruption(line):
+    """A handler may also raise one of Sennit's errors."""
+    return sennit.TimedOut() if line % 2 else KeyboardInterrupt()
+
+
 def interrupted_at(line, call):
     """Whether the call had so many lines. The guard's own are left out: Python runs no handler between a `try` and its call."""
     lines = itertools.count()
 
     def trace(frame, event, _):
         if event == "line" and not frame.f_code.co_filename.endswith(("_guard.py", __file__)) and next(lines) == line:
-            raise KeyboardInterrupt
+            raise interruption(line)
         return trace
 
     sys.settrace(trace)
     try:
         call()
         return False
-    except KeyboardInterrupt:
+    except (KeyboardInterrupt, sennit.TimedOut):
         return True
     finally:
         sys.settrace(None)
@@ -48,9 +53,23 @@ def comes_through(line, call):
     except sennit.PeerFailed:
         job.recover()
         return False
+    except sennit.InvalidArgument as error:  # An `Exception` amid a checkpoint's values fails that call on both, and no more.
+        assert job.rank == 1 and "cannot be used" in str(error)
+        job.recover()
+        return False
 
 
 for call in calls:
     assert next(line for line in itertools.count() if comes_through(line, call)) > 0
+
+
+def fussy(left, right):
+    raise KeyError
+
+
+try:
+    job.world.all_reduce(1, fussy)
+except (KeyError, sennit.PeerFailed):  # On the rank that combines, and on the other.
+    job.recover()
 job.finish()
 os.write(1, f"ok {job.rank} of {job.size}\n".encode())

@@ -25,6 +25,7 @@ _BARRIER_KEY = "store_based_barrier_key"
 # How often a rank asks for a key that has yet to be set. torch asks as often in its barrier.
 _POLL_SECONDS = 0.01
 _REQUEST_TAG = STORE_TAGS[0]
+_TICKETS = STORE_TAGS[1:-1:2]  # The tag after each is for its answer's header.
 
 
 class NoStore(dist.Store):
@@ -47,7 +48,8 @@ class NoStore(dist.Store):
 class JobStore(dist.Store):
     """Rank 0 holds the values, and a thread there answers the others through the job. gloo's groups need it.
 
-    A request is two messages: a ticket and a length, and then so many bytes under the ticket's tag. So is an answer."""
+    A request is two messages: some bytes under a new tag, its ticket, and a header with that ticket and their length. So
+    is an answer. The bytes go first, so that Ctrl-C between the two leaves nobody waiting."""
 
     timeout: timedelta
 
@@ -110,10 +112,10 @@ class JobStore(dist.Store):
     def _ask(self, *request: Any) -> Any:
         if self._job.rank == 0:
             return self._table.answer(*request)
-        ticket = STORE_TAGS[1 + next(self._tickets) % (len(STORE_TAGS) - 1)]
+        ticket = _TICKETS[next(self._tickets) % len(_TICKETS)]
         try:
             self._send(0, _REQUEST_TAG, ticket, request)
-            return self._receive(0, ticket)[2]
+            return self._receive(0, ticket + 1)[2]
         except Error as error:
             raise for_torch(error, "asking the store") from None
 
@@ -122,7 +124,7 @@ class JobStore(dist.Store):
             while True:
                 try:
                     asker, ticket, request = self._receive(ANY_PEER, _REQUEST_TAG)
-                    self._send(asker, ticket, ticket, self._table.answer(*request))
+                    self._send(asker, ticket + 1, ticket, self._table.answer(*request))
                 except (Canceled, Closed):
                     raise
                 except (Error, TypeError, ValueError, MemoryError):  # One rank has died amid a request, or made no sense.
@@ -130,8 +132,8 @@ class JobStore(dist.Store):
 
     def _send(self, to: int, tag: int, ticket: int, value: Any) -> None:
         data = _values.dumps(value)
-        self._job.send(to, tag, np.array([ticket, len(data)], np.uint64))
         self._job.send(to, ticket, data)
+        self._job.send(to, tag, np.array([ticket, len(data)], np.uint64))
 
     def _receive(self, source: int, tag: int) -> tuple[Any, int, Any]:
         header = np.zeros(2, np.uint64)
