@@ -47,7 +47,9 @@ int sennit_next_event(sennit_endpoint* endpoint, sennit_event* event, double tim
   std::optional<PeerEvent> next;
   if (const int error = guarded([&] { next = endpoint->endpoint().next_event(timeout_from_seconds(timeout)); }))
     return error;
-  if (!next) return code_of(Errc::timed_out);
+  if (!next) {
+    return code_of(endpoint->endpoint().is_open() ? Errc::timed_out : endpoint->endpoint().flush(Duration::zero()));
+  }
   *event = {.kind = static_cast<int>(next->kind),
             .reason = static_cast<int>(next->reason),
             .peer = static_cast<int>(next->peer),

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "bindings/libfabric/waiting.hpp"
+#include "src/base/uncancelable.hpp"
 
 namespace sennit::plugin {
 
@@ -26,7 +27,10 @@ EventQueue::EventQueue(Fabric& fabric, const fi_eq_attr& attributes, void* conte
   require(descriptor_ >= 0, FI_EMFILE, "no descriptor is left for an event queue: raise `ulimit -n`");
 }
 
-EventQueue::~EventQueue() { ::close(descriptor_); }
+EventQueue::~EventQueue() {
+  const Uncancelable uncancelable;
+  ::close(descriptor_);
+}
 
 ssize_t EventQueue::write(std::uint32_t event, const void* entry, std::size_t size, std::uint64_t /*flags*/) {
   const auto* bytes = static_cast<const std::byte*>(entry);
@@ -49,6 +53,7 @@ ssize_t EventQueue::read(std::uint32_t* event, void* entry, std::size_t room, st
 
 ssize_t EventQueue::wait_and_read(std::uint32_t* event, void* entry, std::size_t room, int timeout_ms,
                                   std::uint64_t flags) {
+  const Uncancelable uncancelable;
   std::unique_lock lock(mutex_);
   const auto filled = [&] { return !items_.empty(); };
   if (timeout_ms < 0) filled_.wait(lock, filled);
@@ -82,6 +87,7 @@ const char* EventQueue::explain_error(int code, const void* /*data*/, char* text
 }
 
 void EventQueue::push(Item item) {
+  const Uncancelable uncancelable;
   const std::lock_guard lock(mutex_);
   items_.push_back(std::move(item));
   eventfd_write(descriptor_, 1);

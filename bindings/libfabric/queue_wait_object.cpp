@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "bindings/libfabric/errors.hpp"
+#include "src/base/uncancelable.hpp"
 
 namespace sennit::plugin {
 
@@ -27,10 +28,12 @@ QueueWaitObject::~QueueWaitObject() { close(); }
 void QueueWaitObject::set_holding(bool holding) {
   if (std::exchange(holding_, holding) == holding) return;
   eventfd_t signals = 0;
+  const Uncancelable uncancelable;
   holding ? eventfd_write(held_, 1) : eventfd_read(held_, &signals);
 }
 
 void QueueWaitObject::close() const {
+  const Uncancelable uncancelable;
   for (const int descriptor : {either_, held_}) {
     if (descriptor >= 0) ::close(descriptor);
   }

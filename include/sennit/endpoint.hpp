@@ -170,9 +170,10 @@ class SENNIT_API Endpoint {
   }
 
   /// The oldest unread failure, restart or closing of a peer. Makes progress, and waits for one up to `timeout`. The
-  /// latest 131,072 are kept.
+  /// latest 131,072 are kept. Once the endpoint is no longer open it does not wait, and `flush` says why.
   std::optional<PeerEvent> next_event(Duration timeout = Duration::zero());
-  /// A descriptor for epoll, readable while there is an unread event. Do not read it; call `next_event`.
+  /// A descriptor for epoll, readable while there is an unread event, and once the endpoint has failed or its epoch has
+  /// ended. Do not read it; call `next_event`.
   int event_descriptor();
   /// Ends the session with a peer as if its timeout had passed: all that is pending with it fails with
   /// `peer_unreachable`. This is the one way to take back a send, or a receive that has matched.

@@ -11,6 +11,7 @@
 #include "sennit/datagram_provider.hpp"
 #include "sennit/export.hpp"
 #include "sennit/settings.hpp"
+#include "sennit/status.hpp"
 
 namespace sennit {
 
@@ -57,6 +58,9 @@ class SENNIT_API Domain {
 
   /// Does the work that is ready on every endpoint, without blocking. Polling a queue or counter does so too.
   void progress();
+  /// Says that peers' accesses have stopped for this reason, as a job does when its epoch is revoked; or, with ok, that
+  /// they go on. Each counter of remote accesses counts one error, and until then no wait on it blocks.
+  void fail_remote_counters(Status reason);
 
  private:
   friend fabric::Access;

@@ -23,7 +23,7 @@ struct RegionOptions {
   Counter* write_counter = nullptr;  ///< A counter of the remote writes and atomics that land in the region.
   /// Whether the range, which must be one piece, may have unmapped pages: `{nullptr, SIZE_MAX}` is the whole address
   /// space. An access to a page that is unmapped or protected fails with `out_of_bounds`, perhaps after the bytes
-  /// before it have been moved. Each access costs a system call, and reads a copy. A page must stay mapped while an
+  /// before it have been moved. Each access costs a system call. A page must stay mapped while an
   /// access to it is pending at its initiator.
   bool sparse = false;
 };

@@ -214,9 +214,10 @@ int sennit_open(sennit_endpoint** endpoint, const char* address, const char* con
 /* Lets pending operations finish, as `Endpoint::close`, and frees the endpoint. */
 void sennit_close(sennit_endpoint* endpoint);
 sennit_address sennit_own_address(sennit_endpoint* endpoint);
-/* Takes the oldest unread failure, restart or closing of a peer. Returns SENNIT_TIMED_OUT if there is none in time. */
+/* Takes the oldest unread failure, restart or closing of a peer. Returns SENNIT_TIMED_OUT if there is none in time,
+ * or the reason why none can come, such as SENNIT_REVOKED. */
 int sennit_next_event(sennit_endpoint* endpoint, sennit_event* event, double timeout);
-/* For epoll: readable while there is an unread event. Returns -1 on failure. */
+/* For epoll: readable while there is an unread event, and once none can come. Returns -1 on failure. */
 int sennit_event_descriptor(sennit_endpoint* endpoint);
 /* One of the counters that `sennit stat` shows, by its name. */
 int sennit_statistic(sennit_endpoint* endpoint, const char* name, uint64_t* value);

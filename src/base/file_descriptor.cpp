@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "base/uncancelable.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit {
@@ -19,6 +20,7 @@ constexpr int kMostDescriptors = 1 << 20;
 /// The descriptors that a child closes. It changes only while forks are held off, and never allocates.
 struct NotInherited {
   void close_all() {
+    const Uncancelable uncancelable;
     for (int fd = 0; fd < end; ++fd) {
       if (members[fd]) ::close(fd);
       members[fd] = false;
@@ -51,6 +53,7 @@ int FileDescriptor::release() {
 }
 
 void FileDescriptor::close() {
+  const Uncancelable uncancelable;
   if (!owner_) {
     ::close(fd_);
   } else if (!owner_->inherited()) {  // Or the number may be another file's by now.

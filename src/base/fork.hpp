@@ -13,6 +13,8 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/uncancelable.hpp"
+
 namespace sennit {
 
 /// Remembers the process in which it was made. Unlike `getpid`, asking costs no system call.
@@ -62,6 +64,7 @@ struct ProcessBoundAllocator {
   }
   template <class Object>
   void destroy(Object* object) {
+    const Uncancelable uncancelable;
     if (!owner.inherited()) std::destroy_at(object);
   }
   bool operator==(const ProcessBoundAllocator&) const = default;

@@ -69,6 +69,20 @@ TEST_F(RemoteMemory, ALongAccessToASparseRegionIsProbedPieceByPieceAndStopsAtAHo
   EXPECT_LE(longest, Region::kLongestProbe);
 }
 
+TEST_F(RemoteMemory, ReadsOfASparseRegionProbeNoMoreThanTheySend) {
+  static std::size_t probed = 0;
+  probed = 0;
+  const PageProbe probe = [](Bytes range, bool) { return (probed += range.size()) <= 1000; };
+  ASSERT_OK(b().regions.open(kKey, memory, {.sparse = true}, probe));
+  Data got(memory.size());
+  for (std::uintptr_t i = 0; i < 100; ++i) ASSERT_OK(a()->read(kB, kStart, got, {.context = context(i)}));
+  world().drain(kA, kB);
+  ASSERT_TRUE(world().pull_record(kB, kA, 1000));
+  EXPECT_EQ(probed, 1000U);
+  EXPECT_STATUS(outcome(a(), 0).status, out_of_bounds, may_have_happened);
+  EXPECT_STATUS(outcome(a(), 1).status, out_of_bounds, did_not_happen);
+}
+
 TEST_F(RemoteMemory, ImmediateDataFollowsTheLastByte) {
   ASSERT_OK(b().regions.open(kKey, memory, {}));
   const Data source = pattern(memory.size(), 2);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/fork.hpp"
+#include "base/uncancelable.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::fabric {
@@ -24,6 +25,7 @@ struct Access {
 /// Runs a step of set-up, and turns `std::bad_alloc` into `Error`, so that set-up throws nothing else.
 template <class Step>
 decltype(auto) setting_up(Step step) {
+  const Uncancelable uncancelable;
   // Made beforehand: when it is needed, there may be no memory for its text.
   static const Error out_of_memory(Errc::out_of_resources, "out of memory");
   try {

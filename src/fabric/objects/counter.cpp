@@ -16,7 +16,12 @@ void refresh(fabric::CounterState& counter, std::uint64_t fabric::CounterState::
 
 }  // namespace
 
-Counter::Counter(Domain& domain) : state_(fabric::make_state<fabric::CounterState>(fabric::Access::state(domain))) {}
+Counter::Counter(Domain& domain) : state_(fabric::make_state<fabric::CounterState>(fabric::Access::state(domain))) {
+  const auto locked = state_->lock();
+  auto& counters = state_->domain().counters;
+  if (counters.size() == counters.capacity()) std::erase_if(counters, [](const auto& each) { return each.expired(); });
+  fabric::setting_up([&] { counters.push_back(state_); });
+}
 Counter::Counter(Counter&&) noexcept = default;
 Counter& Counter::operator=(Counter&&) noexcept = default;
 Counter::~Counter() = default;
@@ -61,8 +66,10 @@ Status Counter::wait(std::uint64_t threshold, Duration timeout) {
   if (state_->inherited()) return Errc::closed;
   fabric::CounterState& counter = *state_;
   const auto locked = counter.lock();
+  const Status& remote_failure = counter.domain().remote_failure;
+  const auto cut_off = [&] { return counter.counts_remote_accesses && !remote_failure.ok(); };
   const auto over = [&, errors_before = counter.errors] {
-    return counter.successes >= threshold || counter.failure_unseen || counter.errors > errors_before;
+    return counter.successes >= threshold || counter.failure_unseen || counter.errors > errors_before || cut_off();
   };
   const bool in_time = over() || counter.progress().wait(over, timeout);
   counter.at_last_read = {counter.successes, counter.errors};
@@ -70,7 +77,7 @@ Status Counter::wait(std::uint64_t threshold, Duration timeout) {
   if (!in_time) return Errc::timed_out;
   if (counter.successes >= threshold) return {};
   counter.failure_unseen = false;
-  return counter.last_failure;
+  return cut_off() ? remote_failure : counter.last_failure;
 }
 
 std::pair<std::uint64_t, Status> Counter::failures() const {

@@ -2,6 +2,7 @@
 
 #include "fabric/objects/domain_state.hpp"
 #include "fabric/objects/ready_flag.hpp"
+#include "sennit/counter.hpp"
 
 namespace sennit::fabric {
 
@@ -32,7 +33,13 @@ class CounterState : public InDomain {
   /// Whether a failure has been counted that neither `errors` nor `wait` has reported yet. It ends the next wait at
   /// once.
   bool failure_unseen = false;
+  bool counts_remote_accesses = false;  ///< Whether it has ever been given to a region, or to an endpoint for that.
   ReadyFlag changed;
 };
+
+/// Call, under the lock, when a counter is set to count remote accesses. It may be null.
+inline void mark_as_remote(const Counter* counter) {
+  if (counter != nullptr) Access::state(*counter)->counts_remote_accesses = true;
+}
 
 }  // namespace sennit::fabric

@@ -1,4 +1,5 @@
 #include "fabric/objects/access.hpp"
+#include "fabric/objects/counter_state.hpp"
 #include "fabric/objects/domain_state.hpp"
 
 namespace sennit {
@@ -11,6 +12,20 @@ Domain::~Domain() = default;
 void Domain::progress() {
   const std::scoped_lock locked(state_->progress);
   state_->progress.poll();
+}
+
+void Domain::fail_remote_counters(Status reason) {
+  const std::scoped_lock locked(state_->progress);
+  if (std::exchange(state_->remote_failure, reason).ok() && reason.ok()) return;
+  for (const auto& each : state_->counters) {
+    const std::shared_ptr<fabric::CounterState> counter = each.lock();
+    if (!counter || !counter->counts_remote_accesses) continue;
+    if (reason.ok()) {
+      counter->failure_unseen = false;  // Or the first wait of the next epoch would seem to be revoked too.
+    } else {
+      counter->count(reason);
+    }
+  }
 }
 
 }  // namespace sennit

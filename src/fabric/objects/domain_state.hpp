@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "fabric/objects/access.hpp"
 #include "fabric/objects/fabric_state.hpp"
@@ -10,6 +11,8 @@
 
 namespace sennit::fabric {
 
+class CounterState;
+
 /// What a domain's objects share. `progress` is also the lock over all of them.
 class DomainState {
  public:
@@ -18,6 +21,8 @@ class DomainState {
   const std::shared_ptr<FabricState> fabric;
   messaging::RegionTable regions;
   std::uint64_t requests_finished = 0;
+  std::vector<std::weak_ptr<CounterState>> counters;  ///< All of the domain's counters, and some that are gone.
+  Status remote_failure;                              ///< The latest argument of `Domain::fail_remote_counters`.
   Inspector inspector;
   Progress progress{inspector.side_task()};
 };

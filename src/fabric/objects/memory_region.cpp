@@ -36,6 +36,7 @@ class RegionState : public InDomain {
                   fmt::format("cannot register memory: key {:#x} is in use, or base + size passes 2^64",
                               static_cast<std::uint64_t>(start_.key)));
     }
+    mark_as_remote(options.write_counter);
     tell_transports(&Transport::memory_registered);
   }
 
@@ -50,6 +51,7 @@ class RegionState : public InDomain {
   void set_write_counter(Counter* counter) {
     require_own(counter);
     const auto locked = lock();
+    mark_as_remote(counter);
     domain().regions.set_write_counter(start_.key, counter);
   }
 

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include "base/file_descriptor.hpp"
+#include "base/uncancelable.hpp"
 
 namespace sennit::fabric {
 
@@ -11,13 +12,17 @@ namespace sennit::fabric {
 class ReadyFlag {
  public:
   void raise() {
-    if (!std::exchange(raised_, true) && event_) [[unlikely]]
+    if (!std::exchange(raised_, true) && event_) [[unlikely]] {
+      const Uncancelable uncancelable;
       eventfd_write(event_.get(), 1);
+    }
   }
 
   void lower() {
+    if (!std::exchange(raised_, false) || !event_) return;
+    const Uncancelable uncancelable;
     eventfd_t count = 0;
-    if (std::exchange(raised_, false) && event_) eventfd_read(event_.get(), &count);
+    eventfd_read(event_.get(), &count);
   }
 
   int descriptor() {

@@ -32,12 +32,14 @@ Reporter::Reporter(AddressVectorState& peers, const Bindings& bindings, Log log)
     : peers_(peers),
       log_(log),
       send_queue_(bound(bindings.send_queue, peers)),
-      receive_queue_(bound(bindings.receive_queue, peers)),
-      remote_reads_(bound(bindings.remote_reads, peers)),
-      remote_writes_(bound(bindings.remote_writes, peers)) {}
+      receive_queue_(bound(bindings.receive_queue, peers)) {
+  count_remote_accesses(bindings.remote_reads, bindings.remote_writes);
+}
 
 void Reporter::count_remote_accesses(const Counter* reads, const Counter* writes) {
   std::tie(remote_reads_, remote_writes_) = std::pair(bound(reads, peers_), bound(writes, peers_));
+  mark_as_remote(reads);
+  mark_as_remote(writes);
 }
 
 void Reporter::count_late_failures(const Counter* counter) { late_failures_ = bound(counter, peers_); }
@@ -125,7 +127,7 @@ std::optional<PeerEvent> Reporter::take_event() {
   if (events_.empty()) return std::nullopt;
   const PeerEvent event = events_.front();
   events_.pop_front();
-  if (events_.empty()) event_ready_.lower();
+  if (events_.empty() && !events_ended_) event_ready_.lower();
   return event;
 }
 

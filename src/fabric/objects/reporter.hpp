@@ -26,6 +26,11 @@ class Reporter final : public messaging::Sink {
 
   /// Sets the error with which operations complete from now on, in place of `canceled`.
   void blame(Status cause) { cancel_cause_ = cause; }
+  /// Makes the descriptor of events readable for good, so that whoever sleeps on it learns that no more will come.
+  void end_events() {
+    events_ended_ = true;
+    event_ready_.raise();
+  }
   /// From now on, an operation that fails is neither reported nor counted.
   void withhold_failures() { withholds_failures_ = true; }
 
@@ -61,6 +66,7 @@ class Reporter final : public messaging::Sink {
   Claim renumbered_before_{};
   Status cancel_cause_ = Errc::canceled;
   bool withholds_failures_ = false;
+  bool events_ended_ = false;
 };
 
 }  // namespace sennit::fabric

@@ -4,6 +4,7 @@
 
 #include "base/assert.hpp"
 #include "base/clock.hpp"
+#include "base/uncancelable.hpp"
 
 namespace sennit::fabric {
 namespace {
@@ -15,6 +16,7 @@ constexpr int kMostPassesPerPoll = 4;
 constexpr Duration kLongWait = std::chrono::milliseconds(10);
 
 // A caller that holds the lock at every look for longer than this is more likely busy with calls that make no progress.
+// One that has yielded its core for longer may not get it back in time for its peers.
 constexpr Duration kLongestPreemption = std::chrono::milliseconds(250);
 
 constexpr auto kNeverMet = [] { return false; };
@@ -89,6 +91,7 @@ void Progress::recall_watchers() {
   if (watchers_ == 0) return;
   if (leader_asleep_) leader_event_.raise();
   handoff_.take_over(Time{});
+  const Uncancelable uncancelable;
   // Yielding would not help a thread of lower priority to run.
   while (watchers_ != 0) std::this_thread::sleep_for(std::chrono::microseconds(20));
 }
@@ -157,6 +160,7 @@ bool Progress::sleep_as_leader(Time now, Time deadline) {
 }
 
 void Progress::follow(WaitPredicate predicate, Time deadline, bool standing_by) {
+  const Uncancelable uncancelable;
   Follower self{predicate, standing_by};
   polled_since_sleep_ |= !standing_by;  // So that a leader who has slept long makes way.
   wake_waiters();
@@ -197,7 +201,7 @@ void Progress::run_progress_thread(const SideTask& side_task) {
         continue;
       }
       // It is not away, but has lost its core. Contending would cost it the core again.
-      if (yielding_ != 0 || (lock_.seems_held() && woke - handoff_.due() < kLongestPreemption)) {
+      if ((yielding_ != 0 || lock_.seems_held()) && woke - handoff_.due() < kLongestPreemption) {
         next_look = handoff_.next_look_after_preemption(woke);
         continue;
       }

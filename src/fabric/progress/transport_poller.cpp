@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/clock.hpp"
+#include "base/uncancelable.hpp"
 #include "fabric/progress/spin_policy.hpp"
 
 namespace sennit::fabric {
@@ -31,6 +32,7 @@ constexpr int kMostWakesPerPass = 64;
 }  // namespace
 
 bool PollList::sleep_until(Time deadline) {
+  const Uncancelable uncancelable;
   const timespec timeout = to_timespec(std::max(deadline - now(), Duration::zero()));
   ppoll(entries_.data(), size_, deadline == kNever ? nullptr : &timeout, nullptr);
   return entries_[0].revents != 0;
@@ -248,6 +250,7 @@ void TransportPoller::unpark_ready(Time now) {
     found->second->noted();
   };
   std::array<epoll_event, kMostWakesPerPass> events;
+  const Uncancelable uncancelable;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
   for (int i = 0; i < count; ++i) call(events[i].data.fd);
   for (int i = 0; i < kMostWakesPerPass; ++i) {

@@ -1,6 +1,7 @@
 #include "fabric/stack/port.hpp"
 
 #include "base/interface.hpp"
+#include "base/uncancelable.hpp"
 #include "sennit/limits.hpp"
 
 namespace sennit::fabric {
@@ -59,6 +60,7 @@ ProviderDrops Port::drops() const {
 }
 
 void Port::release() {
+  const Uncancelable uncancelable;
   if (!kept_) sockets_.reset();
 }
 

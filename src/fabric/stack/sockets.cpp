@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/uncancelable.hpp"
 #include "providers/loss/injected_loss.hpp"
 #include "providers/multi_adapter/multi_adapter.hpp"
 
@@ -25,6 +26,7 @@ const shm::Listener* Sockets::listener() {
 }
 
 bool Sockets::finish_sends(Duration timeout) {
+  const Uncancelable uncancelable;
   for (const Time began = now(); provider_ && provider_->unfinished_sends() != 0;) {
     const Duration waited = now() - began;
     if (waited > timeout) return false;

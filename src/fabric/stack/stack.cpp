@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "base/naming.hpp"
+#include "base/uncancelable.hpp"
 #include "paths/machine_notes.hpp"
 #include "reliable/reliable_transport.hpp"
 
@@ -213,6 +214,7 @@ std::size_t Stack::lingering_peers() const {
 }
 
 void Stack::stop(Status cause) {
+  const Uncancelable uncancelable;
   if (health_ != Errc::ok) return;
   health_ = cause;
   log_state(name(cause.code()));
@@ -228,7 +230,10 @@ void Stack::stop(Status cause) {
   datagrams_.reset();
   port_.release();
   registration_.reset();
-  if (cause != Errc::closed) reporter_.blame(cause);
+  if (cause != Errc::closed) {
+    reporter_.blame(cause);
+    reporter_.end_events();
+  }
   report_ = messenger_.abandon();
   report_.unconfirmed_peers += unconfirmed;
   if (const observe::Trace* trace = observer_.trace()) trace->write();

@@ -9,6 +9,7 @@
 
 #include "base/clock.hpp"
 #include "base/library_thread.hpp"
+#include "base/uncancelable.hpp"
 
 namespace sennit::fabric {
 namespace {
@@ -41,6 +42,7 @@ Witness::~Witness() {
 }
 
 void Witness::sweep_now() {
+  const Uncancelable uncancelable;
   if (!sweep_wanted_.exchange(true)) eventfd_write(wake_.get(), 1);
 }
 

@@ -11,6 +11,7 @@ void EpochEndpoints::prepare(std::uint32_t epoch, Status reason) {
     (void)endpoint.receive(kAnyPeer, ~Tag{0}, {});
     endpoint.end_epoch(reason);
     control.endpoint().end_epoch(reason);
+    job_.domain.fail_remote_counters(reason.ok() ? Errc::revoked : reason);
     AddressVector peers(job_.domain);
     endpoint_ = endpoint.successor(peers, job_.queue, epoch);
     peers_ = std::move(peers);
@@ -31,6 +32,7 @@ void EpochEndpoints::enter(std::uint32_t epoch) {
   job_.endpoint = *std::exchange(endpoint_, std::nullopt);
   job_.peers = *std::exchange(peers_, std::nullopt);
   job_.control = std::move(control_);
+  job_.domain.fail_remote_counters({});
 }
 
 }  // namespace sennit::bootstrap

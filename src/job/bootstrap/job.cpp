@@ -9,6 +9,7 @@
 
 #include "base/at_exit.hpp"
 #include "base/job_key.hpp"
+#include "base/uncancelable.hpp"
 #include "job/bootstrap/hosts.hpp"
 #include "job/bootstrap/launch.hpp"
 #include "job/bootstrap/pmix.hpp"
@@ -202,6 +203,7 @@ void Job::State::take_back(const Address& old_address) {
 }
 
 Job Job::join(const JoinOptions& options) {
+  const Uncancelable uncancelable;
   const JoinWait wait(deadline_after(now(), options.timeout), options.settings, options.on_wait);
   Launch launch = options.manual ? launch_of(*options.manual) : read_launch(process_environment);
   Pmix* const pmix = launch.pmix ? ask_pmix(launch) : nullptr;
@@ -264,11 +266,18 @@ void Job::close_groups() {
 }
 
 void Job::revoke() { state_->surviving().revoke(); }
-Recovery Job::recover(const RecoveryOptions& options) { return state_->surviving().recover(options); }
-void Job::finish(const std::function<void()>& on_wait) { state_->surviving().finish(on_wait); }
+Recovery Job::recover(const RecoveryOptions& options) {
+  const Uncancelable uncancelable;
+  return state_->surviving().recover(options);
+}
+void Job::finish(const std::function<void()>& on_wait) {
+  const Uncancelable uncancelable;
+  state_->surviving().finish(on_wait);
+}
 std::uint32_t Job::epoch() const { return state_->survival ? state_->survival->epoch() : state_->restarts.load(); }
 
 std::vector<int> Job::refresh(const OnWait& on_wait) {
+  const Uncancelable uncancelable;
   State& job = *state_;
   job.owner.check();
   if (job.survival)

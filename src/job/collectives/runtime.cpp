@@ -6,6 +6,7 @@
 #include "base/library_thread.hpp"
 #include "base/on_wait.hpp"
 #include "base/try_allocating.hpp"
+#include "base/uncancelable.hpp"
 
 namespace sennit::collectives {
 namespace {
@@ -61,6 +62,7 @@ Group Runtime::make_group(Context context, std::vector<Address> members, Rank ra
 }
 
 void Runtime::close() {
+  const Uncancelable uncancelable;
   Lock lock(mutex_);
   if (std::exchange(closed_, true)) return;
   lock.unlock();
@@ -235,6 +237,7 @@ Runtime::Lock Runtime::enter() {
 
 void Runtime::advance(Lock& lock, Duration timeout) {
   if (driving_ || channel_.detached()) {
+    const Uncancelable uncancelable;
     ++followers_;
     timeout == kForever ? driver_left_.wait(lock) : void(driver_left_.wait_for(lock, timeout));
     --followers_;

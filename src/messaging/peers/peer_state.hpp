@@ -44,6 +44,7 @@ struct Reply {
   std::uint32_t loans = 0;
   std::uint32_t id = 0;
   bool lent = false;
+  bool begun = false;      ///< Whether any of its bytes have been sent.
   bool in_flight = false;  ///< Whether it has no more to send, and waits only for the transport to return its loans.
   bool lost = false;       ///< Whether its session failed while it was in flight.
 };

@@ -7,10 +7,13 @@
 
 namespace sennit::messaging {
 
-Errc Region::check(std::uint64_t offset, std::uint64_t length, Rights needed) const {
+Errc Region::check_range(std::uint64_t offset, std::uint64_t length, Rights needed) const {
   if ((static_cast<unsigned>(needed) & ~static_cast<unsigned>(rights)) != 0) return Errc::access_denied;
-  if (offset < base || offset - base > size || length > size - (offset - base)) return Errc::out_of_bounds;
-  if (probe == nullptr) return Errc::ok;
+  return offset < base || offset - base > size || length > size - (offset - base) ? Errc::out_of_bounds : Errc::ok;
+}
+
+Errc Region::check(std::uint64_t offset, std::uint64_t length, Rights needed) const {
+  if (const Errc flaw = check_range(offset, length, needed); flaw != Errc::ok || probe == nullptr) return flaw;
   const bool for_writing = (static_cast<unsigned>(needed) & static_cast<unsigned>(Rights::write)) != 0;
   return probe(at(offset).first(std::min(length, kLongestProbe)), for_writing) ? Errc::ok : Errc::out_of_bounds;
 }

@@ -35,6 +35,8 @@ struct Region {
   /// Whether a peer may access this range with the `needed` rights: `ok`, `out_of_bounds` or `access_denied`.
   /// In a sparse region, what lies beyond the first `kLongestProbe` bytes must be checked again before it is touched.
   Errc check(std::uint64_t offset, std::uint64_t length, Rights needed) const;
+  /// As `check`, but it probes nothing.
+  Errc check_range(std::uint64_t offset, std::uint64_t length, Rights needed) const;
   /// The contiguous bytes from `offset`, which must be within bounds, to the end of the piece that contains it.
   Bytes at(std::uint64_t offset) const;
 };

@@ -60,6 +60,7 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
     record.changing = is_read;
     ++reply->loans;
   }
+  reply->begun = true;
   reply->offset += bytes.size();
   reply->left -= bytes.size();
   peer_state.owed_bytes -= bytes.size();
@@ -69,7 +70,8 @@ bool Replies::next_record(PeerState& peer_state, std::size_t room, OutRecord& re
 
 bool Replies::cut_short(PeerState& peer_state, Reply& read, Errc reason, OutRecord& record) {
   ++statistics_.rma_cut_short;
-  control_messages_.answer(peer_state, Failed{read.request, reason, Outcome::may_have_happened});
+  const Outcome outcome = read.begun ? Outcome::may_have_happened : Outcome::did_not_happen;
+  control_messages_.answer(peer_state, Failed{read.request, reason, outcome});
   unlist(peer_state, read);
   if (peer_state.control_messages.blocks.empty()) return false;
   control_messages_.next_record(peer_state, record);

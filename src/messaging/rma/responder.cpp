@@ -40,7 +40,9 @@ Errc check(const Region* region, const RmaFields& access, const AtomicFields& at
 bool Responder::read_arrived(PeerState& peer_state, const RmaFields& access, std::uint64_t size) {
   if (!admits(peer_state, 1)) return false;
   const Region* region = regions_.find(access.key);
-  if (const Errc flaw = check(region, access, size, Rights::read); flaw != Errc::ok) {
+  // A sparse region is probed only as the reply leaves, since a whole window of long reads can arrive at once.
+  const Errc flaw = region ? region->check_range(access.offset, size, Rights::read) : Errc::bad_key;
+  if (flaw != Errc::ok) {
     refuse(peer_state, access.id, flaw);
   } else if (size == 0) {
     control_messages_.answer(peer_state, Done{access.id});

@@ -6,6 +6,7 @@
 
 #include "base/cache_line.hpp"
 #include "base/file_descriptor.hpp"
+#include "base/uncancelable.hpp"
 
 namespace sennit::direct {
 
@@ -16,8 +17,11 @@ class SignalLine {
 
   /// Makes the next `raise` wake the descriptor. The sleeper must then look for work once more before it sleeps.
   void arm() {
-    eventfd_t count = 0;
-    if (unread_.load() > 0 && ::eventfd_read(event_.get(), &count) == 0) unread_ -= count;
+    if (unread_.load() > 0) {
+      const Uncancelable uncancelable;
+      eventfd_t count = 0;
+      if (::eventfd_read(event_.get(), &count) == 0) unread_ -= count;
+    }
     armed_ = true;
   }
   void disarm() {
@@ -27,6 +31,7 @@ class SignalLine {
   void raise() {
     if (!armed_.load() || !armed_.exchange(false)) return;
     ++unread_;
+    const Uncancelable uncancelable;
     ::eventfd_write(event_.get(), 1);
   }
 

@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "base/assert.hpp"
+#include "base/uncancelable.hpp"
 #include "providers/shm/background_close.hpp"
 
 namespace sennit::shm {
@@ -93,6 +94,7 @@ bool ConnectionManager::resume(Connections& connections, Time now) {
 
 // Returns false if it is worth trying again.
 bool ConnectionManager::try_connect(PeerIndex peer, Time now) {
+  const Uncancelable uncancelable;
   const Address& address = peers_.address_of(peer);
   UntrustedSocket socket = connect_local_socket(SocketName::listener(address));
   if (!socket) {
@@ -108,6 +110,7 @@ bool ConnectionManager::try_connect(PeerIndex peer, Time now) {
 }
 
 bool ConnectionManager::listen(Time now) {
+  const Uncancelable uncancelable;
   std::array<epoll_event, kEventsAtOnce> ready;
   const int count = epoll_wait(events_.get(), ready.data(), kEventsAtOnce, 0);
   bool any = false;
@@ -161,6 +164,7 @@ void ConnectionManager::add_connection(Connections& connections, Connection conn
 
 // Returns false if the connection is held up.
 bool ConnectionManager::advance(Connection& connection, Time now) {
+  const Uncancelable uncancelable;
   const std::optional<PeerIndex> server = connection.server;
   Handshake::Step step = Handshake::Step::refused;
   Errc reason = Errc::peer_refused;

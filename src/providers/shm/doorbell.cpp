@@ -7,6 +7,7 @@
 #include <bit>
 #include <cerrno>
 
+#include "base/uncancelable.hpp"
 #include "sennit/status.hpp"
 
 namespace sennit::shm {
@@ -53,6 +54,7 @@ void Doorbell::announce_sleep() {
 }
 
 void Doorbell::silence() {
+  const Uncancelable uncancelable;
   std::array<mmsghdr, 16> rings{};
   recvmmsg(socket_.get(), rings.data(), rings.size(), 0, nullptr);
 }
@@ -68,6 +70,7 @@ Notifier::Notifier() : socket_(open_local_socket(SOCK_DGRAM)) {
 }
 
 bool Notifier::notify(Incarnation incarnation, DoorbellToken token) {
+  const Uncancelable uncancelable;
   const SocketName name = SocketName::doorbell(incarnation);
   const auto send = [&] {
     return sendto(socket_.get(), &token, sizeof token, MSG_NOSIGNAL, name.get(), name.size()) >= 0;
@@ -79,6 +82,9 @@ bool Notifier::notify(Incarnation incarnation, DoorbellToken token) {
   return send() || errno != ECONNREFUSED;
 }
 
-bool Notifier::exists(const SocketName& name) { return connect(socket_.get(), name.get(), name.size()) == 0; }
+bool Notifier::exists(const SocketName& name) {
+  const Uncancelable uncancelable;
+  return connect(socket_.get(), name.get(), name.size()) == 0;
+}
 
 }  // namespace sennit::shm

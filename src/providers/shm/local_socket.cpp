@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "base/byte_order.hpp"
+#include "base/uncancelable.hpp"
 #include "providers/shm/background_close.hpp"
 
 namespace sennit::shm {
@@ -45,6 +46,7 @@ bool set_option(const FileDescriptor& socket, int option, int value) {
 
 // An empty message reads like the end of the connection, unless it comes with credentials.
 bool has_unread_messages(const FileDescriptor& connection) {
+  const Uncancelable uncancelable;
   if (!set_option(connection, SO_PASSCRED, 1)) return true;
   msghdr header{};
   ssize_t size = recvmsg(connection.get(), &header, MSG_PEEK | MSG_DONTWAIT);
@@ -121,6 +123,7 @@ UntrustedSocket::~UntrustedSocket() {
 }
 
 UntrustedSocket connect_local_socket(const SocketName& name) {
+  const Uncancelable uncancelable;
   if (background_close_is_backlogged()) {
     errno = EAGAIN;
     return UntrustedSocket(FileDescriptor());
@@ -132,6 +135,7 @@ UntrustedSocket connect_local_socket(const SocketName& name) {
 }
 
 UntrustedSocket accept_local_socket(const FileDescriptor& listener) {
+  const Uncancelable uncancelable;
   return UntrustedSocket(FileDescriptor::not_inherited(
       [&] { return accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); }));
 }

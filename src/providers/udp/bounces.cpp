@@ -8,6 +8,7 @@
 #include <linux/errqueue.h>
 
 #include "base/socket_address.hpp"
+#include "base/uncancelable.hpp"
 
 namespace sennit::udp {
 namespace {
@@ -50,6 +51,7 @@ std::optional<Arrival> Bounces::next(int descriptor, Bytes space) {
 }
 
 std::optional<Arrival> Bounces::next_of(int descriptor, Bytes space) {
+  const Uncancelable uncancelable;
   for (int i = 0; i < kMostErrorsInCall; ++i) {
     SocketAddress destination{};
     iovec quoted{space.data(), space.size()};

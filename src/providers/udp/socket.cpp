@@ -12,6 +12,7 @@
 #include <climits>
 
 #include "base/socket_address.hpp"
+#include "base/uncancelable.hpp"
 #include "providers/udp/vacant_port.hpp"
 #include "sennit/status.hpp"
 
@@ -148,6 +149,7 @@ int Socket::flow_descriptor(std::uint8_t flow) const {
 }
 
 FileDescriptor Socket::open_flow() const {
+  const Uncancelable uncancelable;
   FileDescriptor flow(open_socket(address_));
   // A filter keeps arrivals out. Being connected would too, but the kernel would then withhold the flow's bounces.
   sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
@@ -159,6 +161,7 @@ FileDescriptor Socket::open_flow() const {
 }
 
 std::optional<std::size_t> Socket::path_packet_bytes(const Address& to) const {
+  const Uncancelable uncancelable;
   // Only a connected socket can be asked.
   const FileDescriptor probe = open_socket(to);
   const SocketAddress remote = SocketAddress::from(to);

@@ -1,0 +1,112 @@
+// Threads that are canceled, or lose their core, while they are in the library.
+#include <gtest/gtest.h>
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <latch>
+#include <thread>
+
+#include "support/memory.hpp"
+#include "support/node.hpp"
+#include "support/process.hpp"
+
+namespace {
+
+/// If set, this thread's next `sched_yield` counts the first latch down, and returns only after the second.
+thread_local std::pair<std::latch, std::latch>* stall = nullptr;
+
+}  // namespace
+
+extern "C" int sched_yield() noexcept {
+  if (auto* const latches = std::exchange(stall, nullptr)) {
+    latches->first.count_down();
+    latches->second.wait();
+  }
+  return static_cast<int>(syscall(SYS_sched_yield));
+}
+
+namespace sennit::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Runs `work` on a thread whose cancellation is pending, which the first cancellation point would carry out.
+void expect_no_cancellation_point(const std::function<void()>& work) {
+  Process([&](const Channel&) {
+    bool finished = false;
+    std::thread([&] {
+      pthread_cancel(pthread_self());
+      work();
+      pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+      finished = true;
+    }).join();
+    EXPECT_TRUE(finished);
+  }).join();
+}
+
+TEST(Cancellation, NoCallInAnEndpointsLifeIsACancellationPoint) {
+  for (const char* providers : {"shm,udp", "shm", "udp", "direct"}) {
+    SCOPED_TRACE(providers);
+    Settings settings = private_settings(providers);
+    settings.peer_timeout = 1s;
+    expect_no_cancellation_point([&] {
+      Node one(settings), other(settings);
+      Counter counter(other.domain);
+      Buffer sent(1 << 20), got(sent.size());
+      const MemoryRegion region(other.domain, got, {.write_counter = &counter});
+      (void)one.queue.descriptor(), (void)counter.descriptor(), (void)one.endpoint.event_descriptor();
+      const Peer peer = one.peers.insert(other.endpoint.address());
+      other.endpoint.receive(kAnyPeer, 1, got).check();
+      one.finish(one.endpoint.send(peer, 1, sent));
+      (void)other.queue.next(0s), (void)other.queue.next(50ms);
+      one.finish(one.endpoint.write(peer, region.remote(), sent));
+      counter.wait(1).check();
+      one.endpoint.send(peer, 2, sent).check();
+      other.endpoint.end_epoch();
+      other.endpoint = other.endpoint.successor(other.peers, other.queue, 1);
+      other.endpoint.close();
+      (void)one.next(), (void)one.endpoint.next_event();
+    });
+  }
+}
+
+TEST(Cancellation, NoCallInAJobsLifeIsACancellationPoint) {
+  const Settings settings = private_settings("shm,udp");
+  expect_no_cancellation_point([&] {
+    Job job = Job::join({.settings = settings, .survive = true, .manual = ManualLaunch{}});
+    job.barrier();
+    job.revoke();
+    job.recover();
+    job.finish();
+  });
+}
+
+TEST(Cancellation, AThreadThatWaitsBehindAnotherIsCanceledOnlyAfterItsWait) {
+  const Settings settings = private_settings("udp");
+  expect_no_cancellation_point([&] {
+    Node node(settings);
+    std::thread leader([&] { (void)node.queue.next(200ms); });
+    for (int i = 0; i < 20; ++i) (void)node.queue.next(5ms);
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+    leader.join();
+  });
+}
+
+TEST(Threads, APollerThatDoesNotGetItsCoreBackStillServesItsPeers) {
+  const Settings settings = private_settings("udp");
+  Node stalled(settings), caller(settings);
+  std::uint64_t word = 0, before = 0;
+  const MemoryRegion region(stalled.domain, bytes_of(word));
+  std::pair<std::latch, std::latch> latches(1, 1);
+  const std::jthread poller([&] {
+    for (stall = &latches; stall != nullptr;) stalled.domain.progress();
+  });
+  latches.first.wait();
+  const Peer peer = caller.peers.insert(stalled.endpoint.address());
+  EXPECT_EQ(caller.outcome(caller.endpoint.fetch_add(peer, region.remote(), 1, before)), Errc::ok);
+  latches.second.count_down();
+}
+
+}  // namespace
+}  // namespace sennit::test
