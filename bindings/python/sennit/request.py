@@ -108,8 +108,8 @@ class Receive(Request[T]):
         core = self._core
         unseen = core.completion is None
         try:
-            core.begin_wait()
             try:
+                core.begin_wait()
                 return await super()._wait_in_loop(thrown)
             finally:
                 core.end_wait()

@@ -5,6 +5,9 @@
 namespace sennit::python {
 namespace {
 
+// Longer than a round trip in any cluster. A holder that is paused makes each poll take so long.
+constexpr Duration kLongestWaitForHolders = std::chrono::milliseconds(100);
+
 class AwaitedOperation final : public Awaitable {
  public:
   AwaitedOperation(EndpointHandle& owner, Requests::Handle operation)
@@ -77,9 +80,26 @@ class AwaitedReceive final : public Awaitable {
   /// For a wait that has timed out. If the receive has matched, this waits for the rest of its message, and shows it.
   bool is_too_late_to_give_up() {
     if (waiters_ != 1 || keep_posted_ || receive_->returning) return false;
+    await_holders();
     owner().receives.stop_matching(*receive_);
     owner().requests.wait(kForever, [&] { return receive_->stage != Receive::Stage::landing; });
     return look();
+  }
+  /// A sender that is holding messages, for lack of room here, gives one only to a receive that stays posted for a
+  /// round trip. A peek behind the receive ends when all such senders have answered, and at once if there are none.
+  void await_holders() {
+    Requests& requests = owner().requests;
+    const auto is_posted = [&] {
+      return receive_->stage == Receive::Stage::posted && receive_->epoch == requests.epoch();
+    };
+    if (!is_posted()) return;
+    const auto [source, tag, ignore] = receive_->pattern;
+    const auto peek = std::make_shared<PendingOperation>();
+    requests.expect(peek);
+    if (!owner().endpoint().peek(source, tag, PeekAction::look, {.context = peek.get(), .ignore = ignore}).ok()) {
+      return requests.forget(*peek);
+    }
+    requests.wait(kLongestWaitForHolders, [&] { return peek->completion || !is_posted(); });
   }
   void give_up() {
     if (owner().inherited()) return;

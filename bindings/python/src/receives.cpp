@@ -193,16 +193,17 @@ bool Receives::is_withheld(const Receive& receive) const {
       returning_, [&](const auto& given_up) { return std::ranges::count(affected_by(*given_up), &receive) != 0; });
 }
 
-/// The later receives that could match its message, or one that those would give back in turn. They are in order.
+/// The unseen receives that could match its message, or one that those would give back in turn. They are in order.
 std::vector<Receive*> Receives::affected_by(const Receive& given_up) const {
   std::vector<Receive*> affected;
   std::set<Pattern> patterns{given_up.pattern};
-  for (auto entry = unseen_.upper_bound(given_up.order); entry != unseen_.end(); ++entry) {
-    Receive& later = *entry->second;
-    const auto overlaps = [&](const Pattern& pattern) { return pattern.overlaps(later.pattern); };
-    if (!later.may_start_over() || std::ranges::none_of(patterns, overlaps)) continue;
-    patterns.insert(later.pattern);
-    affected.push_back(&later);
+  for (const auto& [order, other] : unseen_) {
+    const Pattern& wanted = other->pattern;
+    const auto overlaps = [&](const Pattern& pattern) { return pattern.overlaps(wanted); };
+    if (!other->may_start_over() || other->epoch != given_up.epoch || std::ranges::none_of(patterns, overlaps))
+      continue;
+    patterns.insert(wanted);
+    affected.push_back(other);
   }
   return affected;
 }
@@ -229,27 +230,43 @@ bool Receives::try_to_return(Receive& given_up) {
     owner_.requests.wake_all();
   }
   const std::vector<Receive*> affected = affected_by(given_up);
-  bool settled = true;
-  if (has_message(given_up)) {
-    if (std::ranges::count(affected, Stage::landing, &Receive::stage) != 0) return false;
-    // The last first, so that none takes a message that arrives meanwhile in place of an earlier one.
-    for (auto later = affected.rbegin(); later != affected.rend(); ++later) {
-      if ((*later)->stage == Stage::posted) settled &= unpost(**later);
-    }
-    if (settled && put_back(given_up)) {
-      for (Receive* later : affected) start_over(*later);
-    }
-  } else if (has_lost_peer(given_up)) {
+  // Even without a message, for a receive may have overtaken one that was left unposted.
+  if (has_message(given_up) || std::ranges::count(affected, Stage::unposted, &Receive::stage) != 0) {
+    if (!unpost_all(affected)) return false;
+    if (has_message(given_up)) put_back(given_up);
+    for (Receive* other : affected) start_over(*other);
+    post_all(affected);
+  }
+  if (has_lost_peer(given_up)) {
     owner_.polled_peers.polled_in_vain(given_up.pattern, given_up.is_peek(), &given_up.completion.value());
   }
-  for (Receive* later : affected) {
-    if (later->stage == Stage::unposted && !post(*later).ok()) owner_.requests.wake(later);
-  }
-  if (!settled) return false;
   if (has_message(given_up)) given_up.completion.reset();  // The program has had the library discard it.
   given_up.returning = false;
   leave(given_up);
   return true;
+}
+
+/// Returns false if a message is landing for one of them. The others are then as they were.
+bool Receives::unpost_all(const std::vector<Receive*>& receives) {
+  if (std::ranges::count(receives, Stage::landing, &Receive::stage) != 0) return false;
+  std::vector<Receive*> unposted;
+  // The last first, so that none takes a message that arrives meanwhile in place of an earlier one.
+  for (auto each = receives.rbegin(); each != receives.rend(); ++each) {
+    if ((*each)->stage != Stage::posted) continue;
+    if (!unpost(**each)) {
+      std::ranges::reverse(unposted);
+      post_all(unposted);
+      return false;
+    }
+    unposted.push_back(*each);
+  }
+  return true;
+}
+
+void Receives::post_all(const std::vector<Receive*>& receives) {
+  for (Receive* receive : receives) {
+    if (receive->stage == Stage::unposted && !post(*receive).ok()) owner_.requests.wake(receive);
+  }
 }
 
 /// A claim cannot be undone, so its message is received, and then put back like any other.

@@ -4,7 +4,7 @@
 // it or, if it has matched, takes its message back (`Endpoint::put_back`). Nothing here keeps or matches a message for
 // another receive. Two rules hide that the withdrawn receive was ever posted:
 //
-// - Later receives that could have had its message show nothing until that is back. Then they give back what they have
+// - Other receives that could have had its message show nothing until that is back. Then they give back what they have
 //   matched, and are posted again, in their order.
 // - A receive whose buffer holds, or may come to hold, another's unseen message lands in spare memory. It is copied
 //   when it is shown, once the other's message has been set aside.
@@ -79,6 +79,8 @@ class Receives {
   bool is_withheld(const Receive& receive) const;
   std::vector<Receive*> affected_by(const Receive& given_up) const;
   bool try_to_return(Receive& given_up);
+  bool unpost_all(const std::vector<Receive*>& receives);
+  void post_all(const std::vector<Receive*>& receives);
   bool start_unclaiming(Receive& peek);
   bool put_back(Receive& receive);
   void start_over(Receive& receive);

@@ -91,6 +91,22 @@ TEST(Python, TheMessageOfAnAbandonedReceiveDoesNotOutliveARefresh) {
   }
 }
 
+TEST(Python, AnyMixtureOfWaysToGiveUpGetsEachMessageOnceAndInOrder) {
+  for (const std::string providers : {"shm", "udp"}) {
+    for (int seed = 0; seed < 4; ++seed) {
+      expect_all_ok(
+          python("-n 3 --providers " + providers, fmt::format("tests/bindings/python/giving_up_at_random.py {}", seed)),
+          3);
+    }
+  }
+}
+
+TEST(Python, TheShortestPollGetsAMessageThatItsSenderIsHolding) {
+  for (const std::string providers : {"shm", "udp"}) {
+    expect_all_ok(python("-n 2 --providers " + providers, "tests/bindings/python/held_poll.py"), 2);
+  }
+}
+
 TEST(Python, EveryWaitEndsWhenItsPeerIsKilled) {
   for (const std::string providers : {"shm", "udp"}) {
     expect_all_ok(python("-n 2 --keep-going --providers " + providers, "tests/bindings/python/waits.py killed || true"),
