@@ -23,6 +23,8 @@ job = sennit.join(survive=survives)
 region = job.register(np.zeros(1, np.int64))
 pid, remote = job.all_gather((os.getpid(), region.remote.key))[1]
 remote = sennit.RemoteAddress(remote)
+checkpoint = sennit.Checkpoint(job)
+checkpoint.save(step=1)
 groups = [job.world.split(0) for _ in range(5)]
 
 
@@ -116,6 +118,7 @@ def ways():
         "collective, wait in slices": poll(lambda request=groups[1].async_barrier(): request.wait(0)),
         "collective, await": in_loop(groups[2].async_barrier),
         "collective, done": by_done(groups[3].async_barrier()),
+        "checkpoint": lambda: checkpoint.save(step=2),
         "split": lambda: groups[4].split(0),
     }
     if not survives:
@@ -132,6 +135,10 @@ def ways():
         "next_write, polled": poll(lambda: job.next_write().wait(0)),
         "next_event, polled": poll(job.next_event),
         "events": in_loop(events),
+        "counter of remote accesses, wait": lambda: landed.wait(1),
+        "counter of remote accesses, wait in slices": poll(lambda: landed.wait(1, 0)),
+        "counter of remote accesses, reached": in_loop(lambda: landed.reached(1)),
+        "finish": job.finish,
     }
 
 
