@@ -18,7 +18,8 @@ class EnvelopeSender {
   Departure wrap(const Address& peer, const Path& path, Time now, Step step = Step::none, wire::Timestamp echo = 0);
   /// Sends a step of path validation that carries no packet.
   void send_step(const Address& peer, const Path& path, Time now, Step step, wire::Timestamp echo = 0) {
-    client_.send(wrap(peer, path, now, step, echo), {});
+    static constexpr std::array<std::byte, wire::Envelope::kMostBodyBytes> kPadding{};
+    client_.send(wrap(peer, path, now, step, echo), wire::Envelope::is_padded(step) ? kPadding : ConstBytes{});
   }
   /// When an envelope was last sealed.
   Time wrapped_at() const { return wrapped_at_; }

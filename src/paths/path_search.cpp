@@ -33,8 +33,12 @@ constexpr int kGuessesInTime = 3 * kGuessesAtOnce;
 constexpr int kTrialsPerSilence = 6;
 constexpr int kWinsToMove = 4;
 
-/// Whether the search takes its steps at the fastest pace.
-bool is_quick(const Search& search) { return search.at_risk || (search.hurried && search.guesses < kGuessesInTime); }
+/// Whether the search takes its steps at the fastest pace. Guesses are rationed because the peer may only be paused,
+/// which one that has responded on another path is not.
+bool is_quick(const Search& search) {
+  const bool has_responded = search.wins != 0 || search.moved;
+  return search.at_risk || (search.hurried && (has_responded || search.guesses < kGuessesInTime));
+}
 
 }  // namespace
 
@@ -179,6 +183,8 @@ void PathSearch::take_step(const Address& peer, Search& search, Time now) {
   const Duration wait = gap(search, now);
   search.due = now + random_.between(wait, wait * 5 / 4);
   heed_neighbours(peer, search, now);
+  // A path that has just proved itself is the best guess, and only reliability's own probe renews the deadline.
+  if (search.moved && search.hurried) client_.probe(peer);
   if (search.candidate && search.candidate->tries_left != 0 && now >= search.candidate->due) {
     race(peer, search, now);
   } else {

@@ -125,8 +125,13 @@ std::optional<Unwrapped> Paths::take(Bytes bytes, std::uint8_t adapter, Time arr
   switch (envelope->purpose) {
     case Purpose::deliver:
     case Purpose::relayed:
+      if (!wire::Envelope::is_padded(envelope->step)) {
+        if (!body.empty()) unwrapped = {envelope->source, body};
+      } else if (body.size() < wire::Envelope::kMostBodyBytes) {
+        ++statistics_.dropped_envelopes;
+        break;
+      }
       validation_.take(*envelope, path_back(*envelope, adapter), arrived, now);
-      if (!body.empty()) unwrapped = {envelope->source, body};
       break;
     case Purpose::forward:
       key_.toggle_mask(bytes);

@@ -48,6 +48,9 @@ struct Envelope {
   Timestamp timestamp = 0;
   Timestamp echo = 0;
 
+  /// Whether padding of `kMostBodyBytes` follows in place of a packet, so that the step shows that data can pass.
+  static bool is_padded(Step step) { return step == Step::challenge || step == Step::search || step == Step::response; }
+
   bool carries_packet() const { return purpose <= Purpose::relayed; }
 };
 

@@ -18,6 +18,11 @@ struct Datagram {
 
   bool between(std::size_t a, std::size_t b) const { return (from == a && to == b) || (from == b && to == a); }
   bool in_envelope() const { return wire::kind_of(bytes) == wire::Kind::envelope; }
+  /// Whether it is an envelope that holds no packet.
+  bool is_trial() const {
+    return in_envelope() &&
+           std::ranges::all_of(wire::without_envelope(bytes), [](std::byte each) { return each == std::byte{}; });
+  }
 };
 
 inline Address address_of(std::size_t machine) { return Address::ipv4(0x0a000001 + machine, 7000); }

@@ -45,9 +45,8 @@ TEST(PausedPeer, IsSentNoMorePacketsThanWithoutPathsAndKeepsItsPath) {
     mesh[1].paused = true;
     mesh[0].send_to(1, 1000);
     mesh.run(4s);
-    const auto packets = std::ranges::count_if(mesh[1].incoming, [](const Datagram& packet) {
-      return !packet.in_envelope() || packet.bytes.size() > wire::Envelope::kBytes;
-    });
+    const auto packets =
+        std::ranges::count_if(mesh[1].incoming, [](const Datagram& packet) { return !packet.is_trial(); });
     // Beside those, it may be asked to relay, like any other machine.
     EXPECT_LE(mesh[1].incoming.size() - packets, 64U);
     mesh[1].paused = false;
@@ -153,6 +152,21 @@ TEST(PatientMachine, FindsTheOnlyLiveRelayInTimeToOutlastAPauseAfterwards) {
     mesh.run(1s);
     EXPECT_EQ(mesh[1].client.received, 5000U) << relay;
     EXPECT_EQ(mesh[0].client.endings, std::vector<Errc>{}) << relay;
+  }
+}
+
+TEST(PathThatPassesOnlySmallPackets, IsLeftForADetourWhicheverDirectionItIs) {
+  for (const std::size_t narrow_from : {0, 1}) {
+    Mesh mesh(3);
+    ASSERT_TRUE(mesh.transfer(1000, 1s));
+    mesh.passes = [&](Datagram& packet) {
+      return !packet.between(0, 1) || packet.from != narrow_from || packet.bytes.size() <= 300;
+    };
+    mesh[1].send_to(0, 100'000);
+    EXPECT_TRUE(mesh.transfer(100'000, 4s));
+    mesh.run(20s);
+    EXPECT_EQ(mesh[0].client.endings, std::vector<Errc>{});
+    EXPECT_EQ(mesh[1].client.endings, std::vector<Errc>{});
   }
 }
 

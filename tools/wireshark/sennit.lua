@@ -19,6 +19,7 @@ local ASKS = { [0] = "nothing", "acknowledge shortly", "acknowledge soon", "ackn
 local HELLO_LAYOUT = "echo:8 next:8 incarnation:8 timestamp:5 echo_timestamp:5 from:16 from_port:2 to:16 to_port:2 "
   .. "packet_bytes:2 epoch:4"
 local EXIT_LAYOUT = "address:16 port:2 incarnation:8 last_words:8"
+local PADDED_STEPS = { [1] = true, [2] = true, [6] = true } -- challenge, response and search
 local ENVELOPE_LAYOUT = "step:1 flows:1 source:16 source_port:2 via:16 via_port:2 timestamp:5 echo:5"
 local HEADER_LAYOUT = "offset:6 timestamp:5"
 local CONTROL_LAYOUT = "ranges:1 received:6 window:3 echo:5 held:3 reordering:2 packet_bytes:2 ahead:3 backlog:4 "
@@ -335,7 +336,8 @@ function sennit.dissector(tvb, pinfo, root)
     summaries[#summaries + 1] = add_packet(root, tvb(at, size):tvb(), pinfo, state)
     -- A packet on its way to a relay has its checksum and id masked, so it is left undecoded.
     local purpose = is_envelope(tvb(at):tvb()) and purpose_of(tvb(at):tvb())
-    local rest_is_opaque = purpose and (purpose == FORWARD or purpose > LAST_PURPOSE_WITH_PACKET)
+    local is_padded = purpose and size > PREFIX_BYTES and PADDED_STEPS[tvb(at + PREFIX_BYTES, 1):uint()]
+    local rest_is_opaque = purpose and (purpose == FORWARD or purpose > LAST_PURPOSE_WITH_PACKET or is_padded)
     at = rest_is_opaque and tvb:len() or at + size
   end
   pinfo.cols.protocol = "Sennit"

@@ -36,9 +36,9 @@ void ProofOfLife::take(ActiveSession& active, const wire::AckFrame& ack, Finding
   if (findings.newest) liveness_.contract().take_advertised(active.peer, ack.probe_gap);
   if (findings.new_echo) {
     liveness_.contract().earn_probes();
-    // A relay that passes probes and drops data must not keep the session from looking for another.
-    const bool may_drop_data = !findings.proves_life || active.out.retransmissions_keep_failing();
-    if (!may_drop_data || !paths_.on_detour(*active.address)) paths_.answered(*active.address, now);
+    // A path that passes probes and drops data must not keep the session from looking for another.
+    const bool relay_drops_data = active.out.retransmissions_keep_failing() && paths_.on_detour(*active.address);
+    if (findings.proves_life && !relay_drops_data) paths_.answered(*active.address, now);
   }
   // An echo from the future proves nothing.
   if (ack.echo && wire::time_of(*ack.echo) <= now + kTimestampLead) take_echo(active.peer, ack, findings, now);
