@@ -8,6 +8,7 @@
 namespace sennit::wire {
 namespace {
 
+constexpr unsigned kClosedFlag = 0x10;
 constexpr std::size_t kSignatureBytes = 14;
 constexpr std::size_t kSignedEnd = ExitNotice::kBytes - kSignatureBytes;
 
@@ -30,7 +31,7 @@ ExitNotice::Packet sign(const ExitNotice& notice, const Secret& job_key) {
   ExitNotice::Packet packet{};
   Writer(&packet[kChecksumBytes])
       .put<8>(notice.echo)
-      .put<1>(unsigned(Kind::exit_notice))
+      .put<1>(unsigned(Kind::exit_notice) | (notice.closed ? kClosedFlag : 0))
       .put(notice.address)
       .put<8>(notice.incarnation)
       .put<8>(notice.last_words);
@@ -44,7 +45,8 @@ std::optional<ExitNotice> verify_exit_notice(ConstBytes packet, const Secret& jo
   const Digest expected = signature_of(packet, job_key);
   if (!same_signature(packet.subspan(kSignedEnd), std::span(expected).first(kSignatureBytes))) return std::nullopt;
   Reader reader(&packet[kPrefixBytes]);
-  return ExitNotice{reader.get_address(), reader.get<8>(), reader.get<8>(), id_of(packet)};
+  const bool closed = (std::to_integer<unsigned>(packet[kPrefixBytes - 1]) & kClosedFlag) != 0;
+  return ExitNotice{reader.get_address(), reader.get<8>(), reader.get<8>(), id_of(packet), closed};
 }
 
 ExitNotice::Packet make_exit_query(std::uint64_t challenge, std::uint16_t own_port) {

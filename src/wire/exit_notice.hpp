@@ -23,6 +23,7 @@ struct ExitNotice {
   std::uint64_t last_words = 0;
   /// The id of a packet that found nobody at the address, or 0 if the notice answers none.
   std::uint64_t echo = 0;
+  bool closed = false;  ///< Whether the endpoint closed in good order. Its process may then live on.
 };
 
 inline bool is_about_exit(ConstBytes packet) {

@@ -103,6 +103,7 @@ void Router::opened(PeerIndex peer, Route route, bool new_incarnation) {
   new_incarnation |= record.last_opened != Route::none && record.last_opened != route;
   record.route = record.last_opened = route;
   record.open = 1;
+  forget_close(peer);
   observer_.noticed(TraceEvent::session_opened, peer, 0);
   client_.session_opened(peer, new_incarnation);
   repeat_notes(peer);
@@ -124,8 +125,16 @@ void Router::ended(PeerIndex peer, Route route, Errc reason) {
 }
 
 void Router::report_end(PeerIndex peer, Errc reason) {
+  // An address that is found vacant after an orderly close shows nothing new.
+  if (reason == Errc::peer_closed) closed_in_order_[peer] = true;
+  if (const bool* closed = closed_in_order_.find(peer); reason == Errc::peer_exited && closed != nullptr && *closed)
+    reason = Errc::peer_closed;
   observer_.noticed(TraceEvent::session_ended, peer, std::uint64_t(reason));
   client_.session_ended(peer, reason);
+}
+
+void Router::forget_close(PeerIndex peer) {
+  if (bool* closed = closed_in_order_.find(peer)) *closed = false;
 }
 
 void Router::dismiss(PeerIndex peer, Route route) {

@@ -71,6 +71,8 @@ class Router final : public TransportNotes {
   void void_handshakes(PeerIndex peer, Time now) override {
     if (polled_datagrams_ != nullptr) polled_datagrams_->noted().void_handshakes(peer, now);
   }
+  /// Call when the peer has a new incarnation, of which the way that the last one ended says nothing.
+  void forget_close(PeerIndex peer);
 
  private:
   struct Record {
@@ -161,6 +163,7 @@ class Router final : public TransportNotes {
   PolledTransport* polled_datagrams_ = nullptr;
   shm::LocalTransport* locator_ = nullptr;
   PerPeer<Record> records_;
+  PerPeer<bool> closed_in_order_;  ///< Whether the last incarnation that is known of the peer has closed its endpoint.
   std::array<Gate, 2> gates_;
 };
 

@@ -163,6 +163,7 @@ void Stack::join(std::optional<PolledTransport>& polled, Transport& transport, P
 // The session at `now_at` cannot simply be ended: the new incarnation may have opened it, and sent messages in it.
 void Stack::fence_old_incarnation(PeerIndex was_at, PeerIndex now_at) {
   if (was_at != now_at) router_.abort(was_at, Errc::peer_restarted);
+  router_.forget_close(now_at);
   for (const PeerIndex peer : {was_at, now_at}) {
     if (!router_.in_contact(peer)) router_.void_handshakes(peer, now());
     messenger_.fence_returned_messages(peer, peer == now_at && router_.in_contact(peer));
@@ -205,6 +206,7 @@ CloseReport Stack::close(Duration linger) {
   } catch (const std::bad_alloc&) {
     stop(Errc::out_of_resources);
   }
+  if (registration_) registration_->note_orderly_close();
   stop(Errc::closed);
   return report_;
 }

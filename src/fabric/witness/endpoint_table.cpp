@@ -34,7 +34,7 @@ Time time_of(std::uint64_t word) { return Time(Duration(word)); }
 }  // namespace
 
 struct EndpointTable::Place {
-  Word ticket, incarnation, last_words, gone, tended_at, peers_added;
+  Word ticket, incarnation, last_words, closed, gone, tended_at, peers_added;
   SharedAddress address;
   std::array<SharedAddress, kRecentPeers> peers;
 };
@@ -45,7 +45,7 @@ struct EndpointTable::Layout {
 };
 
 EndpointTable::EndpointTable(const Secret& job_key)
-    : memory_(job_key.derive("endpoint table 1"), sizeof(Layout) / sizeof(Word)),
+    : memory_(job_key.derive("endpoint table 2"), sizeof(Layout) / sizeof(Word)),
       layout_(reinterpret_cast<Layout*>(memory_.words().data())) {}
 
 std::uint64_t EndpointTable::identity() {
@@ -114,6 +114,12 @@ void EndpointTable::forget_peers(const Entry& entry) {
 void EndpointTable::set_last_words(const Entry& entry, std::uint64_t words) {
   if (holds(entry)) layout_->places[entry.place].last_words = words;
 }
+
+void EndpointTable::mark_closed(const Entry& entry) {
+  if (holds(entry)) layout_->places[entry.place].closed = entry.ticket;
+}
+
+bool EndpointTable::closed(const Entry& entry) const { return layout_->places[entry.place].closed == entry.ticket; }
 
 std::vector<Address> EndpointTable::peers(const Entry& entry) const {
   const Place& place = layout_->places[entry.place];

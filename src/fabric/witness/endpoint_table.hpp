@@ -45,8 +45,11 @@ class EndpointTable {
   void add_peer(const Entry& entry, const Address& peer);
   void forget_peers(const Entry& entry);
   void set_last_words(const Entry& entry, std::uint64_t words);
+  void mark_closed(const Entry& entry);
 
   // For witnesses.
+  /// Whether the endpoint closed in good order.
+  bool closed(const Entry& entry) const;
   std::vector<Address> peers(const Entry& entry) const;
   /// Records that a witness has seen the entry's address vacant, so that its last words are final.
   void mark_gone(const Entry& entry);

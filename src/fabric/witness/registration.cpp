@@ -43,6 +43,10 @@ void Registration::met(const Address& peer) {
   if (entry_) neighbourhood_.table().add_peer(*entry_, peer);
 }
 
+void Registration::note_orderly_close() {
+  if (entry_) neighbourhood_.table().mark_closed(*entry_);
+}
+
 void Registration::leave_last_words(std::uint64_t words) {
   has_last_words_ = true;
   if (entry_) neighbourhood_.table().set_last_words(*entry_, words);

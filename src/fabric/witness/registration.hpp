@@ -40,6 +40,8 @@ class Registration {
   Neighbourhood& neighbourhood() const { return neighbourhood_; }
   void met(const Address& peer);
   void leave_last_words(std::uint64_t words);
+  /// Has witnesses say that the endpoint closed, and did not crash. Call it before the address is given up.
+  void note_orderly_close();
 
  private:
   Neighbourhood& neighbourhood_;

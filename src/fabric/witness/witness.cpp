@@ -135,7 +135,11 @@ void Witness::announce(StandIn& stand_in) {
 
 std::optional<wire::ExitNotice> Witness::notice_of(const EndpointTable::Entry& entry) const {
   const auto last_words = table_.last_words(entry);
-  return last_words ? std::optional(wire::ExitNotice{entry.address, entry.incarnation, *last_words}) : std::nullopt;
+  if (!last_words) return std::nullopt;
+  return wire::ExitNotice{.address = entry.address,
+                          .incarnation = entry.incarnation,
+                          .last_words = *last_words,
+                          .closed = table_.closed(entry)};
 }
 
 }  // namespace sennit::fabric

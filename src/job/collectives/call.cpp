@@ -149,12 +149,14 @@ void Call::one_ended(std::uint32_t batch) {
 
 // A receiver that truncates a message has failed the group, and says why. And a peer that lacks a message of the tree
 // exchange has a receive posted for it, which fails too.
-// A peer that has exited waits for nothing. It may have finished the call, and taken its acknowledgement with it.
+// A peer that has exited or closed waits for nothing. It may have finished the call, and taken its acknowledgement with
+// it.
 std::optional<Failure> Call::check_send(const Completion& completion, Rank peer) {
   const Errc code = completion.status.code();
   if (code == Errc::ok || code == Errc::truncated) return std::nullopt;
   Failure failure = failure_of_transfer(completion.status, peer);
-  const bool needs_no_proof = lane_of(completion.tag) < kFirstDataLane || code == Errc::peer_exited;
+  const bool needs_no_proof =
+      lane_of(completion.tag) < kFirstDataLane || code == Errc::peer_exited || code == Errc::peer_closed;
   if (!needs_no_proof || completion.status.outcome() == Outcome::did_not_happen) return failure;
   ++failure.sequence;
   if (means_silence(code)) communicator_.watchdog().note_given_up(failure);

@@ -25,7 +25,8 @@ void ExitProofs::take(PeerIndex peer, const Session& session, const wire::ExitNo
 
   if (answers_attempt || (proves_exit && session.usable())) {
     const bool said_fin = session.active != nullptr && session.active->fins.begun();
-    sessions_.abort(peer, said_fin ? Errc::closed : Errc::peer_exited);
+    const Errc reason = notice.closed ? Errc::peer_closed : Errc::peer_exited;
+    sessions_.abort(peer, said_fin ? Errc::closed : reason);
   } else if (connecting || (names_session && !proves_exit)) {
     query(peer, session);
   }
