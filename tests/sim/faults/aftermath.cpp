@@ -133,9 +133,13 @@ class Aftermath {
     world_.scheduler.run_for(kPatience);
     Actor& actor = *actors_[message.peer];
     Op* peek = nullptr;
-    perform(actor, [&] { peek = workload_.seek(actor, message, Operation::peek); });
-    settle();
-    if (message.done() || (peek != nullptr && peek->succeeded())) return;
+    // A peek may first meet, and so use up, the place of an earlier message that was lost when its sender closed.
+    for (std::size_t gaps = ledger_.ops.size(); gaps != 0; --gaps) {
+      perform(actor, [&] { peek = workload_.seek(actor, message, Operation::peek); });
+      settle();
+      if (message.done() || (peek != nullptr && peek->succeeded())) return;
+      if (peek == nullptr || peek->status == Errc::no_message) break;
+    }
     throw Violation(kProgress, "no peek finds {}", message.name());
   }
 
